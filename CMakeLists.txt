@@ -1,0 +1,59 @@
+cmake_minimum_required(VERSION 3.30)
+project(fenceline VERSION 0.1.0 LANGUAGES C CXX)
+
+set(FENCELINE_SANITIZE "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_BUILD_RPATH "${FENCELINE_TOOLCHAIN}/lib")
+enable_testing()
+include(cmake/dependencies.cmake)
+include(cmake/modules.cmake)
+
+add_library(fenceline_options INTERFACE)
+target_include_directories(fenceline_options INTERFACE src tools)
+target_include_directories(fenceline_options SYSTEM INTERFACE "${FENCELINE_TOOLCHAIN}/include"
+                                                              "${PROJECT_BINARY_DIR}/generated")
+target_compile_options(fenceline_options INTERFACE -O2 -g1 -march=x86-64-v2 -fno-omit-frame-pointer
+                       -Wall -Wextra -Werror -Wno-missing-field-initializers)
+# GCC reports false positives for these in coroutine frames and inlined library code.
+target_compile_options(fenceline_options INTERFACE -Wno-maybe-uninitialized -Wno-array-bounds
+                       -Wno-mismatched-new-delete -Wno-stringop-overflow -Wno-tsan)
+target_compile_definitions(fenceline_options INTERFACE FENCELINE_VERSION="${PROJECT_VERSION}"
+                           BOOST_ASIO_SEPARATE_COMPILATION BOOST_ASIO_RECYCLING_ALLOCATOR_CACHE_SIZE=8)
+target_link_libraries(fenceline_options INTERFACE Threads::Threads)
+
+add_library(fenceline_allocator INTERFACE)
+if(FENCELINE_SANITIZE)
+  target_compile_options(fenceline_options INTERFACE -O1 -fsanitize=${FENCELINE_SANITIZE}
+                                                     -fno-sanitize-recover=all)
+  target_link_options(fenceline_options INTERFACE -fsanitize=${FENCELINE_SANITIZE})
+else()
+  target_link_libraries(fenceline_allocator INTERFACE mimalloc)
+endif()
+
+# Every src/<module>/<name>.proto is compiled to "<module>/<name>.pb.h".
+file(GLOB_RECURSE message_files CONFIGURE_DEPENDS src/*.proto)
+add_library(fenceline_messages STATIC ${message_files})
+file(MAKE_DIRECTORY "${PROJECT_BINARY_DIR}/generated")
+protobuf_generate(TARGET fenceline_messages IMPORT_DIRS src OUT_VAR message_sources
+                  PROTOC_OUT_DIR "${PROJECT_BINARY_DIR}/generated")
+target_sources(fenceline_messages PRIVATE ${message_sources})
+target_link_libraries(fenceline_messages PUBLIC fenceline_options protobuf::libprotobuf)
+target_compile_options(fenceline_messages PRIVATE -w)
+add_custom_target(fenceline_messages_generated DEPENDS ${message_sources})
+add_dependencies(fenceline_messages fenceline_messages_generated)
+
+add_custom_target(programs)
+
+# Each module depends only on earlier ones.
+foreach(directory
+    src/common src/schema src/object_store src/rpc src/cache src/log src/block_storage src/catalog
+    src/replication src/transaction src/maintenance src/sql src/pgwire src/server src/cli
+    tools/store_emulator tools/bench tests/simulator tests/fuzz)
+  file(GLOB module CONFIGURE_DEPENDS "${directory}/CMakeLists.txt")
+  if(module)
+    add_subdirectory(${directory})
+  endif()
+endforeach()

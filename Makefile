@@ -1,0 +1,28 @@
+BUILD_DIRECTORY ?= build
+JOBS ?= $(shell nproc)
+CMAKE_OPTIONS ?=
+export PATH := $(CURDIR)/.deps/toolchain/bin:$(PATH)
+
+.PHONY: build dependencies configure test format
+
+build: configure
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
+
+# A work tree may link .deps to that of another checkout, which then maintains it.
+dependencies:
+	@test -L .deps || scripts/install-environment environment.yml .deps/toolchain
+	@scripts/install-duckdb-headers .deps/duckdb
+
+configure: dependencies
+	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja \
+	  --toolchain cmake/toolchain.cmake --log-level=WARNING $(CMAKE_OPTIONS)
+
+test: configure
+	@scripts/install-environment environments/reference.yml .deps/reference
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
+	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --progress
+	FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin pytest -n $$(( ($(JOBS) + 3) / 4 ))
+
+format: dependencies
+	git ls-files -co --exclude-standard '*.cpp' '*.h' '*.proto' | xargs clang-format -i
+	ruff format --quiet .

@@ -1,0 +1,11 @@
+# Selects the compiler and the libraries that `make dependencies` installs.
+file(REAL_PATH "${CMAKE_CURRENT_LIST_DIR}/../.deps" FENCELINE_DEPS)
+file(REAL_PATH "${CMAKE_CURRENT_LIST_DIR}/.." FENCELINE_ROOT)
+set(FENCELINE_TOOLCHAIN "${FENCELINE_DEPS}/toolchain")
+
+set(CMAKE_C_COMPILER "${FENCELINE_TOOLCHAIN}/bin/x86_64-conda-linux-gnu-gcc")
+set(CMAKE_CXX_COMPILER "${FENCELINE_TOOLCHAIN}/bin/x86_64-conda-linux-gnu-g++")
+set(CMAKE_CXX_COMPILER_LAUNCHER "${FENCELINE_TOOLCHAIN}/bin/ccache" "base_dir=${FENCELINE_ROOT}"
+                                hash_dir=false max_size=20G)
+set(CMAKE_PREFIX_PATH "${FENCELINE_TOOLCHAIN}")
+set(CMAKE_EXE_LINKER_FLAGS_INIT "-B${FENCELINE_TOOLCHAIN}/bin -fuse-ld=lld")

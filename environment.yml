@@ -1,0 +1,47 @@
+# Toolchain, libraries and test tools. `make` installs them into .deps/toolchain.
+channels:
+  - conda-forge
+  - nodefaults
+dependencies:
+  - gxx_linux-64=14.3.0
+  - sysroot_linux-64=2.28
+  - cmake=4.4.4
+  - ninja=1.13.2
+  - ccache=4.14
+  - lld=22.1
+  - patchelf=0.19
+  - nodejs=22
+  - clang-tools=22.1.0
+  - clang-22=22.1.5
+  - libduckdb=1.4.3
+  - libarrow=25.0.0
+  - libparquet=25.0.0
+  - libcurl=8.23.0
+  - libboost-devel=1.91.0
+  - openssl=3.6.5
+  - zstd=1.5.7
+  - xxhash=0.8.3
+  - libabseil=20260526.0
+  - libprotobuf=7.35.1
+  - spdlog=1.17.0
+  - fmt=12.1.0
+  - cli11=2.7.2
+  - prometheus-cpp=1.3.0
+  - zlib=1.3.2
+  - nlohmann_json=3.12
+  - mimalloc=3.4.1
+  - gtest=1.17.0
+  - benchmark=1.9.5
+  - rapidcheck=2023.4.13
+  - libpq=16.15
+  - python=3.13.16
+  - pytest=9.1.1
+  - pytest-xdist=3.8
+  - pytest-timeout=2.4
+  - psycopg=3.2.3
+  - sqlalchemy=2
+  - boto3=1.43.107
+  - matplotlib-base=3.11
+  - ruff=0.16.9
+  - mypy=1.20.0
+  - minio-server=2025.01.20.14.49.07

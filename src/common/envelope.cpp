@@ -1,0 +1,53 @@
+#include "common/envelope.h"
+
+#include <google/protobuf/message_lite.h>
+
+#include "common/assertion.h"
+#include "common/byte_order.h"
+#include "common/checksum.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMagicSize = 4;
+constexpr std::size_t kHeaderSize = kMagicSize + sizeof(std::uint16_t);
+constexpr std::size_t kTrailerSize = sizeof(std::uint64_t);
+
+}  // namespace
+
+std::string encode_envelope(const StoredFormat& format,
+                            const google::protobuf::MessageLite& message) {
+  FENCELINE_ASSERT(format.magic.size() == kMagicSize);
+  std::string bytes(format.magic);
+  append_big_endian(bytes, format.version);
+  FENCELINE_ASSERT(message.AppendToString(&bytes));
+  append_big_endian(bytes, compute_checksum(bytes).value);
+  return bytes;
+}
+
+Status decode_envelope(const StoredFormat& format, std::string_view bytes,
+                       google::protobuf::MessageLite& message) {
+  if (bytes.size() < kHeaderSize + kTrailerSize || !bytes.starts_with(format.magic)) {
+    return make_error(ErrorCode::kCorruptData, "{} of size={} lacks the header \"{}\"", format.name,
+                      bytes.size(), format.magic);
+  }
+  const std::string_view content = bytes.substr(0, bytes.size() - kTrailerSize);
+  if (compute_checksum(content).value != load_big_endian<std::uint64_t>(&bytes[content.size()])) {
+    return make_error(ErrorCode::kCorruptData, "{} of size={} does not match its checksum",
+                      format.name, bytes.size());
+  }
+  const auto version = load_big_endian<std::uint16_t>(&bytes[kMagicSize]);
+  if (version != format.version) {
+    return make_error(ErrorCode::kUnsupportedFormatVersion,
+                      "{} has format_version={}, but this release reads format_version={}; upgrade "
+                      "the server",
+                      format.name, version, format.version);
+  }
+  if (!message.ParseFromString(content.substr(kHeaderSize))) {
+    return make_error(ErrorCode::kCorruptData, "{} of size={} has a malformed body", format.name,
+                      bytes.size());
+  }
+  return {};
+}
+
+}  // namespace fenceline

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace google::protobuf {
+class MessageLite;
+}
+
+namespace fenceline {
+
+/// The identity of one stored format.
+struct StoredFormat {
+  /// Four characters that begin each object of this format.
+  std::string_view magic;
+  /// Appears in error messages, such as "partition manifest".
+  std::string_view name;
+  std::uint16_t version = 1;
+};
+
+/// Returns magic, format version, `message` and a checksum of those. Deterministic.
+std::string encode_envelope(const StoredFormat& format,
+                            const google::protobuf::MessageLite& message);
+
+/// Errors: kUnsupportedFormatVersion if `bytes` has another version of `format`;
+/// kCorruptData for any other mismatch.
+[[nodiscard]] Status decode_envelope(const StoredFormat& format, std::string_view bytes,
+                                     google::protobuf::MessageLite& message);
+
+}  // namespace fenceline

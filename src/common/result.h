@@ -1,0 +1,60 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <expected>
+#include <string>
+#include <utility>
+
+#include "common/error_code.h"
+
+namespace fenceline {
+
+struct Error {
+  ErrorCode code = ErrorCode::kInternal;
+  /// Names the operation, the values and, where there is one, the recovery action.
+  std::string message;
+  /// Optional second line, such as the conflicting key or the COPY line.
+  std::string detail;
+  /// One-based character index in the statement text, or 0.
+  std::uint32_t position = 0;
+};
+
+template <typename T>
+using Result = std::expected<T, Error>;
+using Status = Result<void>;
+
+template <typename... Arguments>
+[[nodiscard]] std::unexpected<Error> make_error(ErrorCode code,
+                                                fmt::format_string<Arguments...> format,
+                                                Arguments&&... arguments) {
+  return std::unexpected(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+
+}  // namespace fenceline
+
+#define FENCELINE_CONCATENATE_TOKENS(left, right) left##right
+#define FENCELINE_CONCATENATE(left, right) FENCELINE_CONCATENATE_TOKENS(left, right)
+
+#define FENCELINE_CHECK_RESULT(return_keyword, ...)                          \
+  do {                                                                       \
+    if (auto checked_result = (__VA_ARGS__); !checked_result) [[unlikely]] { \
+      return_keyword std::unexpected(std::move(checked_result).error());     \
+    }                                                                        \
+  } while (false)
+
+#define FENCELINE_ASSIGN_RESULT(return_keyword, result, target, ...) \
+  auto result = (__VA_ARGS__);                                       \
+  if (!result) [[unlikely]] {                                        \
+    return_keyword std::unexpected(std::move(result).error());       \
+  }                                                                  \
+  target = *std::move(result)
+
+/// Propagate the error of a `Result`. The CO_ forms are for coroutines.
+#define RETURN_IF_ERROR(...) FENCELINE_CHECK_RESULT(return, __VA_ARGS__)
+#define CO_RETURN_IF_ERROR(...) FENCELINE_CHECK_RESULT(co_return, __VA_ARGS__)
+#define ASSIGN_OR_RETURN(target, ...) \
+  FENCELINE_ASSIGN_RESULT(return, FENCELINE_CONCATENATE(result_, __LINE__), target, __VA_ARGS__)
+#define CO_ASSIGN_OR_RETURN(target, ...) \
+  FENCELINE_ASSIGN_RESULT(co_return, FENCELINE_CONCATENATE(result_, __LINE__), target, __VA_ARGS__)

@@ -1,0 +1,55 @@
+#include "common/runtime.h"
+
+#include <pthread.h>
+#include <sys/resource.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+
+namespace fenceline {
+namespace {
+
+constexpr int kComputeNiceness = 10;
+
+}  // namespace
+
+EventLoop::EventLoop(const std::string& name, std::size_t thread_count, int niceness)
+    : context_(std::make_unique<asio::io_context>(static_cast<int>(thread_count))) {
+  for (std::size_t i = 0; i < thread_count; ++i) {
+    threads_.emplace_back([this, name, niceness] {
+      pthread_setname_np(pthread_self(), name.c_str());
+      // Linux applies this to the calling thread only.
+      if (niceness != 0) setpriority(PRIO_PROCESS, 0, niceness);
+      const auto work_guard = asio::make_work_guard(*context_);
+      context_->run();
+    });
+  }
+}
+
+EventLoop::~EventLoop() { stop(); }
+
+Executor EventLoop::get_executor() const { return context_->get_executor(); }
+
+void EventLoop::stop() {
+  context_->stop();
+  threads_.clear();
+}
+
+Runtime::Runtime(std::size_t io_thread_count, std::size_t compute_thread_count)
+    : compute_thread_count_(compute_thread_count),
+      compute_loop_("compute", compute_thread_count, kComputeNiceness) {
+  for (std::size_t i = 0; i < io_thread_count; ++i) {
+    io_loops_.push_back(std::make_unique<EventLoop>("io"));
+  }
+}
+
+Runtime::~Runtime() { stop(); }
+
+Executor Runtime::get_io_executor() { return get_io_executor(next_io_index_++ % io_loops_.size()); }
+
+void Runtime::stop() {
+  for (const auto& loop : io_loops_) loop->stop();
+  compute_loop_.stop();
+}
+
+}  // namespace fenceline

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/result.h"
+#include "common/task.h"
+
+namespace fenceline {
+
+/// The share of the store's request limit that a request uses, in decreasing priority.
+enum class RequestClass : std::uint8_t {
+  kLog,         ///< Log slots, the lease and the checkpoint pointer
+  kUpload,      ///< Objects that a transaction writes
+  kMetadata,    ///< Table versions, map pages and manifests that a statement needs
+  kLookup,      ///< Row groups and index pages of a selective statement
+  kScan,        ///< Reports and exports
+  kCollection,  ///< Garbage collection and compaction
+  kPrefetch,
+};
+
+struct RequestOptions {
+  RequestClass request_class = RequestClass::kLookup;
+  Deadline deadline = kNoDeadline;
+  /// False limits the call to one attempt, for a caller that has its own retry rule.
+  bool may_retry = true;
+};
+
+struct ByteRange {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+
+using EntityTag = std::string;
+
+struct ObjectContent {
+  SharedBytes bytes;
+  EntityTag entity_tag;
+};
+
+/// Read-only object store access. Keys are relative to the database prefix. Thread-safe.
+///
+/// Errors: kNotFound only if the store reported that the key is absent. kThrottled, kTimeout,
+/// kUnavailable and kAccessDenied say nothing about the key.
+class ObjectReader {
+ public:
+  virtual ~ObjectReader() = default;
+
+  virtual Task<Result<ObjectContent>> read_object(std::string key, RequestOptions options) = 0;
+
+  /// Returns exactly `range.length` bytes. Errors: kOutOfRange if `range` exceeds the object.
+  virtual Task<Result<SharedBytes>> read_range(std::string key, ByteRange range,
+                                               RequestOptions options) = 0;
+};
+
+struct WriteCondition {
+  /// `If-None-Match: *`
+  bool must_be_absent = false;
+  /// `If-Match`
+  std::optional<EntityTag> expected_entity_tag;
+};
+
+struct ListedObject {
+  std::string key;
+  std::uint64_t size = 0;
+};
+
+struct ListPage {
+  std::vector<ListedObject> objects;
+  /// Absent on the last page.
+  std::optional<std::string> continuation_token;
+};
+
+/// The operations that only a candidate may use. Thread-safe.
+class ObjectWriter {
+ public:
+  virtual ~ObjectWriter() = default;
+
+  /// A conditional write is never retried here. After any error, kPreconditionFailed included, the
+  /// write may have taken effect or may do so later.
+  virtual Task<Result<EntityTag>> write_object(std::string key, SharedBytes bytes,
+                                               WriteCondition condition,
+                                               RequestOptions options) = 0;
+
+  /// Takes any number of keys. Returns those that were not deleted; an absent key counts as
+  /// deleted.
+  virtual Task<Result<std::vector<std::string>>> delete_objects(std::vector<std::string> keys,
+                                                                RequestOptions options) = 0;
+
+  /// May omit recent objects and include deleted ones. `continuation_token` is empty at first.
+  virtual Task<Result<ListPage>> list_objects(std::string prefix, std::string continuation_token,
+                                              RequestOptions options) = 0;
+};
+
+}  // namespace fenceline

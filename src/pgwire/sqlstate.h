@@ -1,0 +1,11 @@
+#pragma once
+
+#include <string_view>
+
+#include "common/error_code.h"
+
+namespace fenceline {
+
+std::string_view get_sqlstate(ErrorCode code);
+
+}  // namespace fenceline

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/network_address.h"
+#include "common/task.h"
+#include "log/table_change.h"
+
+namespace fenceline {
+
+enum class ServerRole : std::uint8_t { kReplica, kStandby, kPrimary };
+
+struct ReplicaStatus {
+  std::string name;
+  NetworkAddress peer_address;
+  ServerRole role = ServerRole::kReplica;
+  Lsn replay_lsn;
+  Lsn oldest_pinned_lsn;
+  /// The age of the oldest commit that it has not replayed.
+  Duration lag{};
+};
+
+struct PendingChange {
+  TransactionId transaction;
+  std::vector<TableChange> changes;
+};
+
+/// What SQL sessions and monitoring observe of replication. Thread-safe.
+class ReplicationStatus {
+ public:
+  virtual ~ReplicationStatus() = default;
+
+  /// kPrimary only while the lease is valid. Cheap enough for each statement.
+  virtual ServerRole get_role() const = 0;
+
+  /// Returns a position at or after every commit acknowledged before the call.
+  virtual Task<Result<Lsn>> fetch_latest_lsn(Deadline deadline) = 0;
+
+  /// The servers that follow the primary, as last reported.
+  virtual std::vector<ReplicaStatus> get_replicas() const = 0;
+  virtual std::vector<PendingChange> get_pending_changes() const = 0;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,1 @@
+fenceline_add_library(schema PUBLIC fenceline_common)

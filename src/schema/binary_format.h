@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+#include "schema/column_vector.h"
+
+/// PostgreSQL's binary format of each type, without the length prefix.
+namespace fenceline {
+
+/// The value must not be NULL.
+void append_binary(std::string& output, const DataType& type, const ColumnVector& column,
+                   std::size_t row);
+
+/// Appends the value of `bytes` to `column`, or changes nothing.
+[[nodiscard]] Status append_parsed_binary(ColumnVector& column, const DataType& type,
+                                          std::string_view bytes);
+[[nodiscard]] Result<Value> parse_binary(const DataType& type, std::string_view bytes);
+
+}  // namespace fenceline

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace fenceline {
+
+/// Each value is PostgreSQL's type OID.
+enum class TypeId : std::uint16_t {
+  // Types that a column can have.
+  kBoolean = 16,        ///< Integer 0 or 1
+  kBytea = 17,          ///< Bytes
+  kBigint = 20,         ///< Integer
+  kSmallint = 21,       ///< Integer
+  kInteger = 23,        ///< Integer
+  kText = 25,           ///< Bytes, UTF-8
+  kReal = 700,          ///< Double that a float represents exactly
+  kDouble = 701,        ///< Double
+  kVarchar = 1043,      ///< Bytes, UTF-8
+  kDate = 1082,         ///< Integer, days since 1970-01-01
+  kTimestamp = 1114,    ///< Integer, microseconds since 1970-01-01
+  kTimestampTz = 1184,  ///< Integer, microseconds since 1970-01-01 UTC
+  kNumeric = 1700,      ///< See `DataType::precision`
+  kUuid = 2950,         ///< Bytes, 16 in network order
+  // Types of parameters and results only.
+  kChar = 18,        ///< Bytes; PostgreSQL's one-byte "char"
+  kName = 19,        ///< Bytes
+  kOid = 26,         ///< Integer
+  kJson = 114,       ///< Bytes
+  kUnknown = 705,    ///< Bytes; the text of a literal whose type is not yet inferred
+  kBpchar = 1042,    ///< Bytes
+  kTime = 1083,      ///< Integer, microseconds since midnight
+  kInterval = 1186,  ///< Wide integer; see `Interval`
+};
+
+/// How values are held in memory. Follows the order of the alternatives of `Value`.
+enum class PhysicalType : std::uint8_t { kInteger = 1, kWideInteger, kDouble, kBytes };
+
+inline constexpr int kMaxIntegerPrecision = 18;
+inline constexpr int kMaxNumericPrecision = 38;
+
+struct DataType {
+  TypeId id = TypeId::kUnknown;
+  /// numeric(p,s) holds the value times 10^s: an integer up to p = 18, a wide integer up to 38.
+  /// Precision 0 is PostgreSQL's unconstrained numeric, which no column can have. It is held as
+  /// bytes in PostgreSQL's output text, which carries the scale of each value.
+  std::uint8_t precision = 0;
+  std::uint8_t scale = 0;
+  /// A one-dimensional array, which no column can have. Held as bytes in PostgreSQL's array text.
+  bool is_array = false;
+  /// The n of varchar(n), or 0 without a limit.
+  std::uint32_t max_length = 0;
+
+  PhysicalType get_physical_type() const;
+  friend bool operator==(const DataType&, const DataType&) = default;
+};
+
+/// A row of PostgreSQL's `pg_type`.
+struct TypeDescription {
+  TypeId id;
+  std::uint32_t array_oid;
+  std::string_view internal_name;  ///< Such as "int8"
+  std::string_view sql_name;       ///< Such as "bigint"
+  std::int16_t size;               ///< Negative for a variable size
+};
+
+std::span<const TypeDescription> get_type_descriptions();
+const TypeDescription& describe_type(TypeId id);
+
+std::uint32_t get_type_oid(const DataType& type);
+/// PostgreSQL's `atttypmod`, or -1.
+std::int32_t get_type_modifier(const DataType& type);
+std::optional<DataType> find_type_by_oid(std::uint32_t oid);
+bool is_column_type(const DataType& type);
+
+/// Such as "numeric(18,4)"; also makes the type printable with fmt.
+std::string format_as(const DataType& type);
+
+}  // namespace fenceline

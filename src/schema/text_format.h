@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+#include "schema/column_vector.h"
+
+/// PostgreSQL's input and output text of each type, with DateStyle ISO.
+namespace fenceline {
+
+/// The session settings that affect the text of a value.
+struct FormatOptions {
+  absl::TimeZone time_zone = absl::UTCTimeZone();
+};
+
+/// The value must not be NULL.
+void append_text(std::string& output, const DataType& type, const ColumnVector& column,
+                 std::size_t row, const FormatOptions& options);
+std::string format_text(const DataType& type, const Value& value, const FormatOptions& options);
+
+/// Appends the value of `text` to `column`, or changes nothing. Rounds a numeric to its scale.
+/// Errors have PostgreSQL's codes. A date whose field order is ambiguous is an error.
+[[nodiscard]] Status append_parsed_text(ColumnVector& column, const DataType& type,
+                                        std::string_view text, const FormatOptions& options);
+[[nodiscard]] Result<Value> parse_text(const DataType& type, std::string_view text,
+                                       const FormatOptions& options);
+
+/// Errors: kCharacterNotInRepertoire if `text` is not UTF-8 or contains a zero byte.
+[[nodiscard]] Status validate_text(std::string_view text);
+
+}  // namespace fenceline

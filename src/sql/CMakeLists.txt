@@ -1,0 +1,7 @@
+# Each part depends only on earlier ones.
+foreach(directory query dialect ddl copy engine lookup session)
+  file(GLOB part CONFIGURE_DEPENDS "${directory}/CMakeLists.txt")
+  if(part)
+    add_subdirectory(${directory})
+  endif()
+endforeach()
