@@ -19,6 +19,7 @@ dependencies:
   - libcurl=8.23.0
   - libboost-devel=1.91.0
   - openssl=3.6.5
+  - icu=78
   - zstd=1.5.7
   - xxhash=0.8.3
   - libabseil=20260526.0

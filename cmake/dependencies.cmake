@@ -22,6 +22,7 @@ function(fenceline_import_library name)
 endfunction()
 
 fenceline_import_library(duckdb)
+fenceline_import_library(icuuc)
 fenceline_import_library(pq)
 fenceline_import_library(xxhash)
 fenceline_import_library(zstd)

@@ -1,0 +1,207 @@
+#include "schema/binary_format.h"
+
+#include <algorithm>
+#include <bit>
+#include <limits>
+
+#include "common/assertion.h"
+#include "common/byte_order.h"
+#include "schema/array_text.h"
+#include "schema/datetime_text.h"
+#include "schema/number_text.h"
+#include "schema/numeric_binary.h"
+#include "schema/text_format.h"
+
+namespace fenceline {
+namespace {
+
+using enum TypeId;
+
+/// PostgreSQL counts from 2000-01-01.
+constexpr std::int64_t kEpochOffsetDays = 10'957;
+constexpr std::int64_t kEpochOffsetMicroseconds = kEpochOffsetDays * kMicrosecondsPerDay;
+
+/// On the wire, the extreme values of `Wire` are the infinities.
+template <typename Wire>
+void append_datetime(std::string& output, std::int64_t value, std::int64_t epoch_offset) {
+  using Limits = std::numeric_limits<Wire>;
+  append_big_endian(output, value >= Limits::max()    ? Limits::max()
+                            : value <= -Limits::max() ? Limits::min()
+                                                      : static_cast<Wire>(value - epoch_offset));
+}
+
+template <typename Wire>
+Result<Value> parse_datetime_binary(std::string_view bytes, std::int64_t epoch_offset,
+                                    std::int64_t minimum, std::int64_t limit) {
+  using Limits = std::numeric_limits<Wire>;
+  const std::int64_t value = load_big_endian<Wire>(bytes.data());
+  if (value == Limits::max()) return value;
+  if (value == Limits::min()) return value + 1;
+  if (value < minimum - epoch_offset || value >= limit - epoch_offset) {
+    return make_error(ErrorCode::kDatetimeFieldOverflow, "date/time value={} is out of range",
+                      value);
+  }
+  return value + epoch_offset;
+}
+
+std::unexpected<Error> make_binary_error(const DataType& type, std::string_view bytes) {
+  return make_error(ErrorCode::kInvalidBinaryRepresentation,
+                    "incorrect binary data format for type {}: size={}", type, bytes.size());
+}
+
+void append_array(std::string& output, DataType type, std::string_view text) {
+  type.is_array = false;
+  const Result<std::vector<ArrayElement>> elements = split_array_text(text);
+  FENCELINE_ASSERT(elements.has_value());
+  append_big_endian<std::int32_t>(output, elements->empty() ? 0 : 1);
+  append_big_endian<std::int32_t>(output, std::ranges::contains(*elements, ArrayElement()) ? 1 : 0);
+  append_big_endian(output, get_type_oid(type));
+  if (elements->empty()) return;
+  append_big_endian(output, static_cast<std::int32_t>(elements->size()));
+  append_big_endian<std::int32_t>(output, 1);
+  for (const ArrayElement& element : *elements) {
+    std::string bytes;
+    if (element) {
+      ColumnVector column(type.get_physical_type());
+      FENCELINE_ASSERT(append_parsed_text(column, type, *element, {}).has_value());
+      append_binary(bytes, type, column, 0);
+    }
+    append_big_endian(output, element ? static_cast<std::int32_t>(bytes.size()) : -1);
+    output += bytes;
+  }
+}
+
+Result<Value> parse_array(const DataType& type, std::string_view bytes) {
+  DataType element_type = type;
+  element_type.is_array = false;
+  std::string_view rest = bytes;
+  bool is_truncated = false;
+  const auto consume_word = [&]() -> std::int32_t {
+    is_truncated |= rest.size() < sizeof(std::int32_t);
+    if (is_truncated) return 0;
+    const auto word = load_big_endian<std::int32_t>(rest.data());
+    rest.remove_prefix(sizeof(word));
+    return word;
+  };
+  const std::int32_t dimension_count = consume_word();
+  consume_word();  // Whether any element is NULL.
+  const auto element_oid = static_cast<std::uint32_t>(consume_word());
+  const std::int32_t element_count = dimension_count == 1 ? consume_word() : 0;
+  if (dimension_count > 1 || (dimension_count == 1 && consume_word() != 1 && !is_truncated)) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "only one-dimensional arrays with lower bound 1 are supported");
+  }
+  std::vector<ArrayElement> elements;
+  for (std::int32_t index = 0; index < element_count && !is_truncated; ++index) {
+    const std::int32_t size = consume_word();
+    ArrayElement& element = elements.emplace_back();
+    if (size == -1) continue;
+    if (is_truncated || size < 0 || size > std::ssize(rest)) return make_binary_error(type, bytes);
+    const std::string_view element_bytes = rest.substr(0, static_cast<std::size_t>(size));
+    ASSIGN_OR_RETURN(const Value value, parse_binary(element_type, element_bytes));
+    element = format_text(element_type, value, {});
+    rest.remove_prefix(element_bytes.size());
+  }
+  if (is_truncated || !rest.empty() || element_oid != get_type_oid(element_type)) {
+    return make_binary_error(type, bytes);
+  }
+  return join_array_text(elements);
+}
+
+}  // namespace
+
+void append_binary(std::string& output, const DataType& type, const ColumnVector& column,
+                   std::size_t row) {
+  if (type.is_array) return append_array(output, type, column.get_bytes(row));
+  switch (type.id) {
+    case kBoolean:
+      return output.push_back(static_cast<char>(column.integers[row]));
+    case kSmallint:
+      return append_big_endian(output, static_cast<std::int16_t>(column.integers[row]));
+    case kInteger:
+    case kOid:
+      return append_big_endian(output, static_cast<std::int32_t>(column.integers[row]));
+    case kBigint:
+    case kTime:
+      return append_big_endian(output, column.integers[row]);
+    case kReal:
+      return append_big_endian(
+          output, std::bit_cast<std::uint32_t>(static_cast<float>(column.doubles[row])));
+    case kDouble:
+      return append_big_endian(output, std::bit_cast<std::uint64_t>(column.doubles[row]));
+    case kNumeric: {
+      std::string text;
+      append_text(text, type, column, row, {});
+      return append_numeric_binary(output, text);
+    }
+    case kDate:
+      return append_datetime<std::int32_t>(output, column.integers[row], kEpochOffsetDays);
+    case kTimestamp:
+    case kTimestampTz:
+      return append_datetime<std::int64_t>(output, column.integers[row], kEpochOffsetMicroseconds);
+    case kInterval: {
+      const auto interval = std::bit_cast<Interval>(column.wide_integers[row]);
+      append_big_endian(output, interval.microseconds);
+      append_big_endian(output, interval.days);
+      return append_big_endian(output, interval.months);
+    }
+    default:
+      output.append(column.get_bytes(row));
+  }
+}
+
+Status append_parsed_binary(ColumnVector& column, const DataType& type, std::string_view bytes) {
+  return parse_binary(type, bytes).transform([&](const Value& value) {
+    column.append_value(value);
+  });
+}
+
+Result<Value> parse_binary(const DataType& type, std::string_view bytes) {
+  if (type.is_array) return parse_array(type, bytes);
+  const std::int16_t size = describe_type(type.id).size;
+  if (size > 0 && type.id != kName && size != std::ssize(bytes)) {
+    return make_binary_error(type, bytes);
+  }
+  const char* data = bytes.data();
+  switch (type.id) {
+    case kBoolean:
+      return std::int64_t{data[0] != 0};
+    case kSmallint:
+      return std::int64_t{load_big_endian<std::int16_t>(data)};
+    case kInteger:
+      return std::int64_t{load_big_endian<std::int32_t>(data)};
+    case kOid:
+      return std::int64_t{load_big_endian<std::uint32_t>(data)};
+    case kBigint:
+      return load_big_endian<std::int64_t>(data);
+    case kReal:
+      return double{std::bit_cast<float>(load_big_endian<std::uint32_t>(data))};
+    case kDouble:
+      return std::bit_cast<double>(load_big_endian<std::uint64_t>(data));
+    case kNumeric:
+      return parse_numeric_binary(bytes).and_then(
+          [&](const std::string& text) { return parse_text(type, text, {}); });
+    case kDate:
+      return parse_datetime_binary<std::int32_t>(bytes, kEpochOffsetDays, kMinimumDate, kDateLimit);
+    case kTimestamp:
+    case kTimestampTz:
+      return parse_datetime_binary<std::int64_t>(bytes, kEpochOffsetMicroseconds, kMinimumTimestamp,
+                                                 kTimestampLimit);
+    case kTime: {
+      const auto time = load_big_endian<std::int64_t>(data);
+      if (time < 0 || time > kMicrosecondsPerDay) return make_binary_error(type, bytes);
+      return time;
+    }
+    case kInterval:
+      return std::bit_cast<Int128>(Interval{load_big_endian<std::int32_t>(data + 12),
+                                            load_big_endian<std::int32_t>(data + 8),
+                                            load_big_endian<std::int64_t>(data)});
+    case kBytea:
+    case kUuid:
+      return std::string(bytes);
+    default:
+      return parse_text(type, bytes, {});
+  }
+}
+
+}  // namespace fenceline

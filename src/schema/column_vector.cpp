@@ -1,0 +1,129 @@
+#include "schema/column_vector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/assertion.h"
+
+namespace fenceline {
+namespace {
+
+/// Calls `function` with the member pointer of the vector that holds values of `type`.
+template <typename Function>
+void visit_fixed_width_member(PhysicalType type, Function function) {
+  if (type == PhysicalType::kInteger) return function(&ColumnVector::integers);
+  if (type == PhysicalType::kWideInteger) return function(&ColumnVector::wide_integers);
+  function(&ColumnVector::doubles);
+}
+
+template <typename Container>
+std::size_t get_allocated_size(const Container& container) {
+  return container.capacity() * sizeof(typename Container::value_type);
+}
+
+}  // namespace
+
+std::size_t ColumnVector::size() const {
+  if (physical_type == PhysicalType::kBytes) return offsets.size() - 1;
+  return integers.size() + wide_integers.size() + doubles.size();
+}
+
+std::size_t ColumnVector::get_memory_size() const {
+  return sizeof(ColumnVector) + get_allocated_size(integers) + get_allocated_size(wide_integers) +
+         get_allocated_size(doubles) + get_allocated_size(offsets) + get_allocated_size(bytes) +
+         get_allocated_size(null_flags);
+}
+
+void ColumnVector::reserve(std::size_t row_count) {
+  if (physical_type == PhysicalType::kBytes) return offsets.reserve(row_count + 1);
+  visit_fixed_width_member(physical_type, [&](auto values) { (this->*values).reserve(row_count); });
+}
+
+Value ColumnVector::get_value(std::size_t row) const {
+  if (is_null(row)) return Null();
+  if (physical_type == PhysicalType::kBytes) return std::string(get_bytes(row));
+  Value value;
+  visit_fixed_width_member(physical_type, [&](auto values) { value = (this->*values)[row]; });
+  return value;
+}
+
+void ColumnVector::append_null() {
+  null_flags.resize(size());
+  null_flags.push_back(1);
+  if (physical_type == PhysicalType::kBytes) return append_bytes("");
+  visit_fixed_width_member(physical_type, [&](auto values) { (this->*values).emplace_back(); });
+}
+
+void ColumnVector::append_value(const Value& value) {
+  if (fenceline::is_null(value)) return append_null();
+  FENCELINE_ASSERT(value.index() == std::to_underlying(physical_type));
+  if (physical_type == PhysicalType::kBytes) return append_bytes(std::get<std::string>(value));
+  visit_fixed_width_member(physical_type, [&]<typename T>(std::vector<T> ColumnVector::* values) {
+    (this->*values).push_back(std::get<T>(value));
+  });
+}
+
+void ColumnVector::append_range(const ColumnVector& source, std::size_t offset,
+                                std::size_t row_count) {
+  FENCELINE_ASSERT(source.physical_type == physical_type && offset + row_count <= source.size());
+  const std::size_t end = offset + row_count;
+  if (offset < source.null_flags.size()) {
+    null_flags.resize(size());
+    null_flags.insert(null_flags.end(), source.null_flags.data() + offset,
+                      source.null_flags.data() + std::min(end, source.null_flags.size()));
+  }
+  if (physical_type == PhysicalType::kBytes) {
+    const auto shift = static_cast<std::uint32_t>(bytes.size()) - source.offsets[offset];
+    bytes.append(source.bytes, source.offsets[offset],
+                 source.offsets[end] - source.offsets[offset]);
+    for (std::size_t row = offset; row < end; ++row) {
+      offsets.push_back(source.offsets[row + 1] + shift);
+    }
+    return;
+  }
+  visit_fixed_width_member(physical_type, [&](auto values) {
+    const auto* first = (source.*values).data();
+    (this->*values).insert((this->*values).end(), first + offset, first + end);
+  });
+}
+
+void ColumnVector::append_rows(const ColumnVector& source, std::span<const std::uint32_t> rows) {
+  FENCELINE_ASSERT(source.physical_type == physical_type);
+  const std::size_t old_size = size();
+  if (!source.null_flags.empty()) {
+    null_flags.resize(old_size);
+    for (const std::uint32_t row : rows) null_flags.push_back(source.is_null(row) ? 1 : 0);
+  }
+  if (physical_type == PhysicalType::kBytes) {
+    for (const std::uint32_t row : rows) append_bytes(source.get_bytes(row));
+    return;
+  }
+  visit_fixed_width_member(physical_type, [&](auto values) {
+    (this->*values).resize(old_size + rows.size());
+    std::ranges::transform(rows, (this->*values).data() + old_size,
+                           [&](std::uint32_t row) { return (source.*values)[row]; });
+  });
+}
+
+RowBatch make_row_batch(std::vector<ColumnVector> columns) {
+  FENCELINE_ASSERT(!columns.empty());
+  RowBatch batch{.row_count = columns.front().size()};
+  batch.columns.reserve(columns.size());
+  for (ColumnVector& column : columns) {
+    FENCELINE_ASSERT(column.size() == batch.row_count);
+    batch.columns.push_back(std::make_shared<const ColumnVector>(std::move(column)));
+  }
+  return batch;
+}
+
+RowBatch make_row_batch(std::span<const DataType> types, std::span<const std::vector<Value>> rows) {
+  RowBatch batch{.row_count = rows.size()};
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    ColumnVector column(types[index].get_physical_type());
+    for (const std::vector<Value>& row : rows) column.append_value(row[index]);
+    batch.columns.push_back(std::make_shared<const ColumnVector>(std::move(column)));
+  }
+  return batch;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,274 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <optional>
+
+#include "schema/datetime_text.h"
+#include "schema/time_zone.h"
+#include "schema/value.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::array<std::string_view, 12> kMonthNames = {
+    "january", "february", "march",     "april",   "may",      "june",
+    "july",    "august",   "september", "october", "november", "december"};
+
+/// A number, or a month name if `digit_count` is 0.
+struct DateField {
+  std::int64_t value = 0;
+  std::size_t digit_count = 0;
+};
+
+struct DateTimeFields {
+  std::int64_t year = 1970;
+  std::int64_t month = 1;
+  std::int64_t day = 1;
+  std::int64_t hour = 0;
+  std::int64_t minute = 0;
+  std::int64_t second = 0;
+  std::int64_t microsecond = 0;
+  bool is_before_common_era = false;
+  std::optional<std::int64_t> utc_offset_seconds;
+  std::optional<absl::TimeZone> time_zone;
+};
+
+/// Reads `[date] [time] [AM|PM] [zone] [BC|AD]`.
+class DateTimeParser {
+ public:
+  DateTimeParser(TypeId type, std::string_view text)
+      : type_(type), text_(text), rest_(absl::StripAsciiWhitespace(text)) {}
+
+  Result<DateTimeFields> parse_fields() {
+    const bool starts_with_time = rest_.substr(0, 3).contains(':');
+    if (type_ != TypeId::kTime || !starts_with_time) RETURN_IF_ERROR(parse_date());
+    if (!absl::ConsumePrefix(&rest_, "T") && !absl::ConsumePrefix(&rest_, "t"))
+      skip_separators(" ,");
+    if (starts_with_digit()) {
+      RETURN_IF_ERROR(parse_time());
+    } else if (type_ == TypeId::kTime) {
+      return make_syntax_error();
+    }
+    for (skip_separators(" "); !rest_.empty(); skip_separators(" "))
+      RETURN_IF_ERROR(parse_suffix());
+    return fields_;
+  }
+
+  std::unexpected<Error> make_range_error() const {
+    return make_error(ErrorCode::kDatetimeFieldOverflow,
+                      "date/time field value out of range: \"{}\"", text_);
+  }
+
+ private:
+  std::unexpected<Error> make_syntax_error() const {
+    return make_error(ErrorCode::kInvalidDatetimeFormat, "invalid input syntax for type {}: \"{}\"",
+                      DataType{type_}, text_);
+  }
+
+  bool starts_with_digit() const { return !rest_.empty() && rest_[0] >= '0' && rest_[0] <= '9'; }
+
+  void skip_separators(std::string_view separators) {
+    while (!rest_.empty() && separators.contains(rest_[0])) rest_.remove_prefix(1);
+  }
+
+  DateField consume_number() {
+    constexpr std::int64_t kSaturatedValue = 9'999'999'999;
+    DateField field;
+    for (; starts_with_digit(); rest_.remove_prefix(1), ++field.digit_count) {
+      field.value = std::min(field.value * 10 + (rest_[0] - '0'), kSaturatedValue);
+    }
+    return field;
+  }
+
+  std::optional<DateField> consume_date_field() {
+    if (starts_with_digit()) return consume_number();
+    const std::string_view word = rest_.substr(0, rest_.find_first_of("-/., 0123456789"));
+    for (std::size_t index = 0; index < kMonthNames.size(); ++index) {
+      if (absl::EqualsIgnoreCase(word, kMonthNames[index]) ||
+          absl::EqualsIgnoreCase(word, kMonthNames[index].substr(0, 3)) ||
+          (index == 8 && absl::EqualsIgnoreCase(word, "sept"))) {
+        rest_.remove_prefix(word.size());
+        return DateField{static_cast<std::int64_t>(index + 1), 0};
+      }
+    }
+    return std::nullopt;
+  }
+
+  Status parse_date() {
+    std::array<DateField, 3> date;
+    for (DateField& field : date) {
+      const bool is_first = &field == date.data();
+      if (!is_first) skip_separators("-/., ");
+      const std::optional<DateField> next = consume_date_field();
+      if (!next) return make_syntax_error();
+      field = *next;
+      if (is_first && field.digit_count == 8) {
+        date = {{{field.value / 10000, 4}, {field.value / 100 % 100, 2}, {field.value % 100, 2}}};
+        break;
+      }
+    }
+    // Bring the fields into year, month, day order.
+    if (date[0].digit_count <= 2) {
+      const bool is_day_first = date[1].digit_count == 0;
+      const bool is_order_ambiguous = !is_day_first && date[0].digit_count != 0 &&
+                                      date[0].value != date[1].value &&
+                                      std::max(date[0].value, date[1].value) <= 12;
+      if (date[2].digit_count <= 2 || is_order_ambiguous) {
+        return make_error(ErrorCode::kInvalidDatetimeFormat,
+                          "date \"{}\" is ambiguous; write it as YYYY-MM-DD", text_);
+      }
+      date = {date[2], date[is_day_first ? 1 : 0], date[is_day_first ? 0 : 1]};
+    }
+    if (date[2].digit_count == 0) return make_syntax_error();
+    fields_.year = date[0].value;
+    fields_.month = date[1].value;
+    fields_.day = date[2].value;
+    return {};
+  }
+
+  Status parse_time() {
+    const DateField hour = consume_number();
+    if (hour.digit_count == 6) {
+      fields_.hour = hour.value / 10000;
+      fields_.minute = hour.value / 100 % 100;
+      fields_.second = hour.value % 100;
+    } else {
+      if (!absl::ConsumePrefix(&rest_, ":") || !starts_with_digit()) return make_syntax_error();
+      fields_.hour = hour.value;
+      fields_.minute = consume_number().value;
+      if (!absl::ConsumePrefix(&rest_, ":")) return {};
+      if (!starts_with_digit()) return make_syntax_error();
+      fields_.second = consume_number().value;
+    }
+    if (rest_.starts_with('.')) {
+      const std::string_view fraction = rest_.substr(0, rest_.find_first_not_of("0123456789", 1));
+      double seconds = 0;
+      std::from_chars(fraction.data(), fraction.data() + fraction.size(), seconds);
+      fields_.microsecond = std::llrint(seconds * kMicrosecondsPerSecond);
+      rest_.remove_prefix(fraction.size());
+    }
+    return {};
+  }
+
+  Status parse_utc_offset() {
+    const int sign = rest_[0] == '-' ? -1 : 1;
+    rest_.remove_prefix(1);
+    const DateField first = consume_number();
+    if (first.digit_count == 0) return make_syntax_error();
+    std::array<std::int64_t, 3> parts = {first.value, 0, 0};
+    if (first.digit_count > 2) parts = {first.value / 100, first.value % 100, 0};
+    for (std::size_t i = 1; i < parts.size() && absl::ConsumePrefix(&rest_, ":"); ++i) {
+      parts[i] = consume_number().value;
+    }
+    if (parts[0] > 15 || parts[1] > 59 || parts[2] > 59) return make_range_error();
+    fields_.utc_offset_seconds = sign * (parts[0] * 3600 + parts[1] * 60 + parts[2]);
+    return {};
+  }
+
+  Status parse_suffix() {
+    const bool has_zone = fields_.utc_offset_seconds || fields_.time_zone;
+    if (!has_zone && (rest_[0] == '+' || rest_[0] == '-')) return parse_utc_offset();
+    const std::string_view word = rest_.substr(0, rest_.find(' '));
+    rest_.remove_prefix(word.size());
+    const auto matches = [&](std::string_view name) { return absl::EqualsIgnoreCase(word, name); };
+    if (matches("am") || matches("pm")) {
+      if (fields_.hour > 12) return make_range_error();
+      fields_.hour = fields_.hour % 12 + (matches("pm") ? 12 : 0);
+    } else if (matches("bc") || matches("ad")) {
+      fields_.is_before_common_era = matches("bc");
+    } else if (has_zone) {
+      return make_syntax_error();
+    } else {
+      fields_.time_zone = find_time_zone_abbreviation(word);
+      if (!fields_.time_zone) fields_.time_zone = find_time_zone(word);
+      if (!fields_.time_zone) return make_syntax_error();
+    }
+    return {};
+  }
+
+  TypeId type_;
+  std::string_view text_;
+  std::string_view rest_;
+  DateTimeFields fields_;
+};
+
+std::optional<std::int64_t> get_days_since_epoch(const DateTimeFields& fields) {
+  if (fields.year == 0 || fields.month > 12 || fields.day > 31) return std::nullopt;
+  // See `get_civil_date` for the 400-year cycle.
+  const std::int64_t year = fields.is_before_common_era ? 1 - fields.year : fields.year;
+  const std::chrono::year_month_day date{std::chrono::year(static_cast<int>(year % 400)),
+                                         std::chrono::month(static_cast<unsigned>(fields.month)),
+                                         std::chrono::day(static_cast<unsigned>(fields.day))};
+  if (!date.ok()) return std::nullopt;
+  const std::int64_t days =
+      std::chrono::sys_days(date).time_since_epoch().count() + year / 400 * 146'097;
+  if (days < kMinimumDate || days >= kDateLimit) return std::nullopt;
+  return days;
+}
+
+std::optional<std::int64_t> get_time_of_day(const DateTimeFields& fields) {
+  if (fields.hour > 24 || fields.minute > 59 || fields.second > 60) return std::nullopt;
+  const std::int64_t time = fields.hour * kMicrosecondsPerHour +
+                            fields.minute * kMicrosecondsPerMinute +
+                            fields.second * kMicrosecondsPerSecond + fields.microsecond;
+  if (time > kMicrosecondsPerDay) return std::nullopt;
+  return time;
+}
+
+/// Returns nothing if `text` is no special value.
+std::optional<Result<std::int64_t>> parse_special_value(TypeId type, std::string_view text) {
+  if (type == TypeId::kTime || text.empty() || (text[0] >= '0' && text[0] <= '9')) {
+    return std::nullopt;
+  }
+  const std::string word = absl::AsciiStrToLower(absl::StripAsciiWhitespace(text));
+  const std::int64_t infinity = type == TypeId::kDate ? kInfiniteDate : kInfiniteTimestamp;
+  if (word == "infinity" || word == "+infinity") return infinity;
+  if (word == "-infinity") return -infinity;
+  if (word == "epoch") return 0;
+  if (word == "now" || word == "today" || word == "tomorrow" || word == "yesterday") {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "date/time value \"{}\" is not supported; use now() or current_date", text);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<std::int64_t> parse_datetime(TypeId type, std::string_view text,
+                                    const absl::TimeZone& time_zone) {
+  if (auto special = parse_special_value(type, text)) return *std::move(special);
+  DateTimeParser parser(type, text);
+  ASSIGN_OR_RETURN(const DateTimeFields fields, parser.parse_fields());
+  const std::optional<std::int64_t> days = get_days_since_epoch(fields);
+  const std::optional<std::int64_t> time = get_time_of_day(fields);
+  if (!days || !time) return parser.make_range_error();
+  if (type == TypeId::kDate) return *days;
+  if (type == TypeId::kTime) return *time;
+
+  if (*days > kTimestampLimit / kMicrosecondsPerDay) return parser.make_range_error();
+  std::int64_t timestamp = *days * kMicrosecondsPerDay + *time;
+  if (type == TypeId::kTimestampTz) {
+    timestamp = fields.utc_offset_seconds
+                    ? timestamp - *fields.utc_offset_seconds * kMicrosecondsPerSecond
+                    : convert_local_to_utc(timestamp, fields.time_zone.value_or(time_zone));
+  }
+  if (timestamp < kMinimumTimestamp || timestamp >= kTimestampLimit) {
+    return parser.make_range_error();
+  }
+  return timestamp;
+}
+
+std::int64_t convert_local_to_utc(std::int64_t microseconds, const absl::TimeZone& time_zone) {
+  if (time_zone == absl::UTCTimeZone()) return microseconds;
+  const absl::TimeZone::CivilInfo local =
+      absl::UTCTimeZone().At(absl::FromUnixMicros(microseconds));
+  const absl::TimeZone::TimeInfo readings = time_zone.At(local.cs);
+  return absl::ToUnixMicros(std::max(readings.pre, readings.post) + local.subsecond);
+}
+
+}  // namespace fenceline

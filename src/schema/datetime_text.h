@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+#include "schema/data_type.h"
+
+/// The text of dates, times and timestamps.
+namespace fenceline {
+
+inline constexpr std::int64_t kMicrosecondsPerSecond = 1'000'000;
+inline constexpr std::int64_t kMicrosecondsPerMinute = 60 * kMicrosecondsPerSecond;
+inline constexpr std::int64_t kMicrosecondsPerHour = 60 * kMicrosecondsPerMinute;
+inline constexpr std::int64_t kMicrosecondsPerDay = 24 * kMicrosecondsPerHour;
+
+/// Finite values lie in [minimum, limit): from PostgreSQL's first day in 4714 BC to its last date,
+/// and to the last year whose timestamps fit the representation.
+inline constexpr std::int64_t kMinimumDate = -2'440'588;
+inline constexpr std::int64_t kDateLimit = 2'145'042'906;
+inline constexpr std::int64_t kMinimumTimestamp = kMinimumDate * kMicrosecondsPerDay;
+inline constexpr std::int64_t kTimestampLimit = 106'751'982 * kMicrosecondsPerDay;
+
+void append_date_text(std::string& output, std::int64_t days);
+/// Appends HH:MM:SS and the significant fraction digits. The hours may exceed 24.
+void append_time_text(std::string& output, std::uint64_t microseconds);
+/// `time_zone` is null for a timestamp without time zone.
+void append_timestamp_text(std::string& output, std::int64_t microseconds,
+                           const absl::TimeZone* time_zone);
+
+/// `type` is kDate, kTime, kTimestamp or kTimestampTz. `time_zone` applies to a kTimestampTz whose
+/// text names none.
+[[nodiscard]] Result<std::int64_t> parse_datetime(TypeId type, std::string_view text,
+                                                  const absl::TimeZone& time_zone);
+
+/// Converts microseconds of wall clock time to UTC. A skipped or repeated time gives the later of
+/// its two readings, as in PostgreSQL.
+std::int64_t convert_local_to_utc(std::int64_t microseconds, const absl::TimeZone& time_zone);
+
+}  // namespace fenceline

@@ -1,0 +1,156 @@
+#include "schema/text_format.h"
+
+#include <absl/strings/ascii.h>
+
+#include <bit>
+
+#include "schema/array_text.h"
+#include "schema/datetime_text.h"
+#include "schema/interval_text.h"
+#include "schema/number_text.h"
+#include "schema/string_text.h"
+
+namespace fenceline {
+namespace {
+
+using enum TypeId;
+
+Result<std::int64_t> parse_boolean(std::string_view text) {
+  const std::string word = absl::AsciiStrToLower(absl::StripAsciiWhitespace(text));
+  const auto abbreviates = [&](std::string_view name) {
+    return !word.empty() && word != "o" && name.starts_with(word);
+  };
+  if (abbreviates("true") || abbreviates("yes") || abbreviates("on") || word == "1") return 1;
+  if (abbreviates("false") || abbreviates("no") || abbreviates("off") || word == "0") return 0;
+  return make_input_syntax_error(kBoolean, text);
+}
+
+Result<std::string> normalize_array_text(DataType type, std::string_view text,
+                                         const FormatOptions& options) {
+  type.is_array = false;
+  ASSIGN_OR_RETURN(std::vector<ArrayElement> elements, split_array_text(text));
+  for (ArrayElement& element : elements) {
+    if (!element) continue;
+    ASSIGN_OR_RETURN(const Value value, parse_text(type, *element, options));
+    element = format_text(type, value, options);
+  }
+  return join_array_text(elements);
+}
+
+/// Parses `text`, and passes the physical value to `consume`. Serves columns and single values.
+template <typename Consume>
+Status parse_and_consume(const DataType& type, std::string_view text, const FormatOptions& options,
+                         Consume consume) {
+  if (type.is_array) return normalize_array_text(type, text, options).transform(consume);
+  switch (type.id) {
+    case kBoolean:
+      return parse_boolean(text).transform(consume);
+    case kSmallint:
+    case kInteger:
+    case kBigint:
+    case kOid:
+      return parse_integer(type.id, text).transform(consume);
+    case kReal:
+    case kDouble:
+      return parse_float(type.id, text).transform(consume);
+    case kNumeric:
+      if (type.precision == 0) return normalize_numeric_text(text).transform(consume);
+      return parse_decimal(text, type.precision, type.scale).transform([&](Int128 value) {
+        if (type.precision > kMaxIntegerPrecision) return consume(value);
+        consume(static_cast<std::int64_t>(value));
+      });
+    case kDate:
+    case kTime:
+    case kTimestamp:
+    case kTimestampTz:
+      return parse_datetime(type.id, text, options.time_zone).transform(consume);
+    case kInterval:
+      return parse_interval(text).transform(
+          [&](const Interval& interval) { consume(std::bit_cast<Int128>(interval)); });
+    case kBytea:
+      return parse_bytea(text).transform(consume);
+    case kUuid:
+      return parse_uuid(text).transform(consume);
+    default:
+      return parse_string(type, text).transform(consume);
+  }
+}
+
+}  // namespace
+
+void append_text(std::string& output, const DataType& type, const ColumnVector& column,
+                 std::size_t row, const FormatOptions& options) {
+  switch (type.is_array ? kText : type.id) {
+    case kBoolean:
+      return output.push_back(column.integers[row] != 0 ? 't' : 'f');
+    case kSmallint:
+    case kInteger:
+    case kBigint:
+    case kOid:
+      return append_integer_text(output, column.integers[row]);
+    case kReal:
+    case kDouble:
+      return append_float_text(output, type.id, column.doubles[row]);
+    case kNumeric:
+      if (type.precision == 0) break;
+      return append_decimal_text(
+          output,
+          type.precision > kMaxIntegerPrecision ? column.wide_integers[row] : column.integers[row],
+          type.scale);
+    case kDate:
+      return append_date_text(output, column.integers[row]);
+    case kTime:
+      return append_time_text(output, static_cast<std::uint64_t>(column.integers[row]));
+    case kTimestamp:
+      return append_timestamp_text(output, column.integers[row], nullptr);
+    case kTimestampTz:
+      return append_timestamp_text(output, column.integers[row], &options.time_zone);
+    case kInterval:
+      return append_interval_text(output, std::bit_cast<Interval>(column.wide_integers[row]));
+    case kBytea:
+      return append_bytea_text(output, column.get_bytes(row));
+    case kUuid:
+      return append_uuid_text(output, column.get_bytes(row));
+    default:
+      break;
+  }
+  output.append(column.get_bytes(row));
+}
+
+std::string format_text(const DataType& type, const Value& value, const FormatOptions& options) {
+  ColumnVector column(type.get_physical_type());
+  column.append_value(value);
+  std::string text;
+  append_text(text, type, column, 0, options);
+  return text;
+}
+
+Status append_parsed_text(ColumnVector& column, const DataType& type, std::string_view text,
+                          const FormatOptions& options) {
+  return parse_and_consume(type, text, options, [&]<typename T>(const T& value) {
+    if constexpr (std::is_same_v<T, std::int64_t>) {
+      column.integers.push_back(value);
+    } else if constexpr (std::is_same_v<T, Int128>) {
+      column.wide_integers.push_back(value);
+    } else if constexpr (std::is_same_v<T, double>) {
+      column.doubles.push_back(value);
+    } else {
+      column.append_bytes(value);
+    }
+  });
+}
+
+Result<Value> parse_text(const DataType& type, std::string_view text,
+                         const FormatOptions& options) {
+  Value result;
+  RETURN_IF_ERROR(parse_and_consume(type, text, options, [&]<typename T>(const T& value) {
+    if constexpr (std::is_same_v<T, std::string_view>) {
+      result = std::string(value);
+    } else {
+      result = value;
+    }
+  }));
+  return result;
+}
+
+}  // namespace fenceline
