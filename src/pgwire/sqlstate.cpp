@@ -63,6 +63,16 @@ std::string_view get_sqlstate(ErrorCode code) {
       return "2201E";
     case kInvalidArgumentForPower:
       return "2201F";
+    case kInvalidArgumentForNtile:
+      return "22014";
+    case kInvalidArgumentForNthValue:
+      return "22016";
+    case kInvalidArgumentForWidthBucket:
+      return "2201G";
+    case kInvalidWindowFrameOffset:
+      return "22013";
+    case kInvalidRecursion:
+      return "42P19";
     case kInvalidRowCountInLimit:
       return "2201W";
     case kInvalidRowCountInOffset:

@@ -1,0 +1,1 @@
+fenceline_add_library(sql_dialect PUBLIC fenceline_schema duckdb)

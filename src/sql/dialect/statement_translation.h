@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+#include "schema/text_format.h"
+#include "sql/query/result_column.h"
+
+/// Translates a PostgreSQL statement into one DuckDB SELECT that gives PostgreSQL's answer.
+///
+/// The translation resolves every name, type and overload by PostgreSQL's rules. DuckDB receives
+/// only generated names, quoted constants and allowlisted functions, so a statement cannot reach
+/// any other feature of DuckDB.
+namespace fenceline {
+
+struct RelationColumn {
+  std::string name;
+  DataType type;
+  /// What INSERT and `SET column = DEFAULT` store.
+  Value default_value;
+  bool is_in_primary_key = false;
+};
+
+/// A table or a system view.
+struct Relation {
+  /// A DuckDB FROM item without an alias: a quoted name, a table function call or a subquery in
+  /// parentheses. It yields `columns` in order, with the types of `to_duckdb_type`. The target of
+  /// an UPDATE or DELETE also has the BIGINT column or virtual column `rowid`.
+  std::string duckdb_sql;
+  std::vector<RelationColumn> columns;
+};
+
+enum class RelationUse : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
+
+/// One overload of a scalar function.
+struct FunctionSignature {
+  std::string name;
+  std::vector<DataType> argument_types;
+  DataType result_type;
+  /// A DuckDB expression of type `to_duckdb_type(result_type)`, in which {0}, {1}, ... stand for
+  /// the arguments.
+  std::string duckdb_sql;
+};
+
+struct TranslationContext {
+  /// Called for each table reference that is not a WITH query. `schema` is empty if the name is
+  /// unqualified. A write target whose columns the statement reads is also resolved with kSelect.
+  std::function<Result<Relation>(const std::string& schema, const std::string& name, RelationUse)>
+      resolve_relation;
+  /// Extends the allowlist. CURRENT_USER and the like call the function of that name, and so does a
+  /// cast to a type that is not built in, such as `regclass`.
+  std::span<const FunctionSignature> additional_functions;
+  /// The types that the client declared. Missing and kUnknown ones are inferred.
+  std::span<const DataType> parameter_types;
+  /// Applies to timestamptz literals.
+  FormatOptions format_options;
+};
+
+enum class ExplainMode : std::uint8_t { kNone, kPlan, kAnalyze };
+
+struct TranslatedStatement {
+  RelationUse kind = RelationUse::kSelect;
+  ExplainMode explain_mode = ExplainMode::kNone;
+  /// A SELECT whose parameters are a subset of $1, $2, ... It yields, in this order:
+  /// for UPDATE and DELETE, the `rowid` of each affected row, once;
+  /// for INSERT and UPDATE, every column of the new row, cast to the column's type;
+  /// then `result_columns`.
+  std::string duckdb_sql;
+  std::vector<DataType> parameter_types;
+  /// The select list, or the RETURNING list.
+  std::vector<ResultColumn> result_columns;
+};
+
+/// Translates one SELECT, VALUES, TABLE, INSERT, UPDATE or DELETE, with optional WITH and EXPLAIN.
+/// Errors have PostgreSQL's codes; kFeatureNotSupported for valid SQL outside the supported subset.
+[[nodiscard]] Result<TranslatedStatement> translate_statement(std::string_view sql,
+                                                              const TranslationContext& context);
+
+/// Returns a DuckDB SELECT of one row that holds `expression` after an assignment cast to `type`.
+/// Errors: also kFeatureNotSupported if `expression` depends on the clock or on random numbers.
+[[nodiscard]] Result<std::string> translate_constant(std::string_view expression,
+                                                     const DataType& type,
+                                                     const TranslationContext& context);
+
+}  // namespace fenceline
