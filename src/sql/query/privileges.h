@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "common/result.h"
+#include "schema/table_definition.h"
+#include "sql/query/statement_context.h"
+
+namespace fenceline {
+
+inline constexpr UserId kPublicUserId{0};
+inline constexpr std::uint8_t kAllPrivileges =
+    kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege;
+
+/// Returns the user's `Privilege` flags. A superuser and the owner have all.
+std::uint8_t get_privileges(const SessionAuthorization& user, const TableDefinition& table);
+
+/// Errors: kInsufficientPrivilege unless the user has all of `privileges`.
+[[nodiscard]] Status check_privileges(const SessionAuthorization& user,
+                                      const TableDefinition& table, std::string_view table_name,
+                                      std::uint8_t privileges);
+
+/// Errors: kInsufficientPrivilege unless the user is the owner or a superuser.
+[[nodiscard]] Status check_ownership(const SessionAuthorization& user, const TableDefinition& table,
+                                     std::string_view table_name);
+
+}  // namespace fenceline

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+#include "common/task.h"
+#include "schema/column_vector.h"
+#include "schema/table_definition.h"
+#include "sql/query/result_column.h"
+#include "sql/query/statement_context.h"
+#include "sql/query/table_name.h"
+
+namespace fenceline {
+
+/// A stored table that a plan reads or writes.
+struct TableDependency {
+  TableName name;
+  TableId id;
+  std::shared_ptr<const TableDefinition> definition;
+  /// The `Privilege` flags that the statement needs. The session checks them.
+  std::uint8_t privileges = kSelectPrivilege;
+};
+
+/// Selects the command tag.
+enum class QueryKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete, kExplain };
+
+/// One execution of a plan. Used from the session's thread. Destroying it, which happens only
+/// while no call is in progress, abandons the execution.
+class RowStream {
+ public:
+  virtual ~RowStream() = default;
+
+  /// Returns at least one row, or nothing at the end. A statement that writes has applied all its
+  /// changes to the transaction when the first call returns.
+  virtual Task<Result<std::optional<RowBatch>>> fetch_batch() = 0;
+
+  /// The number of rows inserted, updated or deleted. Valid after the first `fetch_batch`.
+  virtual std::uint64_t get_affected_row_count() const = 0;
+};
+
+/// An executable SELECT, VALUES, INSERT, UPDATE, DELETE or EXPLAIN. Used from one session's thread.
+///
+/// The session starts it for as long as each dependency's name resolves to the same table with an
+/// equal `TableDefinition`, and search_path and the time zone are unchanged. A plan must therefore
+/// take partitions, rows and all other state from the context of each execution.
+class QueryPlan {
+ public:
+  virtual ~QueryPlan() = default;
+
+  virtual QueryKind get_kind() const = 0;
+  virtual const std::vector<DataType>& get_parameter_types() const = 0;
+  /// Empty if the statement returns no rows.
+  virtual const std::vector<ResultColumn>& get_result_columns() const = 0;
+  virtual const std::vector<TableDependency>& get_table_dependencies() const = 0;
+  /// The dependency that the statement changes, or null.
+  virtual const TableDependency* get_write_target() const = 0;
+  /// An estimate, which bounds the plan cache.
+  virtual std::size_t get_memory_size() const = 0;
+
+  /// `parameters` have the types of `get_parameter_types`. The plan, `context` and `parameters`
+  /// outlive the stream. Several streams of one plan may be open. The session moves
+  /// `context.deadline` forward between the fetches of a cursor.
+  virtual Task<Result<std::unique_ptr<RowStream>>> start(const StatementContext& context,
+                                                         std::span<const Value> parameters) = 0;
+};
+
+/// Thread-safe.
+class QueryPlanner {
+ public:
+  virtual ~QueryPlanner() = default;
+
+  /// Plans the single statement `sql`. Infers the parameter types that are kUnknown or missing.
+  /// `context.transaction` is null. Returns null to leave the statement to the next planner.
+  virtual Task<Result<std::shared_ptr<QueryPlan>>> prepare(
+      std::string_view sql, std::span<const DataType> parameter_types,
+      const StatementContext& context) = 0;
+};
+
+}  // namespace fenceline

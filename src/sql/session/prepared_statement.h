@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sql/query/result_column.h"
+
+namespace fenceline {
+
+struct StatementBody;
+
+/// A statement as it was described when it was prepared. It survives DDL: each execution plans it
+/// again if necessary, and a portal's columns may then differ from `result_columns`.
+struct PreparedStatement {
+  std::string sql;
+  std::vector<DataType> parameter_types;
+  /// Empty if the statement returns no rows.
+  std::vector<ResultColumn> result_columns;
+  /// What the session executes. Null for an empty statement.
+  std::shared_ptr<StatementBody> body;
+};
+
+}  // namespace fenceline

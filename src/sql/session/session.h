@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+#include "common/task.h"
+#include "sql/query/notice.h"
+#include "sql/query/statement_context.h"
+#include "sql/session/portal.h"
+#include "sql/session/prepared_statement.h"
+#include "sql/session/session_services.h"
+
+namespace fenceline {
+
+struct SessionState;
+
+/// The values are those of the ReadyForQuery message.
+enum class TransactionStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
+
+struct ParameterChange {
+  std::string name;
+  std::string value;
+};
+
+/// The SQL state of one authenticated connection. One thread drives it, one call at a time.
+/// Destroying it rolls back.
+///
+/// A simple Query is `split_statements`, then `prepare`, `bind` and `Portal::fetch_batch` for each
+/// statement, then `finish_implicit_transaction`, which precedes the last CommandComplete. After
+/// any error, the caller's own too, the caller calls `abort_statement`.
+class Session {
+ public:
+  Session(const SessionServices& services, SessionIdentity identity);
+  ~Session();
+
+  /// Sets a start-up parameter, which RESET restores.
+  [[nodiscard]] Status set_parameter(std::string_view name, std::string_view value);
+
+  /// Returns the ParameterStatus messages to send before ReadyForQuery: all at the first call.
+  std::vector<ParameterChange> take_parameter_changes();
+  std::vector<Notice> take_notices();
+  /// Valid until the next statement.
+  const FormatOptions& get_format_options() const;
+  TransactionStatus get_transaction_status() const;
+  /// When to end a connection that stays idle from now on (idle_in_transaction_session_timeout).
+  Deadline get_idle_deadline() const;
+
+  /// Cancels the statement in progress, if there is one. Thread-safe.
+  void cancel();
+
+  /// `sql` holds at most one statement. Parameter types that are kUnknown or missing are inferred.
+  /// Results are cached by text, so a repeated statement is not planned again.
+  Task<Result<std::shared_ptr<const PreparedStatement>>> prepare(
+      std::string_view sql, std::vector<DataType> parameter_types);
+
+  /// Waits for fenceline.min_lsn and pins the snapshot of a read. `parameters` have the types of
+  /// `statement->parameter_types`.
+  Task<Result<std::shared_ptr<Portal>>> bind(std::shared_ptr<const PreparedStatement> statement,
+                                             std::vector<Value> parameters);
+
+  /// The named statements, shared with PREPARE. The empty name is replaced; another one must be
+  /// unused.
+  [[nodiscard]] Status add_statement(std::string_view name,
+                                     std::shared_ptr<const PreparedStatement> statement);
+  [[nodiscard]] Result<std::shared_ptr<const PreparedStatement>> find_statement(
+      std::string_view name) const;
+  void close_statement(std::string_view name);
+
+  /// The named portals, shared with DECLARE, under the same rules. The end of the transaction
+  /// closes them, so keep a reference to a portal while it executes.
+  [[nodiscard]] Status add_portal(std::string_view name, std::shared_ptr<Portal> portal);
+  [[nodiscard]] Result<std::shared_ptr<Portal>> find_portal(std::string_view name) const;
+  void close_portal(std::string_view name);
+
+  /// Commits, unless a transaction block is open. Call it at Sync, after an error too.
+  Task<Status> finish_implicit_transaction();
+  /// Rolls back an implicit transaction, or marks the transaction block as failed.
+  void abort_statement();
+
+ private:
+  std::unique_ptr<SessionState> state_;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <vector>
+
+namespace fenceline {
+
+class Catalog;
+class ObjectCache;
+class QueryPlanner;
+class ReplicationStatus;
+class Runtime;
+class TransactionManager;
+
+/// What all sessions of a server share. Everything outlives the sessions.
+struct SessionServices {
+  Catalog& catalog;
+  ObjectCache& cache;
+  /// Null on a replica.
+  TransactionManager* transactions;
+  ReplicationStatus& replication;
+  /// Tried in order. The last one plans every statement.
+  std::vector<QueryPlanner*> planners;
+  Runtime& runtime;
+};
+
+}  // namespace fenceline
