@@ -1,0 +1,99 @@
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <iostream>
+
+#include "store_emulator/admin_api.h"
+#include "store_emulator/s3_api.h"
+#include "store_emulator/s3_operations.h"
+
+namespace fenceline::emulator {
+namespace {
+
+struct Options {
+  std::filesystem::path directory;
+  std::string listen_address = "127.0.0.1:9000";
+  std::string profile_name = "s3";
+  unsigned thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
+};
+
+Account load_account(const std::string& access_key, const char* secret_variable, bool can_write) {
+  const char* secret = std::getenv(secret_variable);
+  return {access_key, secret != nullptr ? secret : access_key + "-secret", can_write};
+}
+
+Task<HttpReply> handle_request(EmulatorState& state, HttpRequest& request) {
+  std::optional<RequestTarget> target = parse_target(request.target());
+  HttpReply reply;
+  if (!target) {
+    reply.response = make_error_response(
+        {http::status::bad_request, "InvalidURI", "the request target is malformed"});
+  } else if (target->path.starts_with(kAdminPathPrefix)) {
+    reply.response = handle_admin_request(state, request, *target);
+  } else {
+    reply = co_await handle_s3_request(state, request, *std::move(target));
+  }
+  co_return reply;
+}
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+/// Serves until SIGINT or SIGTERM.
+void run_emulator(const Options& options) {
+  const Result<NetworkAddress> address = parse_network_address(options.listen_address);
+  if (!address) throw std::invalid_argument(address.error().message);
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGINT);
+  sigaddset(&stop_signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  raise_open_file_limit();
+
+  std::filesystem::create_directories(options.directory);
+  lock_directory(options.directory);
+  sync_directory(options.directory / "..");
+  Runtime runtime(options.thread_count, 0);
+  EmulatorState state{
+      .accounts = {load_account("candidate", "FENCELINE_EMULATOR_CANDIDATE_SECRET", true),
+                   load_account("replica", "FENCELINE_EMULATOR_REPLICA_SECRET", false)},
+      .store = SegmentStore(options.directory),
+      .performance = PerformanceModel(*find_profile(options.profile_name))};
+  const NetworkAddress bound_address =
+      start_http_server(runtime, *address, std::bind_front(handle_request, std::ref(state)));
+  std::cout << "listening on " << format_as(bound_address) << std::endl;
+
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  runtime.stop();
+}
+
+}  // namespace
+}  // namespace fenceline::emulator
+
+int main(int argc, char** argv) {
+  fenceline::emulator::Options options;
+  CLI::App application("An S3 emulator with latency profiles, statistics and fault injection");
+  application.option_defaults()->always_capture_default();
+  application.set_version_flag("--version", FENCELINE_VERSION);
+  application.add_option("--dir", options.directory, "Data directory")->required();
+  application.add_option("--listen", options.listen_address,
+                         "HOST:PORT; port 0 selects a free port");
+  application.add_option("--profile", options.profile_name, "Latency and rate limit")
+      ->check(CLI::IsMember({"fast", "s3", "slow-map"}));
+  application.add_option("--threads", options.thread_count, "Number of event loops")
+      ->check(CLI::Range(1, 256));
+  CLI11_PARSE(application, argc, argv);
+  try {
+    fenceline::emulator::run_emulator(options);
+  } catch (const std::exception& error) {
+    std::cerr << "fenceline-store-emulator: " << error.what() << '\n';
+    return 1;
+  }
+}

@@ -1,0 +1,65 @@
+#include "store_emulator/performance_model.h"
+
+#include <absl/random/random.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace fenceline::emulator {
+namespace {
+
+constexpr std::array<Profile, 3> kProfiles = {{
+    {"fast"},
+    {"s3", {30, 100}, {100, 200}, {100, 200}, 85e6, 3500},
+    {"slow-map", {30, 100}, {100, 200}, {3000, 3000}, 85e6, 3500},
+}};
+
+/// The 99th percentile of the standard normal distribution.
+constexpr double kNormalP99 = 2.3263;
+
+Duration convert_seconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+Duration sample_distribution(const LatencyDistribution& latency) {
+  if (latency.p50_ms == 0) return {};
+  thread_local absl::InsecureBitGen generator;
+  const double sigma = std::log(latency.p99_ms / latency.p50_ms) / kNormalP99;
+  return convert_seconds(latency.p50_ms / 1000 *
+                         std::exp(sigma * absl::Gaussian<double>(generator)));
+}
+
+}  // namespace
+
+const Profile* find_profile(std::string_view name) {
+  const auto profile = std::ranges::find(kProfiles, name, &Profile::name);
+  return profile == kProfiles.end() ? nullptr : &*profile;
+}
+
+bool PerformanceModel::admit_request() {
+  const int limit = get_profile().requests_per_second;
+  if (limit == 0) return true;
+  constexpr Duration kBurstPeriod = std::chrono::seconds(1);
+  const TimePoint now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  if (refill_time_ >= now + kBurstPeriod) return false;
+  refill_time_ = std::max(refill_time_, now) + convert_seconds(1.0 / limit);
+  return true;
+}
+
+Duration PerformanceModel::sample_latency(const S3Request& request) const {
+  const Profile& profile = get_profile();
+  if (request.method == Method::kPut &&
+      (request.key.ends_with(".table") || request.key.ends_with(".map"))) {
+    return sample_distribution(profile.map_write_latency);
+  }
+  const bool is_write = request.method == Method::kPut || request.method == Method::kDelete;
+  return sample_distribution(is_write ? profile.write_latency : profile.read_latency);
+}
+
+Duration PerformanceModel::get_transfer_time(std::size_t byte_count) const {
+  const double bandwidth = get_profile().bytes_per_second;
+  return bandwidth == 0 ? Duration() : convert_seconds(static_cast<double>(byte_count) / bandwidth);
+}
+
+}  // namespace fenceline::emulator

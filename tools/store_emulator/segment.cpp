@@ -1,0 +1,160 @@
+#include "store_emulator/segment.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <system_error>
+
+#include "common/checksum.h"
+
+namespace fenceline::emulator {
+namespace {
+
+/// Precedes the key and the value.
+struct RecordHeader {
+  /// Not covered by `checksum`.
+  std::uint64_t is_deleted = 0;
+  /// Covers the fields below and the key.
+  std::uint64_t checksum = 0;
+  std::uint64_t key_size = 0;
+  ObjectMetadata metadata;
+};
+
+std::string encode_header(const RecordHeader& header, std::string_view key) {
+  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)).append(key);
+}
+
+std::uint64_t compute_header_checksum(const RecordHeader& header, std::string_view key) {
+  const std::string bytes = encode_header(header, key);
+  return compute_checksum(std::string_view(bytes).substr(offsetof(RecordHeader, key_size))).value;
+}
+
+template <typename T>
+T check_system_call(T result, std::string_view operation, const std::filesystem::path& path) {
+  if (result >= 0) return result;
+  throw std::system_error(errno, std::generic_category(),
+                          fmt::format("cannot {} {}", operation, path.string()));
+}
+
+int open_file(const std::filesystem::path& path, int flags) {
+  return check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0644), "open", path);
+}
+
+}  // namespace
+
+std::uint64_t Record::get_total_size() const {
+  return sizeof(RecordHeader) + key_size + metadata.size;
+}
+
+Segment::Segment(std::filesystem::path path)
+    : path_(std::move(path)),
+      descriptor_(open_file(path_, O_RDWR | O_CREAT)),
+      size_(std::filesystem::file_size(path_)) {
+  if (size_ == 0) sync_directory(path_.parent_path());
+}
+
+Segment::~Segment() { close(descriptor_); }
+
+std::vector<std::pair<std::string, Record>> Segment::scan_records(bool may_be_torn) {
+  std::vector<std::pair<std::string, Record>> records;
+  live_size_ = 0;
+  std::uint64_t offset = 0;
+  while (size_ - offset >= sizeof(RecordHeader)) {
+    RecordHeader header;
+    std::memcpy(&header, read_bytes(offset, sizeof(header)).data(), sizeof(header));
+    if (header.key_size > size_ - offset - sizeof(header)) break;
+    std::string key = read_bytes(offset + sizeof(header), header.key_size);
+    const Record record{offset, header.key_size, header.metadata};
+    if (compute_header_checksum(header, key) != header.checksum ||
+        record.get_total_size() > size_ - offset) {
+      break;
+    }
+    if (may_be_torn && compute_checksum(read_value(record, 0, record.metadata.size)).value !=
+                           record.metadata.checksum) {
+      break;
+    }
+    offset += record.get_total_size();
+    if (header.is_deleted != 0) continue;
+    live_size_ += record.get_total_size();
+    records.emplace_back(std::move(key), record);
+  }
+  if (offset == size_) return records;
+  if (!may_be_torn) {
+    throw std::system_error(std::make_error_code(std::errc::bad_message),
+                            fmt::format("{} is corrupt at offset={}", path_.string(), offset));
+  }
+  check_system_call(ftruncate(descriptor_, static_cast<off_t>(offset)), "truncate", path_);
+  size_ = offset;
+  return records;
+}
+
+Record Segment::append_record(std::string_view key, std::string_view value,
+                              ObjectMetadata metadata) {
+  RecordHeader header{.key_size = key.size(), .metadata = metadata};
+  header.checksum = compute_header_checksum(header, key);
+  const Record record{size_, key.size(), metadata};
+  write_bytes(size_, encode_header(header, key));
+  write_bytes(size_ + sizeof(header) + key.size(), value);
+  size_ += record.get_total_size();
+  live_size_ += record.get_total_size();
+  return record;
+}
+
+void Segment::delete_record(const Record& record) {
+  write_bytes(record.offset + offsetof(RecordHeader, is_deleted), "\1");
+  live_size_ -= record.get_total_size();
+}
+
+std::string Segment::read_value(const Record& record, std::uint64_t offset,
+                                std::uint64_t length) const {
+  return read_bytes(record.offset + sizeof(RecordHeader) + record.key_size + offset, length);
+}
+
+void Segment::sync_file() {
+  if (std::exchange(is_dirty_, false)) check_system_call(fdatasync(descriptor_), "sync", path_);
+}
+
+void Segment::unlink_file() {
+  std::filesystem::remove(path_);
+  sync_directory(path_.parent_path());
+}
+
+std::string Segment::read_bytes(std::uint64_t offset, std::uint64_t length) const {
+  std::string bytes;
+  ssize_t result = 0;
+  bytes.resize_and_overwrite(length, [&](char* data, std::size_t) {
+    result = pread(descriptor_, data, length, static_cast<off_t>(offset));
+    return std::max<ssize_t>(result, 0);
+  });
+  check_system_call(result, "read", path_);
+  if (bytes.size() == length) return bytes;
+  throw std::system_error(std::make_error_code(std::errc::io_error),
+                          fmt::format("{} ends before offset={}", path_.string(), offset + length));
+}
+
+void Segment::write_bytes(std::uint64_t offset, std::string_view bytes) {
+  is_dirty_ = true;
+  while (!bytes.empty()) {
+    const auto size = check_system_call(
+        pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)), "write",
+        path_);
+    bytes.remove_prefix(size);
+    offset += size;
+  }
+}
+
+void sync_directory(const std::filesystem::path& directory) {
+  const int descriptor = open_file(directory, O_RDONLY | O_DIRECTORY);
+  check_system_call(fsync(descriptor), "sync", directory);
+  close(descriptor);
+}
+
+void lock_directory(const std::filesystem::path& directory) {
+  check_system_call(flock(open_file(directory, O_RDONLY | O_DIRECTORY), LOCK_EX | LOCK_NB), "lock",
+                    directory);
+}
+
+}  // namespace fenceline::emulator
