@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace fenceline {
+namespace fenceline::pgwire {
 
 std::string_view get_sqlstate(ErrorCode code) {
   using enum ErrorCode;
@@ -201,4 +201,4 @@ std::string_view get_sqlstate(ErrorCode code) {
   std::unreachable();
 }
 
-}  // namespace fenceline
+}  // namespace fenceline::pgwire

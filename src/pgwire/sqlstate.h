@@ -4,8 +4,8 @@
 
 #include "common/error_code.h"
 
-namespace fenceline {
+namespace fenceline::pgwire {
 
 std::string_view get_sqlstate(ErrorCode code);
 
-}  // namespace fenceline
+}  // namespace fenceline::pgwire

@@ -1,0 +1,139 @@
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/local_cluster.h"
+
+namespace fenceline {
+namespace {
+
+struct ClusterArguments {
+  std::filesystem::path directory;
+  ClusterOptions options;
+  bool is_detached = false;
+  bool prints_json = false;
+  std::string node_name;
+};
+
+Result<LocalCluster> open_cluster(const std::filesystem::path& directory) {
+  ASSIGN_OR_RETURN(ClusterLayout layout, read_cluster_layout(directory));
+  return LocalCluster(directory, std::move(layout));
+}
+
+void print_status(const nlohmann::json& status) {
+  for (const nlohmann::json& node : status["nodes"]) {
+    fmt::println("{:<13} {:<8} pid {:<8} {}", node["name"].get<std::string>(),
+                 node["role"].get<std::string>(), node["pid"].is_null() ? "-" : node["pid"].dump(),
+                 node["http_url"].get<std::string>());
+  }
+  fmt::println("\nWrite: psql \"{}\"", status["primary_dsn"].get<std::string>());
+  fmt::println("Read:  psql \"{}\"", status["nodes"].back()["dsn"].get<std::string>());
+  std::fflush(stdout);
+}
+
+Status start_cluster(const ClusterArguments& arguments) {
+  if (const auto existing = open_cluster(arguments.directory);
+      existing && existing->has_running_process()) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "the cluster in {} is running; use `cluster start-node` or `cluster down`",
+                      arguments.directory.string());
+  }
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&stop_signals, signal_number);
+  if (!arguments.is_detached) sigprocmask(SIG_BLOCK, &stop_signals, nullptr);
+
+  ASSIGN_OR_RETURN(ClusterLayout layout,
+                   write_cluster_layout(arguments.directory, arguments.options));
+  const LocalCluster cluster(arguments.directory, std::move(layout));
+  RETURN_IF_ERROR(cluster.start_all());
+  print_status(cluster.fetch_status());
+  if (arguments.is_detached) return {};
+
+  fmt::println(stderr, "\nPress Ctrl-C to stop the cluster.");
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  cluster.stop_all();
+  return {};
+}
+
+void add_up_options(CLI::App& up, ClusterArguments& arguments) {
+  ClusterOptions& options = arguments.options;
+  up.add_option("--replicas", options.replica_count, "Number of replicas")
+      ->check(CLI::Range(0, 1000));
+  up.add_option("--standbys", options.standby_count, "Number of standbys")
+      ->check(CLI::Range(0, 10));
+  up.add_option("--host", options.host, "Loopback address of every process");
+  up.add_option("--base-port", options.base_port, "SQL port of the first server; the others follow")
+      ->check(CLI::PositiveNumber);
+  up.add_option("--store-profile", options.store_profile, "Latency and request limit of the store")
+      ->check(CLI::IsMember({"fast", "s3", "slow-map"}));
+  up.add_flag("--detach", arguments.is_detached, "Return once every server answers");
+  for (const std::string name : {"--log-delay", "--memory-cache", "--disk-cache"}) {
+    const auto forward = [&options, name](const std::string& value) {
+      options.server_arguments.push_back(name + '=' + value);
+    };
+    up.add_option_function<std::string>(name, forward, "See `fenceline serve --help`");
+  }
+  const auto forward_all = [&options](const std::vector<std::string>& values) {
+    options.server_arguments.insert(options.server_arguments.end(), values.begin(), values.end());
+  };
+  up.add_option_function<std::vector<std::string>>("serve-options", forward_all,
+                                                   "After --: more options of `fenceline serve`");
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& program) {
+  CLI::App& parent = *program.add_subcommand("cluster", "Run a cluster on this machine");
+  parent.require_subcommand(1);
+  const auto arguments = std::make_shared<ClusterArguments>();
+  const auto add_command = [&](const std::string& name,
+                               const std::string& description) -> CLI::App& {
+    CLI::App& command = *parent.add_subcommand(name, description);
+    command.add_option("--dir", arguments->directory, "Directory of the cluster's data")
+        ->required();
+    return command;
+  };
+  const auto set_cluster_action = [&](CLI::App& command, auto run) {
+    set_action(command, [=] { return open_cluster(arguments->directory).and_then(run); });
+  };
+
+  CLI::App& up = add_command("up", "Start the store emulator and the servers");
+  add_up_options(up, *arguments);
+  set_action(up, [=] { return start_cluster(*arguments); });
+
+  CLI::App& status = add_command("status", "Show each server's role and how to connect");
+  status.add_flag("--json", arguments->prints_json, "Print JSON");
+  set_cluster_action(status, [=](const LocalCluster& cluster) -> Status {
+    if (arguments->prints_json) {
+      fmt::println("{}", cluster.fetch_status().dump(2));
+    } else {
+      print_status(cluster.fetch_status());
+    }
+    return {};
+  });
+
+  CLI::App& start_node = add_command("start-node", "Start a server that is down");
+  start_node.add_option("name", arguments->node_name, "A server's name, or store")->required();
+  set_cluster_action(start_node, [=](const LocalCluster& cluster) {
+    return cluster.start_node(arguments->node_name);
+  });
+
+  set_cluster_action(add_command("switchover", "Hand the primary role to a standby"),
+                     [](const LocalCluster& cluster) {
+                       return cluster.switch_primary().transform([](const std::string& name) {
+                         fmt::println("{} is the primary", name);
+                       });
+                     });
+
+  set_cluster_action(add_command("down", "Stop every process; the data stays"),
+                     [](const LocalCluster& cluster) -> Status {
+                       cluster.stop_all();
+                       return {};
+                     });
+}
+
+}  // namespace fenceline

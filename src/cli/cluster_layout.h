@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace fenceline {
+
+/// The options of `fenceline cluster up`.
+struct ClusterOptions {
+  std::size_t replica_count = 2;
+  std::size_t standby_count = 1;
+  std::string host = "127.0.0.1";
+  std::uint16_t base_port = 5433;
+  std::string store_profile = "s3";
+  /// Passed to each `fenceline serve`.
+  std::vector<std::string> server_arguments;
+};
+
+struct NodeLayout {
+  std::string name;
+  bool is_candidate = false;
+  std::uint16_t sql_port = 0;
+  std::uint16_t peer_port = 0;
+  std::uint16_t http_port = 0;
+};
+
+/// The processes of a local cluster. Stored as `cluster.json` in its directory.
+struct ClusterLayout {
+  std::string host;
+  std::string password;
+  std::string store_profile;
+  std::uint16_t store_port = 0;
+  std::vector<std::string> server_arguments;
+  std::vector<NodeLayout> nodes;
+};
+
+/// Errors: kNotFound if `directory` holds no cluster.
+[[nodiscard]] Result<ClusterLayout> read_cluster_layout(const std::filesystem::path& directory);
+
+/// Writes the layout for `options`. It keeps the password of an earlier layout, and its peer ports,
+/// which decide what each disk cache holds.
+[[nodiscard]] Result<ClusterLayout> write_cluster_layout(const std::filesystem::path& directory,
+                                                         const ClusterOptions& options);
+
+}  // namespace fenceline

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <functional>
+
+#include "common/result.h"
+
+namespace fenceline {
+
+/// Makes `command` call `run` once its options are parsed. An error ends the program with exit
+/// status 1.
+void set_action(CLI::App& command, std::function<Status()> run);
+
+void add_serve_command(CLI::App& program);
+void add_cluster_commands(CLI::App& program);
+
+}  // namespace fenceline

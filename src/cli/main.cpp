@@ -1,0 +1,40 @@
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <stdexcept>
+
+#include "cli/commands.h"
+
+namespace {
+
+/// Each client, peer and store request in progress needs a file descriptor.
+void raise_file_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_file_descriptor_limit();
+
+  CLI::App program("A SQL database whose tables live in shared object storage", "fenceline");
+  program.set_version_flag("--version", FENCELINE_VERSION);
+  program.option_defaults()->always_capture_default();
+  program.require_subcommand(1);
+  fenceline::add_serve_command(program);
+  fenceline::add_cluster_commands(program);
+  try {
+    program.parse(argc, argv);
+  } catch (const CLI::Error& error) {
+    return program.exit(error);
+  } catch (const std::exception& error) {
+    fmt::println(stderr, "fenceline: {}", error.what());
+    return 1;
+  }
+  return 0;
+}
