@@ -1,79 +1,110 @@
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
-#include <functional>
-#include <memory>
-#include <span>
-#include <vector>
+#include <absl/container/flat_hash_map.h>
 
-#include "common/object_reference.h"
-#include "common/task.h"
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "cache/memory_cache.h"
+#include "common/event.h"
+#include "common/runtime.h"
 #include "object_store/object_store.h"
 
 namespace fenceline {
 
-/// Identifies one decoded form of an extent. `variant` distinguishes the forms of one extent.
-struct DecodedKey {
-  Extent extent;
-  std::uint64_t variant = 0;
+class CachePool;
+class DiskCache;
 
-  friend bool operator==(const DecodedKey&, const DecodedKey&) = default;
-  template <typename Hash>
-  friend Hash AbslHashValue(Hash hash, const DecodedKey& key) {
-    return Hash::combine(std::move(hash), key.extent, key.variant);
-  }
+struct CacheOptions {
+  std::size_t memory_size = std::size_t{1} << 30;
+  /// For table versions and partition map pages, in addition to `memory_size`.
+  std::size_t catalog_memory_size = std::size_t{768} << 20;
+  /// 0 for no disk tier.
+  std::uint64_t disk_size = 0;
+  std::filesystem::path directory;
 };
 
 /// Keeps an object readable through the cache for as long as a copy exists.
-using CachePin = std::shared_ptr<const void>;
+using CachePin = std::shared_ptr<const StoredObject>;
 
 /// The only way in which higher modules read immutable objects. Thread-safe.
-///
-/// `RequestOptions::request_class` also selects the admission policy: kMetadata is evicted last,
-/// and kScan and kCollection do not displace the working set.
 class ObjectCache {
  public:
-  virtual ~ObjectCache() = default;
+  /// `pool` may be null.
+  ObjectCache(ObjectReader& store, CachePool* pool, const CacheOptions& options);
+  ~ObjectCache();
 
-  /// Returns the verified bytes of `extent` from memory, disk, a peer or the store. Concurrent
-  /// misses share one request. Errors: those of `ObjectReader`, and kCorruptData.
-  virtual Task<Result<SharedBytes>> read_extent(Extent extent, RequestOptions options) = 0;
+  /// Returns the verified bytes of `extent` from memory, disk, its owner or the store. Concurrent
+  /// misses share one request. Errors: kSerializationFailure, which tells the client to retry.
+  Task<Result<SharedBytes>> read_extent(Extent extent, RequestOptions options);
 
-  /// Like `read_extent`, for extents of one object in increasing order. Adjacent misses share one
-  /// store request.
-  virtual Task<Result<std::vector<SharedBytes>>> read_extents(std::vector<Extent> extents,
-                                                              RequestOptions options) = 0;
+  /// Like `read_extent`, but asks no peer.
+  Task<Result<SharedBytes>> read_locally(Extent extent, RequestOptions options);
+
+  /// Reads a whole object that is about to be replaced, without caching it.
+  Task<Result<SharedBytes>> read_uncached(ObjectReference object, RequestOptions options);
 
   /// Caches an object that arrived by other means. Ignores it if it fails verification.
-  virtual void insert_object(const StoredObject& object) = 0;
+  void insert_object(const StoredObject& object);
 
   /// Serves every extent of `object`, which need not be in the store, until the pin is released.
-  [[nodiscard]] virtual CachePin pin_object(StoredObject object) = 0;
+  [[nodiscard]] CachePin pin_object(StoredObject object);
 
-  /// The decoded form that `insert_decoded` stored, or null. Never blocks.
-  virtual std::shared_ptr<const void> find_decoded(const DecodedKey& key) = 0;
-
-  /// Offers a decoded form, which may be refused or evicted at any time. The forms of table
-  /// versions and partition map pages have a budget of their own.
-  virtual void insert_decoded(const DecodedKey& key, std::shared_ptr<const void> value,
-                              std::size_t memory_size, RequestClass request_class) = 0;
-};
-
-/// Returns the decoded form of `extent`, which `decode` computes on a miss.
-/// `decode` maps SharedBytes to Result<T>; T has `get_memory_size()`.
-template <typename T, typename Decode>
-Task<Result<std::shared_ptr<const T>>> load_decoded(ObjectCache& cache, Extent extent,
-                                                    RequestOptions options, Decode decode) {
-  const DecodedKey key{extent};
-  if (auto cached = cache.find_decoded(key)) {
-    co_return std::static_pointer_cast<const T>(std::move(cached));
+  /// Returns the decoded form that `insert_decoded` stored, or null. `variant` distinguishes the
+  /// forms of one extent.
+  template <typename T>
+  std::shared_ptr<const T> find_decoded(const Extent& extent, std::uint32_t variant = 0) {
+    return std::static_pointer_cast<const T>(get_memory_tier(extent).find({extent, variant + 1}));
   }
-  CO_ASSIGN_OR_RETURN(SharedBytes bytes, co_await cache.read_extent(extent, options));
-  CO_ASSIGN_OR_RETURN(T decoded, decode(std::move(bytes)));
-  auto value = std::make_shared<const T>(std::move(decoded));
-  cache.insert_decoded(key, value, value->get_memory_size(), options.request_class);
-  co_return value;
-}
+
+  /// T has `get_memory_size()`.
+  template <typename T>
+  std::shared_ptr<const T> insert_decoded(const Extent& extent, T value,
+                                          std::uint32_t variant = 0) {
+    auto shared = std::make_shared<const T>(std::move(value));
+    get_memory_tier(extent).insert({extent, variant + 1}, shared, shared->get_memory_size(),
+                                   is_catalog_object(extent));
+    return shared;
+  }
+
+  /// Returns the decoded form of `extent`. `decode` maps its bytes to a Result<T>.
+  template <typename T, typename Decode>
+  Task<Result<std::shared_ptr<const T>>> load_decoded(Extent extent, RequestOptions options,
+                                                      Decode decode) {
+    if (auto cached = find_decoded<T>(extent)) co_return cached;
+    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_extent(extent, options));
+    CO_ASSIGN_OR_RETURN(T decoded, decode(bytes.get_view()));
+    co_return insert_decoded(extent, std::move(decoded));
+  }
+
+ private:
+  static bool is_catalog_object(const Extent& extent) {
+    return extent.object.kind <= ObjectKind::kPartitionMapPage;
+  }
+  MemoryCache& get_memory_tier(const Extent& extent) {
+    return is_catalog_object(extent) ? catalog_memory_ : memory_;
+  }
+
+  std::optional<SharedBytes> find_in_memory(const Extent& extent);
+  void insert_in_memory(const Extent& extent, const SharedBytes& bytes, bool skips_probation);
+  Task<Result<SharedBytes>> read_from_disk_or_store(Extent extent, RequestOptions options);
+  Task<Result<SharedBytes>> read_from_store(Extent extent, RequestOptions options);
+
+  ObjectReader& store_;
+  CachePool* pool_;
+  MemoryCache memory_;
+  MemoryCache catalog_memory_;
+  std::unique_ptr<DiskCache> disk_;
+  std::atomic<std::size_t> queued_write_size_ = 0;
+
+  std::mutex mutex_;
+  absl::flat_hash_map<ObjectId, const StoredObject*> pinned_;
+  absl::flat_hash_map<Extent, AsyncValue<Result<SharedBytes>>> reads_in_progress_;
+
+  EventLoop disk_loop_{"disk", 2};
+};
 
 }  // namespace fenceline

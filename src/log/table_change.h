@@ -28,7 +28,7 @@ struct TableEntry {
 struct TableChange {
   TableId id;
   /// The version object that must be current at the commit. Absent for CREATE TABLE.
-  std::optional<ObjectId> base_version;
+  std::optional<ObjectReference> base_version;
   /// Absent for DROP TABLE.
   std::optional<TableEntry> new_entry;
 

@@ -19,14 +19,11 @@ enum class RequestClass : std::uint8_t {
   kLookup,      ///< Row groups and index pages of a selective statement
   kScan,        ///< Reports and exports
   kCollection,  ///< Garbage collection and compaction
-  kPrefetch,
 };
 
 struct RequestOptions {
   RequestClass request_class = RequestClass::kLookup;
   Deadline deadline = kNoDeadline;
-  /// False limits the call to one attempt, for a caller that has its own retry rule.
-  bool may_retry = true;
 };
 
 struct ByteRange {
@@ -68,12 +65,6 @@ struct ListedObject {
   std::uint64_t size = 0;
 };
 
-struct ListPage {
-  std::vector<ListedObject> objects;
-  /// Absent on the last page.
-  std::optional<std::string> continuation_token;
-};
-
 /// The operations that only a candidate may use. Thread-safe.
 class ObjectWriter {
  public:
@@ -90,9 +81,11 @@ class ObjectWriter {
   virtual Task<Result<std::vector<std::string>>> delete_objects(std::vector<std::string> keys,
                                                                 RequestOptions options) = 0;
 
-  /// May omit recent objects and include deleted ones. `continuation_token` is empty at first.
-  virtual Task<Result<ListPage>> list_objects(std::string prefix, std::string continuation_token,
-                                              RequestOptions options) = 0;
+  /// Returns the objects under `prefix` whose keys follow `start_after`, in key order. May omit
+  /// recent objects and include deleted ones.
+  virtual Task<Result<std::vector<ListedObject>>> list_objects(std::string prefix,
+                                                               std::string start_after,
+                                                               RequestOptions options) = 0;
 };
 
 }  // namespace fenceline

@@ -1,31 +1,18 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
-#include <vector>
 
-#include "common/event.h"
-#include "log/table_change.h"
+#include "replication/commit_pipeline.h"
 
 namespace fenceline {
 
-/// Keeps a transaction's objects from being collected. Releasing the last copy without a commit
-/// makes them garbage; each upload must have ended or timed out by then.
+/// Keeps a transaction's objects from being collected. Releasing the last reference without a
+/// commit makes them garbage; each upload must have ended by then.
 struct TransactionTicket {
-  virtual ~TransactionTicket() = default;
   /// Unique for all time. Object IDs and new table IDs derive from it.
   TransactionId id;
-};
-
-struct CommitRequest {
-  std::shared_ptr<const TransactionTicket> ticket;
-  /// A base version may be the new version of a request submitted earlier that is still pending.
-  /// This request then commits after that one, possibly in the same slot, or aborts with it.
-  std::vector<TableChange> changes;
-  std::vector<Garbage> garbage;
-  /// The metadata objects that travel to the replicas with the commit.
-  std::vector<StoredObject> streamed_objects;
-  /// Set once every object of the transaction is confirmed in the store, or one has failed.
-  AsyncValue<Status> uploads;
+  std::atomic<bool> has_objects = false;
 };
 
 /// The write side of the log. Thread-safe.
@@ -34,12 +21,14 @@ class CommitLog {
   virtual ~CommitLog() = default;
 
   /// Errors: kReadOnlyTransaction unless this server is the primary.
-  virtual Result<std::shared_ptr<const TransactionTicket>> begin_transaction() = 0;
+  virtual Result<std::shared_ptr<TransactionTicket>> begin_transaction() = 0;
 
-  /// Appends INTENT at once and COMMIT after the uploads. Requests are ordered as the calls are.
-  /// The value is set after the commit is durable and visible in this server's `Catalog`.
-  /// Errors: kSerializationFailure if the change will never appear; kCommitOutcomeUnknown.
-  virtual AsyncValue<Result<Lsn>> submit_commit(CommitRequest request) = 0;
+  /// Appends INTENT. Proposals are ordered as the calls are. `proposal.on_decision` succeeds after
+  /// the commit is durable and visible in this server's `Catalog`.
+  virtual void propose_commit(TransactionId id, CommitProposal proposal) = 0;
+
+  /// Reports that every object of a proposal is confirmed in the store, or that one has failed.
+  virtual void finish_uploads(TransactionId id, Status status) = 0;
 };
 
 }  // namespace fenceline

@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "common/network_address.h"
 #include "common/task.h"
 #include "log/table_change.h"
 
@@ -14,12 +13,10 @@ enum class ServerRole : std::uint8_t { kReplica, kStandby, kPrimary };
 
 struct ReplicaStatus {
   std::string name;
-  NetworkAddress peer_address;
+  std::string peer_address;
   ServerRole role = ServerRole::kReplica;
   Lsn replay_lsn;
   Lsn oldest_pinned_lsn;
-  /// The age of the oldest commit that it has not replayed.
-  Duration lag{};
 };
 
 struct PendingChange {

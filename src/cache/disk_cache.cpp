@@ -1,0 +1,130 @@
+#include "cache/disk_cache.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "common/byte_order.h"
+#include "common/file.h"
+
+namespace fenceline {
+namespace {
+
+/// An entry is its checksum, its size and its bytes.
+constexpr std::size_t kHeaderSize = sizeof(std::uint64_t) + sizeof(std::uint32_t);
+constexpr std::uint64_t kMinSegmentSize = 64 << 10;
+constexpr std::uint64_t kMaxSegmentSize = std::uint64_t{1} << 30;
+constexpr std::uint8_t kMaxUseCount = 3;
+constexpr std::string_view kSegmentExtension = ".segment";
+
+}  // namespace
+
+struct DiskCache::Segment {
+  Segment(const std::filesystem::path& directory, std::uint64_t number)
+      : path(directory / fmt::format("{}{}", number, kSegmentExtension)), file(path) {}
+
+  std::filesystem::path path;
+  File file;
+  std::uint64_t size = 0;
+  std::vector<Checksum> checksums;
+};
+
+DiskCache::DiskCache(std::filesystem::path directory, std::uint64_t capacity)
+    : directory_(std::move(directory)),
+      segment_capacity_(std::clamp(capacity / 64, kMinSegmentSize, kMaxSegmentSize)),
+      max_segment_count_(std::max<std::size_t>(capacity / segment_capacity_, 1)) {
+  std::error_code ignored;
+  std::filesystem::create_directories(directory_, ignored);
+  std::set<std::uint64_t> numbers;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_, ignored)) {
+    std::uint64_t number = 0;
+    if (entry.path().extension() == kSegmentExtension &&
+        absl::SimpleAtoi(entry.path().stem().string(), &number)) {
+      numbers.insert(number);
+    }
+  }
+  for (const std::uint64_t number : numbers) load_segment(number);
+  while (segments_.size() > max_segment_count_) evict_segment();
+}
+
+void DiskCache::load_segment(std::uint64_t number) {
+  const auto segment = segments_.emplace_back(std::make_shared<Segment>(directory_, number));
+  next_segment_number_ = number + 1;
+  const std::uint64_t file_size = std::min(segment->file.get_size(), 2 * kMaxSegmentSize);
+  while (const std::optional<std::string> header = segment->file.read(segment->size, kHeaderSize)) {
+    const Checksum checksum{load_big_endian<std::uint64_t>(header->data())};
+    const auto size = load_big_endian<std::uint32_t>(header->data() + sizeof(checksum));
+    const std::uint64_t offset = segment->size + kHeaderSize;
+    if (size == 0 || offset + size > file_size) break;
+    index_[checksum] = {segment, static_cast<std::uint32_t>(offset), size};
+    segment->checksums.push_back(checksum);
+    segment->size = offset + size;
+  }
+}
+
+bool DiskCache::contains(const Extent& extent) const {
+  const std::scoped_lock lock(index_mutex_);
+  return index_.contains(extent.checksum);
+}
+
+std::optional<SharedBytes> DiskCache::read(const Extent& extent) {
+  std::unique_lock lock(index_mutex_);
+  const auto entry = index_.find(extent.checksum);
+  if (entry == index_.end()) return std::nullopt;
+  if (entry->second.use_count < kMaxUseCount) ++entry->second.use_count;
+  const Location location = entry->second;
+  lock.unlock();
+
+  std::optional<std::string> bytes = location.segment->file.read(location.offset, extent.size);
+  if (bytes && verify_extent(extent, *bytes)) return SharedBytes(*std::move(bytes));
+  lock.lock();
+  index_.erase(extent.checksum);
+  return std::nullopt;
+}
+
+void DiskCache::write(const Extent& extent, std::string_view bytes) {
+  const std::scoped_lock lock(write_mutex_);
+  if (bytes.size() > segment_capacity_ || contains(extent)) return;
+  append_entry(extent.checksum, bytes, 0);
+  while (segments_.size() > max_segment_count_) evict_segment();
+}
+
+void DiskCache::append_entry(Checksum checksum, std::string_view bytes, std::uint8_t use_count) {
+  if (segments_.empty() || segments_.back()->size + bytes.size() > segment_capacity_) {
+    segments_.push_back(std::make_shared<Segment>(directory_, next_segment_number_++));
+  }
+  const std::shared_ptr<Segment>& segment = segments_.back();
+  const auto size = static_cast<std::uint32_t>(bytes.size());
+  std::string header;
+  append_big_endian(header, checksum.value);
+  append_big_endian(header, size);
+  if (!segment->file.write(segment->size, header, bytes)) return;
+  const auto offset = static_cast<std::uint32_t>(segment->size + kHeaderSize);
+  segment->size = offset + size;
+  segment->checksums.push_back(checksum);
+  const std::scoped_lock lock(index_mutex_);
+  index_[checksum] = {segment, offset, size, use_count};
+}
+
+void DiskCache::evict_segment() {
+  const std::shared_ptr<Segment> segment = segments_.front();
+  segments_.pop_front();
+  for (const Checksum checksum : segment->checksums) {
+    std::unique_lock lock(index_mutex_);
+    const auto entry = index_.find(checksum);
+    if (entry == index_.end() || entry->second.segment != segment) continue;
+    const Location location = entry->second;
+    index_.erase(entry);
+    lock.unlock();
+    if (location.use_count == 0) continue;
+    if (const auto bytes = segment->file.read(location.offset, location.size)) {
+      append_entry(checksum, *bytes, location.use_count - 1);
+    }
+  }
+  std::error_code ignored;
+  std::filesystem::remove(segment->path, ignored);
+}
+
+}  // namespace fenceline

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <mutex>
+
+#include "common/object_reference.h"
+
+namespace fenceline {
+
+/// Identifies one form of an extent, such as its bytes or one decoded column.
+struct CacheKey {
+  Extent extent;
+  std::uint32_t variant = 0;
+
+  friend bool operator==(const CacheKey&, const CacheKey&) = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const CacheKey& key) {
+    return Hash::combine(std::move(hash), key.extent.checksum, key.variant);
+  }
+};
+
+/// A size-bounded cache with S3-FIFO eviction: a new entry enters a short probation queue, and
+/// moves to the main queue only if it is used again. A scan therefore passes through without
+/// displacing the working set. Thread-safe.
+class MemoryCache {
+ public:
+  explicit MemoryCache(std::size_t capacity) : shard_capacity_(capacity / kShardCount) {}
+
+  std::shared_ptr<const void> find(const CacheKey& key);
+
+  /// `skips_probation` admits the entry to the main queue at once.
+  void insert(const CacheKey& key, std::shared_ptr<const void> value, std::size_t size,
+              bool skips_probation);
+
+  std::size_t get_size() const;
+
+ private:
+  static constexpr std::size_t kShardCount = 16;
+
+  struct Entry {
+    std::shared_ptr<const void> value;
+    std::size_t size = 0;
+    std::uint8_t use_count = 0;
+  };
+
+  struct alignas(64) Shard {
+    void evict_entry(std::size_t capacity);
+
+    mutable std::mutex mutex;
+    absl::flat_hash_map<CacheKey, Entry> entries;
+    std::deque<CacheKey> probation_queue;
+    std::deque<CacheKey> main_queue;
+    /// The hashes of keys that recently left the probation queue unused.
+    std::deque<std::size_t> ghost_queue;
+    absl::flat_hash_set<std::size_t> ghosts;
+    std::size_t size = 0;
+    std::size_t probation_size = 0;
+  };
+
+  Shard& get_shard(const CacheKey& key) {
+    return shards_[(key.extent.checksum.value + key.variant) % kShardCount];
+  }
+
+  std::size_t shard_capacity_;
+  std::array<Shard, kShardCount> shards_;
+};
+
+}  // namespace fenceline

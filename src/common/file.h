@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace fenceline {
+
+/// A file for positioned reads and writes, created if absent. If it cannot be opened, every
+/// operation fails. Thread-safe; calls block.
+class File {
+ public:
+  explicit File(const std::filesystem::path& path);
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File();
+
+  /// Returns exactly `size` bytes, or nothing.
+  std::optional<std::string> read(std::uint64_t offset, std::size_t size) const;
+  [[nodiscard]] bool write(std::uint64_t offset, std::string_view header,
+                           std::string_view payload) const;
+  [[nodiscard]] bool synchronize() const;
+  std::uint64_t get_size() const;
+
+  /// Frees the disk space of a range, which then reads as zeros.
+  void release_range(std::uint64_t offset, std::uint64_t size) const;
+
+ private:
+  int descriptor_;
+};
+
+}  // namespace fenceline

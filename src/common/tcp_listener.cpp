@@ -1,0 +1,61 @@
+#include "common/tcp_listener.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/system_executor.hpp>
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+using asio::ip::tcp;
+
+tcp::endpoint resolve_address(const Executor& executor, const NetworkAddress& address) {
+  return *tcp::resolver(executor).resolve(address.host, std::to_string(address.port)).begin();
+}
+
+Task<> accept_connections(tcp::acceptor acceptor, std::function<Executor()> choose_executor,
+                          std::function<Task<>(TcpSocket)> serve) {
+  while (true) {
+    const Executor executor = choose_executor();
+    TcpSocket socket(executor);
+    boost::system::error_code error;
+    co_await acceptor.async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
+    if (error) {
+      spdlog::warn("cannot accept a connection: {}", error.message());
+      co_await sleep_for(100ms);
+      continue;
+    }
+    socket.set_option(tcp::no_delay(true), error);
+    socket.set_option(tcp::socket::keep_alive(true), error);
+    spawn_task(executor, serve(std::move(socket)));
+  }
+}
+
+}  // namespace
+
+Result<tcp::endpoint> start_tcp_listener(const Executor& executor, const NetworkAddress& address,
+                                         std::function<Executor()> choose_executor,
+                                         std::function<Task<>(TcpSocket)> serve) {
+  try {
+    tcp::acceptor acceptor(executor, resolve_address(executor, address));
+    const tcp::endpoint endpoint = acceptor.local_endpoint();
+    spawn_task(executor, accept_connections(std::move(acceptor), std::move(choose_executor),
+                                            std::move(serve)));
+    return endpoint;
+  } catch (const boost::system::system_error& error) {
+    return make_error(ErrorCode::kIoError, "cannot listen on {}: {}", address,
+                      error.code().message());
+  }
+}
+
+bool is_loopback_address(const NetworkAddress& address) {
+  try {
+    return resolve_address(asio::system_executor(), address).address().is_loopback();
+  } catch (const boost::system::system_error&) {
+    return false;
+  }
+}
+
+}  // namespace fenceline

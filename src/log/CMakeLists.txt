@@ -1,0 +1,1 @@
+fenceline_add_library(log PUBLIC fenceline_object_store fenceline_schema)

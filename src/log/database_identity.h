@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "common/identifiers.h"
+#include "object_store/object_store.h"
+
+namespace fenceline {
+
+struct DatabaseIdentity {
+  IncarnationId incarnation;
+  /// The pre-shared key of the connections between servers.
+  std::string peer_secret;
+};
+
+DatabaseIdentity generate_identity();
+SharedBytes encode_identity(const DatabaseIdentity& identity);
+
+/// With a `writer`, creates the identity of an empty bucket. Errors: kNotFound without one.
+Task<Result<DatabaseIdentity>> load_identity(ObjectReader& reader, ObjectWriter* writer);
+
+}  // namespace fenceline

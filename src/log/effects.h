@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/object_reference.h"
+#include "object_store/object_store.h"
+
+/// How the protocol's state machines request I/O without performing it. A machine queues an effect
+/// with a continuation. The driver, which is either a server or the simulator, performs the effect
+/// and reports its result, together with the time, as an event.
+namespace fenceline {
+
+struct ReadEffect {
+  std::string key;
+};
+struct WriteEffect {
+  std::string key;
+  SharedBytes bytes;
+  WriteCondition condition;
+};
+struct ListEffect {
+  std::string prefix;
+  std::string start_after;
+};
+/// Succeeds only if every key is deleted.
+struct DeleteEffect {
+  std::vector<std::string> keys;
+};
+/// Deletes `object` and everything reachable from it, children first.
+struct DeleteTreeEffect {
+  ObjectReference object;
+};
+struct TimerEffect {
+  Duration delay;
+};
+using Effect =
+    std::variant<ReadEffect, WriteEffect, ListEffect, DeleteEffect, DeleteTreeEffect, TimerEffect>;
+
+struct EffectOutput {
+  /// Of a read.
+  SharedBytes bytes;
+  /// Of a read or a write.
+  EntityTag entity_tag;
+  /// Of a listing.
+  std::vector<std::string> keys;
+};
+using EffectResult = Result<EffectOutput>;
+using EffectId = std::uint64_t;
+using Continuation = std::function<void(const EffectResult&)>;
+
+inline bool is_absent(const EffectResult& result) {
+  return !result && result.error().code == ErrorCode::kNotFound;
+}
+
+/// Not thread-safe.
+class EffectQueue {
+ public:
+  /// The driver calls this before each event.
+  void set_time(TimePoint now) { now_ = now; }
+  std::vector<std::pair<EffectId, Effect>> take_effects() { return std::exchange(queued_, {}); }
+  void complete_effect(EffectId id, const EffectResult& result);
+
+ private:
+  friend class Effects;
+
+  TimePoint now_;
+  EffectId last_id_ = 0;
+  std::vector<std::pair<EffectId, Effect>> queued_;
+  std::map<EffectId, Continuation> continuations_;
+};
+
+/// One state machine's access to the queue. Its continuations end with it, although effects that
+/// were already requested may still take place.
+class Effects {
+ public:
+  explicit Effects(EffectQueue& queue) : queue_(queue) {}
+  Effects(const Effects&) = delete;
+
+  TimePoint get_time() const { return queue_.now_; }
+  void request_effect(Effect effect, Continuation continuation);
+  void start_timer(Duration delay, std::function<void()> on_expiry);
+  void read_object(std::string_view key, Continuation continuation) {
+    request_effect(ReadEffect{std::string(key)}, std::move(continuation));
+  }
+
+ private:
+  EffectQueue& queue_;
+  std::shared_ptr<const bool> lifetime_ = std::make_shared<const bool>();
+};
+
+}  // namespace fenceline

@@ -1,0 +1,61 @@
+#include "log/log_format.h"
+
+#include <absl/strings/numbers.h>
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kSlotDigitCount = 16;
+
+}  // namespace
+
+std::string format_slot_key(SlotIndex slot) {
+  return fmt::format("{}{:0{}x}", kSlotPrefix, slot, kSlotDigitCount);
+}
+
+std::string format_snapshot_key(const proto::CheckpointPointer& pointer) {
+  return fmt::format("{}{:0{}x}-{:016x}", kSnapshotPrefix, pointer.next_slot(), kSlotDigitCount,
+                     pointer.snapshot_checksum());
+}
+
+std::optional<SlotIndex> parse_slot_index(std::string_view key) {
+  SlotIndex slot = 0;
+  if (!absl::SimpleHexAtoi(key.substr(key.find('/') + 1, kSlotDigitCount), &slot))
+    return std::nullopt;
+  return slot;
+}
+
+bool is_takeover(const proto::LogSlot& slot) {
+  return slot.records_size() > 0 && slot.records(0).type() == proto::LogRecord::TAKEOVER;
+}
+
+void encode_change(const TableChange& change, proto::TableChange& message) {
+  message.set_table_id(change.id.value);
+  if (change.base_version) encode_reference(*change.base_version, *message.mutable_base_version());
+  if (!change.new_entry) return;
+  proto::TableEntry& entry = *message.mutable_new_entry();
+  entry.set_schema(change.new_entry->name.schema);
+  entry.set_name(change.new_entry->name.name);
+  for (const std::string& name : change.new_entry->index_names) entry.add_index_names(name);
+  entry.set_definition_version(change.new_entry->definition_version.value);
+  encode_reference(change.new_entry->version, *entry.mutable_version());
+}
+
+Result<TableChange> decode_change(const proto::TableChange& message) {
+  TableChange change{TableId{message.table_id()}};
+  if (message.has_base_version()) {
+    ASSIGN_OR_RETURN(change.base_version, decode_reference(message.base_version()));
+  }
+  if (message.has_new_entry()) {
+    const proto::TableEntry& entry = message.new_entry();
+    ASSIGN_OR_RETURN(const ObjectReference version, decode_reference(entry.version()));
+    change.new_entry = TableEntry{change.id,
+                                  {entry.schema(), entry.name()},
+                                  {entry.index_names().begin(), entry.index_names().end()},
+                                  DefinitionVersion{entry.definition_version()},
+                                  version};
+  }
+  return change;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/envelope.h"
+#include "log/log_format.pb.h"
+#include "log/table_change.h"
+
+/// The keys and the formats of the log's objects.
+namespace fenceline {
+
+using SlotIndex = std::uint64_t;
+
+inline constexpr std::string_view kLeaseKey = "lease";
+inline constexpr std::string_view kCheckpointKey = "checkpoint";
+inline constexpr std::string_view kIdentityKey = "identity";
+inline constexpr std::string_view kSlotPrefix = "log/";
+inline constexpr std::string_view kSnapshotPrefix = "snapshots/";
+
+std::string format_slot_key(SlotIndex slot);
+std::string format_snapshot_key(const proto::CheckpointPointer& pointer);
+/// Returns the slot in the key of a slot or of a snapshot.
+std::optional<SlotIndex> parse_slot_index(std::string_view key);
+
+constexpr StoredFormat get_format(const proto::LogSlot*) { return {"FLSL", "log slot"}; }
+constexpr StoredFormat get_format(const proto::LogSnapshot*) { return {"FLSN", "log snapshot"}; }
+constexpr StoredFormat get_format(const proto::CheckpointPointer*) {
+  return {"FLCP", "checkpoint"};
+}
+constexpr StoredFormat get_format(const proto::Lease*) { return {"FLLE", "lease"}; }
+constexpr StoredFormat get_format(const proto::DatabaseIdentity*) { return {"FLID", "identity"}; }
+
+template <typename Message>
+SharedBytes encode_log_object(const Message& message) {
+  return SharedBytes(encode_envelope(get_format(&message), message));
+}
+
+template <typename Message>
+Result<Message> decode_log_object(const SharedBytes& bytes) {
+  Message message;
+  RETURN_IF_ERROR(decode_envelope(get_format(&message), bytes.get_view(), message));
+  return message;
+}
+
+bool is_takeover(const proto::LogSlot& slot);
+
+void encode_change(const TableChange& change, proto::TableChange& message);
+[[nodiscard]] Result<TableChange> decode_change(const proto::TableChange& message);
+
+}  // namespace fenceline

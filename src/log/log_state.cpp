@@ -1,0 +1,152 @@
+#include "log/log_state.h"
+
+#include "common/checksum.h"
+
+namespace fenceline {
+namespace {
+
+Status apply_change(LogState& state, const TableChange& change) {
+  if (state.find_version(change.id) != change.base_version) {
+    return make_error(ErrorCode::kCorruptData,
+                      "log slot={} changes table_id={} from a version that is not current",
+                      state.next_slot, change.id);
+  }
+  if (change.new_entry) {
+    state.tables.insert_or_assign(change.id, *change.new_entry);
+  } else {
+    state.tables.erase(change.id);
+  }
+  return {};
+}
+
+Result<Commit> apply_commit(LogState& state, const proto::LogRecord& record) {
+  state.lsn = state.lsn.get_next();
+  Commit commit{state.lsn};
+  for (const proto::TableChange& message : record.changes()) {
+    ASSIGN_OR_RETURN(commit.changes.emplace_back(), decode_change(message));
+    RETURN_IF_ERROR(apply_change(state, commit.changes.back()));
+  }
+  state.pending_intents.erase(record.transaction_sequence());
+  state.epochs[state.get_epoch()].committed_sequences.insert(record.transaction_sequence());
+  if (record.garbage_size() > 0) {
+    proto::GarbageBatch& batch = state.garbage.emplace_back();
+    batch.set_lsn(state.lsn.value);
+    *batch.mutable_objects() = record.garbage();
+  }
+  return commit;
+}
+
+void apply_abort(LogState& state, std::uint64_t sequence) {
+  state.pending_intents.erase(sequence);
+  proto::GarbageBatch& batch = state.garbage.emplace_back();
+  batch.set_aborted_epoch(state.get_epoch().value);
+  batch.set_aborted_sequence(sequence);
+}
+
+}  // namespace
+
+bool LogState::is_next_slot(const proto::LogSlot& slot) const {
+  const bool is_epoch_valid =
+      is_takeover(slot) ? slot.epoch() > get_epoch().value : slot.epoch() == get_epoch().value;
+  return slot.incarnation() == incarnation.value && slot.index() == next_slot &&
+         slot.previous_checksum() == last_checksum.value && is_epoch_valid;
+}
+
+Result<std::vector<Commit>> LogState::apply_slot(const proto::LogSlot& slot,
+                                                 const SharedBytes& bytes) {
+  std::vector<Commit> commits;
+  for (const proto::LogRecord& record : slot.records()) {
+    switch (record.type()) {
+      case proto::LogRecord::INTENT:
+        pending_intents.emplace(record.transaction_sequence(), record);
+        break;
+      case proto::LogRecord::COMMIT: {
+        ASSIGN_OR_RETURN(commits.emplace_back(), apply_commit(*this, record));
+        break;
+      }
+      case proto::LogRecord::ABORT:
+        apply_abort(*this, record.transaction_sequence());
+        break;
+      case proto::LogRecord::TAKEOVER:
+        pending_intents.clear();
+        epochs[Epoch{slot.epoch()}].takeover_slot = slot.index();
+        break;
+      case proto::LogRecord::COLLECTED:
+        for (auto count = record.collected_count(); count > 0 && !garbage.empty(); --count) {
+          garbage.pop_front();
+        }
+        break;
+      default:
+        return make_error(ErrorCode::kCorruptData, "log slot={} has a record of unknown type={}",
+                          slot.index(), std::to_underlying(record.type()));
+    }
+  }
+  EpochState& epoch = epochs[get_epoch()];
+  epoch.lowest_open_sequence = slot.lowest_open_sequence();
+  epoch.committed_sequences.erase(
+      epoch.committed_sequences.begin(),
+      epoch.committed_sequences.lower_bound(epoch.lowest_open_sequence));
+  last_checksum = compute_checksum(bytes.get_view());
+  ++next_slot;
+  return commits;
+}
+
+std::optional<ObjectReference> LogState::find_version(TableId table) const {
+  const auto entry = tables.find(table);
+  if (entry == tables.end()) return std::nullopt;
+  return entry->second.version;
+}
+
+proto::LogSlot LogState::start_slot(Epoch epoch, std::uint64_t writer_id) const {
+  proto::LogSlot slot;
+  slot.set_incarnation(incarnation.value);
+  slot.set_index(next_slot);
+  slot.set_epoch(epoch.value);
+  slot.set_writer_id(writer_id);
+  slot.set_previous_checksum(last_checksum.value);
+  return slot;
+}
+
+proto::LogSnapshot encode_log_state(const LogState& state) {
+  proto::LogSnapshot snapshot;
+  snapshot.set_incarnation(state.incarnation.value);
+  snapshot.set_next_slot(state.next_slot);
+  snapshot.set_last_checksum(state.last_checksum.value);
+  snapshot.set_lsn(state.lsn.value);
+  for (const auto& [id, entry] : state.tables)
+    encode_change({id, {}, entry}, *snapshot.add_tables());
+  for (const auto& [sequence, intent] : state.pending_intents)
+    *snapshot.add_pending_intents() = intent;
+  snapshot.mutable_garbage()->Add(state.garbage.begin(), state.garbage.end());
+  for (const auto& [epoch, epoch_state] : state.epochs) {
+    proto::EpochState& message = *snapshot.add_epochs();
+    message.set_epoch(epoch.value);
+    message.set_takeover_slot(epoch_state.takeover_slot);
+    message.set_lowest_open_sequence(epoch_state.lowest_open_sequence);
+    message.mutable_committed_sequences()->Add(epoch_state.committed_sequences.begin(),
+                                               epoch_state.committed_sequences.end());
+  }
+  return snapshot;
+}
+
+Result<LogState> decode_log_state(const proto::LogSnapshot& snapshot) {
+  LogState state{IncarnationId{snapshot.incarnation()}, snapshot.next_slot(),
+                 Checksum{snapshot.last_checksum()}, Lsn{snapshot.lsn()}};
+  for (const proto::TableChange& message : snapshot.tables()) {
+    ASSIGN_OR_RETURN(const TableChange change, decode_change(message));
+    RETURN_IF_ERROR(apply_change(state, change));
+  }
+  for (const proto::LogRecord& intent : snapshot.pending_intents()) {
+    state.pending_intents.emplace(intent.transaction_sequence(), intent);
+  }
+  state.garbage.assign(snapshot.garbage().begin(), snapshot.garbage().end());
+  for (const proto::EpochState& epoch : snapshot.epochs()) {
+    state.epochs[Epoch{epoch.epoch()}] = {
+        epoch.takeover_slot(),
+        epoch.lowest_open_sequence(),
+        {epoch.committed_sequences().begin(), epoch.committed_sequences().end()}};
+  }
+  return state;
+}
+
+}  // namespace fenceline

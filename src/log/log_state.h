@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "log/log_format.h"
+
+namespace fenceline {
+
+struct Commit {
+  Lsn lsn;
+  std::vector<TableChange> changes;
+};
+
+/// What the log says about the transactions of one epoch.
+struct EpochState {
+  /// Never deleted: it fences the primaries of earlier epochs.
+  SlotIndex takeover_slot = 0;
+  /// Each lower sequence is committed, or is listed as garbage.
+  std::uint64_t lowest_open_sequence = 0;
+  /// The committed sequences from `lowest_open_sequence` on.
+  std::set<std::uint64_t> committed_sequences;
+};
+
+/// The result of applying the log's slots in order. Every server computes the same state.
+struct LogState {
+  /// Whether `slot` is the successor of the last applied slot.
+  bool is_next_slot(const proto::LogSlot& slot) const;
+
+  /// Applies the next slot, whose stored form is `bytes`, and returns its commits.
+  /// An error means that the log is inconsistent, and leaves the state unusable.
+  [[nodiscard]] Result<std::vector<Commit>> apply_slot(const proto::LogSlot& slot,
+                                                       const SharedBytes& bytes);
+
+  /// 0 before the first takeover.
+  Epoch get_epoch() const { return epochs.empty() ? Epoch() : epochs.rbegin()->first; }
+  std::optional<ObjectReference> find_version(TableId table) const;
+
+  /// Returns an empty slot that follows the last applied one.
+  proto::LogSlot start_slot(Epoch epoch, std::uint64_t writer_id) const;
+
+  IncarnationId incarnation;
+  SlotIndex next_slot = 0;
+  Checksum last_checksum;
+  Lsn lsn;
+  std::map<TableId, TableEntry> tables;
+  /// The INTENT records of the current epoch that have no COMMIT or ABORT yet, by sequence.
+  std::map<std::uint64_t, proto::LogRecord> pending_intents;
+  /// Oldest first.
+  std::deque<proto::GarbageBatch> garbage;
+  std::map<Epoch, EpochState> epochs;
+};
+
+proto::LogSnapshot encode_log_state(const LogState& state);
+[[nodiscard]] Result<LogState> decode_log_state(const proto::LogSnapshot& snapshot);
+
+}  // namespace fenceline

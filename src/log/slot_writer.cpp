@@ -1,0 +1,58 @@
+#include "log/slot_writer.h"
+
+#include "log/log_reader.h"
+
+namespace fenceline {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
+
+/// Each step passes a copy of itself to the next one.
+struct SlotWrite {
+  void create_slot() const {
+    const WriteEffect write{format_slot_key(index), bytes, {.must_be_absent = true}};
+    effects->request_effect(write, [*this](const EffectResult& result) {
+      // Even a first 412 can come from an earlier attempt of this same write.
+      result ? conclude(true) : read_back();
+    });
+  }
+
+  void read_back() const {
+    effects->read_object(format_slot_key(index), [*this](const EffectResult& result) {
+      // Bytes that were damaged in transit are not evidence of another writer.
+      if (result && decode_log_object<proto::LogSlot>(result->bytes)) {
+        return conclude(result->bytes == bytes);
+      }
+      effects->start_timer(kRetryDelay, [*this] { create_slot(); });
+    });
+  }
+
+  void conclude(bool holds_own_bytes) const {
+    // The slot after a primary's last one is a TAKEOVER, which is never deleted. So a primary that
+    // finds its own bytes was not fenced before this slot.
+    if (holds_own_bytes && !is_takeover) return continuation(SlotOutcome::kWritten);
+    read_checkpoint(*effects, [*this, holds_own_bytes](const auto& pointer, const EntityTag&) {
+      if (!pointer) {
+        return effects->start_timer(kRetryDelay, [=, *this] { conclude(holds_own_bytes); });
+      }
+      if (pointer->next_slot() > index) return continuation(SlotOutcome::kTruncated);
+      continuation(holds_own_bytes ? SlotOutcome::kWritten : SlotOutcome::kRejected);
+    });
+  }
+
+  Effects* effects;
+  SlotIndex index;
+  bool is_takeover;
+  SharedBytes bytes;
+  std::function<void(SlotOutcome)> continuation;
+};
+
+}  // namespace
+
+void write_slot(Effects& effects, const proto::LogSlot& slot, const SharedBytes& bytes,
+                std::function<void(SlotOutcome)> continuation) {
+  SlotWrite{&effects, slot.index(), is_takeover(slot), bytes, std::move(continuation)}
+      .create_slot();
+}
+
+}  // namespace fenceline

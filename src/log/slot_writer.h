@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+
+#include "log/effects.h"
+#include "log/log_format.h"
+
+namespace fenceline {
+
+enum class SlotOutcome : std::uint8_t {
+  /// The slot is part of the log.
+  kWritten,
+  /// Another writer has the slot, so these bytes will never be part of the log.
+  kRejected,
+  /// A successor has truncated the log past the slot, which may or may not have held these bytes.
+  kTruncated,
+};
+
+/// Creates `slot`, and retries until the outcome is known.
+void write_slot(Effects& effects, const proto::LogSlot& slot, const SharedBytes& bytes,
+                std::function<void(SlotOutcome)> continuation);
+
+}  // namespace fenceline

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "object_store/http_transport.h"
+
+namespace fenceline {
+
+/// Divides `request_limit` requests per second among servers that ask for `demands`. A share is
+/// held back for the log, the lease and uploads. The rest is divided max-min fairly, and whatever
+/// remains unused is spread evenly, so that an idle server can start at once.
+std::vector<double> divide_request_limit(double request_limit, std::span<const double> demands);
+
+/// Keeps one server's reads within its quota. Thread-safe.
+class AdmissionController {
+ public:
+  explicit AdmissionController(double initial_quota) : quota_(initial_quota) {}
+
+  void set_quota(double requests_per_second);
+
+  /// Returns the requests per second that were asked for recently, refused ones included.
+  double measure_demand(TimePoint now);
+
+  /// Returns how long the request must wait. Errors: kThrottled if the wait would be too long.
+  [[nodiscard]] Result<Duration> admit_request(RequestClass request_class, TimePoint now);
+
+ private:
+  std::mutex mutex_;
+  double quota_;
+  /// When the requests admitted so far will have used up their quota.
+  TimePoint next_free_time_;
+  double request_count_ = 0;
+  double demand_ = 0;
+  TimePoint measurement_time_;
+};
+
+/// Passes each attempt through `controller`, which must outlive the transport.
+std::unique_ptr<HttpTransport> create_admitting_transport(std::unique_ptr<HttpTransport> inner,
+                                                          AdmissionController& controller);
+
+}  // namespace fenceline

@@ -1,0 +1,56 @@
+#include <algorithm>
+#include <atomic>
+#include <random>
+
+#include "common/metrics.h"
+#include "object_store/http_transport.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMinBackoff = 10ms;
+constexpr Duration kMaxBackoff = 1s;
+
+Duration draw_jitter(Duration limit) {
+  thread_local std::minstd_rand random(std::random_device{}());
+  return Duration(std::uniform_int_distribution<Duration::rep>(0, limit.count())(random));
+}
+
+class RetryingTransport final : public HttpTransport {
+ public:
+  explicit RetryingTransport(std::unique_ptr<HttpTransport> inner) : inner_(std::move(inner)) {}
+
+  Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
+    for (Duration backoff = kMinBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
+      Result<HttpResponse> response = co_await inner_->send_request(request);
+      if (!response && response.error().code == ErrorCode::kThrottled) co_return response;
+      const bool has_failed = !response || response->status >= 500 || response->status == 429;
+      // Every failure lengthens the back-off of all requests, and every success shortens it.
+      const Duration shared = shared_backoff_;
+      shared_backoff_ = has_failed ? std::min(shared + kMinBackoff, kMaxBackoff) : shared * 7 / 8;
+      if (!has_failed) co_return response;
+      failure_count_.Increment();
+      const Duration delay = draw_jitter(std::max(backoff, shared));
+      if (!request.is_idempotent || make_deadline(delay) >= request.options.deadline) {
+        co_return response;
+      }
+      co_await sleep_for(delay);
+    }
+  }
+
+ private:
+  std::unique_ptr<HttpTransport> inner_;
+  std::atomic<Duration> shared_backoff_{};
+  prometheus::Counter& failure_count_ =
+      get_counter("fenceline_store_failures_total", "Store requests that failed or were throttled");
+};
+
+}  // namespace
+
+std::unique_ptr<HttpTransport> create_retrying_transport(std::unique_ptr<HttpTransport> inner) {
+  return std::make_unique<RetryingTransport>(std::move(inner));
+}
+
+}  // namespace fenceline

@@ -1,0 +1,225 @@
+#include "object_store/s3_store.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/strip.h>
+#include <openssl/evp.h>
+
+#include <array>
+#include <boost/property_tree/xml_parser.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/parse.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+#include <filesystem>
+#include <ranges>
+#include <sstream>
+
+namespace fenceline {
+namespace {
+
+using XmlTree = boost::property_tree::ptree;
+
+constexpr std::size_t kMaxKeysPerDelete = 1000;
+
+std::string encode_path(std::string_view path) {
+  return boost::urls::encode(path, boost::urls::unreserved_chars + "/");
+}
+
+std::string encode_parameter(std::string_view value) {
+  return boost::urls::encode(value, boost::urls::unreserved_chars);
+}
+
+Result<XmlTree> parse_xml(const SharedBytes& body, const std::string& root) {
+  try {
+    std::istringstream stream{std::string(body.get_view())};
+    XmlTree tree;
+    read_xml(stream, tree);
+    return tree.get_child(root);
+  } catch (const boost::property_tree::ptree_error& error) {
+    return make_error(ErrorCode::kUnavailable, "store reply lacks <{}>: {}", root, error.what());
+  }
+}
+
+std::string compute_content_md5(std::string_view body) {
+  std::array<unsigned char, 16> digest{};
+  EVP_Digest(body.data(), body.size(), digest.data(), nullptr, EVP_md5(), nullptr);
+  return absl::Base64Escape(std::string(digest.begin(), digest.end()));
+}
+
+ErrorCode classify_failure(long status, std::string_view store_code) {
+  switch (status) {
+    case 403:
+      return ErrorCode::kAccessDenied;
+    case 404:  // A missing bucket, or a proxy's 404, says nothing about the key.
+      return store_code == "NoSuchKey" ? ErrorCode::kNotFound : ErrorCode::kUnavailable;
+    case 412:
+      return ErrorCode::kPreconditionFailed;
+    case 416:
+      return ErrorCode::kOutOfRange;
+    case 429:
+    case 503:
+      return ErrorCode::kThrottled;
+    default:
+      return ErrorCode::kUnavailable;
+  }
+}
+
+class S3Store final : public ObjectStore {
+ public:
+  S3Store(std::unique_ptr<HttpTransport> transport, std::string bucket_url, std::string prefix)
+      : transport_(std::move(transport)),
+        bucket_url_(std::move(bucket_url)),
+        prefix_(std::move(prefix)) {}
+
+  Task<Result<ObjectContent>> read_object(std::string key, RequestOptions options) override {
+    const HttpRequest request{.method = "GET", .url = get_url(key), .options = options};
+    CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(request, key));
+    co_return ObjectContent{std::move(response.body), std::move(response.entity_tag)};
+  }
+
+  Task<Result<SharedBytes>> read_range(std::string key, ByteRange range,
+                                       RequestOptions options) override {
+    HttpRequest request{.method = "GET", .url = get_url(key), .options = options};
+    request.headers.push_back(
+        fmt::format("Range: bytes={}-{}", range.offset, range.offset + range.length - 1));
+    CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(request, key));
+    if (response.body.size() != range.length) {
+      co_return make_error(ErrorCode::kOutOfRange, "GET {} at offset={} gave size={}, expected {}",
+                           key, range.offset, response.body.size(), range.length);
+    }
+    co_return std::move(response.body);
+  }
+
+  Task<Result<EntityTag>> write_object(std::string key, SharedBytes bytes, WriteCondition condition,
+                                       RequestOptions options) override {
+    HttpRequest request{"PUT", get_url(key), {}, std::move(bytes), options};
+    if (condition.must_be_absent) request.headers.emplace_back("If-None-Match: *");
+    if (condition.expected_entity_tag) {
+      request.headers.push_back("If-Match: " + *condition.expected_entity_tag);
+    }
+    request.is_idempotent = request.headers.empty();
+    CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(request, key));
+    co_return std::move(response.entity_tag);
+  }
+
+  Task<Result<std::vector<std::string>>> delete_objects(std::vector<std::string> keys,
+                                                        RequestOptions options) override {
+    std::vector<std::string> failed_keys;
+    for (const auto batch : keys | std::views::chunk(kMaxKeysPerDelete)) {
+      const HttpRequest request = make_delete_request(batch, options);
+      CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(request, "?delete"));
+      CO_ASSIGN_OR_RETURN(const XmlTree result, parse_xml(response.body, "DeleteResult"));
+      for (const auto& [name, element] : result) {
+        if (name == "Error") failed_keys.push_back(get_relative_key(element));
+      }
+    }
+    co_return failed_keys;
+  }
+
+  Task<Result<std::vector<ListedObject>>> list_objects(std::string prefix, std::string start_after,
+                                                       RequestOptions options) override {
+    std::vector<ListedObject> objects;
+    std::string position;
+    if (!start_after.empty()) position = "&start-after=" + encode_parameter(prefix_ + start_after);
+    while (true) {
+      const HttpRequest request{.method = "GET",
+                                .url = fmt::format("{}/?list-type=2&prefix={}{}", bucket_url_,
+                                                   encode_parameter(prefix_ + prefix), position),
+                                .options = options};
+      CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(request, prefix));
+      CO_ASSIGN_OR_RETURN(const XmlTree page, parse_xml(response.body, "ListBucketResult"));
+      for (const auto& [name, element] : page) {
+        if (name != "Contents") continue;
+        objects.emplace_back(get_relative_key(element), element.get("Size", std::uint64_t{0}));
+      }
+      if (page.get("IsTruncated", "") != "true") co_return objects;
+      position = "&continuation-token=" + encode_parameter(page.get("NextContinuationToken", ""));
+    }
+  }
+
+ private:
+  std::string get_url(std::string_view key) const {
+    return fmt::format("{}/{}", bucket_url_, encode_path(prefix_ + std::string(key)));
+  }
+
+  std::string get_relative_key(const XmlTree& element) const {
+    return std::string(absl::StripPrefix(element.get("Key", ""), prefix_));
+  }
+
+  HttpRequest make_delete_request(std::span<const std::string> keys, RequestOptions options) const {
+    XmlTree tree;
+    XmlTree& root = tree.put_child("Delete", {});
+    root.put("Quiet", "true");
+    for (const std::string& key : keys) root.add_child("Object", {}).put("Key", prefix_ + key);
+    std::ostringstream body;
+    write_xml(body, tree);
+    return {"POST",
+            bucket_url_ + "/?delete=",
+            {"Content-MD5: " + compute_content_md5(body.view())},
+            SharedBytes(body.str()),
+            options};
+  }
+
+  /// Returns only a successful response.
+  Task<Result<HttpResponse>> send_request(const HttpRequest& request, std::string_view key) {
+    Result<HttpResponse> response = co_await transport_->send_request(request);
+    if (!response) {
+      co_return make_error(response.error().code, "store request {} {} failed: {}", request.method,
+                           key, response.error().message);
+    }
+    if (response->status / 100 == 2) co_return response;
+    const std::string code = parse_xml(response->body, "Error").value_or(XmlTree()).get("Code", "");
+    co_return make_error(classify_failure(response->status, code),
+                         "store request {} {} failed: status={} {}", request.method, key,
+                         response->status, code);
+  }
+
+  std::unique_ptr<HttpTransport> transport_;
+  std::string bucket_url_;
+  std::string prefix_;
+};
+
+std::string read_variable(const char* name, std::string_view fallback = "") {
+  const char* value = std::getenv(name);
+  return std::string(value == nullptr || *value == '\0' ? fallback : value);
+}
+
+}  // namespace
+
+Result<StoreCredentials> read_environment_credentials() {
+  constexpr std::string_view kRedHatBundle = "/etc/pki/tls/certs/ca-bundle.crt";
+  StoreCredentials credentials{
+      read_variable("AWS_ACCESS_KEY_ID"), read_variable("AWS_SECRET_ACCESS_KEY"),
+      read_variable("AWS_SESSION_TOKEN"), read_variable("AWS_REGION", "us-east-1"),
+      read_variable("AWS_CA_BUNDLE", std::filesystem::exists(kRedHatBundle)
+                                         ? kRedHatBundle
+                                         : "/etc/ssl/certs/ca-certificates.crt")};
+  if (credentials.access_key.empty() || credentials.secret_key.empty()) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "no store credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+  }
+  return credentials;
+}
+
+Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
+                                                     StoreCredentials credentials,
+                                                     AdmissionController* admission) {
+  const auto url = boost::urls::parse_uri(options.store_url);
+  if (!url || url->scheme() != "s3" || url->host().empty()) {
+    return make_error(ErrorCode::kInvalidParameterValue, "store \"{}\" is not s3://BUCKET/PREFIX",
+                      options.store_url);
+  }
+  std::string prefix(absl::StripPrefix(url->path(), "/"));
+  if (!prefix.empty() && !prefix.ends_with('/')) prefix += '/';
+  std::string bucket_url =
+      options.endpoint.empty()
+          ? fmt::format("https://{}.s3.{}.amazonaws.com", url->host(), credentials.region)
+          : fmt::format("{}/{}", absl::StripSuffix(options.endpoint, "/"), url->host());
+
+  auto transport = create_curl_transport(std::move(credentials), options.thread_count);
+  if (admission != nullptr)
+    transport = create_admitting_transport(std::move(transport), *admission);
+  return std::make_unique<S3Store>(create_retrying_transport(std::move(transport)),
+                                   std::move(bucket_url), std::move(prefix));
+}
+
+}  // namespace fenceline

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "object_store/admission_control.h"
+#include "object_store/object_store.h"
+
+namespace fenceline {
+
+struct S3Options {
+  /// s3://BUCKET/PREFIX
+  std::string store_url;
+  /// Empty for Amazon S3.
+  std::string endpoint;
+  std::size_t thread_count = 1;
+};
+
+class ObjectStore : public ObjectReader, public ObjectWriter {};
+
+/// Reads AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, AWS_REGION and AWS_CA_BUNDLE.
+[[nodiscard]] Result<StoreCredentials> read_environment_credentials();
+
+/// `admission` may be null. Errors: kInvalidParameterValue.
+[[nodiscard]] Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
+                                                                   StoreCredentials credentials,
+                                                                   AdmissionController* admission);
+
+}  // namespace fenceline

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "object_store/object_store.h"
+
+/// Start-up checks of what the protocol assumes about the store. A store that violates an
+/// assumption gives kObjectNotInPrerequisiteState; any other error may be transient.
+namespace fenceline {
+
+/// The key prefix of the objects that `check_conditional_writes` creates and deletes.
+inline constexpr std::string_view kProbePrefix = "probes/";
+
+/// Checks that a missing key gives 404.
+Task<Status> check_missing_key(ObjectReader& reader);
+
+/// Checks with racing writes that `If-None-Match` and `If-Match` each admit exactly one writer.
+Task<Status> check_conditional_writes(ObjectReader& reader, ObjectWriter& writer);
+
+}  // namespace fenceline

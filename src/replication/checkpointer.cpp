@@ -1,0 +1,87 @@
+#include "replication/checkpointer.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/checksum.h"
+
+namespace fenceline {
+
+Checkpointer::Checkpointer(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log)
+    : effects_(queue), options_(options), log_(log), epoch_(log.get_state().get_epoch()) {
+  write_snapshot();
+}
+
+void Checkpointer::wait_for_next_round() {
+  effects_.start_timer(options_.lease_period / 2, [this] {
+    if (!has_claimed_checkpoint() ||
+        log_.get_state().next_slot >= checkpoint_slot_ + options_.checkpoint_interval) {
+      return write_snapshot();
+    }
+    if (effects_.get_time() > truncation_end_) return wait_for_next_round();
+    truncate_log();
+  });
+}
+
+void Checkpointer::write_snapshot() {
+  const SharedBytes bytes = encode_log_object(encode_log_state(log_.get_state()));
+  proto::CheckpointPointer pointer;
+  pointer.set_epoch(epoch_.value);
+  pointer.set_next_slot(log_.get_state().next_slot);
+  pointer.set_snapshot_checksum(compute_checksum(bytes.get_view()).value);
+  effects_.request_effect(WriteEffect{format_snapshot_key(pointer), bytes},
+                          [=, this](const EffectResult& result) {
+                            result ? advance_pointer(pointer) : wait_for_next_round();
+                          });
+}
+
+void Checkpointer::advance_pointer(const proto::CheckpointPointer& pointer) {
+  read_checkpoint(effects_, [=, this](const auto& current, const EntityTag& entity_tag) {
+    if (!current || current->epoch() > pointer.epoch() ||
+        current->next_slot() > pointer.next_slot()) {
+      return wait_for_next_round();
+    }
+    WriteEffect write{std::string(kCheckpointKey), encode_log_object(pointer)};
+    write.condition = entity_tag.empty() ? WriteCondition{.must_be_absent = true}
+                                         : WriteCondition{.expected_entity_tag = entity_tag};
+    effects_.request_effect(write, [=, this](const EffectResult& result) {
+      if (!result) return wait_for_next_round();
+      checkpoint_slot_ = pointer.next_slot();
+      truncation_end_ = effects_.get_time() + 2 * options_.listing_delay;
+      truncate_log();
+    });
+  });
+}
+
+void Checkpointer::truncate_log() {
+  delete_superseded_objects(kSlotPrefix, [this] {
+    delete_superseded_objects(kSnapshotPrefix, [this] { wait_for_next_round(); });
+  });
+}
+
+bool Checkpointer::is_superseded(std::string_view key) const {
+  const std::optional<SlotIndex> slot = parse_slot_index(key);
+  if (!slot || *slot >= checkpoint_slot_) return false;
+  return !key.starts_with(kSlotPrefix) ||
+         !std::ranges::contains(log_.get_state().epochs | std::views::values, *slot,
+                                &EpochState::takeover_slot);
+}
+
+void Checkpointer::delete_superseded_objects(std::string_view prefix,
+                                             std::function<void()> continuation) {
+  const auto finish = [=, this](const EffectResult& result) {
+    if (!result) truncation_end_ = effects_.get_time() + options_.listing_delay;
+    continuation();
+  };
+  effects_.request_effect(ListEffect{std::string(prefix)}, [=, this](const EffectResult& listing) {
+    DeleteEffect deletion;
+    if (listing) {
+      std::ranges::copy_if(listing->keys, std::back_inserter(deletion.keys),
+                           std::bind_front(&Checkpointer::is_superseded, this));
+    }
+    if (deletion.keys.empty()) return finish(listing);
+    effects_.request_effect(std::move(deletion), finish);
+  });
+}
+
+}  // namespace fenceline

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "log/log_reader.h"
+#include "replication/protocol_options.h"
+
+namespace fenceline {
+
+/// Writes a primary's checkpoints, and truncates the log behind them.
+/// Deterministic; performs no I/O.
+class Checkpointer {
+ public:
+  Checkpointer(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log);
+
+  /// Whether `checkpoint` carries this primary's epoch. Nothing is deleted before that.
+  bool has_claimed_checkpoint() const { return checkpoint_slot_ > 0; }
+
+ private:
+  void wait_for_next_round();
+  void write_snapshot();
+  void advance_pointer(const proto::CheckpointPointer& pointer);
+  void truncate_log();
+  void delete_superseded_objects(std::string_view prefix, std::function<void()> continuation);
+  bool is_superseded(std::string_view key) const;
+
+  Effects effects_;
+  const ProtocolOptions& options_;
+  const LogReader& log_;
+  Epoch epoch_;
+  SlotIndex checkpoint_slot_ = 0;
+  /// Listings can omit recent objects, so truncation is repeated until this time.
+  TimePoint truncation_end_;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,208 @@
+#include "replication/commit_pipeline.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+namespace fenceline {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+
+void decide(CommitProposal& proposal, const Result<Lsn>& result) {
+  if (const auto on_decision = std::exchange(proposal.on_decision, nullptr)) on_decision(result);
+}
+
+std::unexpected<Error> make_abort_error(std::string_view cause) {
+  return make_error(ErrorCode::kSerializationFailure,
+                    "the transaction was not committed: {}; retry it", cause);
+}
+
+std::unexpected<Error> make_unknown_outcome_error(std::string_view cause) {
+  return make_error(ErrorCode::kCommitOutcomeUnknown,
+                    "the transaction may or may not have committed: {}; check before you retry",
+                    cause);
+}
+
+proto::LogRecord& add_record(proto::LogSlot& slot, proto::LogRecord::Type type,
+                             const CommitProposal& proposal) {
+  proto::LogRecord& record = *slot.add_records();
+  record.set_type(type);
+  record.set_transaction_sequence(proposal.sequence);
+  for (const TableChange& change : proposal.changes) encode_change(change, *record.add_changes());
+  return record;
+}
+
+void add_commit_record(proto::LogSlot& slot, const CommitProposal& proposal) {
+  proto::LogRecord& record = add_record(slot, proto::LogRecord::COMMIT, proposal);
+  for (const Garbage& garbage : proposal.garbage) {
+    proto::Garbage& message = *record.add_garbage();
+    encode_reference(garbage.object, *message.mutable_object());
+    message.set_is_recursive(garbage.is_recursive);
+  }
+}
+
+}  // namespace
+
+CommitPipeline::CommitPipeline(EffectQueue& queue, const ProtocolOptions& options, LogReader& log,
+                               const LeaseKeeper& lease, Publish publish)
+    : effects_(queue),
+      options_(options),
+      log_(log),
+      lease_(lease),
+      publish_(std::move(publish)),
+      epoch_(log.get_state().get_epoch()) {
+  poll();
+}
+
+CommitPipeline::~CommitPipeline() { fail_transactions(false); }
+
+void CommitPipeline::open_transaction(std::uint64_t sequence) {
+  open_sequences_.emplace(sequence, true);
+  next_sequence_ = sequence + 1;
+}
+
+void CommitPipeline::abandon_transaction(std::uint64_t sequence, bool has_objects) {
+  const auto open = open_sequences_.find(sequence);
+  if (open == open_sequences_.end() || !std::exchange(open->second, false)) return;
+  if (!has_objects) return void(open_sequences_.erase(open));
+  abandoned_sequences_.push_back(sequence);
+  write_next_slot();
+}
+
+void CommitPipeline::propose_commit(CommitProposal proposal) {
+  open_sequences_.at(proposal.sequence) = false;
+  pending_.push_back({std::move(proposal), effects_.get_time() + options_.commit_timeout});
+  write_next_slot();
+}
+
+void CommitPipeline::finish_uploads(std::uint64_t sequence, const Status& status) {
+  for (Pending& pending : pending_) {
+    if (pending.proposal.sequence == sequence && !pending.upload_status)
+      pending.upload_status = status;
+  }
+  write_next_slot();
+}
+
+void CommitPipeline::record_collection(std::uint64_t batch_count,
+                                       std::function<void()> on_durable) {
+  collected_count_ = batch_count;
+  on_collection_durable_ = std::move(on_durable);
+  write_next_slot();
+}
+
+/// Enforces the commit timeout, and resumes appending after a late renewal of the lease.
+void CommitPipeline::poll() {
+  for (Pending& pending : pending_) {
+    if (effects_.get_time() < pending.deadline) continue;
+    if (pending.lsn) {
+      decide(pending.proposal,
+             make_unknown_outcome_error("the store did not confirm its log slot"));
+    } else {
+      pending.upload_status = make_abort_error("the commit timeout expired");
+      decide(pending.proposal, std::unexpected(pending.upload_status->error()));
+    }
+  }
+  write_next_slot();
+  effects_.start_timer(kPollInterval, [this] { poll(); });
+}
+
+void CommitPipeline::write_next_slot() {
+  if (is_writing_ || is_fenced_ || log_.get_state().get_epoch() != epoch_ ||
+      effects_.get_time() >= lease_.get_expiry()) {
+    return;
+  }
+  proto::LogSlot slot = log_.get_state().start_slot(epoch_, options_.writer_id);
+  add_transaction_records(slot);
+  for (const std::uint64_t sequence : std::exchange(abandoned_sequences_, {})) {
+    add_abort_record(slot, sequence);
+  }
+  if (collected_count_ > 0) {
+    proto::LogRecord& record = *slot.add_records();
+    record.set_type(proto::LogRecord::COLLECTED);
+    record.set_collected_count(std::exchange(collected_count_, 0));
+  }
+  if (slot.records_size() == 0) return;
+  slot.set_lowest_open_sequence(open_sequences_.empty() ? next_sequence_
+                                                        : open_sequences_.begin()->first);
+  is_writing_ = true;
+  const SharedBytes bytes = encode_log_object(slot);
+  write_slot(effects_, slot, bytes, std::bind_front(&CommitPipeline::handle_outcome, this, bytes));
+}
+
+void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
+  // The versions after the commits added so far, and the tables of earlier undecided proposals.
+  std::map<TableId, std::optional<ObjectReference>> versions;
+  std::set<TableId> blocked_tables;
+  const auto is_blocked = [&](const TableChange& change) {
+    return blocked_tables.contains(change.id);
+  };
+  const auto has_current_base = [&](const TableChange& change) {
+    return versions.try_emplace(change.id, log_.get_state().find_version(change.id))
+               .first->second == change.base_version;
+  };
+  Lsn lsn = log_.get_state().lsn;
+  for (Pending& pending : pending_) {
+    CommitProposal& proposal = pending.proposal;
+    const bool has_failed = pending.upload_status && !*pending.upload_status;
+    const bool is_ready = pending.phase == Phase::kIntentSent && pending.upload_status &&
+                          std::ranges::none_of(proposal.changes, is_blocked);
+    if (!has_failed && !is_ready) {
+      if (pending.phase == Phase::kQueued) add_record(slot, proto::LogRecord::INTENT, proposal);
+      pending.phase = Phase::kIntentSent;
+      for (const TableChange& change : proposal.changes) blocked_tables.insert(change.id);
+      continue;
+    }
+    pending.phase = Phase::kDecisionSent;
+    if (has_failed || !std::ranges::all_of(proposal.changes, has_current_base)) {
+      add_abort_record(slot, proposal.sequence);
+      decide(proposal, make_abort_error(has_failed ? pending.upload_status->error().message
+                                                   : "a change that it was based on failed"));
+      continue;
+    }
+    add_commit_record(slot, proposal);
+    open_sequences_.erase(proposal.sequence);
+    pending.lsn = lsn = lsn.get_next();
+    for (const TableChange& change : proposal.changes) {
+      versions[change.id] =
+          change.new_entry.transform([](const auto& entry) { return entry.version; });
+    }
+  }
+}
+
+void CommitPipeline::add_abort_record(proto::LogSlot& slot, std::uint64_t sequence) {
+  add_record(slot, proto::LogRecord::ABORT, {sequence});
+  open_sequences_.erase(sequence);
+}
+
+void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcome) {
+  is_writing_ = false;
+  if (outcome != SlotOutcome::kWritten) {
+    is_fenced_ = true;
+    return fail_transactions(outcome == SlotOutcome::kRejected);
+  }
+  log_.add_durable_slot(bytes);
+  std::vector<StoredObject> objects;
+  for (const Pending& pending : pending_) {
+    if (pending.lsn)
+      std::ranges::copy(pending.proposal.streamed_objects, std::back_inserter(objects));
+  }
+  publish_(bytes, objects);
+  for (Pending& pending : pending_) {
+    if (pending.lsn) decide(pending.proposal, *pending.lsn);
+  }
+  pending_.remove_if([](const Pending& pending) { return pending.phase == Phase::kDecisionSent; });
+  if (on_collection_durable_ && collected_count_ == 0)
+    std::exchange(on_collection_durable_, nullptr)();
+  write_next_slot();
+}
+
+void CommitPipeline::fail_transactions(bool is_slot_rejected) {
+  constexpr std::string_view kCause = "this server is no longer the primary";
+  for (Pending& pending : std::exchange(pending_, {})) {
+    decide(pending.proposal, pending.lsn && !is_slot_rejected ? make_unknown_outcome_error(kCause)
+                                                              : make_abort_error(kCause));
+  }
+}
+
+}  // namespace fenceline

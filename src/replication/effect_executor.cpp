@@ -1,0 +1,96 @@
+#include "replication/effect_executor.h"
+
+#include "catalog/object_graph.h"
+#include "common/concurrency.h"
+#include "log/log_format.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kBulkTimeout = 60s;
+constexpr std::size_t kMaxConcurrentSubtrees = 4;
+
+RequestOptions make_collection_options() {
+  return {RequestClass::kCollection, make_deadline(kBulkTimeout)};
+}
+
+struct EffectExecutor {
+  /// A stalled request for the lease must end in time for another attempt.
+  RequestOptions make_log_options(std::string_view key) const {
+    const Duration limit = key == kLeaseKey                   ? timeout / 3
+                           : key.starts_with(kSnapshotPrefix) ? kBulkTimeout
+                                                              : timeout * 2;
+    return {RequestClass::kLog, make_deadline(limit)};
+  }
+
+  Task<EffectResult> operator()(const ReadEffect& read) const {
+    CO_ASSIGN_OR_RETURN(ObjectContent content,
+                        co_await reader.read_object(read.key, make_log_options(read.key)));
+    co_return EffectOutput{std::move(content.bytes), std::move(content.entity_tag)};
+  }
+
+  Task<EffectResult> operator()(const WriteEffect& write) const {
+    CO_ASSIGN_OR_RETURN(EntityTag entity_tag,
+                        co_await writer->write_object(write.key, write.bytes, write.condition,
+                                                      make_log_options(write.key)));
+    co_return EffectOutput{.entity_tag = std::move(entity_tag)};
+  }
+
+  Task<EffectResult> operator()(const ListEffect& list) const {
+    CO_ASSIGN_OR_RETURN(auto objects, co_await writer->list_objects(list.prefix, list.start_after,
+                                                                    make_collection_options()));
+    EffectOutput output;
+    for (ListedObject& object : objects) output.keys.push_back(std::move(object.key));
+    co_return output;
+  }
+
+  Task<EffectResult> operator()(const DeleteEffect& deletion) const {
+    CO_ASSIGN_OR_RETURN(const auto failed_keys,
+                        co_await writer->delete_objects(deletion.keys, make_collection_options()));
+    if (failed_keys.empty()) co_return EffectOutput();
+    co_return make_error(ErrorCode::kUnavailable, "cannot delete {}", failed_keys.front());
+  }
+
+  Task<EffectResult> operator()(const DeleteTreeEffect& deletion) const {
+    CO_RETURN_IF_ERROR(co_await delete_descendants(deletion.object));
+    DeleteEffect root;
+    root.keys.push_back(format_object_key(deletion.object.id));
+    co_return co_await (*this)(root);
+  }
+
+  Task<EffectResult> operator()(const TimerEffect& timer) const {
+    co_await sleep_for(timer.delay);
+    co_return EffectOutput();
+  }
+
+  Task<Status> delete_descendants(const ObjectReference& object) const {
+    const auto children = co_await read_child_objects(reader, object, make_collection_options());
+    // Children go first, so an absent object has none left.
+    if (!children && children.error().code == ErrorCode::kNotFound) co_return Status();
+    if (!children) co_return std::unexpected(children.error());
+    const auto descend = [&](std::size_t index) { return delete_descendants((*children)[index]); };
+    CO_RETURN_IF_ERROR(
+        co_await run_concurrently(children->size(), kMaxConcurrentSubtrees, descend));
+    DeleteEffect deletion;
+    for (const ObjectReference& child : *children)
+      deletion.keys.push_back(format_object_key(child.id));
+    CO_RETURN_IF_ERROR(co_await (*this)(deletion));
+    co_return Status();
+  }
+
+  ObjectReader& reader;
+  ObjectWriter* writer;
+  Duration timeout;
+};
+
+}  // namespace
+
+Task<EffectResult> perform_effect(Effect effect, ObjectReader& reader, ObjectWriter* writer,
+                                  Duration timeout) {
+  const EffectExecutor executor{reader, writer, timeout};
+  co_return co_await std::visit(executor, effect);
+}
+
+}  // namespace fenceline

@@ -1,0 +1,136 @@
+#include "replication/garbage_collector.h"
+
+#include <algorithm>
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxBatchesPerRound = 1000;
+constexpr std::size_t kMaxRunningSteps = 8;
+
+}  // namespace
+
+GarbageCollector::GarbageCollector(EffectQueue& queue, const ProtocolOptions& options,
+                                   const LogReader& log, const Checkpointer& checkpointer,
+                                   CommitPipeline& pipeline)
+    : effects_(queue),
+      options_(options),
+      log_(log),
+      checkpointer_(checkpointer),
+      pipeline_(pipeline) {
+  const Duration delay = options.retention + options.listing_delay;
+  for (const auto& [epoch, state] : log.get_state().epochs) {
+    if (epoch < pipeline.get_epoch()) epoch_sweeps_[epoch] = {effects_.get_time() + delay, delay};
+  }
+  wait_for_next_round();
+}
+
+void GarbageCollector::wait_for_next_round() {
+  const Duration delay = std::max(options_.lease_period / 2, options_.retention / 20);
+  effects_.start_timer(delay, [this] { start_round(); });
+}
+
+bool GarbageCollector::is_collectable(const proto::GarbageBatch& batch, Duration age) const {
+  if (batch.aborted_epoch() != 0)
+    return age >= std::max(options_.retention, options_.listing_delay);
+  const bool is_pinned = oldest_pinned_lsn_.value < batch.lsn();
+  return age >= options_.retention + (is_pinned ? options_.max_retention_extension : Duration());
+}
+
+void GarbageCollector::start_round() {
+  const LogState& state = log_.get_state();
+  if (!checkpointer_.has_claimed_checkpoint()) return wait_for_next_round();
+  const TimePoint now = effects_.get_time();
+  batch_times_.resize(state.garbage.size(), now);
+  std::size_t batch_count = 0;
+  while (batch_count < std::min(state.garbage.size(), kMaxBatchesPerRound) &&
+         is_collectable(state.garbage[batch_count], now - batch_times_[batch_count])) {
+    ++batch_count;
+  }
+  round_batch_count_ = batch_count;
+  add_batch_steps(batch_count);
+  add_epoch_steps();
+  run_steps();
+}
+
+void GarbageCollector::add_batch_steps(std::size_t batch_count) {
+  DeleteEffect deletion;
+  for (std::size_t index = 0; index < batch_count; ++index) {
+    const proto::GarbageBatch& batch = log_.get_state().garbage[index];
+    if (batch.aborted_epoch() != 0) {
+      const TransactionId aborted{Epoch{batch.aborted_epoch()}, batch.aborted_sequence()};
+      steps_.push_back(
+          make_sweep_step({format_key_prefix(aborted)}, [](const ObjectId&) { return true; }));
+    }
+    for (const proto::Garbage& garbage : batch.objects()) {
+      const Result<ObjectReference> object = decode_reference(garbage.object());
+      if (!object) continue;
+      if (garbage.is_recursive()) {
+        steps_.push_back(make_effect_step(DeleteTreeEffect{*object}));
+      } else {
+        deletion.keys.push_back(format_object_key(object->id));
+      }
+    }
+  }
+  if (!deletion.keys.empty()) steps_.push_back(make_effect_step(std::move(deletion)));
+}
+
+/// A fenced primary can upload at any later time, so each earlier epoch is swept again at growing
+/// intervals. Only the keys from its lowest open transaction on are listed.
+void GarbageCollector::add_epoch_steps() {
+  for (auto& [epoch, sweep] : epoch_sweeps_) {
+    if (effects_.get_time() < sweep.next_time) continue;
+    sweep.next_time = effects_.get_time() + sweep.interval;
+    sweep.interval = std::min<Duration>(sweep.interval * 3 / 2, std::chrono::days(1));
+    const EpochState& state = log_.get_state().epochs.at(epoch);
+    const TransactionId lowest_open{epoch, state.lowest_open_sequence};
+    steps_.push_back(make_sweep_step(
+        {format_key_prefix(epoch), format_key_prefix(lowest_open)}, [state](const ObjectId& id) {
+          return id.transaction.sequence >= state.lowest_open_sequence &&
+                 !state.committed_sequences.contains(id.transaction.sequence);
+        }));
+  }
+}
+
+GarbageCollector::Step GarbageCollector::make_effect_step(Effect effect) {
+  return [this, effect = std::move(effect)](const std::function<void(bool)>& finish) {
+    effects_.request_effect(effect,
+                            [=](const EffectResult& result) { finish(result.has_value()); });
+  };
+}
+
+GarbageCollector::Step GarbageCollector::make_sweep_step(
+    ListEffect listing, std::function<bool(const ObjectId&)> is_garbage) {
+  return [=, this](const std::function<void(bool)>& finish) {
+    effects_.request_effect(listing, [=, this](const EffectResult& result) {
+      if (!result) return finish(false);
+      DeleteEffect deletion;
+      for (const std::string& key : result->keys) {
+        if (parse_object_key(key).transform(is_garbage).value_or(false))
+          deletion.keys.push_back(key);
+      }
+      deletion.keys.empty() ? finish(true) : make_effect_step(std::move(deletion))(finish);
+    });
+  };
+}
+
+void GarbageCollector::run_steps() {
+  for (; running_step_count_ < kMaxRunningSteps && !steps_.empty(); steps_.pop_front()) {
+    ++running_step_count_;
+    steps_.front()([this](bool has_succeeded) {
+      // Deletion is idempotent, so the next round repeats all batches of a failed one.
+      if (!has_succeeded) round_batch_count_ = 0;
+      --running_step_count_;
+      run_steps();
+    });
+  }
+  if (running_step_count_ > 0) return;
+  if (round_batch_count_ == 0) return wait_for_next_round();
+  pipeline_.record_collection(round_batch_count_, [this] {
+    batch_times_.erase(batch_times_.begin(),
+                       batch_times_.begin() + static_cast<std::ptrdiff_t>(round_batch_count_));
+    round_batch_count_ == kMaxBatchesPerRound ? start_round() : wait_for_next_round();
+  });
+}
+
+}  // namespace fenceline

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "replication/checkpointer.h"
+#include "replication/commit_pipeline.h"
+
+namespace fenceline {
+
+/// Deletes what the log records as garbage, once its retention has passed. Garbage never becomes
+/// live again, so the deletions of a fenced primary are safe. Deterministic; performs no I/O.
+class GarbageCollector {
+ public:
+  GarbageCollector(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log,
+                   const Checkpointer& checkpointer, CommitPipeline& pipeline);
+
+  /// The lowest position that any server still reads.
+  void set_oldest_pinned_lsn(Lsn lsn) { oldest_pinned_lsn_ = lsn; }
+
+ private:
+  /// A step of a round. It calls its argument with whether it succeeded.
+  using Step = std::function<void(std::function<void(bool)>)>;
+
+  struct EpochSweep {
+    TimePoint next_time;
+    Duration interval;
+  };
+
+  void wait_for_next_round();
+  void start_round();
+  bool is_collectable(const proto::GarbageBatch& batch, Duration age) const;
+  void add_batch_steps(std::size_t batch_count);
+  void add_epoch_steps();
+  Step make_effect_step(Effect effect);
+  Step make_sweep_step(ListEffect listing, std::function<bool(const ObjectId&)> is_garbage);
+  void run_steps();
+
+  Effects effects_;
+  const ProtocolOptions& options_;
+  const LogReader& log_;
+  const Checkpointer& checkpointer_;
+  CommitPipeline& pipeline_;
+  Lsn oldest_pinned_lsn_;
+  /// When this primary first saw each garbage batch of the log state.
+  std::deque<TimePoint> batch_times_;
+  std::map<Epoch, EpochSweep> epoch_sweeps_;
+
+  std::deque<Step> steps_;
+  std::size_t running_step_count_ = 0;
+  std::size_t round_batch_count_ = 0;
+};
+
+}  // namespace fenceline

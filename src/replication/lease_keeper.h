@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "log/effects.h"
+#include "log/log_format.h"
+#include "replication/protocol_options.h"
+
+namespace fenceline {
+
+/// Watches, acquires and renews the object `lease`. The lease only chooses a primary and bounds the
+/// staleness of its reads; the safety of writes rests on the log's slots.
+/// Deterministic; performs no I/O.
+class LeaseKeeper {
+ public:
+  LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options);
+
+  /// The epoch that this server acquired, unless it has seen a successor or has given it up.
+  std::optional<Epoch> get_epoch() const;
+  /// No other server acquires the lease before this time.
+  TimePoint get_expiry() const { return expiry_; }
+
+  /// Lets another candidate acquire the lease at once. This server waits one period first.
+  void release_lease();
+  /// Whether the store may still show this server as the holder.
+  bool is_release_pending() const { return state_ == State::kReleasing; }
+
+ private:
+  enum class State : std::uint8_t { kWatching, kHolding, kReleasing };
+
+  void read_lease();
+  void handle_lease(const EffectResult& result);
+  void write_lease();
+  void acquire_lease(Epoch previous_epoch);
+
+  Effects effects_;
+  const ProtocolOptions& options_;
+  State state_ = State::kWatching;
+  /// The lease that this server wrote or tried to write last.
+  proto::Lease own_lease_;
+  /// The entity tag last seen, which is empty for an absent lease, and when it was first seen.
+  std::optional<EntityTag> entity_tag_;
+  TimePoint entity_tag_time_;
+  TimePoint expiry_;
+  TimePoint earliest_acquisition_;
+};
+
+}  // namespace fenceline

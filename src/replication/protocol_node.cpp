@@ -1,0 +1,111 @@
+#include "replication/protocol_node.h"
+
+#include <algorithm>
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A poll takes three requests, so servers without a stream send at most 150 requests/s in all.
+constexpr Duration kPollIntervalPerServer = 20ms;
+constexpr Duration kMinPollInterval = 100ms;
+constexpr Duration kHeartbeatTimeout = 500ms;
+
+}  // namespace
+
+ProtocolNode::Term::Term(ProtocolNode& node, CommitPipeline::Publish publish)
+    : pipeline(node.queue_, node.options_, node.log_, *node.lease_, std::move(publish)),
+      checkpointer(node.queue_, node.options_, node.log_),
+      collector(node.queue_, node.options_, node.log_, checkpointer, pipeline) {}
+
+ProtocolNode::ProtocolNode(EffectQueue& queue, ProtocolOptions options, IncarnationId incarnation,
+                           ProtocolObserver& observer)
+    : queue_(queue),
+      effects_(queue),
+      options_(std::move(options)),
+      observer_(observer),
+      log_(queue, incarnation, observer) {
+  if (options_.is_candidate) lease_.emplace(queue, options_);
+  poll_store();
+}
+
+TimePoint ProtocolNode::get_primary_expiry() const {
+  return term_ && !is_stepping_down_ ? lease_->get_expiry() : TimePoint();
+}
+
+void ProtocolNode::finish_event() {
+  if (!lease_) return;
+  if (term_) {
+    const CommitPipeline& pipeline = term_->pipeline;
+    const bool is_superseded = lease_->get_epoch() != pipeline.get_epoch() ||
+                               log_.get_state().get_epoch() != pipeline.get_epoch();
+    // A slot in flight is left to reach its outcome, so that its clients get a definite answer.
+    if ((is_superseded && !pipeline.is_writing()) || pipeline.is_fenced() ||
+        (is_stepping_down_ && pipeline.is_idle())) {
+      if (lease_->get_epoch() == pipeline.get_epoch()) lease_->release_lease();
+      term_.reset();
+      is_stepping_down_ = false;
+    }
+  }
+  if (!term_ && !is_taking_over_ && lease_->get_epoch()) take_over(*lease_->get_epoch());
+}
+
+void ProtocolNode::take_over(Epoch epoch) {
+  is_taking_over_ = true;
+  log_.read_to_end([=, this](const Status& status) {
+    if (!status) return effects_.start_timer(kMinPollInterval, [this] { is_taking_over_ = false; });
+    if (lease_->get_epoch() != epoch || log_.get_state().get_epoch() >= epoch) {
+      if (lease_->get_epoch() == epoch) lease_->release_lease();
+      is_taking_over_ = false;
+      return;
+    }
+    proto::LogSlot slot = log_.get_state().start_slot(epoch, options_.writer_id);
+    proto::LogRecord& record = *slot.add_records();
+    record.set_type(proto::LogRecord::TAKEOVER);
+    record.set_primary_address(options_.peer_address);
+    const SharedBytes bytes = encode_log_object(slot);
+    write_slot(effects_, slot, bytes, [=, this](SlotOutcome outcome) {
+      is_taking_over_ = false;
+      if (outcome != SlotOutcome::kWritten) return;
+      log_.add_durable_slot(bytes);
+      if (log_.get_state().get_epoch() != epoch) return;
+      is_caught_up_ = true;
+      term_ = std::make_unique<Term>(*this,
+                                     std::bind_front(&ProtocolObserver::publish_slot, &observer_));
+    });
+  });
+}
+
+void ProtocolNode::handle_heartbeat(SlotIndex next_slot, std::size_t server_count) {
+  server_count_ = server_count;
+  // The stream is ordered, so a heartbeat that is ahead means missed slots. `poll_store` reads
+  // them.
+  if (next_slot <= log_.get_state().next_slot) heartbeat_time_ = effects_.get_time();
+}
+
+void ProtocolNode::poll_store() {
+  const auto wait_for_next_poll = [this] {
+    effects_.start_timer(std::max<Duration>(kMinPollInterval, kPollIntervalPerServer *
+                                                                  static_cast<int>(server_count_)),
+                         [this] { poll_store(); });
+  };
+  const bool has_stream = effects_.get_time() < heartbeat_time_ + kHeartbeatTimeout;
+  if (is_caught_up_ && (has_stream || effects_.get_time() < get_primary_expiry())) {
+    return wait_for_next_poll();
+  }
+  effects_.read_object(kLeaseKey, [this](const EffectResult& result) {
+    if (!result) return;
+    const Result<proto::Lease> lease = decode_log_object<proto::Lease>(result->bytes);
+    if (lease && !lease->is_released() && lease->holder_id() != options_.writer_id) {
+      observer_.follow_primary(lease->primary_address());
+    }
+  });
+  log_.read_to_end([=, this](const Status& status) {
+    read_status_ = status;
+    is_caught_up_ |= status.has_value();
+    wait_for_next_poll();
+  });
+}
+
+}  // namespace fenceline

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "replication/checkpointer.h"
+#include "replication/commit_pipeline.h"
+#include "replication/garbage_collector.h"
+#include "replication/lease_keeper.h"
+
+namespace fenceline {
+
+/// What a `ProtocolNode` tells its driver, in addition to the changes of the log state.
+class ProtocolObserver : public LogObserver {
+ public:
+  /// The primary has a durable slot for its followers.
+  virtual void publish_slot(const SharedBytes& slot, const std::vector<StoredObject>& objects) = 0;
+  /// The stream is silent, and the lease names this address.
+  virtual void follow_primary(const std::string& address) = 0;
+};
+
+/// The whole protocol of one server: it follows the log and, on a candidate, takes over and leads.
+/// A server and the simulator drive it alike: they set the time, apply one event, call
+/// `finish_event`, and perform the queued effects. Deterministic; performs no I/O.
+class ProtocolNode {
+ public:
+  /// The state machines that exist while this server is the primary of one epoch.
+  struct Term {
+    Term(ProtocolNode& node, CommitPipeline::Publish publish);
+
+    CommitPipeline pipeline;
+    Checkpointer checkpointer;
+    GarbageCollector collector;
+  };
+
+  ProtocolNode(EffectQueue& queue, ProtocolOptions options, IncarnationId incarnation,
+               ProtocolObserver& observer);
+
+  /// Starts and ends terms as the lease and the log require.
+  void finish_event();
+
+  /// False until the log has been read to its end once. No query may be answered before.
+  bool is_caught_up() const { return is_caught_up_; }
+  /// Why the last attempt to read the log failed.
+  const Status& get_read_status() const { return read_status_; }
+  LogReader& get_log() { return log_; }
+
+  /// Null unless this server is the primary, or was and has not noticed its successor.
+  Term* get_term() { return term_.get(); }
+  /// This server acts as the primary before this time.
+  TimePoint get_primary_expiry() const;
+
+  /// `server_count` scales the interval at which a server without a stream reads the store.
+  void handle_heartbeat(SlotIndex next_slot, std::size_t server_count);
+
+  /// Finishes the pending commits, and then releases the lease.
+  void step_down() { is_stepping_down_ = term_ != nullptr; }
+  bool is_stepping_down() const {
+    return is_stepping_down_ || (lease_ && lease_->is_release_pending());
+  }
+
+ private:
+  void poll_store();
+  void take_over(Epoch epoch);
+
+  EffectQueue& queue_;
+  Effects effects_;
+  ProtocolOptions options_;
+  ProtocolObserver& observer_;
+  LogReader log_;
+  std::optional<LeaseKeeper> lease_;
+  std::unique_ptr<Term> term_;
+  bool is_caught_up_ = false;
+  Status read_status_;
+  bool is_taking_over_ = false;
+  bool is_stepping_down_ = false;
+  TimePoint heartbeat_time_;
+  std::size_t server_count_ = 0;
+};
+
+}  // namespace fenceline

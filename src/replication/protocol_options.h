@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "common/clock.h"
+
+namespace fenceline {
+
+struct ProtocolOptions {
+  /// Where followers reach this server if it becomes the primary.
+  std::string peer_address;
+  /// Random for each start of a process.
+  std::uint64_t writer_id = 0;
+  bool is_candidate = false;
+  Duration lease_period = std::chrono::seconds(2);
+  /// A commit that is undecided for this long fails.
+  Duration commit_timeout = std::chrono::seconds(30);
+  /// How long an unreferenced object stays in the store.
+  Duration retention = std::chrono::minutes(10);
+  /// How much longer a statement or a lagging replica can keep such an object.
+  Duration max_retention_extension = std::chrono::hours(1);
+  /// An upper bound on how long a new object stays out of listings.
+  Duration listing_delay = std::chrono::seconds(10);
+  /// The number of slots between checkpoints.
+  std::uint64_t checkpoint_interval = 64;
+};
+
+}  // namespace fenceline

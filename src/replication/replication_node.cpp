@@ -1,0 +1,304 @@
+#include "replication/replication_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+
+#include "common/metrics.h"
+#include "replication/effect_executor.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTickInterval = 100ms;
+/// A stream that is silent for this long is opened again.
+constexpr Duration kStreamTimeout = 3s;
+
+}  // namespace
+
+ReplicationNode::ReplicationNode(ReplicationOptions options, IncarnationId incarnation,
+                                 ReplicationServices services)
+    : options_(std::move(options)), services_(std::move(services)) {
+  services_.network.add_service(PeerService::kLogStream,
+                                std::bind_front(&ReplicationNode::accept_follower, this));
+  post_event([this, incarnation] {
+    node_.emplace(queue_, options_.protocol, incarnation, static_cast<ProtocolObserver&>(*this));
+    spawn_task(loop_.get_executor(), run_ticks());
+  });
+}
+
+void ReplicationNode::post_event(std::function<void()> event) {
+  asio::post(loop_.get_executor(), [this, event = std::move(event)] { apply_event(event); });
+}
+
+void ReplicationNode::apply_event(const std::function<void()>& event) {
+  queue_.set_time(Clock::now());
+  event();
+  node_->finish_event();
+  publish_state();
+  for (auto& [id, effect] : queue_.take_effects()) {
+    asio::post(loop_.get_executor(), [this, id, effect = std::move(effect)] {
+      spawn_task(loop_.get_executor(), run_effect(id, effect));
+    });
+  }
+}
+
+void ReplicationNode::post_to_pipeline(Epoch epoch, std::function<void(CommitPipeline*)> event) {
+  post_event([this, epoch, event = std::move(event)] {
+    ProtocolNode::Term* term = node_->get_term();
+    event(term != nullptr && term->pipeline.get_epoch() == epoch ? &term->pipeline : nullptr);
+  });
+}
+
+Task<> ReplicationNode::run_effect(EffectId id, Effect effect) {
+  const EffectResult result = co_await perform_effect(
+      std::move(effect), services_.reader, services_.writer, options_.protocol.lease_period);
+  apply_event([&] { queue_.complete_effect(id, result); });
+}
+
+/// Makes the protocol's state visible to other threads.
+void ReplicationNode::publish_state() {
+  const ProtocolNode::Term* term = node_->get_term();
+  const Epoch epoch = term != nullptr ? term->pipeline.get_epoch() : Epoch();
+  const std::scoped_lock lock(mutex_);
+  if (epoch != last_transaction_.epoch) {
+    spdlog::info("role={} epoch={} lsn={}", term != nullptr ? "primary" : "standby",
+                 node_->get_log().get_state().get_epoch(), node_->get_log().get_state().lsn);
+    last_transaction_ = {epoch};
+    publisher_.close_all();
+    if (term != nullptr && primary_channel_) std::exchange(primary_channel_, nullptr)->close();
+  }
+  primary_expiry_ = node_->get_primary_expiry();
+  is_stepping_down_ = node_->is_stepping_down();
+  if (node_->is_caught_up()) caught_up_.set();
+}
+
+Task<> ReplicationNode::run_ticks() {
+  Status logged_status;
+  while (true) {
+    if (ProtocolNode::Term* term = node_->get_term()) lead_followers(*term);
+    send_report();
+    if (const Status& status = node_->get_read_status();
+        status.has_value() != logged_status.has_value()) {
+      if (!status) spdlog::warn("cannot read the log: {}", status.error().message);
+      logged_status = status;
+    }
+    {
+      const std::scoped_lock lock(mutex_);
+      replicas_ = publisher_.get_replicas();
+    }
+    co_await sleep_for(kTickInterval);
+  }
+}
+
+void ReplicationNode::lead_followers(ProtocolNode::Term& term) {
+  Lsn oldest_pinned_lsn = services_.catalog.get_oldest_pinned_lsn();
+  for (const ReplicaStatus& replica : publisher_.get_replicas()) {
+    oldest_pinned_lsn = std::min(oldest_pinned_lsn, replica.oldest_pinned_lsn);
+  }
+  term.collector.set_oldest_pinned_lsn(oldest_pinned_lsn);
+  if (get_role() != ServerRole::kPrimary) return;
+  services_.admission.set_quota(
+      publisher_.send_heartbeats(node_->get_log().get_state().next_slot, options_.request_limit,
+                                 services_.admission.measure_demand(Clock::now())));
+}
+
+ChannelHandlers ReplicationNode::accept_follower(const std::shared_ptr<Channel>& channel) {
+  const auto on_message = [this, channel](std::string_view bytes) {
+    proto::FollowerReport report;
+    if (!report.ParseFromString(bytes)) return channel->close();
+    post_event([this, channel, report] {
+      node_->get_term() != nullptr ? publisher_.handle_report(channel, report) : channel->close();
+    });
+  };
+  return {on_message, [this, channel] {
+            post_event([this, channel] { publisher_.remove_follower(channel); });
+          }};
+}
+
+void ReplicationNode::publish_slot(const SharedBytes& slot,
+                                   const std::vector<StoredObject>& objects) {
+  const SlotIndex index = node_->get_log().get_state().next_slot - 1;
+  publisher_.publish_slot(index, slot,
+                          options_.withholds_objects ? std::vector<StoredObject>() : objects);
+}
+
+void ReplicationNode::follow_primary(const std::string& address) {
+  if (primary_channel_ && address == primary_address_ &&
+      Clock::now() < primary_message_time_ + kStreamTimeout + options_.log_delay) {
+    return;
+  }
+  if (primary_channel_) primary_channel_->close();
+  const Result<NetworkAddress> parsed = parse_network_address(address);
+  if (!parsed) return;
+  primary_address_ = address;
+  primary_message_time_ = Clock::now();
+  const auto channel = std::make_shared<std::weak_ptr<Channel>>();
+  const auto on_message = [this](std::string_view bytes) {
+    spawn_task(loop_.get_executor(), receive_stream_message(std::string(bytes)));
+  };
+  const auto on_close = [this, channel] {
+    post_event([this, channel] {
+      if (primary_channel_ == channel->lock()) primary_channel_ = nullptr;
+    });
+  };
+  *channel = primary_channel_ =
+      services_.network.connect(*parsed, PeerService::kLogStream, {on_message, on_close});
+  send_report();
+}
+
+void ReplicationNode::send_report() {
+  const Lsn oldest_pinned_lsn = services_.catalog.get_oldest_pinned_lsn();
+  if (!primary_channel_) return;
+  proto::FollowerReport report;
+  report.set_name(options_.name);
+  report.set_peer_address(options_.protocol.peer_address);
+  report.set_is_candidate(options_.protocol.is_candidate);
+  report.set_next_slot(node_->get_log().get_state().next_slot);
+  report.set_replay_lsn(node_->get_log().get_state().lsn.value);
+  report.set_oldest_pinned_lsn(oldest_pinned_lsn.value);
+  report.set_demand(services_.admission.measure_demand(Clock::now()));
+  primary_channel_->send_message(report.SerializeAsString());
+}
+
+Task<> ReplicationNode::receive_stream_message(std::string bytes) {
+  if (options_.log_delay > Duration::zero()) co_await sleep_for(options_.log_delay);
+  proto::StreamMessage message;
+  if (!message.ParseFromString(bytes)) co_return;
+  primary_message_time_ = Clock::now();
+  for (proto::StreamedObject& object : *message.mutable_objects()) {
+    if (const Result<ObjectReference> reference = decode_reference(object.reference())) {
+      services_.cache.insert_object(
+          {*reference, SharedBytes(std::move(*object.mutable_content()))});
+    }
+  }
+  apply_event([&] {
+    if (message.has_heartbeat()) return handle_heartbeat(message.heartbeat());
+    node_->get_log().add_durable_slot(SharedBytes(message.slot()));
+  });
+}
+
+void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {
+  node_->handle_heartbeat(heartbeat.next_slot(), heartbeat.server_count());
+  services_.admission.set_quota(heartbeat.quota());
+  if (!heartbeat.has_membership()) return;
+  std::vector<NetworkAddress> members;
+  for (const std::string& address : heartbeat.membership().replica_addresses()) {
+    if (const auto member = parse_network_address(address)) members.push_back(*member);
+  }
+  services_.set_cache_members(members);
+}
+
+void ReplicationNode::handle_slot(const LogState& state, std::span<const Commit> commits) {
+  static auto& replay_lsn = get_gauge("fenceline_replay_lsn", "The last commit that is visible");
+  for (const Commit& commit : commits) services_.catalog.apply_commit(commit.lsn, commit.changes);
+  replay_lsn.Set(static_cast<double>(state.lsn.value));
+  std::vector<PendingChange> pending_changes;
+  for (const auto& [sequence, intent] : state.pending_intents) {
+    PendingChange& pending =
+        pending_changes.emplace_back(TransactionId{state.get_epoch(), sequence});
+    for (const proto::TableChange& change : intent.changes()) {
+      if (const auto decoded = decode_change(change)) pending.changes.push_back(*decoded);
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  pending_changes_ = std::move(pending_changes);
+}
+
+void ReplicationNode::handle_reset(const LogState& state) {
+  std::vector<TableChange> tables;
+  for (const auto& [id, entry] : state.tables) tables.push_back({id, {}, entry});
+  services_.catalog.reset_tables(state.lsn, tables);
+  handle_slot(state, {});
+}
+
+Task<> ReplicationNode::wait_until_caught_up() { co_await caught_up_.wait(); }
+
+Task<> ReplicationNode::step_down(Deadline deadline) {
+  const AsyncValue<bool> has_started;
+  post_event([this, has_started] {
+    node_->step_down();
+    publish_state();
+    has_started.set(true);
+  });
+  co_await has_started.wait();
+  while (is_stepping_down_ && Clock::now() < deadline) co_await sleep_for(10ms);
+}
+
+Result<std::shared_ptr<TransactionTicket>> ReplicationNode::begin_transaction() {
+  const std::scoped_lock lock(mutex_);
+  if (get_role() != ServerRole::kPrimary) {
+    return make_error(ErrorCode::kReadOnlyTransaction,
+                      "cannot write on {}, which is not the primary; connect with "
+                      "target_session_attrs=read-write",
+                      options_.name);
+  }
+  ++last_transaction_.sequence;
+  const TransactionId id = last_transaction_;
+  // Posted under the lock, so that the pipeline sees the sequences in order.
+  post_to_pipeline(id.epoch, [id](CommitPipeline* pipeline) {
+    if (pipeline != nullptr) pipeline->open_transaction(id.sequence);
+  });
+  return std::shared_ptr<TransactionTicket>(
+      new TransactionTicket{id}, [this](TransactionTicket* ticket) {
+        const std::unique_ptr<TransactionTicket> owner(ticket);
+        post_to_pipeline(ticket->id.epoch,
+                         [sequence = ticket->id.sequence,
+                          has_objects = ticket->has_objects.load()](auto* pipeline) {
+                           if (pipeline != nullptr)
+                             pipeline->abandon_transaction(sequence, has_objects);
+                         });
+      });
+}
+
+void ReplicationNode::propose_commit(TransactionId id, CommitProposal proposal) {
+  proposal.sequence = id.sequence;
+  post_to_pipeline(id.epoch, [proposal = std::move(proposal)](CommitPipeline* pipeline) mutable {
+    if (pipeline != nullptr) return pipeline->propose_commit(std::move(proposal));
+    proposal.on_decision(
+        make_error(ErrorCode::kSerializationFailure,
+                   "the transaction was not committed: this server is no longer the "
+                   "primary; retry it"));
+  });
+}
+
+void ReplicationNode::finish_uploads(TransactionId id, Status status) {
+  post_to_pipeline(id.epoch, [id, status = std::move(status)](CommitPipeline* pipeline) {
+    if (pipeline != nullptr) pipeline->finish_uploads(id.sequence, status);
+  });
+}
+
+ServerRole ReplicationNode::get_role() const {
+  if (!options_.protocol.is_candidate) return ServerRole::kReplica;
+  return Clock::now() < primary_expiry_.load() ? ServerRole::kPrimary : ServerRole::kStandby;
+}
+
+Task<Result<Lsn>> ReplicationNode::fetch_latest_lsn(Deadline deadline) {
+  // Reading the store depends on no clock and on no primary, so the primary does it too.
+  const AsyncValue<Result<Lsn>> result;
+  post_event([this, result] {
+    node_->get_log().read_to_end([this, result](const Status& status) {
+      result.set(status.transform([this] { return node_->get_log().get_state().lsn; }));
+    });
+  });
+  const std::optional<Result<Lsn>> lsn = co_await result.wait_until(deadline);
+  if (lsn && *lsn) co_return **lsn;
+  co_return make_error(ErrorCode::kSerializationFailure,
+                       "cannot find the end of the log: {}; retry the statement",
+                       lsn ? lsn->error().message : "timeout");
+}
+
+std::vector<ReplicaStatus> ReplicationNode::get_replicas() const {
+  const std::scoped_lock lock(mutex_);
+  return replicas_;
+}
+
+std::vector<PendingChange> ReplicationNode::get_pending_changes() const {
+  const std::scoped_lock lock(mutex_);
+  return pending_changes_;
+}
+
+}  // namespace fenceline

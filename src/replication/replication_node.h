@@ -1,0 +1,108 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "catalog/catalog.h"
+#include "common/event.h"
+#include "common/runtime.h"
+#include "object_store/admission_control.h"
+#include "replication/commit_log.h"
+#include "replication/protocol_node.h"
+#include "replication/replication_status.h"
+#include "replication/stream_publisher.h"
+
+namespace fenceline {
+
+struct ReplicationOptions {
+  std::string name;
+  ProtocolOptions protocol;
+  /// The requests per second that the store allows the whole cluster.
+  double request_limit = 3500;
+  /// For tests: delays what this server receives on the stream.
+  Duration log_delay{};
+  /// For tests: makes followers discover new versions in the store.
+  bool withholds_objects = false;
+};
+
+struct ReplicationServices {
+  ObjectReader& reader;
+  /// Null on a replica.
+  ObjectWriter* writer;
+  PeerNetwork& network;
+  ObjectCache& cache;
+  Catalog& catalog;
+  AdmissionController& admission;
+  std::function<void(const std::vector<NetworkAddress>&)> set_cache_members;
+};
+
+/// Drives a `ProtocolNode` with the real store, network and clock. It has a thread of its own, so
+/// that query load cannot delay the lease. Thread-safe.
+class ReplicationNode final : public CommitLog, public ReplicationStatus, private ProtocolObserver {
+ public:
+  /// Construct it before `services.network` listens.
+  ReplicationNode(ReplicationOptions options, IncarnationId incarnation,
+                  ReplicationServices services);
+
+  /// Returns once the catalog includes every commit acknowledged before this server started.
+  Task<> wait_until_caught_up();
+
+  /// Finishes the pending commits and releases the lease, if this server is the primary.
+  Task<> step_down(Deadline deadline);
+
+  Result<std::shared_ptr<TransactionTicket>> begin_transaction() override;
+  void propose_commit(TransactionId id, CommitProposal proposal) override;
+  void finish_uploads(TransactionId id, Status status) override;
+
+  ServerRole get_role() const override;
+  Task<Result<Lsn>> fetch_latest_lsn(Deadline deadline) override;
+  std::vector<ReplicaStatus> get_replicas() const override;
+  std::vector<PendingChange> get_pending_changes() const override;
+
+ private:
+  void handle_slot(const LogState& state, std::span<const Commit> commits) override;
+  void handle_reset(const LogState& state) override;
+  void publish_slot(const SharedBytes& slot, const std::vector<StoredObject>& objects) override;
+  void follow_primary(const std::string& address) override;
+
+  /// Runs `event` on this node's thread, and then performs the effects that it requested.
+  void post_event(std::function<void()> event);
+  void apply_event(const std::function<void()>& event);
+  /// Like `post_event`, and passes the pipeline of `epoch`, or null if that term has ended.
+  void post_to_pipeline(Epoch epoch, std::function<void(CommitPipeline*)> event);
+  Task<> run_effect(EffectId id, Effect effect);
+  Task<> run_ticks();
+  void publish_state();
+  void send_report();
+  void lead_followers(ProtocolNode::Term& term);
+  ChannelHandlers accept_follower(const std::shared_ptr<Channel>& channel);
+  Task<> receive_stream_message(std::string bytes);
+  void handle_heartbeat(const proto::Heartbeat& heartbeat);
+
+  ReplicationOptions options_;
+  ReplicationServices services_;
+
+  // Used only on this node's thread.
+  EffectQueue queue_;
+  std::optional<ProtocolNode> node_;
+  StreamPublisher publisher_;
+  std::shared_ptr<Channel> primary_channel_;
+  std::string primary_address_;
+  TimePoint primary_message_time_;
+
+  Event caught_up_;
+  std::atomic<TimePoint> primary_expiry_;
+  std::atomic<bool> is_stepping_down_ = false;
+
+  mutable std::mutex mutex_;
+  /// The last transaction begun. Its epoch is 0 without a term.
+  TransactionId last_transaction_;
+  std::vector<ReplicaStatus> replicas_;
+  std::vector<PendingChange> pending_changes_;
+
+  EventLoop loop_{"replication"};
+};
+
+}  // namespace fenceline

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/log_format.h"
+#include "replication/replication_status.h"
+#include "replication/stream_messages.pb.h"
+#include "rpc/peer_network.h"
+
+namespace fenceline {
+
+/// The primary's side of the stream. It never waits for a follower. Not thread-safe.
+class StreamPublisher {
+ public:
+  void handle_report(const std::shared_ptr<Channel>& channel, proto::FollowerReport report);
+  void remove_follower(const std::shared_ptr<Channel>& channel) { followers_.erase(channel); }
+
+  /// Disconnects the followers, which then look for the primary again.
+  void close_all();
+
+  void publish_slot(SlotIndex index, const SharedBytes& slot,
+                    const std::vector<StoredObject>& objects);
+
+  /// Sends each follower a heartbeat with its share of `request_limit`, and returns the primary's.
+  double send_heartbeats(SlotIndex next_slot, double request_limit, double own_demand);
+
+  std::vector<ReplicaStatus> get_replicas() const;
+
+ private:
+  struct Follower {
+    proto::FollowerReport report;
+    TimePoint report_time;
+    bool knows_membership = false;
+  };
+
+  void update_membership();
+
+  std::map<std::shared_ptr<Channel>, Follower> followers_;
+  /// Lets a follower that reconnects continue without the store.
+  std::deque<std::pair<SlotIndex, std::string>> recent_messages_;
+  std::size_t recent_size_ = 0;
+  std::vector<std::string> replica_addresses_;
+  /// After a takeover, replicas keep their last membership until all have had time to reconnect.
+  std::optional<TimePoint> membership_start_;
+};
+
+}  // namespace fenceline

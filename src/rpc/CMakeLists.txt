@@ -1,0 +1,1 @@
+fenceline_add_library(rpc PUBLIC fenceline_common)

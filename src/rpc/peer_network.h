@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/network_address.h"
+#include "common/task.h"
+
+namespace boost::asio::ssl {
+class context;
+}
+
+namespace fenceline {
+
+/// An ordered stream of messages between two servers. Thread-safe.
+class Channel {
+ public:
+  virtual ~Channel() = default;
+
+  /// Never blocks. Closes the channel instead of queueing without bound for a slow peer.
+  virtual void send_message(std::string_view header, std::string_view payload = {}) = 0;
+  virtual void close() = 0;
+};
+
+/// Called on the network's executor. `on_close` is called once, also if the connection fails.
+struct ChannelHandlers {
+  std::function<void(std::string_view)> on_message;
+  std::function<void()> on_close;
+};
+
+/// The first byte on a connection.
+enum class PeerService : char { kCache = 'C', kLogStream = 'L' };
+
+/// Connects the servers of one database over TLS 1.3. A pre-shared key authenticates both sides, so
+/// a server of another database or incarnation cannot connect.
+class PeerNetwork {
+ public:
+  using AcceptHandler = std::function<ChannelHandlers(std::shared_ptr<Channel>)>;
+
+  /// `executor` has one thread. `secret` has 32 bytes.
+  PeerNetwork(Executor executor, std::string secret);
+  ~PeerNetwork();
+
+  /// Call before `listen`.
+  void add_service(PeerService service, AcceptHandler handler);
+
+  /// Returns the bound port.
+  [[nodiscard]] Result<std::uint16_t> listen(const NetworkAddress& address);
+
+  /// Messages may be sent at once; they wait for the connection. Thread-safe.
+  std::shared_ptr<Channel> connect(const NetworkAddress& address, PeerService service,
+                                   ChannelHandlers handlers);
+
+ private:
+  Executor executor_;
+  std::string secret_;
+  std::unique_ptr<asio::ssl::context> tls_context_;
+  std::map<PeerService, AcceptHandler> services_;
+};
+
+}  // namespace fenceline
