@@ -54,8 +54,6 @@ struct SettingValue {
   std::string name;
   std::string value;
   std::string_view description;
-  /// Whether the client receives each change in a ParameterStatus message.
-  bool is_reported = false;
 };
 
 /// `name` may have any letter case. Errors: kUndefinedObject.
@@ -63,6 +61,10 @@ struct SettingValue {
                                                std::string_view name);
 /// Returns the built-in parameters, ordered by name.
 std::vector<SettingValue> list_settings(const SessionSettings& settings);
+/// Returns the parameters of ParameterStatus messages that differ from `previous`, or all of them
+/// if that is null.
+std::vector<SettingValue> list_reported_changes(const SessionSettings* previous,
+                                                const SessionSettings& settings);
 
 /// Sets one parameter, or changes nothing. Errors: kUndefinedObject; kInvalidParameterValue;
 /// kCannotChangeRuntimeParameter; kFeatureNotSupported for a value that cannot be honoured.

@@ -1,0 +1,153 @@
+#include "sql/copy/chunk_parser.h"
+
+#include <cstdint>
+
+#include "common/byte_order.h"
+#include "schema/binary_format.h"
+#include "sql/copy/field_reader.h"
+#include "sql/query/lexer.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxMessageSize = 300;
+
+class ChunkParser {
+ public:
+  explicit ChunkParser(const CopyFormat& format) : format_(format) {
+    for (const CopyColumn& column : format.columns) {
+      result_.columns.emplace_back(column.type.get_physical_type());
+    }
+  }
+
+  ParsedChunk parse(const std::string& chunk, bool is_first) && {
+    Status status = format_.encoding == CopyEncoding::kBinary ? parse_binary_rows(chunk)
+                                                              : parse_lines(chunk, is_first);
+    if (!status) {
+      status.error().message = std::string(truncate_text(status.error().message, kMaxMessageSize));
+      result_.error = {std::move(status).error(), result_.line_count + 1,
+                       std::string(failed_column_)};
+    }
+    return std::move(result_);
+  }
+
+ private:
+  Status parse_lines(const std::string& chunk, bool is_first) {
+    FieldReader reader(format_, chunk);
+    bool is_header = is_first && format_.header != CopyHeader::kAbsent;
+    for (; !reader.is_at_end() && !reader.is_at_end_marker(); is_header = false) {
+      RETURN_IF_ERROR(is_header ? parse_header(reader) : parse_line(reader));
+      result_.line_count = reader.get_line_count();
+    }
+    result_.is_end_of_data = !reader.is_at_end();
+    return {};
+  }
+
+  Status parse_header(FieldReader& reader) const {
+    const bool is_matched = format_.header == CopyHeader::kMatched;
+    std::size_t field_count = 0;
+    for (FieldReader::Field field; !field.is_last_in_row; ++field_count) {
+      RETURN_IF_ERROR(reader.read_field(field));
+      if (is_matched && field_count < format_.columns.size() &&
+          field.text != format_.columns[field_count].name) {
+        RETURN_IF_ERROR(validate_text(field.text));
+        return make_error(
+            ErrorCode::kBadCopyFileFormat,
+            "column name mismatch in header line field {}: got \"{}\", expected \"{}\"",
+            field_count + 1, field.text, format_.columns[field_count].name);
+      }
+    }
+    if (!is_matched || field_count == format_.columns.size()) return {};
+    return make_error(ErrorCode::kBadCopyFileFormat,
+                      "wrong number of fields in header line: got {}, expected {}", field_count,
+                      format_.columns.size());
+  }
+
+  Status parse_line(FieldReader& reader) {
+    FieldReader::Field field;
+    for (std::size_t index = 0; index < format_.columns.size(); ++index) {
+      const CopyColumn& column = format_.columns[index];
+      if (field.is_last_in_row) {
+        return make_error(ErrorCode::kBadCopyFileFormat, "missing data for column \"{}\"",
+                          column.name);
+      }
+      RETURN_IF_ERROR(reader.read_field(field));
+      const bool is_null = field.is_null_text
+                               ? !column.is_never_null
+                               : column.has_quoted_nulls && field.text == format_.null_text;
+      if (is_null) {
+        result_.columns[index].append_null();
+      } else if (Status status = append_parsed_text(result_.columns[index], column.type, field.text,
+                                                    format_.value_options);
+                 !status) [[unlikely]] {
+        failed_column_ = column.name;
+        // The message quotes the field, so it must be valid text.
+        RETURN_IF_ERROR(validate_text(field.text));
+        return status;
+      }
+    }
+    if (!field.is_last_in_row) {
+      return make_error(ErrorCode::kBadCopyFileFormat, "extra data after last expected column");
+    }
+    ++result_.row_count;
+    return {};
+  }
+
+  static Result<std::string_view> consume_bytes(std::string_view& input, std::size_t size) {
+    if (input.size() < size)
+      return make_error(ErrorCode::kBadCopyFileFormat, "unexpected EOF in COPY data");
+    const std::string_view bytes = input.substr(0, size);
+    input.remove_prefix(size);
+    return bytes;
+  }
+
+  template <typename Integer>
+  static Result<Integer> consume_integer(std::string_view& input) {
+    ASSIGN_OR_RETURN(const std::string_view bytes, consume_bytes(input, sizeof(Integer)));
+    return load_big_endian<Integer>(bytes.data());
+  }
+
+  Status parse_binary_rows(std::string_view input) {
+    for (; !input.empty(); result_.line_count = ++result_.row_count) {
+      ASSIGN_OR_RETURN(const auto field_count, consume_integer<std::int16_t>(input));
+      if (field_count == -1) {
+        result_.is_end_of_data = true;
+        if (input.empty()) return {};
+        return make_error(ErrorCode::kBadCopyFileFormat, "received copy data after EOF marker");
+      }
+      if (std::cmp_not_equal(field_count, format_.columns.size())) {
+        return make_error(ErrorCode::kBadCopyFileFormat, "row field count is {}, expected {}",
+                          field_count, format_.columns.size());
+      }
+      for (std::size_t index = 0; index < format_.columns.size(); ++index) {
+        failed_column_ = format_.columns[index].name;
+        RETURN_IF_ERROR(parse_binary_field(input, index));
+      }
+      failed_column_ = {};
+    }
+    return {};
+  }
+
+  Status parse_binary_field(std::string_view& input, std::size_t index) {
+    ASSIGN_OR_RETURN(const auto size, consume_integer<std::int32_t>(input));
+    if (size < -1) return make_error(ErrorCode::kBadCopyFileFormat, "invalid field size {}", size);
+    if (size == -1) {
+      result_.columns[index].append_null();
+      return {};
+    }
+    ASSIGN_OR_RETURN(const std::string_view bytes, consume_bytes(input, size));
+    return append_parsed_binary(result_.columns[index], format_.columns[index].type, bytes);
+  }
+
+  const CopyFormat& format_;
+  ParsedChunk result_;
+  std::string_view failed_column_;
+};
+
+}  // namespace
+
+ParsedChunk parse_chunk(const CopyFormat& format, const std::string& chunk, bool is_first) {
+  return ChunkParser(format).parse(chunk, is_first);
+}
+
+}  // namespace fenceline

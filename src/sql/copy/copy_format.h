@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+#include "schema/text_format.h"
+#include "sql/copy/copy_statement.h"
+#include "sql/query/result_column.h"
+
+namespace fenceline {
+
+enum class CopyEncoding : std::uint8_t { kText, kCsv, kBinary };
+enum class CopyHeader : std::uint8_t { kAbsent, kPresent, kMatched };
+
+inline constexpr std::string_view kBinaryCopySignature{"PGCOPY\n\377\r\n\0", 11};
+
+struct CopyColumn {
+  std::string name;
+  DataType type;
+  bool is_always_quoted = false;  ///< FORCE_QUOTE
+  bool is_never_null = false;     ///< FORCE_NOT_NULL
+  bool has_quoted_nulls = false;  ///< FORCE_NULL
+};
+
+/// How the rows of one COPY are represented.
+struct CopyFormat {
+  CopyEncoding encoding = CopyEncoding::kText;
+  CopyHeader header = CopyHeader::kAbsent;
+  char delimiter = '\t';
+  char quote = '"';
+  char escape = '"';
+  std::string null_text = "\\N";
+  std::vector<CopyColumn> columns;
+  FormatOptions value_options;
+};
+
+/// Validates the options of `statement`, which transfers `columns`.
+[[nodiscard]] Result<CopyFormat> make_copy_format(const CopyStatement& statement,
+                                                  std::span<const ResultColumn> columns,
+                                                  const FormatOptions& value_options);
+
+}  // namespace fenceline

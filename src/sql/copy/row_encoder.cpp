@@ -1,0 +1,148 @@
+#include "sql/copy/row_encoder.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/charset.h>
+
+#include <algorithm>
+#include <cstdint>
+
+#include "common/byte_order.h"
+#include "schema/binary_format.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::string_view kControlCharacters = "\b\f\n\r\t\v";
+constexpr std::string_view kControlLetters = "bfnrtv";
+
+/// Appends what `append_content` appends, after its size. `extra_size` is added to that number.
+void append_with_size(std::string& output, std::size_t extra_size, auto append_content) {
+  const std::size_t size_offset = output.size();
+  output.append(sizeof(std::int32_t), '\0');
+  append_content();
+  const std::size_t size = output.size() - size_offset - sizeof(std::int32_t) + extra_size;
+  store_big_endian(output.data() + size_offset, static_cast<std::int32_t>(size));
+}
+
+void append_message(std::string& output, auto append_content) {
+  output.push_back('d');
+  append_with_size(output, sizeof(std::int32_t), append_content);
+}
+
+/// Escapes or quotes the fields of the text and CSV formats.
+class FieldEscaper {
+ public:
+  explicit FieldEscaper(const CopyFormat& format)
+      : format_(format),
+        is_csv_(format.encoding == CopyEncoding::kCsv),
+        special_characters_(absl::CharSet::Char(format.delimiter) |
+                            absl::CharSet::Char(is_csv_ ? format.quote : '\\') |
+                            absl::CharSet(is_csv_ ? "\r\n" : kControlCharacters)) {}
+
+  /// The field is the part of `output` from `start` on.
+  void escape_field(std::string& output, std::size_t start, bool is_always_quoted) {
+    const std::string_view field = std::string_view(output).substr(start);
+    const bool needs_quotes = is_csv_ && (is_always_quoted || field == format_.null_text ||
+                                          (format_.columns.size() == 1 && field == "\\."));
+    const auto is_special = [&](char character) { return special_characters_.contains(character); };
+    if (!needs_quotes && std::ranges::none_of(field, is_special)) return;
+    original_.assign(field);
+    output.resize(start);
+    is_csv_ ? append_quoted(output) : append_escaped(output);
+  }
+
+ private:
+  void append_quoted(std::string& output) const {
+    output.push_back(format_.quote);
+    for (const char character : original_) {
+      if (character == format_.quote || character == format_.escape)
+        output.push_back(format_.escape);
+      output.push_back(character);
+    }
+    output.push_back(format_.quote);
+  }
+
+  void append_escaped(std::string& output) const {
+    for (char character : original_) {
+      if (special_characters_.contains(character)) {
+        output.push_back('\\');
+        const std::size_t index = kControlCharacters.find(character);
+        if (index != std::string_view::npos) character = kControlLetters[index];
+      }
+      output.push_back(character);
+    }
+  }
+
+  const CopyFormat& format_;
+  const bool is_csv_;
+  const absl::CharSet special_characters_;
+  std::string original_;
+};
+
+void append_line(std::string& output, const CopyFormat& format, const RowBatch& batch,
+                 std::size_t row, FieldEscaper& escaper) {
+  for (std::size_t index = 0; index < format.columns.size(); ++index) {
+    const CopyColumn& column = format.columns[index];
+    if (batch.columns[index]->is_null(row)) {
+      output.append(format.null_text);
+    } else {
+      const std::size_t start = output.size();
+      append_text(output, column.type, *batch.columns[index], row, format.value_options);
+      escaper.escape_field(output, start, column.is_always_quoted);
+    }
+    output.push_back(format.delimiter);
+  }
+  output.back() = '\n';
+}
+
+void append_binary_row(std::string& output, const CopyFormat& format, const RowBatch& batch,
+                       std::size_t row) {
+  append_big_endian(output, static_cast<std::int16_t>(format.columns.size()));
+  for (std::size_t index = 0; index < format.columns.size(); ++index) {
+    const ColumnVector& values = *batch.columns[index];
+    if (values.is_null(row)) {
+      append_big_endian(output, std::int32_t{-1});
+    } else {
+      append_with_size(output, 0,
+                       [&] { append_binary(output, format.columns[index].type, values, row); });
+    }
+  }
+}
+
+}  // namespace
+
+void append_copy_header(std::string& output, const CopyFormat& format) {
+  if (format.encoding == CopyEncoding::kBinary) {
+    // No flags and no header extension.
+    append_message(output, [&] {
+      output.append(kBinaryCopySignature).append(2 * sizeof(std::int32_t), '\0');
+    });
+  } else if (format.header != CopyHeader::kAbsent) {
+    FieldEscaper escaper(format);
+    append_message(output, [&] {
+      for (const CopyColumn& column : format.columns) {
+        output.append(column.name);
+        escaper.escape_field(output, output.size() - column.name.size(), false);
+        output.push_back(format.delimiter);
+      }
+      output.back() = '\n';
+    });
+  }
+}
+
+void append_copy_rows(std::string& output, const CopyFormat& format, const RowBatch& batch) {
+  FieldEscaper escaper(format);
+  for (std::size_t row = batch.offset; row < batch.offset + batch.row_count; ++row) {
+    append_message(output, [&] {
+      format.encoding == CopyEncoding::kBinary ? append_binary_row(output, format, batch, row)
+                                               : append_line(output, format, batch, row, escaper);
+    });
+  }
+}
+
+void append_copy_trailer(std::string& output, const CopyFormat& format) {
+  if (format.encoding != CopyEncoding::kBinary) return;
+  append_message(output, [&] { append_big_endian(output, std::int16_t{-1}); });
+}
+
+}  // namespace fenceline

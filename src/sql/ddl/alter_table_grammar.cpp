@@ -1,0 +1,81 @@
+#include "sql/ddl/ddl_grammar.h"
+#include "sql/query/grammar.h"
+
+namespace fenceline::ddl {
+namespace {
+
+using namespace grammar;
+
+constexpr auto range_bound = parenthesized(expression[append(&AddPartition::bounds)]);
+
+constexpr auto add_partition = build<AddPartition>(
+    "add partition"_k >> flag("if not exists"_k, &AddPartition::if_not_exists) >>
+    identifier[store(&AddPartition::name)] >>
+    ("for values"_k | unsupported("default", "a DEFAULT partition")) >>
+    (("from"_k[store(&AddPartition::method, PartitionMethod::kRange)] >> range_bound >> "to"_k >>
+      range_bound) |
+     ("in"_k[store(&AddPartition::method, PartitionMethod::kList)] >>
+      parenthesized(comma_separated(expression[append(&AddPartition::bounds)])))));
+
+constexpr auto drop_partition =
+    build<DropPartition>("drop partition"_k >> flag("if exists"_k, &DropPartition::if_exists) >>
+                         identifier[store(&DropPartition::name)]);
+
+constexpr auto truncate_partition =
+    build<TruncatePartition>("truncate partition"_k >> identifier[store(&TruncatePartition::name)]);
+
+constexpr auto exchange_partition = build<ExchangePartition>(
+    "exchange partition"_k >> identifier[store(&ExchangePartition::name)] >> "with table"_k >>
+    table_name[store(&ExchangePartition::other_table)] >>
+    -("with validation"_k | unsupported("without validation")));
+
+constexpr auto add_column =
+    build<AddColumn>("add"_k >> -"column"_k >> flag("if not exists"_k, &AddColumn::if_not_exists) >>
+                     make_terminal(consume_column_specification)[store(&AddColumn::column)]);
+
+constexpr auto drop_column =
+    build<DropColumn>("drop"_k >> -"column"_k >> flag("if exists"_k, &DropColumn::if_exists) >>
+                      identifier[store(&DropColumn::name)] >> -"cascade|restrict"_k);
+
+constexpr auto rename_column =
+    build<RenameColumn>("rename"_k >> -"column"_k >> identifier[store(&RenameColumn::name)] >>
+                        "to"_k >> identifier[store(&RenameColumn::new_name)]);
+
+constexpr auto set_column_default = build<SetColumnDefault>(
+    "alter"_k >> -"column"_k >> identifier[store(&SetColumnDefault::name)] >>
+    ("drop default"_k | ("set default"_k >> expression[store(&SetColumnDefault::expression)]) |
+     unsupported("type|set data type|set not null|set statistics|set storage|add generated",
+                 "ALTER COLUMN ... {}")));
+
+constexpr auto drop_not_null = build<DropNotNull>(
+    "alter"_k >> -"column"_k >> identifier[store(&DropNotNull::name)] >> "drop not null"_k);
+
+constexpr auto rename_table =
+    build<RenameTable>(("rename to"_k >> identifier[store(&RenameTable::new_name)]) |
+                       ("set schema"_k >> identifier[store(&RenameTable::new_schema)]));
+
+constexpr auto set_owner =
+    build<SetOwner>("owner to"_k >> make_terminal(consume_user_name)[store(&SetOwner::user)]);
+
+constexpr auto alter_action = choose<AlterAction>(
+    add_partition, drop_partition, truncate_partition, exchange_partition, add_column, drop_column,
+    rename_table, rename_column, set_column_default, drop_not_null, set_owner);
+
+constexpr auto unsupported_action = unsupported(
+    "add constraint|add primary key|add unique|add check|add foreign key|alter constraint|"
+    "drop constraint|rename constraint|validate constraint|attach partition|detach partition|"
+    "cluster on|disable|enable|force|inherit|no inherit|replica identity|reset|set",
+    "ALTER TABLE ... {}");
+
+constexpr auto alter_table = build<AlterTable>(
+    "alter table"_k >> flag("if exists"_k, &AlterTable::if_exists) >> -"only"_k >>
+    table_name[store(&AlterTable::name)] >>
+    comma_separated(alter_action[append(&AlterTable::actions)] | unsupported_action));
+
+}  // namespace
+
+std::optional<AlterTable> consume_alter_table(TokenCursor& cursor) {
+  return alter_table.consume(cursor);
+}
+
+}  // namespace fenceline::ddl

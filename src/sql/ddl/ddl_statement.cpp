@@ -1,0 +1,93 @@
+#include "sql/ddl/ddl_statement.h"
+
+#include <absl/functional/overload.h>
+
+#include <algorithm>
+#include <array>
+
+#include "sql/ddl/ddl_grammar.h"
+#include "sql/query/grammar.h"
+
+namespace fenceline::ddl {
+namespace {
+
+using namespace grammar;
+
+constexpr auto drop_table = build<DropTable>(
+    "drop table"_k >> flag("if exists"_k, &DropTable::if_exists) >>
+    comma_separated(table_name[append(&DropTable::names)]) >> -"cascade|restrict"_k);
+
+constexpr auto truncate_table =
+    build<TruncateTable>("truncate"_k >> -"table"_k >>
+                         comma_separated(-"only"_k >> table_name[append(&TruncateTable::names)]) >>
+                         -"restart identity|continue identity"_k >> -"cascade|restrict"_k);
+
+// The order of an index does not affect any result.
+constexpr auto index_column = -unsupported("(", "an index on an expression") >>
+                              identifier[append(&CreateIndex::columns)] >>
+                              -(unsupported("(", "an index on an expression") |
+                                unsupported("collate")) >>
+                              -"asc|desc"_k >> -"nulls first|nulls last"_k;
+
+constexpr auto create_index = build<CreateIndex>(
+    "create index"_k >> -"concurrently"_k >>
+    -(flag("if not exists"_k, &CreateIndex::if_not_exists) >>
+      identifier[store(&CreateIndex::name)]) >>
+    "on"_k >> table_name[store(&CreateIndex::table)] >>
+    -("using"_k >> ("btree"_k | unsupported("hash|gin|gist|spgist|brin", "the index method {}"))) >>
+    parenthesized(comma_separated(index_column)) >>
+    -unsupported("include|nulls|with|tablespace|where", "CREATE INDEX ... {}"));
+
+constexpr auto drop_index = build<DropIndex>(
+    "drop index"_k >> -"concurrently"_k >> flag("if exists"_k, &DropIndex::if_exists) >>
+    comma_separated(table_name[append(&DropIndex::names)]) >> -"cascade|restrict"_k);
+
+constexpr std::string_view kUnsupportedObjects =
+    "aggregate|cast|collation|constraint trigger|database|default privileges|domain|event trigger|"
+    "extension|foreign table|function|global|group|index|language|local|materialized view|operator|"
+    "or replace function|or replace procedure|or replace view|owned|policy|procedure|publication|"
+    "recursive view|rule|schema|sequence|server|statistics|subscription|system|tablespace|"
+    "temp table|temporary table|temp|temporary|text search|trigger|type|unique index|"
+    "unlogged table|view";
+
+constexpr auto supported_statement = choose<Statement>(
+    make_terminal(consume_alter_table), make_terminal(consume_create_table), drop_table,
+    truncate_table, create_index, drop_index, make_terminal(consume_access_statement));
+
+constexpr auto statement =
+    build<Statement>(supported_statement[store_node] |
+                     (!"create index|drop index|create schema|drop schema"_k >>
+                      (("create"_k >> unsupported(kUnsupportedObjects, "CREATE {}")) |
+                       ("alter"_k >> unsupported(kUnsupportedObjects, "ALTER {}")) |
+                       ("drop"_k >> unsupported(kUnsupportedObjects, "DROP {}")))));
+
+}  // namespace
+
+bool starts_statement(const Token& first_token) {
+  constexpr std::array kKeywords{"alter", "create", "drop", "grant", "revoke", "truncate"};
+  return std::ranges::any_of(kKeywords,
+                             [&](const char* keyword) { return first_token.is_keyword(keyword); });
+}
+
+Result<Statement> parse_statement(std::string_view sql, std::span<const Token> tokens) {
+  return parse_all(statement, sql, tokens);
+}
+
+std::string_view get_command_tag(const Statement& statement) {
+  return std::visit(
+      absl::Overload{
+          [](const CreateTable&) { return "CREATE TABLE"; },
+          [](const DropTable&) { return "DROP TABLE"; },
+          [](const TruncateTable&) { return "TRUNCATE TABLE"; },
+          [](const CreateIndex&) { return "CREATE INDEX"; },
+          [](const DropIndex&) { return "DROP INDEX"; },
+          [](const AlterTable&) { return "ALTER TABLE"; },
+          [](const CreateSchema&) { return "CREATE SCHEMA"; },
+          [](const DropSchema&) { return "DROP SCHEMA"; },
+          [](const DefineUser& user) { return user.is_new ? "CREATE ROLE" : "ALTER ROLE"; },
+          [](const DropUser&) { return "DROP ROLE"; },
+          [](const ChangePrivileges& change) { return change.is_grant ? "GRANT" : "REVOKE"; }},
+      statement);
+}
+
+}  // namespace fenceline::ddl

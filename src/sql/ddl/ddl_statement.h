@@ -1,0 +1,192 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "common/result.h"
+#include "schema/table_definition.h"
+#include "sql/query/lexer.h"
+#include "sql/query/table_name.h"
+
+/// The syntax trees of the statements that change definitions. An expression is its SQL text.
+namespace fenceline::ddl {
+
+struct ColumnSpecification {
+  std::string name;
+  DataType type;
+  bool is_not_null = false;
+  bool is_explicitly_nullable = false;
+  std::vector<std::string> default_expressions;
+  /// The constraint's name, or empty, if the column is declared PRIMARY KEY.
+  std::optional<std::string> primary_key_name;
+};
+
+struct PrimaryKeyConstraint {
+  std::string name;
+  std::vector<std::string> columns;
+};
+
+struct LikeClause {
+  TableName source;
+  bool includes_defaults = false;
+  bool includes_indexes = false;
+};
+
+using TableElement = std::variant<ColumnSpecification, PrimaryKeyConstraint, LikeClause>;
+
+struct CreateTable {
+  TableName name;
+  bool if_not_exists = false;
+  std::vector<TableElement> elements;
+  PartitionMethod partition_method = PartitionMethod::kNone;
+  std::string partition_column;
+};
+
+struct DropTable {
+  std::vector<TableName> names;
+  bool if_exists = false;
+};
+
+struct TruncateTable {
+  std::vector<TableName> names;
+};
+
+struct CreateIndex {
+  /// Empty for a generated name.
+  std::string name;
+  bool if_not_exists = false;
+  TableName table;
+  std::vector<std::string> columns;
+};
+
+struct DropIndex {
+  std::vector<TableName> names;
+  bool if_exists = false;
+};
+
+struct AddColumn {
+  ColumnSpecification column;
+  bool if_not_exists = false;
+};
+
+struct DropColumn {
+  std::string name;
+  bool if_exists = false;
+};
+
+struct RenameColumn {
+  std::string name;
+  std::string new_name;
+};
+
+struct SetColumnDefault {
+  std::string name;
+  /// Empty for DROP DEFAULT.
+  std::string expression;
+};
+
+struct DropNotNull {
+  std::string name;
+};
+
+/// RENAME TO or SET SCHEMA. The other part is empty.
+struct RenameTable {
+  std::string new_schema;
+  std::string new_name;
+};
+
+struct SetOwner {
+  std::string user;
+};
+
+struct AddPartition {
+  std::string name;
+  bool if_not_exists = false;
+  PartitionMethod method = PartitionMethod::kNone;
+  /// The values of a list, or the lower and the upper bound of a range.
+  std::vector<std::string> bounds;
+};
+
+struct DropPartition {
+  std::string name;
+  bool if_exists = false;
+};
+
+struct TruncatePartition {
+  std::string name;
+};
+
+struct ExchangePartition {
+  std::string name;
+  TableName other_table;
+};
+
+using AlterAction =
+    std::variant<AddColumn, DropColumn, RenameColumn, SetColumnDefault, DropNotNull, RenameTable,
+                 SetOwner, AddPartition, DropPartition, TruncatePartition, ExchangePartition>;
+
+struct AlterTable {
+  TableName name;
+  bool if_exists = false;
+  std::vector<AlterAction> actions;
+};
+
+struct CreateSchema {
+  std::string name;
+  bool if_not_exists = false;
+};
+
+struct DropSchema {
+  std::vector<std::string> names;
+  bool if_exists = false;
+  bool is_cascading = false;
+};
+
+/// CREATE or ALTER, of a USER or a ROLE. An absent attribute keeps its value.
+struct DefineUser {
+  /// Empty for CURRENT_USER.
+  std::string name;
+  bool is_new = false;
+  /// Empty for PASSWORD NULL.
+  std::optional<std::string> password;
+  std::optional<bool> is_superuser;
+  std::optional<bool> can_login;
+};
+
+struct DropUser {
+  std::vector<std::string> names;
+  bool if_exists = false;
+};
+
+/// GRANT or REVOKE.
+struct ChangePrivileges {
+  bool is_grant = false;
+  std::uint8_t privileges = 0;
+  std::vector<TableName> tables;
+  /// Of ALL TABLES IN SCHEMA.
+  std::vector<std::string> schemas;
+  /// "public" stands for all users, and the empty name for CURRENT_USER.
+  std::vector<std::string> users;
+};
+
+using Statement =
+    std::variant<CreateTable, DropTable, TruncateTable, CreateIndex, DropIndex, AlterTable,
+                 CreateSchema, DropSchema, DefineUser, DropUser, ChangePrivileges>;
+
+/// True if `first_token` begins a statement for `parse_statement`.
+bool starts_statement(const Token& first_token);
+
+/// `tokens` are those of `sql`. Errors: kSyntaxError; kFeatureNotSupported; kUndefinedObject for
+/// an unknown type.
+[[nodiscard]] Result<Statement> parse_statement(std::string_view sql,
+                                                std::span<const Token> tokens);
+
+/// Such as "CREATE TABLE".
+std::string_view get_command_tag(const Statement& statement);
+
+}  // namespace fenceline::ddl

@@ -1,0 +1,1 @@
+fenceline_add_library(sql_query PUBLIC fenceline_schema)

@@ -1,0 +1,84 @@
+#include "sql/session/utility_statement.h"
+
+#include "sql/query/grammar.h"
+#include "sql/session/utility_grammar.h"
+
+namespace fenceline::utility {
+namespace {
+
+using namespace grammar;
+
+constexpr auto declare_cursor = build<DeclareCursor>(
+    "declare"_k >> identifier[store(&DeclareCursor::name)] >>
+    *("asensitive|insensitive|no scroll"_k | unsupported("binary|scroll", "a {} cursor")) >>
+    "cursor"_k >> -("without hold"_k | "with hold"_k[store(&DeclareCursor::is_holdable, true)]) >>
+    "for"_k >> query[store(&DeclareCursor::query)]);
+
+constexpr auto fetch_direction =
+    "next"_k | unsupported("prior|first|last|absolute|relative|backward", "the direction {}") |
+    (-"forward"_k >>
+     -("all"_k[store(&Fetch::row_count, std::nullopt)] | integer[store(&Fetch::row_count)]));
+
+constexpr auto fetch =
+    build<Fetch>(("fetch"_k[store(&Fetch::returns_rows, true)] | "move"_k) >> fetch_direction >>
+                 -"from|in"_k >> identifier[store(&Fetch::cursor)]);
+
+constexpr auto close_cursor =
+    build<CloseCursor>("close"_k >> ("all"_k | identifier[store(&CloseCursor::name)]));
+
+constexpr auto prepare =
+    build<Prepare>("prepare"_k >> -unsupported("transaction", "two-phase commit") >>
+                   identifier[store(&Prepare::name)] >>
+                   -parenthesized(comma_separated(data_type[append(&Prepare::parameter_types)])) >>
+                   "as"_k >> query[store(&Prepare::query)]);
+
+constexpr auto execute =
+    build<Execute>("execute"_k >> identifier[store(&Execute::name)] >>
+                   -parenthesized(comma_separated(expression[append(&Execute::arguments)])));
+
+constexpr auto deallocate = build<Deallocate>("deallocate"_k >> -"prepare"_k >>
+                                              ("all"_k | identifier[store(&Deallocate::name)]));
+
+constexpr auto no_operation = build<NoOperation>(
+    one_of(
+        "discard plans|discard sequences|discard temp|checkpoint")[store(&NoOperation::command)] |
+    (one_of("vacuum|analyze|unlisten")[store(&NoOperation::command)] >> -query));
+
+constexpr auto supported_statement = choose<Statement>(
+    make_terminal(consume_control_statement), declare_cursor, fetch, close_cursor, prepare, execute,
+    deallocate, build<DiscardAll>("discard all"_k), no_operation);
+
+constexpr auto statement = build<Statement>(
+    supported_statement[store_node] |
+    unsupported("call|cluster|comment|do|import foreign schema|listen|load|lock|merge|notify|"
+                "reassign owned|refresh materialized view|reindex|security label"));
+
+struct SetConfigCall {
+  std::vector<std::string> arguments;
+};
+
+constexpr auto set_config_argument = expression[append(&SetConfigCall::arguments)];
+constexpr auto set_config_call =
+    build<SetConfigCall>("select"_k >> -"pg_catalog ."_k >> "set_config"_k >>
+                         parenthesized(set_config_argument >> ","_k >> set_config_argument >>
+                                       ","_k >> set_config_argument));
+
+}  // namespace
+
+Result<Statement> parse_statement(std::string_view sql, std::span<const Token> tokens) {
+  return parse_all(statement, sql, tokens);
+}
+
+std::optional<std::string> rewrite_set_config(std::string_view sql) {
+  Lexer lexer(sql);
+  lexer.read_token();
+  const Token second = lexer.read_token();
+  if (!second.is_keyword("set_config") && !second.is_keyword("pg_catalog")) return std::nullopt;
+  const Result<SetConfigCall> call = read_tokens(sql).and_then(
+      [&](const std::vector<Token>& tokens) { return parse_all(set_config_call, sql, tokens); });
+  if (!call) return std::nullopt;
+  return fmt::format("SELECT CAST({} AS text), CAST({} AS text), CAST({} AS boolean)",
+                     call->arguments[0], call->arguments[1], call->arguments[2]);
+}
+
+}  // namespace fenceline::utility

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "common/result.h"
+#include "schema/data_type.h"
+#include "sql/query/lexer.h"
+
+/// The syntax trees of the statements that act on the session itself.
+namespace fenceline::utility {
+
+struct Assignment {
+  std::string name;
+  /// The items of the comma-separated value. Empty for DEFAULT and RESET.
+  std::vector<std::string> values;
+};
+
+struct Set {
+  std::vector<Assignment> assignments;
+  bool is_local = false;
+  std::string_view command_tag = "SET";
+};
+
+struct ResetAll {};
+
+struct Show {
+  /// Empty for ALL.
+  std::string name;
+};
+
+struct Begin {
+  /// Of transaction_isolation and the like.
+  std::vector<Assignment> modes;
+  std::string_view command_tag = "BEGIN";
+};
+
+struct EndTransaction {
+  bool is_commit = false;
+  bool is_chained = false;
+};
+
+struct DefineSavepoint {
+  std::string name;
+};
+
+struct ReleaseSavepoint {
+  std::string name;
+};
+
+struct RollBackToSavepoint {
+  std::string name;
+};
+
+struct DeclareCursor {
+  std::string name;
+  bool is_holdable = false;
+  std::string query;
+};
+
+/// FETCH or MOVE.
+struct Fetch {
+  std::string cursor;
+  bool returns_rows = false;
+  /// Absent for ALL.
+  std::optional<std::int64_t> row_count = 1;
+};
+
+struct CloseCursor {
+  /// Empty for ALL.
+  std::string name;
+};
+
+struct Prepare {
+  std::string name;
+  std::vector<DataType> parameter_types;
+  std::string query;
+};
+
+struct Execute {
+  std::string name;
+  std::vector<std::string> arguments;
+};
+
+struct Deallocate {
+  /// Empty for ALL.
+  std::string name;
+};
+
+struct DiscardAll {};
+
+/// A statement such as VACUUM, whose work is automatic or concerns objects that cannot exist.
+struct NoOperation {
+  /// The command tag in lower case.
+  std::string_view command;
+};
+
+using Statement = std::variant<Set, ResetAll, Show, Begin, EndTransaction, DefineSavepoint,
+                               ReleaseSavepoint, RollBackToSavepoint, DeclareCursor, Fetch,
+                               CloseCursor, Prepare, Execute, Deallocate, DiscardAll, NoOperation>;
+
+/// `tokens` are those of `sql`. Errors: kSyntaxError; kFeatureNotSupported.
+[[nodiscard]] Result<Statement> parse_statement(std::string_view sql,
+                                                std::span<const Token> tokens);
+
+/// If `sql` is `SELECT set_config(name, value, is_local)`, returns a query for the three arguments.
+std::optional<std::string> rewrite_set_config(std::string_view sql);
+
+}  // namespace fenceline::utility
