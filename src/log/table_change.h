@@ -9,9 +9,6 @@
 
 namespace fenceline {
 
-/// The entry whose version object holds the users and schemas instead of a table.
-inline constexpr TableId kSystemTableId{0};
-
 /// What the log records about one table: enough to resolve names without reading an object.
 struct TableEntry {
   TableId id;

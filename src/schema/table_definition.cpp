@@ -64,6 +64,11 @@ Result<ColumnDefinition> decode_column(const proto::ColumnDefinition& message) {
 
 }  // namespace
 
+std::string_view truncate_name(std::string_view name, std::size_t max_size) {
+  while (max_size > 0 && max_size < name.size() && (name[max_size] & 0xc0) == 0x80) --max_size;
+  return name.substr(0, max_size);
+}
+
 std::optional<std::size_t> TableDefinition::find_column_index(std::string_view name) const {
   const auto column = std::ranges::find(columns, name, &ColumnDefinition::name);
   if (column == columns.end()) return std::nullopt;
@@ -76,6 +81,12 @@ std::size_t TableDefinition::get_column_index(ColumnId id) const {
   const auto column = std::ranges::find(columns, id, &ColumnDefinition::id);
   FENCELINE_ASSERT(column != columns.end());
   return static_cast<std::size_t>(column - columns.begin());
+}
+
+std::set<ColumnId> TableDefinition::get_indexed_columns() const {
+  std::set<ColumnId> ids;
+  for (const IndexDefinition& index : indexes) ids.insert(index.columns.front());
+  return ids;
 }
 
 void encode_definition(const TableDefinition& definition, proto::TableDefinition& message) {
@@ -120,7 +131,7 @@ Result<TableDefinition> decode_definition(const proto::TableDefinition& message)
   }
   for (const proto::IndexDefinition& index : message.indexes()) {
     ASSIGN_OR_RETURN(auto columns, decode_column_ids(index.column_ids(), definition));
-    definition.indexes.push_back({index.name(), std::move(columns)});
+    if (!columns.empty()) definition.indexes.push_back({index.name(), std::move(columns)});
   }
   definition.owner = {message.owner()};
   for (const proto::Grant& grant : message.grants()) {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,6 +21,12 @@ class Value;
 }  // namespace proto
 
 inline constexpr std::string_view kDefaultSchema = "public";
+
+/// In bytes. As in PostgreSQL, a longer name is truncated.
+inline constexpr std::size_t kMaxNameSize = 63;
+
+/// Returns at most `max_size` bytes of `name`, and never splits a character.
+std::string_view truncate_name(std::string_view name, std::size_t max_size = kMaxNameSize);
 
 struct QualifiedName {
   std::string schema;
@@ -92,6 +99,8 @@ struct TableDefinition {
   /// The column must exist.
   std::size_t get_column_index(ColumnId id) const;
   const ColumnDefinition& get_column(ColumnId id) const { return columns[get_column_index(id)]; }
+  /// The first column of each index, which is the one that lookups use.
+  std::set<ColumnId> get_indexed_columns() const;
 
   friend bool operator==(const TableDefinition&, const TableDefinition&) = default;
 };

@@ -1,0 +1,1 @@
+fenceline_add_library(block_storage PUBLIC fenceline_cache fenceline_log PRIVATE Parquet::parquet_shared zstd)

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "block_storage/manifest.h"
+#include "schema/table_definition.h"
+
+namespace fenceline {
+
+/// Reads columns of one table version's blocks. Its arguments must outlive it. Thread-safe.
+class BlockReader {
+ public:
+  BlockReader(ObjectCache& cache, const TableDefinition& definition)
+      : cache_(cache), definition_(definition) {}
+
+  /// Returns nothing unless every column is cached in decoded form.
+  std::optional<RowBatch> find_row_group(const Block& block, const RowGroup& row_group,
+                                         std::span<const ColumnId> columns) const;
+
+  /// Takes at most one ranged GET.
+  Task<Result<RowBatch>> read_row_group(const Block& block, const RowGroup& row_group,
+                                        std::span<const ColumnId> columns,
+                                        RequestOptions options) const;
+
+  /// Decodes every column of the definition from the whole file `bytes`.
+  [[nodiscard]] Result<std::vector<ColumnVector>> decode_block(const Block& block,
+                                                               std::string_view bytes) const;
+
+ private:
+  ColumnVector make_constant_column(const Block& block, ColumnId column,
+                                    std::size_t row_count) const;
+  Result<ColumnVector> decode_column(const Block& block, const RowGroup& row_group, ColumnId column,
+                                     std::string_view row_group_bytes) const;
+
+  ObjectCache& cache_;
+  const TableDefinition& definition_;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cache/object_cache.h"
+#include "schema/key_encoding.h"
+
+namespace fenceline {
+
+namespace proto {
+class PartitionContent;
+}
+
+/// The bounds of one column's values. Both are empty if every value is NULL.
+struct ColumnSummary {
+  ColumnId column;
+  EncodedKey minimum;
+  EncodedKey maximum;
+  bool has_null = false;
+};
+
+const ColumnSummary* find_summary(std::span<const ColumnSummary> summaries, ColumnId column);
+
+struct RowGroup {
+  Extent extent;
+  std::uint32_t row_count = 0;
+  /// The sizes of the Parquet column chunks that make up the extent.
+  std::vector<std::uint32_t> chunk_sizes;
+  /// Empty in a table without a primary key.
+  EncodedKey first_key;
+  EncodedKey last_key;
+  /// The ordinal of its first row in the partition. Derived, not stored.
+  std::uint64_t first_row = 0;
+};
+
+/// One Parquet file.
+struct Block {
+  std::uint64_t get_row_count() const;
+
+  ObjectReference object;
+  /// The table column of each Parquet column, or 0 for none.
+  std::vector<ColumnId> column_ids;
+  /// The value of a column that the file lacks, where it is not the column's initial value.
+  std::map<ColumnId, Value> constants;
+  /// Of key, partition and indexed columns, unless their values are long.
+  std::vector<ColumnSummary> summaries;
+  std::vector<RowGroup> row_groups;
+  /// Holds the pages of `indexes`. A block of one row group needs no index.
+  std::optional<ObjectReference> index_object;
+  std::map<ColumnId, std::vector<Extent>> indexes;
+};
+
+/// The blocks of one partition, in key order. Their key ranges do not overlap.
+struct Manifest {
+  std::size_t get_memory_size() const { return memory_size; }
+
+  std::vector<Block> blocks;
+  std::size_t memory_size = 0;
+};
+
+std::string encode_manifest(std::span<const Block> blocks);
+[[nodiscard]] Result<Manifest> decode_manifest(std::string_view bytes);
+
+Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ObjectCache& cache,
+                                                            const ObjectReference& manifest);
+
+/// What a partition map holds about the rows of a partition.
+struct PartitionContent {
+  /// Absent if there are no rows.
+  std::optional<ObjectReference> manifest;
+  std::uint64_t row_count = 0;
+  std::uint64_t byte_count = 0;
+  /// Of indexed columns, so that a lookup by index can skip partitions without their manifests.
+  std::vector<ColumnSummary> summaries;
+};
+
+void encode_content(const PartitionContent& content, proto::PartitionContent& message);
+[[nodiscard]] Result<PartitionContent> decode_content(const proto::PartitionContent& message);
+
+}  // namespace fenceline

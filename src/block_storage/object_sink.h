@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "common/task.h"
+#include "log/table_change.h"
+
+namespace fenceline {
+
+/// Takes the objects that a transaction writes and unlinks. Used from one thread.
+class ObjectSink {
+ public:
+  virtual ~ObjectSink() = default;
+
+  /// Starts the upload, and suspends only if too many are in progress. The object is readable
+  /// through the cache at once.
+  virtual Task<Result<ObjectReference>> add_object(ObjectKind kind, std::string bytes) = 0;
+
+  virtual void discard_object(const Garbage& garbage) = 0;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,261 @@
+#include "block_storage/parquet_codec.h"
+
+#include <arrow/buffer.h>
+#include <arrow/io/memory.h>
+#include <parquet/column_page.h>
+#include <parquet/column_reader.h>
+#include <parquet/column_writer.h>
+#include <parquet/file_writer.h>
+#include <zstd.h>
+
+#include <bit>
+
+#include "common/checksum.h"
+
+namespace fenceline {
+namespace {
+
+using parquet::LogicalType;
+using parquet::Type;
+
+constexpr int kFixedLength = 16;
+
+parquet::schema::NodePtr make_schema_node(const std::string& name, const DataType& type) {
+  const auto make_node = [&](Type::type physical, std::shared_ptr<const LogicalType> logical) {
+    return parquet::schema::PrimitiveNode::Make(
+        name, parquet::Repetition::OPTIONAL, std::move(logical), physical,
+        physical == Type::FIXED_LEN_BYTE_ARRAY ? kFixedLength : -1);
+  };
+  using enum TypeId;
+  switch (type.id) {
+    case kBoolean:
+      return make_node(Type::BOOLEAN, LogicalType::None());
+    case kSmallint:
+      return make_node(Type::INT32, LogicalType::Int(16, true));
+    case kInteger:
+      return make_node(Type::INT32, LogicalType::None());
+    case kDate:
+      return make_node(Type::INT32, LogicalType::Date());
+    case kBigint:
+      return make_node(Type::INT64, LogicalType::None());
+    case kTimestamp:
+    case kTimestampTz:
+      return make_node(Type::INT64, LogicalType::Timestamp(type.id == kTimestampTz,
+                                                           LogicalType::TimeUnit::MICROS));
+    case kNumeric:
+      return make_node(
+          type.precision > kMaxIntegerPrecision ? Type::FIXED_LEN_BYTE_ARRAY : Type::INT64,
+          LogicalType::Decimal(type.precision, type.scale));
+    case kReal:
+      return make_node(Type::FLOAT, LogicalType::None());
+    case kDouble:
+      return make_node(Type::DOUBLE, LogicalType::None());
+    case kUuid:
+      return make_node(Type::FIXED_LEN_BYTE_ARRAY, LogicalType::UUID());
+    default:
+      return make_node(Type::BYTE_ARRAY,
+                       type.id == kBytea ? LogicalType::None() : LogicalType::String());
+  }
+}
+
+/// Calls `function` with the Parquet type class of `type`.
+template <typename Function>
+void visit_physical_type(Type::type type, Function function) {
+  switch (type) {
+    case Type::BOOLEAN:
+      return function(parquet::BooleanType());
+    case Type::INT32:
+      return function(parquet::Int32Type());
+    case Type::INT64:
+      return function(parquet::Int64Type());
+    case Type::FLOAT:
+      return function(parquet::FloatType());
+    case Type::DOUBLE:
+      return function(parquet::DoubleType());
+    case Type::BYTE_ARRAY:
+      return function(parquet::ByteArrayType());
+    default:
+      return function(parquet::FLBAType());
+  }
+}
+
+template <typename ParquetType, typename T = typename ParquetType::c_type>
+void write_chunk(parquet::ColumnWriter& writer, const ColumnVector& column, RowList rows) {
+  const auto values = std::make_unique_for_overwrite<T[]>(rows.size());
+  std::vector<std::int16_t> levels;
+  levels.reserve(rows.size());
+  // Parquet's wide decimals are big-endian.
+  std::vector<Int128> swapped(column.wide_integers.empty() ? 0 : rows.size());
+  std::size_t count = 0;
+  for (const std::uint32_t row : rows) {
+    if (levels.emplace_back(column.is_null(row) ? 0 : 1) == 0) continue;
+    if constexpr (std::is_integral_v<T>) {
+      values[count] = static_cast<T>(column.integers[row]);
+    } else if constexpr (std::is_floating_point_v<T>) {
+      values[count] = static_cast<T>(column.doubles[row]);
+    } else if constexpr (std::is_same_v<T, parquet::ByteArray>) {
+      values[count] = parquet::ByteArray(column.get_bytes(row));
+    } else if (column.physical_type == PhysicalType::kBytes) {
+      values[count].ptr = reinterpret_cast<const std::uint8_t*>(column.get_bytes(row).data());
+    } else {
+      swapped[count] = std::byteswap(column.wide_integers[row]);
+      values[count].ptr = reinterpret_cast<const std::uint8_t*>(&swapped[count]);
+    }
+    ++count;
+  }
+  static_cast<parquet::TypedColumnWriter<ParquetType>&>(writer).WriteBatch(
+      std::ssize(rows), levels.data(), nullptr, values.get());
+}
+
+template <typename T>
+void append_values(ColumnVector& column, std::span<const T> values) {
+  if constexpr (std::is_integral_v<T>) {
+    column.integers.insert(column.integers.end(), values.begin(), values.end());
+  } else if constexpr (std::is_floating_point_v<T>) {
+    column.doubles.insert(column.doubles.end(), values.begin(), values.end());
+  } else {
+    for (const T& value : values) {
+      if constexpr (std::is_same_v<T, parquet::ByteArray>) {
+        column.append_bytes(static_cast<std::string_view>(value));
+      } else if (column.physical_type == PhysicalType::kBytes) {
+        column.append_bytes({reinterpret_cast<const char*>(value.ptr), kFixedLength});
+      } else {
+        Int128 wide = 0;
+        std::memcpy(&wide, value.ptr, sizeof(wide));
+        column.wide_integers.push_back(std::byteswap(wide));
+      }
+    }
+  }
+}
+
+template <typename ParquetType, typename T = typename ParquetType::c_type>
+void read_chunk(parquet::ColumnReader& reader, std::size_t row_count, ColumnVector& column) {
+  const auto values = std::make_unique_for_overwrite<T[]>(row_count);
+  const auto levels = std::make_unique_for_overwrite<std::int16_t[]>(row_count);
+  while (column.size() < row_count) {
+    std::int64_t value_count = 0;
+    const std::int64_t level_count =
+        static_cast<parquet::TypedColumnReader<ParquetType>&>(reader).ReadBatch(
+            static_cast<std::int64_t>(row_count - column.size()), levels.get(), nullptr,
+            values.get(), &value_count);
+    if (level_count == 0) throw parquet::ParquetException("the chunk ends early");
+    if (level_count == value_count) {
+      append_values<T>(column, {values.get(), static_cast<std::size_t>(value_count)});
+      continue;
+    }
+    const T* next_value = values.get();
+    for (const std::int16_t level :
+         std::span(levels.get(), static_cast<std::size_t>(level_count))) {
+      level == 0 ? column.append_null() : append_values<T>(column, {next_value++, 1});
+    }
+  }
+}
+
+/// Decompresses pages with one context for each thread. The library would create one for each
+/// chunk.
+class ZstdPageReader final : public parquet::PageReader {
+ public:
+  ZstdPageReader(std::string_view chunk, std::size_t row_count)
+      : inner_(
+            Open(std::make_shared<arrow::io::BufferReader>(std::make_shared<arrow::Buffer>(chunk)),
+                 static_cast<std::int64_t>(row_count), parquet::Compression::UNCOMPRESSED,
+                 parquet::default_reader_properties())) {}
+
+  std::shared_ptr<parquet::Page> NextPage() override {
+    thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(
+        ZSTD_createDCtx(), ZSTD_freeDCtx);
+    const std::shared_ptr<parquet::Page> next = inner_->NextPage();
+    if (!next || next->type() != parquet::PageType::DATA_PAGE) return nullptr;
+    const auto& page = static_cast<const parquet::DataPageV1&>(*next);
+    PARQUET_ASSIGN_OR_THROW(std::shared_ptr<arrow::Buffer> buffer,
+                            arrow::AllocateBuffer(page.uncompressed_size()));
+    const auto size = static_cast<std::size_t>(buffer->size());
+    if (ZSTD_decompressDCtx(context.get(), buffer->mutable_data(), size, page.data(),
+                            static_cast<std::size_t>(page.size())) != size) {
+      throw parquet::ParquetException("a page does not decompress");
+    }
+    return std::make_shared<parquet::DataPageV1>(
+        buffer, page.num_values(), page.encoding(), page.definition_level_encoding(),
+        page.repetition_level_encoding(), page.uncompressed_size());
+  }
+
+  void set_max_page_header_size(std::uint32_t size) override {
+    inner_->set_max_page_header_size(size);
+  }
+
+ private:
+  std::unique_ptr<parquet::PageReader> inner_;
+};
+
+std::unique_ptr<parquet::ParquetFileWriter> open_writer(
+    std::shared_ptr<arrow::io::OutputStream> output, std::span<const ColumnDefinition> columns) {
+  parquet::WriterProperties::Builder properties;
+  properties.compression(parquet::Compression::ZSTD)->compression_level(1);
+  properties.disable_dictionary()->disable_statistics()->disable_write_page_index();
+  properties.set_size_statistics_level(parquet::SizeStatisticsLevel::None);
+  parquet::schema::NodeVector nodes;
+  for (const ColumnDefinition& column : columns) {
+    const auto& node = static_cast<const parquet::schema::PrimitiveNode&>(
+        *nodes.emplace_back(make_schema_node(column.name, column.type)));
+    if (node.physical_type() == Type::INT32 || node.physical_type() == Type::INT64) {
+      properties.encoding(column.name, parquet::Encoding::DELTA_BINARY_PACKED);
+    } else if (node.physical_type() == Type::BYTE_ARRAY) {
+      properties.encoding(column.name, parquet::Encoding::DELTA_LENGTH_BYTE_ARRAY);
+    }
+  }
+  const auto root = std::static_pointer_cast<parquet::schema::GroupNode>(
+      parquet::schema::GroupNode::Make("schema", parquet::Repetition::REQUIRED, nodes));
+  return parquet::ParquetFileWriter::Open(std::move(output), root, properties.build());
+}
+
+}  // namespace
+
+ParquetFile encode_parquet(std::span<const ColumnDefinition> definitions,
+                           std::span<const ColumnVector> columns,
+                           std::span<const RowList> row_groups) {
+  const auto output = arrow::io::BufferOutputStream::Create().ValueOrDie();
+  const auto get_position = [&] { return static_cast<std::uint64_t>(output->Tell().ValueOrDie()); };
+  const std::unique_ptr<parquet::ParquetFileWriter> writer = open_writer(output, definitions);
+  ParquetFile file;
+  for (const RowList rows : row_groups) {
+    parquet::RowGroupWriter& group_writer = *writer->AppendRowGroup();
+    RowGroup& group = file.row_groups.emplace_back(Extent{.offset = get_position()},
+                                                   static_cast<std::uint32_t>(rows.size()));
+    for (const ColumnVector& column : columns) {
+      parquet::ColumnWriter& column_writer = *group_writer.NextColumn();
+      visit_physical_type(column_writer.type(),
+                          [&]<typename T>(T) { write_chunk<T>(column_writer, column, rows); });
+      column_writer.Close();
+      const std::uint64_t size = get_position() - group.extent.offset;
+      group.chunk_sizes.push_back(static_cast<std::uint32_t>(size - group.extent.size));
+      group.extent.size = size;
+    }
+  }
+  writer->Close();
+  file.bytes = output->Finish().ValueOrDie()->ToString();
+  for (RowGroup& group : file.row_groups) {
+    group.extent.checksum = compute_checksum(
+        std::string_view(file.bytes).substr(group.extent.offset, group.extent.size));
+  }
+  return file;
+}
+
+Result<ColumnVector> decode_column_chunk(std::string_view chunk, const DataType& type,
+                                         std::size_t row_count) {
+  try {
+    const parquet::ColumnDescriptor descriptor(make_schema_node("", type), 1, 0);
+    const auto reader = parquet::ColumnReader::Make(
+        &descriptor, std::make_unique<ZstdPageReader>(chunk, row_count));
+    ColumnVector column(type.get_physical_type());
+    column.reserve(row_count);
+    visit_physical_type(descriptor.physical_type(),
+                        [&]<typename T>(T) { read_chunk<T>(*reader, row_count, column); });
+    column.bytes.shrink_to_fit();
+    return column;
+  } catch (const parquet::ParquetException& error) {
+    return make_error(ErrorCode::kCorruptData, "cannot decode a column of type {}: {}", type,
+                      error.what());
+  }
+}
+
+}  // namespace fenceline

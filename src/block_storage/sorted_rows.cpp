@@ -1,0 +1,103 @@
+#include "block_storage/sorted_rows.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <boost/sort/pdqsort/pdqsort.hpp>
+#include <numeric>
+
+#include "schema/key_encoding.h"
+#include "schema/text_format.h"
+
+namespace fenceline {
+namespace {
+
+ColumnVector encode_keys(const TableDefinition& definition, std::span<const ColumnVector> columns) {
+  std::vector<const ColumnVector*> key_columns;
+  for (const ColumnId id : definition.primary_key) {
+    key_columns.push_back(&columns[definition.get_column_index(id)]);
+  }
+  const std::size_t row_count = columns.front().size();
+  ColumnVector keys(PhysicalType::kBytes);
+  keys.reserve(row_count);
+  keys.bytes.reserve(row_count * key_columns.size() * sizeof(std::int64_t));
+  for (std::size_t row = 0; row < row_count; ++row) {
+    for (const ColumnVector* column : key_columns) append_key_value(keys.bytes, *column, row);
+    keys.offsets.push_back(static_cast<std::uint32_t>(keys.bytes.size()));
+  }
+  return keys;
+}
+
+/// Sorts entries that carry the first 16 bytes of their key, so that most comparisons read no key.
+void sort_by_key(const ColumnVector& keys, std::vector<std::uint32_t>& order) {
+  struct Entry {
+    std::array<std::uint64_t, 2> prefix;
+    std::uint32_t row;
+  };
+  std::vector<Entry> entries;
+  entries.reserve(order.size());
+  for (const std::uint32_t row : order) {
+    std::array<std::uint64_t, 2> prefix{};
+    keys.get_bytes(row).copy(reinterpret_cast<char*>(prefix.data()), sizeof(prefix));
+    entries.push_back({{std::byteswap(prefix[0]), std::byteswap(prefix[1])}, row});
+  }
+  boost::sort::pdqsort(entries.begin(), entries.end(), [&](const Entry& left, const Entry& right) {
+    if (left.prefix[0] != right.prefix[0]) return left.prefix[0] < right.prefix[0];
+    if (left.prefix[1] != right.prefix[1]) return left.prefix[1] < right.prefix[1];
+    return keys.get_bytes(left.row) < keys.get_bytes(right.row);
+  });
+  std::ranges::transform(entries, order.begin(), &Entry::row);
+}
+
+std::unexpected<Error> make_duplicate_error(const TableDefinition& definition,
+                                            std::span<const ColumnVector> columns,
+                                            std::size_t row) {
+  std::vector<std::string> names;
+  std::vector<std::string> values;
+  for (const ColumnId id : definition.primary_key) {
+    const std::size_t index = definition.get_column_index(id);
+    names.push_back(definition.columns[index].name);
+    values.push_back(
+        format_text(definition.columns[index].type, columns[index].get_value(row), {}));
+  }
+  return std::unexpected(Error{ErrorCode::kUniqueViolation,
+                               fmt::format("duplicate key value violates unique constraint \"{}\"",
+                                           definition.primary_key_name),
+                               fmt::format("Key ({})=({}) already exists.", fmt::join(names, ", "),
+                                           fmt::join(values, ", "))});
+}
+
+}  // namespace
+
+Result<SortedRows> sort_rows(const TableDefinition& definition, std::vector<ColumnVector> columns) {
+  SortedRows rows{std::move(columns)};
+  rows.keys = encode_keys(definition, rows.columns);
+  rows.order.resize(rows.keys.size());
+  std::iota(rows.order.begin(), rows.order.end(), 0);
+  if (definition.primary_key.empty()) return rows;
+
+  const auto get_key = [&](std::uint32_t row) { return rows.keys.get_bytes(row); };
+  // Stored rows that are followed by new ones are already sorted, and so is most bulk input.
+  const auto sorted_end = std::ranges::is_sorted_until(rows.order, {}, get_key);
+  if (std::ranges::is_sorted(sorted_end, rows.order.end(), {}, get_key)) {
+    std::ranges::inplace_merge(rows.order, sorted_end, {}, get_key);
+  } else {
+    sort_by_key(rows.keys, rows.order);
+  }
+  const auto duplicate = std::ranges::adjacent_find(rows.order, {}, get_key);
+  if (duplicate != rows.order.end())
+    return make_duplicate_error(definition, rows.columns, *duplicate);
+  return rows;
+}
+
+std::vector<ColumnVector> make_empty_columns(const TableDefinition& definition) {
+  std::vector<ColumnVector> columns;
+  for (const ColumnDefinition& column : definition.columns) {
+    columns.emplace_back(column.type.get_physical_type());
+  }
+  return columns;
+}
+
+}  // namespace fenceline

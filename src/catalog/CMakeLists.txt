@@ -1,0 +1,1 @@
+fenceline_add_library(catalog PUBLIC fenceline_block_storage)

@@ -1,0 +1,56 @@
+#include "catalog/catalog.h"
+
+#include "common/assertion.h"
+
+namespace fenceline {
+
+std::shared_ptr<const CatalogSnapshot> Catalog::get_snapshot() const {
+  const std::scoped_lock lock(mutex_);
+  return snapshot_;
+}
+
+void Catalog::apply_commit(Lsn lsn, std::span<const TableChange> changes) {
+  install_snapshot(get_snapshot()->apply_changes(lsn, changes));
+}
+
+void Catalog::reset_tables(Lsn lsn, std::span<const TableChange> tables) {
+  install_snapshot(CatalogSnapshot().apply_changes(lsn, tables));
+}
+
+void Catalog::install_snapshot(CatalogSnapshot snapshot) {
+  // Not make_shared: a weak pointer would keep its memory allocated.
+  std::shared_ptr<const CatalogSnapshot> other(new CatalogSnapshot(std::move(snapshot)));
+  const std::scoped_lock lock(mutex_);
+  FENCELINE_ASSERT(other->get_lsn() >= snapshot_->get_lsn());
+  snapshot_.swap(other);
+  earlier_snapshots_.emplace_back(other->get_lsn(), other);
+  std::exchange(replaced_, std::make_shared<Event>())->set();
+}
+
+Task<bool> Catalog::wait_for_lsn(Lsn lsn, Deadline deadline) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (snapshot_->get_lsn() >= lsn) co_return true;
+    const std::shared_ptr<Event> replaced = replaced_;
+    lock.unlock();
+    const bool has_advanced = co_await replaced->wait(deadline);
+    if (!has_advanced) co_return false;
+  }
+}
+
+Lsn Catalog::get_oldest_pinned_lsn() {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(earlier_snapshots_, [](const auto& entry) { return entry.second.expired(); });
+  return earlier_snapshots_.empty() ? snapshot_->get_lsn() : earlier_snapshots_.front().first;
+}
+
+Task<Result<std::shared_ptr<const TableVersion>>> Catalog::load_table(
+    const TableEntry& entry) const {
+  auto version = co_await load_table_version(cache_, entry.version);
+  if (version) co_return version;
+  co_return make_error(version.error().code,
+                       "cannot read table \"{}\" at definition_version={}: {}", entry.name.name,
+                       entry.definition_version, version.error().message);
+}
+
+}  // namespace fenceline

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <span>
+
+#include "catalog/catalog_snapshot.h"
+#include "catalog/table_version.h"
+
+namespace fenceline {
+
+/// A server's current snapshot. Replaying a commit replaces it for all tables at once, and a
+/// statement keeps the one that it started with. Thread-safe.
+class Catalog {
+ public:
+  explicit Catalog(ObjectCache& cache) : cache_(cache) {}
+
+  std::shared_ptr<const CatalogSnapshot> get_snapshot() const;
+
+  void apply_commit(Lsn lsn, std::span<const TableChange> changes);
+  /// Replaces all tables with those of a checkpoint.
+  void reset_tables(Lsn lsn, std::span<const TableChange> tables);
+
+  /// Returns false if `deadline` expires before the snapshot reaches `lsn`.
+  Task<bool> wait_for_lsn(Lsn lsn, Deadline deadline);
+
+  /// The position of the oldest snapshot that is still in use.
+  Lsn get_oldest_pinned_lsn();
+
+  /// Returns null if the version is not in memory.
+  std::shared_ptr<const TableVersion> find_loaded_table(const TableEntry& entry) const {
+    return cache_.find_decoded<TableVersion>(entry.version.get_extent());
+  }
+
+  /// Loads exactly the version that `entry` names. An older version is never a fallback.
+  /// Errors: kSerializationFailure; kUnsupportedFormatVersion.
+  Task<Result<std::shared_ptr<const TableVersion>>> load_table(const TableEntry& entry) const;
+
+ private:
+  void install_snapshot(CatalogSnapshot snapshot);
+
+  ObjectCache& cache_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const CatalogSnapshot> snapshot_ = std::make_shared<CatalogSnapshot>();
+  /// Set when `snapshot_` is replaced.
+  std::shared_ptr<Event> replaced_ = std::make_shared<Event>();
+  std::deque<std::pair<Lsn, std::weak_ptr<const CatalogSnapshot>>> earlier_snapshots_;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,47 @@
+#include "catalog/catalog_snapshot.h"
+
+#include <algorithm>
+
+namespace fenceline {
+
+std::vector<QualifiedName> list_relation_names(const TableEntry& entry) {
+  std::vector<QualifiedName> names = {entry.name};
+  for (const std::string& name : entry.index_names) names.push_back({entry.name.schema, name});
+  return names;
+}
+
+std::vector<const TableEntry*> CatalogSnapshot::list_tables() const {
+  std::vector<const TableEntry*> tables;
+  for (const auto& shard : by_id_.shards) {
+    if (!shard) continue;
+    for (const auto& [id, entry] : *shard) tables.push_back(entry.get());
+  }
+  std::ranges::sort(tables, {}, &TableEntry::name);
+  return tables;
+}
+
+CatalogSnapshot CatalogSnapshot::apply_changes(Lsn lsn,
+                                               std::span<const TableChange> changes) const {
+  CatalogSnapshot next = *this;
+  next.lsn_ = lsn;
+  // One commit can move a name from one table to another, so all old names go first.
+  for (const TableChange& change : changes) {
+    const TableEntry* old_entry = find_table(change.id);
+    if (old_entry == nullptr) continue;
+    next.by_id_.edit_shard(change.id, by_id_).erase(change.id);
+    for (const QualifiedName& name : list_relation_names(*old_entry)) {
+      next.by_name_.edit_shard(name, by_name_).erase(name);
+    }
+  }
+  for (const TableChange& change : changes) {
+    if (!change.new_entry) continue;
+    const auto entry = std::make_shared<const TableEntry>(*change.new_entry);
+    next.by_id_.edit_shard(change.id, by_id_)[change.id] = entry;
+    for (const QualifiedName& name : list_relation_names(*entry)) {
+      next.by_name_.edit_shard(name, by_name_)[name] = entry;
+    }
+  }
+  return next;
+}
+
+}  // namespace fenceline

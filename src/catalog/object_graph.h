@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "common/object_reference.h"
+#include "object_store/object_store.h"
+
+namespace fenceline {
+
+/// Returns the objects that `object`, whose content is `bytes`, references directly.
+[[nodiscard]] Result<std::vector<ObjectReference>> list_child_objects(const ObjectReference& object,
+                                                                      std::string_view bytes);
+
+/// Like `list_child_objects`, and reads `object` from the store unless its kind has no children.
+Task<Result<std::vector<ObjectReference>>> read_child_objects(ObjectReader& reader,
+                                                              ObjectReference object,
+                                                              RequestOptions options);
+
+}  // namespace fenceline

@@ -1,0 +1,134 @@
+#include "catalog/scan_constraint.h"
+
+#include <algorithm>
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxKeyRangeCount = 10'000;
+
+std::vector<KeyRange> intersect_ranges(std::span<const KeyRange> left,
+                                       std::span<const KeyRange> right) {
+  std::vector<KeyRange> result;
+  while (!left.empty() && !right.empty()) {
+    const bool ends_left = left[0].upper && (!right[0].upper || *left[0].upper < *right[0].upper);
+    std::span<const KeyRange>& ending = ends_left ? left : right;
+    const KeyRange range{std::max(left[0].lower, right[0].lower), ending[0].upper};
+    if (range.contains(range.lower)) result.push_back(range);
+    ending = ending.subspan(1);
+  }
+  return result;
+}
+
+}  // namespace
+
+Comparison mirror_comparison(Comparison comparison) {
+  using enum Comparison;
+  constexpr std::array kMirrored = {kEqual, kGreater, kGreaterOrEqual, kLess, kLessOrEqual};
+  return kMirrored[std::to_underlying(comparison)];
+}
+
+std::span<const KeyRange> find_overlapping_ranges(std::span<const KeyRange> ranges,
+                                                  std::string_view minimum,
+                                                  std::string_view maximum) {
+  const auto ends_before = [&](const KeyRange& range) {
+    return range.upper && *range.upper <= minimum;
+  };
+  const auto starts_within = [&](const KeyRange& range) { return range.lower <= maximum; };
+  const auto first = std::ranges::partition_point(ranges, ends_before);
+  return {first, std::partition_point(first, ranges.end(), starts_within)};
+}
+
+bool ColumnConstraint::contains(std::string_view value) const {
+  return !find_overlapping_ranges(ranges, value, value).empty();
+}
+
+bool ColumnConstraint::overlaps(const ColumnSummary& summary) const {
+  return !summary.minimum.empty() &&
+         !find_overlapping_ranges(ranges, summary.minimum, summary.maximum).empty();
+}
+
+void ScanConstraints::add_comparison(ColumnId column, Comparison comparison, const Value& value) {
+  ColumnConstraint constraint{column, {}, comparison == Comparison::kEqual};
+  if (!is_null(value)) {
+    EncodedKey key = encode_key_value(value);
+    // No encoded value is a prefix of another, so this separates `value` from all greater ones.
+    std::optional<EncodedKey> successor = get_prefix_successor(key);
+    switch (comparison) {
+      case Comparison::kEqual:
+        constraint.ranges.push_back({std::move(key), std::move(successor)});
+        break;
+      case Comparison::kLess:
+        constraint.ranges.push_back({"", std::move(key)});
+        break;
+      case Comparison::kLessOrEqual:
+        constraint.ranges.push_back({"", std::move(successor)});
+        break;
+      case Comparison::kGreater:
+        if (successor) constraint.ranges.push_back({*std::move(successor)});
+        break;
+      case Comparison::kGreaterOrEqual:
+        constraint.ranges.push_back({std::move(key)});
+    }
+  }
+  intersect(std::move(constraint));
+}
+
+void ScanConstraints::add_value_list(ColumnId column, std::span<const Value> values) {
+  ColumnConstraint constraint{column, {}, true};
+  for (const Value& value : values) {
+    if (is_null(value)) continue;
+    const EncodedKey key = encode_key_value(value);
+    constraint.ranges.push_back({key, get_prefix_successor(key)});
+  }
+  std::ranges::sort(constraint.ranges, {}, &KeyRange::lower);
+  constraint.ranges.erase(std::ranges::unique(constraint.ranges).begin(), constraint.ranges.end());
+  intersect(std::move(constraint));
+}
+
+void ScanConstraints::intersect(ColumnConstraint constraint) {
+  const auto existing =
+      std::ranges::find(constraints_, constraint.column, &ColumnConstraint::column);
+  if (existing == constraints_.end()) return constraints_.push_back(std::move(constraint));
+  existing->ranges = intersect_ranges(existing->ranges, constraint.ranges);
+  existing->has_only_points |= constraint.has_only_points;
+}
+
+const ColumnConstraint* ScanConstraints::find(ColumnId column) const {
+  const auto constraint = std::ranges::find(constraints_, column, &ColumnConstraint::column);
+  return constraint == constraints_.end() ? nullptr : &*constraint;
+}
+
+bool ScanConstraints::may_match(std::span<const ColumnSummary> summaries) const {
+  return std::ranges::all_of(constraints_, [&](const ColumnConstraint& constraint) {
+    const ColumnSummary* summary = find_summary(summaries, constraint.column);
+    return summary == nullptr ? !constraint.ranges.empty() : constraint.overlaps(*summary);
+  });
+}
+
+PrimaryKeyRanges derive_key_ranges(const ScanConstraints& constraints,
+                                   const TableDefinition& definition) {
+  PrimaryKeyRanges result;
+  for (const ColumnId column : definition.primary_key) {
+    const ColumnConstraint* constraint = constraints.find(column);
+    if (constraint == nullptr ||
+        (result.column_count > 0 &&
+         result.ranges.size() * constraint->ranges.size() > kMaxKeyRangeCount)) {
+      break;
+    }
+    // Each range so far is one key prefix, which this column's ranges extend.
+    std::vector<KeyRange> ranges;
+    for (const KeyRange& prefix : result.ranges) {
+      for (const KeyRange& range : constraint->ranges) {
+        ranges.push_back(
+            {prefix.lower + range.lower, range.upper ? prefix.lower + *range.upper : prefix.upper});
+      }
+    }
+    result.ranges = std::move(ranges);
+    ++result.column_count;
+    if (!constraint->has_only_points) break;
+  }
+  return result;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "block_storage/manifest.h"
+#include "schema/table_definition.h"
+
+namespace fenceline {
+
+enum class Comparison : std::uint8_t { kEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };
+
+/// Returns the comparison that holds with the operands swapped.
+Comparison mirror_comparison(Comparison comparison);
+
+/// Restricts a column to values that are not NULL and lie in one of `ranges`.
+struct ColumnConstraint {
+  bool contains(std::string_view value) const;
+  bool overlaps(const ColumnSummary& summary) const;
+
+  ColumnId column;
+  /// Sorted and disjoint.
+  std::vector<KeyRange> ranges;
+  /// Each range holds only the value that is its lower bound.
+  bool has_only_points = false;
+};
+
+/// A conjunction, with at most one constraint for each column.
+class ScanConstraints {
+ public:
+  /// `value` has the column's type. Nothing compares with NULL.
+  void add_comparison(ColumnId column, Comparison comparison, const Value& value);
+  void add_value_list(ColumnId column, std::span<const Value> values);
+
+  std::span<const ColumnConstraint> get_all() const { return constraints_; }
+  const ColumnConstraint* find(ColumnId column) const;
+
+  /// Whether rows with these summaries may match.
+  bool may_match(std::span<const ColumnSummary> summaries) const;
+
+ private:
+  void intersect(ColumnConstraint constraint);
+
+  std::vector<ColumnConstraint> constraints_;
+};
+
+/// The ranges of the primary key that contain every match.
+struct PrimaryKeyRanges {
+  std::vector<KeyRange> ranges = {KeyRange()};
+  /// The number of leading key columns whose constraints the ranges express exactly.
+  std::size_t column_count = 0;
+};
+
+PrimaryKeyRanges derive_key_ranges(const ScanConstraints& constraints,
+                                   const TableDefinition& definition);
+
+/// Returns those of the sorted `ranges` that have a key in [minimum, maximum].
+std::span<const KeyRange> find_overlapping_ranges(std::span<const KeyRange> ranges,
+                                                  std::string_view minimum,
+                                                  std::string_view maximum);
+
+}  // namespace fenceline

@@ -1,0 +1,197 @@
+#include "catalog/table_scan.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "block_storage/block_index.h"
+#include "common/concurrency.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxConcurrentReads = 32;
+/// With more values, reading the index costs as much as reading the block.
+constexpr std::size_t kMaxIndexProbeCount = 64;
+
+/// Fills the slots that the cache left empty with the results of `load(index)`.
+template <typename Slot, typename Load>
+Task<Status> load_missing(std::vector<Slot>& slots, Load load) {
+  std::vector<decltype(load(0))> loads;
+  for (std::size_t index = 0; index < slots.size(); ++index) {
+    if (!slots[index]) loads.push_back(load(index));
+  }
+  if (loads.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(auto values, co_await await_all(std::move(loads), kMaxConcurrentReads));
+  auto value = values.begin();
+  for (Slot& slot : slots) {
+    if (!slot) slot = std::move(*value++);
+  }
+  co_return Status();
+}
+
+void remove_duplicates(std::vector<std::size_t>& values) {
+  std::ranges::sort(values);
+  values.erase(std::ranges::unique(values).begin(), values.end());
+}
+
+}  // namespace
+
+TableScan::TableScan(ObjectCache& cache, std::shared_ptr<const TableVersion> table,
+                     std::span<const ColumnId> columns, ScanConstraints constraints)
+    : cache_(cache),
+      table_(std::move(table)),
+      reader_(cache, *table_->definition),
+      columns_(columns.begin(), columns.end()),
+      constraints_(std::move(constraints)),
+      key_ranges_(derive_key_ranges(constraints_, *table_->definition)) {
+  const TableDefinition& definition = *table_->definition;
+  for (const ColumnId column :
+       definition.primary_key | std::views::take(key_ranges_.column_count)) {
+    key_positions_.push_back(
+        static_cast<std::size_t>(std::ranges::find(columns_, column) - columns_.begin()));
+    if (key_positions_.back() == columns_.size()) columns_.push_back(column);
+  }
+  if (const ColumnConstraint* constraint = constraints_.find(definition.partition_column)) {
+    for (const KeyRange& range : constraint->ranges)
+      table_->partitions.find_overlapping(range, partitions_);
+    remove_duplicates(partitions_);
+  } else {
+    table_->partitions.find_overlapping({}, partitions_);
+  }
+  std::erase_if(partitions_, [&](std::size_t index) {
+    const PartitionContent& content = table_->partitions[index].content;
+    return !content.manifest || !constraints_.may_match(content.summaries);
+  });
+}
+
+bool TableScan::enforces_constraint(ColumnId column) const {
+  return key_ranges_.ranges.size() == 1 &&
+         std::ranges::any_of(key_positions_,
+                             [&](std::size_t position) { return columns_[position] == column; });
+}
+
+Task<Result<std::vector<RowGroupLocation>>> TableScan::select_row_groups(
+    std::span<const std::size_t> partitions) const {
+  const auto get_reference = [&](std::size_t index) -> const ObjectReference& {
+    return *table_->partitions[partitions[index]].content.manifest;
+  };
+  std::vector<std::shared_ptr<const Manifest>> manifests(partitions.size());
+  for (std::size_t index = 0; index < partitions.size(); ++index) {
+    manifests[index] = cache_.find_decoded<Manifest>(get_reference(index).get_extent());
+  }
+  const auto load = [&](std::size_t index) { return load_manifest(cache_, get_reference(index)); };
+  CO_RETURN_IF_ERROR(co_await load_missing(manifests, load));
+
+  std::vector<BlockCandidate> candidates;
+  for (std::size_t index = 0; index < partitions.size(); ++index) {
+    add_candidates(partitions[index], manifests[index], candidates);
+  }
+  if (std::ranges::any_of(candidates, &BlockCandidate::indexed_constraint)) {
+    const auto probe = [&](std::size_t index) { return probe_index(candidates[index]); };
+    CO_RETURN_IF_ERROR(co_await run_concurrently(candidates.size(), kMaxConcurrentReads, probe));
+  }
+  std::vector<RowGroupLocation> locations;
+  for (const BlockCandidate& candidate : candidates) add_locations(candidate, locations);
+  co_return locations;
+}
+
+void TableScan::add_candidates(std::size_t partition_index,
+                               const std::shared_ptr<const Manifest>& manifest,
+                               std::vector<BlockCandidate>& candidates) const {
+  for (const Block& block : manifest->blocks) {
+    const auto ranges = find_overlapping_ranges(
+        key_ranges_.ranges, block.row_groups.front().first_key, block.row_groups.back().last_key);
+    if (ranges.empty() || !constraints_.may_match(block.summaries)) continue;
+    BlockCandidate& candidate =
+        candidates.emplace_back(partition_index, std::shared_ptr<const Block>(manifest, &block));
+    const bool is_key_selective =
+        !key_positions_.empty() && constraints_.find(columns_[key_positions_[0]])->has_only_points;
+    for (const ColumnConstraint& constraint : constraints_.get_all()) {
+      if (!is_key_selective && constraint.has_only_points &&
+          constraint.ranges.size() <= kMaxIndexProbeCount &&
+          block.indexes.contains(constraint.column)) {
+        candidate.indexed_constraint = &constraint;
+      }
+    }
+  }
+}
+
+Task<Status> TableScan::probe_index(BlockCandidate& candidate) const {
+  if (candidate.indexed_constraint == nullptr) co_return Status();
+  const std::vector<KeyRange>& values = candidate.indexed_constraint->ranges;
+  const std::vector<Extent>& extents =
+      candidate.block->indexes.at(candidate.indexed_constraint->column);
+  std::vector<std::shared_ptr<const IndexPage>> pages;
+  for (const KeyRange& value : values) {
+    pages.push_back(cache_.find_decoded<IndexPage>(select_index_page(extents, value.lower)));
+  }
+  const auto load = [&](std::size_t index) {
+    return cache_.load_decoded<IndexPage>(select_index_page(extents, values[index].lower),
+                                          {RequestClass::kLookup}, decode_index_page);
+  };
+  CO_RETURN_IF_ERROR(co_await load_missing(pages, load));
+  for (const auto& [page, value] : std::views::zip(pages, values)) {
+    find_row_groups(*page, value.lower, candidate.ordinals);
+  }
+  remove_duplicates(candidate.ordinals);
+  co_return Status();
+}
+
+void TableScan::add_locations(const BlockCandidate& candidate,
+                              std::vector<RowGroupLocation>& locations) const {
+  const std::vector<RowGroup>& groups = candidate.block->row_groups;
+  const std::span<const KeyRange> ranges = key_ranges_.ranges;
+  for (auto group = std::ranges::lower_bound(groups, ranges.front().lower, {}, &RowGroup::last_key);
+       group != groups.end() && !(ranges.back().upper && group->first_key >= *ranges.back().upper);
+       ++group) {
+    const auto ordinal = static_cast<std::size_t>(group - groups.begin());
+    if (!find_overlapping_ranges(ranges, group->first_key, group->last_key).empty() &&
+        (candidate.indexed_constraint == nullptr ||
+         std::ranges::binary_search(candidate.ordinals, ordinal))) {
+      locations.push_back({candidate.partition_index, candidate.block, &*group});
+    }
+  }
+}
+
+Task<Result<std::vector<RowBatch>>> TableScan::read_row_groups(
+    std::span<const RowGroupLocation> locations, RequestClass request_class) const {
+  std::vector<std::optional<RowBatch>> slots;
+  slots.reserve(locations.size());
+  for (const RowGroupLocation& location : locations) {
+    slots.push_back(reader_.find_row_group(*location.block, *location.row_group, columns_));
+  }
+  const auto load = [&](std::size_t index) {
+    return reader_.read_row_group(*locations[index].block, *locations[index].row_group, columns_,
+                                  {request_class, kNoDeadline});
+  };
+  CO_RETURN_IF_ERROR(co_await load_missing(slots, load));
+  std::vector<RowBatch> batches;
+  batches.reserve(slots.size());
+  for (const auto& [location, slot] : std::views::zip(locations, slots)) {
+    narrow_batch(*location.row_group, batches.emplace_back(*std::move(slot)));
+  }
+  co_return batches;
+}
+
+void TableScan::narrow_batch(const RowGroup& row_group, RowBatch& batch) const {
+  if (key_positions_.empty()) return;
+  EncodedKey key;
+  const auto count_rows_below = [&](const EncodedKey& bound) {
+    const auto rows = std::views::iota(std::size_t{0}, std::size_t{row_group.row_count});
+    const auto is_below = [&](std::size_t row) {
+      key.clear();
+      for (const std::size_t position : key_positions_)
+        append_key_value(key, *batch.columns[position], row);
+      return key < bound;
+    };
+    return static_cast<std::size_t>(std::ranges::partition_point(rows, is_below) - rows.begin());
+  };
+  const auto ranges =
+      find_overlapping_ranges(key_ranges_.ranges, row_group.first_key, row_group.last_key);
+  batch.offset = count_rows_below(ranges.front().lower);
+  const std::size_t end =
+      ranges.back().upper ? count_rows_below(*ranges.back().upper) : batch.row_count;
+  batch.row_count = std::max(end, batch.offset) - batch.offset;
+}
+
+}  // namespace fenceline

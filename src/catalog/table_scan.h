@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "block_storage/block_reader.h"
+#include "catalog/scan_constraint.h"
+#include "catalog/table_version.h"
+
+namespace fenceline {
+
+/// Identifies a row within one table version: its partition's index, and its ordinal there.
+using RowId = std::int64_t;
+inline constexpr int kRowOrdinalBitCount = 44;
+
+struct RowGroupLocation {
+  std::size_t partition_index = 0;
+  /// Keeps its manifest alive.
+  std::shared_ptr<const Block> block;
+  const RowGroup* row_group = nullptr;
+
+  RowId get_row_id(std::size_t row) const {
+    return static_cast<RowId>(partition_index << kRowOrdinalBitCount |
+                              (row_group->first_row + row));
+  }
+};
+
+/// Prunes and reads one table version, for the general path and the lookup path alike. It returns
+/// every row that matches the constraints, and may return others. Thread-safe.
+class TableScan {
+ public:
+  /// A batch has `columns` first, and may have further ones.
+  TableScan(ObjectCache& cache, std::shared_ptr<const TableVersion> table,
+            std::span<const ColumnId> columns, ScanConstraints constraints);
+
+  const ScanConstraints& get_constraints() const { return constraints_; }
+  /// Whether every returned row satisfies the constraint on `column`.
+  bool enforces_constraint(ColumnId column) const;
+
+  /// The partitions that their bounds and summaries do not exclude.
+  std::span<const std::size_t> get_partitions() const { return partitions_; }
+
+  /// Returns the row groups of `partitions` that their keys, summaries and indexes do not exclude,
+  /// in order. Reads the manifests, and then the index pages, concurrently.
+  Task<Result<std::vector<RowGroupLocation>>> select_row_groups(
+      std::span<const std::size_t> partitions) const;
+
+  /// Reads concurrently. Each batch is narrowed to the key ranges, and refers to the cached
+  /// columns.
+  Task<Result<std::vector<RowBatch>>> read_row_groups(std::span<const RowGroupLocation> locations,
+                                                      RequestClass request_class) const;
+
+ private:
+  /// A block that may hold matches, and the row groups that its index admits.
+  struct BlockCandidate {
+    std::size_t partition_index = 0;
+    std::shared_ptr<const Block> block;
+    const ColumnConstraint* indexed_constraint = nullptr;
+    std::vector<std::size_t> ordinals;
+  };
+
+  void add_candidates(std::size_t partition_index, const std::shared_ptr<const Manifest>& manifest,
+                      std::vector<BlockCandidate>& candidates) const;
+  Task<Status> probe_index(BlockCandidate& candidate) const;
+  void add_locations(const BlockCandidate& candidate,
+                     std::vector<RowGroupLocation>& locations) const;
+  void narrow_batch(const RowGroup& row_group, RowBatch& batch) const;
+
+  ObjectCache& cache_;
+  std::shared_ptr<const TableVersion> table_;
+  BlockReader reader_;
+  std::vector<ColumnId> columns_;
+  ScanConstraints constraints_;
+  PrimaryKeyRanges key_ranges_;
+  /// The position in `columns_` of each column of the key ranges.
+  std::vector<std::size_t> key_positions_;
+  std::vector<std::size_t> partitions_;
+};
+
+}  // namespace fenceline

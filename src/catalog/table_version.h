@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "catalog/partition_map.h"
+#include "schema/table_definition.h"
+
+namespace fenceline {
+
+/// A table's definition and rows at one position of the log. Immutable once shared.
+struct TableVersion {
+  std::size_t get_memory_size() const;
+
+  std::shared_ptr<const TableDefinition> definition;
+  PartitionMap partitions;
+};
+
+/// If the map has several pages, each must have its reference.
+std::string encode_table_version(const TableVersion& version);
+std::string encode_partition_page(const PartitionPage& page);
+
+/// A decoded version object. `version` lacks the partitions of `pages`.
+struct StoredTableVersion {
+  TableVersion version;
+  std::vector<ObjectReference> pages;
+};
+
+[[nodiscard]] Result<StoredTableVersion> decode_table_version(std::string_view bytes);
+[[nodiscard]] Result<PartitionPage> decode_partition_page(std::string_view bytes);
+
+/// Loads the version and all its pages. Pages that are cached are shared.
+Task<Result<std::shared_ptr<const TableVersion>>> load_table_version(ObjectCache& cache,
+                                                                     ObjectReference reference);
+
+}  // namespace fenceline

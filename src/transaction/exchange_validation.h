@@ -1,0 +1,18 @@
+#pragma once
+
+#include "catalog/table_version.h"
+
+namespace fenceline {
+
+/// Checks that the rows of `source` can become a partition of `target`, and the reverse: the
+/// columns and the primary key match by position. Errors: kDatatypeMismatch.
+[[nodiscard]] Status check_same_columns(const TableDefinition& target,
+                                        const TableDefinition& source);
+
+/// Checks that each value of `column` in `content` lies in `partition`. Reads only the blocks whose
+/// summaries do not prove that. Errors: kCheckViolation.
+Task<Status> check_partition_bounds(ObjectCache& cache, const TableDefinition& definition,
+                                    const PartitionContent& content, ColumnId column,
+                                    const Partition& partition);
+
+}  // namespace fenceline

@@ -1,0 +1,275 @@
+#include "transaction/table_editor.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "common/concurrency.h"
+#include "transaction/exchange_validation.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxConcurrentPartitions = 8;
+
+}  // namespace
+
+TableEditor::TableEditor(Transaction& transaction, QualifiedName name, UserId owner)
+    : transaction_(transaction), entry_{.name = std::move(name)}, definition_{.owner = owner} {
+  partitions_.add_partition({});
+}
+
+Result<ColumnDefinition*> TableEditor::find_column(std::string_view name) {
+  if (const auto index = definition_.find_column_index(name)) return &definition_.columns[*index];
+  return make_error(ErrorCode::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
+                    name, entry_.name.name);
+}
+
+Result<std::vector<ColumnId>> TableEditor::find_columns(const std::vector<std::string>& names) {
+  std::vector<ColumnId> ids;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const ColumnDefinition* column, find_column(name));
+    if (std::ranges::contains(ids, column->id)) {
+      return make_error(ErrorCode::kDuplicateColumn, "column \"{}\" appears twice in the key",
+                        name);
+    }
+    ids.push_back(column->id);
+  }
+  return ids;
+}
+
+Result<std::size_t> TableEditor::find_partition(std::string_view name) const {
+  if (const std::optional<std::size_t> index = partitions_.find_by_name(name)) return *index;
+  return make_error(ErrorCode::kUndefinedTable,
+                    "partition \"{}\" of relation \"{}\" does not exist", name, entry_.name.name);
+}
+
+Status TableEditor::add_column(ColumnDefinition column) {
+  if (definition_.find_column_index(column.name)) {
+    return make_error(ErrorCode::kDuplicateColumn,
+                      "column \"{}\" of relation \"{}\" already exists", column.name,
+                      entry_.name.name);
+  }
+  if (definition_.columns.size() == kMaxColumnCount) {
+    return make_error(ErrorCode::kTooManyColumns, "tables can have at most {} columns",
+                      kMaxColumnCount);
+  }
+  if (!is_column_type(column.type)) {
+    return make_error(ErrorCode::kFeatureNotSupported, "column \"{}\" cannot have type {}{}",
+                      column.name, column.type,
+                      column.type.id == TypeId::kNumeric ? "; use numeric(p,s) with p <= 38" : "");
+  }
+  for (std::size_t index = 0;
+       !column.is_nullable && is_null(column.initial_value) && index < partitions_.size();
+       ++index) {
+    if (partitions_[index].content.row_count == 0) continue;
+    return make_error(ErrorCode::kNotNullViolation,
+                      "column \"{}\" of relation \"{}\" contains null values", column.name,
+                      entry_.name.name);
+  }
+  column.id = std::exchange(definition_.next_column_id, definition_.next_column_id.get_next());
+  definition_.columns.push_back(std::move(column));
+  return {};
+}
+
+Status TableEditor::drop_column(std::string_view name) {
+  ASSIGN_OR_RETURN(const ColumnDefinition* column, find_column(name));
+  const ColumnId id = column->id;
+  if (id == definition_.partition_column) {
+    return make_error(ErrorCode::kInvalidTableDefinition,
+                      "cannot drop column \"{}\" because it is part of the partition key", name);
+  }
+  if (std::ranges::contains(definition_.primary_key, id) || definition_.columns.size() == 1) {
+    return make_error(
+        ErrorCode::kFeatureNotSupported,
+        "cannot drop column \"{}\": it is part of the primary key, or the only column", name);
+  }
+  std::erase_if(definition_.indexes,
+                [&](const auto& index) { return std::ranges::contains(index.columns, id); });
+  std::erase_if(definition_.columns, [&](const auto& other) { return other.id == id; });
+  return {};
+}
+
+Status TableEditor::rename_column(std::string_view name, std::string new_name) {
+  ASSIGN_OR_RETURN(ColumnDefinition * column, find_column(name));
+  if (definition_.find_column_index(new_name)) {
+    return make_error(ErrorCode::kDuplicateColumn,
+                      "column \"{}\" of relation \"{}\" already exists", new_name,
+                      entry_.name.name);
+  }
+  column->name = std::move(new_name);
+  return {};
+}
+
+Task<Result<std::string>> TableEditor::claim_name(std::string name, std::string suffix) {
+  for (int attempt = 0;; ++attempt) {
+    QualifiedName candidate{entry_.name.schema, name};
+    if (name.empty()) {
+      const std::string ending =
+          fmt::format("_{}{}", suffix, attempt == 0 ? "" : std::to_string(attempt));
+      candidate.name =
+          std::string(truncate_name(entry_.name.name,
+                                    kMaxNameSize - std::min(ending.size(), kMaxNameSize / 2))) +
+          (ending.size() > kMaxNameSize / 2 ? fmt::format("_idx{}", attempt) : ending);
+    }
+    CO_ASSIGN_OR_RETURN(const auto existing, co_await transaction_.lock_relation(candidate));
+    const bool is_own_name =
+        candidate == entry_.name || candidate.name == definition_.primary_key_name ||
+        std::ranges::contains(definition_.indexes, candidate.name, &IndexDefinition::name);
+    if (!existing && !is_own_name) co_return candidate.name;
+    if (!name.empty())
+      co_return make_error(ErrorCode::kDuplicateTable, "relation \"{}\" already exists", name);
+  }
+}
+
+Task<Status> TableEditor::rename_table(std::string new_name) {
+  CO_ASSIGN_OR_RETURN(entry_.name.name, co_await claim_name(std::move(new_name), ""));
+  co_return Status();
+}
+
+Task<Status> TableEditor::set_primary_key(std::string name, std::vector<std::string> column_names) {
+  if (!definition_.primary_key.empty()) {
+    co_return make_error(ErrorCode::kInvalidTableDefinition,
+                         "multiple primary keys for table \"{}\" are not allowed",
+                         entry_.name.name);
+  }
+  CO_ASSIGN_OR_RETURN(definition_.primary_key, find_columns(column_names));
+  CO_ASSIGN_OR_RETURN(definition_.primary_key_name, co_await claim_name(std::move(name), "pkey"));
+  for (const ColumnId id : definition_.primary_key) {
+    definition_.columns[definition_.get_column_index(id)].is_nullable = false;
+  }
+  co_return Status();
+}
+
+Status TableEditor::set_partitioning(PartitionMethod method, std::string_view column_name) {
+  ASSIGN_OR_RETURN(const ColumnDefinition* column, find_column(column_name));
+  if (!definition_.primary_key.empty() &&
+      !std::ranges::contains(definition_.primary_key, column->id)) {
+    return make_error(
+        ErrorCode::kFeatureNotSupported,
+        "the primary key of a partitioned table must include the partition column \"{}\"",
+        column_name);
+  }
+  definition_.partition_method = method;
+  definition_.partition_column = column->id;
+  partitions_ = {};
+  return {};
+}
+
+Task<Status> TableEditor::add_index(std::string name, std::vector<std::string> column_names) {
+  IndexDefinition index;
+  CO_ASSIGN_OR_RETURN(index.columns, find_columns(column_names));
+  const std::string suffix = fmt::format("{}_idx", fmt::join(column_names, "_"));
+  CO_ASSIGN_OR_RETURN(index.name, co_await claim_name(std::move(name), suffix));
+  definition_.indexes.push_back(std::move(index));
+  const auto start_partition = [this](std::size_t partition) { return index_partition(partition); };
+  co_return co_await run_concurrently(partitions_.size(), kMaxConcurrentPartitions,
+                                      start_partition);
+}
+
+Task<Status> TableEditor::index_partition(std::size_t index) {
+  if (!partitions_[index].content.manifest) co_return Status();
+  const PartitionWriter writer(transaction_.get_writer_services(), definition_);
+  CO_ASSIGN_OR_RETURN(PartitionContent content,
+                      co_await writer.build_indexes(partitions_[index].content));
+  partitions_.set_content(index, std::move(content));
+  co_return Status();
+}
+
+Status TableEditor::drop_index(std::string_view name) {
+  if (std::erase_if(definition_.indexes, [&](const auto& index) { return index.name == name; }) > 0)
+    return {};
+  if (name == definition_.primary_key_name) {
+    return make_error(ErrorCode::kDependentObjectsStillExist,
+                      "cannot drop index {} because the primary key of table {} requires it", name,
+                      entry_.name.name);
+  }
+  return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not an index", name);
+}
+
+Status TableEditor::add_partition(Partition partition) {
+  if (partitions_.find_by_name(partition.name)) {
+    return make_error(ErrorCode::kDuplicateTable,
+                      "partition \"{}\" of relation \"{}\" already exists", partition.name,
+                      entry_.name.name);
+  }
+  if (partitions_.size() == kMaxPartitionCount) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "tables can have at most {} partitions",
+                      kMaxPartitionCount);
+  }
+  if (!partition.bounds.contains(partition.bounds.lower)) {
+    return make_error(ErrorCode::kInvalidObjectDefinition,
+                      "empty range bound specified for partition \"{}\"", partition.name);
+  }
+  std::vector<std::size_t> overlapping;
+  if (partition.list_values.empty()) partitions_.find_overlapping(partition.bounds, overlapping);
+  for (const EncodedKey& value : partition.list_values) {
+    if (const std::optional<std::size_t> index = partitions_.find_by_value(value))
+      overlapping.push_back(*index);
+  }
+  if (!overlapping.empty()) {
+    return make_error(ErrorCode::kInvalidObjectDefinition,
+                      "partition \"{}\" would overlap partition \"{}\"", partition.name,
+                      partitions_[overlapping.front()].name);
+  }
+  partitions_.add_partition(std::move(partition));
+  return {};
+}
+
+void TableEditor::drop_partition(std::size_t index) {
+  transaction_.discard_content(partitions_[index].content);
+  partitions_.remove_partition(index);
+}
+
+void TableEditor::truncate_partition(std::size_t index) {
+  if (!partitions_[index].content.manifest) return;
+  transaction_.discard_content(partitions_[index].content);
+  partitions_.set_content(index, {});
+}
+
+Task<Status> TableEditor::exchange_partition(std::size_t index, TableEditor& other) {
+  if (other.definition_.partition_method != PartitionMethod::kNone) {
+    co_return make_error(ErrorCode::kWrongObjectType,
+                         "cannot exchange with \"{}\", which is partitioned",
+                         other.entry_.name.name);
+  }
+  CO_RETURN_IF_ERROR(check_same_columns(definition_, other.definition_));
+  const WriterServices services = transaction_.get_writer_services();
+  const ColumnId column =
+      other.definition_.columns[definition_.get_column_index(definition_.partition_column)].id;
+  CO_RETURN_IF_ERROR(co_await check_partition_bounds(
+      services.cache, other.definition_, other.partitions_[0].content, column, partitions_[index]));
+  const PartitionWriter writer(services, definition_);
+  const PartitionWriter other_writer(services, other.definition_);
+  CO_ASSIGN_OR_RETURN(
+      PartitionContent incoming,
+      co_await writer.adopt_content(other.partitions_[0].content, other.definition_));
+  CO_ASSIGN_OR_RETURN(PartitionContent outgoing,
+                      co_await other_writer.adopt_content(partitions_[index].content, definition_));
+  partitions_.set_content(index, std::move(incoming));
+  other.partitions_.set_content(0, std::move(outgoing));
+
+  // Rows that were loaded without one of this table's indexes get it now.
+  for (const ColumnId id : definition_.get_indexed_columns()) {
+    const ColumnId other_id = other.definition_.columns[definition_.get_column_index(id)].id;
+    if (!other.definition_.get_indexed_columns().contains(other_id))
+      co_return co_await index_partition(index);
+  }
+  co_return Status();
+}
+
+void TableEditor::set_privileges(UserId grantee, std::uint8_t privileges, bool is_granted) {
+  std::vector<Grant>& grants = definition_.grants;
+  if (!std::ranges::contains(grants, grantee, &Grant::grantee)) grants.push_back({grantee});
+  std::uint8_t& held = std::ranges::find(grants, grantee, &Grant::grantee)->privileges;
+  held = is_granted ? held | privileges : held & ~privileges;
+  std::erase_if(grants, [](const Grant& grant) { return grant.privileges == 0; });
+}
+
+void TableEditor::finish() {
+  TableVersion version{std::make_shared<TableDefinition>(definition_), partitions_};
+  if (entry_.id == TableId()) return transaction_.create_table(entry_.name, std::move(version));
+  transaction_.update_table(entry_, std::move(version), true);
+}
+
+}  // namespace fenceline

@@ -1,0 +1,270 @@
+#include "transaction/transaction.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace fenceline {
+namespace {
+
+std::vector<std::string> list_index_names(const TableDefinition& definition) {
+  std::vector<std::string> names;
+  if (!definition.primary_key.empty()) names.push_back(definition.primary_key_name);
+  for (const IndexDefinition& index : definition.indexes) names.push_back(index.name);
+  return names;
+}
+
+Task<> report_uploads(CommitLog& log, std::shared_ptr<Uploader> uploader) {
+  Status status = co_await uploader->wait_for_uploads();
+  log.finish_uploads(uploader->get_transaction_id(), std::move(status));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Transaction>> Transaction::begin(
+    TransactionManager& manager, std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
+    const Interruption& interruption) {
+  ASSIGN_OR_RETURN(auto ticket, manager.log_.begin_transaction());
+  return std::unique_ptr<Transaction>(
+      new Transaction(manager, std::move(ticket), std::move(pinned_snapshot), interruption));
+}
+
+Transaction::Transaction(TransactionManager& manager, std::shared_ptr<TransactionTicket> ticket,
+                         std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
+                         const Interruption& interruption)
+    : manager_(manager),
+      uploader_(std::make_shared<Uploader>(manager.cache_, manager.writer_, std::move(ticket))),
+      pinned_snapshot_(std::move(pinned_snapshot)),
+      interruption_(interruption) {}
+
+Transaction::~Transaction() { release_locks(); }
+
+const TableEntry* Transaction::find_relation(const CatalogSnapshot& snapshot,
+                                             const QualifiedName& name) const {
+  if (const auto own = names_.find(name); own != names_.end())
+    return &tables_.at(own->second).current->entry;
+  const TableEntry* entry = snapshot.find_relation(name);
+  return entry == nullptr || tables_.contains(entry->id) ? nullptr : entry;
+}
+
+std::shared_ptr<const TableVersion> Transaction::find_version(TableId table) const {
+  const auto work = tables_.find(table);
+  return work == tables_.end() || !work->second.current ? nullptr : work->second.current->version;
+}
+
+std::vector<const TableEntry*> Transaction::list_tables(const CatalogSnapshot& snapshot) const {
+  std::vector<const TableEntry*> entries = snapshot.list_tables();
+  std::erase_if(entries, [&](const TableEntry* entry) { return tables_.contains(entry->id); });
+  for (const TableWork& work : tables_ | std::views::values) {
+    if (work.current) entries.push_back(&work.current->entry);
+  }
+  return entries;
+}
+
+Task<Status> Transaction::lock_name(const QualifiedName& name) {
+  if (locked_names_.contains(name)) co_return Status();
+  CO_RETURN_IF_ERROR(
+      co_await manager_.locks_.acquire_lock(uploader_->get_transaction_id(), name, interruption_));
+  locked_names_.insert(name);
+  co_return Status();
+}
+
+void Transaction::release_locks() {
+  for (const QualifiedName& name : std::exchange(locked_names_, {}))
+    manager_.locks_.release_lock(name);
+}
+
+Task<Result<std::optional<TableState>>> Transaction::lock_relation(QualifiedName name) {
+  CO_RETURN_IF_ERROR(co_await lock_name(name));
+  while (true) {
+    const std::shared_ptr<const CatalogSnapshot> snapshot = manager_.catalog_.get_snapshot();
+    const TableEntry* entry = find_relation(*snapshot, name);
+    if (entry == nullptr) co_return std::nullopt;
+    if (tables_.contains(entry->id)) co_return tables_.at(entry->id).current;
+    // `name` may be that of an index, whose table can change until its own name is locked.
+    if (locked_names_.contains(entry->name)) {
+      CO_RETURN_IF_ERROR(co_await open_table(*entry));
+    } else {
+      CO_RETURN_IF_ERROR(co_await lock_name(entry->name));
+    }
+  }
+}
+
+Task<Status> Transaction::open_table(const TableEntry& committed_entry) {
+  const TableId id = committed_entry.id;
+  TableState state;
+  std::unique_lock lock(manager_.mutex_);
+  if (const auto proposed = manager_.proposed_tables_.find(id);
+      proposed != manager_.proposed_tables_.end()) {
+    state = proposed->second.state;
+    predecessors_.push_back(proposed->second.decision);
+    lock.unlock();
+  } else {
+    lock.unlock();
+    // A proposal may have been committed since the caller's snapshot.
+    const std::shared_ptr<const CatalogSnapshot> snapshot = manager_.catalog_.get_snapshot();
+    if (snapshot->find_table(id) == nullptr) co_return Status();
+    state.entry = *snapshot->find_table(id);
+    CO_ASSIGN_OR_RETURN(state.version, co_await manager_.catalog_.load_table(state.entry));
+  }
+  if (pinned_snapshot_) {
+    const TableEntry* pinned = pinned_snapshot_->find_table(id);
+    if (pinned == nullptr || pinned->version != state.entry.version) {
+      co_return make_error(ErrorCode::kSerializationFailure,
+                           "could not serialize access due to concurrent update of table \"{}\"",
+                           state.entry.name.name);
+    }
+  }
+  tables_[id].base = state;
+  replace_state(id, std::move(state));
+  co_return Status();
+}
+
+void Transaction::replace_state(TableId table, std::optional<TableState> state) {
+  std::optional<TableState>& current = tables_[table].current;
+  if (current) {
+    for (const QualifiedName& name : list_relation_names(current->entry)) names_.erase(name);
+  }
+  current = std::move(state);
+  if (!current) return;
+  current->entry.index_names = list_index_names(*current->version->definition);
+  for (const QualifiedName& name : list_relation_names(current->entry)) names_[name] = table;
+}
+
+void Transaction::create_table(const QualifiedName& name, TableVersion version) {
+  // An epoch belongs to one process, so the pair is never reused.
+  const TableId id{std::uint64_t{uploader_->get_transaction_id().epoch.value} << 32 |
+                   ++manager_.table_counter_};
+  update_table({id, name}, std::move(version), true);
+}
+
+void Transaction::update_table(TableEntry entry, TableVersion version, bool changes_structure) {
+  const TableId id = entry.id;
+  if (changes_structure) entry.definition_version = entry.definition_version.get_next();
+  replace_state(id,
+                TableState{std::move(entry), std::make_shared<TableVersion>(std::move(version))});
+}
+
+void Transaction::drop_table(TableId table) {
+  const PartitionMap& partitions = tables_.at(table).current->version->partitions;
+  for (std::size_t index = 0; index < partitions.size(); ++index)
+    discard_content(partitions[index].content);
+  replace_state(table, std::nullopt);
+}
+
+void Transaction::discard_content(const PartitionContent& content) {
+  if (content.manifest) uploader_->discard_object({*content.manifest, true});
+}
+
+Task<Status> Transaction::wait_for_predecessors() {
+  for (; !predecessors_.empty(); predecessors_.pop_back()) {
+    const Result<Lsn> decision = co_await predecessors_.back().wait();
+    if (!decision) {
+      co_return make_error(ErrorCode::kSerializationFailure,
+                           "a change that this transaction was based on failed; retry it");
+    }
+  }
+  co_return Status();
+}
+
+void Transaction::roll_back_to(const Savepoint& savepoint) {
+  tables_ = savepoint.tables;
+  names_ = savepoint.names;
+  uploader_->roll_back(savepoint.mark);
+}
+
+/// Writes the pages and the version object that changed, and discards those that they replace.
+Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& work) {
+  TableChange change{table};
+  std::vector<std::shared_ptr<const PartitionPage>> pages;
+  if (work.current) {
+    const TableVersion& version = *work.current->version;
+    for (const auto& page : version.partitions.get_pages()) {
+      pages.push_back(page);
+      if (page->reference || version.partitions.get_pages().size() == 1) continue;
+      PartitionPage stored = *page;
+      CO_ASSIGN_OR_RETURN(stored.reference,
+                          co_await uploader_->add_object(ObjectKind::kPartitionMapPage,
+                                                         encode_partition_page(stored)));
+      const Extent extent = stored.reference->get_extent();
+      pages.back() = manager_.cache_.insert_decoded(extent, std::move(stored));
+    }
+    TableVersion stored{version.definition, PartitionMap(pages)};
+    TableEntry& entry = work.current->entry;
+    CO_ASSIGN_OR_RETURN(
+        entry.version,
+        co_await uploader_->add_object(ObjectKind::kTableVersion, encode_table_version(stored)));
+    work.current->version =
+        manager_.cache_.insert_decoded(entry.version.get_extent(), std::move(stored));
+    change.new_entry = entry;
+  }
+  if (work.base) {
+    change.base_version = work.base->entry.version;
+    uploader_->discard_object({work.base->entry.version});
+    for (const auto& page : work.base->version->partitions.get_pages()) {
+      if (page->reference && !std::ranges::contains(pages, page))
+        uploader_->discard_object({*page->reference});
+    }
+  }
+  co_return change;
+}
+
+AsyncValue<Result<Lsn>> Transaction::propose_changes(std::vector<TableChange> changes) {
+  // Names are resolved in the committed snapshot, so a change of names keeps its locks until then.
+  const bool keeps_names = std::ranges::all_of(changes, [&](const TableChange& change) {
+    const TableWork& work = tables_.at(change.id);
+    return work.base && work.current &&
+           list_relation_names(work.base->entry) == list_relation_names(work.current->entry);
+  });
+  const AsyncValue<Result<Lsn>> decision;
+  if (keeps_names) {
+    const std::scoped_lock lock(manager_.mutex_);
+    for (const TableChange& change : changes) {
+      manager_.proposed_tables_[change.id] = {*tables_.at(change.id).current, decision};
+    }
+  }
+  CommitProposal proposal{.changes = changes};
+  uploader_->fill_proposal(proposal);
+  proposal.on_decision = [&manager = manager_, decision,
+                          changes = std::move(changes)](const Result<Lsn>& result) {
+    const std::scoped_lock lock(manager.mutex_);
+    for (const TableChange& change : changes) {
+      // After a failure, the proposals that were based on this one will fail too.
+      const auto proposed = manager.proposed_tables_.find(change.id);
+      if (proposed != manager.proposed_tables_.end() &&
+          (!result || proposed->second.state.entry == change.new_entry)) {
+        manager.proposed_tables_.erase(proposed);
+      }
+    }
+    decision.set(result);
+  };
+  manager_.log_.propose_commit(uploader_->get_transaction_id(), std::move(proposal));
+  if (keeps_names) release_locks();
+  return decision;
+}
+
+Task<Result<std::optional<Lsn>>> Transaction::commit() {
+  const auto get_version = [](const std::optional<TableState>& state) {
+    return state ? state->version.get() : nullptr;
+  };
+  // The log checks the base of a changed table. The outcome can also depend on a table that was
+  // only examined, and that must be committed as it was seen.
+  const auto is_unchanged = [&](const auto& entry) {
+    return get_version(entry.second.base) == get_version(entry.second.current);
+  };
+  if (std::erase_if(tables_, is_unchanged) > 0 || tables_.empty()) {
+    CO_RETURN_IF_ERROR(co_await wait_for_predecessors());
+  }
+  if (tables_.empty()) co_return std::nullopt;
+
+  std::vector<TableChange> changes;
+  for (auto& [table, work] : tables_) {
+    CO_ASSIGN_OR_RETURN(TableChange change, co_await store_table(table, work));
+    changes.push_back(std::move(change));
+  }
+  const AsyncValue<Result<Lsn>> decision = propose_changes(std::move(changes));
+  const Executor executor = co_await asio::this_coro::executor;
+  spawn_task(executor, report_uploads(manager_.log_, uploader_));
+  co_return co_await decision.wait();
+}
+
+}  // namespace fenceline

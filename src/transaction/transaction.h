@@ -1,0 +1,129 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "block_storage/partition_writer.h"
+#include "catalog/catalog.h"
+#include "transaction/lock_table.h"
+#include "transaction/uploader.h"
+
+namespace fenceline {
+
+/// A table as one transaction sees it.
+struct TableState {
+  /// `entry.version` names the version that the transaction started from.
+  TableEntry entry;
+  std::shared_ptr<const TableVersion> version;
+};
+
+/// What the transactions of one candidate share. Thread-safe.
+class TransactionManager {
+ public:
+  TransactionManager(Catalog& catalog, ObjectCache& cache, ObjectWriter& writer, CommitLog& log,
+                     Runtime& runtime)
+      : catalog_(catalog), cache_(cache), writer_(writer), log_(log), runtime_(runtime) {}
+
+ private:
+  friend class Transaction;
+
+  /// A version that is proposed but undecided. The next writer builds on it instead of waiting, so
+  /// that the writers of one table share log slots.
+  struct ProposedTable {
+    TableState state;
+    AsyncValue<Result<Lsn>> decision;
+  };
+
+  Catalog& catalog_;
+  ObjectCache& cache_;
+  ObjectWriter& writer_;
+  CommitLog& log_;
+  Runtime& runtime_;
+  LockTable locks_;
+  std::atomic<std::uint32_t> table_counter_ = 0;
+  std::mutex mutex_;
+  absl::flat_hash_map<TableId, ProposedTable> proposed_tables_;
+};
+
+/// The uncommitted changes of one session. Destroying it rolls them back. After an error, only
+/// `roll_back_to` may be called. Used from one single-threaded executor.
+class Transaction {
+  struct TableWork {
+    /// Absent for a table that this transaction created.
+    std::optional<TableState> base;
+    /// Absent for a table that it dropped.
+    std::optional<TableState> current;
+  };
+
+ public:
+  struct Savepoint {
+    std::map<TableId, TableWork> tables;
+    std::map<QualifiedName, TableId> names;
+    Uploader::Mark mark;
+  };
+
+  /// With `pinned_snapshot` (REPEATABLE READ), a table that changed since cannot be written.
+  /// Errors: kReadOnlyTransaction.
+  static Result<std::unique_ptr<Transaction>> begin(
+      TransactionManager& manager, std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
+      const Interruption& interruption);
+  ~Transaction();
+
+  /// Like `CatalogSnapshot::find_relation`, with this transaction's changes applied.
+  const TableEntry* find_relation(const CatalogSnapshot& snapshot, const QualifiedName& name) const;
+  /// Returns null unless this transaction has locked the table.
+  std::shared_ptr<const TableVersion> find_version(TableId table) const;
+  /// Like `CatalogSnapshot::list_tables`, with this transaction's changes applied.
+  std::vector<const TableEntry*> list_tables(const CatalogSnapshot& snapshot) const;
+
+  /// Locks `name`, and returns the table that has it or has an index of that name, if there is one.
+  Task<Result<std::optional<TableState>>> lock_relation(QualifiedName name);
+
+  /// The caller has locked each of the table's names.
+  void create_table(const QualifiedName& name, TableVersion version);
+  /// Replaces a locked table. The caller has locked each name that it adds.
+  void update_table(TableEntry entry, TableVersion version, bool changes_structure);
+  void drop_table(TableId table);
+
+  WriterServices get_writer_services() { return {manager_.cache_, *uploader_, manager_.runtime_}; }
+  /// Makes the rows of a partition garbage.
+  void discard_content(const PartitionContent& content);
+
+  /// A locked table can include changes that are not yet committed. Await this before telling the
+  /// client anything that depends on a table's rows. Errors: kSerializationFailure.
+  Task<Status> wait_for_predecessors();
+
+  Savepoint create_savepoint() const { return {tables_, names_, uploader_->get_mark()}; }
+  void roll_back_to(const Savepoint& savepoint);
+
+  /// Returns nothing if nothing changed. Errors: kSerializationFailure; kCommitOutcomeUnknown.
+  Task<Result<std::optional<Lsn>>> commit();
+
+ private:
+  Transaction(TransactionManager& manager, std::shared_ptr<TransactionTicket> ticket,
+              std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
+              const Interruption& interruption);
+
+  Task<Status> lock_name(const QualifiedName& name);
+  void release_locks();
+  Task<Status> open_table(const TableEntry& committed_entry);
+  void replace_state(TableId table, std::optional<TableState> state);
+  Task<Result<TableChange>> store_table(TableId table, TableWork& work);
+  AsyncValue<Result<Lsn>> propose_changes(std::vector<TableChange> changes);
+
+  TransactionManager& manager_;
+  std::shared_ptr<Uploader> uploader_;
+  std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
+  const Interruption& interruption_;
+  std::set<QualifiedName> locked_names_;
+  std::map<TableId, TableWork> tables_;
+  /// The names of the tables in `tables_`, and of their indexes.
+  std::map<QualifiedName, TableId> names_;
+  std::vector<AsyncValue<Result<Lsn>>> predecessors_;
+};
+
+}  // namespace fenceline

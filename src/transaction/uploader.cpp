@@ -1,0 +1,73 @@
+#include "transaction/uploader.h"
+
+namespace fenceline {
+namespace {
+
+constexpr Duration kUploadTimeout = std::chrono::seconds(20);
+constexpr std::size_t kMaxUploadCount = 256;
+constexpr std::size_t kMaxUploadSize = 128 << 20;
+/// The manifests of a bulk load would only displace what replicas have cached.
+constexpr std::size_t kMaxStreamedManifestSize = 16 << 10;
+/// A smaller block stays cached, because the next insert is likely to rewrite it.
+constexpr std::size_t kMaxCachedBlockSize = 2 << 20;
+
+}  // namespace
+
+Task<> Uploader::wait_for_progress() {
+  const std::shared_ptr<Event> progress = progress_;
+  co_await progress->wait();
+}
+
+Task<Result<ObjectReference>> Uploader::add_object(ObjectKind kind, std::string bytes) {
+  while (upload_count_ >= kMaxUploadCount || upload_size_ >= kMaxUploadSize)
+    co_await wait_for_progress();
+  CO_RETURN_IF_ERROR(status_);
+  ticket_->has_objects = true;
+  const ObjectId id{ticket_->id, static_cast<std::uint32_t>(objects_.size()), kind};
+  const StoredObject object = make_stored_object(id, std::move(bytes));
+  objects_.push_back(object.reference);
+  if (kind == ObjectKind::kManifest) streamed_manifest_size_ += object.bytes.size();
+  if (kind < ObjectKind::kManifest ||
+      (kind == ObjectKind::kManifest && streamed_manifest_size_ <= kMaxStreamedManifestSize)) {
+    streamed_objects_.push_back(object);
+  }
+  if (kind != ObjectKind::kIndex && object.bytes.size() <= kMaxCachedBlockSize)
+    cache_.insert_object(object);
+  ++upload_count_;
+  upload_size_ += object.bytes.size();
+  const Executor executor = co_await asio::this_coro::executor;
+  spawn_task(executor, upload_object(shared_from_this(), cache_.pin_object(object)));
+  co_return object.reference;
+}
+
+Task<> Uploader::upload_object(std::shared_ptr<Uploader> self, CachePin object) {
+  const RequestOptions options{RequestClass::kUpload, make_deadline(kUploadTimeout)};
+  const WriteCondition unconditional;
+  const Result<EntityTag> result = co_await self->writer_.write_object(
+      format_object_key(object->reference.id), object->bytes, unconditional, options);
+  if (!result && self->status_) {
+    self->status_ = make_error(ErrorCode::kSerializationFailure, "{}", result.error().message);
+  }
+  --self->upload_count_;
+  self->upload_size_ -= object->bytes.size();
+  std::exchange(self->progress_, std::make_shared<Event>())->set();
+}
+
+Task<Status> Uploader::wait_for_uploads() {
+  while (upload_count_ > 0) co_await wait_for_progress();
+  co_return status_;
+}
+
+void Uploader::roll_back(const Mark& mark) {
+  garbage_.resize(mark.garbage_count);
+  for (std::size_t index = mark.object_count; index < objects_.size(); ++index) {
+    garbage_.push_back({objects_[index]});
+  }
+}
+
+void Uploader::fill_proposal(CommitProposal& proposal) {
+  proposal.garbage = std::move(garbage_);
+  proposal.streamed_objects = std::move(streamed_objects_);
+}
+
+}  // namespace fenceline
