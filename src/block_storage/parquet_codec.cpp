@@ -155,11 +155,12 @@ void read_chunk(parquet::ColumnReader& reader, std::size_t row_count, ColumnVect
 /// chunk.
 class ZstdPageReader final : public parquet::PageReader {
  public:
-  ZstdPageReader(std::string_view chunk, std::size_t row_count)
+  ZstdPageReader(std::string_view chunk, std::size_t row_count,
+                 const parquet::ColumnDescriptor& descriptor)
       : inner_(
             Open(std::make_shared<arrow::io::BufferReader>(std::make_shared<arrow::Buffer>(chunk)),
                  static_cast<std::int64_t>(row_count), parquet::Compression::UNCOMPRESSED,
-                 parquet::default_reader_properties())) {}
+                 parquet::default_reader_properties(), descriptor)) {}
 
   std::shared_ptr<parquet::Page> NextPage() override {
     thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(
@@ -245,7 +246,7 @@ Result<ColumnVector> decode_column_chunk(std::string_view chunk, const DataType&
   try {
     const parquet::ColumnDescriptor descriptor(make_schema_node("", type), 1, 0);
     const auto reader = parquet::ColumnReader::Make(
-        &descriptor, std::make_unique<ZstdPageReader>(chunk, row_count));
+        &descriptor, std::make_unique<ZstdPageReader>(chunk, row_count, descriptor));
     ColumnVector column(type.get_physical_type());
     column.reserve(row_count);
     visit_physical_type(descriptor.physical_type(),

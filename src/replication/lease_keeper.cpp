@@ -40,7 +40,7 @@ void LeaseKeeper::handle_lease(const EffectResult& result) {
   const TimePoint now = effects_.get_time();
   Result<proto::Lease> lease = result.and_then(
       [](const auto& output) { return decode_log_object<proto::Lease>(output.bytes); });
-  if (is_absent(result)) lease.emplace().set_is_released(true);
+  if (is_absent(result)) (lease = proto::Lease())->set_is_released(true);
   if (!lease) return effects_.start_timer(kRetryDelay, [this] { read_lease(); });
 
   const EntityTag entity_tag = result ? result->entity_tag : "";

@@ -1,0 +1,1 @@
+fenceline_add_library(replication PUBLIC fenceline_catalog fenceline_log fenceline_rpc)
