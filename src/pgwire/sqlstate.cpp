@@ -105,6 +105,12 @@ std::string_view get_sqlstate(ErrorCode code) {
       return "42601";
     case kInsufficientPrivilege:
       return "42501";
+    case kReservedName:
+      return "42939";
+    case kInvalidGrantOperation:
+      return "0LP01";
+    case kObjectInUse:
+      return "55006";
     case kNameTooLong:
       return "42622";
     case kGroupingError:

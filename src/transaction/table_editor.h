@@ -53,6 +53,7 @@ class TableEditor {
   /// Swaps the rows of a partition with those of the unpartitioned table `other`. Copies no block.
   Task<Status> exchange_partition(std::size_t index, TableEditor& other);
 
+  void set_owner(UserId owner) { definition_.owner = owner; }
   void set_privileges(UserId grantee, std::uint8_t privileges, bool is_granted);
 
   void finish();

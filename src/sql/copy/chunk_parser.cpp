@@ -76,7 +76,7 @@ class ChunkParser {
                                ? !column.is_never_null
                                : column.has_quoted_nulls && field.text == format_.null_text;
       if (is_null) {
-        result_.columns[index].append_null();
+        RETURN_IF_ERROR(append_null(index));
       } else if (Status status = append_parsed_text(result_.columns[index], column.type, field.text,
                                                     format_.value_options);
                  !status) [[unlikely]] {
@@ -131,12 +131,20 @@ class ChunkParser {
   Status parse_binary_field(std::string_view& input, std::size_t index) {
     ASSIGN_OR_RETURN(const auto size, consume_integer<std::int32_t>(input));
     if (size < -1) return make_error(ErrorCode::kBadCopyFileFormat, "invalid field size {}", size);
-    if (size == -1) {
-      result_.columns[index].append_null();
-      return {};
-    }
+    if (size == -1) return append_null(index);
     ASSIGN_OR_RETURN(const std::string_view bytes, consume_bytes(input, size));
     return append_parsed_binary(result_.columns[index], format_.columns[index].type, bytes);
+  }
+
+  Status append_null(std::size_t index) {
+    const CopyColumn& column = format_.columns[index];
+    if (!column.is_nullable) {
+      failed_column_ = column.name;
+      return make_error(ErrorCode::kNotNullViolation,
+                        "null value in column \"{}\" violates not-null constraint", column.name);
+    }
+    result_.columns[index].append_null();
+    return {};
   }
 
   const CopyFormat& format_;

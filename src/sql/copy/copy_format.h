@@ -20,6 +20,7 @@ inline constexpr std::string_view kBinaryCopySignature{"PGCOPY\n\377\r\n\0", 11}
 struct CopyColumn {
   std::string name;
   DataType type;
+  bool is_nullable = true;
   bool is_always_quoted = false;  ///< FORCE_QUOTE
   bool is_never_null = false;     ///< FORCE_NOT_NULL
   bool has_quoted_nulls = false;  ///< FORCE_NULL

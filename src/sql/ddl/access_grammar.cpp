@@ -1,6 +1,5 @@
 #include "sql/ddl/ddl_grammar.h"
 #include "sql/query/grammar.h"
-#include "sql/query/privileges.h"
 
 namespace fenceline::ddl {
 namespace {
@@ -50,23 +49,23 @@ constexpr auto add_privileges(std::uint8_t privileges) {
 }
 
 constexpr auto privilege =
-    ("all privileges|all"_k[add_privileges(kAllPrivileges)] |
+    ("create"_k[add_privileges(kCreatePrivilege)] | "usage"_k[add_privileges(kUsagePrivilege)] |
      "select"_k[add_privileges(kSelectPrivilege)] | "insert"_k[add_privileges(kInsertPrivilege)] |
      "update"_k[add_privileges(kUpdatePrivilege)] | "delete"_k[add_privileges(kDeletePrivilege)] |
      "truncate"_k[add_privileges(kTruncatePrivilege)] |
-     unsupported("references|trigger|maintain|usage|create|connect|temporary|temp|execute",
-                 "the {} privilege") |
+     unsupported("references|trigger|maintain|connect|temporary|temp|execute", "the {} privilege") |
      unsupported("grant option for") | (identifier >> unsupported("to|from", "role membership"))) >>
     -unsupported("(", "a column privilege");
 
 constexpr auto privilege_target =
-    ("all tables in schema"_k >> comma_separated(identifier[append(&ChangePrivileges::schemas)])) |
-    unsupported("schema|database|sequence|function|all sequences|all functions",
-                "a privilege on {}") |
+    (("all tables in schema"_k | "schema"_k[store(&ChangePrivileges::is_on_schemas, true)]) >>
+     comma_separated(identifier[append(&ChangePrivileges::schemas)])) |
+    unsupported("database|sequence|function|all sequences|all functions", "a privilege on {}") |
     (-"table"_k >> comma_separated(table_name[append(&ChangePrivileges::tables)]));
 
 constexpr auto grantees = comma_separated(user_name[append(&ChangePrivileges::users)]);
-constexpr auto privileges_on_target = comma_separated(privilege) >> "on"_k >> privilege_target;
+constexpr auto privileges_on_target =
+    ("all privileges|all"_k | comma_separated(privilege)) >> "on"_k >> privilege_target;
 
 constexpr auto change_privileges = build<ChangePrivileges>(
     ("grant"_k[store(&ChangePrivileges::is_grant, true)] >> privileges_on_target >> "to"_k >>

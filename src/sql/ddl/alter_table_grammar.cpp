@@ -30,7 +30,8 @@ constexpr auto exchange_partition = build<ExchangePartition>(
     -("with validation"_k | unsupported("without validation")));
 
 constexpr auto add_column =
-    build<AddColumn>("add"_k >> -"column"_k >> flag("if not exists"_k, &AddColumn::if_not_exists) >>
+    build<AddColumn>("add"_k >> !("partition"_k >> identifier >> "for"_k) >> -"column"_k >>
+                     flag("if not exists"_k, &AddColumn::if_not_exists) >>
                      make_terminal(consume_column_specification)[store(&AddColumn::column)]);
 
 constexpr auto drop_column =
@@ -51,8 +52,7 @@ constexpr auto drop_not_null = build<DropNotNull>(
     "alter"_k >> -"column"_k >> identifier[store(&DropNotNull::name)] >> "drop not null"_k);
 
 constexpr auto rename_table =
-    build<RenameTable>(("rename to"_k >> identifier[store(&RenameTable::new_name)]) |
-                       ("set schema"_k >> identifier[store(&RenameTable::new_schema)]));
+    build<RenameTable>("rename to"_k >> identifier[store(&RenameTable::new_name)]);
 
 constexpr auto set_owner =
     build<SetOwner>("owner to"_k >> make_terminal(consume_user_name)[store(&SetOwner::user)]);
@@ -64,7 +64,7 @@ constexpr auto alter_action = choose<AlterAction>(
 constexpr auto unsupported_action = unsupported(
     "add constraint|add primary key|add unique|add check|add foreign key|alter constraint|"
     "drop constraint|rename constraint|validate constraint|attach partition|detach partition|"
-    "cluster on|disable|enable|force|inherit|no inherit|replica identity|reset|set",
+    "cluster on|disable|enable|force|inherit|no inherit|replica identity|reset|set schema|set",
     "ALTER TABLE ... {}");
 
 constexpr auto alter_table = build<AlterTable>(

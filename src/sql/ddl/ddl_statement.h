@@ -94,9 +94,7 @@ struct DropNotNull {
   std::string name;
 };
 
-/// RENAME TO or SET SCHEMA. The other part is empty.
 struct RenameTable {
-  std::string new_schema;
   std::string new_name;
 };
 
@@ -163,12 +161,18 @@ struct DropUser {
   bool if_exists = false;
 };
 
+/// The privileges on schemas, which extend the `Privilege` flags of tables.
+inline constexpr std::uint8_t kCreatePrivilege = 32;
+inline constexpr std::uint8_t kUsagePrivilege = 64;
+
 /// GRANT or REVOKE.
 struct ChangePrivileges {
   bool is_grant = false;
+  /// 0 for ALL.
   std::uint8_t privileges = 0;
   std::vector<TableName> tables;
-  /// Of ALL TABLES IN SCHEMA.
+  /// The target is each of `schemas` itself, instead of all its tables.
+  bool is_on_schemas = false;
   std::vector<std::string> schemas;
   /// "public" stands for all users, and the empty name for CURRENT_USER.
   std::vector<std::string> users;

@@ -1,1 +1,1 @@
-fenceline_add_library(sql_query PUBLIC fenceline_schema)
+fenceline_add_library(sql_query PUBLIC fenceline_transaction)

@@ -1,34 +1,39 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "common/result.h"
+#include "catalog/table_version.h"
 #include "log/table_change.h"
 #include "sql/query/statement_context.h"
 #include "sql/query/table_name.h"
 
-/// Resolves names through search_path, in the snapshot of a statement.
+/// The tables as a statement sees them: its snapshot with its transaction's changes, through
+/// search_path. An entry is valid until the transaction changes or locks a table.
 namespace fenceline {
 
-/// True for pg_catalog, information_schema and fenceline, which hold only views.
+/// True for pg_catalog, information_schema and fenceline, in which statements see only views.
 bool is_system_schema(std::string_view schema);
 
-/// Returns the schemas of search_path that exist.
+/// Returns the schemas of search_path that exist, except for system schemas.
 std::vector<std::string> get_search_schemas(const StatementContext& context);
 
+/// Returns the table that has `name` or has an index of that name, or null.
+const TableEntry* find_relation(const StatementContext& context, const TableName& name);
 /// Returns null if no stored table has that name.
 const TableEntry* find_table(const StatementContext& context, const TableName& name);
 /// Errors: kUndefinedTable.
 [[nodiscard]] Result<const TableEntry*> resolve_table(const StatementContext& context,
                                                       const TableName& name);
-/// Returns the table that has the index `name`, or null.
-const TableEntry* find_index_owner(const StatementContext& context, const TableName& name);
+std::unexpected<Error> make_undefined_table_error(const TableName& name);
+std::vector<const TableEntry*> list_tables(const StatementContext& context);
 
-/// Returns the full name of a table to be created.
-/// Errors: kInvalidSchemaName; kInsufficientPrivilege for a system schema.
-[[nodiscard]] Result<QualifiedName> resolve_new_name(const StatementContext& context,
-                                                     const TableName& name);
+/// Returns null if the version is not in memory.
+std::shared_ptr<const TableVersion> find_loaded_version(const StatementContext& context,
+                                                        const TableEntry& entry);
+Task<Result<std::shared_ptr<const TableVersion>>> load_version(const StatementContext& context,
+                                                               const TableEntry& entry);
 
 }  // namespace fenceline

@@ -64,8 +64,8 @@ class QueryPlan {
   virtual std::size_t get_memory_size() const = 0;
 
   /// `parameters` have the types of `get_parameter_types`. The plan, `context` and `parameters`
-  /// outlive the stream. Several streams of one plan may be open. The session moves
-  /// `context.deadline` forward between the fetches of a cursor.
+  /// outlive the stream. Several streams of one plan may be open. This call takes the
+  /// version of every table; the table that the statement writes is locked.
   virtual Task<Result<std::unique_ptr<RowStream>>> start(const StatementContext& context,
                                                          std::span<const Value> parameters) = 0;
 };
@@ -76,7 +76,7 @@ class QueryPlanner {
   virtual ~QueryPlanner() = default;
 
   /// Plans the single statement `sql`. Infers the parameter types that are kUnknown or missing.
-  /// `context.transaction` is null. Returns null to leave the statement to the next planner.
+  /// Returns null to leave the statement to the next planner.
   virtual Task<Result<std::shared_ptr<QueryPlan>>> prepare(
       std::string_view sql, std::span<const DataType> parameter_types,
       const StatementContext& context) = 0;

@@ -191,7 +191,9 @@ std::vector<SettingDefinition> define_settings() {
        {[](const Settings& settings) { return format_flag(settings.is_hot_standby); }}},
       define_text("integer_datetimes", "Whether timestamps are integers.", "on"),
       define_choice("IntervalStyle", "The text format of intervals.", "postgres"),
-      define_text("is_superuser", "Whether the user is a superuser.", "off"),
+      {"is_superuser", "Whether the user is a superuser.", {[](const Settings& settings) {
+         return format_flag(settings.is_superuser);
+       }}},
       define_text("jit", kIgnored, "off", normalize_flag),
       define_choice("lc_messages", "The language of messages.", "C|C.UTF-8|en_US.UTF-8"),
       {"lock_timeout", "The longest wait for a table lock.",
@@ -284,8 +286,8 @@ std::vector<SettingValue> list_settings(const SessionSettings& settings) {
 std::vector<SettingValue> list_reported_changes(const SessionSettings* previous,
                                                 const SessionSettings& settings) {
   const auto get_reported_fields = [](const SessionSettings& source) {
-    return std::tie(source.is_hot_standby, source.is_read_only_by_default, source.search_path,
-                    source.time_zone_name, source.text_values);
+    return std::tie(source.is_hot_standby, source.is_superuser, source.is_read_only_by_default,
+                    source.search_path, source.time_zone_name, source.text_values);
   };
   std::vector<SettingValue> changes;
   if (previous && get_reported_fields(*previous) == get_reported_fields(settings)) return changes;

@@ -35,8 +35,9 @@ struct SessionSettings {
   /// The modes of the current transaction, where they differ from the defaults.
   std::optional<IsolationLevel> isolation_level;
   std::optional<bool> is_read_only;
-  /// Follows the server's role; no statement sets it.
+  /// These follow the server's role and the user's attribute; no statement sets them.
   bool is_hot_standby = false;
+  bool is_superuser = false;
   /// The changed parameters that are held only as text, by lower-case name: application_name,
   /// custom parameters such as `app.tenant`, and those whose accepted values are all equivalent.
   std::map<std::string, std::string, std::less<>> text_values;

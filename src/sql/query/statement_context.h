@@ -4,17 +4,17 @@
 
 #include <cstdint>
 #include <memory>
-#include <stop_token>
 #include <string>
 
-#include "common/clock.h"
 #include "common/identifiers.h"
+#include "common/interruption.h"
 #include "common/result.h"
 #include "schema/table_definition.h"
 #include "sql/query/session_settings.h"
 
 namespace fenceline {
 
+class Catalog;
 class CatalogSnapshot;
 class Transaction;
 struct SystemDefinition;
@@ -36,9 +36,14 @@ struct SessionAuthorization {
 /// Everything that one execution of a statement observes. A copy may be read on any thread, but
 /// only the session's thread may use `transaction`.
 struct StatementContext {
-  /// Includes the transaction's own changes.
+  /// Errors: kQueryCanceled after a cancel request or statement_timeout.
+  [[nodiscard]] Status check_interrupts() const { return interruption->check(); }
+
+  Catalog* catalog = nullptr;
+  /// The committed state. The functions of name_resolution.h add the changes of `transaction`.
   std::shared_ptr<const CatalogSnapshot> snapshot;
-  /// Null unless the statement writes. Its target table is locked.
+  /// Null until the session's transaction writes. A read may use it only while it is planned and
+  /// started.
   Transaction* transaction = nullptr;
   std::shared_ptr<const SessionSettings> settings;
   std::shared_ptr<const SessionAuthorization> authorization;
@@ -47,21 +52,8 @@ struct StatementContext {
   /// The value of now().
   absl::Time transaction_start_time;
   absl::Time statement_start_time;
-  /// From statement_timeout.
-  Deadline deadline = kNoDeadline;
-  /// Stopped by a cancel request.
-  std::stop_token cancellation;
-
-  /// Errors: kQueryCanceled after a cancel request or `deadline`.
-  [[nodiscard]] Status check_interrupts() const {
-    if (cancellation.stop_requested()) {
-      return make_error(ErrorCode::kQueryCanceled, "canceling statement due to user request");
-    }
-    if (deadline != kNoDeadline && Clock::now() >= deadline) {
-      return make_error(ErrorCode::kQueryCanceled, "canceling statement due to statement timeout");
-    }
-    return {};
-  }
+  /// Shared by the statements of the session.
+  std::shared_ptr<Interruption> interruption;
 };
 
 }  // namespace fenceline

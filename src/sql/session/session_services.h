@@ -1,6 +1,9 @@
 #pragma once
 
+#include <memory>
 #include <vector>
+
+#include "sql/query/system_table.h"
 
 namespace fenceline {
 
@@ -21,6 +24,7 @@ struct SessionServices {
   /// Tried in order. The last one plans every statement.
   std::vector<QueryPlanner*> planners;
   Runtime& runtime;
+  std::shared_ptr<SystemDefinitionCache> system_cache = std::make_shared<SystemDefinitionCache>();
 };
 
 }  // namespace fenceline

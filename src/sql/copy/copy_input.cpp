@@ -1,0 +1,158 @@
+#include "sql/copy/copy_input.h"
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+
+#include "sql/query/privileges.h"
+#include "sql/query/table_locking.h"
+#include "transaction/row_changes.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kChunkSize = std::size_t{1} << 20;
+constexpr std::size_t kMaxPendingChunkCount = 8;
+
+}  // namespace
+
+CopyInput::CopyInput(StatementContext context, const StatementPlanner& planner,
+                     const Runtime& runtime)
+    : context_(std::move(context)), planner_(planner), runtime_(runtime) {}
+
+CopyInput::~CopyInput() = default;
+
+Task<Status> CopyInput::start(const CopyStatement& statement) {
+  table_name_ = statement.table.name;
+  CO_ASSIGN_OR_RETURN(TableState table, co_await lock_table(context_, statement.table));
+  definition_ = table.version->definition;
+  CO_RETURN_IF_ERROR(
+      check_privileges(*context_.authorization, *definition_, table_name_, kInsertPrivilege));
+  CO_ASSIGN_OR_RETURN(const std::vector<ResultColumn> columns, select_columns(statement));
+  CO_ASSIGN_OR_RETURN(CopyFormat format,
+                      make_copy_format(statement, columns, context_.settings->format_options));
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    if (const auto field_index = sources_[index].field_index) {
+      format.columns[*field_index].is_nullable = definition_->columns[index].is_nullable;
+    }
+  }
+  format_ = std::make_shared<const CopyFormat>(std::move(format));
+  splitter_.emplace(*format_, kChunkSize);
+  CO_RETURN_IF_ERROR(co_await evaluate_defaults());
+  changes_ = std::make_unique<RowChanges>(*context_.transaction, std::move(table));
+  co_return Status();
+}
+
+Result<std::vector<ResultColumn>> CopyInput::select_columns(const CopyStatement& statement) {
+  std::vector<std::string> names = statement.columns;
+  if (names.empty()) {
+    for (const ColumnDefinition& column : definition_->columns) names.push_back(column.name);
+  }
+  sources_.resize(definition_->columns.size());
+  std::vector<ResultColumn> columns;
+  for (const std::string& name : names) {
+    const std::optional<std::size_t> index = definition_->find_column_index(name);
+    if (!index) {
+      return make_error(ErrorCode::kUndefinedColumn,
+                        "column \"{}\" of relation \"{}\" does not exist", name, table_name_);
+    }
+    if (sources_[*index].field_index) {
+      return make_error(ErrorCode::kDuplicateColumn, "column \"{}\" specified more than once",
+                        name);
+    }
+    sources_[*index].field_index = columns.size();
+    columns.push_back({name, definition_->columns[*index].type});
+  }
+  return columns;
+}
+
+Task<Status> CopyInput::evaluate_defaults() {
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    const ColumnDefinition& column = definition_->columns[index];
+    if (sources_[index].field_index || is_volatile_expression(column.default_expression)) continue;
+    sources_[index].default_value = Value();
+    if (column.default_expression.empty()) continue;
+    CO_ASSIGN_OR_RETURN(
+        sources_[index].default_value,
+        co_await planner_.evaluate_constant(column.default_expression, column.type, context_));
+  }
+  co_return Status();
+}
+
+Task<Status> CopyInput::write_data(std::string_view data) {
+  // Slicing bounds the size of a chunk, whatever the size of the client's messages.
+  while (!data.empty()) {
+    const std::string_view slice = data.substr(0, kChunkSize);
+    data.remove_prefix(slice.size());
+    CO_ASSIGN_OR_RETURN(std::optional<std::string> chunk, splitter_->append_data(slice));
+    if (!chunk) continue;
+    start_parsing(*std::move(chunk));
+    const std::size_t max_pending_count =
+        std::min(kMaxPendingChunkCount, runtime_.get_compute_thread_count());
+    while (pending_chunks_.size() > max_pending_count)
+      CO_RETURN_IF_ERROR(co_await insert_oldest_chunk());
+  }
+  co_return Status();
+}
+
+Task<Status> CopyInput::finish() {
+  CO_ASSIGN_OR_RETURN(std::string chunk, splitter_->finish());
+  start_parsing(std::move(chunk));
+  while (!pending_chunks_.empty()) CO_RETURN_IF_ERROR(co_await insert_oldest_chunk());
+  co_return co_await changes_->finish();
+}
+
+void CopyInput::start_parsing(std::string chunk) {
+  asio::post(runtime_.get_compute_executor(), [format = format_, chunk = std::move(chunk),
+                                               is_first = std::exchange(is_first_chunk_, false),
+                                               result = pending_chunks_.emplace_back()] {
+    result.set(std::make_shared<ParsedChunk>(parse_chunk(*format, chunk, is_first)));
+  });
+}
+
+Task<Status> CopyInput::insert_oldest_chunk() {
+  CO_RETURN_IF_ERROR(context_.check_interrupts());
+  const std::shared_ptr<ParsedChunk> chunk = co_await pending_chunks_.front().wait();
+  pending_chunks_.pop_front();
+  if (has_end_marker_) {
+    // PostgreSQL ignores text after the end marker, and refuses binary data after it.
+    if (format_->encoding != CopyEncoding::kBinary || (chunk->row_count == 0 && !chunk->error))
+      co_return Status();
+    co_return make_error(ErrorCode::kBadCopyFileFormat, "received copy data after EOF marker");
+  }
+  if (chunk->error) co_return std::unexpected(locate_error(*std::move(chunk->error)));
+  has_end_marker_ = chunk->is_end_of_data;
+  line_count_ += chunk->line_count;
+  row_count_ += chunk->row_count;
+  if (chunk->row_count == 0) co_return Status();
+  CO_ASSIGN_OR_RETURN(RowBatch rows, co_await complete_rows(*chunk));
+  co_return co_await changes_->insert_rows(std::move(rows));
+}
+
+Task<Result<RowBatch>> CopyInput::complete_rows(ParsedChunk& chunk) const {
+  std::vector<ColumnVector> columns;
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    const ColumnDefinition& column = definition_->columns[index];
+    const ColumnSource& source = sources_[index];
+    ColumnVector& values = columns.emplace_back(column.type.get_physical_type());
+    if (source.field_index) {
+      values = std::move(chunk.columns[*source.field_index]);
+    } else if (source.default_value) {
+      for (std::size_t row = 0; row < chunk.row_count; ++row)
+        values.append_value(*source.default_value);
+    } else {
+      CO_ASSIGN_OR_RETURN(
+          values, co_await planner_.evaluate_for_rows(column.default_expression, column.type,
+                                                      chunk.row_count, context_));
+    }
+  }
+  co_return make_row_batch(std::move(columns));
+}
+
+Error CopyInput::locate_error(ChunkError error) const {
+  std::string location = fmt::format("COPY {}, line {}", table_name_, line_count_ + error.line);
+  if (!error.column.empty()) location += fmt::format(", column {}", error.column);
+  error.error.detail += (error.error.detail.empty() ? "" : "\n") + location;
+  return std::move(error.error);
+}
+
+}  // namespace fenceline

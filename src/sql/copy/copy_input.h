@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/event.h"
+#include "common/runtime.h"
+#include "sql/copy/chunk_parser.h"
+#include "sql/copy/chunk_splitter.h"
+#include "sql/query/statement_planner.h"
+
+namespace fenceline {
+
+class RowChanges;
+
+/// COPY FROM: parses a bounded number of chunks at a time on the compute pool, and inserts their
+/// rows in input order. After an error the transaction must be rolled back.
+class CopyInput {
+ public:
+  /// `context.transaction`, `planner` and `runtime` must outlive this object.
+  CopyInput(StatementContext context, const StatementPlanner& planner, const Runtime& runtime);
+  ~CopyInput();
+
+  /// Locks the table and validates `statement`.
+  Task<Status> start(const CopyStatement& statement);
+  const CopyFormat& get_format() const { return *format_; }
+
+  /// An error may concern the data of an earlier call.
+  Task<Status> write_data(std::string_view data);
+  Task<Status> finish();
+  std::uint64_t get_row_count() const { return row_count_; }
+
+ private:
+  /// Where the values of one column of the table come from.
+  struct ColumnSource {
+    /// The index among the format's columns. Absent if the column takes its default.
+    std::optional<std::size_t> field_index;
+    /// Absent if the default is evaluated for each row.
+    std::optional<Value> default_value;
+  };
+
+  Result<std::vector<ResultColumn>> select_columns(const CopyStatement& statement);
+  Task<Status> evaluate_defaults();
+  void start_parsing(std::string chunk);
+  Task<Status> insert_oldest_chunk();
+  Task<Result<RowBatch>> complete_rows(ParsedChunk& chunk) const;
+  Error locate_error(ChunkError error) const;
+
+  StatementContext context_;
+  const StatementPlanner& planner_;
+  const Runtime& runtime_;
+  std::string table_name_;
+  std::shared_ptr<const TableDefinition> definition_;
+  std::vector<ColumnSource> sources_;
+  std::shared_ptr<const CopyFormat> format_;
+  std::optional<ChunkSplitter> splitter_;
+  std::unique_ptr<RowChanges> changes_;
+  std::deque<AsyncValue<std::shared_ptr<ParsedChunk>>> pending_chunks_;
+  bool is_first_chunk_ = true;
+  bool has_end_marker_ = false;
+  std::uint64_t line_count_ = 0;
+  std::uint64_t row_count_ = 0;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,193 @@
+#include <absl/strings/match.h>
+
+#include <algorithm>
+
+#include "schema/key_encoding.h"
+#include "sql/ddl/ddl_execution.h"
+
+namespace fenceline::ddl {
+namespace {
+
+/// Returns `status`, but turns an error with `code` into a notice if `is_skipped` is set.
+Status skip_error(Environment& environment, Status status, ErrorCode code, bool is_skipped) {
+  if (status) return {};
+  const bool has_code = status.error().code == code;
+  return environment.skip_if(is_skipped && has_code, std::unexpected(std::move(status).error()));
+}
+
+bool has_rows(const PartitionMap& partitions) {
+  for (std::size_t index = 0; index < partitions.size(); ++index) {
+    if (partitions[index].content.row_count != 0) return true;
+  }
+  return false;
+}
+
+Task<Result<EncodedKey>> evaluate_bound(const Environment& environment,
+                                        const TableDefinition& table,
+                                        const std::string& expression) {
+  const DataType type = table.get_column(table.partition_column).type;
+  CO_ASSIGN_OR_RETURN(const Value value, co_await environment.planner.evaluate_constant(
+                                             expression, type, environment.context));
+  if (!is_null(value)) co_return encode_key_value(value);
+  if (table.partition_method == PartitionMethod::kList) {
+    co_return make_error(ErrorCode::kFeatureNotSupported, "a partition for NULL is not supported");
+  }
+  co_return make_error(ErrorCode::kInvalidObjectDefinition, "cannot specify NULL in range bound");
+}
+
+Task<Status> set_range_bounds(const Environment& environment, const TableDefinition& table,
+                              const std::vector<std::string>& bounds, Partition& partition) {
+  if (absl::EqualsIgnoreCase(bounds[0], "maxvalue") ||
+      absl::EqualsIgnoreCase(bounds[1], "minvalue")) {
+    partition.bounds.upper = partition.bounds.lower;
+    co_return Status();
+  }
+  if (!absl::EqualsIgnoreCase(bounds[0], "minvalue")) {
+    CO_ASSIGN_OR_RETURN(partition.bounds.lower,
+                        co_await evaluate_bound(environment, table, bounds[0]));
+  }
+  if (!absl::EqualsIgnoreCase(bounds[1], "maxvalue")) {
+    CO_ASSIGN_OR_RETURN(partition.bounds.upper,
+                        co_await evaluate_bound(environment, table, bounds[1]));
+  }
+  co_return Status();
+}
+
+Task<Status> set_list_bounds(const Environment& environment, const TableDefinition& table,
+                             const std::vector<std::string>& expressions, Partition& partition) {
+  std::set<EncodedKey> values;
+  for (const std::string& expression : expressions) {
+    CO_ASSIGN_OR_RETURN(EncodedKey value, co_await evaluate_bound(environment, table, expression));
+    values.insert(std::move(value));
+  }
+  partition.list_values.assign(values.begin(), values.end());
+  partition.bounds = {*values.begin(), get_prefix_successor(*values.rbegin())};
+  co_return Status();
+}
+
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const AddPartition& action) {
+  const TableDefinition& table = editor.get_definition();
+  if (table.partition_method == PartitionMethod::kNone) {
+    co_return make_error(ErrorCode::kInvalidObjectDefinition, "table \"{}\" is not partitioned",
+                         editor.get_name().name);
+  }
+  const bool is_range = table.partition_method == PartitionMethod::kRange;
+  if (table.partition_method != action.method) {
+    co_return make_error(ErrorCode::kInvalidTableDefinition,
+                         "invalid bound specification for a {} partition",
+                         is_range ? "range" : "list");
+  }
+  Partition partition{.name = action.name};
+  const auto set_bounds = is_range ? set_range_bounds : set_list_bounds;
+  CO_RETURN_IF_ERROR(co_await set_bounds(environment, table, action.bounds, partition));
+  co_return skip_error(environment, editor.add_partition(std::move(partition)),
+                       ErrorCode::kDuplicateTable, action.if_not_exists);
+}
+
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const DropPartition& action) {
+  const Result<std::size_t> index = editor.find_partition(action.name);
+  if (!index) co_return environment.skip_if(action.if_exists, std::unexpected(index.error()));
+  editor.drop_partition(*index);
+  co_return Status();
+}
+
+Task<Status> apply_action(Environment&, TableEditor& editor, const TruncatePartition& action) {
+  CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(action.name));
+  editor.truncate_partition(index);
+  co_return Status();
+}
+
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const ExchangePartition& action) {
+  CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(action.name));
+  CO_ASSIGN_OR_RETURN(const auto other_table,
+                      co_await environment.lock_owned_table(action.other_table));
+  TableEditor other_editor(environment.get_transaction(), *other_table);
+  CO_RETURN_IF_ERROR(co_await editor.exchange_partition(index, other_editor));
+  other_editor.finish();
+  co_return Status();
+}
+
+Task<Status> apply_action(Environment& environment, TableEditor& editor, const AddColumn& action) {
+  if (action.column.primary_key_name) {
+    co_return make_error(ErrorCode::kFeatureNotSupported,
+                         "adding a PRIMARY KEY to an existing table is not supported");
+  }
+  CO_ASSIGN_OR_RETURN(ColumnDefinition column, co_await make_column(environment, action.column));
+  const bool is_new = !editor.get_definition().find_column_index(column.name);
+  if (is_new && is_volatile_expression(column.default_expression) &&
+      has_rows(editor.get_partitions())) {
+    co_return make_error(
+        ErrorCode::kFeatureNotSupported,
+        "adding column \"{}\" with a volatile DEFAULT to a table with rows is not supported",
+        column.name);
+  }
+  co_return skip_error(environment, editor.add_column(std::move(column)),
+                       ErrorCode::kDuplicateColumn, action.if_not_exists);
+}
+
+Task<Status> apply_action(Environment& environment, TableEditor& editor, const DropColumn& action) {
+  co_return skip_error(environment, editor.drop_column(action.name), ErrorCode::kUndefinedColumn,
+                       action.if_exists);
+}
+
+Task<Status> apply_action(Environment&, TableEditor& editor, const RenameColumn& action) {
+  co_return editor.rename_column(action.name, action.new_name);
+}
+
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const SetColumnDefault& action) {
+  CO_ASSIGN_OR_RETURN(ColumnDefinition* const column, editor.find_column(action.name));
+  column->default_expression.clear();
+  if (action.expression.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(std::tie(column->default_expression, std::ignore),
+                      co_await evaluate_default(environment, action.expression, column->type));
+  co_return Status();
+}
+
+Task<Status> apply_action(Environment&, TableEditor& editor, const DropNotNull& action) {
+  CO_ASSIGN_OR_RETURN(ColumnDefinition* const column, editor.find_column(action.name));
+  if (std::ranges::contains(editor.get_definition().primary_key, column->id)) {
+    co_return make_error(ErrorCode::kInvalidTableDefinition, "column \"{}\" is in a primary key",
+                         action.name);
+  }
+  column->is_nullable = true;
+  co_return Status();
+}
+
+Task<Status> apply_action(Environment&, TableEditor& editor, const RenameTable& action) {
+  return editor.rename_table(action.new_name);
+}
+
+Task<Status> apply_action(Environment& environment, TableEditor& editor, const SetOwner& action) {
+  CO_ASSIGN_OR_RETURN(const UserId owner, resolve_user(environment, action.user));
+  const SessionAuthorization& user = *environment.context.authorization;
+  if (owner != user.user_id && !user.is_superuser) {
+    co_return make_error(ErrorCode::kInsufficientPrivilege,
+                         "must be superuser to give a table to another user");
+  }
+  editor.set_owner(owner);
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> execute(Environment& environment, const AlterTable& statement) {
+  CO_ASSIGN_OR_RETURN(const auto table,
+                      co_await environment.lock_owned_table(statement.name, statement.if_exists));
+  if (!table) co_return Status();
+  TableEditor editor(environment.get_transaction(), *table);
+  const auto start_action = [&](const auto& action) {
+    return apply_action(environment, editor, action);
+  };
+  for (const AlterAction& action : statement.actions) {
+    CO_RETURN_IF_ERROR(environment.context.check_interrupts());
+    CO_RETURN_IF_ERROR(co_await std::visit(start_action, action));
+  }
+  editor.finish();
+  co_return Status();
+}
+
+}  // namespace fenceline::ddl

@@ -1,0 +1,43 @@
+#include "sql/ddl/ddl_execution.h"
+
+namespace fenceline::ddl {
+
+Task<Result<std::pair<std::string, Value>>> evaluate_default(const Environment& environment,
+                                                             std::string expression,
+                                                             DataType type) {
+  CO_ASSIGN_OR_RETURN(Value value, co_await environment.planner.evaluate_constant(
+                                       expression, type, environment.context));
+  Lexer lexer(expression);
+  const Token first_token = lexer.read_token();
+  const bool is_literal = lexer.read_token().kind == TokenKind::kEnd;
+  const bool is_datetime =
+      type.id == TypeId::kDate || type.id == TypeId::kTimestamp || type.id == TypeId::kTimestampTz;
+  if (is_literal && first_token.is_keyword("null")) {
+    expression.clear();
+  } else if (is_literal && first_token.kind == TokenKind::kString && is_datetime) {
+    // The value must not depend on the time zone of the session that inserts a row.
+    expression = fmt::format("'{}'", format_text(type, value, {}));
+  }
+  co_return std::pair(std::move(expression), std::move(value));
+}
+
+Task<Result<ColumnDefinition>> make_column(const Environment& environment,
+                                           const ColumnSpecification& specification) {
+  if (specification.default_expressions.size() > 1 ||
+      (specification.is_not_null && specification.is_explicitly_nullable)) {
+    co_return make_error(ErrorCode::kSyntaxError,
+                         "conflicting DEFAULT or NULL declarations for column \"{}\"",
+                         specification.name);
+  }
+  ColumnDefinition column{.name = specification.name,
+                          .type = specification.type,
+                          .is_nullable = !specification.is_not_null};
+  if (!specification.default_expressions.empty()) {
+    CO_ASSIGN_OR_RETURN(
+        std::tie(column.default_expression, column.initial_value),
+        co_await evaluate_default(environment, specification.default_expressions[0], column.type));
+  }
+  co_return column;
+}
+
+}  // namespace fenceline::ddl

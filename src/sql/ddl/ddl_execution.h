@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sql/ddl/ddl_statement.h"
+#include "sql/query/notice.h"
+#include "sql/query/statement_planner.h"
+#include "transaction/table_editor.h"
+
+namespace fenceline::ddl {
+
+/// What the execution of one statement uses. `context.transaction` is set.
+struct Environment {
+  Transaction& get_transaction() const { return *context.transaction; }
+
+  /// Returns `error`, or turns it into a notice if the statement has IF [NOT] EXISTS.
+  Status skip_if(bool is_skipped, std::unexpected<Error> error);
+
+  /// Locks a table that the user must own. Returns nothing if it is missing and `if_exists` is set.
+  Task<Result<std::optional<TableState>>> lock_owned_table(const TableName& name,
+                                                           bool if_exists = false);
+
+  StatementContext context;
+  const StatementPlanner& planner;
+  std::vector<Notice>& notices;
+};
+
+/// Applies `statement` to the transaction, which must be rolled back after an error.
+Task<Status> execute_statement(Environment& environment, const Statement& statement);
+
+// column_creation.cpp
+/// Returns the SQL text to store for the DEFAULT `expression` of a column of `type`, and its value.
+Task<Result<std::pair<std::string, Value>>> evaluate_default(const Environment& environment,
+                                                             std::string expression, DataType type);
+Task<Result<ColumnDefinition>> make_column(const Environment& environment,
+                                           const ColumnSpecification& specification);
+
+// table_execution.cpp
+Task<Status> execute(Environment& environment, const CreateTable& statement);
+Task<Status> execute(Environment& environment, const DropTable& statement);
+Task<Status> execute(Environment& environment, const TruncateTable& statement);
+Task<Status> execute(Environment& environment, const CreateIndex& statement);
+Task<Status> execute(Environment& environment, const DropIndex& statement);
+
+// alter_table_execution.cpp
+Task<Status> execute(Environment& environment, const AlterTable& statement);
+
+// access_execution.cpp
+Task<Status> execute(Environment& environment, const CreateSchema& statement);
+Task<Status> execute(Environment& environment, const DropSchema& statement);
+Task<Status> execute(Environment& environment, const DefineUser& statement);
+Task<Status> execute(Environment& environment, const DropUser& statement);
+Task<Status> execute(Environment& environment, const ChangePrivileges& statement);
+/// The empty name is the session's user. Errors: kUndefinedObject.
+[[nodiscard]] Result<UserId> resolve_user(const Environment& environment, std::string_view name);
+std::unexpected<Error> make_undefined_schema_error(std::string_view name);
+
+}  // namespace fenceline::ddl

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "sql/query/query_plan.h"
+
+namespace fenceline {
+
+/// Plans statements and evaluates expressions with the first of its planners that accepts them.
+class StatementPlanner {
+ public:
+  /// `planners` must outlive this object. The last one accepts every statement.
+  explicit StatementPlanner(std::span<QueryPlanner* const> planners) : planners_(planners) {}
+
+  Task<Result<std::shared_ptr<QueryPlan>>> plan_query(std::string_view sql,
+                                                      std::span<const DataType> parameter_types,
+                                                      const StatementContext& context) const;
+
+  /// Returns the value of `expression` as `type`. It may refer to no table and no parameter.
+  Task<Result<Value>> evaluate_constant(std::string_view expression, DataType type,
+                                        const StatementContext& context) const;
+
+  /// Like `evaluate_constant`, with a separate evaluation for each of `row_count` rows.
+  Task<Result<ColumnVector>> evaluate_for_rows(std::string_view expression, DataType type,
+                                               std::size_t row_count,
+                                               const StatementContext& context) const;
+
+ private:
+  std::span<QueryPlanner* const> planners_;
+};
+
+/// True if `expression` may give another value for each row.
+bool is_volatile_expression(std::string_view expression);
+
+}  // namespace fenceline

@@ -1,0 +1,69 @@
+#include "sql/query/system_table.h"
+
+#include "transaction/row_changes.h"
+#include "transaction/table_editor.h"
+
+namespace fenceline {
+namespace {
+
+const QualifiedName kSystemTableName{"fenceline", "system_definition"};
+constexpr DataType kContentType{TypeId::kBytea};
+
+Task<Result<SystemDefinition>> read_definition(ObjectCache& cache,
+                                               std::shared_ptr<const TableVersion> table) {
+  const std::array columns{table->definition->columns[0].id};
+  const TableScan scan(cache, std::move(table), columns, {});
+  CO_ASSIGN_OR_RETURN(const auto locations, co_await scan.select_row_groups(scan.get_partitions()));
+  if (locations.empty()) co_return SystemDefinition();
+  CO_ASSIGN_OR_RETURN(const auto batches,
+                      co_await scan.read_row_groups(locations, RequestClass::kMetadata));
+  co_return decode_system_definition(batches[0].columns[0]->get_bytes(batches[0].offset));
+}
+
+}  // namespace
+
+Task<Result<SystemDefinition>> lock_system_definition(Transaction& transaction) {
+  CO_ASSIGN_OR_RETURN(const auto table, co_await transaction.lock_relation(kSystemTableName));
+  if (table)
+    co_return co_await read_definition(transaction.get_writer_services().cache, table->version);
+  TableEditor editor(transaction, kSystemTableName, UserId());
+  CO_RETURN_IF_ERROR(editor.add_column({.name = "content", .type = kContentType}));
+  editor.finish();
+  co_return SystemDefinition();
+}
+
+Task<Status> store_system_definition(Transaction& transaction, const SystemDefinition& definition) {
+  CO_ASSIGN_OR_RETURN(auto table, co_await transaction.lock_relation(kSystemTableName));
+  const bool has_row = table->version->partitions[0].content.row_count != 0;
+  RowChanges changes(transaction, *std::move(table));
+  if (has_row) changes.delete_row(0);
+  std::vector<ColumnVector> columns(1, ColumnVector(kContentType.get_physical_type()));
+  columns[0].append_bytes(encode_system_definition(definition));
+  CO_RETURN_IF_ERROR(co_await changes.insert_rows(make_row_batch(std::move(columns))));
+  co_return co_await changes.finish();
+}
+
+Task<Result<std::shared_ptr<const SystemDefinition>>> SystemDefinitionCache::load_definition(
+    const Catalog& catalog, ObjectCache& cache, const CatalogSnapshot& snapshot,
+    const Transaction* transaction) {
+  const TableEntry* entry = transaction ? transaction->find_relation(snapshot, kSystemTableName)
+                                        : snapshot.find_relation(kSystemTableName);
+  if (!entry) co_return std::make_shared<const SystemDefinition>();
+  std::shared_ptr<const TableVersion> table =
+      transaction ? transaction->find_version(entry->id) : nullptr;
+  const bool is_committed = table == nullptr;
+  if (is_committed) {
+    if (const std::scoped_lock lock(mutex_); version_ == entry->version) co_return definition_;
+    CO_ASSIGN_OR_RETURN(table, co_await catalog.load_table(*entry));
+  }
+  CO_ASSIGN_OR_RETURN(SystemDefinition loaded, co_await read_definition(cache, std::move(table)));
+  auto definition = std::make_shared<const SystemDefinition>(std::move(loaded));
+  if (is_committed) {
+    const std::scoped_lock lock(mutex_);
+    version_ = entry->version;
+    definition_ = definition;
+  }
+  co_return definition;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "common/object_reference.h"
+#include "common/task.h"
+#include "sql/query/system_definition.h"
+
+/// The `SystemDefinition` is the only value of a table that no statement can name. It is thereby
+/// transactional and replicated like any row.
+namespace fenceline {
+
+class Catalog;
+class CatalogSnapshot;
+class ObjectCache;
+class Transaction;
+
+/// Locks the table, which it creates if necessary, and returns the latest definition.
+Task<Result<SystemDefinition>> lock_system_definition(Transaction& transaction);
+/// Follows `lock_system_definition`.
+Task<Status> store_system_definition(Transaction& transaction, const SystemDefinition& definition);
+
+/// Keeps the last committed definition that was loaded, so that logins and statements do not depend
+/// on the store or on cache eviction. Thread-safe.
+class SystemDefinitionCache {
+ public:
+  /// Includes the changes of `transaction`, which may be null.
+  Task<Result<std::shared_ptr<const SystemDefinition>>> load_definition(
+      const Catalog& catalog, ObjectCache& cache, const CatalogSnapshot& snapshot,
+      const Transaction* transaction);
+
+ private:
+  std::mutex mutex_;
+  ObjectReference version_;
+  std::shared_ptr<const SystemDefinition> definition_;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace fenceline {
+
+struct NamedObjectKind {
+  std::string_view noun;
+  ErrorCode duplicate_error;
+  ErrorCode missing_error;
+  std::size_t max_count;
+  std::size_t max_total_size;
+};
+
+/// A session's prepared statements or portals. The object with the empty name is replaceable.
+template <typename T>
+class NamedObjects {
+ public:
+  explicit NamedObjects(const NamedObjectKind& kind) : kind_(kind) {}
+
+  /// `size` estimates the object's memory.
+  [[nodiscard]] Status add(std::string_view name, std::shared_ptr<T> object, std::size_t size) {
+    if (name.empty()) {
+      unnamed_ = std::move(object);
+      return {};
+    }
+    if (entries_.contains(name)) {
+      return make_error(kind_.duplicate_error, "{} \"{}\" already exists", kind_.noun, name);
+    }
+    size += name.size();
+    if (entries_.size() >= kind_.max_count || total_size_ + size > kind_.max_total_size) {
+      return make_error(ErrorCode::kProgramLimitExceeded,
+                        "cannot add a {}: a session may hold {} of them, with {} MiB in total",
+                        kind_.noun, kind_.max_count, kind_.max_total_size >> 20);
+    }
+    total_size_ += size;
+    entries_.emplace(name, Entry{std::move(object), size});
+    return {};
+  }
+
+  [[nodiscard]] Result<std::shared_ptr<T>> find(std::string_view name) const {
+    if (name.empty() && unnamed_) return unnamed_;
+    if (const auto entry = entries_.find(name); entry != entries_.end())
+      return entry->second.object;
+    return make_error(kind_.missing_error, "{} \"{}\" does not exist", kind_.noun, name);
+  }
+
+  void remove(std::string_view name) {
+    if (name.empty()) return unnamed_.reset();
+    if (const auto node = entries_.extract(name)) total_size_ -= node.mapped().size;
+  }
+
+  void remove_named_if(auto predicate) {
+    if (entries_.empty()) return;
+    absl::erase_if(entries_, [&](const auto& entry) {
+      const bool is_removed = predicate(*entry.second.object);
+      if (is_removed) total_size_ -= entry.second.size;
+      return is_removed;
+    });
+  }
+
+  void remove_all_named() {
+    remove_named_if([](const T&) { return true; });
+  }
+
+ private:
+  struct Entry {
+    std::shared_ptr<T> object;
+    std::size_t size = 0;
+  };
+
+  const NamedObjectKind kind_;
+  std::shared_ptr<T> unnamed_;
+  absl::flat_hash_map<std::string, Entry> entries_;
+  std::size_t total_size_ = 0;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,100 @@
+#include "sql/session/planned_query.h"
+
+#include "catalog/catalog.h"
+#include "sql/query/name_resolution.h"
+#include "sql/query/privileges.h"
+#include "sql/session/session_state.h"
+
+namespace fenceline {
+namespace {
+
+/// A server that has replayed a structure change never answers with the definition before it.
+Status check_structure_unchanged(const CatalogSnapshot& pinned, const CatalogSnapshot& latest,
+                                 const TableDependency& table) {
+  const TableEntry* pinned_entry = pinned.find_table(table.id);
+  const TableEntry* latest_entry = latest.find_table(table.id);
+  const bool is_created_by_transaction = pinned_entry == nullptr;
+  if (is_created_by_transaction ||
+      (latest_entry && latest_entry->definition_version == pinned_entry->definition_version)) {
+    return {};
+  }
+  return make_error(ErrorCode::kSerializationFailure,
+                    "the structure of table \"{}\" changed after the transaction's snapshot at "
+                    "lsn={}; retry the transaction",
+                    table.name, pinned.get_lsn());
+}
+
+}  // namespace
+
+bool PlannedQuery::is_current(const SessionState& session, const StatementContext& context) const {
+  return validated_lsn_ == context.snapshot->get_lsn() && !context.transaction &&
+         !session.transaction.get_pinned_snapshot() && has_same_settings(*context.settings);
+}
+
+Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementContext& context) {
+  validated_lsn_.reset();
+  bool is_reusable = plan_ && has_same_settings(*context.settings);
+  if (is_reusable) {
+    CO_ASSIGN_OR_RETURN(is_reusable, co_await has_same_definitions(context));
+  }
+  if (!is_reusable) CO_RETURN_IF_ERROR(co_await replace_plan(session, context));
+
+  const CatalogSnapshot* pinned = session.transaction.get_pinned_snapshot();
+  for (const TableDependency& table : plan_->get_table_dependencies()) {
+    if (pinned) {
+      CO_RETURN_IF_ERROR(
+          check_structure_unchanged(*pinned, *session.services.catalog.get_snapshot(), table));
+    }
+    CO_RETURN_IF_ERROR(check_privileges(*context.authorization, *table.definition, table.name.name,
+                                        table.privileges));
+  }
+  if (!context.transaction) validated_lsn_ = context.snapshot->get_lsn();
+  co_return Status();
+}
+
+bool PlannedQuery::has_same_settings(const SessionSettings& settings) const {
+  return time_zone_ == settings.format_options.time_zone && search_path_ == settings.search_path;
+}
+
+Task<Result<bool>> PlannedQuery::has_same_definitions(const StatementContext& context) const {
+  for (const TableDependency& dependency : plan_->get_table_dependencies()) {
+    const TableEntry* entry = find_table(context, dependency.name);
+    if (!entry || entry->id != dependency.id) co_return false;
+    std::shared_ptr<const TableVersion> table = find_loaded_version(context, *entry);
+    if (!table) {
+      CO_ASSIGN_OR_RETURN(table, co_await load_version(context, *entry));
+    }
+    if (table->definition != dependency.definition &&
+        *table->definition != *dependency.definition) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<Status> PlannedQuery::replace_plan(SessionState& session, const StatementContext& context) {
+  Result<std::shared_ptr<QueryPlan>> plan =
+      co_await session.planner.plan_query(sql_, parameter_types_, context);
+  if (!plan && session.transaction.get_pinned_snapshot()) {
+    // The error may stem from an outdated definition, such as one that lacks a new column.
+    StatementContext latest_context = context;
+    latest_context.snapshot = session.services.catalog.get_snapshot();
+    if (latest_context.snapshot->get_lsn() != context.snapshot->get_lsn()) {
+      const auto latest_plan =
+          co_await session.planner.plan_query(sql_, parameter_types_, latest_context);
+      if (latest_plan) {
+        co_return make_error(ErrorCode::kSerializationFailure,
+                             "{} in the transaction's snapshot at lsn={}; retry the transaction",
+                             plan.error().message, context.snapshot->get_lsn());
+      }
+    }
+  }
+  CO_ASSIGN_OR_RETURN(plan_, std::move(plan));
+  ++plan_count_;
+  parameter_types_ = plan_->get_parameter_types();
+  search_path_ = context.settings->search_path;
+  time_zone_ = context.settings->format_options.time_zone;
+  co_return Status();
+}
+
+}  // namespace fenceline

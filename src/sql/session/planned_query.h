@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/query/query_plan.h"
+
+namespace fenceline {
+
+struct SessionState;
+
+/// A query with its most recent plan, which is replaced when a definition or a setting changes.
+class PlannedQuery {
+ public:
+  /// Parameter types that are kUnknown or missing are inferred by the first plan.
+  PlannedQuery(std::string sql, std::vector<DataType> parameter_types)
+      : sql_(std::move(sql)), parameter_types_(std::move(parameter_types)) {}
+
+  /// True if an earlier `update_plan` has done the work for `context`. This is the fast path.
+  bool is_current(const SessionState& session, const StatementContext& context) const;
+
+  /// Makes the plan valid for `context`, and checks the user's privileges.
+  /// Errors: kSerializationFailure if REPEATABLE READ would read an outdated definition.
+  Task<Status> update_plan(SessionState& session, const StatementContext& context);
+
+  /// Null before the first `update_plan`.
+  const std::shared_ptr<QueryPlan>& get_plan() const { return plan_; }
+  std::size_t get_plan_count() const { return plan_count_; }
+
+ private:
+  bool has_same_settings(const SessionSettings& settings) const;
+  Task<Result<bool>> has_same_definitions(const StatementContext& context) const;
+  Task<Status> replace_plan(SessionState& session, const StatementContext& context);
+
+  std::string sql_;
+  std::vector<DataType> parameter_types_;
+  std::shared_ptr<QueryPlan> plan_;
+  std::size_t plan_count_ = 0;
+  /// The settings that `plan_` depends on.
+  std::vector<std::string> search_path_;
+  absl::TimeZone time_zone_;
+  /// The committed position at which `update_plan` last succeeded.
+  std::optional<Lsn> validated_lsn_;
+};
+
+}  // namespace fenceline

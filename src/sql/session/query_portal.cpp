@@ -1,0 +1,116 @@
+#include "sql/session/query_portal.h"
+
+#include <array>
+
+#include "sql/query/table_locking.h"
+#include "sql/session/session_state.h"
+
+namespace fenceline {
+namespace {
+
+std::string_view get_command_name(QueryKind kind) {
+  constexpr std::array<std::string_view, 5> kNames{"SELECT", "INSERT", "UPDATE", "DELETE",
+                                                   "EXPLAIN"};
+  return kNames[std::to_underlying(kind)];
+}
+
+}  // namespace
+
+Task<Result<std::shared_ptr<QueryPortal>>> QueryPortal::bind(SessionState& session,
+                                                             std::shared_ptr<PlannedQuery> query,
+                                                             std::vector<Value> parameters) {
+  CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());
+  if (!query->is_current(session, context))
+    CO_RETURN_IF_ERROR(co_await query->update_plan(session, context));
+  auto portal = std::make_shared<QueryPortal>(session, std::move(query), std::move(context),
+                                              std::move(parameters));
+  // Later statements of the transaction must not change what this one reads.
+  if (portal->context_.transaction && portal->is_read())
+    CO_RETURN_IF_ERROR(co_await portal->start_read_of_own_changes());
+  co_return portal;
+}
+
+QueryPortal::QueryPortal(SessionState& session, std::shared_ptr<PlannedQuery> query,
+                         StatementContext context, std::vector<Value> parameters)
+    : session_(session),
+      query_(std::move(query)),
+      plan_(query_->get_plan()),
+      context_(std::move(context)),
+      parameters_(std::move(parameters)) {
+  memory_size = plan_->get_memory_size();
+  for (const Value& parameter : parameters_) {
+    if (const auto* bytes = std::get_if<std::string>(&parameter)) memory_size += bytes->size();
+  }
+}
+
+Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_row_count) {
+  CO_RETURN_IF_ERROR(session_.transaction.check_not_failed());
+  session_.resume_statement();
+  CO_RETURN_IF_ERROR(context_.check_interrupts());
+  if (!has_started_ && !is_read()) {
+    Status status = co_await execute_write();
+    CO_RETURN_IF_ERROR(co_await session_.transaction.confirm_status(std::move(status)));
+  } else if (!pending_rows_ && (stream_ || !has_started_)) {
+    if (!std::exchange(has_started_, true)) {
+      CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
+    }
+    CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
+  }
+  if (!pending_rows_) {
+    stream_.reset();
+    writer_.reset();
+    context_.snapshot.reset();
+  }
+  co_return take_rows(pending_rows_, max_row_count);
+}
+
+Task<Status> QueryPortal::start_read_of_own_changes() {
+  has_started_ = true;
+  CO_RETURN_IF_ERROR(co_await wait_for_predecessors(context_));
+  CO_RETURN_IF_ERROR(co_await update_plan());
+  CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
+  context_.transaction = nullptr;
+  co_return Status();
+}
+
+Task<Status> QueryPortal::execute_write() {
+  has_started_ = true;
+  CO_ASSIGN_OR_RETURN(writer_,
+                      session_.transaction.get_writer(get_command_name(plan_->get_kind())));
+  context_.transaction = writer_.get();
+  CO_RETURN_IF_ERROR(co_await lock_table(context_, plan_->get_write_target()->name));
+  // A statement that returns no rows and reads no other table can share a log slot with the
+  // uncommitted change that it builds on.
+  if (!get_result_columns().empty() || plan_->get_table_dependencies().size() > 1) {
+    CO_RETURN_IF_ERROR(co_await wait_for_predecessors(context_));
+  }
+  CO_RETURN_IF_ERROR(co_await update_plan());
+  CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
+  CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
+  affected_row_count_ = stream_->get_affected_row_count();
+  co_return Status();
+}
+
+Task<Status> QueryPortal::update_plan() {
+  CO_RETURN_IF_ERROR(co_await query_->update_plan(session_, context_));
+  if (query_->get_plan()->get_result_columns() != get_result_columns()) {
+    co_return make_error(
+        ErrorCode::kSerializationFailure,
+        "the result columns changed while the statement waited; retry the statement");
+  }
+  // The caller may hold a reference to the columns of the previous plan.
+  previous_plan_ = std::exchange(plan_, query_->get_plan());
+  co_return Status();
+}
+
+std::string QueryPortal::get_command_tag(std::uint64_t sent_row_count) const {
+  const QueryKind kind = plan_->get_kind();
+  std::string tag(get_command_name(kind));
+  if (kind == QueryKind::kExplain) return tag;
+  tag.append(kind == QueryKind::kInsert ? " 0 " : " ");
+  const fmt::format_int count(kind == QueryKind::kSelect ? sent_row_count : affected_row_count_);
+  tag.append(count.data(), count.size());
+  return tag;
+}
+
+}  // namespace fenceline

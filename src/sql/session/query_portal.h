@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "sql/session/planned_query.h"
+#include "sql/session/session_portal.h"
+
+namespace fenceline {
+
+/// Executes a plan. A read uses the snapshot of its Bind. A write takes one when it executes, after
+/// it has locked its table.
+class QueryPortal final : public SessionPortal {
+ public:
+  static Task<Result<std::shared_ptr<QueryPortal>>> bind(SessionState& session,
+                                                         std::shared_ptr<PlannedQuery> query,
+                                                         std::vector<Value> parameters);
+
+  /// `query` is valid for `context`.
+  QueryPortal(SessionState& session, std::shared_ptr<PlannedQuery> query, StatementContext context,
+              std::vector<Value> parameters);
+
+  const std::vector<ResultColumn>& get_result_columns() const override {
+    return plan_->get_result_columns();
+  }
+  Task<Result<std::optional<RowBatch>>> fetch_batch(std::size_t max_row_count) override;
+  std::string get_command_tag(std::uint64_t sent_row_count) const override;
+  bool is_read() const override { return plan_->get_write_target() == nullptr; }
+
+ private:
+  Task<Status> start_read_of_own_changes();
+  Task<Status> execute_write();
+  Task<Status> update_plan();
+
+  SessionState& session_;
+  std::shared_ptr<PlannedQuery> query_;
+  std::shared_ptr<QueryPlan> plan_;
+  std::shared_ptr<QueryPlan> previous_plan_;
+  std::shared_ptr<Transaction> writer_;
+  StatementContext context_;
+  std::vector<Value> parameters_;
+  std::unique_ptr<RowStream> stream_;
+  bool has_started_ = false;
+  std::optional<RowBatch> pending_rows_;
+  std::uint64_t affected_row_count_ = 0;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,109 @@
+#include "sql/session/session.h"
+
+#include "sql/session/session_state.h"
+#include "sql/session/statement_binding.h"
+
+namespace fenceline {
+
+Session::Session(const SessionServices& services, SessionIdentity identity)
+    : state_(std::make_unique<SessionState>(services, std::move(identity))) {}
+
+Session::~Session() = default;
+
+Status Session::set_parameter(std::string_view name, std::string_view value) {
+  return state_->settings.set_initial(name, value);
+}
+
+std::vector<ParameterChange> Session::take_parameter_changes() {
+  state_->update_server_values();
+  const SettingsState::Pointer& current = state_->settings.get_current();
+  std::vector<ParameterChange> changes;
+  if (current == state_->reported_settings) return changes;
+  for (SettingValue& setting : list_reported_changes(state_->reported_settings.get(), *current)) {
+    changes.push_back({std::move(setting.name), std::move(setting.value)});
+  }
+  state_->reported_settings = current;
+  return changes;
+}
+
+std::vector<Notice> Session::take_notices() {
+  std::vector<Notice> notices = std::exchange(state_->notices, {});
+  if (notices.empty()) return notices;
+  const std::string level =
+      get_setting(*state_->settings.get_current(), "client_min_messages")->value;
+  std::erase_if(notices, [&](const Notice& notice) {
+    return level == "error" || (level == "warning" && notice.severity == NoticeSeverity::kNotice);
+  });
+  return notices;
+}
+
+const FormatOptions& Session::get_format_options() const {
+  return state_->settings.get_current()->format_options;
+}
+
+TransactionStatus Session::get_transaction_status() const {
+  return state_->transaction.get_status();
+}
+
+Deadline Session::get_idle_deadline() const {
+  const auto timeout = state_->settings.get_current()->idle_in_transaction_timeout;
+  if (timeout.count() == 0 || get_transaction_status() == TransactionStatus::kIdle)
+    return kNoDeadline;
+  return make_deadline(timeout);
+}
+
+void Session::cancel() { state_->activity.get_interruption()->is_canceled = true; }
+
+Task<Result<std::shared_ptr<const PreparedStatement>>> Session::prepare(
+    std::string_view sql, std::vector<DataType> parameter_types) {
+  state_->start_statement();
+  return prepare_statement(*state_, sql, std::move(parameter_types));
+}
+
+Task<Result<std::shared_ptr<Portal>>> Session::bind(
+    std::shared_ptr<const PreparedStatement> statement, std::vector<Value> parameters) {
+  state_->start_statement();
+  co_return co_await bind_statement(*state_, std::move(statement), std::move(parameters));
+}
+
+Status Session::add_statement(std::string_view name,
+                              std::shared_ptr<const PreparedStatement> statement) {
+  const std::size_t size = name.empty() ? 0 : get_memory_size(*statement);
+  return state_->statements.add(name, std::move(statement), size);
+}
+
+Result<std::shared_ptr<const PreparedStatement>> Session::find_statement(
+    std::string_view name) const {
+  return state_->statements.find(name);
+}
+
+void Session::close_statement(std::string_view name) { state_->statements.remove(name); }
+
+Status Session::add_portal(std::string_view name, std::shared_ptr<Portal> portal) {
+  return state_->transaction.add_portal(name,
+                                        std::static_pointer_cast<SessionPortal>(std::move(portal)));
+}
+
+Result<std::shared_ptr<Portal>> Session::find_portal(std::string_view name) const {
+  return state_->transaction.get_portals().find(name);
+}
+
+void Session::close_portal(std::string_view name) {
+  state_->transaction.get_portals().remove(name);
+}
+
+Task<Status> Session::finish_implicit_transaction() {
+  state_->activity.finish();
+  SessionTransaction& transaction = state_->transaction;
+  if (transaction.get_status() != TransactionStatus::kIdle) co_return Status();
+  if (transaction.find_writer()) co_return co_await transaction.commit();
+  transaction.commit_read_only();
+  co_return Status();
+}
+
+void Session::abort_statement() {
+  state_->activity.finish();
+  state_->transaction.abort();
+}
+
+}  // namespace fenceline

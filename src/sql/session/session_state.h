@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sql/query/statement_planner.h"
+#include "sql/session/named_objects.h"
+#include "sql/session/session_transaction.h"
+#include "sql/session/settings_state.h"
+#include "sql/session/statement_activity.h"
+#include "sql/session/statement_cache.h"
+
+namespace fenceline {
+
+/// What the statements of one session share.
+struct SessionState {
+  SessionState(const SessionServices& session_services, SessionIdentity session_identity);
+
+  /// Starts the timeout of a statement.
+  void start_statement();
+  /// Brings in_hot_standby and is_superuser up to date.
+  void update_server_values();
+
+  /// Returns the context of a statement that reads from now on, after the wait that the settings
+  /// require. Errors: kSerializationFailure if this server does not catch up in time.
+  Task<Result<StatementContext>> make_context();
+
+  /// Precedes each execution step of a portal, which an earlier exchange may have bound.
+  void resume_statement() {
+    if (!activity.is_active()) start_statement();
+  }
+
+  const SessionServices services;
+  const SessionIdentity identity;
+  const StatementPlanner planner;
+  SettingsState settings;
+  /// The settings that the client knows from ParameterStatus messages.
+  SettingsState::Pointer reported_settings;
+  StatementActivity activity;
+  StatementCache statement_cache;
+  NamedObjects<const PreparedStatement> statements;
+  std::vector<Notice> notices;
+
+ private:
+  bool needs_latest_lsn() const;
+  Task<Status> wait_for_required_lsn();
+  Task<Status> update_authorization(const CatalogSnapshot& snapshot);
+
+  /// The client may have chosen this server as the primary, and then relies on current reads.
+  bool was_primary_ = false;
+  std::shared_ptr<const SessionAuthorization> authorization_;
+  /// The committed position at which `authorization_` is current.
+  std::optional<Lsn> authorization_lsn_;
+
+ public:
+  /// Last, because its portals use the other members until they are destroyed.
+  SessionTransaction transaction;
+};
+
+}  // namespace fenceline

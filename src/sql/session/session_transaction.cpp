@@ -1,0 +1,165 @@
+#include "sql/session/session_transaction.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "catalog/catalog.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxSavepointCount = 10'000;
+constexpr NamedObjectKind kPortalKind{"cursor", ErrorCode::kDuplicateCursor,
+                                      ErrorCode::kInvalidCursorName, 1000, std::size_t{256} << 20};
+
+}  // namespace
+
+SessionTransaction::SessionTransaction(const SessionServices& services, SettingsState& settings,
+                                       const Interruption& interruption)
+    : services_(services),
+      settings_(settings),
+      interruption_(interruption),
+      portals_(kPortalKind) {}
+
+Status SessionTransaction::check_not_failed() const {
+  if (status_ != TransactionStatus::kFailed) return {};
+  return make_error(
+      ErrorCode::kInFailedTransaction,
+      "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+Status SessionTransaction::check_in_block(std::string_view command) const {
+  if (status_ != TransactionStatus::kIdle) return {};
+  return make_error(ErrorCode::kNoActiveTransaction, "{} can only be used in transaction blocks",
+                    command);
+}
+
+void SessionTransaction::record_statement_start(absl::Time time) {
+  if (!start_time_) start_time_ = time;
+}
+
+std::shared_ptr<const CatalogSnapshot> SessionTransaction::take_snapshot() {
+  has_taken_snapshot_ = true;
+
+  if (pinned_snapshot_) return pinned_snapshot_;
+  std::shared_ptr<const CatalogSnapshot> snapshot = services_.catalog.get_snapshot();
+  if (settings_.get_current()->get_isolation_level() == IsolationLevel::kRepeatableRead) {
+    pinned_snapshot_ = snapshot;
+  }
+  return snapshot;
+}
+
+Status SessionTransaction::check_writable(std::string_view command) const {
+  const SessionSettings& settings = *settings_.get_current();
+  if (!services_.transactions || settings.is_hot_standby) {
+    return make_error(
+        ErrorCode::kReadOnlyTransaction,
+        "cannot execute {} in a read-only transaction: this server is not the primary", command);
+  }
+  if (!settings.is_transaction_read_only()) return {};
+  return make_error(ErrorCode::kReadOnlyTransaction, "cannot execute {} in a read-only transaction",
+                    command);
+}
+
+Result<std::shared_ptr<Transaction>> SessionTransaction::get_writer(std::string_view command) {
+  RETURN_IF_ERROR(check_writable(command));
+  if (!writer_) {
+    ASSIGN_OR_RETURN(writer_,
+                     Transaction::begin(*services_.transactions, pinned_snapshot_, interruption_));
+  }
+  return writer_;
+}
+
+Task<Status> SessionTransaction::confirm_status(Status status) {
+  if (!status && writer_) CO_RETURN_IF_ERROR(co_await writer_->wait_for_predecessors());
+  co_return status;
+}
+
+Task<Status> SessionTransaction::commit() {
+  Status status;
+  if (writer_) {
+    const Result<std::optional<Lsn>> lsn = co_await writer_->commit();
+    if (lsn) last_commit_lsn_ = lsn->value_or(last_commit_lsn_);
+    if (!lsn) status = std::unexpected(lsn.error());
+  }
+  end(status.has_value());
+  co_return status;
+}
+
+void SessionTransaction::abort() {
+  if (status_ == TransactionStatus::kIdle) return roll_back();
+  status_ = TransactionStatus::kFailed;
+  // Nothing can keep the changes after the last savepoint, so their locks are released early.
+  close_portals_from(savepoints_.empty() ? first_portal_sequence_
+                                         : savepoints_.back().next_portal_sequence);
+  if (savepoints_.empty() || !savepoints_.back().changes) writer_.reset();
+}
+
+Status SessionTransaction::define_savepoint(std::string name) {
+  RETURN_IF_ERROR(check_in_block("SAVEPOINT"));
+  if (savepoints_.size() >= kMaxSavepointCount) {
+    return make_error(ErrorCode::kProgramLimitExceeded,
+                      "a transaction cannot have more than {} unreleased savepoints",
+                      kMaxSavepointCount);
+  }
+  savepoints_.push_back({std::move(name), settings_.get_version(), next_portal_sequence_});
+  if (writer_) savepoints_.back().changes = writer_->create_savepoint();
+  return {};
+}
+
+Status SessionTransaction::release_savepoint(std::string_view name) {
+  RETURN_IF_ERROR(check_in_block("RELEASE SAVEPOINT"));
+  ASSIGN_OR_RETURN(const auto savepoint, find_savepoint(name));
+  savepoints_.erase(savepoint, savepoints_.end());
+  return {};
+}
+
+Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
+  RETURN_IF_ERROR(check_in_block("ROLLBACK TO SAVEPOINT"));
+  ASSIGN_OR_RETURN(const auto savepoint, find_savepoint(name));
+  close_portals_from(savepoint->next_portal_sequence);
+  if (savepoint->changes) {
+    writer_->roll_back_to(*savepoint->changes);
+  } else {
+    writer_.reset();
+  }
+  settings_.restore(savepoint->settings);
+  savepoints_.erase(savepoint + 1, savepoints_.end());
+  status_ = TransactionStatus::kInBlock;
+  return {};
+}
+
+Status SessionTransaction::add_portal(std::string_view name,
+                                      std::shared_ptr<SessionPortal> portal) {
+  portal->sequence = next_portal_sequence_++;
+  const std::size_t size = portal->memory_size;
+  return portals_.add(name, std::move(portal), size);
+}
+
+Result<std::vector<SessionTransaction::NamedSavepoint>::iterator>
+SessionTransaction::find_savepoint(std::string_view name) {
+  const auto savepoint = std::ranges::find_last(savepoints_, name, &NamedSavepoint::name).begin();
+  if (savepoint != savepoints_.end()) return savepoint;
+  return make_error(ErrorCode::kInvalidSavepoint, "savepoint \"{}\" does not exist", name);
+}
+
+void SessionTransaction::close_portals_from(std::uint64_t sequence) {
+  portals_.remove("");
+  portals_.remove_named_if(
+      [&](const SessionPortal& portal) { return portal.sequence >= sequence; });
+}
+
+void SessionTransaction::end(bool is_commit) {
+  close_portals_from(is_commit ? next_portal_sequence_ : first_portal_sequence_);
+  portals_.remove_named_if([](const SessionPortal& portal) { return !portal.is_holdable; });
+  first_portal_sequence_ = next_portal_sequence_;
+  settings_.end_transaction(is_commit);
+  savepoints_.clear();
+  writer_.reset();
+  pinned_snapshot_.reset();
+  has_taken_snapshot_ = false;
+  start_time_.reset();
+  status_ = TransactionStatus::kIdle;
+}
+
+}  // namespace fenceline

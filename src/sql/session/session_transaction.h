@@ -1,0 +1,99 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog_snapshot.h"
+#include "sql/session/session.h"
+#include "sql/session/session_portal.h"
+#include "sql/session/settings_state.h"
+#include "transaction/transaction.h"
+
+namespace fenceline {
+
+/// A session's current transaction, implicit or explicit, with the portals that end with it.
+/// Only a transaction that writes has a `Transaction`.
+class SessionTransaction {
+ public:
+  SessionTransaction(const SessionServices& services, SettingsState& settings,
+                     const Interruption& interruption);
+
+  TransactionStatus get_status() const { return status_; }
+  /// Errors: kInFailedTransaction.
+  [[nodiscard]] Status check_not_failed() const;
+  /// Errors: kNoActiveTransaction, naming `command`, outside a transaction block.
+  [[nodiscard]] Status check_in_block(std::string_view command) const;
+  Lsn get_last_commit_lsn() const { return last_commit_lsn_; }
+
+  /// The first statement's start is the transaction's.
+  void record_statement_start(absl::Time time);
+  absl::Time get_start_time() const { return start_time_.value_or(absl::Time()); }
+
+  /// Returns the committed state for a statement that starts now, and pins it under REPEATABLE
+  /// READ.
+  std::shared_ptr<const CatalogSnapshot> take_snapshot();
+  bool has_taken_snapshot() const { return has_taken_snapshot_; }
+  /// The committed state that a REPEATABLE READ transaction reads, or null.
+  const CatalogSnapshot* get_pinned_snapshot() const { return pinned_snapshot_.get(); }
+
+  /// Null until the transaction writes.
+  Transaction* find_writer() const { return writer_.get(); }
+  /// Errors: kReadOnlyTransaction, naming `command`.
+  [[nodiscard]] Status check_writable(std::string_view command) const;
+  /// Begins the `Transaction` if there is none. A statement keeps the pointer while it uses it.
+  [[nodiscard]] Result<std::shared_ptr<Transaction>> get_writer(std::string_view command);
+
+  /// Returns `status` of a write once the changes that it may depend on are committed.
+  Task<Status> confirm_status(Status status);
+
+  void begin_block() { status_ = TransactionStatus::kInBlock; }
+  /// Ends the transaction, after an error too.
+  Task<Status> commit();
+  /// Like `commit`, for a transaction without a writer.
+  void commit_read_only() { end(true); }
+  void roll_back() { end(false); }
+  /// Handles an error of a statement.
+  void abort();
+
+  [[nodiscard]] Status define_savepoint(std::string name);
+  [[nodiscard]] Status release_savepoint(std::string_view name);
+  [[nodiscard]] Status roll_back_to_savepoint(std::string_view name);
+
+  [[nodiscard]] Status add_portal(std::string_view name, std::shared_ptr<SessionPortal> portal);
+  NamedObjects<SessionPortal>& get_portals() { return portals_; }
+
+ private:
+  struct NamedSavepoint {
+    std::string name;
+    SettingsState::Version settings;
+    std::uint64_t next_portal_sequence = 0;
+    /// Absent if the transaction had not written.
+    std::optional<Transaction::Savepoint> changes;
+  };
+
+  Result<std::vector<NamedSavepoint>::iterator> find_savepoint(std::string_view name);
+  void close_portals_from(std::uint64_t sequence);
+  void end(bool is_commit);
+
+  const SessionServices& services_;
+  SettingsState& settings_;
+  const Interruption& interruption_;
+  TransactionStatus status_ = TransactionStatus::kIdle;
+  std::optional<absl::Time> start_time_;
+  bool has_taken_snapshot_ = false;
+  std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
+  std::shared_ptr<Transaction> writer_;
+  std::vector<NamedSavepoint> savepoints_;
+  Lsn last_commit_lsn_;
+  NamedObjects<SessionPortal> portals_;
+  std::uint64_t first_portal_sequence_ = 0;
+  std::uint64_t next_portal_sequence_ = 0;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,75 @@
+#include "sql/session/settings_state.h"
+
+#include <absl/strings/match.h>
+
+namespace fenceline {
+namespace {
+
+Result<SettingsState::Pointer> make_changed_copy(const SessionSettings& settings, auto change) {
+  auto copy = std::make_shared<SessionSettings>(settings);
+  RETURN_IF_ERROR(change(*copy));
+  return copy;
+}
+
+}  // namespace
+
+SettingsState::SettingsState(SessionSettings initial)
+    : initial_(std::make_shared<const SessionSettings>(std::move(initial))),
+      committed_(initial_),
+      version_{initial_, initial_} {}
+
+Status SettingsState::modify(bool is_local, auto change) {
+  ASSIGN_OR_RETURN(Pointer current, make_changed_copy(*version_.current, change));
+  if (!is_local && version_.persistent == version_.current) {
+    version_.persistent = current;
+  } else if (!is_local) {
+    ASSIGN_OR_RETURN(version_.persistent, make_changed_copy(*version_.persistent, change));
+  }
+  version_.current = std::move(current);
+  return {};
+}
+
+Status SettingsState::set_initial(std::string_view name, std::string_view value) {
+  RETURN_IF_ERROR(set(name, value, false));
+  end_transaction(true);
+  initial_ = committed_;
+  return {};
+}
+
+Status SettingsState::set(std::string_view name, std::string_view value, bool is_local) {
+  return modify(is_local || absl::StartsWithIgnoreCase(name, "transaction_"),
+                [&](SessionSettings& settings) { return apply_setting(settings, name, value); });
+}
+
+Status SettingsState::reset(std::string_view name, bool is_local) {
+  // A custom parameter has no initial value.
+  const Result<SettingValue> initial = get_setting(*initial_, name);
+  return set(name, initial ? initial->value : "", is_local);
+}
+
+void SettingsState::reset_all() {
+  std::ignore = modify(false, [&](SessionSettings& settings) {
+    const SessionSettings previous = std::exchange(settings, *initial_);
+    settings.isolation_level = previous.isolation_level;
+    settings.is_read_only = previous.is_read_only;
+    return Status();
+  });
+}
+
+void SettingsState::set_server_values(bool is_hot_standby, bool is_superuser) {
+  const SessionSettings& current = *version_.current;
+  if (current.is_hot_standby == is_hot_standby && current.is_superuser == is_superuser) return;
+  std::ignore = modify(false, [&](SessionSettings& settings) {
+    settings.is_hot_standby = is_hot_standby;
+    settings.is_superuser = is_superuser;
+    return Status();
+  });
+}
+
+void SettingsState::end_transaction(bool is_commit) {
+  if (version_.current == committed_) return;
+  if (is_commit) committed_ = version_.persistent;
+  version_ = {committed_, committed_};
+}
+
+}  // namespace fenceline

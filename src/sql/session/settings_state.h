@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "common/result.h"
+#include "sql/query/session_settings.h"
+
+namespace fenceline {
+
+/// A session's settings, which follow its transactions.
+class SettingsState {
+ public:
+  using Pointer = std::shared_ptr<const SessionSettings>;
+
+  /// What a savepoint restores.
+  struct Version {
+    Pointer current;
+    /// `current` without the effects of SET LOCAL.
+    Pointer persistent;
+  };
+
+  explicit SettingsState(SessionSettings initial);
+
+  const Pointer& get_current() const { return version_.current; }
+
+  /// Sets a start-up parameter.
+  [[nodiscard]] Status set_initial(std::string_view name, std::string_view value);
+  [[nodiscard]] Status set(std::string_view name, std::string_view value, bool is_local);
+  [[nodiscard]] Status reset(std::string_view name, bool is_local);
+  /// Keeps the modes of the current transaction.
+  void reset_all();
+  /// Updates the values that no statement sets.
+  void set_server_values(bool is_hot_standby, bool is_superuser);
+
+  const Version& get_version() const { return version_; }
+  void restore(Version version) { version_ = std::move(version); }
+  void end_transaction(bool is_commit);
+
+ private:
+  /// Applies `change`, which maps SessionSettings& to Status, to copies.
+  Status modify(bool is_local, auto change);
+
+  Pointer initial_;
+  Pointer committed_;
+  Version version_;
+};
+
+}  // namespace fenceline

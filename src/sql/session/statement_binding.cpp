@@ -1,0 +1,220 @@
+#include "sql/session/statement_binding.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/ddl/ddl_execution.h"
+#include "sql/session/command_portal.h"
+#include "sql/session/copy_portal.h"
+#include "sql/session/query_portal.h"
+#include "sql/session/session_state.h"
+#include "sql/session/utility_execution.h"
+
+namespace fenceline {
+namespace {
+
+using StatementPointer = std::shared_ptr<const PreparedStatement>;
+using PortalPointer = std::shared_ptr<SessionPortal>;
+
+const std::vector<ResultColumn> kSetConfigColumns{{"set_config", {TypeId::kText}}};
+
+bool starts_query(const Token& token) {
+  constexpr std::array<std::string_view, 8> kKeywords{"select", "with",   "insert",  "update",
+                                                      "delete", "values", "explain", "table"};
+  return token.is_symbol("(") || std::ranges::any_of(kKeywords, [&](std::string_view keyword) {
+           return token.is_keyword(keyword);
+         });
+}
+
+template <typename Body>
+std::shared_ptr<StatementBody> make_body(Body body) {
+  return std::make_shared<StatementBody>(std::move(body));
+}
+
+/// Returns null for an empty statement.
+Result<std::shared_ptr<StatementBody>> parse_body(std::string_view text,
+                                                  const std::vector<DataType>& parameter_types) {
+  ASSIGN_OR_RETURN(const std::vector<std::string_view> statements, split_statements(text));
+  if (statements.empty()) return nullptr;
+  if (statements.size() > 1) {
+    return make_error(ErrorCode::kSyntaxError,
+                      "cannot insert multiple commands into a prepared statement");
+  }
+  // Leading comments remain, so that error positions refer to `text`.
+  std::string_view sql(text.begin(), statements[0].end());
+  if (text.substr(0, statements[0].begin() - text.begin()).contains(';')) sql = statements[0];
+
+  const Token first_token = Lexer(sql).read_token();
+  if (starts_query(first_token)) {
+    if (std::optional<std::string> arguments = utility::rewrite_set_config(sql)) {
+      return make_body(SetConfigQuery{{*std::move(arguments), parameter_types}});
+    }
+    return make_body(PlannedQuery(std::string(sql), parameter_types));
+  }
+  ASSIGN_OR_RETURN(const std::vector<Token> tokens, read_tokens(sql));
+  if (first_token.is_keyword("copy"))
+    return parse_copy_statement(sql, tokens).transform(make_body<CopyStatement>);
+  if (ddl::starts_statement(first_token))
+    return ddl::parse_statement(sql, tokens).transform(make_body<ddl::Statement>);
+  return utility::parse_statement(sql, tokens).transform(make_body<utility::Statement>);
+}
+
+PlannedQuery* find_query(StatementBody* body) {
+  if (auto* set_config = std::get_if<SetConfigQuery>(body)) return &set_config->arguments;
+  return std::get_if<PlannedQuery>(body);
+}
+
+Task<Result<CommandResult>> execute_set_config(SessionState& session,
+                                               std::shared_ptr<QueryPortal> arguments) {
+  CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> row, co_await arguments->fetch_batch(1));
+  const auto is_null_argument = [&](std::size_t index) {
+    return !row || row->columns[index]->is_null(row->offset);
+  };
+  if (is_null_argument(0))
+    co_return make_error(ErrorCode::kNullValueNotAllowed, "SET requires parameter name");
+  const std::string name(row->columns[0]->get_bytes(row->offset));
+  std::optional<std::string_view> value;
+  if (!is_null_argument(1)) value = row->columns[1]->get_bytes(row->offset);
+  CO_RETURN_IF_ERROR(
+      assign_setting(session, name, value, row->columns[2]->integers[row->offset] != 0));
+  CO_ASSIGN_OR_RETURN(const SettingValue setting,
+                      get_setting(*session.settings.get_current(), name));
+  co_return CommandResult{"SELECT 1", make_text_rows({{setting.value}})};
+}
+
+Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statement& statement) {
+  const std::string_view tag = ddl::get_command_tag(statement);
+  CO_RETURN_IF_ERROR(session.transaction.check_writable(tag));
+  CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());
+  CO_ASSIGN_OR_RETURN(const auto writer, session.transaction.get_writer(tag));
+  context.transaction = writer.get();
+  ddl::Environment environment{std::move(context), session.planner, session.notices};
+  Status status = co_await ddl::execute_statement(environment, statement);
+  CO_RETURN_IF_ERROR(co_await session.transaction.confirm_status(std::move(status)));
+  co_return CommandResult{std::string(tag)};
+}
+
+Task<Result<CommandResult>> execute_empty_statement() { co_return CommandResult(); }
+
+Task<Status> plan_statement(SessionState& session, PlannedQuery& query,
+                            PreparedStatement& statement) {
+  CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context());
+  CO_RETURN_IF_ERROR(co_await query.update_plan(session, context));
+  statement.parameter_types = query.get_plan()->get_parameter_types();
+  statement.result_columns = std::holds_alternative<SetConfigQuery>(*statement.body)
+                                 ? kSetConfigColumns
+                                 : query.get_plan()->get_result_columns();
+  co_return Status();
+}
+
+Task<Result<StatementPointer>> prepare_new_statement(SessionState& session, std::string_view sql,
+                                                     std::vector<DataType> parameter_types) {
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<StatementBody> body, parse_body(sql, parameter_types));
+  CO_RETURN_IF_ERROR(check_statement_allowed(session, body.get()));
+  auto statement = std::make_shared<PreparedStatement>();
+  statement->sql = sql;
+  statement->parameter_types = parameter_types;
+  statement->body = body;
+  if (PlannedQuery* query = find_query(body.get())) {
+    CO_RETURN_IF_ERROR(co_await plan_statement(session, *query, *statement));
+    session.statement_cache.insert(statement, std::move(parameter_types),
+                                   get_memory_size(*statement));
+  } else if (const auto* command = std::get_if<utility::Statement>(body.get())) {
+    CO_ASSIGN_OR_RETURN(statement->result_columns, describe_utility(session, *command));
+    if (const auto* cursor = std::get_if<utility::DeclareCursor>(command)) {
+      CO_ASSIGN_OR_RETURN(
+          const auto cursor_query,
+          co_await prepare_nested_query(session, cursor->query, std::move(parameter_types)));
+      statement->parameter_types = cursor_query->parameter_types;
+    }
+  }
+  co_return statement;
+}
+
+/// Binds a statement that is not a plain query.
+Task<Result<PortalPointer>> bind_command(SessionState& session, StatementPointer statement,
+                                         std::vector<Value> parameters) {
+  StatementBody* body = statement->body.get();
+  if (const auto* command = std::get_if<utility::Statement>(body)) {
+    co_return co_await bind_utility(session, statement, *command, std::move(parameters));
+  }
+  if (const auto* copy = std::get_if<CopyStatement>(body))
+    co_return make_copy_portal(session, statement, *copy);
+  if (const auto* definition = std::get_if<ddl::Statement>(body)) {
+    co_return std::make_shared<CommandPortal>(session, statement, statement->result_columns,
+                                              execute_ddl(session, *definition));
+  }
+  if (auto* set_config = std::get_if<SetConfigQuery>(body)) {
+    const std::shared_ptr<PlannedQuery> query(statement->body, &set_config->arguments);
+    CO_ASSIGN_OR_RETURN(auto arguments,
+                        co_await QueryPortal::bind(session, query, std::move(parameters)));
+    co_return std::make_shared<CommandPortal>(session, statement, kSetConfigColumns,
+                                              execute_set_config(session, std::move(arguments)));
+  }
+  co_return std::make_shared<CommandPortal>(session, statement, statement->result_columns,
+                                            execute_empty_statement());
+}
+
+}  // namespace
+
+Task<Result<StatementPointer>> prepare_statement(SessionState& session, std::string_view sql,
+                                                 std::vector<DataType> parameter_types) {
+  if (StatementPointer cached = session.statement_cache.find(sql, parameter_types)) {
+    CO_RETURN_IF_ERROR(session.transaction.check_not_failed());
+    PlannedQuery& query = *find_query(cached->body.get());
+    CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context());
+    Status status;
+    if (!query.is_current(session, context)) status = co_await query.update_plan(session, context);
+    // Only the first plan is known to match the statement's description.
+    if (status && query.get_plan_count() == 1) co_return cached;
+  }
+  co_return co_await prepare_new_statement(session, sql, std::move(parameter_types));
+}
+
+Task<Result<PortalPointer>> bind_statement(SessionState& session, StatementPointer statement,
+                                           std::vector<Value> parameters) {
+  CO_RETURN_IF_ERROR(check_statement_allowed(session, statement->body.get()));
+  if (auto* query = std::get_if<PlannedQuery>(statement->body.get())) {
+    std::shared_ptr<PlannedQuery> shared_query(statement->body, query);
+    co_return co_await QueryPortal::bind(session, std::move(shared_query), std::move(parameters));
+  }
+  co_return co_await bind_command(session, std::move(statement), std::move(parameters));
+}
+
+Task<Result<StatementPointer>> prepare_nested_query(SessionState& session, std::string_view sql,
+                                                    std::vector<DataType> parameter_types) {
+  const Token first_token = Lexer(sql).read_token();
+  Result<StatementPointer> statement = make_syntax_error(sql, first_token);
+  if (starts_query(first_token))
+    statement = co_await prepare_statement(session, sql, std::move(parameter_types));
+  if (!statement) statement.error().position = 0;
+  co_return statement;
+}
+
+Task<Result<PortalPointer>> bind_nested_query(SessionState& session, std::string_view sql,
+                                              std::vector<DataType> parameter_types,
+                                              std::vector<Value> parameters) {
+  CO_ASSIGN_OR_RETURN(StatementPointer statement,
+                      co_await prepare_nested_query(session, sql, std::move(parameter_types)));
+  if (statement->parameter_types.size() != parameters.size()) {
+    co_return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}",
+                         statement->parameter_types.size());
+  }
+  co_return co_await bind_statement(session, std::move(statement), std::move(parameters));
+}
+
+Status check_statement_allowed(const SessionState& session, const StatementBody* body) {
+  const auto* statement = std::get_if<utility::Statement>(body);
+  const bool ends_block =
+      statement && (std::holds_alternative<utility::EndTransaction>(*statement) ||
+                    std::holds_alternative<utility::RollBackToSavepoint>(*statement));
+  return !body || ends_block ? Status() : session.transaction.check_not_failed();
+}
+
+std::size_t get_memory_size(const PreparedStatement& statement) {
+  constexpr std::size_t kFixedSize = 1024;
+  const PlannedQuery* query = find_query(statement.body.get());
+  return kFixedSize + 2 * statement.sql.size() + (query ? query->get_plan()->get_memory_size() : 0);
+}
+
+}  // namespace fenceline
