@@ -43,6 +43,13 @@ bool ColumnConstraint::contains(std::string_view value) const {
   return !find_overlapping_ranges(ranges, value, value).empty();
 }
 
+bool ColumnConstraint::contains(const ColumnVector& values, std::size_t row) const {
+  if (values.is_null(row)) return false;
+  EncodedKey key;
+  append_key_value(key, values, row);
+  return contains(key);
+}
+
 bool ColumnConstraint::overlaps(const ColumnSummary& summary) const {
   return !summary.minimum.empty() &&
          !find_overlapping_ranges(ranges, summary.minimum, summary.maximum).empty();
@@ -83,6 +90,16 @@ void ScanConstraints::add_value_list(ColumnId column, std::span<const Value> val
   }
   std::ranges::sort(constraint.ranges, {}, &KeyRange::lower);
   constraint.ranges.erase(std::ranges::unique(constraint.ranges).begin(), constraint.ranges.end());
+  intersect(std::move(constraint));
+}
+
+void ScanConstraints::add_inequality(ColumnId column, const Value& value) {
+  ColumnConstraint constraint{column};
+  if (!is_null(value)) {
+    const EncodedKey key = encode_key_value(value);
+    constraint.ranges.push_back({"", key});
+    if (auto successor = get_prefix_successor(key)) constraint.ranges.push_back({*successor});
+  }
   intersect(std::move(constraint));
 }
 

@@ -16,6 +16,7 @@ Comparison mirror_comparison(Comparison comparison);
 /// Restricts a column to values that are not NULL and lie in one of `ranges`.
 struct ColumnConstraint {
   bool contains(std::string_view value) const;
+  bool contains(const ColumnVector& values, std::size_t row) const;
   bool overlaps(const ColumnSummary& summary) const;
 
   ColumnId column;
@@ -31,6 +32,8 @@ class ScanConstraints {
   /// `value` has the column's type. Nothing compares with NULL.
   void add_comparison(ColumnId column, Comparison comparison, const Value& value);
   void add_value_list(ColumnId column, std::span<const Value> values);
+  void add_inequality(ColumnId column, const Value& value);
+  void add_not_null(ColumnId column) { intersect({column, {KeyRange()}}); }
 
   std::span<const ColumnConstraint> get_all() const { return constraints_; }
   const ColumnConstraint* find(ColumnId column) const;

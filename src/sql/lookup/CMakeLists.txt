@@ -1,0 +1,1 @@
+fenceline_add_library(sql_lookup PUBLIC fenceline_sql_query fenceline_catalog)
