@@ -1,56 +1,13 @@
-"""Starts the store emulator and calls its admin API."""
+"""Starts the store emulator and creates S3 clients for it."""
 
-import json
 import subprocess
-import urllib.request
 from pathlib import Path
 
 import boto3
 import botocore.config
+from support.store_admin import StoreAdmin
 
 BUCKET = "fenceline"
-
-
-class StoreAdmin:
-    """The calls under `admin_url`, which docs/store-emulator.md describes."""
-
-    def __init__(self, admin_url):
-        self.admin_url = admin_url
-
-    def send_request(self, method, path, body=""):
-        request = urllib.request.Request(
-            f"{self.admin_url}/{path}", data=body.encode() or None, method=method
-        )
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(request, timeout=60) as response:
-            return json.load(response)
-
-    def get_statistics(self):
-        return self.send_request("GET", "stats")
-
-    def set_profile(self, name):
-        self.send_request("PUT", "profile", name)
-
-    def set_listing_delay(self, delay_ms):
-        self.send_request("PUT", "listing-delay", str(delay_ms))
-
-    def list_keys(self, prefix=""):
-        """Returns the size of each object by key, without the listing delay."""
-        return self.send_request("GET", f"keys?prefix={prefix}")
-
-    def add_fault(self, action, **fields):
-        """Returns the ID of the rule."""
-        return self.send_request("POST", "faults", json.dumps({"action": action, **fields}))["id"]
-
-    def get_fault(self, fault_id):
-        return self.send_request("GET", "faults")[fault_id]
-
-    def remove_fault(self, fault_id, discard=False):
-        """Releases the requests that the rule holds or, with `discard`, drops them."""
-        self.send_request("DELETE", f"faults/{fault_id}{'?discard' if discard else ''}")
-
-    def remove_all_faults(self):
-        self.send_request("DELETE", "faults")
 
 
 class StoreEmulator:
