@@ -17,6 +17,7 @@ constexpr double kMinQuota = 1;
 constexpr Duration kBurstPeriod = 500ms;
 /// A lookup that would wait longer is refused.
 constexpr Duration kMaxLookupWait = 250ms;
+constexpr Duration kMaxScanWait = 30s;
 
 class AdmittingTransport final : public HttpTransport {
  public:
@@ -25,10 +26,11 @@ class AdmittingTransport final : public HttpTransport {
 
   Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
     const RequestClass request_class = request.options.request_class;
-    Result<Duration> wait = controller_.admit_request(request_class, Clock::now());
+    const TimePoint arrival_time = Clock::now();
+    Result<Duration> wait = controller_.admit_request(request_class, arrival_time);
     // Scans take only quota that lookups leave unused, and wait for it.
     while (!wait && request_class >= RequestClass::kScan &&
-           make_deadline(kMaxLookupWait) < request.options.deadline) {
+           Clock::now() - arrival_time < kMaxScanWait) {
       co_await sleep_for(kMaxLookupWait / 4);
       wait = controller_.admit_request(request_class, Clock::now());
     }
@@ -37,7 +39,12 @@ class AdmittingTransport final : public HttpTransport {
       co_return std::unexpected(wait.error());
     }
     if (*wait > Duration::zero()) co_await sleep_for(*wait);
-    co_return co_await inner_->send_request(request);
+    if (request_class < RequestClass::kScan || request.options.deadline == kNoDeadline) {
+      co_return co_await inner_->send_request(request);
+    }
+    HttpRequest delayed_request = request;
+    delayed_request.options.deadline += Clock::now() - arrival_time;
+    co_return co_await inner_->send_request(delayed_request);
   }
 
  private:
@@ -93,7 +100,7 @@ Result<Duration> AdmissionController::admit_request(RequestClass request_class, 
                       quota_);
   }
   next_free_time_ = start + std::chrono::round<Duration>(Seconds(1 / std::max(quota_, kMinQuota)));
-  return start - now;
+  return std::max(start - now, Duration::zero());
 }
 
 std::unique_ptr<HttpTransport> create_admitting_transport(std::unique_ptr<HttpTransport> inner,

@@ -37,7 +37,8 @@ class AdmissionController {
   TimePoint measurement_time_;
 };
 
-/// Passes each attempt through `controller`, which must outlive the transport.
+/// Passes each attempt through `controller`, which must outlive the transport. The time that a
+/// scan or a collection waits for quota does not count against its deadline.
 std::unique_ptr<HttpTransport> create_admitting_transport(std::unique_ptr<HttpTransport> inner,
                                                           AdmissionController& controller);
 

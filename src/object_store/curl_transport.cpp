@@ -17,6 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMaxAttemptTimeout = 30s;
+constexpr long kConnectTimeoutSeconds = 3;
 /// A read that delivers nothing for this long is abandoned, so that it can be sent again.
 constexpr long kStalledReadSeconds = 2;
 constexpr long kMaxIdleConnections = 1024;
@@ -143,6 +144,7 @@ class CurlTransport final : public HttpTransport {
     const Duration timeout =
         std::clamp<Duration>(request.options.deadline - Clock::now(), 1ms, kMaxAttemptTimeout);
     set_option(CURLOPT_TIMEOUT_MS, static_cast<long>(timeout / 1ms));
+    set_option(CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
     set_option(CURLOPT_URL, request.url.c_str());
     set_option(CURLOPT_HTTPHEADER, transfer->headers.get());
     set_option(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", credentials_.region).c_str());

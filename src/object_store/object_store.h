@@ -70,8 +70,9 @@ class ObjectWriter {
  public:
   virtual ~ObjectWriter() = default;
 
-  /// A conditional write is never retried here. After any error, kPreconditionFailed included, the
-  /// write may have taken effect or may do so later.
+  /// A conditional write is sent again only if a reused connection closes before the response.
+  /// After any error, kPreconditionFailed included, the write may have taken effect or may do so
+  /// later.
   virtual Task<Result<EntityTag>> write_object(std::string key, SharedBytes bytes,
                                                WriteCondition condition,
                                                RequestOptions options) = 0;

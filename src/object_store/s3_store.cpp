@@ -78,6 +78,8 @@ class S3Store final : public ObjectStore {
 
   Task<Result<SharedBytes>> read_range(std::string key, ByteRange range,
                                        RequestOptions options) override {
+    // A Range header cannot express an empty range.
+    if (range.length == 0) co_return SharedBytes();
     HttpRequest request{.method = "GET", .url = get_url(key), .options = options};
     request.headers.push_back(
         fmt::format("Range: bytes={}-{}", range.offset, range.offset + range.length - 1));
@@ -132,7 +134,13 @@ class S3Store final : public ObjectStore {
         objects.emplace_back(get_relative_key(element), element.get("Size", std::uint64_t{0}));
       }
       if (page.get("IsTruncated", "") != "true") co_return objects;
-      position = "&continuation-token=" + encode_parameter(page.get("NextContinuationToken", ""));
+      const std::string token = page.get("NextContinuationToken", "");
+      if (token.empty()) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "truncated listing of prefix=\"{}\" lacks a continuation token",
+                             prefix);
+      }
+      position = "&continuation-token=" + encode_parameter(token);
     }
   }
 

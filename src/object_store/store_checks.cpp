@@ -2,6 +2,8 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
+
 #include "common/concurrency.h"
 #include "common/cryptography.h"
 
@@ -12,6 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kRacerCount = 8;
 constexpr std::size_t kRoundCount = 3;
+constexpr Duration kRetryDelay = 100ms;
 
 RequestOptions make_options() { return {RequestClass::kLog, make_deadline(10s)}; }
 
@@ -19,25 +22,34 @@ std::string generate_probe_key() {
   return std::string(kProbePrefix) + absl::BytesToHexString(generate_random_bytes(12));
 }
 
-Task<Status> write_probe(ObjectWriter& writer, const std::string& key,
-                         const WriteCondition& condition, std::size_t& winner_count) {
-  const Result<EntityTag> result = co_await writer.write_object(
-      key, SharedBytes(generate_random_bytes(16)), condition, make_options());
-  if (result) ++winner_count;
-  if (!result && result.error().code == ErrorCode::kAccessDenied) {
-    co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                         "a candidate needs write permission: {}", result.error().message);
+/// Repeats the write until the store accepts or rejects it, because a throttled writer proves
+/// nothing about the precondition.
+Task<Result<bool>> write_probe(ObjectWriter& writer, std::string key, WriteCondition condition) {
+  const RequestOptions options = make_options();
+  const SharedBytes bytes(generate_random_bytes(16));
+  while (true) {
+    const Result<EntityTag> result = co_await writer.write_object(key, bytes, condition, options);
+    if (result || result.error().code == ErrorCode::kPreconditionFailed) {
+      co_return result.has_value();
+    }
+    if (result.error().code == ErrorCode::kAccessDenied) {
+      co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                           "a candidate needs write permission: {}", result.error().message);
+    }
+    if (make_deadline(kRetryDelay) >= options.deadline) co_return std::unexpected(result.error());
+    co_await sleep_for(kRetryDelay);
   }
-  co_return Status();
 }
 
 Task<Status> race_writes(ObjectWriter& writer, const std::string& key, WriteCondition condition) {
-  std::size_t winner_count = 0;
-  const auto start_racer = [&](std::size_t) {
-    return write_probe(writer, key, condition, winner_count);
-  };
-  CO_RETURN_IF_ERROR(co_await run_concurrently(kRacerCount, kRacerCount, start_racer));
+  std::vector<Task<Result<bool>>> racers;
+  for (std::size_t i = 0; i < kRacerCount; ++i)
+    racers.push_back(write_probe(writer, key, condition));
+  CO_ASSIGN_OR_RETURN(const std::vector<bool> outcomes,
+                      co_await await_all(std::move(racers), kRacerCount));
+  const auto winner_count = std::ranges::count(outcomes, true);
   if (winner_count == 1) co_return Status();
+  // A correct store shows no winner if the winner's reply was lost.
   co_return make_error(
       winner_count == 0 ? ErrorCode::kUnavailable : ErrorCode::kObjectNotInPrerequisiteState,
       "the store does not enforce {} atomically: {} of {} racing writes succeeded, expected 1",
@@ -75,7 +87,7 @@ Task<Status> check_conditional_writes(ObjectReader& reader, ObjectWriter& writer
     return run_round(reader, writer, keys[index]);
   };
   const Status status = co_await run_concurrently(kRoundCount, kRoundCount, start_round);
-  // A probe that stays behind is harmless; `fenceline verify` lists it.
+  // A probe that stays behind is harmless.
   std::ignore = co_await writer.delete_objects(keys, make_options());
   co_return status;
 }

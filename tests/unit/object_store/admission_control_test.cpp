@@ -1,0 +1,118 @@
+#include "object_store/admission_control.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/concurrency.h"
+#include "common/runtime.h"
+#include "support/result_matchers.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr TimePoint kStartTime = TimePoint() + 1h;
+constexpr double kTolerance = 1e-6;
+
+/// Offers one request of each of `classes` per millisecond for 10 s. Returns the admitted counts.
+std::vector<int> count_admissions(AdmissionController& controller,
+                                  const std::vector<RequestClass>& classes) {
+  std::vector<int> counts(classes.size());
+  for (TimePoint now = kStartTime; now < kStartTime + 10s; now += 1ms) {
+    for (std::size_t index = 0; index < classes.size(); ++index) {
+      if (controller.admit_request(classes[index], now)) ++counts[index];
+    }
+  }
+  return counts;
+}
+
+RC_GTEST_PROP(DivideRequestLimit, is_max_min_fair_and_keeps_reserve, ()) {
+  const auto integers = *rc::gen::nonEmpty(
+      rc::gen::container<std::vector<int>>(rc::gen::inRange(0, *rc::gen::element(5, 100, 5000))));
+  const std::vector<double> demands(integers.begin(), integers.end());
+  const std::vector<double> quotas = divide_request_limit(1000, demands);
+  RC_ASSERT(std::abs(std::reduce(quotas.begin(), quotas.end()) - 850) < kTolerance);
+  for (std::size_t index = 0; index < demands.size(); ++index) {
+    RC_ASSERT(quotas[index] + kTolerance >= std::min(demands[index], std::ranges::max(quotas)));
+  }
+}
+
+RC_GTEST_PROP(AdmissionController, never_schedules_more_than_quota_and_burst, ()) {
+  const int quota = *rc::gen::inRange(1, 2000);
+  AdmissionController controller(quota);
+  TimePoint now = kStartTime;
+  int admitted_count = 0;
+  for (const std::uint8_t step : *rc::gen::scale(20, rc::gen::arbitrary<std::vector<uint8_t>>())) {
+    now += std::chrono::microseconds(step * 10);
+    const Result<Duration> wait =
+        controller.admit_request(static_cast<RequestClass>(2 + step % 4), now);
+    if (!wait) continue;
+    RC_ASSERT(*wait >= 0ms && *wait <= 500ms);
+    const std::chrono::duration<double> period = now + *wait - kStartTime + 500ms;
+    RC_ASSERT(admitted_count++ <= quota * period.count() + 1);
+  }
+}
+
+TEST(AdmissionController, admits_log_and_uploads_during_overload) {
+  AdmissionController controller(100);
+  const auto counts = count_admissions(
+      controller, {RequestClass::kLookup, RequestClass::kLog, RequestClass::kUpload});
+  EXPECT_NEAR(counts[0], 1075, 2);
+  EXPECT_EQ(counts[1], 10'000);
+  EXPECT_EQ(counts[2], 10'000);
+}
+
+TEST(AdmissionController, prefers_metadata_to_lookups_and_lookups_to_scans) {
+  for (const auto& classes : {std::vector{RequestClass::kLookup, RequestClass::kMetadata},
+                              std::vector{RequestClass::kScan, RequestClass::kLookup}}) {
+    AdmissionController controller(100);
+    const auto counts = count_admissions(controller, classes);
+    EXPECT_LT(counts[0], 50);
+    EXPECT_GT(counts[1], 1000);
+  }
+}
+
+TEST(AdmissionController, gives_unused_quota_to_scans) {
+  AdmissionController controller(1);
+  controller.set_quota(100);
+  EXPECT_NEAR(count_admissions(controller, {RequestClass::kScan})[0], 1025, 2);
+}
+
+TEST(AdmissionController, counts_refused_requests_as_demand) {
+  AdmissionController controller(100);
+  controller.measure_demand(kStartTime);
+  count_admissions(controller, {RequestClass::kLookup});
+  // The estimate moves halfway to each measurement.
+  EXPECT_NEAR(controller.measure_demand(kStartTime + 10s), 500, 1);
+}
+
+/// Answers 200 unless the deadline has expired.
+class DeadlineCheckingTransport final : public HttpTransport {
+  Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
+    if (Clock::now() > request.options.deadline) {
+      co_return make_error(ErrorCode::kTimeout, "the deadline has expired");
+    }
+    co_return HttpResponse{.status = 200};
+  }
+};
+
+TEST(AdmittingTransport, refuses_lookup_and_delays_scan_beyond_its_deadline) {
+  AdmissionController controller(1);
+  const auto transport =
+      create_admitting_transport(std::make_unique<DeadlineCheckingTransport>(), controller);
+  const EventLoop loop("test");
+  const auto send_request = [&](RequestClass request_class) {
+    const HttpRequest request{.options = {request_class, make_deadline(1s)}};
+    return block_on(loop.get_executor(), transport->send_request(request));
+  };
+  expect_ok(controller.admit_request(RequestClass::kLookup, Clock::now() + 1500ms));
+  EXPECT_EQ(get_error_code(send_request(RequestClass::kLookup)), ErrorCode::kThrottled);
+  expect_ok(send_request(RequestClass::kScan));
+}
+
+}  // namespace
+}  // namespace fenceline
