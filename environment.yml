@@ -20,6 +20,7 @@ dependencies:
   - libboost-devel=1.91.0
   - openssl=3.6.5
   - icu=78
+  - re2=2025.11.05
   - zstd=1.5.7
   - xxhash=0.8.3
   - libabseil=20260526.0

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <duckdb/common/error_data.hpp>
 #include <string_view>
 
 namespace fenceline {
@@ -31,6 +32,8 @@ constexpr std::array kKnownMessages = std::to_array<KnownMessage>({
     {"destination type INT64", ErrorCode::kNumericValueOutOfRange, "bigint out of range"},
     {"to DECIMAL(", ErrorCode::kNumericValueOutOfRange, "numeric field overflow"},
     {"to type DECIMAL(", ErrorCode::kNumericValueOutOfRange, "numeric field overflow"},
+    {"must not end with escape character", ErrorCode::kInvalidEscapeSequence,
+     "LIKE pattern must not end with escape character"},
     {"Argument for ntile", ErrorCode::kInvalidArgumentForNtile,
      "argument of ntile must be greater than zero"},
     {"RANGE PRECEDING value", ErrorCode::kInvalidWindowFrameOffset,

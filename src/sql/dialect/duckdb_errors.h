@@ -1,9 +1,13 @@
 #pragma once
 
-#include <duckdb/common/error_data.hpp>
+#include <type_traits>
 #include <utility>
 
 #include "common/result.h"
+
+namespace duckdb {
+class ErrorData;
+}
 
 /// Carries errors through DuckDB, which reports failures as exceptions.
 namespace fenceline {

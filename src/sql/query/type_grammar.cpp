@@ -4,6 +4,7 @@
 #include <array>
 
 #include "sql/query/grammar.h"
+#include "sql/query/type_syntax.h"
 
 namespace fenceline {
 namespace {
@@ -14,13 +15,6 @@ constexpr std::int64_t kMaxVarcharLength = 10'485'760;
 constexpr std::int64_t kTimestampPrecision = 6;
 constexpr std::int64_t kMaxRealPrecision = 24;
 constexpr std::int64_t kMaxDoublePrecision = 53;
-
-struct TypeSyntax {
-  std::string name;
-  std::vector<std::int64_t> modifiers;
-  bool has_time_zone = false;
-  bool is_array = false;
-};
 
 constexpr auto type_syntax = build<TypeSyntax>(
     -"pg_catalog ."_k >>
@@ -81,6 +75,8 @@ Status apply_numeric_modifiers(DataType& type, std::int64_t precision, std::int6
   return {};
 }
 
+}  // namespace
+
 Result<DataType> resolve_type(const TypeSyntax& syntax) {
   DataType type{.is_array = syntax.is_array};
   ASSIGN_OR_RETURN(type.id, find_type_id(syntax));
@@ -106,8 +102,6 @@ Result<DataType> resolve_type(const TypeSyntax& syntax) {
   }
   return type;
 }
-
-}  // namespace
 
 std::optional<DataType> TokenCursor::consume_data_type() {
   const Token* const start = position;

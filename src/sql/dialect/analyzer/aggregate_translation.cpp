@@ -1,0 +1,274 @@
+#include <algorithm>
+#include <array>
+
+#include "sql/dialect/analyzer/comparison.h"
+#include "sql/dialect/analyzer/decimal_arithmetic.h"
+#include "sql/dialect/analyzer/translation.h"
+
+namespace fenceline::dialect {
+namespace {
+
+using enum TypeId;
+
+constexpr auto kAggregateNames = std::to_array<std::string_view>(
+    {"any_value", "array_agg",  "avg",         "bit_and",         "bit_or",
+     "bit_xor",   "bool_and",   "bool_or",     "count",           "every",
+     "max",       "min",        "mode",        "percentile_cont", "percentile_disc",
+     "stddev",    "stddev_pop", "stddev_samp", "string_agg",      "sum",
+     "var_pop",   "var_samp",   "variance"});
+
+/// A sum of decimals with more integer digits than this is unconstrained. Any other is a decimal of
+/// 38 digits, and an error if it exceeds them.
+constexpr int kMaxSummedIntegerDigits = 32;
+
+/// One aggregate call, with its clauses translated. It may expand to several DuckDB aggregates.
+class AggregateCall {
+ public:
+  AggregateCall(const Expression& call, Scope& scope);
+  TypedSql translate();
+
+ private:
+  void translate_arguments(const Expression& call, Scope& scope);
+  [[noreturn]] void throw_undefined() const {
+    throw_undefined_function(name_, get_types(arguments_));
+  }
+  /// Calls a DuckDB aggregate with the clauses of this call.
+  std::string apply(std::string_view function, std::string_view arguments) const {
+    return fmt::format("{}({}{}{}){}{}", function, clauses_.is_distinct ? "DISTINCT " : "",
+                       arguments, order_sql_, filter_sql_, over_sql_);
+  }
+  /// Resolves the argument among `types`, and converts it unless the result is numeric.
+  TypedSql resolve_argument(std::initializer_list<TypeId> types) const;
+
+  /// PostgreSQL removes duplicates by sorting, and queries rely on that order.
+  void sort_distinct_values(const TypedSql& value) {
+    if (clauses_.is_distinct && order_sql_.empty())
+      order_sql_ = " ORDER BY " + format_sort_item(value.sql, {});
+  }
+
+  TypedSql translate_sum(const TypedSql& value) const;
+  TypedSql translate_average();
+  TypedSql translate_dispersion() const;
+  TypedSql translate_extremum() const;
+  TypedSql translate_string_aggregation();
+  TypedSql translate_ordered_set();
+
+  std::string_view name_;
+  const CallClauses& clauses_;
+  StatementState& state_;
+  std::vector<TypedSql> arguments_;
+  std::string order_sql_;
+  std::string filter_sql_;
+  std::string over_sql_;
+};
+
+const CallClauses kNoClauses;
+
+AggregateCall::AggregateCall(const Expression& call, Scope& scope)
+    : name_(call.text), clauses_(call.clauses ? *call.clauses : kNoClauses), state_(scope.state) {
+  const bool is_ordered_set = name_ == "mode" || name_.starts_with("percentile_");
+  if (is_ordered_set != clauses_.is_within_group) {
+    throw_error_at(call.position, ErrorCode::kWrongObjectType,
+                   "WITHIN GROUP is {} for aggregate {}",
+                   is_ordered_set ? "required" : "not allowed", name_);
+  }
+  if (clauses_.window) {
+    if (clauses_.is_distinct || !clauses_.order_by.empty()) {
+      throw_unsupported("DISTINCT or ORDER BY in a window function call", call.position);
+    }
+    over_sql_ = translate_over_clause(call, scope);
+  } else if (scope.clause > Clause::kWindow) {
+    throw_error_at(call.position, ErrorCode::kGroupingError,
+                   "aggregate functions are not allowed in {}", scope.clause);
+  }
+  ++state_.variable_count;
+  const std::size_t local_count = scope.local_reference_count;
+  const std::size_t outer_count = scope.outer_reference_count;
+  translate_arguments(call, scope);
+  if (clauses_.window) return;
+  if (scope.local_reference_count == local_count && scope.outer_reference_count > outer_count) {
+    throw_unsupported("an aggregate of an outer query inside a subquery", call.position);
+  }
+  scope.has_aggregates = true;
+}
+
+void AggregateCall::translate_arguments(const Expression& call, Scope& scope) {
+  const ClauseGuard guard(scope, clauses_.window ? Clause::kWindow : Clause::kAggregate);
+  if (name_ == "count" && call.arguments.size() == 1 &&
+      call.arguments[0].kind == ExpressionKind::kRow) {
+    std::vector<std::string> keys;
+    for (const TypedSql& field : translate_expressions(call.arguments[0].arguments, scope)) {
+      keys.push_back(make_sort_key(field));
+    }
+    arguments_.push_back(make_sql(kTextType, "row({})", fmt::join(keys, ", ")));
+  } else {
+    // The direct arguments of an ordered-set aggregate are evaluated once for each group.
+    const ClauseGuard direct(scope, clauses_.is_within_group ? Clause::kHaving : scope.clause);
+    arguments_ = translate_expressions(call.arguments, scope);
+  }
+  if (clauses_.is_within_group) {
+    for (const SortItem& item : clauses_.order_by) {
+      arguments_.push_back(resolve_unknown(translate_expression(item.expression, scope)));
+    }
+  } else {
+    order_sql_ = translate_sort_items(clauses_.order_by, scope);
+  }
+  if (clauses_.filter) {
+    filter_sql_ = fmt::format(" FILTER ({})",
+                              translate_condition(clauses_.filter, scope, scope.clause, "WHERE"));
+  }
+}
+
+TypedSql AggregateCall::resolve_argument(std::initializer_list<TypeId> types) const {
+  std::vector<FunctionSignature> signatures;
+  signatures.reserve(types.size());
+  std::vector<const FunctionSignature*> candidates;
+  for (const TypeId id : types) {
+    candidates.push_back(&signatures.emplace_back("", std::vector{DataType{id}}, DataType{id}));
+  }
+  const DataType type = resolve_overload(name_, candidates, get_types(arguments_)).result_type;
+  return type == kNumericType ? coerce_to_numeric(arguments_[0]) : coerce(arguments_[0], type);
+}
+
+TypedSql AggregateCall::translate_sum(const TypedSql& value) const {
+  const DataType& type = value.type;
+  if (is_integer(type)) {
+    const TypedSql sum{apply("sum", value.sql), kBigintType};
+    return type.id == kBigint ? cast_decimal(sum, make_decimal_type(kMaxNumericPrecision, 0))
+                              : make_duckdb_cast(sum.sql, kBigintType);
+  }
+  if (type.id == kDouble) return {apply("sum", value.sql), type};
+  const TypedSql& decimal = get_fastest_form(value);
+  if (!is_decimal(decimal.type) ||
+      decimal.type.precision - decimal.type.scale > kMaxSummedIntegerDigits ||
+      decimal.type.scale > kMaxIntegerPrecision) {
+    const DataType base_type = get_base_type(type);
+    return {apply(fmt::format("pg_{}_sum", describe_type(type.id).internal_name),
+                  coerce(value, base_type).sql),
+            base_type};
+  }
+  TypedSql sum{apply("sum", decimal.sql),
+               make_decimal_type(kMaxNumericPrecision, decimal.type.scale)};
+  return value.scaled_decimal
+             ? make_scaled_decimal(std::move(sum), apply("max", get_scale_sql(value)))
+             : sum;
+}
+
+TypedSql AggregateCall::translate_average() {
+  TypedSql value =
+      resolve_argument({kSmallint, kInteger, kBigint, kNumeric, kReal, kDouble, kInterval});
+  if (value.type.id == kReal) value = coerce(std::move(value), kDoubleType);
+  TypedSql sum = translate_sum(value);
+  if (is_integer(sum.type)) sum = coerce_to_numeric(std::move(sum));
+  // Without rows the sum is NULL, so there is no division by zero.
+  return call_function(
+      "/", {std::move(sum), {apply("count", get_fastest_form(value).sql), kBigintType}}, state_);
+}
+
+TypedSql AggregateCall::translate_dispersion() const {
+  const TypedSql value = resolve_argument({kSmallint, kInteger, kBigint, kNumeric, kReal, kDouble});
+  const DataType type =
+      value.type.id == kReal || value.type.id == kDouble ? kDoubleType : kNumericType;
+  const std::string_view name = name_ == "variance" ? "var_samp"
+                                : name_ == "stddev" ? "stddev_samp"
+                                                    : name_;
+  return {apply(fmt::format("pg_{}_{}", describe_type(type.id).internal_name, name),
+                coerce(value, type).sql),
+          type};
+}
+
+TypedSql AggregateCall::translate_extremum() const {
+  const DataType& type = arguments_[0].type;
+  const TypedSql value =
+      type.is_array
+          ? arguments_[0]
+          : resolve_argument({kSmallint, kInteger, kBigint, kNumeric, kReal, kDouble, kOid, kText,
+                              kBytea, kDate, kTime, kTimestamp, kTimestampTz, kInterval});
+  if (!needs_sort_key(value.type)) return {apply(name_, value.sql), value.type};
+  return {
+      apply(fmt::format("arg_{}", name_), fmt::format("{}, {}", value.sql, make_sort_key(value))),
+      value.type};
+}
+
+TypedSql AggregateCall::translate_string_aggregation() {
+  const auto is_text = [](const TypedSql& value) {
+    return can_cast(value.type, kTextType, CastContext::kImplicit);
+  };
+  if (arguments_.size() != 2 || !std::ranges::all_of(arguments_, is_text)) throw_undefined();
+  const TypedSql value = coerce(arguments_[0], kTextType);
+  sort_distinct_values(value);
+  return {apply("string_agg", fmt::format("{}, coalesce({}, '')", value.sql,
+                                          coerce(arguments_[1], kTextType).sql)),
+          kTextType};
+}
+
+TypedSql AggregateCall::translate_ordered_set() {
+  if (arguments_.size() != (name_ == "mode" ? 1 : 2) || clauses_.order_by.size() != 1)
+    throw_undefined();
+  const TypedSql fraction = arguments_[0];
+  arguments_.erase(arguments_.begin(), arguments_.end() - 1);
+  const bool is_continuous = name_ == "percentile_cont";
+  const TypedSql value = is_continuous ? resolve_argument({kDouble, kInterval}) : arguments_[0];
+  order_sql_ = " ORDER BY " + format_sort_item(make_sort_key(value), clauses_.order_by[0]);
+  if (name_ == "mode") {
+    if (needs_sort_key(value.type))
+      throw_unsupported("mode of an interval or a numeric of varying scale");
+    return {apply("mode", value.sql), value.type};
+  }
+  if (fraction.type.is_array) throw_unsupported("an array of percentiles");
+  const std::string fraction_sql = coerce(fraction, kDoubleType).sql;
+  const std::string list =
+      fmt::format("list_filter({}, lambda element: element IS NOT NULL)", apply("list", value.sql));
+  if (is_continuous) return make_sql(value.type, "pg_percentile_cont({}, {})", list, fraction_sql);
+  return make_sql(value.type, "list_extract({0}, pg_percentile_index(len({0}), {1}))", list,
+                  fraction_sql);
+}
+
+TypedSql AggregateCall::translate() {
+  if (clauses_.is_within_group) return translate_ordered_set();
+  if (name_ == "string_agg") return translate_string_aggregation();
+  if (name_ == "count" && clauses_.has_star) return {apply("count", "*"), kBigintType};
+  if (name_ == "count" && arguments_.empty()) {
+    throw_error(ErrorCode::kWrongObjectType,
+                "count(*) must be used to call a parameterless aggregate function");
+  }
+  if (arguments_.size() != 1) throw_undefined();
+  if (name_ == "count") {
+    return {
+        apply(name_, clauses_.is_distinct ? make_sort_key(arguments_[0])
+                                          : resolve_unknown(get_fastest_form(arguments_[0])).sql),
+        kBigintType};
+  }
+  if (name_ == "min" || name_ == "max") return translate_extremum();
+  if (clauses_.is_distinct && needs_sort_key(arguments_[0].type)) {
+    throw_unsupported(
+        fmt::format("{}(DISTINCT) of an interval or a numeric of varying scale", name_));
+  }
+  if (name_ == "sum") {
+    return translate_sum(
+        resolve_argument({kSmallint, kInteger, kBigint, kNumeric, kReal, kDouble, kInterval}));
+  }
+  if (name_ == "avg") return translate_average();
+  if (name_.starts_with("var") || name_.starts_with("stddev")) return translate_dispersion();
+  const bool is_boolean = name_.starts_with("bool_") || name_ == "every";
+  const TypedSql value = is_boolean ? resolve_argument({kBoolean})
+                         : name_.starts_with("bit_")
+                             ? resolve_argument({kSmallint, kInteger, kBigint})
+                             : resolve_unknown(arguments_[0]);
+  if (name_ != "array_agg")
+    return {apply(name_ == "every" ? "bool_and" : name_, value.sql), value.type};
+  sort_distinct_values(value);
+  return {apply("list", value.sql), get_array_type(value.type)};
+}
+
+}  // namespace
+
+bool is_aggregate(std::string_view function_name) {
+  return std::ranges::contains(kAggregateNames, function_name);
+}
+
+TypedSql translate_aggregate(const Expression& call, Scope& scope) {
+  return AggregateCall(call, scope).translate();
+}
+
+}  // namespace fenceline::dialect

@@ -1,0 +1,122 @@
+#include <algorithm>
+
+#include "sql/dialect/analyzer/comparison.h"
+#include "sql/dialect/analyzer/decimal_arithmetic.h"
+#include "sql/dialect/analyzer/translation.h"
+
+namespace fenceline::dialect {
+namespace {
+
+using SqlList = std::vector<std::string>;
+
+/// Builds an expression that yields one of `branches`. `format` receives their SQL.
+TypedSql select_branch(std::vector<TypedSql> branches, const DataType& type, auto format) {
+  std::vector<DataType> decimal_types;
+  for (const TypedSql& branch : branches) {
+    if (!is_null_literal(branch)) decimal_types.push_back(get_fastest_form(branch).type);
+  }
+  const auto decimal_type =
+      type == kNumericType ? find_common_decimal(decimal_types) : std::nullopt;
+  SqlList values;
+  SqlList scales;
+  for (const TypedSql& branch : branches) {
+    values.push_back(decimal_type ? coerce(get_fastest_form(branch), *decimal_type).sql
+                                  : coerce(branch, type).sql);
+    if (decimal_type)
+      scales.push_back(is_null_literal(branch) ? "CAST(NULL AS INTEGER)" : get_scale_sql(branch));
+  }
+  if (!decimal_type) return make_sql(type, "{}", format(values));
+  return make_scaled_decimal({format(values), *decimal_type}, format(scales));
+}
+
+/// `results` has the ELSE result first, which is the order in which PostgreSQL chooses the type.
+TypedSql make_case(const SqlList& conditions, std::vector<TypedSql> results) {
+  const DataType type = choose_common_type(results, "CASE");
+  return select_branch(std::move(results), type, [&](const SqlList& values) {
+    std::string sql = "CASE";
+    for (std::size_t index = 0; index < conditions.size(); ++index) {
+      sql += fmt::format(" WHEN {} THEN {}", conditions[index], values[index + 1]);
+    }
+    return fmt::format("{} ELSE {} END", sql, values[0]);
+  });
+}
+
+TypedSql translate_extremum(std::string_view name, std::vector<TypedSql>& arguments) {
+  const DataType type = choose_common_type(arguments, name == "least" ? "LEAST" : "GREATEST");
+  if (!needs_sort_key(type)) {
+    unify_types(arguments, name);
+    return make_sql(type, "{}({})", name, fmt::join(get_sql_list(arguments), ", "));
+  }
+  for (TypedSql& argument : arguments) {
+    if (type != kNumericType) argument = coerce(std::move(argument), type);
+  }
+  std::erase_if(arguments, is_null_literal);
+  // A tournament, since each comparison repeats its operands. The first of equal values wins.
+  while (arguments.size() > 1) {
+    for (std::size_t index = 0; index + 1 < arguments.size(); ++index) {
+      TypedSql& first = arguments[index];
+      const TypedSql& second = arguments[index + 1];
+      const TypedSql is_better = make_comparison(name == "least" ? "<" : ">", second, first);
+      first =
+          make_case({fmt::format("({} OR {} IS NULL)", is_better.sql, get_fastest_form(first).sql)},
+                    {first, second});
+      arguments.erase(arguments.begin() + static_cast<std::ptrdiff_t>(index) + 1);
+    }
+  }
+  return arguments[0];
+}
+
+TypedSql translate_nullif(TypedSql value, const TypedSql& other) {
+  const TypedSql is_equal = make_comparison("=", value, other);
+  // The result has the type of the operator's first parameter.
+  const std::optional<DataType> common = find_common_type(std::array{value.type, other.type});
+  if (is_string(value.type)) {
+    if (value.type.id == TypeId::kVarchar) value = coerce(std::move(value), kTextType);
+  } else if (is_unknown(value.type) || (common == kNumericType && is_integer(value.type))) {
+    value = common == kNumericType
+                ? coerce_to_numeric(std::move(value))
+                : coerce(std::move(value), is_string(*common) ? kTextType : *common);
+  } else if ((common == kDoubleType || common == DataType{TypeId::kReal}) &&
+             value.type.id != TypeId::kReal) {
+    value = coerce(std::move(value), kDoubleType);
+  }
+  return make_case({is_equal.sql}, {std::move(value), TypedSql{"NULL"}});
+}
+
+}  // namespace
+
+TypedSql translate_case(const Expression& expression, Scope& scope) {
+  std::span<const Expression> arguments = expression.arguments;
+  std::optional<TypedSql> operand;
+  if (expression.kind == ExpressionKind::kSimpleCase) {
+    operand = resolve_unknown(translate_expression(arguments[0], scope));
+    arguments = arguments.subspan(1);
+  }
+  SqlList conditions;
+  std::vector<TypedSql> results(1);
+  std::size_t length = 0;
+  for (; arguments.size() > 1; arguments = arguments.subspan(2)) {
+    TypedSql test = translate_expression(arguments[0], scope);
+    conditions.push_back(operand ? make_comparison("=", *operand, std::move(test)).sql
+                                 : coerce_argument(std::move(test), kBooleanType, "CASE/WHEN").sql);
+    check_sql_length(length += conditions.back().size());
+    results.push_back(translate_expression(arguments[1], scope));
+  }
+  results[0] = translate_expression(arguments[0], scope);
+  return make_case(conditions, std::move(results));
+}
+
+std::optional<TypedSql> translate_conditional(std::string_view name,
+                                              std::vector<TypedSql>& arguments) {
+  if (arguments.empty()) return std::nullopt;
+  if (name == "nullif" && arguments.size() == 2)
+    return translate_nullif(arguments[0], arguments[1]);
+  if (name == "greatest" || name == "least") return translate_extremum(name, arguments);
+  if (name != "coalesce") return std::nullopt;
+  const DataType type = choose_common_type(arguments, "COALESCE");
+  return select_branch(std::move(arguments), type, [](const SqlList& values) {
+    return fmt::format("coalesce({})", fmt::join(values, ", "));
+  });
+}
+
+}  // namespace fenceline::dialect

@@ -1,0 +1,186 @@
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "sql/dialect/analyzer/translation.h"
+
+namespace fenceline::dialect {
+namespace {
+
+using enum ExpressionKind;
+
+constexpr std::size_t kMaxParameterCount = 65535;
+
+TypedSql translate_parameter(const Expression& expression, StatementState& state) {
+  std::size_t number = 0;
+  if (!absl::SimpleAtoi(expression.text, &number) || number == 0 || number > kMaxParameterCount) {
+    throw_error_at(expression.position, ErrorCode::kUndefinedParameter, "there is no parameter ${}",
+                   expression.text);
+  }
+  if (state.parameter_types.size() < number) state.parameter_types.resize(number);
+  DataType& type = state.parameter_types[number - 1];
+  const std::string sql = fmt::format("${}", number);
+  return is_unknown(type) ? TypedSql{.sql = sql, .parameter_type = &type}
+                          : make_duckdb_cast(sql, type);
+}
+
+TypedSql translate_array(const Expression& expression, Scope& scope,
+                         std::optional<DataType> element_type) {
+  if (expression.subquery) {
+    const TranslatedQuery query = translate_subquery(expression, scope, 1);
+    return make_sql(get_array_type(query.columns[0].value.type), "ARRAY({})", query.sql);
+  }
+  std::vector<TypedSql> elements = translate_expressions(expression.arguments, scope);
+  if (element_type) {
+    for (TypedSql& element : elements)
+      element = coerce(element, *element_type, CastContext::kExplicit);
+  } else if (elements.empty()) {
+    throw_error_at(expression.position, ErrorCode::kIndeterminateDatatype,
+                   "cannot determine type of empty array");
+  } else {
+    element_type = unify_types(elements, "ARRAY");
+  }
+  return make_duckdb_cast(fmt::format("[{}]", fmt::join(get_sql_list(elements), ", ")),
+                          get_array_type(*element_type));
+}
+
+TypedSql translate_subscript(const Expression& expression, Scope& scope) {
+  const std::vector<TypedSql> operands = translate_expressions(expression.arguments, scope);
+  if (!operands[0].type.is_array) {
+    throw_error_at(expression.position, ErrorCode::kDatatypeMismatch,
+                   "cannot subscript type {} because it does not support subscripting",
+                   operands[0].type);
+  }
+  return make_sql(get_element_type(operands[0].type), "list_extract({}, greatest({}, 0))",
+                  operands[0].sql, coerce_argument(operands[1], kIntegerType, "a subscript").sql);
+}
+
+TypedSql translate_cast(const Expression& expression, Scope& scope) {
+  const Expression& operand = expression.arguments[0];
+  TypeSyntax syntax = expression.type;
+  std::optional<std::int64_t> fraction_digits;
+  if (syntax.name.starts_with("time") && syntax.modifiers.size() == 1 && !syntax.is_array) {
+    fraction_digits = std::exchange(syntax.modifiers, {})[0];
+  }
+  // The parser has turned the keyword CHAR into bpchar.
+  const Result<DataType> type = syntax.name == "char"
+                                    ? DataType{.id = TypeId::kChar, .is_array = syntax.is_array}
+                                    : resolve_type(syntax);
+  if (!type) {
+    if (!std::ranges::contains(scope.state.context.additional_functions, syntax.name,
+                               &FunctionSignature::name)) {
+      throw_error(type.error());
+    }
+    return call_function(syntax.name, {translate_expression(operand, scope)}, scope.state);
+  }
+  if (type->id == TypeId::kBpchar || type->id == TypeId::kJson || type->id == TypeId::kUnknown) {
+    throw_unsupported(fmt::format("a cast to {}", *type), expression.position);
+  }
+  TypedSql value = operand.kind == kArray && type->is_array
+                       ? translate_array(operand, scope, get_element_type(*type))
+                       : translate_expression(operand, scope);
+  if (*type == kNumericType) return coerce_to_numeric(std::move(value), CastContext::kExplicit);
+  value = coerce(std::move(value), *type, CastContext::kExplicit);
+  // The result is no longer a literal, whose type would depend on its value.
+  value.literal.reset();
+  if (!fraction_digits) return value;
+  return make_sql(*type, "pg_round_fraction({}, {})", value.sql, *fraction_digits);
+}
+
+TypedSql translate_by_kind(const Expression& expression, Scope& scope) {
+  switch (expression.kind) {
+    case kNull:
+      return {"NULL"};
+    case kBoolean:
+      return {expression.text, kBooleanType};
+    case kNumber:
+      return make_number_constant(expression.text);
+    case kString:
+      return {.sql = quote_string(expression.text), .literal = expression.text};
+    case kParameter:
+      return translate_parameter(expression, scope.state);
+    case kDefault:
+      throw_error_at(expression.position, ErrorCode::kSyntaxError,
+                     "DEFAULT is not allowed in this context");
+    case kColumn:
+      return scope.resolve_column(expression);
+    case kStar:
+    case kRow:
+      throw_unsupported("a row value in this position", expression.position);
+    case kOperator:
+      if (expression.arguments[0].kind == kRow) return translate_predicate(expression, scope);
+      return call_function(expression.text, translate_expressions(expression.arguments, scope),
+                           scope.state);
+    case kExists:
+      ++scope.state.variable_count;
+      return make_sql(kBooleanType, "(EXISTS ({}))",
+                      translate_query(*expression.subquery, scope).sql);
+    case kScalarSubquery: {
+      const TranslatedQuery query = translate_subquery(expression, scope, 1);
+      return make_sql(query.columns[0].value.type, "({})", query.sql);
+    }
+    case kArray:
+      return translate_array(expression, scope, std::nullopt);
+    case kSubscript:
+      return translate_subscript(expression, scope);
+    case kCase:
+    case kSimpleCase:
+      return translate_case(expression, scope);
+    case kCast:
+      return translate_cast(expression, scope);
+    case kFunction:
+      return translate_call(expression, scope);
+    default:
+      return translate_predicate(expression, scope);
+  }
+}
+
+}  // namespace
+
+TypedSql translate_expression(const Expression& expression, Scope& scope) {
+  StatementState& state = scope.state;
+  const std::size_t variable_count = state.variable_count;
+  const bool had_grouping_error = scope.grouping_error.has_value();
+  TypedSql value = translate_by_kind(expression, scope);
+  value.is_constant = state.variable_count == variable_count;
+  if (scope.clause <= Clause::kWindow && !value.is_constant &&
+      scope.match_grouped_expression(value) && !had_grouping_error) {
+    scope.grouping_error.reset();
+  }
+  value.position = expression.position;
+  state.count_generated_bytes(value.sql.size());
+  return value;
+}
+
+TypedSql translate_in_clause(const Expression& expression, Scope& scope, Clause clause) {
+  const ClauseGuard guard(scope, clause);
+  return translate_expression(expression, scope);
+}
+
+std::vector<TypedSql> translate_expressions(std::span<const Expression> expressions, Scope& scope) {
+  std::vector<TypedSql> values;
+  values.reserve(expressions.size());
+  for (const Expression& expression : expressions)
+    values.push_back(translate_expression(expression, scope));
+  return values;
+}
+
+std::string translate_condition(const std::optional<Expression>& condition, Scope& scope,
+                                Clause clause, std::string_view keyword) {
+  if (!condition) return "";
+  const TypedSql value = translate_in_clause(*condition, scope, clause);
+  return fmt::format(" {} {}", keyword, coerce_argument(value, kBooleanType, keyword).sql);
+}
+
+TranslatedQuery translate_subquery(const Expression& expression, Scope& scope,
+                                   std::size_t column_count) {
+  ++scope.state.variable_count;
+  TranslatedQuery query = translate_query(*expression.subquery, scope);
+  if (query.columns.size() != column_count) {
+    throw_error_at(expression.position, ErrorCode::kSyntaxError, "subquery has too {} columns",
+                   query.columns.size() > column_count ? "many" : "few");
+  }
+  return query;
+}
+
+}  // namespace fenceline::dialect

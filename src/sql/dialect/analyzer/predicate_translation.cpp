@@ -1,0 +1,203 @@
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "sql/dialect/analyzer/comparison.h"
+#include "sql/dialect/analyzer/translation.h"
+#include "sql/dialect/parser/token_stream.h"
+
+namespace fenceline::dialect {
+namespace {
+
+using enum ExpressionKind;
+using Row = std::vector<TypedSql>;
+
+TypedSql join_conditions(std::span<const TypedSql> conditions, std::string_view keyword) {
+  const std::string separator = fmt::format(" {} ", keyword);
+  return make_sql(kBooleanType, "({})", fmt::join(get_sql_list(conditions), separator));
+}
+
+/// Treats a value that is not a row as a row of one field.
+Row translate_fields(const Expression& expression, Scope& scope) {
+  if (expression.kind == kRow) return translate_expressions(expression.arguments, scope);
+  return {translate_expression(expression, scope)};
+}
+
+void check_field_counts(const Row& left, const Row& right) {
+  if (left.size() == right.size()) return;
+  throw_error_at(right[0].position, ErrorCode::kSyntaxError,
+                 "unequal number of entries in row expressions");
+}
+
+TypedSql compare_rows(std::string_view name, const Row& left, const Row& right,
+                      StatementState& state) {
+  check_field_counts(left, right);
+  const auto compare_field = [&](std::string_view field_operator, std::size_t index) {
+    return coerce_argument(call_function(field_operator, {left[index], right[index]}, state),
+                           kBooleanType, "a row or array comparison");
+  };
+  if (left.size() == 1) return compare_field(name, 0);
+  if (!is_comparison_operator(name)) throw_unsupported(fmt::format("operator {} on rows", name));
+  if (name == "=" || name == "<>") {
+    Row conditions;
+    for (std::size_t index = 0; index < left.size(); ++index)
+      conditions.push_back(compare_field(name, index));
+    return join_conditions(conditions, name == "=" ? "AND" : "OR");
+  }
+  // The bound on the first field stands alone, so that the scan can prune with it.
+  check_nesting_depth(left.size());
+  const std::string strict(name.substr(0, 1));
+  TypedSql result = compare_field(name, left.size() - 1);
+  for (std::size_t index = left.size() - 1; index-- > 0;) {
+    result = make_sql(kBooleanType, "({} AND ({} OR CASE WHEN {} THEN {} END))",
+                      compare_field(strict + "=", index).sql, compare_field(strict, index).sql,
+                      compare_field("=", index).sql, result.sql);
+  }
+  return result;
+}
+
+TypedSql translate_test(const Expression& expression, Scope& scope) {
+  const std::string_view negation = expression.is_negated ? "NOT " : "";
+  if (expression.text == "null") {
+    Row conditions = translate_fields(expression.arguments[0], scope);
+    for (TypedSql& field : conditions)
+      field = make_sql(kBooleanType, "({} IS {}NULL)", field.sql, negation);
+    return conditions.size() == 1 ? conditions[0] : join_conditions(conditions, "AND");
+  }
+  const std::string value = absl::AsciiStrToUpper(expression.text);
+  const TypedSql operand = coerce_argument(translate_expression(expression.arguments[0], scope),
+                                           kBooleanType, fmt::format("IS {}{}", negation, value));
+  return make_sql(kBooleanType, "({} IS {}{})", operand.sql, negation,
+                  value == "UNKNOWN" ? "NULL" : value);
+}
+
+TypedSql translate_is_distinct(const Expression& expression, Scope& scope) {
+  const Row left = translate_fields(expression.arguments[0], scope);
+  const Row right = translate_fields(expression.arguments[1], scope);
+  check_field_counts(left, right);
+  Row conditions;
+  for (std::size_t index = 0; index < left.size(); ++index) {
+    const std::vector<std::string> keys = make_comparison_keys({left[index], right[index]}, "=");
+    conditions.push_back(make_sql(kBooleanType, "({} IS DISTINCT FROM {})", keys[0], keys[1]));
+  }
+  return join_conditions(conditions, "OR");
+}
+
+TypedSql translate_between(const Expression& expression, Scope& scope) {
+  const Row operand = translate_fields(expression.arguments[0], scope);
+  const Row lower = translate_fields(expression.arguments[1], scope);
+  const Row upper = translate_fields(expression.arguments[2], scope);
+  const auto test_range = [&](const Row& first, const Row& last) {
+    return join_conditions(std::array{compare_rows(">=", operand, first, scope.state),
+                                      compare_rows("<=", operand, last, scope.state)},
+                           "AND");
+  };
+  if (expression.text.empty()) return test_range(lower, upper);
+  return join_conditions(std::array{test_range(lower, upper), test_range(upper, lower)}, "OR");
+}
+
+TypedSql translate_in(const Expression& expression, Scope& scope) {
+  if (expression.arguments[0].kind != kRow) {
+    const std::vector<std::string> keys =
+        make_comparison_keys(translate_expressions(expression.arguments, scope), "=");
+    return make_sql(kBooleanType, "({} IN ({}))", keys[0],
+                    fmt::join(std::span(keys).subspan(1), ", "));
+  }
+  const Row operand = translate_fields(expression.arguments[0], scope);
+  Row conditions;
+  std::size_t length = 0;
+  for (const Expression& item : std::span(expression.arguments).subspan(1)) {
+    conditions.push_back(compare_rows("=", operand, translate_fields(item, scope), scope.state));
+    check_sql_length(length += conditions.back().sql.size());
+  }
+  return join_conditions(conditions, "OR");
+}
+
+TypedSql compare_with_subquery(const Expression& expression, Scope& scope) {
+  const Row left = translate_fields(expression.arguments[0], scope);
+  const TranslatedFrom from =
+      bind_query(translate_subquery(expression, scope, left.size()), scope.state);
+  Row right;
+  for (const ScopeColumn& column : from.tables[0]->columns) right.push_back(column.value);
+  const bool is_any = expression.kind == kAny;
+  if (left.size() == 1 && is_comparison_operator(expression.text)) {
+    const std::vector<std::string> keys =
+        make_comparison_keys({left[0], right[0]}, expression.text);
+    return make_sql(kBooleanType, "({} {} {} (SELECT {} FROM {}))", keys[0], expression.text,
+                    is_any ? "ANY" : "ALL", keys[1], from.sql);
+  }
+  // The first row with the deciding result decides; otherwise an unknown result does.
+  return make_sql(kBooleanType,
+                  "CASE WHEN EXISTS (SELECT 1 FROM {0} WHERE {1}{2}) THEN {3} "
+                  "WHEN NOT EXISTS (SELECT 1 FROM {0} WHERE {2} IS NULL) THEN NOT {3} END",
+                  from.sql, is_any ? "" : "NOT ",
+                  compare_rows(expression.text, left, right, scope.state).sql, is_any);
+}
+
+TypedSql compare_with_array(const Expression& expression, Scope& scope) {
+  TypedSql value = translate_expression(expression.arguments[0], scope);
+  TypedSql array = translate_expression(expression.arguments[1], scope);
+  if (is_unknown(array.type)) {
+    const bool is_text = is_unknown(value.type) || is_string(value.type);
+    array =
+        coerce(std::move(array), get_array_type(is_text ? kTextType : get_base_type(value.type)));
+  }
+  if (!array.type.is_array) {
+    throw_error_at(expression.position, ErrorCode::kWrongObjectType,
+                   "op ANY/ALL (array) requires array on right side");
+  }
+  const bool is_any = expression.kind == kAny;
+  const std::string_view negation = is_any ? "" : "NOT ";
+  std::string needle = is_any ? "true" : "false";
+  const TypedSql haystack = transform_elements(array, [&](const TypedSql& element) {
+    if (expression.text != (is_any ? "=" : "<>")) {
+      return compare_rows(expression.text, {value}, {element}, scope.state);
+    }
+    std::vector<std::string> keys = make_comparison_keys({value, element}, expression.text);
+    needle = std::move(keys[0]);
+    return TypedSql{std::move(keys[1])};
+  });
+  return make_sql(kBooleanType, "({}pg_any({}, {}))", negation, needle, haystack.sql);
+}
+
+}  // namespace
+
+TypedSql translate_predicate(const Expression& expression, Scope& scope) {
+  switch (expression.kind) {
+    case kAnd:
+    case kOr:
+    case kNot: {
+      const std::string_view keyword = expression.kind == kAnd  ? "AND"
+                                       : expression.kind == kOr ? "OR"
+                                                                : "NOT";
+      Row operands;
+      for (const Expression& operand : expression.arguments) {
+        operands.push_back(
+            coerce_argument(translate_expression(operand, scope), kBooleanType, keyword));
+      }
+      if (expression.kind == kNot) return make_sql(kBooleanType, "(NOT {})", operands[0].sql);
+      return join_conditions(operands, keyword);
+    }
+    case kIs:
+      return translate_test(expression, scope);
+    case kIsDistinct:
+      return translate_is_distinct(expression, scope);
+    case kBetween:
+      return translate_between(expression, scope);
+    case kIn:
+      return translate_in(expression, scope);
+    case kAny:
+    case kAll:
+      return expression.subquery ? compare_with_subquery(expression, scope)
+                                 : compare_with_array(expression, scope);
+    default:
+      if (expression.arguments.size() != 2 || expression.arguments[1].kind != kRow) {
+        throw_unsupported("a row value in this position", expression.position);
+      }
+      const Row left = translate_fields(expression.arguments[0], scope);
+      return compare_rows(expression.text, left, translate_fields(expression.arguments[1], scope),
+                          scope.state);
+  }
+}
+
+}  // namespace fenceline::dialect

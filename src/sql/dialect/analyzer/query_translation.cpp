@@ -1,0 +1,147 @@
+#include <algorithm>
+
+#include "sql/dialect/analyzer/comparison.h"
+#include "sql/dialect/analyzer/translation.h"
+#include "sql/dialect/parser/token_stream.h"
+
+namespace fenceline::dialect {
+namespace {
+
+TranslatedQuery translate_values(const Query& query, Scope& outer) {
+  Scope scope = outer.make_child();
+  scope.clause = Clause::kValues;
+  std::vector<std::vector<TypedSql>> rows;
+  for (const std::vector<Expression>& row : query.rows)
+    rows.push_back(translate_expressions(row, scope));
+  check_row_lengths(query);
+  for (std::size_t index = 0; index < rows[0].size(); ++index) {
+    std::vector<TypedSql> column;
+    for (auto& row : rows) column.push_back(std::move(row[index]));
+    unify_types(column, "VALUES");
+    for (std::size_t row = 0; row < rows.size(); ++row) rows[row][index] = std::move(column[row]);
+  }
+  return make_values_query(rows);
+}
+
+void define_columns(NamedQuery& named, std::vector<ScopeColumn> columns, const CommonTable& table) {
+  rename_columns(columns, table.column_aliases, table.name);
+  named.columns.clear();
+  for (const ScopeColumn& column : columns)
+    named.columns.push_back({column.name, column.value.type});
+  named.is_defined = true;
+}
+
+/// Translates a UNION whose second input may refer to `named`.
+TranslatedQuery translate_recursive_union(const CommonTable& table, NamedQuery& named,
+                                          Scope& scope) {
+  const Query& query = *table.query;
+  const TranslatedQuery first = translate_query(query.inputs[0], scope);
+  // The scale of a numeric can change in each iteration. Only UNION needs to compare the rows.
+  std::vector<DataType> types;
+  for (const ScopeColumn& column : first.columns) {
+    types.push_back(query.is_distinct ? column.value.type : get_base_type(column.value.type));
+  }
+  TranslatedQuery result = coerce_outputs(first, types, scope.state);
+  define_columns(named, result.columns, table);
+  const TranslatedQuery second = translate_query(query.inputs[1], scope, UntypedOutputs::kKeep);
+  const TranslatedQuery combined = combine_queries(query, first, second, scope.state);
+  if (named.reference_count == 0) return sort_and_limit(combined, query, scope);
+  if (named.reference_count > 1) {
+    throw_error(ErrorCode::kInvalidRecursion,
+                "recursive reference to query \"{}\" must not appear more than once", table.name);
+  }
+  if (!query.order_by.empty() || query.limit || query.offset)
+    throw_unsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    const DataType& type = combined.columns[index].value.type;
+    if (get_base_type(type) != get_base_type(types[index])) {
+      throw_error(
+          ErrorCode::kDatatypeMismatch,
+          "recursive query \"{}\" column {} has type {} in non-recursive term but type {} overall",
+          table.name, index + 1, get_base_type(types[index]), get_base_type(type));
+    }
+    if (query.is_distinct && (needs_sort_key(type) || type != types[index])) {
+      throw_unsupported("a recursive UNION without ALL of intervals or computed numerics");
+    }
+  }
+  result.sql = fmt::format("({}) UNION {}({})", result.sql, query.is_distinct ? "" : "ALL ",
+                           coerce_outputs(second, types, scope.state).sql);
+  return result;
+}
+
+TranslatedQuery translate_body(const Query& query, Scope& scope, UntypedOutputs untyped_outputs) {
+  if (query.kind == QueryKind::kSelect) return translate_select(query, scope, untyped_outputs);
+  if (query.kind == QueryKind::kValues)
+    return sort_and_limit(translate_values(query, scope), query, scope);
+  const TranslatedQuery left = translate_query(query.inputs[0], scope, UntypedOutputs::kKeep);
+  const TranslatedQuery right = translate_query(query.inputs[1], scope, UntypedOutputs::kKeep);
+  return sort_and_limit(combine_queries(query, left, right, scope.state), query, scope);
+}
+
+}  // namespace
+
+TranslatedQuery translate_query(const Query& query, Scope& outer, UntypedOutputs untyped_outputs) {
+  check_nesting_depth(++outer.state.query_depth);
+  Scope scope = outer.make_child();
+  const std::string with = translate_with(query.with, scope);
+  TranslatedQuery result = translate_body(query, scope, untyped_outputs);
+  result.sql.insert(0, with);
+  --outer.state.query_depth;
+  return result;
+}
+
+std::string translate_with(const WithClause& with, Scope& scope) {
+  check_nesting_depth(with.tables.size());
+  std::vector<std::string> definitions;
+  for (const CommonTable& table : with.tables) {
+    if (std::ranges::contains(scope.named_queries, table.name, &NamedQuery::name)) {
+      throw_error(ErrorCode::kDuplicateAlias, "WITH query name \"{}\" specified more than once",
+                  table.name);
+    }
+    const NamedQuery declaration{
+        .name = table.name, .duckdb_name = scope.state.make_alias(), .is_defined = false};
+    if (with.is_recursive) scope.named_queries.push_back(declaration);
+    const bool may_recurse = with.is_recursive && table.query->kind == QueryKind::kUnion &&
+                             table.query->with.tables.empty();
+    const TranslatedQuery query =
+        may_recurse ? translate_recursive_union(table, scope.named_queries.back(), scope)
+                    : translate_query(*table.query, scope);
+    if (!with.is_recursive) scope.named_queries.push_back(declaration);
+    define_columns(scope.named_queries.back(), query.columns, table);
+    definitions.push_back(fmt::format("{} AS ({})", declaration.duckdb_name, query.sql));
+  }
+  if (definitions.empty()) return "";
+  return fmt::format("WITH {}{} ", with.is_recursive ? "RECURSIVE " : "",
+                     fmt::join(definitions, ", "));
+}
+
+void check_row_lengths(const Query& values) {
+  for (const std::vector<Expression>& row : values.rows) {
+    if (row.size() != values.rows[0].size()) {
+      throw_error_at(row[0].position, ErrorCode::kSyntaxError,
+                     "VALUES lists must all be the same length");
+    }
+  }
+  if (values.rows[0].size() > kMaxResultColumnCount) {
+    throw_error(ErrorCode::kTooManyColumns, "VALUES lists can have at most {} entries",
+                kMaxResultColumnCount);
+  }
+}
+
+TranslatedQuery make_values_query(const std::vector<std::vector<TypedSql>>& rows) {
+  TranslatedQuery query;
+  for (const TypedSql& value : rows[0]) {
+    query.columns.push_back({fmt::format("column{}", query.columns.size() + 1), value});
+  }
+  if (rows.size() == 1) {
+    query.sql = "SELECT " + format_select_list(query.columns);
+    return query;
+  }
+  for (const std::vector<TypedSql>& row : rows) {
+    query.sql += fmt::format("{}({})", query.sql.empty() ? "VALUES " : ", ",
+                             fmt::join(get_sql_list(row), ", "));
+  }
+  return query;
+}
+
+}  // namespace fenceline::dialect

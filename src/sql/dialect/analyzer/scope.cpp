@@ -1,0 +1,120 @@
+#include "sql/dialect/analyzer/scope.h"
+
+#include <algorithm>
+#include <array>
+
+namespace fenceline::dialect {
+namespace {
+
+bool is_searched(const ScopeTable& table, std::string_view qualifier) {
+  return qualifier.empty() ? table.has_visible_columns : table.name == qualifier;
+}
+
+const ScopeColumn* find_column(const ScopeTables& tables, const Expression& reference) {
+  const ScopeColumn* found = nullptr;
+  for (const auto& table : tables) {
+    if (!is_searched(*table, reference.qualifier)) continue;
+    for (const ScopeColumn& column : table->columns) {
+      if (column.name != reference.text) continue;
+      if (std::exchange(found, &column) != nullptr) {
+        throw_error_at(reference.position, ErrorCode::kAmbiguousColumn,
+                       "column reference \"{}\" is ambiguous", reference.text);
+      }
+      table->is_read = true;
+    }
+    if (found == nullptr && !reference.qualifier.empty()) {
+      throw_error_at(reference.position, ErrorCode::kUndefinedColumn, "column {}.{} does not exist",
+                     reference.qualifier, reference.text);
+    }
+  }
+  return found;
+}
+
+[[noreturn]] void throw_missing_table(const Expression& reference) {
+  throw_error_at(reference.position, ErrorCode::kUndefinedTable,
+                 "missing FROM-clause entry for table \"{}\"", reference.qualifier);
+}
+
+}  // namespace
+
+std::string_view format_as(Clause clause) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"the select list", "HAVING", "window function calls", "aggregate function calls", "FROM",
+       "WHERE", "GROUP BY", "LIMIT", "VALUES", "SET or RETURNING"});
+  return kNames[std::to_underlying(clause)];
+}
+
+void StatementState::count_generated_bytes(std::size_t byte_count) {
+  // A byte is counted once for every construct that contains it.
+  constexpr std::size_t kUsualNestingDepth = 8;
+  check_sql_length((generated_byte_count += byte_count) / kUsualNestingDepth);
+}
+
+TypedSql Scope::resolve_column(const Expression& reference) {
+  for (Scope* scope = this; scope != nullptr; scope = scope->parent) {
+    if (const ScopeColumn* column = find_column(scope->tables, reference)) {
+      return scope->use_column(*column, reference.position);
+    }
+    ++scope->outer_reference_count;
+  }
+  if (!reference.qualifier.empty()) throw_missing_table(reference);
+  if (std::ranges::contains(tables, reference.text, &ScopeTable::name)) {
+    throw_unsupported("a whole-row reference", reference.position);
+  }
+  throw_error_at(reference.position, ErrorCode::kUndefinedColumn, "column \"{}\" does not exist",
+                 reference.text);
+}
+
+bool Scope::has_column(std::string_view name) const {
+  return std::ranges::any_of(tables, [&](const auto& table) {
+    return table->has_visible_columns &&
+           std::ranges::contains(table->columns, name, &ScopeColumn::name);
+  });
+}
+
+std::vector<ScopeColumn> Scope::expand_star(const Expression& star) {
+  std::vector<ScopeColumn> columns;
+  bool has_table = false;
+  for (const auto& table : tables) {
+    if (!is_searched(*table, star.qualifier)) continue;
+    has_table = table->is_read = true;
+    columns.insert(columns.end(), table->columns.begin(), table->columns.end());
+  }
+  if (has_table) return columns;
+  if (!star.qualifier.empty()) throw_missing_table(star);
+  throw_error_at(star.position, ErrorCode::kSyntaxError,
+                 "SELECT * with no tables specified is not valid");
+}
+
+TypedSql Scope::use_column(const ScopeColumn& column, std::uint32_t position) {
+  ++state.variable_count;
+  ++local_reference_count;
+  if (clause == Clause::kLimit) {
+    throw_error_at(position, ErrorCode::kInvalidColumnReference,
+                   "argument of LIMIT or OFFSET must not contain variables");
+  }
+  TypedSql value = column.value;
+  if (clause <= Clause::kWindow && !match_grouped_expression(value) && !grouping_error) {
+    grouping_error = {ErrorCode::kGroupingError,
+                      fmt::format("column \"{}\" must appear in the GROUP BY clause or be used in "
+                                  "an aggregate function",
+                                  column.name),
+                      "", position};
+  }
+  return value;
+}
+
+bool Scope::match_grouped_expression(TypedSql& value) const {
+  const auto match = std::ranges::find(grouped_expressions, value.sql, &GroupedExpression::sql);
+  if (match == grouped_expressions.end()) return false;
+  value = {match->grouped_sql, value.type};
+  return true;
+}
+
+NamedQuery* Scope::find_named_query(std::string_view name) {
+  const auto query = std::ranges::find(named_queries, name, &NamedQuery::name);
+  if (query != named_queries.end()) return &*query;
+  return parent != nullptr ? parent->find_named_query(name) : nullptr;
+}
+
+}  // namespace fenceline::dialect

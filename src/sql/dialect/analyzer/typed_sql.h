@@ -1,0 +1,94 @@
+#pragma once
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "schema/data_type.h"
+#include "schema/value.h"
+#include "sql/dialect/statement_error.h"
+
+namespace fenceline::dialect {
+
+inline constexpr DataType kBooleanType{TypeId::kBoolean};
+inline constexpr DataType kIntegerType{TypeId::kInteger};
+inline constexpr DataType kBigintType{TypeId::kBigint};
+inline constexpr DataType kDoubleType{TypeId::kDouble};
+inline constexpr DataType kNumericType{TypeId::kNumeric};
+inline constexpr DataType kTextType{TypeId::kText};
+
+struct ScaledDecimal;
+
+/// A translated expression. A numeric with a precision is a DuckDB DECIMAL, and is called a decimal
+/// here; every value of it shows the same scale in PostgreSQL. Any other numeric is text.
+struct TypedSql {
+  /// A DuckDB expression of type `to_duckdb_type(type)` that needs no parentheses as an operand.
+  std::string sql;
+  /// kUnknown for NULL, a string literal or a parameter whose type is not yet inferred.
+  DataType type;
+  std::uint32_t position = 0;
+  /// Whether the expression has the same value for every row. Only selects among equivalent plans.
+  bool is_constant = false;
+  /// The text of a string or number literal.
+  std::optional<std::string> literal;
+  /// For a parameter of type kUnknown, where its inferred type is recorded.
+  DataType* parameter_type = nullptr;
+  /// A faster form of an unconstrained numeric, if it has one.
+  std::shared_ptr<const ScaledDecimal> scaled_decimal;
+};
+
+/// A numeric whose scale varies by row up to that of a decimal, such as `coalesce(amount, 0)`.
+struct ScaledDecimal {
+  TypedSql decimal;
+  /// An INTEGER expression.
+  std::string scale_sql;
+};
+
+/// Throws kStatementTooComplex if generated SQL of `length` bytes is too long.
+void check_sql_length(std::size_t length);
+
+template <typename... Arguments>
+TypedSql make_sql(const DataType& type, fmt::format_string<Arguments...> format,
+                  Arguments&&... arguments) {
+  TypedSql result{fmt::format(format, std::forward<Arguments>(arguments)...), type};
+  check_sql_length(result.sql.size());
+  return result;
+}
+
+/// Replaces {0}, {1}, ... in `sql_template`.
+TypedSql expand_template(const DataType& type, std::string_view sql_template,
+                         std::span<const TypedSql> arguments);
+
+std::vector<std::string> get_sql_list(std::span<const TypedSql> values);
+std::string quote_string(std::string_view text);
+std::string get_duckdb_type_name(const DataType& type);
+/// Uses DuckDB's cast, which must agree with PostgreSQL's for these types.
+TypedSql make_duckdb_cast(std::string_view sql, const DataType& type);
+TypedSql make_constant(const DataType& type, const Value& value);
+/// Gives the number literal `text` the first of integer, bigint and numeric that holds it.
+TypedSql make_number_constant(std::string_view text);
+/// Makes a decimal if the value fits one.
+TypedSql make_numeric_constant(std::string_view text);
+/// Returns a BIGINT expression that throws `error` if `value` is less than `minimum`.
+std::string make_minimum_check(const TypedSql& value, int minimum, const Error& error);
+
+/// Removes the precision, scale and length.
+DataType get_base_type(const DataType& type);
+DataType get_element_type(DataType type);
+DataType get_array_type(DataType type);
+DataType make_decimal_type(int precision, int scale);
+
+inline bool has_id(const DataType& type, TypeId id) { return type.id == id && !type.is_array; }
+inline bool is_unknown(const DataType& type) { return has_id(type, TypeId::kUnknown); }
+inline bool is_decimal(const DataType& type) { return type.precision != 0 && !type.is_array; }
+bool is_integer(const DataType& type);
+bool is_string(const DataType& type);
+
+}  // namespace fenceline::dialect

@@ -1,0 +1,201 @@
+#include <algorithm>
+#include <array>
+
+#include "sql/dialect/analyzer/comparison.h"
+#include "sql/dialect/analyzer/decimal_arithmetic.h"
+#include "sql/dialect/analyzer/translation.h"
+
+namespace fenceline::dialect {
+namespace {
+
+using enum TypeId;
+
+struct WindowFunction {
+  std::string_view name;
+  std::size_t min_argument_count;
+  std::size_t max_argument_count;
+  /// kUnknown for the type of the first argument.
+  TypeId result_type;
+};
+
+constexpr auto kWindowFunctions = std::to_array<WindowFunction>({
+    {"row_number", 0, 0, kBigint},
+    {"rank", 0, 0, kBigint},
+    {"dense_rank", 0, 0, kBigint},
+    {"percent_rank", 0, 0, kDouble},
+    {"cume_dist", 0, 0, kDouble},
+    {"ntile", 1, 1, kInteger},
+    {"lag", 1, 3, kUnknown},
+    {"lead", 1, 3, kUnknown},
+    {"first_value", 1, 1, kUnknown},
+    {"last_value", 1, 1, kUnknown},
+    {"nth_value", 2, 2, kUnknown},
+});
+
+/// Adds the clauses of the window that `window` refers to, which is one of `definitions`.
+Window resolve_window(Window window, std::span<const Window> definitions) {
+  if (window.base_name.empty()) return window;
+  const auto definition = std::ranges::find(definitions, window.base_name, &Window::name);
+  if (definition == definitions.end()) {
+    throw_error(ErrorCode::kUndefinedObject, "window \"{}\" does not exist", window.base_name);
+  }
+  Window base = resolve_window(*definition, {definitions.begin(), definition});
+  if (!window.partition_by.empty() || (!window.order_by.empty() && !base.order_by.empty()) ||
+      (base.frame && (window.frame || !window.order_by.empty()))) {
+    throw_error(ErrorCode::kWindowingError, "cannot override a clause of window \"{}\"",
+                window.base_name);
+  }
+  if (!window.order_by.empty()) base.order_by = std::move(window.order_by);
+  if (window.frame) base.frame = std::move(window.frame);
+  return base;
+}
+
+bool has_offset(const FrameBound& bound) {
+  return bound.kind == FrameBoundKind::kPreceding || bound.kind == FrameBoundKind::kFollowing;
+}
+
+/// Converts the sort key of a RANGE frame to a type on which DuckDB's offsets cannot overflow.
+TypedSql prepare_range_key(const TypedSql& key) {
+  const TypedSql& value = get_fastest_form(key);
+  if (is_integer(value.type)) return {fmt::format("CAST({} AS HUGEINT)", value.sql), value.type};
+  if (is_decimal(value.type))
+    return cast_decimal(value, make_decimal_type(kMaxNumericPrecision, value.type.scale));
+  if (has_id(value.type, kReal) || has_id(value.type, kDouble)) return coerce(value, kDoubleType);
+  if (has_id(value.type, kDate) || has_id(value.type, kTimestamp))
+    return coerce(value, {kTimestamp});
+  if (has_id(value.type, kTimestampTz))
+    return {fmt::format("pg_to_utc_time({})", value.sql), value.type};
+  throw_unsupported(fmt::format("RANGE with an offset on type {}", key.type));
+}
+
+std::string translate_offset(const Expression& expression, const std::optional<TypedSql>& range_key,
+                             Scope& scope) {
+  TypedSql offset = translate_in_clause(expression, scope, Clause::kLimit);
+  const Error negative{ErrorCode::kInvalidWindowFrameOffset, "frame offset must not be negative"};
+  if (is_null_literal(offset))
+    throw_error(ErrorCode::kNullValueNotAllowed, "frame offset must not be null");
+  if (!range_key)
+    return make_minimum_check(coerce_argument(offset, kBigintType, "ROWS"), 0, negative);
+  const DataType& key_type = range_key->type;
+  const bool is_time = key_type.id == kTimestamp || key_type.id == kTimestampTz;
+  const DataType type = is_time                ? DataType{kInterval}
+                        : is_integer(key_type) ? kBigintType
+                                               : key_type;
+  if (is_decimal(type)) offset = coerce_to_numeric(std::move(offset));
+  if (!can_cast(offset.type, type, CastContext::kImplicit) ||
+      (is_decimal(type) && (!is_decimal(offset.type) || offset.type.scale > type.scale))) {
+    throw_unsupported(fmt::format("a RANGE offset of type {} on type {}", offset.type, key_type),
+                      expression.position);
+  }
+  offset = coerce(std::move(offset), type);
+  if (is_time)
+    return fmt::format("pg_check_frame_offset({}, {})", offset.sql, key_type.id == kTimestampTz);
+  return is_integer(type) ? make_minimum_check(offset, 0, negative) : offset.sql;
+}
+
+std::string translate_order_and_frame(const Window& window, Scope& scope) {
+  if (!window.frame) return translate_sort_items(window.order_by, scope);
+  const WindowFrame& frame = *window.frame;
+  std::optional<TypedSql> range_key;
+  if (frame.unit == "range" && (has_offset(frame.start) || has_offset(frame.end))) {
+    if (window.order_by.size() != 1) {
+      throw_error(ErrorCode::kWindowingError,
+                  "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
+    }
+    range_key = prepare_range_key(translate_expression(window.order_by[0].expression, scope));
+  } else if (frame.unit == "groups" && window.order_by.empty()) {
+    throw_error(ErrorCode::kWindowingError, "GROUPS mode requires an ORDER BY clause");
+  }
+  const auto format_bound = [&](const FrameBound& bound) {
+    if (bound.kind == FrameBoundKind::kCurrentRow) return std::string("CURRENT ROW");
+    return fmt::format(
+        "{} {}", has_offset(bound) ? translate_offset(bound.offset, range_key, scope) : "UNBOUNDED",
+        bound.kind < FrameBoundKind::kCurrentRow ? "PRECEDING" : "FOLLOWING");
+  };
+  const std::string order =
+      range_key ? " ORDER BY " + format_sort_item(range_key->sql, window.order_by[0])
+                : translate_sort_items(window.order_by, scope);
+  return fmt::format("{} {} BETWEEN {} AND {} EXCLUDE {}", order, frame.unit,
+                     format_bound(frame.start), format_bound(frame.end), frame.exclusion);
+}
+
+}  // namespace
+
+bool is_window_function(std::string_view function_name) {
+  return std::ranges::contains(kWindowFunctions, function_name, &WindowFunction::name);
+}
+
+TypedSql translate_window_function(const Expression& call, Scope& scope) {
+  const WindowFunction& function =
+      *std::ranges::find(kWindowFunctions, call.text, &WindowFunction::name);
+  if (call.clauses &&
+      (call.clauses->is_distinct || call.clauses->filter || !call.clauses->order_by.empty())) {
+    throw_unsupported(fmt::format("DISTINCT, FILTER or ORDER BY with {}", call.text),
+                      call.position);
+  }
+  if (!call.clauses || !call.clauses->window) {
+    throw_error_at(call.position, ErrorCode::kWrongObjectType,
+                   "window function {} requires an OVER clause", call.text);
+  }
+  const std::string over = translate_over_clause(call, scope);
+  const ClauseGuard guard(scope, Clause::kWindow);
+  std::vector<TypedSql> arguments = translate_expressions(call.arguments, scope);
+  const std::size_t count_index = function.name == "ntile" ? 0 : 1;
+  if (arguments.size() < function.min_argument_count ||
+      arguments.size() > function.max_argument_count ||
+      (count_index < arguments.size() &&
+       !can_cast(arguments[count_index].type, kIntegerType, CastContext::kImplicit))) {
+    throw_undefined_function(call.text, get_types(arguments));
+  }
+  if (count_index < arguments.size())
+    arguments[count_index] = coerce(arguments[count_index], kIntegerType);
+  if (function.name == "nth_value") {
+    arguments[1].sql = make_minimum_check(arguments[1], 1,
+                                          {ErrorCode::kInvalidArgumentForNthValue,
+                                           "argument of nth_value must be greater than zero"});
+  }
+  if (arguments.size() == 3) {
+    std::array values{arguments[0], arguments[2]};
+    unify_types(values, call.text);
+    std::tie(arguments[0], arguments[2]) = std::tuple_cat(values);
+  }
+  if (!arguments.empty()) arguments[0] = resolve_unknown(std::move(arguments[0]));
+  const std::string sql =
+      fmt::format("{}({}){}", call.text, fmt::join(get_sql_list(arguments), ", "), over);
+  return make_duckdb_cast(
+      sql, function.result_type == kUnknown ? arguments[0].type : DataType{function.result_type});
+}
+
+std::string translate_over_clause(const Expression& call, Scope& scope) {
+  if (scope.clause != Clause::kSelectList) {
+    throw_error_at(
+        call.position,
+        scope.clause == Clause::kAggregate ? ErrorCode::kGroupingError : ErrorCode::kWindowingError,
+        "window functions are not allowed in {}", scope.clause);
+  }
+  ++scope.state.variable_count;
+  const ClauseGuard guard(scope, Clause::kWindow);
+  const Window window = resolve_window(*call.clauses->window, scope.windows);
+  std::string partition;
+  for (const Expression& expression : window.partition_by) {
+    partition += (partition.empty() ? "PARTITION BY " : ", ") +
+                 make_sort_key(translate_expression(expression, scope));
+  }
+  return fmt::format(" OVER ({}{})", partition, translate_order_and_frame(window, scope));
+}
+
+std::string format_sort_item(std::string_view key_sql, const SortItem& item) {
+  return fmt::format("{} {} NULLS {}", key_sql, item.is_descending ? "DESC" : "ASC",
+                     item.has_nulls_first ? "FIRST" : "LAST");
+}
+
+std::string translate_sort_items(std::span<const SortItem> items, Scope& scope) {
+  std::string sql;
+  for (const SortItem& item : items) {
+    sql += sql.empty() ? " ORDER BY " : ", ";
+    sql += format_sort_item(make_sort_key(translate_expression(item.expression, scope)), item);
+  }
+  return sql;
+}
+
+}  // namespace fenceline::dialect

@@ -1,0 +1,94 @@
+#include <duckdb/common/value_operations/value_operations.hpp>
+#include <duckdb/execution/expression_executor.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/expression/bound_operator_expression.hpp>
+
+#include "sql/dialect/functions/function_registry.h"
+
+namespace fenceline::dialect {
+namespace {
+
+using duckdb::LogicalType;
+
+duckdb::Value find_element(const duckdb::Value& value, const duckdb::Value& array) {
+  if (array.IsNull()) return duckdb::Value(LogicalType::BOOLEAN);
+  duckdb::Value result = duckdb::Value::BOOLEAN(false);
+  for (const duckdb::Value& element : duckdb::ListValue::GetChildren(array)) {
+    if (value.IsNull() || element.IsNull()) {
+      result = duckdb::Value(LogicalType::BOOLEAN);
+    } else if (duckdb::ValueOperations::Equals(value, element)) {
+      return duckdb::Value::BOOLEAN(true);
+    }
+  }
+  return result;
+}
+
+void execute_any(duckdb::DataChunk& input, duckdb::ExpressionState&, duckdb::Vector& output) {
+  for (std::size_t row = 0; row < input.size(); ++row) {
+    output.SetValue(row, find_element(input.GetValue(0, row), input.GetValue(1, row)));
+  }
+}
+
+/// Turns a constant array into an IN list, which DuckDB hashes and pushes down to the scan.
+duckdb::unique_ptr<duckdb::Expression> expand_constant_array(
+    duckdb::FunctionBindExpressionInput& input) {
+  duckdb::Value array;
+  if (!input.children[1]->IsFoldable() ||
+      !duckdb::ExpressionExecutor::TryEvaluateScalar(input.context, *input.children[1], array) ||
+      array.IsNull() || duckdb::ListValue::GetChildren(array).empty()) {
+    return nullptr;
+  }
+  auto in_list = duckdb::make_uniq<duckdb::BoundOperatorExpression>(
+      duckdb::ExpressionType::COMPARE_IN, LogicalType::BOOLEAN);
+  in_list->children.push_back(std::move(input.children[0]));
+  for (const duckdb::Value& element : duckdb::ListValue::GetChildren(array)) {
+    in_list->children.push_back(duckdb::make_uniq<duckdb::BoundConstantExpression>(element));
+  }
+  return in_list;
+}
+
+}  // namespace
+
+void add_array_functions(FunctionRegistry& registry) {
+  // `value = ANY(array)`, where the elements have the type of the value.
+  duckdb::ScalarFunction any("pg_any", {LogicalType::ANY, LogicalType::ANY}, LogicalType::BOOLEAN,
+                             execute_any);
+  any.bind_expression = expand_constant_array;
+  registry.add_internal_scalar(std::move(any));
+
+  const std::string length = "CASE WHEN {1} = 1 THEN CAST(nullif(len({0}), 0) AS INTEGER) END";
+  registry.add_sql("array_length(any[], int4) int4", length);
+  registry.add_sql("array_upper(any[], int4) int4", length);
+  registry.add_sql("array_lower(any[], int4) int4",
+                   "CASE WHEN {1} = 1 AND len({0}) > 0 THEN 1 END");
+  registry.add_sql("cardinality(any[]) int4", "CAST(len({0}) AS INTEGER)");
+  registry.add_sql("unnest(any[]) any[]", "{0}");
+  registry.add_sql("generate_subscripts(any[], int4) int4[]",
+                   "CAST(range(1, CASE WHEN {1} = 1 THEN len({0}) + 1 END) AS INTEGER[])");
+  for (const std::string_view name : {"||", "array_cat"}) {
+    registry.add_sql(fmt::format("{}(any[], any[]) any[]", name),
+                     "CASE WHEN {0} IS NULL THEN {1} ELSE list_concat({0}, {1}) END");
+  }
+  for (const std::string_view name : {"||", "array_append"}) {
+    registry.add_sql(fmt::format("{}(any[], any) any[]", name), "list_concat({0}, [{1}])");
+  }
+  for (const std::string_view name : {"||", "array_prepend"}) {
+    registry.add_sql(fmt::format("{}(any, any[]) any[]", name), "list_concat([{0}], {1})");
+  }
+  // Equal numerics or intervals can differ in their representation, so these are not polymorphic.
+  for (const std::string_view type : {"int2", "int4", "int8", "oid", "text", "date", "uuid"}) {
+    registry.add_sql(fmt::format("array_position({0}[], {0}) int4", type),
+                     "list_position({0}, {1})");
+    registry.add_sql(fmt::format("array_remove({0}[], {0}) {0}[]", type),
+                     "list_filter({0}, lambda element: element IS DISTINCT FROM {1})");
+    registry.add_sql(fmt::format("&&({0}[], {0}[]) bool", type), "list_has_any({0}, {1})");
+    registry.add_sql(fmt::format("@>({0}[], {0}[]) bool", type),
+                     "(list_has_all({0}, {1}) = (list_position({1}, NULL) IS NULL) AND "
+                     "list_has_all({0}, {1}))");
+    registry.add_sql(fmt::format("<@({0}[], {0}[]) bool", type),
+                     "(list_has_all({1}, {0}) = (list_position({0}, NULL) IS NULL) AND "
+                     "list_has_all({1}, {0}))");
+  }
+}
+
+}  // namespace fenceline::dialect

@@ -1,0 +1,174 @@
+// Casts, constructors, time zone conversions and the clock.
+
+#include <cmath>
+
+#include "sql/dialect/functions/function_registry.h"
+#include "sql/dialect/rounding.h"
+#include "sql/dialect/statement_error.h"
+
+namespace fenceline::dialect {
+namespace {
+
+using Field = std::int32_t;
+
+Timestamp to_session_time(Settings settings, TimestampTz timestamp) {
+  return to_local(timestamp, settings.format_options.time_zone);
+}
+
+TimestampTz from_session_time(Settings settings, Timestamp timestamp) {
+  return to_utc(timestamp, settings.format_options.time_zone);
+}
+
+Timestamp get_local_now(Settings settings) {
+  return to_session_time(settings, {settings.transaction_time});
+}
+
+std::optional<Time> get_time_of_day(Timestamp timestamp) {
+  if (!timestamp.is_finite()) return std::nullopt;
+  return Time{CivilTime(timestamp).time_of_day};
+}
+
+Int128 convert_seconds(double seconds) {
+  if (!(std::abs(seconds) < 1e14)) {
+    throw_error(ErrorCode::kDatetimeFieldOverflow, "{} seconds are out of range", seconds);
+  }
+  return static_cast<Int128>(std::rint(seconds * kMicrosecondsPerSecond));
+}
+
+Time make_time(Field hour, Field minute, double seconds) {
+  const Int128 fraction = convert_seconds(seconds);
+  const Int128 time = hour * kMicrosecondsPerHour + minute * kMicrosecondsPerMinute + fraction;
+  if (hour < 0 || minute < 0 || minute >= 60 || fraction < 0 || fraction > kMicrosecondsPerMinute ||
+      time > kMicrosecondsPerDay) {
+    throw_error(ErrorCode::kDatetimeFieldOverflow, "time field value out of range: {}:{:02}:{:02}",
+                hour, minute, seconds);
+  }
+  return {static_cast<std::int64_t>(time)};
+}
+
+Timestamp make_timestamp_from_fields(Field year, Field month, Field day, Field hour, Field minute,
+                                     double seconds) {
+  return make_timestamp(Int128{make_date_from_fields(year, month, day).days} * kMicrosecondsPerDay +
+                        make_time(hour, minute, seconds).microseconds);
+}
+
+TimestampTz convert_epoch_seconds(double seconds) {
+  if (std::isinf(seconds)) return {seconds < 0 ? -kInfiniteTimestamp : kInfiniteTimestamp};
+  // PostgreSQL rounds after moving the origin to the year 2000.
+  constexpr std::int64_t kOrigin = 946'684'800;
+  return {make_timestamp(convert_seconds(seconds - kOrigin) + kOrigin * kMicrosecondsPerSecond)
+              .microseconds};
+}
+
+absl::TimeZone make_fixed_zone(Interval offset) {
+  if (offset.months != 0 || offset.days != 0) {
+    throw_error(ErrorCode::kInvalidParameterValue,
+                "interval time zone must not include months or days");
+  }
+  if (std::abs(offset.microseconds) > kMicrosecondsPerDay) {
+    throw_unsupported("a time zone offset of more than 24 hours");
+  }
+  return absl::FixedTimeZone(static_cast<int>(offset.microseconds / kMicrosecondsPerSecond));
+}
+
+/// Rounds away from the year 2000, as PostgreSQL does.
+template <typename T>
+T round_fraction(T value, std::int32_t digit_count) {
+  constexpr bool kIsTime = std::is_same_v<T, Time>;
+  constexpr Int128 kOrigin = kIsTime ? 0 : Int128{946'684'800} * kMicrosecondsPerSecond;
+  if (std::abs(value.microseconds) == kInfiniteTimestamp) return value;
+  Int128 unit = 1;
+  for (int digit = std::max(digit_count, 0); digit < 6; ++digit) unit *= 10;
+  const Int128 count =
+      divide_rounding(value.microseconds - kOrigin, unit, RoundingMode::kHalfAwayFromZero);
+  return {make_timestamp(count * unit + kOrigin).microseconds};
+}
+
+void add_casts(FunctionRegistry& registry) {
+  registry.add("cast", to_date);
+  registry.add("cast", to_timestamp);
+  registry.add("cast", to_session_time);
+  registry.add("cast", from_session_time);
+  registry.add("cast", get_time_of_day);
+  registry.add("cast", [](Settings settings, Date date) {
+    return from_session_time(settings, to_timestamp(date));
+  });
+  registry.add("cast", [](Settings settings, TimestampTz timestamp) {
+    return to_date(to_session_time(settings, timestamp));
+  });
+  registry.add("cast", [](Settings settings, TimestampTz timestamp) {
+    return get_time_of_day(to_session_time(settings, timestamp));
+  });
+  registry.add("cast", [](Time time) { return Interval{0, 0, time.microseconds}; });
+  registry.add("cast", [](Interval interval) { return *get_time_of_day({interval.microseconds}); });
+  registry.add_internal("pg_to_utc_time",
+                        [](TimestampTz value) { return Timestamp{value.microseconds}; });
+  registry.add_internal("pg_round_fraction", round_fraction<Time>);
+  registry.add_internal("pg_round_fraction", round_fraction<Timestamp>);
+  registry.add_internal("pg_round_fraction", round_fraction<TimestampTz>);
+}
+
+void add_constructors(FunctionRegistry& registry) {
+  registry.add("make_date", make_date_from_fields);
+  registry.add("make_time", make_time);
+  registry.add("make_timestamp", make_timestamp_from_fields);
+  registry.add("make_timestamptz", [](Settings settings, Field year, Field month, Field day,
+                                      Field hour, Field minute, double seconds) {
+    return from_session_time(settings,
+                             make_timestamp_from_fields(year, month, day, hour, minute, seconds));
+  });
+  registry.add("make_timestamptz", [](Field year, Field month, Field day, Field hour, Field minute,
+                                      double seconds, absl::TimeZone time_zone) {
+    return to_utc(make_timestamp_from_fields(year, month, day, hour, minute, seconds), time_zone);
+  });
+  registry.add("make_interval", [](Field years, Field months, Field weeks, Field days, Field hours,
+                                   Field minutes, double seconds) {
+    return make_interval(years * kMonthsPerYear + months, Int128{weeks} * 7 + days,
+                         Int128{hours} * kMicrosecondsPerHour + minutes * kMicrosecondsPerMinute +
+                             convert_seconds(seconds));
+  });
+  registry.add("to_timestamp", convert_epoch_seconds);
+}
+
+void add_clock_functions(FunctionRegistry& registry) {
+  for (const std::string_view name : {"now", "current_timestamp", "transaction_timestamp"}) {
+    registry.add(name, [](Settings settings) { return TimestampTz{settings.transaction_time}; });
+  }
+  registry.add("current_timestamp", [](Settings settings, std::int32_t digit_count) {
+    return round_fraction(TimestampTz{settings.transaction_time}, digit_count);
+  });
+  registry.add("statement_timestamp",
+               [](Settings settings) { return TimestampTz{settings.statement_time}; });
+  registry.add("clock_timestamp", [] { return TimestampTz{absl::ToUnixMicros(absl::Now())}; });
+  registry.scalar_functions.back().stability = duckdb::FunctionStability::VOLATILE;
+  registry.add("localtimestamp", get_local_now);
+  registry.add("localtime",
+               [](Settings settings) { return get_time_of_day(get_local_now(settings)); });
+  registry.add("current_date", [](Settings settings) { return to_date(get_local_now(settings)); });
+}
+
+}  // namespace
+
+void add_datetime_conversions(FunctionRegistry& registry) {
+  add_casts(registry);
+  add_constructors(registry);
+  add_clock_functions(registry);
+  registry.add("timezone", to_session_time);
+  registry.add("timezone", from_session_time);
+  registry.add("timezone",
+               [](absl::TimeZone zone, Timestamp value) { return to_utc(value, zone); });
+  registry.add("timezone",
+               [](absl::TimeZone zone, TimestampTz value) { return to_local(value, zone); });
+  registry.add("timezone", [](Interval offset, Timestamp value) {
+    return to_utc(value, make_fixed_zone(offset));
+  });
+  registry.add("timezone", [](Interval offset, TimestampTz value) {
+    return to_local(value, make_fixed_zone(offset));
+  });
+  registry.add("isfinite", [](Date date) { return date.is_finite(); });
+  registry.add("isfinite", [](Timestamp timestamp) { return timestamp.is_finite(); });
+  registry.add("isfinite", [](TimestampTz timestamp) { return timestamp.is_finite(); });
+  registry.add("isfinite", [](Interval) { return true; });
+}
+
+}  // namespace fenceline::dialect

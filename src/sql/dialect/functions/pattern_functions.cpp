@@ -1,0 +1,251 @@
+// LIKE, SIMILAR TO and regular expressions.
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+#include <re2/re2.h>
+
+#include <memory>
+
+#include "sql/dialect/functions/function_registry.h"
+#include "sql/dialect/statement_error.h"
+#include "sql/dialect/utf8.h"
+
+namespace fenceline::dialect {
+namespace {
+
+using Text = std::string_view;
+
+/// Rewrites PostgreSQL's syntax into RE2's. Sets `is_greedy` as the first quantifier is.
+std::string translate_regex(Text pattern, bool& is_greedy) {
+  std::string output;
+  std::optional<bool> first_is_greedy;
+  while (!pattern.empty()) {
+    for (const Text prefix : {"(?=", "(?!", "(?<", "(?P", "[[.", "[[=", "[[:<", "[[:>", "***"}) {
+      if (pattern.starts_with(prefix))
+        throw_unsupported(fmt::format("the regex syntax {}", prefix));
+    }
+    const Text character = take_character(pattern);
+    if (character != "\\") {
+      const bool is_quantifier = Text("*+?}").contains(character) && !output.ends_with('(');
+      if (is_quantifier && !first_is_greedy) first_is_greedy = !pattern.starts_with('?');
+      output += character;
+      continue;
+    }
+    const Text escaped = take_character(pattern);
+    if (escaped == "y" || escaped == "Y" || escaped == "Z") {
+      output += escaped == "y" ? "\\b" : escaped == "Y" ? "\\B" : "\\z";
+    } else if (!escaped.empty() && absl::ascii_isalnum(escaped[0]) &&
+               !Text("dDsSwWAafnrtv").contains(escaped)) {
+      throw_unsupported(fmt::format("the regex escape \\{}", escaped));
+    } else {
+      output.append("\\").append(escaped);
+    }
+  }
+  is_greedy = first_is_greedy.value_or(true);
+  return output;
+}
+
+/// The result is valid until the next call on this thread.
+const RE2& compile_regex(Text pattern, Text flags, bool allows_global = false) {
+  thread_local std::pair<std::string, bool> cached_key;
+  thread_local std::unique_ptr<RE2> cached_regex;
+  bool is_case_sensitive = true;
+  for (const char flag : flags) {
+    if (flag == 'i' || flag == 'c') {
+      is_case_sensitive = flag == 'c';
+    } else if (Text("bemnpqstwx").contains(flag)) {
+      throw_unsupported(fmt::format("the regex option \"{}\"", flag));
+    } else if (flag != 'g' || !allows_global) {
+      throw_error(ErrorCode::kInvalidParameterValue, "invalid regular expression options \"{}\"",
+                  flags);
+    }
+  }
+  if (!cached_regex || cached_key.first != pattern || cached_key.second != is_case_sensitive) {
+    bool is_greedy = true;
+    const std::string translated = translate_regex(pattern, is_greedy);
+    RE2::Options options(RE2::Quiet);
+    options.set_dot_nl(true);
+    options.set_longest_match(is_greedy);
+    options.set_case_sensitive(is_case_sensitive);
+    cached_regex = std::make_unique<RE2>(translated, options);
+    cached_key = {std::string(pattern), is_case_sensitive};
+  }
+  if (!cached_regex->ok()) {
+    throw_error(ErrorCode::kInvalidRegularExpression, "invalid regular expression: {}",
+                cached_regex->error());
+  }
+  return *cached_regex;
+}
+
+/// The whole match, then each group. A group that took no part has no data.
+using Match = std::vector<Text>;
+
+/// Calls `visit` with each match until it returns false.
+void for_each_match(Text text, const RE2& regex, auto visit) {
+  Match match(1 + regex.NumberOfCapturingGroups());
+  for (std::size_t offset = 0;
+       offset <= text.size() && regex.Match(text, offset, text.size(), RE2::UNANCHORED,
+                                            match.data(), static_cast<int>(match.size()));) {
+    if (!visit(match)) return;
+    offset = match[0].end() - text.begin();
+    if (match[0].empty())
+      offset += std::max<std::size_t>(get_prefix(text.substr(offset), 1).size(), 1);
+  }
+}
+
+/// Returns the groups of the first match, or the whole match if there is no group.
+std::optional<Array<Text>> find_groups(Text text, Text pattern, Text flags) {
+  std::optional<Array<Text>> groups;
+  for_each_match(text, compile_regex(pattern, flags), [&](const Match& match) {
+    groups.emplace();
+    for (const Text group : std::span(match).subspan(match.size() > 1 ? 1 : 0)) {
+      groups->push_back(group.data() == nullptr ? std::nullopt : std::optional(group));
+    }
+    return false;
+  });
+  return groups;
+}
+
+void append_replacement(std::string& output, Text replacement, const Match& match) {
+  while (!replacement.empty()) {
+    const char next = replacement.size() > 1 && replacement[0] == '\\' ? replacement[1] : '\0';
+    if (next == '&' || (next >= '1' && next <= '9')) {
+      const std::size_t group = next == '&' ? 0 : next - '0';
+      if (group < match.size()) check_result_length(output.append(match[group]).size());
+      replacement.remove_prefix(2);
+    } else {
+      output += replacement[0];
+      replacement.remove_prefix(next == '\\' ? 2 : 1);
+    }
+  }
+  check_result_length(output.size());
+}
+
+std::string replace_matches(Text text, Text pattern, Text replacement, Text flags) {
+  std::string output;
+  const char* position = text.begin();
+  for_each_match(text, compile_regex(pattern, flags, true), [&](const Match& match) {
+    output.append(std::exchange(position, match[0].end()), match[0].begin());
+    append_replacement(output, replacement, match);
+    return flags.contains('g');
+  });
+  return output.append(position, text.end());
+}
+
+Array<Text> split_at_matches(Text text, Text pattern, Text flags) {
+  Array<Text> parts;
+  const char* position = text.begin();
+  for_each_match(text, compile_regex(pattern, flags), [&](const Match& match) {
+    if (match[0].end() > position && match[0].begin() < text.end()) {
+      parts.emplace_back(Text(std::exchange(position, match[0].end()), match[0].begin()));
+    }
+    return true;
+  });
+  parts.emplace_back(Text(position, text.end()));
+  return parts;
+}
+
+bool has_match(Text text, Text pattern, Text flags) {
+  return RE2::PartialMatch(text, compile_regex(pattern, flags));
+}
+
+void check_escape(Text escape) {
+  if (count_characters(escape) > 1) {
+    throw_error(ErrorCode::kInvalidEscapeSequence, "escape string must be empty or one character");
+  }
+}
+
+/// Rewrites a LIKE pattern so that its escape character is the backslash.
+std::string normalize_like_escape(Text pattern, Text escape) {
+  check_escape(escape);
+  if (escape == "\\") return std::string(pattern);
+  std::string output;
+  for (bool is_escaped = false; !pattern.empty();) {
+    const Text character = take_character(pattern);
+    const bool is_escape = character == escape && !is_escaped;
+    output += is_escape ? "\\" : character == "\\" && !is_escaped ? "\\\\" : character;
+    is_escaped = is_escape;
+  }
+  return output;
+}
+
+std::string convert_similar_pattern(Text pattern, Text escape) {
+  check_escape(escape);
+  std::string output = "^(?:";
+  for (bool is_in_class = false; !pattern.empty();) {
+    const Text character = take_character(pattern);
+    if (character == escape) {
+      if (pattern.starts_with('"')) throw_unsupported("a quotation marker in a SIMILAR TO pattern");
+      if (!pattern.empty()) output.append("\\").append(take_character(pattern));
+    } else if (is_in_class || character == "[") {
+      is_in_class = character != "]";
+      output += character == "\\" ? "\\\\" : character;
+    } else {
+      if (Text("\\.^$").contains(character)) output += '\\';
+      output += character == "%"   ? ".*"
+                : character == "_" ? "."
+                : character == "(" ? "(?:"
+                                   : character;
+    }
+  }
+  return output + ")$";
+}
+
+void add_like_operators(FunctionRegistry& registry) {
+  registry.add_internal("pg_fold_case", [](Text text) { return absl::AsciiStrToLower(text); });
+  for (const auto& [prefix, negation] : {std::pair("", ""), std::pair("!", "NOT ")}) {
+    registry.add_sql(fmt::format("{}~~(text, text) bool", prefix),
+                     fmt::format("({}like_escape({{0}}, {{1}}, '\\'))", negation));
+    registry.add_sql(
+        fmt::format("{}~~*(text, text) bool", prefix),
+        fmt::format("({}like_escape(pg_fold_case({{0}}), pg_fold_case({{1}}), '\\'))", negation));
+  }
+  registry.add("like_escape", normalize_like_escape);
+  registry.add("similar_to_escape", convert_similar_pattern);
+  registry.add("similar_to_escape",
+               [](Text pattern) { return convert_similar_pattern(pattern, "\\"); });
+}
+
+}  // namespace
+
+void add_pattern_functions(FunctionRegistry& registry) {
+  add_like_operators(registry);
+  for (const Text name : {"~", "regexp_like"}) {
+    registry.add(name, [](Text text, Text pattern) { return has_match(text, pattern, ""); });
+  }
+  registry.add("~*", [](Text text, Text pattern) { return has_match(text, pattern, "i"); });
+  registry.add("!~", [](Text text, Text pattern) { return !has_match(text, pattern, ""); });
+  registry.add("!~*", [](Text text, Text pattern) { return !has_match(text, pattern, "i"); });
+  registry.add("regexp_like", has_match);
+  registry.add("regexp_match", find_groups);
+  registry.add("regexp_match",
+               [](Text text, Text pattern) { return find_groups(text, pattern, ""); });
+  registry.add("substring", [](Text text, Text pattern) {
+    return find_groups(text, pattern, "").and_then([](const Array<Text>& groups) {
+      return groups[0];
+    });
+  });
+  registry.add("regexp_substr", [](Text text, Text pattern) {
+    std::optional<Text> first;
+    for_each_match(text, compile_regex(pattern, ""), [&](const Match& match) {
+      first = match[0];
+      return false;
+    });
+    return first;
+  });
+  registry.add("regexp_count", [](Text text, Text pattern) {
+    std::int32_t count = 0;
+    for_each_match(text, compile_regex(pattern, ""), [&](const Match&) { return ++count > 0; });
+    return count;
+  });
+  registry.add("regexp_replace", replace_matches);
+  registry.add("regexp_replace", [](Text text, Text pattern, Text replacement) {
+    return replace_matches(text, pattern, replacement, "");
+  });
+  for (const Text name : {"regexp_split_to_array", "regexp_split_to_table"}) {
+    registry.add(name, split_at_matches);
+    registry.add(name, [](Text text, Text pattern) { return split_at_matches(text, pattern, ""); });
+  }
+}
+
+}  // namespace fenceline::dialect

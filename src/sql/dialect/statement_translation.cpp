@@ -1,0 +1,67 @@
+#include "sql/dialect/statement_translation.h"
+
+#include <duckdb/common/error_data.hpp>
+
+#include "sql/dialect/analyzer/translation.h"
+#include "sql/dialect/parser/grammar.h"
+
+namespace fenceline {
+namespace {
+
+using namespace dialect;
+
+/// Turns what `translate` throws into an error whose position counts the characters of `sql`.
+auto catch_errors(std::string_view sql, auto translate) -> Result<decltype(translate())> {
+  try {
+    return translate();
+  } catch (const duckdb::Exception& exception) {
+    Error error = translate_exception(duckdb::ErrorData(exception));
+    if (error.position != 0) error.position = get_position(sql, sql.substr(error.position - 1));
+    return std::unexpected(std::move(error));
+  }
+}
+
+}  // namespace
+
+Result<TranslatedStatement> translate_statement(std::string_view sql,
+                                                const TranslationContext& context) {
+  return catch_errors(sql, [&] {
+    TokenStream tokens(sql);
+    const Statement statement = parse_statement(tokens);
+    StatementState state{context, {context.parameter_types.begin(), context.parameter_types.end()}};
+    Scope scope{state};
+    const bool is_select = statement.kind == RelationUse::kSelect;
+    TranslatedQuery query = is_select ? translate_query(statement.query, scope)
+                                      : translate_row_change(statement, scope);
+    if (is_select && query.columns.empty()) throw_unsupported("a result without columns");
+    check_sql_length(query.sql.size());
+
+    TranslatedStatement result{statement.kind, statement.explain_mode, std::move(query.sql)};
+    for (const DataType& type : state.parameter_types) {
+      result.parameter_types.push_back(type);
+      if (!is_unknown(type)) continue;
+      throw_error(ErrorCode::kIndeterminateDatatype,
+                  "could not determine data type of parameter ${}", result.parameter_types.size());
+    }
+    for (ScopeColumn& column : query.columns)
+      result.result_columns.push_back({std::move(column.name), column.value.type});
+    return result;
+  });
+}
+
+Result<std::string> translate_constant(std::string_view expression, const DataType& type,
+                                       const TranslationContext& context) {
+  return catch_errors(expression, [&] {
+    TokenStream tokens(expression);
+    const Expression syntax = parse_expression(tokens);
+    if (tokens.peek().kind != TokenKind::kEnd) tokens.throw_syntax_error();
+    StatementState state{context};
+    Scope scope{state};
+    const TypedSql value = translate_expression(syntax, scope);
+    if (!value.is_constant || !state.is_immutable)
+      throw_unsupported("an expression that is not constant in this position");
+    return "SELECT " + coerce_argument(value, type, "this clause").sql;
+  });
+}
+
+}  // namespace fenceline
