@@ -20,13 +20,16 @@ Status apply_change(LogState& state, const TableChange& change) {
 }
 
 Result<Commit> apply_commit(LogState& state, const proto::LogRecord& record) {
+  if (state.pending_intents.erase(record.transaction_sequence()) == 0) {
+    return make_error(ErrorCode::kCorruptData, "log slot={} commits sequence={} without an intent",
+                      state.next_slot, record.transaction_sequence());
+  }
   state.lsn = state.lsn.get_next();
   Commit commit{state.lsn};
   for (const proto::TableChange& message : record.changes()) {
     ASSIGN_OR_RETURN(commit.changes.emplace_back(), decode_change(message));
     RETURN_IF_ERROR(apply_change(state, commit.changes.back()));
   }
-  state.pending_intents.erase(record.transaction_sequence());
   state.epochs[state.get_epoch()].committed_sequences.insert(record.transaction_sequence());
   if (record.garbage_size() > 0) {
     proto::GarbageBatch& batch = state.garbage.emplace_back();
@@ -36,11 +39,10 @@ Result<Commit> apply_commit(LogState& state, const proto::LogRecord& record) {
   return commit;
 }
 
-void apply_abort(LogState& state, std::uint64_t sequence) {
-  state.pending_intents.erase(sequence);
+void apply_abandon(LogState& state, std::uint64_t sequence) {
   proto::GarbageBatch& batch = state.garbage.emplace_back();
-  batch.set_aborted_epoch(state.get_epoch().value);
-  batch.set_aborted_sequence(sequence);
+  batch.set_abandoned_epoch(state.get_epoch().value);
+  batch.set_abandoned_sequence(sequence);
 }
 
 }  // namespace
@@ -65,7 +67,10 @@ Result<std::vector<Commit>> LogState::apply_slot(const proto::LogSlot& slot,
         break;
       }
       case proto::LogRecord::ABORT:
-        apply_abort(*this, record.transaction_sequence());
+        pending_intents.erase(record.transaction_sequence());
+        break;
+      case proto::LogRecord::ABANDON:
+        apply_abandon(*this, record.transaction_sequence());
         break;
       case proto::LogRecord::TAKEOVER:
         pending_intents.clear();

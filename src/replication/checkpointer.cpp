@@ -6,6 +6,12 @@
 #include "common/checksum.h"
 
 namespace fenceline {
+namespace {
+
+/// Limits snapshots to 1 MB/s, so that a large log state is written less often.
+constexpr Duration kDelayPerSnapshotByte = std::chrono::microseconds(1);
+
+}  // namespace
 
 Checkpointer::Checkpointer(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log)
     : effects_(queue), options_(options), log_(log), epoch_(log.get_state().get_epoch()) {
@@ -14,17 +20,24 @@ Checkpointer::Checkpointer(EffectQueue& queue, const ProtocolOptions& options, c
 
 void Checkpointer::wait_for_next_round() {
   effects_.start_timer(options_.lease_period / 2, [this] {
-    if (!has_claimed_checkpoint() ||
-        log_.get_state().next_slot >= checkpoint_slot_ + options_.checkpoint_interval) {
-      return write_snapshot();
-    }
-    if (effects_.get_time() > truncation_end_) return wait_for_next_round();
-    truncate_log();
+    // A snapshot past a successor's checkpoint would be neither used nor deleted.
+    if (log_.get_state().get_epoch() != epoch_) return;
+    if (is_checkpoint_due()) return write_snapshot();
+    const bool is_sweep_due =
+        has_claimed_checkpoint() && truncation_schedule_.start_if_due(effects_.get_time());
+    is_sweep_due ? truncate_log() : wait_for_next_round();
   });
+}
+
+bool Checkpointer::is_checkpoint_due() const {
+  return effects_.get_time() >= earliest_snapshot_time_ &&
+         (!has_claimed_checkpoint() ||
+          log_.get_state().next_slot >= checkpoint_slot_ + options_.checkpoint_interval);
 }
 
 void Checkpointer::write_snapshot() {
   const SharedBytes bytes = encode_log_object(encode_log_state(log_.get_state()));
+  earliest_snapshot_time_ = effects_.get_time() + kDelayPerSnapshotByte * std::ssize(bytes);
   proto::CheckpointPointer pointer;
   pointer.set_epoch(epoch_.value);
   pointer.set_next_slot(log_.get_state().next_slot);
@@ -47,7 +60,7 @@ void Checkpointer::advance_pointer(const proto::CheckpointPointer& pointer) {
     effects_.request_effect(write, [=, this](const EffectResult& result) {
       if (!result) return wait_for_next_round();
       checkpoint_slot_ = pointer.next_slot();
-      truncation_end_ = effects_.get_time() + 2 * options_.listing_delay;
+      truncation_schedule_ = {effects_.get_time(), options_.listing_delay};
       truncate_log();
     });
   });
@@ -69,18 +82,15 @@ bool Checkpointer::is_superseded(std::string_view key) const {
 
 void Checkpointer::delete_superseded_objects(std::string_view prefix,
                                              std::function<void()> continuation) {
-  const auto finish = [=, this](const EffectResult& result) {
-    if (!result) truncation_end_ = effects_.get_time() + options_.listing_delay;
-    continuation();
-  };
   effects_.request_effect(ListEffect{std::string(prefix)}, [=, this](const EffectResult& listing) {
     DeleteEffect deletion;
     if (listing) {
       std::ranges::copy_if(listing->keys, std::back_inserter(deletion.keys),
                            std::bind_front(&Checkpointer::is_superseded, this));
     }
-    if (deletion.keys.empty()) return finish(listing);
-    effects_.request_effect(std::move(deletion), finish);
+    if (deletion.keys.empty()) return continuation();
+    // The next sweep repeats a failed deletion.
+    effects_.request_effect(std::move(deletion), [=](const EffectResult&) { continuation(); });
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "log/log_reader.h"
 #include "replication/protocol_options.h"
+#include "replication/sweep_schedule.h"
 
 namespace fenceline {
 
@@ -16,6 +17,7 @@ class Checkpointer {
 
  private:
   void wait_for_next_round();
+  bool is_checkpoint_due() const;
   void write_snapshot();
   void advance_pointer(const proto::CheckpointPointer& pointer);
   void truncate_log();
@@ -27,8 +29,8 @@ class Checkpointer {
   const LogReader& log_;
   Epoch epoch_;
   SlotIndex checkpoint_slot_ = 0;
-  /// Listings can omit recent objects, so truncation is repeated until this time.
-  TimePoint truncation_end_;
+  TimePoint earliest_snapshot_time_;
+  SweepSchedule truncation_schedule_;
 };
 
 }  // namespace fenceline

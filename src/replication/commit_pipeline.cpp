@@ -57,21 +57,27 @@ CommitPipeline::CommitPipeline(EffectQueue& queue, const ProtocolOptions& option
 
 CommitPipeline::~CommitPipeline() { fail_transactions(false); }
 
+bool CommitPipeline::is_superseded() const {
+  return is_fenced_ || lease_.get_epoch() != epoch_ || log_.get_state().get_epoch() != epoch_;
+}
+
 void CommitPipeline::open_transaction(std::uint64_t sequence) {
-  open_sequences_.emplace(sequence, true);
+  open_transactions_.try_emplace(sequence);
   next_sequence_ = sequence + 1;
 }
 
-void CommitPipeline::abandon_transaction(std::uint64_t sequence, bool has_objects) {
-  const auto open = open_sequences_.find(sequence);
-  if (open == open_sequences_.end() || !std::exchange(open->second, false)) return;
-  if (!has_objects) return void(open_sequences_.erase(open));
+void CommitPipeline::close_transaction(std::uint64_t sequence, bool has_objects) {
+  const auto open = open_transactions_.find(sequence);
+  if (open == open_transactions_.end()) return;
+  open->second.is_closed = true;
+  if (open->second.is_proposed) return;
+  if (!has_objects) return void(open_transactions_.erase(open));
   abandoned_sequences_.push_back(sequence);
   write_next_slot();
 }
 
 void CommitPipeline::propose_commit(CommitProposal proposal) {
-  open_sequences_.at(proposal.sequence) = false;
+  open_transactions_.at(proposal.sequence).is_proposed = true;
   pending_.push_back({std::move(proposal), effects_.get_time() + options_.commit_timeout});
   write_next_slot();
 }
@@ -108,14 +114,12 @@ void CommitPipeline::poll() {
 }
 
 void CommitPipeline::write_next_slot() {
-  if (is_writing_ || is_fenced_ || log_.get_state().get_epoch() != epoch_ ||
-      effects_.get_time() >= lease_.get_expiry()) {
-    return;
-  }
+  if (is_writing_ || effects_.get_time() >= get_expiry()) return;
   proto::LogSlot slot = log_.get_state().start_slot(epoch_, options_.writer_id);
   add_transaction_records(slot);
   for (const std::uint64_t sequence : std::exchange(abandoned_sequences_, {})) {
-    add_abort_record(slot, sequence);
+    add_record(slot, proto::LogRecord::ABANDON, {sequence});
+    open_transactions_.erase(sequence);
   }
   if (collected_count_ > 0) {
     proto::LogRecord& record = *slot.add_records();
@@ -123,8 +127,8 @@ void CommitPipeline::write_next_slot() {
     record.set_collected_count(std::exchange(collected_count_, 0));
   }
   if (slot.records_size() == 0) return;
-  slot.set_lowest_open_sequence(open_sequences_.empty() ? next_sequence_
-                                                        : open_sequences_.begin()->first);
+  slot.set_lowest_open_sequence(open_transactions_.empty() ? next_sequence_
+                                                           : open_transactions_.begin()->first);
   is_writing_ = true;
   const SharedBytes bytes = encode_log_object(slot);
   write_slot(effects_, slot, bytes, std::bind_front(&CommitPipeline::handle_outcome, this, bytes));
@@ -154,14 +158,17 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
       continue;
     }
     pending.phase = Phase::kDecisionSent;
-    if (has_failed || !std::ranges::all_of(proposal.changes, has_current_base)) {
-      add_abort_record(slot, proposal.sequence);
-      decide(proposal, make_abort_error(has_failed ? pending.upload_status->error().message
-                                                   : "a change that it was based on failed"));
+    if (has_failed) {
+      add_abort_record(slot, proposal, pending.upload_status->error().message);
+      continue;
+    }
+    if (proposal.sequence < lowest_isolated_sequence_ ||
+        !std::ranges::all_of(proposal.changes, has_current_base)) {
+      add_abort_record(slot, proposal, "a concurrent change failed or timed out");
       continue;
     }
     add_commit_record(slot, proposal);
-    open_sequences_.erase(proposal.sequence);
+    open_transactions_.erase(proposal.sequence);
     pending.lsn = lsn = lsn.get_next();
     for (const TableChange& change : proposal.changes) {
       versions[change.id] =
@@ -170,9 +177,13 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
   }
 }
 
-void CommitPipeline::add_abort_record(proto::LogSlot& slot, std::uint64_t sequence) {
-  add_record(slot, proto::LogRecord::ABORT, {sequence});
-  open_sequences_.erase(sequence);
+void CommitPipeline::add_abort_record(proto::LogSlot& slot, CommitProposal& proposal,
+                                      std::string_view cause) {
+  add_record(slot, proto::LogRecord::ABORT, {proposal.sequence});
+  OpenTransaction& transaction = open_transactions_.at(proposal.sequence);
+  transaction.is_proposed = false;
+  if (transaction.is_closed) abandoned_sequences_.push_back(proposal.sequence);
+  decide(proposal, make_abort_error(cause));
 }
 
 void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcome) {
@@ -189,7 +200,9 @@ void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcom
   }
   publish_(bytes, objects);
   for (Pending& pending : pending_) {
-    if (pending.lsn) decide(pending.proposal, *pending.lsn);
+    if (!pending.lsn) continue;
+    if (!pending.proposal.on_decision) lowest_isolated_sequence_ = next_sequence_;
+    decide(pending.proposal, *pending.lsn);
   }
   pending_.remove_if([](const Pending& pending) { return pending.phase == Phase::kDecisionSent; });
   if (on_collection_durable_ && collected_count_ == 0)

@@ -38,15 +38,18 @@ class CommitPipeline {
   ~CommitPipeline();
 
   Epoch get_epoch() const { return epoch_; }
-  bool is_fenced() const { return is_fenced_; }
+  /// Whether the log or the lease shows that this term has ended.
+  bool is_superseded() const;
+  /// The term may append and answer as the primary before this time.
+  TimePoint get_expiry() const { return is_superseded() ? TimePoint() : lease_.get_expiry(); }
   bool is_writing() const { return is_writing_; }
   bool is_idle() const { return pending_.empty() && !is_writing_; }
 
   /// Each call is for a higher sequence than the one before.
   void open_transaction(std::uint64_t sequence);
-  /// Ends a transaction without a commit. Its objects become garbage. Ignored after
-  /// `propose_commit`.
-  void abandon_transaction(std::uint64_t sequence, bool has_objects);
+  /// Reports that a transaction uploads and proposes nothing more. Unless it commits, its objects
+  /// become garbage.
+  void close_transaction(std::uint64_t sequence, bool has_objects);
   /// Appends INTENT.
   void propose_commit(CommitProposal proposal);
   /// Lets the proposal proceed to COMMIT, or to ABORT if `status` is an error.
@@ -67,10 +70,16 @@ class CommitPipeline {
     std::optional<Lsn> lsn;
   };
 
+  struct OpenTransaction {
+    /// Whether it has a proposal without a COMMIT or an ABORT.
+    bool is_proposed = false;
+    bool is_closed = false;
+  };
+
   void poll();
   void write_next_slot();
   void add_transaction_records(proto::LogSlot& slot);
-  void add_abort_record(proto::LogSlot& slot, std::uint64_t sequence);
+  void add_abort_record(proto::LogSlot& slot, CommitProposal& proposal, std::string_view cause);
   void handle_outcome(const SharedBytes& bytes, SlotOutcome outcome);
   void fail_transactions(bool is_slot_rejected);
 
@@ -83,8 +92,12 @@ class CommitPipeline {
   bool is_fenced_ = false;
   bool is_writing_ = false;
   std::uint64_t next_sequence_ = 0;
-  /// The transactions without a COMMIT or an ABORT, and whether each is still unproposed.
-  std::map<std::uint64_t, bool> open_sequences_;
+  /// A client that gets an unknown outcome releases its locks, although its commit may still
+  /// appear. Whatever was begun before that commit is settled may have missed it, and must not
+  /// commit.
+  std::uint64_t lowest_isolated_sequence_ = 0;
+  /// The transactions without a COMMIT or an ABANDON, by sequence.
+  std::map<std::uint64_t, OpenTransaction> open_transactions_;
   std::vector<std::uint64_t> abandoned_sequences_;
   /// In the order of proposal.
   std::list<Pending> pending_;

@@ -20,7 +20,7 @@ GarbageCollector::GarbageCollector(EffectQueue& queue, const ProtocolOptions& op
       pipeline_(pipeline) {
   const Duration delay = options.retention + options.listing_delay;
   for (const auto& [epoch, state] : log.get_state().epochs) {
-    if (epoch < pipeline.get_epoch()) epoch_sweeps_[epoch] = {effects_.get_time() + delay, delay};
+    if (epoch < pipeline.get_epoch()) epoch_sweeps_[epoch] = {effects_.get_time(), delay};
   }
   wait_for_next_round();
 }
@@ -31,16 +31,19 @@ void GarbageCollector::wait_for_next_round() {
 }
 
 bool GarbageCollector::is_collectable(const proto::GarbageBatch& batch, Duration age) const {
-  if (batch.aborted_epoch() != 0)
-    return age >= std::max(options_.retention, options_.listing_delay);
+  // An upload that timed out has the retention period to land, and must then appear in listings.
+  if (batch.abandoned_epoch() != 0) return age >= options_.retention + options_.listing_delay;
   const bool is_pinned = oldest_pinned_lsn_.value < batch.lsn();
   return age >= options_.retention + (is_pinned ? options_.max_retention_extension : Duration());
 }
 
 void GarbageCollector::start_round() {
   const LogState& state = log_.get_state();
-  if (!checkpointer_.has_claimed_checkpoint()) return wait_for_next_round();
   const TimePoint now = effects_.get_time();
+  // A successor collects too, after which `batch_times_` no longer matches the log state.
+  if (!checkpointer_.has_claimed_checkpoint() || now >= pipeline_.get_expiry()) {
+    return wait_for_next_round();
+  }
   batch_times_.resize(state.garbage.size(), now);
   std::size_t batch_count = 0;
   while (batch_count < std::min(state.garbage.size(), kMaxBatchesPerRound) &&
@@ -57,10 +60,10 @@ void GarbageCollector::add_batch_steps(std::size_t batch_count) {
   DeleteEffect deletion;
   for (std::size_t index = 0; index < batch_count; ++index) {
     const proto::GarbageBatch& batch = log_.get_state().garbage[index];
-    if (batch.aborted_epoch() != 0) {
-      const TransactionId aborted{Epoch{batch.aborted_epoch()}, batch.aborted_sequence()};
+    if (batch.abandoned_epoch() != 0) {
+      const TransactionId abandoned{Epoch{batch.abandoned_epoch()}, batch.abandoned_sequence()};
       steps_.push_back(
-          make_sweep_step({format_key_prefix(aborted)}, [](const ObjectId&) { return true; }));
+          make_sweep_step({format_key_prefix(abandoned)}, [](const ObjectId&) { return true; }));
     }
     for (const proto::Garbage& garbage : batch.objects()) {
       const Result<ObjectReference> object = decode_reference(garbage.object());
@@ -75,13 +78,11 @@ void GarbageCollector::add_batch_steps(std::size_t batch_count) {
   if (!deletion.keys.empty()) steps_.push_back(make_effect_step(std::move(deletion)));
 }
 
-/// A fenced primary can upload at any later time, so each earlier epoch is swept again at growing
-/// intervals. Only the keys from its lowest open transaction on are listed.
+/// Deletes the uploads of earlier epochs that were never committed, late ones included.
+/// Only the keys from its lowest open transaction on are listed.
 void GarbageCollector::add_epoch_steps() {
   for (auto& [epoch, sweep] : epoch_sweeps_) {
-    if (effects_.get_time() < sweep.next_time) continue;
-    sweep.next_time = effects_.get_time() + sweep.interval;
-    sweep.interval = std::min<Duration>(sweep.interval * 3 / 2, std::chrono::days(1));
+    if (!sweep.start_if_due(effects_.get_time())) continue;
     const EpochState& state = log_.get_state().epochs.at(epoch);
     const TransactionId lowest_open{epoch, state.lowest_open_sequence};
     steps_.push_back(make_sweep_step(

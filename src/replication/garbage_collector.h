@@ -23,11 +23,6 @@ class GarbageCollector {
   /// A step of a round. It calls its argument with whether it succeeded.
   using Step = std::function<void(std::function<void(bool)>)>;
 
-  struct EpochSweep {
-    TimePoint next_time;
-    Duration interval;
-  };
-
   void wait_for_next_round();
   void start_round();
   bool is_collectable(const proto::GarbageBatch& batch, Duration age) const;
@@ -45,7 +40,7 @@ class GarbageCollector {
   Lsn oldest_pinned_lsn_;
   /// When this primary first saw each garbage batch of the log state.
   std::deque<TimePoint> batch_times_;
-  std::map<Epoch, EpochSweep> epoch_sweeps_;
+  std::map<Epoch, SweepSchedule> epoch_sweeps_;
 
   std::deque<Step> steps_;
   std::size_t running_step_count_ = 0;

@@ -13,8 +13,8 @@ constexpr Duration kRetryDelay = 20ms;
 
 }  // namespace
 
-LeaseKeeper::LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options)
-    : effects_(queue), options_(options) {
+LeaseKeeper::LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log)
+    : effects_(queue), options_(options), log_(log) {
   own_lease_.set_holder_id(options.writer_id);
   own_lease_.set_primary_address(options.peer_address);
   own_lease_.set_period_ms(static_cast<std::uint64_t>(options.lease_period / 1ms));
@@ -30,6 +30,7 @@ void LeaseKeeper::release_lease() {
   if (state_ == State::kHolding) state_ = State::kReleasing;
   expiry_ = {};
   earliest_acquisition_ = effects_.get_time() + options_.lease_period;
+  if (std::exchange(is_write_scheduled_, false)) write_lease();
 }
 
 void LeaseKeeper::read_lease() {
@@ -49,7 +50,7 @@ void LeaseKeeper::handle_lease(const EffectResult& result) {
   // A write whose reply was lost may have made or kept this server the holder.
   if (lease->holder_id() == options_.writer_id && !lease->is_released()) {
     if (state_ == State::kWatching) state_ = State::kHolding;
-    return effects_.start_timer(kRetryDelay, [this] { write_lease(); });
+    return schedule_write(kRetryDelay);
   }
   state_ = State::kWatching;
   expiry_ = {};
@@ -61,7 +62,9 @@ void LeaseKeeper::handle_lease(const EffectResult& result) {
 }
 
 void LeaseKeeper::acquire_lease(Epoch previous_epoch) {
-  own_lease_.set_epoch(previous_epoch.get_next().value);
+  // The log is ahead of the lease only if the lease was deleted.
+  own_lease_.set_epoch(std::max(previous_epoch, log_.get_state().get_epoch()).get_next().value);
+  acquisition_time_ = effects_.get_time();
   write_lease();
 }
 
@@ -85,8 +88,14 @@ void LeaseKeeper::write_lease() {
     // The margin covers clocks that run at slightly different rates.
     expiry_ = send_time + options_.lease_period * 9 / 10;
     const TimePoint renewal_time = send_time + options_.lease_period / kRenewalsPerPeriod;
-    effects_.start_timer(std::max(renewal_time - effects_.get_time(), Duration::zero()),
-                         [this] { write_lease(); });
+    schedule_write(std::max(renewal_time - effects_.get_time(), Duration::zero()));
+  });
+}
+
+void LeaseKeeper::schedule_write(Duration delay) {
+  is_write_scheduled_ = true;
+  effects_.start_timer(delay, [this] {
+    if (std::exchange(is_write_scheduled_, false)) write_lease();
   });
 }
 

@@ -3,8 +3,7 @@
 #include <functional>
 #include <optional>
 
-#include "log/effects.h"
-#include "log/log_format.h"
+#include "log/log_reader.h"
 #include "replication/protocol_options.h"
 
 namespace fenceline {
@@ -14,12 +13,13 @@ namespace fenceline {
 /// Deterministic; performs no I/O.
 class LeaseKeeper {
  public:
-  LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options);
+  LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log);
 
   /// The epoch that this server acquired, unless it has seen a successor or has given it up.
   std::optional<Epoch> get_epoch() const;
   /// No other server acquires the lease before this time.
   TimePoint get_expiry() const { return expiry_; }
+  TimePoint get_acquisition_time() const { return acquisition_time_; }
 
   /// Lets another candidate acquire the lease at once. This server waits one period first.
   void release_lease();
@@ -32,16 +32,20 @@ class LeaseKeeper {
   void read_lease();
   void handle_lease(const EffectResult& result);
   void write_lease();
+  void schedule_write(Duration delay);
   void acquire_lease(Epoch previous_epoch);
 
   Effects effects_;
   const ProtocolOptions& options_;
+  const LogReader& log_;
   State state_ = State::kWatching;
+  bool is_write_scheduled_ = false;
   /// The lease that this server wrote or tried to write last.
   proto::Lease own_lease_;
   /// The entity tag last seen, which is empty for an absent lease, and when it was first seen.
   std::optional<EntityTag> entity_tag_;
   TimePoint entity_tag_time_;
+  TimePoint acquisition_time_;
   TimePoint expiry_;
   TimePoint earliest_acquisition_;
 };

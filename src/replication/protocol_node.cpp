@@ -9,8 +9,15 @@ using namespace std::chrono_literals;
 
 /// A poll takes three requests, so servers without a stream send at most 150 requests/s in all.
 constexpr Duration kPollIntervalPerServer = 20ms;
+/// Each slot that a poll finds postpones the next read of the log, which adds at most 500
+/// requests/s.
+constexpr Duration kSlotReadIntervalPerServer = 2ms;
 constexpr Duration kMinPollInterval = 100ms;
 constexpr Duration kHeartbeatTimeout = 500ms;
+constexpr Duration kTakeoverTimeout = 5s;
+/// A server that has never had a heartbeat does not know the size of its cluster. It assumes one
+/// more server with each poll, up to this number.
+constexpr std::size_t kMaxAssumedServerCount = 100;
 
 }  // namespace
 
@@ -26,22 +33,20 @@ ProtocolNode::ProtocolNode(EffectQueue& queue, ProtocolOptions options, Incarnat
       options_(std::move(options)),
       observer_(observer),
       log_(queue, incarnation, observer) {
-  if (options_.is_candidate) lease_.emplace(queue, options_);
+  if (options_.is_candidate) lease_.emplace(queue, options_, log_);
   poll_store();
 }
 
 TimePoint ProtocolNode::get_primary_expiry() const {
-  return term_ && !is_stepping_down_ ? lease_->get_expiry() : TimePoint();
+  return term_ && !is_stepping_down_ ? term_->pipeline.get_expiry() : TimePoint();
 }
 
 void ProtocolNode::finish_event() {
   if (!lease_) return;
   if (term_) {
     const CommitPipeline& pipeline = term_->pipeline;
-    const bool is_superseded = lease_->get_epoch() != pipeline.get_epoch() ||
-                               log_.get_state().get_epoch() != pipeline.get_epoch();
     // A slot in flight is left to reach its outcome, so that its clients get a definite answer.
-    if ((is_superseded && !pipeline.is_writing()) || pipeline.is_fenced() ||
+    if ((pipeline.is_superseded() && !pipeline.is_writing()) ||
         (is_stepping_down_ && pipeline.is_idle())) {
       if (lease_->get_epoch() == pipeline.get_epoch()) lease_->release_lease();
       term_.reset();
@@ -54,7 +59,13 @@ void ProtocolNode::finish_event() {
 void ProtocolNode::take_over(Epoch epoch) {
   is_taking_over_ = true;
   log_.read_to_end([=, this](const Status& status) {
-    if (!status) return effects_.start_timer(kMinPollInterval, [this] { is_taking_over_ = false; });
+    if (!status) {
+      // A candidate that reaches the lease but not the log must not keep the others out.
+      if (effects_.get_time() >= lease_->get_acquisition_time() + kTakeoverTimeout) {
+        lease_->release_lease();
+      }
+      return effects_.start_timer(kMinPollInterval, [this] { is_taking_over_ = false; });
+    }
     if (lease_->get_epoch() != epoch || log_.get_state().get_epoch() >= epoch) {
       if (lease_->get_epoch() == epoch) lease_->release_lease();
       is_taking_over_ = false;
@@ -90,10 +101,12 @@ void ProtocolNode::poll_store() {
                                                                   static_cast<int>(server_count_)),
                          [this] { poll_store(); });
   };
-  const bool has_stream = effects_.get_time() < heartbeat_time_ + kHeartbeatTimeout;
+  const bool has_stream =
+      heartbeat_time_ && effects_.get_time() < *heartbeat_time_ + kHeartbeatTimeout;
   if (is_caught_up_ && (has_stream || effects_.get_time() < get_primary_expiry())) {
     return wait_for_next_poll();
   }
+  if (!heartbeat_time_) server_count_ = std::min(server_count_ + 1, kMaxAssumedServerCount);
   effects_.read_object(kLeaseKey, [this](const EffectResult& result) {
     if (!result) return;
     const Result<proto::Lease> lease = decode_log_object<proto::Lease>(result->bytes);
@@ -101,7 +114,13 @@ void ProtocolNode::poll_store() {
       observer_.follow_primary(lease->primary_address());
     }
   });
-  log_.read_to_end([=, this](const Status& status) {
+  if (is_caught_up_ && effects_.get_time() < earliest_log_read_) return wait_for_next_poll();
+  log_.read_to_end([=, this, first_slot = log_.get_state().next_slot](const Status& status) {
+    // A checkpoint stands in for any further slots.
+    const SlotIndex slot_count =
+        std::min(log_.get_state().next_slot - first_slot, options_.checkpoint_interval);
+    earliest_log_read_ = effects_.get_time() +
+                         kSlotReadIntervalPerServer * static_cast<int>(slot_count * server_count_);
     read_status_ = status;
     is_caught_up_ |= status.has_value();
     wait_for_next_poll();

@@ -74,8 +74,9 @@ class ProtocolNode {
   Status read_status_;
   bool is_taking_over_ = false;
   bool is_stepping_down_ = false;
-  TimePoint heartbeat_time_;
+  std::optional<TimePoint> heartbeat_time_;
   std::size_t server_count_ = 0;
+  TimePoint earliest_log_read_;
 };
 
 }  // namespace fenceline

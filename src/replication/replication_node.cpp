@@ -249,7 +249,7 @@ Result<std::shared_ptr<TransactionTicket>> ReplicationNode::begin_transaction() 
                          [sequence = ticket->id.sequence,
                           has_objects = ticket->has_objects.load()](auto* pipeline) {
                            if (pipeline != nullptr)
-                             pipeline->abandon_transaction(sequence, has_objects);
+                             pipeline->close_transaction(sequence, has_objects);
                          });
       });
 }
