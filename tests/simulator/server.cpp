@@ -1,0 +1,262 @@
+#include "simulator/server.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace fenceline::simulator {
+namespace {
+
+constexpr IncarnationId kIncarnation{7};
+constexpr Duration kTickInterval = 200ms;
+constexpr double kMaxClockDrift = 0.04;
+
+void apply_changes(std::span<const TableChange> changes, CatalogSnapshot& snapshot) {
+  for (const TableChange& change : changes) {
+    snapshot.entries.erase(change.id);
+    if (change.new_entry) snapshot.entries.emplace(change.id, *change.new_entry);
+  }
+}
+
+EffectQueue& set_time(EffectQueue& queue, TimePoint now) {
+  queue.set_time(now);
+  return queue;
+}
+
+}  // namespace
+
+Server::Process::Process(Server& server, const ProtocolOptions& options, TimePoint start_time)
+    : node(set_time(queue, start_time), options, kIncarnation, server) {}
+
+Server::Server(Environment& environment, Store& store, const ServerBehavior& behavior,
+               const std::vector<std::unique_ptr<Server>>& servers)
+    : environment_(environment),
+      store_(store),
+      behavior_(behavior),
+      servers_(servers),
+      index_(servers.size()),
+      is_candidate_(index_ < environment.scenario.candidate_count),
+      name_(fmt::format("{}-{}", is_candidate_ ? "candidate" : "replica", index_)),
+      clock_rate_(1 + kMaxClockDrift * (2 * environment.scheduler.draw_fraction() - 1)) {
+  environment.scheduler.schedule_action(environment.scheduler.draw_duration(100ms),
+                                        [this] { start_process(); });
+}
+
+TimePoint Server::get_local_time() const {
+  return clock_origin_ + Scheduler::scale_duration(get_true_time(), clock_rate_);
+}
+
+void Server::start_process() {
+  environment_.trace_event("{} starts", name_);
+  ++generation_;
+  pause_end_ = {};
+  clock_origin_ = TimePoint(environment_.scheduler.draw_duration(1h));
+  ProtocolOptions options = environment_.scenario.protocol;
+  options.peer_address = std::to_string(index_);
+  options.writer_id = generation_ * servers_.size() + index_;
+  options.is_candidate = is_candidate_;
+  process_ = std::make_unique<Process>(*this, options, get_local_time());
+  apply_event([this] { run_tick(); });
+}
+
+void Server::post_event(Duration delay, Event event) {
+  environment_.scheduler.schedule_action(
+      delay, [this, generation = generation_, event = std::move(event)] mutable {
+        if (!process_ || generation != generation_) return;
+        if (get_true_time() >= pause_end_) return apply_event(std::move(event));
+        // After a pause, the events that are due run in any order.
+        post_event(pause_end_ - get_true_time() + environment_.scheduler.draw_duration(5ms),
+                   std::move(event));
+      });
+}
+
+void Server::apply_event(Event event) {
+  process_->queue.set_time(get_local_time());
+  event();
+  process_->node.finish_event();
+  check_promises();
+  for (auto& [id, effect] : process_->queue.take_effects()) perform_effect(id, std::move(effect));
+  if (std::exchange(is_step_, false)) inject_step_faults();
+}
+
+void Server::perform_effect(EffectId id, Effect effect) {
+  behavior_.intercept_effect(effect, get_node().get_log().get_state());
+  const auto complete = [this, id](const EffectResult& result) {
+    process_->queue.complete_effect(id, result);
+  };
+  if (const auto* timer = std::get_if<TimerEffect>(&effect)) {
+    return post_event(Scheduler::scale_duration(timer->delay, 1 / clock_rate_),
+                      [complete] { complete({}); });
+  }
+  if (std::holds_alternative<WriteEffect>(effect) && get_key(effect).starts_with(kSlotPrefix) &&
+      environment_.scheduler.draw_chance(environment_.faults.slot_pause_rate)) {
+    pause_process();
+    return post_event({}, [=, this] { send_request(effect, complete); });
+  }
+  send_request(std::move(effect), complete);
+}
+
+void Server::send_request(Effect effect,
+                          std::move_only_function<void(const EffectResult&)> continuation) {
+  environment_.checker.expect(is_candidate_ || std::holds_alternative<ReadEffect>(effect),
+                              Promise::kReadOnlyReplicas, "{} does more than read", name_);
+  is_step_ = true;
+  const bool is_isolated =
+      get_true_time() < store_isolation_end ||
+      (get_true_time() < slot_isolation_end && get_key(effect).starts_with(kSlotPrefix));
+  auto reply = [this, generation = generation_, continuation = std::move(continuation)](
+                   Duration delay, EffectResult result) mutable {
+    if (generation != generation_) return;
+    post_event(delay,
+               [this, continuation = std::move(continuation), result = std::move(result)] mutable {
+                 is_step_ = true;
+                 continuation(result);
+               });
+  };
+  store_.send_request(name_, std::move(effect), !is_isolated, std::move(reply));
+}
+
+void Server::inject_step_faults() {
+  Scheduler& scheduler = environment_.scheduler;
+  Faults& faults = environment_.faults;
+  const bool is_crash_step =
+      get_node().get_term() != nullptr && faults.crash_step && (*faults.crash_step)-- == 0;
+  if (is_crash_step || scheduler.draw_chance(faults.crash_rate)) {
+    environment_.trace_event("{} crashes", name_);
+    environment_.count_event("crashes");
+    stop_process();
+    if (scheduler.draw_chance(0.3)) cache.clear();
+    return scheduler.schedule_action(environment_.draw_fault_duration(),
+                                     [this] { start_process(); });
+  }
+  if (scheduler.draw_chance(faults.pause_rate + (is_candidate_ ? 0 : faults.replica_pause_rate)))
+    pause_process();
+  if (scheduler.draw_chance(faults.clock_jump_rate)) {
+    environment_.count_event("clock_jumps");
+    clock_origin_ += environment_.draw_fault_duration();
+  }
+}
+
+void Server::pause_process() {
+  if (get_true_time() < pause_end_) return;
+  const Duration duration = environment_.draw_fault_duration();
+  environment_.trace_event("{} pauses for {} ms", name_, duration / 1ms);
+  environment_.count_event("pauses");
+  pause_end_ = get_true_time() + duration;
+  // The monotonic clock of a suspended machine stops.
+  if (!environment_.scenario.has_accurate_clocks()) {
+    clock_origin_ -= Scheduler::scale_duration(duration, clock_rate_);
+  }
+}
+
+bool Server::is_primary() const { return get_local_time() < process_->node.get_primary_expiry(); }
+
+CommitPipeline* Server::find_pipeline(Epoch epoch) {
+  ProtocolNode::Term* term = get_node().get_term();
+  return term != nullptr && term->pipeline.get_epoch() == epoch ? &term->pipeline : nullptr;
+}
+
+void Server::check_promises() {
+  if (!get_node().is_caught_up()) return;
+  Checker& checker = environment_.checker;
+  const Lsn lsn = get_snapshot()->lsn;
+  checker.expect(lsn >= served_lsn_, Promise::kFreshness, "{} moves from lsn={} back to lsn={}",
+                 name_, served_lsn_, lsn);
+  served_lsn_ = lsn;
+  if (is_primary() && environment_.scenario.has_accurate_clocks()) {
+    checker.expect(lsn >= checker.get_acknowledged_lsn(), Promise::kFreshness,
+                   "{} acts as the primary at lsn={}, but lsn={} is acknowledged", name_, lsn,
+                   checker.get_acknowledged_lsn());
+  }
+}
+
+void Server::handle_slot(const LogState& state, std::span<const Commit> commits) {
+  CatalogSnapshot snapshot{get_snapshot()->lsn, get_snapshot()->entries};
+  for (const Commit& commit : commits) {
+    snapshot.lsn = commit.lsn;
+    apply_changes(commit.changes, snapshot);
+  }
+  install_snapshot(state, std::move(snapshot));
+}
+
+void Server::handle_reset(const LogState& state) {
+  environment_.count_event("checkpoint_loads");
+  install_snapshot(state, {state.lsn, state.tables});
+}
+
+void Server::install_snapshot(const LogState& state, CatalogSnapshot snapshot) {
+  apply_changes(behavior_.get_early_changes(state), snapshot);
+  for (const TableEntry& entry : snapshot.entries | std::views::values) {
+    snapshot.versions[entry.name.name] = environment_.objects.get_object(entry.version);
+  }
+  environment_.checker.check_replay(state.next_slot, state.last_checksum, snapshot.lsn,
+                                    snapshot.versions);
+  process_->snapshot = std::make_shared<CatalogSnapshot>(std::move(snapshot));
+}
+
+std::shared_ptr<const CatalogSnapshot> Server::pin_snapshot() {
+  process_->pinned_snapshots.push_back(get_snapshot());
+  return get_snapshot();
+}
+
+Lsn Server::get_oldest_pinned_lsn() {
+  auto& pinned = process_->pinned_snapshots;
+  std::erase_if(pinned, [](const auto& snapshot) { return snapshot.expired(); });
+  return (pinned.empty() ? get_snapshot() : pinned.front().lock())->lsn;
+}
+
+/// Messages are lost and reordered singly, which includes everything that TCP does.
+void Server::send_message(Server& receiver, Event on_receipt) {
+  Scheduler& scheduler = environment_.scheduler;
+  if (get_true_time() < std::max(send_isolation_end, receiver.receive_isolation_end) ||
+      scheduler.draw_chance(environment_.faults.message_loss_rate)) {
+    return;
+  }
+  receiver.post_event(scheduler.draw_duration(environment_.scenario.max_stream_latency),
+                      std::move(on_receipt));
+}
+
+void Server::visit_followers(const std::function<void(Server&)>& visit) {
+  for (const auto& [index, generation] : process_->followers) {
+    Server& follower = *servers_[index];
+    if (follower.is_running() && follower.generation_ == generation) visit(follower);
+  }
+}
+
+void Server::follow_primary(const std::string& address) {
+  Server& primary = *servers_.at(std::stoul(address));
+  send_message(primary, [&primary, index = index_, generation = generation_] {
+    if (primary.get_node().get_term() != nullptr) primary.process_->followers[index] = generation;
+  });
+}
+
+void Server::publish_slot(const SharedBytes& slot, const std::vector<StoredObject>& objects) {
+  std::vector<const ModelObject*> streamed;
+  for (const StoredObject& object : objects) {
+    if (environment_.scenario.withholds_objects) break;
+    streamed.push_back(environment_.objects.get_object(object.reference));
+  }
+  visit_followers([&](Server& follower) {
+    send_message(follower, [&follower, slot, streamed] {
+      for (const ModelObject* object : streamed) follower.cache[object->key] = object;
+      follower.get_node().get_log().add_durable_slot(slot);
+    });
+  });
+}
+
+void Server::run_tick() {
+  if (!is_candidate_) return;
+  post_event(kTickInterval, [this] { run_tick(); });
+  ProtocolNode::Term* term = get_node().get_term();
+  if (term == nullptr) return process_->followers.clear();
+  Lsn oldest_pinned_lsn = get_oldest_pinned_lsn();
+  visit_followers([&](Server& follower) {
+    oldest_pinned_lsn = std::min(oldest_pinned_lsn, follower.get_oldest_pinned_lsn());
+    if (!is_primary()) return;
+    send_message(follower, [&follower, next_slot = get_node().get_log().get_state().next_slot] {
+      follower.get_node().handle_heartbeat(next_slot, follower.servers_.size());
+    });
+  });
+  term->collector.set_oldest_pinned_lsn(oldest_pinned_lsn);
+}
+
+}  // namespace fenceline::simulator

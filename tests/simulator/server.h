@@ -1,0 +1,104 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "replication/protocol_node.h"
+#include "simulator/server_behavior.h"
+#include "simulator/store.h"
+
+namespace fenceline::simulator {
+
+/// What a query pins.
+struct CatalogSnapshot {
+  Lsn lsn;
+  std::map<TableId, TableEntry> entries;
+  TableVersions versions;
+};
+
+/// One machine, which drives the production `ProtocolNode` as a real server does. A crash ends its
+/// process, with every event that the process has scheduled.
+class Server final : private ProtocolObserver {
+ public:
+  using Event = std::move_only_function<void()>;
+
+  /// The peer address of a server is its index in `servers`.
+  Server(Environment& environment, Store& store, const ServerBehavior& behavior,
+         const std::vector<std::unique_ptr<Server>>& servers);
+
+  const std::string& get_name() const { return name_; }
+  bool is_running() const { return process_ != nullptr; }
+  void stop_process() { process_ = nullptr; }
+
+  /// Runs `event` in the current process after `delay`, or when a pause has ended.
+  void post_event(Duration delay, Event event);
+  /// Passes the result to `continuation` as an event of the current process.
+  void send_request(Effect effect, std::move_only_function<void(const EffectResult&)> continuation);
+
+  // For use within an event.
+  ProtocolNode& get_node() { return process_->node; }
+  bool is_primary() const;
+  /// The pipeline of `epoch`, or null if that term has ended.
+  CommitPipeline* find_pipeline(Epoch epoch);
+  const std::shared_ptr<const CatalogSnapshot>& get_snapshot() const { return process_->snapshot; }
+  /// Keeps the server's reported position at or below the snapshot's while the result exists.
+  std::shared_ptr<const CatalogSnapshot> pin_snapshot();
+
+  /// Survives a crash, as a disk does.
+  std::map<std::string, const ModelObject*> cache;
+  Duration store_isolation_end{};
+  Duration slot_isolation_end{};
+  Duration send_isolation_end{};
+  Duration receive_isolation_end{};
+
+ private:
+  struct Process {
+    Process(Server& server, const ProtocolOptions& options, TimePoint start_time);
+
+    EffectQueue queue;
+    std::shared_ptr<const CatalogSnapshot> snapshot = std::make_shared<CatalogSnapshot>();
+    std::vector<std::weak_ptr<const CatalogSnapshot>> pinned_snapshots;
+    /// The index and the generation of each.
+    std::map<std::size_t, std::uint64_t> followers;
+    ProtocolNode node;
+  };
+
+  void handle_slot(const LogState& state, std::span<const Commit> commits) override;
+  void handle_reset(const LogState& state) override;
+  void publish_slot(const SharedBytes& slot, const std::vector<StoredObject>& objects) override;
+  void follow_primary(const std::string& address) override;
+
+  Duration get_true_time() const { return environment_.scheduler.get_time(); }
+  TimePoint get_local_time() const;
+  void start_process();
+  void apply_event(Event event);
+  void perform_effect(EffectId id, Effect effect);
+  void inject_step_faults();
+  void pause_process();
+  void install_snapshot(const LogState& state, CatalogSnapshot snapshot);
+  void check_promises();
+  void run_tick();
+  Lsn get_oldest_pinned_lsn();
+  void send_message(Server& receiver, Event on_receipt);
+  void visit_followers(const std::function<void(Server&)>& visit);
+
+  Environment& environment_;
+  Store& store_;
+  const ServerBehavior& behavior_;
+  const std::vector<std::unique_ptr<Server>>& servers_;
+  std::size_t index_;
+  bool is_candidate_;
+  std::string name_;
+  double clock_rate_;
+  TimePoint clock_origin_;
+  Duration pause_end_{};
+  /// Changes with each start of the process.
+  std::uint64_t generation_ = 0;
+  /// The highest position at which any process of this server could answer a query.
+  Lsn served_lsn_;
+  /// Whether the current event begins or ends a store request.
+  bool is_step_ = false;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace fenceline::simulator

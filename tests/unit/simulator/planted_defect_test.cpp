@@ -1,0 +1,80 @@
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+#include "simulator/simulation.h"
+
+namespace fenceline::simulator {
+namespace {
+
+class AppliesVersionsAtIntent final : public ServerBehavior {
+  std::vector<TableChange> get_early_changes(const LogState& state) const override {
+    std::vector<TableChange> changes;
+    for (const proto::LogRecord& intent : state.pending_intents | std::views::values) {
+      for (const auto& change : intent.changes()) changes.push_back(decode_change(change).value());
+    }
+    return changes;
+  }
+};
+
+class FallsBackToOldVersion final : public ServerBehavior {
+  const ModelObject* choose_fallback(const ModelObject* last_read_version) const override {
+    return last_read_version;
+  }
+};
+
+/// Only below the version object, whose key is in the log.
+class KeysCacheByName final : public ServerBehavior {
+  std::string make_cache_key(const std::string& path, const ModelObject& object) const override {
+    return path.contains('/') ? path : object.key;
+  }
+};
+
+class AcknowledgesBeforeUpload final : public ServerBehavior {
+  bool waits_for_uploads() const override { return false; }
+};
+
+class DeletesFenceSlots final : public ServerBehavior {
+  void intercept_effect(Effect& effect, const LogState& state) const override {
+    auto* deletion = std::get_if<DeleteEffect>(&effect);
+    if (deletion == nullptr || !deletion->keys.front().starts_with(kSlotPrefix)) return;
+    for (const EpochState& epoch : state.epochs | std::views::values) {
+      if (format_slot_key(epoch.takeover_slot) < deletion->keys.back()) {
+        deletion->keys.insert(deletion->keys.begin(), format_slot_key(epoch.takeover_slot));
+      }
+    }
+  }
+};
+
+/// Whether one of the first seeds breaks `promise`.
+bool is_detected(const ServerBehavior& defect, Promise promise) {
+  return std::ranges::any_of(std::views::iota(1U, 500U), [&](std::uint64_t seed) {
+    const auto violation = run_simulation(generate_scenario(seed), seed, defect).violation;
+    return violation && violation->promise == promise;
+  });
+}
+
+TEST(PlantedDefect, DetectsVersionAppliedAtIntent) {
+  EXPECT_TRUE(is_detected(AppliesVersionsAtIntent(), Promise::kAtomicity));
+}
+
+TEST(PlantedDefect, DetectsFallbackToOldVersion) {
+  EXPECT_TRUE(is_detected(FallsBackToOldVersion(), Promise::kFreshness));
+}
+
+TEST(PlantedDefect, DetectsCacheKeyedByName) {
+  EXPECT_TRUE(is_detected(KeysCacheByName(), Promise::kSingleVersion));
+}
+
+TEST(PlantedDefect, DetectsAcknowledgmentBeforeUpload) {
+  EXPECT_TRUE(is_detected(AcknowledgesBeforeUpload(), Promise::kDurability));
+}
+
+// The deletion itself is not checked: the violation is a slot that a fenced primary takes as
+// durable.
+TEST(PlantedDefect, DetectsDeletedFenceSlot) {
+  EXPECT_TRUE(is_detected(DeletesFenceSlots(), Promise::kDurability));
+}
+
+}  // namespace
+}  // namespace fenceline::simulator
