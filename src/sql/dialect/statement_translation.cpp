@@ -49,19 +49,4 @@ Result<TranslatedStatement> translate_statement(std::string_view sql,
   });
 }
 
-Result<std::string> translate_constant(std::string_view expression, const DataType& type,
-                                       const TranslationContext& context) {
-  return catch_errors(expression, [&] {
-    TokenStream tokens(expression);
-    const Expression syntax = parse_expression(tokens);
-    if (tokens.peek().kind != TokenKind::kEnd) tokens.throw_syntax_error();
-    StatementState state{context};
-    Scope scope{state};
-    const TypedSql value = translate_expression(syntax, scope);
-    if (!value.is_constant || !state.is_immutable)
-      throw_unsupported("an expression that is not constant in this position");
-    return "SELECT " + coerce_argument(value, type, "this clause").sql;
-  });
-}
-
 }  // namespace fenceline

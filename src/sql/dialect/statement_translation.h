@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "common/result.h"
-#include "schema/text_format.h"
 #include "sql/query/result_column.h"
 
 /// Translates a PostgreSQL statement into one DuckDB SELECT that gives PostgreSQL's answer.
@@ -22,8 +21,8 @@ namespace fenceline {
 struct RelationColumn {
   std::string name;
   DataType type;
-  /// What INSERT and `SET column = DEFAULT` store.
-  Value default_value;
+  /// The PostgreSQL expression that INSERT and `SET column = DEFAULT` store; empty for NULL.
+  std::string default_expression;
   bool is_in_primary_key = false;
 };
 
@@ -58,8 +57,6 @@ struct TranslationContext {
   std::span<const FunctionSignature> additional_functions;
   /// The types that the client declared. Missing and kUnknown ones are inferred.
   std::span<const DataType> parameter_types;
-  /// Applies to timestamptz literals.
-  FormatOptions format_options;
 };
 
 enum class ExplainMode : std::uint8_t { kNone, kPlan, kAnalyze };
@@ -81,11 +78,5 @@ struct TranslatedStatement {
 /// Errors have PostgreSQL's codes; kFeatureNotSupported for valid SQL outside the supported subset.
 [[nodiscard]] Result<TranslatedStatement> translate_statement(std::string_view sql,
                                                               const TranslationContext& context);
-
-/// Returns a DuckDB SELECT of one row that holds `expression` after an assignment cast to `type`.
-/// Errors: also kFeatureNotSupported if `expression` depends on the clock or on random numbers.
-[[nodiscard]] Result<std::string> translate_constant(std::string_view expression,
-                                                     const DataType& type,
-                                                     const TranslationContext& context);
 
 }  // namespace fenceline

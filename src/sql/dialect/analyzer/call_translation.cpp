@@ -14,13 +14,6 @@ bool is_volatile(std::string_view name) {
          name == "clock_timestamp";
 }
 
-/// Whether the value of the function can differ from one statement to the next.
-bool reads_clock(std::string_view name) {
-  return name == "now" || name == "current_date" || name == "localtime" ||
-         name == "localtimestamp" ||
-         (name.ends_with("_timestamp") && !name.starts_with("make") && !name.starts_with("to"));
-}
-
 std::string make_text_list(std::span<const TypedSql> values) {
   std::vector<std::string> texts;
   for (const TypedSql& value : values) texts.push_back(make_output_text(value).sql);
@@ -128,7 +121,6 @@ TypedSql call_function(std::string_view name, std::vector<TypedSql> arguments,
   }
   cast_text_operands(name, arguments);
   if (is_volatile(name)) ++state.variable_count;
-  state.is_immutable &= !is_volatile(name) && !reads_clock(name);
 
   std::vector<const FunctionSignature*> candidates;
   for (const auto functions : {find_builtin_functions(name), state.context.additional_functions}) {

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "sql/dialect/analyzer/translation.h"
+#include "sql/dialect/parser/grammar.h"
 
 namespace fenceline::dialect {
 namespace {
@@ -25,10 +26,25 @@ std::vector<std::size_t> find_columns(std::span<const std::string> names, const 
   return indexes;
 }
 
+TypedSql coerce_to_column(TypedSql value, const RelationColumn& column) {
+  if (!can_cast(value.type, column.type, CastContext::kAssignment)) {
+    throw_error_at(value.position, ErrorCode::kDatatypeMismatch,
+                   "column \"{}\" is of type {} but expression is of type {}", column.name,
+                   get_base_type(column.type), get_base_type(value.type));
+  }
+  return coerce(std::move(value), column.type, CastContext::kAssignment);
+}
+
+TypedSql translate_default(const RelationColumn& column, StatementState& state) {
+  if (column.default_expression.empty()) return make_constant(column.type, Null());
+  TokenStream tokens(column.default_expression);
+  Scope scope{state};
+  return coerce_to_column(translate_expression(parse_expression(tokens), scope), column);
+}
+
 TypedSql translate_new_value(const Expression& expression, const RelationColumn& column,
                              Scope& scope) {
-  if (expression.kind == ExpressionKind::kDefault)
-    return make_constant(column.type, column.default_value);
+  if (expression.kind == ExpressionKind::kDefault) return translate_default(column, scope.state);
   return coerce_to_column(translate_expression(expression, scope), column);
 }
 
@@ -89,7 +105,7 @@ ChangedRows translate_insert(const Statement& statement, const Relation& table, 
   const std::vector<ScopeColumn>& values = source.tables[0]->columns;
   ChangedRows rows{.source_sql = source.sql};
   for (const RelationColumn& column : table.columns) {
-    rows.outputs.push_back({column.name, make_constant(column.type, column.default_value)});
+    rows.outputs.push_back({column.name, translate_default(column, outer.state)});
   }
   for (const auto& [value, index] :
        std::views::zip(values, find_insert_columns(statement, table, values.size()))) {
@@ -170,15 +186,6 @@ TranslatedQuery translate_row_change(const Statement& statement, Scope& outer) {
     resolve_relation(statement.target, RelationUse::kSelect, outer.state);
   result.sql.insert(0, with);
   return result;
-}
-
-TypedSql coerce_to_column(TypedSql value, const RelationColumn& column) {
-  if (!can_cast(value.type, column.type, CastContext::kAssignment)) {
-    throw_error_at(value.position, ErrorCode::kDatatypeMismatch,
-                   "column \"{}\" is of type {} but expression is of type {}", column.name,
-                   get_base_type(column.type), get_base_type(value.type));
-  }
-  return coerce(std::move(value), column.type, CastContext::kAssignment);
 }
 
 }  // namespace fenceline::dialect

@@ -31,8 +31,6 @@ struct StatementState {
   std::size_t variable_count = 0;
   std::size_t generated_byte_count = 0;
   std::size_t query_depth = 0;
-  /// False once a function reads the clock or is volatile.
-  bool is_immutable = true;
 };
 
 struct ScopeColumn {

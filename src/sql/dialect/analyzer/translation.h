@@ -117,6 +117,5 @@ TranslatedQuery coerce_outputs(const TranslatedQuery& query, std::span<const Dat
 // row_change_translation.cpp
 /// The columns of the result are those of RETURNING.
 TranslatedQuery translate_row_change(const Statement& statement, Scope& outer);
-TypedSql coerce_to_column(TypedSql value, const RelationColumn& column);
 
 }  // namespace fenceline::dialect
