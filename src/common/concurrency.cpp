@@ -31,6 +31,11 @@ Task<> run_worker(TaskGroup& group) {
 
 }  // namespace
 
+asio::io_context& detail::get_thread_context() {
+  thread_local asio::io_context context(1);
+  return context;
+}
+
 Task<Status> run_concurrently(std::size_t count, std::size_t max_concurrency,
                               std::function<Task<Status>(std::size_t)> start_task) {
   TaskGroup group{.count = count, .start_task = std::move(start_task)};

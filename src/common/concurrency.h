@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/asio/co_spawn.hpp>
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/use_future.hpp>
 #include <cstddef>
 #include <functional>
@@ -59,12 +60,25 @@ Task<std::invoke_result_t<Function&>> run_on(Executor executor, Function functio
 
 namespace detail {
 
+asio::io_context& get_thread_context();
+
 template <typename T>
 Task<std::optional<T>> wrap_in_optional(Task<T> task) {
   co_return co_await std::move(task);
 }
 
 }  // namespace detail
+
+/// Runs `task` on the calling thread, which blocks until it is complete.
+template <typename T>
+T run_to_completion(Task<T> task) {
+  asio::io_context& context = detail::get_thread_context();
+  auto result =
+      asio::co_spawn(context, detail::wrap_in_optional(std::move(task)), asio::use_future);
+  context.restart();
+  context.run();
+  return *result.get();
+}
 
 /// Runs `task` on `executor` and blocks the calling thread, which must not belong to `executor`.
 template <typename T>

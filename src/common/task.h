@@ -23,6 +23,11 @@ using Task = asio::awaitable<T>;
 /// Runs `task` on `executor` without awaiting it. An escaping exception ends the process.
 void spawn_task(const Executor& executor, Task<> task);
 
+template <typename T>
+Task<T> make_ready_task(T value) {
+  co_return value;
+}
+
 Task<> sleep_for(Duration duration);
 
 /// Lets the other tasks of the current executor run.

@@ -132,8 +132,8 @@ void append_row_description(std::string& output, std::span<const ResultColumn> c
 
 void append_data_rows(std::string& output, std::span<const ResultColumn> columns,
                       const FormatCodes& formats, const FormatOptions& options,
-                      const RowBatch& batch, std::size_t first_row, std::size_t end_row) {
-  for (std::size_t row = batch.offset + first_row; row < batch.offset + end_row; ++row) {
+                      const RowBatch& batch) {
+  for (std::size_t row = batch.offset; row < batch.offset + batch.row_count; ++row) {
     MessageWriter writer(output, 'D');
     writer.write_int16(columns.size());
     for (std::size_t index = 0; index < columns.size(); ++index) {

@@ -50,10 +50,10 @@ void append_notice(std::string& output, std::string_view severity, std::string_v
 void append_parameter_description(std::string& output, std::span<const DataType> types);
 void append_row_description(std::string& output, std::span<const ResultColumn> columns,
                             const FormatCodes& formats);
-/// Appends one DataRow for each row of `batch` from `first_row` to before `end_row`.
+/// Appends one DataRow for each row of `batch`.
 void append_data_rows(std::string& output, std::span<const ResultColumn> columns,
                       const FormatCodes& formats, const FormatOptions& options,
-                      const RowBatch& batch, std::size_t first_row, std::size_t end_row);
+                      const RowBatch& batch);
 
 /// Appends CopyInResponse or CopyOutResponse.
 void append_copy_response(std::string& output, bool is_input, bool is_binary,

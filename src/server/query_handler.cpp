@@ -1,0 +1,315 @@
+#include "server/query_handler.h"
+
+#include "common/metrics.h"
+#include "pgwire/backend_messages.h"
+#include "pgwire/sqlstate.h"
+#include "schema/binary_format.h"
+#include "sql/query/lexer.h"
+
+namespace fenceline {
+namespace {
+
+using namespace pgwire;
+
+constexpr std::size_t kFlushThreshold = 64 << 10;
+/// A client that pipelines without pause must not keep the thread from other connections.
+constexpr std::size_t kMessagesPerYield = 256;
+
+FormatCodes get_result_formats(const Portal& portal) {
+  return {{portal.result_formats.begin(), portal.result_formats.end()}};
+}
+
+Result<std::vector<Value>> parse_parameters(const BindMessage& message,
+                                            const PreparedStatement& statement,
+                                            const FormatOptions& options) {
+  if (message.parameters.size() != statement.parameter_types.size()) {
+    return make_error(
+        ErrorCode::kProtocolViolation,
+        "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+        message.parameters.size(), message.statement_name, statement.parameter_types.size());
+  }
+  std::vector<Value> values(message.parameters.size());
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const std::optional<std::string_view>& bytes = message.parameters[index];
+    if (!bytes) continue;
+    const DataType& type = statement.parameter_types[index];
+    ASSIGN_OR_RETURN(values[index], message.parameter_formats.is_binary(index)
+                                        ? parse_binary(type, *bytes)
+                                        : parse_text(type, *bytes, options));
+  }
+  return values;
+}
+
+std::unexpected<Error> make_changed_result_error() {
+  return make_error(ErrorCode::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
+}
+
+void append_description(std::string& output, const std::vector<ResultColumn>& columns,
+                        const FormatCodes& formats) {
+  if (columns.empty()) return append_empty_message(output, EmptyMessage::kNoData);
+  append_row_description(output, columns, formats);
+}
+
+}  // namespace
+
+Task<Status> QueryHandler::run() {
+  append_ready();
+  for (std::size_t message_count = 1;; ++message_count) {
+    CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_frame());
+    is_awaiting_query_ = false;
+    if (frame.type == 'X') co_return Status();
+    if (is_skipping_ && frame.type != 'S') continue;
+    if (!std::string_view("QPBDECSHdcf").contains(frame.type)) {
+      co_return make_error(ErrorCode::kProtocolViolation, "invalid frontend message type {}",
+                           int{frame.type});
+    }
+    const Status status = co_await handle_message(frame);
+    if (!status && status.error().code == ErrorCode::kConnectionFailure) co_return status;
+    if (!status) report_error(status.error());
+    is_skipping_ = !status;
+    if (frame.type == 'Q' || frame.type == 'S') append_ready();
+    if (output_.size() >= kFlushThreshold) CO_RETURN_IF_ERROR(co_await socket_.flush());
+    if (message_count % kMessagesPerYield == 0) co_await yield_executor();
+  }
+}
+
+Task<Result<Frame>> QueryHandler::read_frame() {
+  while (true) {
+    const Result<std::optional<Frame>> frame =
+        find_frame(socket_.get_input(), true, kMaxMessageSize);
+    if (!frame) {
+      // The stream cannot be resynchronized, so the connection ends.
+      append_error(output_, frame.error(), true);
+      co_return make_error(ErrorCode::kConnectionFailure, "{}", frame.error().message);
+    }
+    if (*frame) {
+      socket_.consume_input((*frame)->size);
+      co_return **frame;
+    }
+    CO_RETURN_IF_ERROR(co_await socket_.flush());
+    if (is_awaiting_query_) socket_.set_input_deadline(session_.get_idle_deadline());
+    CO_RETURN_IF_ERROR(co_await socket_.receive());
+    socket_.set_input_deadline(kNoDeadline);
+  }
+}
+
+Task<Status> QueryHandler::handle_message(const Frame& frame) {
+  switch (frame.type) {
+    case 'Q':
+      return run_simple_query(frame.body);
+    case 'P':
+      return parse_statement(frame.body);
+    case 'B':
+      return bind_portal(frame.body);
+    case 'D':
+      return make_ready_task(describe_target(frame.body));
+    case 'E':
+      return execute_portal(frame.body);
+    case 'C':
+      return make_ready_task(close_target(frame.body));
+    case 'S':
+      return session_.finish_implicit_transaction();
+    case 'H':
+      return socket_.flush();
+    default:  // The rest of a COPY that has failed.
+      return make_ready_task(Status());
+  }
+}
+
+Task<Status> QueryHandler::run_simple_query(std::string_view body) {
+  // COPY reads further messages, which replace `body`.
+  CO_ASSIGN_OR_RETURN(const std::string_view text, decode_text_message(body));
+  const std::string sql(text);
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string_view> statements, split_statements(sql));
+  session_.close_statement("");
+  session_.close_portal("");
+  if (statements.empty()) append_completion("");
+  for (const std::string_view& statement_text : statements) {
+    auto statement = co_await session_.prepare(statement_text, std::vector<DataType>());
+    if (!statement) {
+      Error& error = statement.error();
+      if (error.position != 0)
+        error.position += static_cast<std::uint32_t>(statement_text.data() - sql.data());
+      co_return std::unexpected(std::move(error));
+    }
+    if (!(*statement)->parameter_types.empty()) {
+      co_return make_error(ErrorCode::kUndefinedParameter, "there is no parameter $1");
+    }
+    CO_ASSIGN_OR_RETURN(const auto portal,
+                        co_await session_.bind(*std::move(statement), std::vector<Value>()));
+    if (!portal->get_result_columns().empty()) {
+      append_row_description(output_, portal->get_result_columns(), get_result_formats(*portal));
+    }
+    CO_ASSIGN_OR_RETURN(const auto tag, co_await run_portal(*portal, Portal::kAllRows));
+    if (&statement_text == &statements.back())
+      CO_RETURN_IF_ERROR(co_await session_.finish_implicit_transaction());
+    append_completion(*tag);
+  }
+  co_return Status();
+}
+
+Task<Status> QueryHandler::parse_statement(std::string_view body) {
+  CO_ASSIGN_OR_RETURN(const ParseMessage message, decode_parse(body));
+  std::vector<DataType> types;
+  for (const std::uint32_t oid : message.parameter_oids) {
+    const std::optional<DataType> type = oid == 0 ? DataType() : find_type_by_oid(oid);
+    if (!type)
+      co_return make_error(ErrorCode::kFeatureNotSupported,
+                           "parameter type oid={} is not supported", oid);
+    types.push_back(*type);
+  }
+  if (message.statement_name.empty()) session_.close_statement("");
+  CO_ASSIGN_OR_RETURN(auto statement, co_await session_.prepare(message.sql, std::move(types)));
+  CO_RETURN_IF_ERROR(session_.add_statement(message.statement_name, std::move(statement)));
+  append_empty_message(output_, EmptyMessage::kParseComplete);
+  co_return Status();
+}
+
+Task<Status> QueryHandler::bind_portal(std::string_view body) {
+  CO_ASSIGN_OR_RETURN(const BindMessage message, decode_bind(body));
+  CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(message.statement_name));
+  CO_ASSIGN_OR_RETURN(auto parameters,
+                      parse_parameters(message, *statement, session_.get_format_options()));
+  CO_ASSIGN_OR_RETURN(const auto portal, co_await session_.bind(statement, std::move(parameters)));
+  const std::size_t column_count = portal->get_result_columns().size();
+  if (portal->get_result_columns() != statement->result_columns) {
+    // The new shape is safe only for a client that describes the portal before it executes it.
+    if (!message.result_formats.covers(column_count) || !message.portal_name.empty()) {
+      co_return make_changed_result_error();
+    }
+    undescribed_portal_ = portal;
+  }
+  if (column_count > 0 && !message.result_formats.covers(column_count)) {
+    co_return make_error(ErrorCode::kProtocolViolation,
+                         "bind message has {} result formats but query has {} columns",
+                         message.result_formats.entries.size(), column_count);
+  }
+  portal->result_formats.assign(message.result_formats.entries.begin(),
+                                message.result_formats.entries.end());
+  CO_RETURN_IF_ERROR(session_.add_portal(message.portal_name, portal));
+  append_empty_message(output_, EmptyMessage::kBindComplete);
+  co_return Status();
+}
+
+Status QueryHandler::describe_target(std::string_view body) {
+  ASSIGN_OR_RETURN(const TargetMessage target, decode_target(body));
+  if (target.is_portal) {
+    ASSIGN_OR_RETURN(const auto portal, session_.find_portal(target.name));
+    if (undescribed_portal_.lock() == portal) undescribed_portal_.reset();
+    append_description(output_, portal->get_result_columns(), get_result_formats(*portal));
+  } else {
+    ASSIGN_OR_RETURN(const auto statement, session_.find_statement(target.name));
+    append_parameter_description(output_, statement->parameter_types);
+    append_description(output_, statement->result_columns, {});
+  }
+  return {};
+}
+
+Task<Status> QueryHandler::execute_portal(std::string_view body) {
+  CO_ASSIGN_OR_RETURN(const ExecuteMessage message, decode_execute(body));
+  CO_ASSIGN_OR_RETURN(const auto portal, session_.find_portal(message.portal_name));
+  if (undescribed_portal_.lock() == portal) co_return make_changed_result_error();
+  const std::size_t max_row_count =
+      message.max_row_count == 0 ? Portal::kAllRows : message.max_row_count;
+  CO_ASSIGN_OR_RETURN(const auto tag, co_await run_portal(*portal, max_row_count));
+  tag ? append_completion(*tag) : append_empty_message(output_, EmptyMessage::kPortalSuspended);
+  co_return Status();
+}
+
+Status QueryHandler::close_target(std::string_view body) {
+  ASSIGN_OR_RETURN(const TargetMessage target, decode_target(body));
+  target.is_portal ? session_.close_portal(target.name) : session_.close_statement(target.name);
+  append_empty_message(output_, EmptyMessage::kCloseComplete);
+  return {};
+}
+
+Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal,
+                                                                  std::size_t max_row_count) {
+  static auto& statement_count = get_counter("fenceline_statements_total", "Statements executed");
+  statement_count.Increment();
+  const FormatCodes formats = get_result_formats(portal);
+  std::size_t row_count = 0;
+  while (true) {
+    if (row_count == max_row_count) co_return std::nullopt;
+    CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> batch,
+                        co_await portal.fetch_batch(max_row_count - row_count));
+    if (!batch) break;
+    append_data_rows(output_, portal.get_result_columns(), formats, session_.get_format_options(),
+                     *batch);
+    row_count += batch->row_count;
+    if (output_.size() >= kFlushThreshold) CO_RETURN_IF_ERROR(co_await flush_and_yield());
+  }
+  if (CopyTransfer* transfer = portal.get_copy_transfer()) {
+    const bool is_input = transfer->get_direction() == CopyDirection::kIn;
+    append_copy_response(output_, is_input, transfer->is_binary(), transfer->get_column_count());
+    Task<Status> copy = is_input ? receive_copy_data(*transfer) : send_copy_data(*transfer);
+    CO_RETURN_IF_ERROR(co_await std::move(copy));
+  }
+  co_return portal.get_command_tag(row_count);
+}
+
+Task<Status> QueryHandler::receive_copy_data(CopyTransfer& transfer) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_frame());
+    if (frame.type == 'd') {
+      CO_RETURN_IF_ERROR(co_await transfer.write_data(frame.body));
+    } else if (frame.type == 'c') {
+      co_return co_await transfer.finish_input();
+    } else if (frame.type == 'f') {
+      co_return make_error(ErrorCode::kQueryCanceled, "COPY from stdin failed: {}",
+                           decode_text_message(frame.body).value_or(""));
+    } else if (frame.type != 'H' && frame.type != 'S') {
+      co_return make_error(ErrorCode::kProtocolViolation,
+                           "unexpected message type {} during COPY from stdin", int{frame.type});
+    }
+  }
+}
+
+Task<Status> QueryHandler::send_copy_data(CopyTransfer& transfer) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const bool has_data, co_await transfer.read_messages(output_));
+    if (!has_data) break;
+    if (output_.size() >= kFlushThreshold) CO_RETURN_IF_ERROR(co_await flush_and_yield());
+  }
+  append_empty_message(output_, EmptyMessage::kCopyDone);
+  co_return Status();
+}
+
+Task<Status> QueryHandler::flush_and_yield() {
+  CO_RETURN_IF_ERROR(co_await socket_.flush());
+  co_await yield_executor();
+  co_return Status();
+}
+
+void QueryHandler::append_completion(std::string_view tag) {
+  append_notices();
+  tag.empty() ? append_empty_message(output_, EmptyMessage::kEmptyQueryResponse)
+              : append_command_complete(output_, tag);
+}
+
+void QueryHandler::append_notices() {
+  for (const Notice& notice : session_.take_notices()) {
+    append_notice(output_, notice.severity == NoticeSeverity::kWarning ? "WARNING" : "NOTICE",
+                  notice.code ? get_sqlstate(*notice.code) : "00000", notice.message);
+  }
+}
+
+void QueryHandler::append_ready() {
+  for (const ParameterChange& change : session_.take_parameter_changes()) {
+    append_parameter_status(output_, change.name, change.value);
+  }
+  append_ready_for_query(output_, std::to_underlying(session_.get_transaction_status()));
+  is_skipping_ = false;
+  is_awaiting_query_ = true;
+}
+
+void QueryHandler::report_error(const Error& error) {
+  get_counter("fenceline_errors_total", "Errors sent to clients",
+              {{"sqlstate", std::string(get_sqlstate(error.code))}})
+      .Increment();
+  session_.abort_statement();
+  append_notices();
+  append_error(output_, error, false);
+}
+
+}  // namespace fenceline

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "pgwire/frontend_messages.h"
+#include "server/client_socket.h"
+#include "sql/session/session.h"
+
+namespace fenceline {
+
+/// Runs PostgreSQL's simple and extended query protocols for one authenticated connection.
+class QueryHandler {
+ public:
+  QueryHandler(ClientSocket& socket, Session& session)
+      : socket_(socket), output_(socket.get_output()), session_(session) {}
+
+  /// Returns when the client leaves, or with the error that ends the connection.
+  Task<Status> run();
+
+  /// Whether closing the connection now interrupts nothing.
+  bool is_idle() const {
+    return is_awaiting_query_ && session_.get_transaction_status() == TransactionStatus::kIdle;
+  }
+
+ private:
+  /// The frame is valid until the next call.
+  Task<Result<pgwire::Frame>> read_frame();
+  Task<Status> handle_message(const pgwire::Frame& frame);
+  Task<Status> run_simple_query(std::string_view body);
+  Task<Status> parse_statement(std::string_view body);
+  Task<Status> bind_portal(std::string_view body);
+  Status describe_target(std::string_view body);
+  Task<Status> execute_portal(std::string_view body);
+  Status close_target(std::string_view body);
+
+  /// Sends rows, and returns the command tag, or nothing if `max_row_count` suspended the portal.
+  Task<Result<std::optional<std::string>>> run_portal(Portal& portal, std::size_t max_row_count);
+  Task<Status> receive_copy_data(CopyTransfer& transfer);
+  Task<Status> send_copy_data(CopyTransfer& transfer);
+  Task<Status> flush_and_yield();
+  void append_completion(std::string_view tag);
+  void append_notices();
+  void append_ready();
+  void report_error(const Error& error);
+
+  ClientSocket& socket_;
+  std::string& output_;
+  Session& session_;
+  /// After an error in the extended protocol, messages are ignored until Sync.
+  bool is_skipping_ = false;
+  bool is_awaiting_query_ = true;
+  /// A portal whose columns differ from those that its statement was described with.
+  std::weak_ptr<Portal> undescribed_portal_;
+};
+
+}  // namespace fenceline

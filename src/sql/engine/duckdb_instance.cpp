@@ -1,0 +1,148 @@
+#include "sql/engine/duckdb_instance.h"
+
+#include <boost/asio/post.hpp>
+#include <duckdb/common/error_data.hpp>
+#include <duckdb/main/config.hpp>
+#include <duckdb/main/pending_query_result.hpp>
+#include <duckdb/parser/sql_statement.hpp>
+
+#include "common/assertion.h"
+#include "common/concurrency.h"
+#include "sql/dialect/duckdb_conversion.h"
+#include "sql/dialect/duckdb_errors.h"
+#include "sql/dialect/duckdb_setup.h"
+#include "sql/engine/scan_function.h"
+#include "sql/engine/session_functions.h"
+
+namespace fenceline {
+namespace {
+
+/// We use DuckDB's internal headers, which match exactly one version of the library.
+constexpr std::string_view kDuckDbVersion = "v1.4.3";
+constexpr int kQueryNiceness = 10;
+/// A statement that waits for the store occupies a thread, so there are more threads than cores.
+constexpr std::size_t kMinCallerThreadCount = 8;
+constexpr Duration kInterruptionCheckInterval = std::chrono::milliseconds(20);
+
+std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
+  FENCELINE_ASSERT(duckdb::DuckDB::LibraryVersion() == kDuckDbVersion);
+  duckdb::DBConfig config;
+  config.options.maximum_threads = options.thread_count;
+  config.options.maximum_memory = options.memory_limit;
+  config.options.use_temporary_directory = false;
+  config.options.enable_external_access = false;
+  config.options.autoinstall_known_extensions = false;
+  config.options.autoload_known_extensions = false;
+  config.options.lock_configuration = true;
+  auto database = std::make_unique<duckdb::DuckDB>(nullptr, &config);
+  register_postgres_functions(*database->instance);
+  register_scan_function(*database->instance);
+  register_session_function(*database->instance);
+  return database;
+}
+
+}  // namespace
+
+DuckDbInstance::DuckDbInstance(const EngineOptions& options)
+    : loop_("query", std::max(options.thread_count, kMinCallerThreadCount), kQueryNiceness) {
+  // DuckDB's own threads inherit the priority of the thread that opens it.
+  const auto open = [&] { return open_database(options); };
+  database_ = block_on(get_executor(), run_on(get_executor(), open));
+}
+
+class DuckDbStream::Query {
+ public:
+  Query(duckdb::DuckDB& database, DuckDbRequest request)
+      : connection_(database), request_(std::move(request)) {}
+
+  /// Thread-safe.
+  void interrupt() { connection_.Interrupt(); }
+
+  /// Blocks.
+  Result<std::optional<RowBatch>> fetch_batch() {
+    if (is_complete_) return std::nullopt;
+    try {
+      if (!result_) start();
+      const duckdb::unique_ptr<duckdb::DataChunk> chunk =
+          result_->HasError() ? nullptr : result_->FetchRaw();
+      is_complete_ = !chunk || chunk->size() == 0;
+      if (result_->HasError())
+        return std::unexpected(translate_exception(result_->GetErrorObject()));
+      if (is_complete_) return std::nullopt;
+      return convert_chunk(*chunk);
+    } catch (const std::exception& exception) {
+      return std::unexpected(translate_exception(duckdb::ErrorData(exception)));
+    }
+  }
+
+ private:
+  void start() {
+    const StatementContext& context = request_.state->context;
+    connection_.context->registered_state->Insert(ExecutionState::kKey, request_.state);
+    set_execution_settings(
+        *connection_.context,
+        {context.settings->format_options, absl::ToUnixMicros(context.transaction_start_time),
+         absl::ToUnixMicros(context.statement_start_time)});
+    auto statements = connection_.ExtractStatements(request_.sql);
+    FENCELINE_ASSERT(statements.size() == 1);
+    duckdb::case_insensitive_map_t<duckdb::BoundParameterData> values;
+    for (const auto& [name, index] : statements[0]->named_param_map) {
+      values.emplace(name,
+                     duckdb::BoundParameterData(request_.parameters.at(std::stoul(name) - 1)));
+    }
+    const auto pending = connection_.PendingQuery(std::move(statements[0]), values, true);
+    if (pending->HasError()) pending->ThrowError();
+    result_ = pending->Execute();
+  }
+
+  Result<RowBatch> convert_chunk(duckdb::DataChunk& chunk) const {
+    RowBatch batch{.row_count = chunk.size()};
+    for (std::size_t index = 0; index < request_.column_types.size(); ++index) {
+      const DataType& type = request_.column_types[index];
+      duckdb::Vector& vector = chunk.data.at(index);
+      if (vector.GetType() != to_duckdb_type(type)) {
+        return make_error(ErrorCode::kInternal, "result column {} has type {}, expected {}",
+                          index + 1, vector.GetType().ToString(), type);
+      }
+      const auto column = std::make_shared<ColumnVector>(type.get_physical_type());
+      append_duckdb_vector(*column, type, vector, chunk.size());
+      batch.columns.push_back(column);
+    }
+    return batch;
+  }
+
+  duckdb::Connection connection_;
+  DuckDbRequest request_;
+  duckdb::unique_ptr<duckdb::QueryResult> result_;
+  bool is_complete_ = false;
+};
+
+DuckDbStream::DuckDbStream(DuckDbInstance& instance, DuckDbRequest request,
+                           const StatementContext& context)
+    : executor_(instance.get_executor()),
+      query_(std::make_shared<Query>(instance.get_database(), std::move(request))),
+      context_(context) {}
+
+DuckDbStream::~DuckDbStream() {
+  // Ending a query waits for its tasks, which the session's thread must not do.
+  query_->interrupt();
+  asio::post(executor_, [query = std::move(query_)] {});
+}
+
+Task<Result<std::optional<RowBatch>>> DuckDbStream::fetch_batch() {
+  CO_RETURN_IF_ERROR(context_.check_interrupts());
+  const AsyncValue<Result<std::optional<RowBatch>>> result;
+  asio::post(executor_, [result, query = query_.get()] { result.set(query->fetch_batch()); });
+  Status status;
+  while (true) {
+    auto batch = co_await result.wait_until(make_deadline(kInterruptionCheckInterval));
+    if (batch) {
+      CO_RETURN_IF_ERROR(status);
+      co_return *std::move(batch);
+    }
+    if (status) status = context_.check_interrupts();
+    if (!status) query_->interrupt();
+  }
+}
+
+}  // namespace fenceline

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <duckdb/main/connection.hpp>
+#include <duckdb/main/database.hpp>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/event.h"
+#include "common/runtime.h"
+#include "sql/engine/execution_state.h"
+
+namespace fenceline {
+
+/// The embedded DuckDB. It has no tables, and no access to files, the network or extensions.
+class DuckDbInstance {
+ public:
+  explicit DuckDbInstance(const EngineOptions& options);
+
+  duckdb::DuckDB& get_database() { return *database_; }
+  /// The threads on which calls into DuckDB may block.
+  Executor get_executor() const { return loop_.get_executor(); }
+
+ private:
+  std::unique_ptr<duckdb::DuckDB> database_;
+  EventLoop loop_;
+};
+
+struct DuckDbRequest {
+  std::string sql;
+  std::vector<duckdb::Value> parameters;
+  std::vector<DataType> column_types;
+  duckdb::shared_ptr<ExecutionState> state;
+};
+
+/// Runs one SELECT, and streams its result in bounded memory.
+class DuckDbStream final : public RowStream {
+ public:
+  /// `context` outlives the stream.
+  DuckDbStream(DuckDbInstance& instance, DuckDbRequest request, const StatementContext& context);
+  ~DuckDbStream() override;
+
+  Task<Result<std::optional<RowBatch>>> fetch_batch() override;
+  std::uint64_t get_affected_row_count() const override { return 0; }
+
+ private:
+  class Query;
+
+  Executor executor_;
+  std::shared_ptr<Query> query_;
+  const StatementContext& context_;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <duckdb/main/client_context.hpp>
+#include <duckdb/main/client_context_state.hpp>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "catalog/table_version.h"
+#include "sql/engine/query_engine.h"
+
+namespace fenceline {
+
+/// One relation of a running statement: a stored table, or the rows of a system view.
+struct ScanSource {
+  std::string name;
+  std::vector<DataType> column_types;
+  /// Null for a view.
+  std::shared_ptr<const TableVersion> table;
+  RowBatch view_rows;
+};
+
+/// What our DuckDB functions can see of the statement that calls them. Immutable while it runs.
+struct ExecutionState final : duckdb::ClientContextState {
+  static constexpr const char* kKey = "fenceline_execution";
+
+  ExecutionState(EngineServices engine_services, StatementContext statement_context)
+      : services(engine_services), context(std::move(statement_context)) {}
+
+  EngineServices services;
+  /// Also pins the statement's snapshot.
+  StatementContext context;
+  /// Indexed by the argument of the scan function.
+  std::vector<ScanSource> sources;
+};
+
+inline const ExecutionState& get_execution_state(duckdb::ClientContext& context) {
+  return *context.registered_state->Get<ExecutionState>(ExecutionState::kKey);
+}
+
+}  // namespace fenceline

@@ -1,0 +1,97 @@
+#include "sql/engine/filter_pushdown.h"
+
+#include <duckdb/planner/expression/bound_between_expression.hpp>
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression/bound_comparison_expression.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/expression/bound_operator_expression.hpp>
+#include <optional>
+
+#include "sql/dialect/duckdb_conversion.h"
+
+namespace fenceline {
+namespace {
+
+using duckdb::Expression;
+using duckdb::ExpressionType;
+
+std::optional<Comparison> find_comparison(ExpressionType type) {
+  switch (type) {
+    case ExpressionType::COMPARE_EQUAL:
+      return Comparison::kEqual;
+    case ExpressionType::COMPARE_LESSTHAN:
+      return Comparison::kLess;
+    case ExpressionType::COMPARE_LESSTHANOREQUALTO:
+      return Comparison::kLessOrEqual;
+    case ExpressionType::COMPARE_GREATERTHAN:
+      return Comparison::kGreater;
+    case ExpressionType::COMPARE_GREATERTHANOREQUALTO:
+      return Comparison::kGreaterOrEqual;
+    default:
+      return std::nullopt;
+  }
+}
+
+std::optional<Value> find_constant(const Expression& expression, const DataType& type) {
+  if (expression.type != ExpressionType::VALUE_CONSTANT) return std::nullopt;
+  const duckdb::Value& value = expression.Cast<duckdb::BoundConstantExpression>().value;
+  if (value.type() != to_duckdb_type(type)) return std::nullopt;
+  return from_duckdb_value(type, value);
+}
+
+struct ConstraintBuilder {
+  const ColumnDefinition* find_column(const Expression& expression) const {
+    if (expression.type != ExpressionType::BOUND_COLUMN_REF) return nullptr;
+    const auto& reference = expression.Cast<duckdb::BoundColumnRefExpression>();
+    if (reference.depth != 0 || reference.binding.table_index != scan.table_index) return nullptr;
+    const std::size_t index = scan.GetColumnIds()[reference.binding.column_index].GetPrimaryIndex();
+    return index < definition.columns.size() ? &definition.columns[index] : nullptr;
+  }
+
+  void add_comparison(const Expression& left, Comparison comparison,
+                      const Expression& right) const {
+    const ColumnDefinition* column = find_column(left);
+    if (column == nullptr) return;
+    if (const std::optional<Value> value = find_constant(right, column->type)) {
+      constraints.add_comparison(column->id, comparison, *value);
+    }
+  }
+
+  void add_value_list(const duckdb::BoundOperatorExpression& list) const {
+    const ColumnDefinition* column = find_column(*list.children[0]);
+    if (column == nullptr) return;
+    std::vector<Value> values;
+    for (std::size_t index = 1; index < list.children.size(); ++index) {
+      const std::optional<Value> value = find_constant(*list.children[index], column->type);
+      if (!value) return;
+      values.push_back(*value);
+    }
+    constraints.add_value_list(column->id, values);
+  }
+
+  const duckdb::LogicalGet& scan;
+  const TableDefinition& definition;
+  ScanConstraints& constraints;
+};
+
+}  // namespace
+
+void derive_constraints(const Expression& filter, const duckdb::LogicalGet& scan,
+                        const TableDefinition& definition, ScanConstraints& constraints) {
+  const ConstraintBuilder builder{scan, definition, constraints};
+  if (const std::optional<Comparison> comparison = find_comparison(filter.type)) {
+    const auto& operands = filter.Cast<duckdb::BoundComparisonExpression>();
+    builder.add_comparison(*operands.left, *comparison, *operands.right);
+    builder.add_comparison(*operands.right, mirror_comparison(*comparison), *operands.left);
+  } else if (filter.type == ExpressionType::COMPARE_BETWEEN) {
+    const auto& between = filter.Cast<duckdb::BoundBetweenExpression>();
+    builder.add_comparison(*between.input, Comparison::kGreaterOrEqual, *between.lower);
+    builder.add_comparison(*between.input,
+                           between.upper_inclusive ? Comparison::kLessOrEqual : Comparison::kLess,
+                           *between.upper);
+  } else if (filter.type == ExpressionType::COMPARE_IN) {
+    builder.add_value_list(filter.Cast<duckdb::BoundOperatorExpression>());
+  }
+}
+
+}  // namespace fenceline

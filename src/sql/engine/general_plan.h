@@ -1,0 +1,59 @@
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "sql/dialect/statement_translation.h"
+#include "sql/engine/query_engine.h"
+#include "sql/engine/system_views.h"
+
+namespace fenceline {
+
+struct DuckDbRequest;
+
+/// The relations of a statement.
+struct PlanRelations {
+  std::vector<TableDependency> dependencies;
+  /// For each scan: the index of a dependency, or a view.
+  std::vector<std::variant<std::size_t, const SystemView*>> sources;
+  /// The index of the dependency that the statement changes.
+  std::optional<std::size_t> write_target;
+};
+
+/// A translated statement. DuckDB plans it at each execution, with that execution's parameters.
+class GeneralPlan final : public QueryPlan {
+ public:
+  GeneralPlan(EngineServices services, DuckDbInstance& duckdb, TranslatedStatement statement,
+              PlanRelations relations);
+
+  QueryKind get_kind() const override { return kind_; }
+  const std::vector<DataType>& get_parameter_types() const override {
+    return statement_.parameter_types;
+  }
+  const std::vector<ResultColumn>& get_result_columns() const override {
+    return statement_.result_columns;
+  }
+  const std::vector<TableDependency>& get_table_dependencies() const override {
+    return relations_.dependencies;
+  }
+  const TableDependency* get_write_target() const override;
+  std::size_t get_memory_size() const override {
+    return sizeof(*this) + 2 * statement_.duckdb_sql.size();
+  }
+
+  Task<Result<std::unique_ptr<RowStream>>> start(const StatementContext& context,
+                                                 std::span<const Value> parameters) override;
+
+ private:
+  Task<Result<DuckDbRequest>> create_request(const StatementContext& context,
+                                             std::span<const Value> parameters) const;
+  std::vector<DataType> get_output_types() const;
+
+  EngineServices services_;
+  DuckDbInstance& duckdb_;
+  TranslatedStatement statement_;
+  PlanRelations relations_;
+  QueryKind kind_;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,121 @@
+#include "sql/engine/query_engine.h"
+
+#include <algorithm>
+#include <map>
+
+#include "catalog/catalog.h"
+#include "common/concurrency.h"
+#include "sql/engine/duckdb_instance.h"
+#include "sql/engine/general_plan.h"
+#include "sql/engine/scan_function.h"
+#include "sql/engine/session_functions.h"
+#include "sql/query/name_resolution.h"
+
+namespace fenceline {
+namespace {
+
+/// Translating a longer statement would delay the other connections of the I/O thread.
+constexpr std::size_t kMaxInlineStatementSize = 2048;
+
+using LoadedDefinitions = std::map<TableId, std::shared_ptr<const TableDefinition>>;
+
+Privilege get_required_privilege(RelationUse use) {
+  constexpr std::array kPrivileges = {kSelectPrivilege, kInsertPrivilege, kUpdatePrivilege,
+                                      kDeletePrivilege};
+  return kPrivileges[std::to_underlying(use)];
+}
+
+/// Resolves the relations of one translation. Translation cannot wait, so it fails at a table whose
+/// definition is not loaded, and is repeated once that is.
+class RelationResolver {
+ public:
+  RelationResolver(Catalog& catalog, const StatementContext& context,
+                   const LoadedDefinitions& definitions)
+      : catalog_(catalog), context_(context), definitions_(definitions) {}
+
+  Result<Relation> resolve_relation(const std::string& schema, const std::string& name,
+                                    RelationUse use) {
+    const TableName table_name{schema, name};
+    Relation relation{format_scan_call(relations.sources.size())};
+    if (const SystemView* view = find_system_view(table_name)) {
+      if (use != RelationUse::kSelect) {
+        return make_error(ErrorCode::kWrongObjectType, "cannot change the view \"{}\"", table_name);
+      }
+      relations.sources.emplace_back(view);
+      for (const ResultColumn& column : view->columns)
+        relation.columns.push_back({column.name, column.type});
+      return relation;
+    }
+    ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context_, table_name));
+    const std::shared_ptr<const TableDefinition> definition = find_definition(*entry);
+    if (!definition) {
+      unloaded_table = entry;
+      return make_error(ErrorCode::kInternal, "the definition of \"{}\" is not loaded", table_name);
+    }
+    if (use != RelationUse::kSelect) relations.write_target = relations.dependencies.size();
+    relations.sources.emplace_back(relations.dependencies.size());
+    relations.dependencies.push_back(
+        {table_name, entry->id, definition, get_required_privilege(use)});
+    for (const ColumnDefinition& column : definition->columns) {
+      relation.columns.push_back({column.name, column.type, column.default_expression,
+                                  std::ranges::contains(definition->primary_key, column.id)});
+    }
+    return relation;
+  }
+
+  PlanRelations relations;
+  const TableEntry* unloaded_table = nullptr;
+
+ private:
+  std::shared_ptr<const TableDefinition> find_definition(const TableEntry& entry) const {
+    if (const auto loaded = definitions_.find(entry.id); loaded != definitions_.end())
+      return loaded->second;
+    const std::shared_ptr<const TableVersion> version =
+        find_loaded_table(catalog_, context_, entry);
+    return version ? version->definition : nullptr;
+  }
+
+  Catalog& catalog_;
+  const StatementContext& context_;
+  const LoadedDefinitions& definitions_;
+};
+
+}  // namespace
+
+QueryEngine::QueryEngine(EngineServices services, const EngineOptions& options)
+    : services_(services), duckdb_(std::make_unique<DuckDbInstance>(options)) {}
+
+QueryEngine::~QueryEngine() = default;
+
+Task<Result<std::shared_ptr<QueryPlan>>> QueryEngine::prepare(
+    std::string_view sql, std::span<const DataType> parameter_types,
+    const StatementContext& context) {
+  const Executor session_executor = co_await asio::this_coro::executor;
+  const Executor executor =
+      sql.size() > kMaxInlineStatementSize ? duckdb_->get_executor() : session_executor;
+  LoadedDefinitions definitions;
+  while (true) {
+    RelationResolver resolver(services_.catalog, context, definitions);
+    const TranslationContext translation{
+        std::bind_front(&RelationResolver::resolve_relation, &resolver), get_session_functions(),
+        parameter_types, context.settings->format_options};
+    const auto translate = [&] { return translate_statement(sql, translation); };
+    Result<TranslatedStatement> statement = co_await run_on(executor, translate);
+    if (const TableEntry* entry = resolver.unloaded_table) {
+      CO_ASSIGN_OR_RETURN(const auto version,
+                          co_await load_table(services_.catalog, context, *entry));
+      definitions[entry->id] = version->definition;
+      continue;
+    }
+    if (!statement) co_return std::unexpected(std::move(statement).error());
+    if (statement->explain_mode == ExplainMode::kAnalyze &&
+        statement->kind != RelationUse::kSelect) {
+      co_return make_error(ErrorCode::kFeatureNotSupported,
+                           "EXPLAIN ANALYZE is supported only for SELECT");
+    }
+    co_return std::make_shared<GeneralPlan>(services_, *duckdb_, *std::move(statement),
+                                            std::move(resolver.relations));
+  }
+}
+
+}  // namespace fenceline

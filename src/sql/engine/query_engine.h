@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "sql/query/query_plan.h"
+
+namespace fenceline {
+
+class Catalog;
+class DuckDbInstance;
+class ObjectCache;
+class ReplicationStatus;
+
+struct EngineOptions {
+  std::size_t thread_count = 2;
+  /// For the sorts, joins and aggregates of all statements together.
+  std::size_t memory_limit = std::size_t{2} << 30;
+};
+
+struct EngineServices {
+  Catalog& catalog;
+  ObjectCache& cache;
+  ReplicationStatus& replication;
+};
+
+/// The general path: plans every SELECT, INSERT, UPDATE and DELETE, and runs it in embedded DuckDB
+/// on threads of low priority.
+class QueryEngine final : public QueryPlanner {
+ public:
+  QueryEngine(EngineServices services, const EngineOptions& options);
+  ~QueryEngine() override;
+
+  Task<Result<std::shared_ptr<QueryPlan>>> prepare(std::string_view sql,
+                                                   std::span<const DataType> parameter_types,
+                                                   const StatementContext& context) override;
+
+ private:
+  EngineServices services_;
+  std::unique_ptr<DuckDbInstance> duckdb_;
+};
+
+}  // namespace fenceline
