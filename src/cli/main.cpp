@@ -28,13 +28,16 @@ int main(int argc, char** argv) {
   program.require_subcommand(1);
   fenceline::add_serve_command(program);
   fenceline::add_cluster_commands(program);
+  fenceline::add_verify_command(program);
   try {
     program.parse(argc, argv);
   } catch (const CLI::Error& error) {
     return program.exit(error);
   } catch (const std::exception& error) {
     fmt::println(stderr, "fenceline: {}", error.what());
-    return 1;
+    // A server that failed to start still has threads, so no destructor may run.
+    std::fflush(nullptr);
+    std::_Exit(1);
   }
   return 0;
 }

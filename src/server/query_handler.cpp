@@ -87,8 +87,13 @@ Task<Result<Frame>> QueryHandler::read_frame() {
       co_return **frame;
     }
     CO_RETURN_IF_ERROR(co_await socket_.flush());
-    if (is_awaiting_query_) socket_.set_input_deadline(session_.get_idle_deadline());
+    if (is_awaiting_query_) {
+      socket_.set_input_deadline(session_.get_idle_deadline());
+      is_idle_.store(session_.get_transaction_status() == TransactionStatus::kIdle,
+                     std::memory_order_relaxed);
+    }
     CO_RETURN_IF_ERROR(co_await socket_.receive());
+    is_idle_.store(false, std::memory_order_relaxed);
     socket_.set_input_deadline(kNoDeadline);
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -19,10 +20,8 @@ class QueryHandler {
   /// Returns when the client leaves, or with the error that ends the connection.
   Task<Status> run();
 
-  /// Whether closing the connection now interrupts nothing.
-  bool is_idle() const {
-    return is_awaiting_query_ && session_.get_transaction_status() == TransactionStatus::kIdle;
-  }
+  /// Whether closing the connection now interrupts nothing. Thread-safe.
+  bool is_idle() const { return is_idle_; }
 
  private:
   /// The frame is valid until the next call.
@@ -51,6 +50,7 @@ class QueryHandler {
   /// After an error in the extended protocol, messages are ignored until Sync.
   bool is_skipping_ = false;
   bool is_awaiting_query_ = true;
+  std::atomic<bool> is_idle_ = false;
   /// A portal whose columns differ from those that its statement was described with.
   std::weak_ptr<Portal> undescribed_portal_;
 };

@@ -1,0 +1,147 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <absl/time/time.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+#include "cli/store_options.h"
+#include "server/server.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::uint64_t kDefaultDiskCacheSize = std::uint64_t{10} << 30;
+
+CLI::Option* add_address_option(CLI::App& command, const std::string& name, NetworkAddress& address,
+                                const std::string& description) {
+  const auto assign = [&address, name](const std::string& text) {
+    const Result<NetworkAddress> parsed = parse_network_address(text);
+    if (!parsed) throw CLI::ValidationError(name, parsed.error().message);
+    address = *parsed;
+  };
+  return command.add_option_function<std::string>(name, assign, description)
+      ->type_name("HOST:PORT")
+      ->default_str(format_as(address));
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,
+                                 const std::string& description, Duration minimum = {}) {
+  const auto assign = [&duration, name, minimum](const std::string& text) {
+    absl::Duration parsed;
+    if (!absl::ParseDuration(text, &parsed) || parsed < absl::FromChrono(minimum) ||
+        parsed > absl::Hours(24 * 365)) {
+      throw CLI::ValidationError(
+          name, fmt::format("\"{}\" is not a duration, such as 50ms or 10m, of at least {}", text,
+                            absl::FormatDuration(absl::FromChrono(minimum))));
+    }
+    duration = absl::ToChronoNanoseconds(parsed);
+  };
+  return command.add_option_function<std::string>(name, assign, description)
+      ->type_name("DURATION")
+      ->default_str(absl::FormatDuration(absl::FromChrono(duration)));
+}
+
+template <typename T>
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, T& size,
+                             const std::string& description) {
+  return command.add_option(name, size, description)
+      ->transform(CLI::AsSizeValue(true).description(""))
+      ->type_name("SIZE")
+      ->default_str(fmt::format("{}MiB", size >> 20));
+}
+
+void add_network_options(CLI::App& serve, ServerOptions& options) {
+  add_address_option(serve, "--listen", options.sql_address, "For SQL clients");
+  add_address_option(serve, "--peer-listen", options.peer_address, "For the other servers");
+  serve.add_option("--peer-address", options.replication.protocol.peer_address,
+                   "HOST:PORT at which the other servers reach this one, if not --peer-listen");
+  add_address_option(serve, "--http-listen", options.http_address,
+                     "For /metrics, /health and /ready");
+  CLI::Option* certificate =
+      serve.add_option("--tls-certificate", options.tls_certificate_file,
+                       "PEM certificate chain; SQL clients must then use TLS");
+  certificate->needs(
+      serve.add_option("--tls-key", options.tls_key_file, "PEM private key")->needs(certificate));
+  serve.add_option("--max-connections", options.max_connection_count, "Limit on SQL connections");
+}
+
+void add_resource_options(CLI::App& serve, ServerOptions& options) {
+  add_size_option(serve, "--memory-cache", options.cache.memory_size, "Memory for cached data");
+  add_size_option(serve, "--disk-cache", options.cache.disk_size, "Disk space for cached data")
+      ->default_str("10GiB with --cache-dir");
+  serve.add_option("--cache-dir", options.cache.directory, "Directory of the disk cache");
+  add_size_option(serve, "--query-memory", options.query_memory_size,
+                  "Memory for sorts, joins and aggregates");
+  const CLI::Range thread_range(1, 1024);
+  serve.add_option("--io-threads", options.io_thread_count, "Threads for connections and lookups")
+      ->check(thread_range);
+  serve
+      .add_option("--compute-threads", options.compute_thread_count,
+                  "Threads for reports and writes")
+      ->check(thread_range);
+  serve
+      .add_option("--store-request-limit", options.replication.request_limit,
+                  "Requests per second that the store allows the whole cluster")
+      ->check(CLI::PositiveNumber);
+}
+
+void add_protocol_options(CLI::App& serve, ReplicationOptions& options) {
+  ProtocolOptions& protocol = options.protocol;
+  const auto assign_role = [&protocol](const std::string& role) {
+    protocol.is_candidate = role == "candidate";
+  };
+  serve
+      .add_option_function<std::string>("--role", assign_role, "A candidate can become the primary")
+      ->check(CLI::IsMember({"candidate", "replica"}))
+      ->required();
+  serve.add_option("--name", options.name, "Identifies this server in fenceline.replicas");
+  add_duration_option(serve, "--lease-period", protocol.lease_period,
+                      "A standby takes over after this silence", std::chrono::milliseconds(500));
+  add_duration_option(serve, "--retention", protocol.retention,
+                      "How long unreferenced objects are kept");
+  serve
+      .add_option("--checkpoint-interval", protocol.checkpoint_interval,
+                  "Log slots between checkpoints")
+      ->check(CLI::PositiveNumber);
+  add_duration_option(serve, "--log-delay", options.log_delay, "Delay the log stream")
+      ->group("Testing");
+  serve.add_flag("--withhold-objects", options.withholds_objects, "Stream no version objects")
+      ->group("Testing");
+}
+
+std::string read_secret(const char* variable) {
+  const char* value = std::getenv(variable);
+  return value == nullptr ? "" : value;
+}
+
+}  // namespace
+
+void add_serve_command(CLI::App& program) {
+  CLI::App& serve = *program.add_subcommand("serve", "Run one server");
+  serve.option_defaults()->take_last();
+  const auto options = std::make_shared<ServerOptions>();
+  add_store_options(serve, options->store);
+  add_protocol_options(serve, options->replication);
+  add_network_options(serve, *options);
+  add_resource_options(serve, *options);
+  for (CLI::Option* option : serve.get_options()) {
+    if (option == serve.get_help_ptr()) continue;
+    option->envname("FENCELINE_" + absl::AsciiStrToUpper(
+                                       absl::StrReplaceAll(option->get_lnames()[0], {{"-", "_"}})));
+  }
+  set_action(serve, [options, &serve] {
+    spdlog::set_default_logger(spdlog::stderr_logger_mt("fenceline"));
+    spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+    if (serve.count("--disk-cache") == 0 && serve.count("--cache-dir") > 0)
+      options->cache.disk_size = kDefaultDiskCacheSize;
+    options->store.thread_count = options->compute_thread_count / 8 + 1;
+    options->administrator_password = read_secret(kAdministratorPasswordVariable);
+    options->http_password = read_secret(kHttpPasswordVariable);
+    return run_server(*options);
+  });
+}
+
+}  // namespace fenceline

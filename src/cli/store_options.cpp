@@ -1,0 +1,17 @@
+#include "cli/store_options.h"
+
+#include <CLI/CLI.hpp>
+
+namespace fenceline {
+
+void add_store_options(CLI::App& command, S3Options& options) {
+  command.add_option("--store", options.store_url, "The database: s3://BUCKET/PREFIX")->required();
+  command.add_option("--endpoint", options.endpoint, "URL of the store, unless it is Amazon S3");
+}
+
+Result<std::unique_ptr<ObjectStore>> open_store(const S3Options& options) {
+  ASSIGN_OR_RETURN(StoreCredentials credentials, read_environment_credentials());
+  return create_s3_store(options, std::move(credentials), nullptr);
+}
+
+}  // namespace fenceline

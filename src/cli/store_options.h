@@ -1,0 +1,15 @@
+#pragma once
+
+#include <CLI/App.hpp>
+
+#include "object_store/s3_store.h"
+
+namespace fenceline {
+
+/// Adds --store and --endpoint.
+void add_store_options(CLI::App& command, S3Options& options);
+
+/// Opens the store with the credentials of the environment, for an offline command.
+[[nodiscard]] Result<std::unique_ptr<ObjectStore>> open_store(const S3Options& options);
+
+}  // namespace fenceline

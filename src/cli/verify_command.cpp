@@ -1,0 +1,35 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+#include "cli/store_options.h"
+#include "common/concurrency.h"
+#include "maintenance/verification.h"
+
+namespace fenceline {
+namespace {
+
+Status print_verification(const S3Options& options) {
+  ASSIGN_OR_RETURN(const auto store, open_store(options));
+  ASSIGN_OR_RETURN(const VerificationReport report,
+                   run_to_completion(verify_database(*store, *store)));
+  for (const std::string& problem : report.problems) fmt::println("damaged: {}", problem);
+  for (const std::string& key : report.orphan_keys) fmt::println("orphan: {}", key);
+  fmt::println("lsn={} tables={} objects={} bytes={} damaged={} awaiting_collection={} orphans={}",
+               report.lsn, report.table_count, report.object_count, report.byte_count,
+               report.problems.size(), report.garbage_count, report.orphan_keys.size());
+  if (report.problems.empty()) return {};
+  return make_error(ErrorCode::kCorruptData, "{} referenced objects are missing or damaged",
+                    report.problems.size());
+}
+
+}  // namespace
+
+void add_verify_command(CLI::App& program) {
+  CLI::App& verify =
+      *program.add_subcommand("verify", "Check every referenced object, and list orphans");
+  const auto options = std::make_shared<S3Options>();
+  add_store_options(verify, *options);
+  set_action(verify, [options] { return print_verification(*options); });
+}
+
+}  // namespace fenceline

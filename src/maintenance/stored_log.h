@@ -1,0 +1,11 @@
+#pragma once
+
+#include "log/log_state.h"
+#include "object_store/object_store.h"
+
+namespace fenceline {
+
+/// Reads a database's checkpoint and its log to the end, outside a server.
+Task<Result<LogState>> read_stored_log(ObjectReader& reader);
+
+}  // namespace fenceline

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/identifiers.h"
+#include "object_store/object_store.h"
+
+namespace fenceline {
+
+struct VerificationReport {
+  Lsn lsn;
+  std::size_t table_count = 0;
+  std::size_t object_count = 0;
+  std::uint64_t byte_count = 0;
+  /// One for each referenced object that is missing or does not match its checksum.
+  std::vector<std::string> problems;
+  /// The listed objects that the log has recorded as garbage.
+  std::size_t garbage_count = 0;
+  /// The listed objects that are neither referenced nor recorded, such as uploads in progress.
+  std::vector<std::string> orphan_keys;
+};
+
+/// Reads every object that the end of the log references. Uses `lister` only to list.
+Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister);
+
+}  // namespace fenceline

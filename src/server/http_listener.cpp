@@ -1,0 +1,93 @@
+#include "server/http_listener.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
+#include <sstream>
+
+#include "common/cryptography.h"
+#include "common/metrics.h"
+
+namespace fenceline {
+namespace {
+
+namespace http = boost::beast::http;
+using Request = http::request<http::empty_body>;
+using Response = http::response<http::string_body>;
+
+constexpr Duration kRequestTimeout = std::chrono::seconds(10);
+
+Response make_response(http::status status, std::string_view content_type, std::string body) {
+  Response response(status, 11, std::move(body));
+  response.set(http::field::content_type, content_type);
+  response.keep_alive(false);
+  response.prepare_payload();
+  return response;
+}
+
+struct HttpService {
+  Response answer_request(const Request& request) const {
+    if (request.target() == "/health") return make_response(http::status::ok, "text/plain", "ok\n");
+    if (request.target() == "/ready") {
+      const ServerStatus status = get_status();
+      return make_response(status.is_ready ? http::status::ok : http::status::service_unavailable,
+                           "application/json", status.description);
+    }
+    if (!password.empty() &&
+        !are_secrets_equal(request[http::field::authorization],
+                           "Basic " + absl::Base64Escape("fenceline:" + password))) {
+      Response response = make_response(http::status::unauthorized, "text/plain", "unauthorized\n");
+      response.set(http::field::www_authenticate, "Basic realm=\"fenceline\"");
+      return response;
+    }
+    if (request.target() == "/metrics") {
+      return make_response(http::status::ok, "text/plain; version=0.0.4", format_metrics());
+    }
+    return make_response(http::status::not_found, "text/plain", "not found\n");
+  }
+
+  Task<Status> serve_request(ClientSocket& socket) const {
+    if (tls != nullptr) CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls));
+    http::request_parser<http::empty_body> parser;
+    while (!parser.is_header_done()) {
+      CO_RETURN_IF_ERROR(co_await socket.receive());
+      boost::system::error_code error;
+      socket.consume_input(parser.put(asio::buffer(socket.get_input()), error));
+      if (error && error != http::error::need_more) co_return Status();
+    }
+    socket.get_output() = (std::ostringstream() << answer_request(parser.get())).str();
+    co_return co_await socket.flush();
+  }
+
+  const TlsIdentity* tls;
+  std::string password;
+  std::function<ServerStatus()> get_status;
+};
+
+Task<> serve_connection(std::shared_ptr<const HttpService> service, TcpSocket connection) {
+  ClientSocket socket(std::move(connection));
+  socket.set_input_deadline(make_deadline(kRequestTimeout));
+  std::ignore = co_await service->serve_request(socket);
+}
+
+}  // namespace
+
+Status start_http_listener(const Executor& executor, const ServerOptions& options,
+                           const TlsIdentity* tls, std::function<ServerStatus()> get_status) {
+  if (is_loopback_address(options.http_address)) tls = nullptr;
+  const auto service =
+      std::make_shared<const HttpService>(tls, options.http_password, std::move(get_status));
+  ASSIGN_OR_RETURN(const auto endpoint,
+                   start_tcp_listener(
+                       executor, options.http_address, [=] { return executor; },
+                       std::bind_front(serve_connection, service)));
+  spdlog::info("http_url=http{}://{}", tls != nullptr ? "s" : "",
+               NetworkAddress{options.http_address.host, endpoint.port()});
+  return {};
+}
+
+}  // namespace fenceline

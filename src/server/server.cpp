@@ -1,0 +1,218 @@
+#include "server/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "cache/cache_pool.h"
+#include "common/byte_order.h"
+#include "common/concurrency.h"
+#include "common/cryptography.h"
+#include "log/database_identity.h"
+#include "object_store/store_checks.h"
+#include "server/http_listener.h"
+#include "server/sql_listener.h"
+#include "sql/engine/query_engine.h"
+#include "sql/session/login.h"
+#include "transaction/transaction.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStartRetryDelay = 200ms;
+constexpr Duration kStepDownTimeout = 10s;
+constexpr Duration kDrainTimeout = 5s;
+/// The share of the store's limit that a server uses before the primary grants it a quota.
+constexpr double kInitialQuotaShare = 0.02;
+
+sigset_t get_control_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGUSR1}) sigaddset(&signals, signal_number);
+  return signals;
+}
+
+/// Other threads are still running, so no destructor may run.
+[[noreturn]] void exit_process() {
+  spdlog::info("stopped");
+  spdlog::default_logger()->flush();
+  std::_Exit(0);
+}
+
+/// Waits during start-up, when there is nothing to finish before the process ends.
+void wait_or_exit(Duration duration) {
+  const sigset_t signals = get_control_signals();
+  const timespec timeout = absl::ToTimespec(absl::FromChrono(duration));
+  const int signal_number = sigtimedwait(&signals, nullptr, &timeout);
+  if (signal_number == SIGTERM || signal_number == SIGINT) exit_process();
+}
+
+bool is_transient(const Error& error) {
+  using enum ErrorCode;
+  return std::ranges::contains(
+      std::array{kNotFound, kThrottled, kTimeout, kUnavailable, kCorruptData, kSerializationFailure,
+                 kCommitOutcomeUnknown, kReadOnlyTransaction},
+      error.code);
+}
+
+/// Wires the modules together, in the order of their dependencies. It is never destroyed.
+class Server {
+ public:
+  explicit Server(const ServerOptions& options) : options_(options) {}
+
+  Status start() {
+    RETURN_IF_ERROR(start_listeners());
+    RETURN_IF_ERROR(open_store());
+    ASSIGN_OR_RETURN(const DatabaseIdentity identity, retry_step("read the database identity", [&] {
+                       return load_identity(*store_, writer_);
+                     }));
+    RETURN_IF_ERROR(join_cluster(identity));
+    create_services();
+    RETURN_IF_ERROR(retry_step(
+        "read the log", [&] { return replication_->wait_until_caught_up(make_deadline(1s)); }));
+    RETURN_IF_ERROR(retry_step("find a user", [&] { return wait_for_first_user(); }));
+    sql_listener_->open_sessions(*services_, identity.peer_secret);
+    spdlog::info("ready: listen={} lsn={}", options_.sql_address,
+                 catalog_->get_snapshot()->get_lsn());
+    return {};
+  }
+
+  void step_down() { run_task(replication_->step_down(make_deadline(kStepDownTimeout))); }
+
+  void drain() { run_task(sql_listener_->drain(make_deadline(kDrainTimeout))); }
+
+ private:
+  template <typename T>
+  T run_task(Task<T> task) {
+    return block_on(control_loop_.get_executor(), std::move(task));
+  }
+
+  /// Repeats a start-up step until it succeeds or fails for good.
+  template <typename StartTask>
+  auto retry_step(std::string_view purpose, StartTask start_task)
+      -> decltype(run_task(start_task())) {
+    for (int attempt = 0;; ++attempt) {
+      auto result = run_task(start_task());
+      if (result || !is_transient(result.error())) return result;
+      if (attempt % 25 == 5) spdlog::warn("cannot {} yet: {}", purpose, result.error().message);
+      wait_or_exit(std::min(kStartRetryDelay, Duration(20ms) * (attempt + 1)));
+    }
+  }
+
+  Status start_listeners() {
+    if (!options_.tls_certificate_file.empty()) {
+      ASSIGN_OR_RETURN(tls_,
+                       TlsIdentity::load(options_.tls_certificate_file, options_.tls_key_file));
+    }
+    RETURN_IF_ERROR(sql_listener_.emplace(options_, tls_.get(), runtime_).listen());
+    return start_http_listener(control_loop_.get_executor(), options_, tls_.get(),
+                               [this] { return get_status(); });
+  }
+
+  Status open_store() {
+    ASSIGN_OR_RETURN(StoreCredentials credentials, read_environment_credentials());
+    ASSIGN_OR_RETURN(store_, create_s3_store(options_.store, std::move(credentials), &admission_));
+    RETURN_IF_ERROR(retry_step("reach the store", [&] { return check_missing_key(*store_); }));
+    if (!options_.replication.protocol.is_candidate) return {};
+    writer_ = store_.get();
+    return retry_step("check the store",
+                      [&] { return check_conditional_writes(*store_, *writer_); });
+  }
+
+  Status join_cluster(const DatabaseIdentity& identity) {
+    network_.emplace(peer_loop_.get_executor(), identity.peer_secret);
+    ASSIGN_OR_RETURN(const std::uint16_t port, network_->listen(options_.peer_address));
+    ReplicationOptions options = options_.replication;
+    options.protocol.writer_id = load_big_endian<std::uint64_t>(generate_random_bytes(8).data());
+    std::string& address = options.protocol.peer_address;
+    if (address.empty()) address = format_as(NetworkAddress{options_.peer_address.host, port});
+    if (options.name.empty()) options.name = address;
+    ASSIGN_OR_RETURN(const NetworkAddress own_address, parse_network_address(address));
+
+    pool_.emplace(*network_);
+    cache_.emplace(*store_, &*pool_, options_.cache);
+    pool_->serve_peers(peer_loop_.get_executor(),
+                       std::bind_front(&ObjectCache::read_locally, &*cache_));
+    catalog_.emplace(*cache_);
+    const auto set_members = [this, own_address](const auto& members) {
+      pool_->set_members(members, own_address);
+    };
+    replication_.emplace(std::move(options), identity.incarnation,
+                         ReplicationServices{*store_, writer_, *network_, *cache_, *catalog_,
+                                             admission_, set_members});
+    return {};
+  }
+
+  void create_services() {
+    if (writer_ != nullptr)
+      transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, runtime_);
+    engine_.emplace(EngineServices{*catalog_, *cache_, *replication_},
+                    EngineOptions{options_.compute_thread_count, options_.query_memory_size});
+    services_.emplace(*catalog_, *cache_, transactions_ ? &*transactions_ : nullptr, *replication_,
+                      std::vector<QueryPlanner*>{&*engine_}, runtime_);
+  }
+
+  /// The first commit of a database creates its first user.
+  Task<Status> wait_for_first_user() {
+    if (catalog_->get_snapshot()->get_lsn() > Lsn()) co_return Status();
+    if (replication_->get_role() != ServerRole::kPrimary) {
+      co_return make_error(ErrorCode::kUnavailable, "no primary has initialized the database");
+    }
+    if (options_.administrator_password.empty()) {
+      co_return make_error(ErrorCode::kInvalidParameterValue,
+                           "the database is empty: set {} to create the user \"{}\"",
+                           kAdministratorPasswordVariable, kAdministratorName);
+    }
+    co_return co_await create_first_user(*services_, std::string(kAdministratorName),
+                                         options_.administrator_password);
+  }
+
+  ServerStatus get_status() const {
+    if (!sql_listener_->is_ready()) return {false, R"({"role": "down"})"};
+    constexpr std::array kRoleNames = {"replica", "standby", "primary"};
+    const nlohmann::json description = {
+        {"role", kRoleNames[std::to_underlying(replication_->get_role())]},
+        {"replay_lsn", catalog_->get_snapshot()->get_lsn().value}};
+    return {true, description.dump()};
+  }
+
+  const ServerOptions options_;
+  Runtime runtime_{options_.io_thread_count, options_.compute_thread_count};
+  EventLoop control_loop_{"control"};
+  EventLoop peer_loop_{"peer"};
+  AdmissionController admission_{options_.replication.request_limit * kInitialQuotaShare};
+  std::unique_ptr<TlsIdentity> tls_;
+  std::optional<SqlListener> sql_listener_;
+  std::unique_ptr<ObjectStore> store_;
+  /// Null on a replica.
+  ObjectWriter* writer_ = nullptr;
+  std::optional<PeerNetwork> network_;
+  std::optional<CachePool> pool_;
+  std::optional<ObjectCache> cache_;
+  std::optional<Catalog> catalog_;
+  std::optional<ReplicationNode> replication_;
+  std::optional<TransactionManager> transactions_;
+  std::optional<QueryEngine> engine_;
+  std::optional<SessionServices> services_;
+};
+
+}  // namespace
+
+Status run_server(const ServerOptions& options) {
+  RETURN_IF_ERROR(validate_options(options));
+  // Every thread inherits this mask, so only `sigwait` receives these signals.
+  const sigset_t signals = get_control_signals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  static Server& server = *new Server(options);
+  RETURN_IF_ERROR(server.start());
+  for (int signal_number = 0; sigwait(&signals, &signal_number) == 0 && signal_number == SIGUSR1;)
+    server.step_down();
+  server.drain();
+  server.step_down();
+  exit_process();
+}
+
+}  // namespace fenceline

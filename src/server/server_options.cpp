@@ -1,0 +1,39 @@
+#include "server/server_options.h"
+
+#include <sched.h>
+
+#include "common/tcp_listener.h"
+
+namespace fenceline {
+
+std::size_t get_core_count() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return 1;
+  return static_cast<std::size_t>(CPU_COUNT(&cores));
+}
+
+Status validate_options(const ServerOptions& options) {
+  const auto refuse = [](std::string_view message) {
+    return make_error(ErrorCode::kInvalidParameterValue, "{}", message);
+  };
+  const bool has_tls = !options.tls_certificate_file.empty();
+  if (!has_tls && !is_loopback_address(options.sql_address)) {
+    return refuse("--listen beyond loopback requires --tls-certificate and --tls-key");
+  }
+  if ((!has_tls || options.http_password.empty()) && !is_loopback_address(options.http_address)) {
+    return refuse(
+        "--http-listen beyond loopback requires --tls-certificate, --tls-key and "
+        "FENCELINE_HTTP_PASSWORD");
+  }
+  if (options.replication.protocol.peer_address.empty() &&
+      (options.peer_address.host == "0.0.0.0" || options.peer_address.host == "::" ||
+       options.peer_address.port == 0) &&
+      !is_loopback_address(options.peer_address)) {
+    return refuse("--peer-listen on a wildcard address or on port 0 requires --peer-address");
+  }
+  if (options.cache.disk_size > 0 && options.cache.directory.empty())
+    return refuse("--disk-cache requires --cache-dir");
+  return {};
+}
+
+}  // namespace fenceline

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "cache/object_cache.h"
+#include "common/network_address.h"
+#include "object_store/s3_store.h"
+#include "replication/replication_node.h"
+
+namespace fenceline {
+
+/// The only database of a cluster, and its first superuser.
+inline constexpr std::string_view kDatabaseName = "fenceline";
+inline constexpr std::string_view kAdministratorName = "admin";
+inline constexpr const char* kAdministratorPasswordVariable = "FENCELINE_ADMIN_PASSWORD";
+inline constexpr const char* kHttpPasswordVariable = "FENCELINE_HTTP_PASSWORD";
+
+/// The number of cores that this process may use.
+std::size_t get_core_count();
+
+struct ServerOptions {
+  S3Options store;
+  CacheOptions cache;
+  /// An empty `protocol.peer_address` is derived from `peer_address`.
+  ReplicationOptions replication;
+  NetworkAddress sql_address{"127.0.0.1", 5433};
+  NetworkAddress peer_address{"127.0.0.1", 0};
+  NetworkAddress http_address{"127.0.0.1", 0};
+  std::string tls_certificate_file;
+  std::string tls_key_file;
+  std::size_t io_thread_count = get_core_count();
+  std::size_t compute_thread_count = get_core_count();
+  std::size_t query_memory_size = std::size_t{4} << 30;
+  std::size_t max_connection_count = 10'000;
+  /// Creates the first superuser of an empty database.
+  std::string administrator_password;
+  /// If set, /metrics and the status page require it.
+  std::string http_password;
+};
+
+/// Refuses a listener beyond loopback that lacks TLS or authentication.
+[[nodiscard]] Status validate_options(const ServerOptions& options);
+
+}  // namespace fenceline

@@ -1,0 +1,182 @@
+#include "server/sql_listener.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/byte_order.h"
+#include "common/cryptography.h"
+#include "common/metrics.h"
+#include "pgwire/backend_messages.h"
+#include "server/client_handshake.h"
+#include "server/query_handler.h"
+#include "sql/session/login.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace pgwire;
+
+constexpr Duration kHandshakeTimeout = 30s;
+constexpr std::string_view kProtocolOptionPrefix = "_pq_.";
+
+std::string find_parameter(const StartupMessage& startup, std::string_view name) {
+  const auto parameter =
+      std::ranges::find(startup.parameters, name, [](const auto& pair) { return pair.first; });
+  return parameter == startup.parameters.end() ? "" : parameter->second;
+}
+
+/// Applies libpq's `options`, such as "-c search_path=billing --statement-timeout=5s".
+Status apply_command_line(Session& session, std::string_view options) {
+  // A backslash escapes a space. No zero byte can occur, so one stands for it while splitting.
+  const std::string_view escaped_space("\0", 1);
+  const std::string text = absl::StrReplaceAll(options, {{"\\ ", escaped_space}, {"\\\\", "\\"}});
+  for (std::string_view word : absl::StrSplit(text, ' ', absl::SkipEmpty())) {
+    if (word == "-c") continue;
+    if (!absl::ConsumePrefix(&word, "--")) absl::ConsumePrefix(&word, "-c");
+    const std::pair<std::string_view, std::string_view> setting =
+        absl::StrSplit(word, absl::MaxSplits('=', 1));
+    RETURN_IF_ERROR(
+        session.set_parameter(absl::StrReplaceAll(setting.first, {{"-", "_"}}),
+                              absl::StrReplaceAll(setting.second, {{escaped_space, " "}})));
+  }
+  return {};
+}
+
+Status apply_parameters(Session& session, const StartupMessage& startup) {
+  RETURN_IF_ERROR(apply_command_line(session, find_parameter(startup, "options")));
+  for (const auto& [name, value] : startup.parameters) {
+    if (name == "user" || name == "database" || name == "options" ||
+        name.starts_with(kProtocolOptionPrefix))
+      continue;
+    RETURN_IF_ERROR(session.set_parameter(name, value));
+  }
+  return {};
+}
+
+void negotiate_protocol(std::string& output, const StartupMessage& startup) {
+  std::vector<std::string> unknown_options;
+  for (const auto& [name, value] : startup.parameters) {
+    if (name.starts_with(kProtocolOptionPrefix)) unknown_options.push_back(name);
+  }
+  if (startup.minor_version > 0 || !unknown_options.empty())
+    append_protocol_negotiation(output, unknown_options);
+}
+
+}  // namespace
+
+Status SqlListener::listen() {
+  RETURN_IF_ERROR(start_tcp_listener(
+      runtime_.get_io_executor(), options_.sql_address,
+      [this] { return runtime_.get_io_executor(); },
+      std::bind_front(&SqlListener::serve_connection, this)));
+  return {};
+}
+
+void SqlListener::open_sessions(const SessionServices& services, std::string cluster_secret) {
+  cluster_secret_ = std::move(cluster_secret);
+  services_ = &services;
+}
+
+Task<> SqlListener::serve_connection(TcpSocket connection) {
+  static auto& gauge = get_gauge("fenceline_connections", "Open client connections");
+  gauge.Set(static_cast<double>(++connection_count_));
+  ClientSocket socket(std::move(connection));
+  Status status;
+  try {
+    status = co_await serve_client(socket);
+  } catch (const std::exception& exception) {
+    spdlog::error("a connection ended with an exception: {}", exception.what());
+    socket.get_output().clear();
+  }
+  if (!status && status.error().code != ErrorCode::kConnectionFailure) {
+    append_error(socket.get_output(), status.error(), true);
+  }
+  socket.set_input_deadline(make_deadline(kHandshakeTimeout));
+  std::ignore = co_await socket.flush();
+  gauge.Set(static_cast<double>(--connection_count_));
+}
+
+Task<Status> SqlListener::serve_client(ClientSocket& socket) {
+  socket.set_input_deadline(make_deadline(kHandshakeTimeout));
+  CO_ASSIGN_OR_RETURN(const InitialMessage message, co_await read_startup_message(socket, tls_));
+  if (const auto* key = std::get_if<CancelKey>(&message)) {
+    cancel_statement(*key);
+    co_return Status();
+  }
+  const SessionServices* services = services_;
+  if (services == nullptr) {
+    co_return make_error(ErrorCode::kCannotConnectNow,
+                         "the database system is starting up or shutting down");
+  }
+  if (connection_count_ > options_.max_connection_count) {
+    co_return make_error(ErrorCode::kTooManyConnections, "too many clients: max_connections={}",
+                         options_.max_connection_count);
+  }
+  if (tls_ != nullptr && !socket.has_tls()) {
+    co_return make_error(ErrorCode::kInvalidAuthorization,
+                         "this server requires TLS; connect with sslmode=verify-full");
+  }
+  co_return co_await run_session(socket, *services, std::get<StartupMessage>(message));
+}
+
+Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionServices& services,
+                                      const StartupMessage& startup) {
+  const CancelKey key{static_cast<std::int32_t>(++last_process_id_ & 0x7fffffff),
+                      load_big_endian<std::int32_t>(generate_random_bytes(4).data())};
+  const SessionIdentity identity{find_parameter(startup, "user"),
+                                 find_parameter(startup, "database"), key.process_id};
+  negotiate_protocol(socket.get_output(), startup);
+  const Result<std::string> verifier = co_await find_password_verifier(services, identity.user);
+  if (!verifier) {
+    co_return make_error(ErrorCode::kCannotConnectNow, "cannot read the list of users: {}",
+                         verifier.error().message);
+  }
+  CO_RETURN_IF_ERROR(
+      co_await authenticate_client(socket, tls_, identity.user, *verifier, cluster_secret_));
+  if (identity.database != kDatabaseName) {
+    co_return make_error(
+        ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist; connect to \"{}\"",
+        identity.database.empty() ? identity.user : identity.database, kDatabaseName);
+  }
+  socket.set_input_deadline(kNoDeadline);
+
+  Session session(services, identity);
+  CO_RETURN_IF_ERROR(apply_parameters(session, startup));
+  QueryHandler handler(socket, session);
+  {
+    const std::scoped_lock lock(mutex_);
+    sessions_[key.process_id] = {key.secret, &session, &handler};
+  }
+  const absl::Cleanup unregister = [&] {
+    const std::scoped_lock lock(mutex_);
+    sessions_.erase(key.process_id);
+  };
+  append_backend_key(socket.get_output(), key);
+  co_return co_await handler.run();
+}
+
+void SqlListener::cancel_statement(const CancelKey& key) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = sessions_.find(key.process_id);
+  if (entry != sessions_.end() && entry->second.secret == key.secret)
+    entry->second.session->cancel();
+}
+
+bool SqlListener::are_all_sessions_idle() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::all_of(sessions_,
+                             [](const auto& entry) { return entry.second.handler->is_idle(); });
+}
+
+Task<> SqlListener::drain(Deadline deadline) {
+  services_ = nullptr;
+  while (!are_all_sessions_idle() && Clock::now() < deadline) co_await sleep_for(1ms);
+}
+
+}  // namespace fenceline

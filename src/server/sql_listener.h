@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <mutex>
+#include <string>
+
+#include "pgwire/frontend_messages.h"
+#include "server/client_socket.h"
+#include "server/server_options.h"
+#include "sql/session/session_services.h"
+
+namespace fenceline {
+
+class QueryHandler;
+class Session;
+
+/// Accepts PostgreSQL clients, and keeps each on one I/O thread. Thread-safe.
+class SqlListener {
+ public:
+  /// `tls` may be null.
+  SqlListener(const ServerOptions& options, const TlsIdentity* tls, Runtime& runtime)
+      : options_(options), tls_(tls), runtime_(runtime) {}
+
+  /// Clients get 57P03 until `open_sessions`.
+  [[nodiscard]] Status listen();
+  void open_sessions(const SessionServices& services, std::string cluster_secret);
+
+  /// Refuses new clients, and returns once no statement or transaction is in progress, or at
+  /// `deadline`.
+  Task<> drain(Deadline deadline);
+
+  bool is_ready() const { return services_ != nullptr; }
+  std::size_t get_connection_count() const { return connection_count_; }
+
+ private:
+  struct Registration {
+    std::int32_t secret = 0;
+    Session* session = nullptr;
+    const QueryHandler* handler = nullptr;
+  };
+
+  Task<> serve_connection(TcpSocket connection);
+  Task<Status> serve_client(ClientSocket& socket);
+  Task<Status> run_session(ClientSocket& socket, const SessionServices& services,
+                           const pgwire::StartupMessage& startup);
+  void cancel_statement(const pgwire::CancelKey& key);
+  bool are_all_sessions_idle();
+
+  const ServerOptions& options_;
+  const TlsIdentity* tls_;
+  Runtime& runtime_;
+  std::string cluster_secret_;
+  std::atomic<const SessionServices*> services_ = nullptr;
+  std::atomic<std::size_t> connection_count_ = 0;
+  std::atomic<std::uint32_t> last_process_id_ = 0;
+  std::mutex mutex_;
+  absl::flat_hash_map<std::int32_t, Registration> sessions_;
+};
+
+}  // namespace fenceline
