@@ -1,0 +1,106 @@
+"""Runs a real cluster through `fenceline cluster`."""
+
+import json
+import os
+import signal
+import subprocess
+
+import psycopg
+from support.programs import BIN_DIRECTORY, REFERENCE_BIN_DIRECTORY, choose_loopback_host
+from support.store_emulator import StoreAdmin
+from support.waiting import wait_until
+
+
+class Cluster:
+    """Its servers are named candidate-1 (the first primary), candidate-2, ..., replica-1, ..."""
+
+    def __init__(self, directory, *serve_options, replicas=1, standbys=0, store_profile="fast"):
+        self.directory = directory
+        self.up_arguments = [
+            *("--detach", "--host", choose_loopback_host(), "--store-profile", store_profile),
+            *("--replicas", str(replicas), "--standbys", str(standbys)),
+            *("--", "--io-threads=2", "--compute-threads=2", *serve_options),
+        ]
+
+    def __enter__(self):
+        self.start()
+        return self
+
+    def __exit__(self, *exception):
+        self.stop()
+        for path in sorted(self.directory.glob("*/output.log")):
+            log = path.read_text(errors="replace")
+            print(f"--- {path.parent.name}\n{log[-4000:]}")
+            for marker in ("assertion failed", "Sanitizer", "runtime error:", "terminate called"):
+                assert marker not in log, f"{path} reports a defect"
+
+    def run_command(self, name, *arguments):
+        command = [BIN_DIRECTORY / "fenceline", "cluster", name, "--dir", self.directory]
+        result = subprocess.run([*command, *arguments], capture_output=True, text=True)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    def start(self):
+        self.run_command("up", *self.up_arguments)
+        status = self.get_status()
+        self.primary_dsn = status["primary_dsn"]
+        self.dsns = {node["name"]: node["dsn"] for node in status["nodes"]}
+        self.http_urls = {node["name"]: node["http_url"] for node in status["nodes"]}
+        self.store_status = status["store"]
+        self.store = StoreAdmin(status["store"]["admin_url"])
+
+    def stop(self):
+        self.run_command("down")
+
+    def get_status(self):
+        return json.loads(self.run_command("status", "--json"))
+
+    def wait_for_primary(self):
+        """Returns the primary's name."""
+        return wait_until(
+            lambda: [
+                node["name"] for node in self.get_status()["nodes"] if node["role"] == "primary"
+            ]
+        )[0]
+
+    def get_dsn(self, name=None):
+        return self.primary_dsn if name is None else self.dsns[name]
+
+    def connect(self, name=None, **options):
+        """Connects in autocommit mode to the server `name`, or to the primary."""
+        return psycopg.connect(self.get_dsn(name), **{"autocommit": True, **options})
+
+    def connect_after(self, writer, name="replica-1"):
+        """Connects to the server `name`, where statements see the last commit of `writer`."""
+        (lsn,) = writer.execute("SELECT fenceline_commit_lsn()").fetchone()
+        connection = self.connect(name)
+        wait_until(lambda: connection.execute("SELECT fenceline_replay_lsn()").fetchone()[0] >= lsn)
+        return connection
+
+    def run_psql(self, script, *options, name=None):
+        """Returns the completed process. Its output is unaligned and has no headers."""
+        command = [REFERENCE_BIN_DIRECTORY / "psql", "-XAt", "-v", "VERBOSITY=verbose", *options]
+        return subprocess.run(
+            [*command, self.get_dsn(name)], input=script, capture_output=True, text=True
+        )
+
+    def run_offline_command(self, name, *arguments):
+        """Runs `fenceline NAME` on this cluster's bucket, and returns the completed process."""
+        store = ["--store", self.store_status["url"], "--endpoint", self.store_status["endpoint"]]
+        credentials = {
+            "AWS_ACCESS_KEY_ID": "candidate",
+            "AWS_SECRET_ACCESS_KEY": "candidate-secret",
+        }
+        return subprocess.run(
+            [BIN_DIRECTORY / "fenceline", name, *store, *arguments],
+            env={**os.environ, **credentials},
+            capture_output=True,
+            text=True,
+        )
+
+    def send_signal(self, name, signal_number=signal.SIGKILL):
+        """`name` may also be "store"."""
+        os.kill(int((self.directory / name / "pid").read_text().split()[0]), signal_number)
+
+    def start_node(self, name):
+        self.run_command("start-node", name)

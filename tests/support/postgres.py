@@ -1,0 +1,55 @@
+"""Runs PostgreSQL, the reference for differential tests."""
+
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+
+import psycopg
+from support.programs import REFERENCE_BIN_DIRECTORY, choose_loopback_host
+from support.waiting import wait_until
+
+
+class Postgres:
+    """A server with the C collation and the UTC time zone. A context manager."""
+
+    def __init__(self, *settings):
+        self.directory = tempfile.mkdtemp(prefix="fenceline-postgres-")
+        # PostgreSQL refuses to run as root.
+        options = {"cwd": self.directory, "user": "nobody" if os.geteuid() == 0 else None}
+        if options["user"]:
+            shutil.chown(self.directory, options["user"])
+        subprocess.run(
+            [REFERENCE_BIN_DIRECTORY / "initdb", "-D", "data", "-U", "postgres", "-A", "trust"]
+            + ["--locale=C", "--encoding=UTF8", "--no-sync"],
+            check=True,
+            stdout=subprocess.DEVNULL,
+            **options,
+        )
+        host = choose_loopback_host()
+        settings = [
+            f"listen_addresses={host}",
+            "unix_socket_directories=",
+            "timezone=UTC",
+            *settings,
+        ]
+        self.process = subprocess.Popen(
+            [REFERENCE_BIN_DIRECTORY / "postgres", "-D", "data", "-p", "15432"]
+            + [f"--{setting}" for setting in settings],
+            stderr=subprocess.DEVNULL,
+            **options,
+        )
+        self.dsn = f"host={host} port=15432 user=postgres dbname=postgres"
+        wait_until(lambda: psycopg.pq.PGconn.ping(self.dsn.encode()) == psycopg.pq.Ping.OK)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        self.process.send_signal(signal.SIGQUIT)
+        self.process.wait()
+        shutil.rmtree(self.directory)
+
+    def connect(self, **options):
+        return psycopg.connect(self.dsn, **{"autocommit": True, **options})
