@@ -22,7 +22,7 @@ class CachePool {
 
   explicit CachePool(PeerNetwork& network) : network_(network) {}
 
-  /// Answers peers with `read_locally`, on `executor`. Call before the network listens.
+  /// Answers peers with `read_locally`, on `executor`.
   void serve_peers(const Executor& executor, ReadLocally read_locally);
 
   void set_members(const std::vector<NetworkAddress>& members, const NetworkAddress& own_address);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
+#include "common/concurrency.h"
 #include "common/metrics.h"
 #include "replication/effect_executor.h"
 
@@ -215,7 +216,13 @@ void ReplicationNode::handle_reset(const LogState& state) {
   handle_slot(state, {});
 }
 
-Task<> ReplicationNode::wait_until_caught_up() { co_await caught_up_.wait(); }
+Task<Status> ReplicationNode::wait_until_caught_up(Deadline deadline) {
+  const bool is_caught_up = co_await caught_up_.wait(deadline);
+  if (is_caught_up) co_return Status();
+  const auto get_status = [this] { return node_->get_read_status(); };
+  CO_RETURN_IF_ERROR(co_await run_on(loop_.get_executor(), get_status));
+  co_return make_error(ErrorCode::kTimeout, "the log is not yet read to its end");
+}
 
 Task<> ReplicationNode::step_down(Deadline deadline) {
   const AsyncValue<bool> has_started;

@@ -42,12 +42,12 @@ struct ReplicationServices {
 /// that query load cannot delay the lease. Thread-safe.
 class ReplicationNode final : public CommitLog, public ReplicationStatus, private ProtocolObserver {
  public:
-  /// Construct it before `services.network` listens.
   ReplicationNode(ReplicationOptions options, IncarnationId incarnation,
                   ReplicationServices services);
 
   /// Returns once the catalog includes every commit acknowledged before this server started.
-  Task<> wait_until_caught_up();
+  /// Errors: at `deadline`, the reason why it does not yet.
+  Task<Status> wait_until_caught_up(Deadline deadline);
 
   /// Finishes the pending commits and releases the lease, if this server is the primary.
   Task<> step_down(Deadline deadline);

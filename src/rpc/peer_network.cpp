@@ -172,7 +172,7 @@ PeerNetwork::PeerNetwork(Executor executor, std::string secret)
 PeerNetwork::~PeerNetwork() = default;
 
 void PeerNetwork::add_service(PeerService service, AcceptHandler handler) {
-  services_.emplace(service, std::move(handler));
+  asio::post(executor_, [=, this] { services_.emplace(service, handler); });
 }
 
 Result<std::uint16_t> PeerNetwork::listen(const NetworkAddress& address) {

@@ -45,7 +45,7 @@ class PeerNetwork {
   PeerNetwork(Executor executor, std::string secret);
   ~PeerNetwork();
 
-  /// Call before `listen`.
+  /// Until then, connections to `service` are closed.
   void add_service(PeerService service, AcceptHandler handler);
 
   /// Returns the bound port.

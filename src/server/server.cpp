@@ -149,7 +149,7 @@ class Server {
   void create_services() {
     if (writer_ != nullptr)
       transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, runtime_);
-    engine_.emplace(EngineServices{*catalog_, *cache_, *replication_},
+    engine_.emplace(EngineServices{*cache_, *replication_},
                     EngineOptions{options_.compute_thread_count, options_.query_memory_size});
     services_.emplace(*catalog_, *cache_, transactions_ ? &*transactions_ : nullptr, *replication_,
                       std::vector<QueryPlanner*>{&*engine_}, runtime_);
@@ -166,8 +166,9 @@ class Server {
                            "the database is empty: set {} to create the user \"{}\"",
                            kAdministratorPasswordVariable, kAdministratorName);
     }
-    co_return co_await create_first_user(*services_, std::string(kAdministratorName),
-                                         options_.administrator_password);
+    CO_RETURN_IF_ERROR(co_await bootstrap_superuser(*services_, std::string(kAdministratorName),
+                                                    options_.administrator_password));
+    co_return Status();
   }
 
   ServerStatus get_status() const {

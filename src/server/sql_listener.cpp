@@ -132,13 +132,14 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
   const SessionIdentity identity{find_parameter(startup, "user"),
                                  find_parameter(startup, "database"), key.process_id};
   negotiate_protocol(socket.get_output(), startup);
-  const Result<std::string> verifier = co_await find_password_verifier(services, identity.user);
-  if (!verifier) {
+  const auto login = co_await find_login(services, identity.user);
+  if (!login) {
     co_return make_error(ErrorCode::kCannotConnectNow, "cannot read the list of users: {}",
-                         verifier.error().message);
+                         login.error().message);
   }
+  const std::string verifier = *login ? (*login)->scram_verifier : "";
   CO_RETURN_IF_ERROR(
-      co_await authenticate_client(socket, tls_, identity.user, *verifier, cluster_secret_));
+      co_await authenticate_client(socket, tls_, identity.user, verifier, cluster_secret_));
   if (identity.database != kDatabaseName) {
     co_return make_error(
         ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist; connect to \"{}\"",

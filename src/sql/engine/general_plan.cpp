@@ -37,11 +37,10 @@ Task<Result<ScanSource>> open_view(EngineServices services, const StatementConte
   co_return source;
 }
 
-Task<Result<ScanSource>> open_table(Catalog& catalog, const StatementContext& context,
-                                    const TableName& name) {
+Task<Result<ScanSource>> open_table(const StatementContext& context, const TableName& name) {
   CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, name));
   ScanSource source{name.name};
-  CO_ASSIGN_OR_RETURN(source.table, co_await load_table(catalog, context, *entry));
+  CO_ASSIGN_OR_RETURN(source.table, co_await load_version(context, *entry));
   for (const ColumnDefinition& column : source.table->definition->columns)
     source.column_types.push_back(column.type);
   co_return source;
@@ -107,9 +106,8 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
   for (const auto& relation : relations_.sources) {
     const std::size_t* index = std::get_if<std::size_t>(&relation);
     Task<Result<ScanSource>> open =
-        index != nullptr
-            ? open_table(services_.catalog, context, relations_.dependencies[*index].name)
-            : open_view(services_, context, *std::get<const SystemView*>(relation));
+        index != nullptr ? open_table(context, relations_.dependencies[*index].name)
+                         : open_view(services_, context, *std::get<const SystemView*>(relation));
     CO_ASSIGN_OR_RETURN(ScanSource source, co_await std::move(open));
     request.state->sources.push_back(std::move(source));
   }
@@ -123,9 +121,8 @@ Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start(const StatementConte
   if (kind_ == QueryKind::kSelect) co_return stream;
   if (kind_ == QueryKind::kExplain) co_return co_await format_explanation(*stream);
   CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, get_write_target()->name));
-  CO_ASSIGN_OR_RETURN(std::optional<TableState> table,
-                      co_await context.transaction->lock_relation(entry->name));
-  co_return co_await modify_rows(kind_, *stream, *context.transaction, std::move(table).value());
+  const TableState table{*entry, context.transaction->find_version(entry->id)};
+  co_return co_await modify_rows(kind_, *stream, *context.transaction, table);
 }
 
 }  // namespace fenceline

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "catalog/catalog.h"
 #include "common/concurrency.h"
 #include "sql/engine/duckdb_instance.h"
 #include "sql/engine/general_plan.h"
@@ -29,9 +28,8 @@ Privilege get_required_privilege(RelationUse use) {
 /// definition is not loaded, and is repeated once that is.
 class RelationResolver {
  public:
-  RelationResolver(Catalog& catalog, const StatementContext& context,
-                   const LoadedDefinitions& definitions)
-      : catalog_(catalog), context_(context), definitions_(definitions) {}
+  RelationResolver(const StatementContext& context, const LoadedDefinitions& definitions)
+      : context_(context), definitions_(definitions) {}
 
   Result<Relation> resolve_relation(const std::string& schema, const std::string& name,
                                     RelationUse use) {
@@ -70,12 +68,10 @@ class RelationResolver {
   std::shared_ptr<const TableDefinition> find_definition(const TableEntry& entry) const {
     if (const auto loaded = definitions_.find(entry.id); loaded != definitions_.end())
       return loaded->second;
-    const std::shared_ptr<const TableVersion> version =
-        find_loaded_table(catalog_, context_, entry);
+    const std::shared_ptr<const TableVersion> version = find_loaded_version(context_, entry);
     return version ? version->definition : nullptr;
   }
 
-  Catalog& catalog_;
   const StatementContext& context_;
   const LoadedDefinitions& definitions_;
 };
@@ -95,15 +91,14 @@ Task<Result<std::shared_ptr<QueryPlan>>> QueryEngine::prepare(
       sql.size() > kMaxInlineStatementSize ? duckdb_->get_executor() : session_executor;
   LoadedDefinitions definitions;
   while (true) {
-    RelationResolver resolver(services_.catalog, context, definitions);
+    RelationResolver resolver(context, definitions);
     const TranslationContext translation{
         std::bind_front(&RelationResolver::resolve_relation, &resolver), get_session_functions(),
         parameter_types, context.settings->format_options};
     const auto translate = [&] { return translate_statement(sql, translation); };
     Result<TranslatedStatement> statement = co_await run_on(executor, translate);
     if (const TableEntry* entry = resolver.unloaded_table) {
-      CO_ASSIGN_OR_RETURN(const auto version,
-                          co_await load_table(services_.catalog, context, *entry));
+      CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
       definitions[entry->id] = version->definition;
       continue;
     }

@@ -7,7 +7,6 @@
 
 namespace fenceline {
 
-class Catalog;
 class DuckDbInstance;
 class ObjectCache;
 class ReplicationStatus;
@@ -19,7 +18,6 @@ struct EngineOptions {
 };
 
 struct EngineServices {
-  Catalog& catalog;
   ObjectCache& cache;
   ReplicationStatus& replication;
 };

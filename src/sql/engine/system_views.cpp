@@ -25,24 +25,21 @@ struct LoadedTable {
   std::shared_ptr<const TableVersion> version;
 };
 
-Task<Result<LoadedTable>> load_entry(Catalog& catalog, const StatementContext& context,
-                                     const TableEntry& entry) {
-  CO_ASSIGN_OR_RETURN(auto version, co_await load_table(catalog, context, entry));
+Task<Result<LoadedTable>> load_entry(const StatementContext& context, const TableEntry& entry) {
+  CO_ASSIGN_OR_RETURN(auto version, co_await load_version(context, entry));
   co_return LoadedTable{&entry, std::move(version)};
 }
 
-Task<Result<std::vector<LoadedTable>>> load_user_tables(Catalog& catalog,
-                                                        const StatementContext& context) {
+Task<Result<std::vector<LoadedTable>>> load_user_tables(const StatementContext& context) {
   std::vector<Task<Result<LoadedTable>>> loads;
-  for (const TableEntry* entry : context.snapshot->list_tables()) {
-    if (!is_system_schema(entry->name.schema))
-      loads.push_back(load_entry(catalog, context, *entry));
+  for (const TableEntry* entry : list_tables(context)) {
+    if (!is_system_schema(entry->name.schema)) loads.push_back(load_entry(context, *entry));
   }
   return await_all(std::move(loads), kMaxConcurrentLoads);
 }
 
-Task<Result<ViewRows>> list_table_rows(EngineServices services, const StatementContext& context) {
-  CO_ASSIGN_OR_RETURN(const auto tables, co_await load_user_tables(services.catalog, context));
+Task<Result<ViewRows>> list_table_rows(EngineServices, const StatementContext& context) {
+  CO_ASSIGN_OR_RETURN(const auto tables, co_await load_user_tables(context));
   ViewRows rows;
   for (const auto& [entry, version] : tables) {
     PartitionContent total;
@@ -78,9 +75,8 @@ std::string format_bounds(const Partition& partition, const DataType& type,
                      bounds.upper ? format_value(*bounds.upper) : "MAXVALUE");
 }
 
-Task<Result<ViewRows>> list_partition_rows(EngineServices services,
-                                           const StatementContext& context) {
-  CO_ASSIGN_OR_RETURN(const auto tables, co_await load_user_tables(services.catalog, context));
+Task<Result<ViewRows>> list_partition_rows(EngineServices, const StatementContext& context) {
+  CO_ASSIGN_OR_RETURN(const auto tables, co_await load_user_tables(context));
   ViewRows rows;
   for (const auto& [entry, version] : tables) {
     const TableDefinition& definition = *version->definition;
