@@ -33,7 +33,7 @@ class Verifier {
 
   Task<Status> find_garbage() {
     for (const proto::GarbageBatch& batch : state_.garbage) {
-      aborted_.insert({Epoch{batch.aborted_epoch()}, batch.aborted_sequence()});
+      abandoned_.insert({Epoch{batch.abandoned_epoch()}, batch.abandoned_sequence()});
       for (const proto::Garbage& garbage : batch.objects()) {
         CO_ASSIGN_OR_RETURN(const ObjectReference object, decode_reference(garbage.object()));
         CO_RETURN_IF_ERROR(co_await add_garbage(object, garbage.is_recursive()));
@@ -45,7 +45,7 @@ class Verifier {
   void classify_key(const std::string& key) {
     const std::optional<ObjectId> id = parse_object_key(key);
     if (id && referenced_.contains(*id)) return;
-    if (id && (garbage_.contains(*id) || aborted_.contains(id->transaction))) {
+    if (id && (garbage_.contains(*id) || abandoned_.contains(id->transaction))) {
       ++report.garbage_count;
     } else if (id || key.starts_with(kProbePrefix)) {
       report.orphan_keys.push_back(key);
@@ -89,7 +89,7 @@ class Verifier {
   std::vector<ObjectReference> next_level_;
   absl::flat_hash_set<ObjectId> referenced_;
   absl::flat_hash_set<ObjectId> garbage_;
-  absl::flat_hash_set<TransactionId> aborted_;
+  absl::flat_hash_set<TransactionId> abandoned_;
 };
 
 }  // namespace

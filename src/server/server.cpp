@@ -14,6 +14,7 @@
 #include "server/http_listener.h"
 #include "server/sql_listener.h"
 #include "sql/engine/query_engine.h"
+#include "sql/lookup/lookup_planner.h"
 #include "sql/session/login.h"
 #include "transaction/transaction.h"
 
@@ -151,8 +152,9 @@ class Server {
       transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, runtime_);
     engine_.emplace(EngineServices{*cache_, *replication_},
                     EngineOptions{options_.compute_thread_count, options_.query_memory_size});
+    lookup_planner_.emplace(*cache_, *engine_);
     services_.emplace(*catalog_, *cache_, transactions_ ? &*transactions_ : nullptr, *replication_,
-                      std::vector<QueryPlanner*>{&*engine_}, runtime_);
+                      std::vector<QueryPlanner*>{&*lookup_planner_, &*engine_}, runtime_);
   }
 
   /// The first commit of a database creates its first user.
@@ -197,6 +199,7 @@ class Server {
   std::optional<ReplicationNode> replication_;
   std::optional<TransactionManager> transactions_;
   std::optional<QueryEngine> engine_;
+  std::optional<LookupPlanner> lookup_planner_;
   std::optional<SessionServices> services_;
 };
 

@@ -1,12 +1,3 @@
-<<<<<<< HEAD
-"""The location of the programs under test."""
-
-import os
-from pathlib import Path
-
-REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
-BIN_DIRECTORY = Path(os.environ.get("FENCELINE_BIN_DIRECTORY", REPOSITORY_DIRECTORY / "build/bin"))
-=======
 """Locates the programs under test and the reference programs."""
 
 import os
@@ -21,4 +12,3 @@ REFERENCE_BIN_DIRECTORY = (ROOT_DIRECTORY / ".deps/reference/bin").resolve()
 def choose_loopback_host():
     """Returns a loopback address of its own, so that parallel tests never compete for a port."""
     return "127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
->>>>>>> 8bb6b2e (Add the cluster and PostgreSQL test fixtures)

@@ -94,7 +94,7 @@ Task<Result<std::shared_ptr<QueryPlan>>> QueryEngine::prepare(
     RelationResolver resolver(context, definitions);
     const TranslationContext translation{
         std::bind_front(&RelationResolver::resolve_relation, &resolver), get_session_functions(),
-        parameter_types, context.settings->format_options};
+        parameter_types};
     const auto translate = [&] { return translate_statement(sql, translation); };
     Result<TranslatedStatement> statement = co_await run_on(executor, translate);
     if (const TableEntry* entry = resolver.unloaded_table) {
