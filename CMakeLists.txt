@@ -50,7 +50,8 @@ add_custom_target(programs)
 # Each module depends only on earlier ones.
 foreach(directory
     src/common src/schema src/object_store src/rpc src/cache src/log src/block_storage src/catalog
-    src/replication src/transaction src/maintenance src/sql src/pgwire src/server src/cli
+    src/replication src/transaction src/maintenance src/sql src/pgwire src/server src/transfer
+    src/cli
     tools/store_emulator tools/bench tests/store_contract tests/simulator tests/fuzz)
   file(GLOB module CONFIGURE_DEPENDS "${directory}/CMakeLists.txt")
   if(module)

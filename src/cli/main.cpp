@@ -28,6 +28,7 @@ int main(int argc, char** argv) {
   program.require_subcommand(1);
   fenceline::add_serve_command(program);
   fenceline::add_cluster_commands(program);
+  fenceline::add_transfer_commands(program);
   fenceline::add_verify_command(program);
   try {
     program.parse(argc, argv);

@@ -156,6 +156,16 @@ Status append_parsed_binary(ColumnVector& column, const DataType& type, std::str
   });
 }
 
+void append_binary_field(std::string& output, const DataType& type, const ColumnVector& column,
+                         std::size_t row) {
+  append_big_endian(output, std::int32_t{-1});
+  if (column.is_null(row)) return;
+  const std::size_t start = output.size();
+  append_binary(output, type, column, row);
+  store_big_endian(&output[start - sizeof(std::int32_t)],
+                   static_cast<std::int32_t>(output.size() - start));
+}
+
 Result<Value> parse_binary(const DataType& type, std::string_view bytes) {
   if (type.is_array) return parse_array(type, bytes);
   const std::int16_t size = describe_type(type.id).size;

@@ -14,6 +14,10 @@ namespace fenceline {
 void append_binary(std::string& output, const DataType& type, const ColumnVector& column,
                    std::size_t row);
 
+/// Appends a field of a binary COPY row: the length, or -1 for NULL, and the value.
+void append_binary_field(std::string& output, const DataType& type, const ColumnVector& column,
+                         std::size_t row);
+
 /// Appends the value of `bytes` to `column`, or changes nothing.
 [[nodiscard]] Status append_parsed_binary(ColumnVector& column, const DataType& type,
                                           std::string_view bytes);

@@ -88,6 +88,17 @@ std::int32_t get_type_modifier(const DataType& type) {
   return -1;
 }
 
+DataType apply_type_modifier(DataType type, std::int32_t modifier) {
+  if (modifier < kTypeModifierOffset) return type;
+  const auto fields = static_cast<std::uint32_t>(modifier - kTypeModifierOffset);
+  if (type.id == kVarchar || type.id == kBpchar) type.max_length = fields;
+  if (type.id == kNumeric) {
+    type.precision = static_cast<std::uint8_t>(fields >> 16);
+    type.scale = static_cast<std::uint8_t>(fields);
+  }
+  return type;
+}
+
 std::optional<DataType> find_type_by_oid(std::uint32_t oid) {
   for (const TypeDescription& description : kTypeDescriptions) {
     if (std::to_underlying(description.id) == oid) return DataType{description.id};

@@ -74,6 +74,8 @@ std::uint32_t get_type_oid(const DataType& type);
 /// PostgreSQL's `atttypmod`, or -1.
 std::int32_t get_type_modifier(const DataType& type);
 std::optional<DataType> find_type_by_oid(std::uint32_t oid);
+/// The inverse of `get_type_modifier`.
+DataType apply_type_modifier(DataType type, std::int32_t modifier);
 bool is_column_type(const DataType& type);
 
 /// Such as "numeric(18,4)"; also makes the type printable with fmt.

@@ -99,13 +99,7 @@ void append_binary_row(std::string& output, const CopyFormat& format, const RowB
                        std::size_t row) {
   append_big_endian(output, static_cast<std::int16_t>(format.columns.size()));
   for (std::size_t index = 0; index < format.columns.size(); ++index) {
-    const ColumnVector& values = *batch.columns[index];
-    if (values.is_null(row)) {
-      append_big_endian(output, std::int32_t{-1});
-    } else {
-      append_with_size(output, 0,
-                       [&] { append_binary(output, format.columns[index].type, values, row); });
-    }
+    append_binary_field(output, format.columns[index].type, *batch.columns[index], row);
   }
 }
 

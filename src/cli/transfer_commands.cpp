@@ -1,0 +1,102 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+#include "schema/time_zone.h"
+#include "transfer/table_export.h"
+#include "transfer/table_import.h"
+
+namespace fenceline {
+namespace {
+
+using namespace transfer;
+
+void add_table_options(CLI::App& command, std::string& dsn, std::string& table) {
+  command
+      .add_option("--dsn", dsn,
+                  "libpq connection string; PGHOST, PGPASSWORD and the like also apply")
+      ->envname("FENCELINE_DSN");
+  command.add_option("--table", table, "TABLE or SCHEMA.TABLE, case-sensitive and without quotes")
+      ->required();
+}
+
+template <typename T>
+void add_choice_option(CLI::App& command, const std::string& name, std::optional<T>& target,
+                       const std::map<std::string, T>& choices, const std::string& description) {
+  command
+      .add_option_function<std::string>(
+          name, [&target, choices](const std::string& choice) { target = choices.at(choice); },
+          description)
+      ->check(CLI::IsMember(choices));
+}
+
+void add_csv_options(CLI::App& command, ImportOptions& options) {
+  command.option_defaults()->group("CSV options");
+  command.add_option("--encoding", options.encoding, "Encoding of files without a byte order mark");
+  command.add_option("--null", options.null_text, "Text of NULL, in addition to the empty field");
+  add_choice_option(command, "--delimiter", options.delimiter,
+                    {{",", ','}, {";", ';'}, {"|", '|'}, {"tab", '\t'}},
+                    "Field delimiter, if the header does not show it");
+  add_choice_option(command, "--date-order", options.date_order,
+                    {{"dmy", DateOrder::kDayFirst}, {"mdy", DateOrder::kMonthFirst}},
+                    "Reading of dates such as 01/02/2026");
+  add_choice_option(command, "--decimal-separator", options.decimal_separator,
+                    {{"point", DecimalSeparator::kPoint}, {"comma", DecimalSeparator::kComma}},
+                    "Reading of numbers such as 1,234");
+  add_choice_option(command, "--empty-rows", options.empty_row_action,
+                    {{"skip", EmptyRowAction::kSkip}, {"null", EmptyRowAction::kLoadNulls}},
+                    "Reading of rows whose fields are all empty");
+}
+
+void add_import_command(CLI::App& program) {
+  CLI::App& command =
+      *program.add_subcommand("import", "Load CSV and Parquet files in one transaction");
+  const auto request = std::make_shared<ImportRequest>();
+  add_table_options(command, request->dsn, request->table);
+  command.add_option("files", request->paths, "CSV files with a header, or Parquet files")
+      ->required()
+      ->check(CLI::ExistingFile);
+  command.add_option("--partition", request->partition, "Replace the rows of this partition");
+  command
+      .add_option("--ignore-column", request->options.ignored_columns,
+                  "Skip this column of the files")
+      ->allow_extra_args(false);
+  command
+      .add_option_function<std::string>(
+          "--time-zone",
+          [request](const std::string& name) {
+            const std::optional<absl::TimeZone> time_zone = find_time_zone(name);
+            if (!time_zone) throw CLI::ValidationError("--time-zone", "unknown time zone " + name);
+            request->options.value_options.time_zone = *time_zone;
+          },
+          "Time zone of timestamptz values without a UTC offset")
+      ->default_str("UTC");
+  add_csv_options(command, request->options);
+  set_action(command, [request] {
+    return import_files(*request).transform([&](std::uint64_t row_count) {
+      fmt::println("imported {} rows into {}", row_count, request->table);
+    });
+  });
+}
+
+void add_export_command(CLI::App& program) {
+  CLI::App& command =
+      *program.add_subcommand("export", "Write one version of a table as CSV or Parquet");
+  const auto request = std::make_shared<ExportRequest>();
+  add_table_options(command, request->dsn, request->table);
+  command.add_option("file", request->path, "Output file, ending in .csv or .parquet")->required();
+  command.add_flag("--overwrite", request->may_overwrite, "Replace the file if it exists");
+  set_action(command, [request] {
+    return export_table(*request).transform([&](std::uint64_t row_count) {
+      fmt::println("exported {} rows to {}", row_count, request->path.string());
+    });
+  });
+}
+
+}  // namespace
+
+void add_transfer_commands(CLI::App& program) {
+  add_import_command(program);
+  add_export_command(program);
+}
+
+}  // namespace fenceline

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+
+#include "transfer/import_options.h"
+#include "transfer/sql_client.h"
+
+namespace fenceline::transfer {
+
+/// The columns that a file and a table have in common.
+struct ColumnMapping {
+  std::vector<TableColumn> columns;
+  /// The index in the file of each of `columns`.
+  std::vector<std::size_t> field_indexes;
+};
+
+/// Returns the column called `name`; otherwise the only one whose name differs from it just in
+/// letter case, spaces, hyphens and underscores; otherwise null.
+const TableColumn* find_column(std::span<const TableColumn> table, std::string_view name);
+
+/// Omits the `names` that are empty or ignored by `options`.
+/// Errors: an unknown or repeated name, or no column in common.
+Result<ColumnMapping> map_columns(std::span<const std::string> names,
+                                  std::span<const TableColumn> table, const ImportOptions& options);
+
+std::string format_column_names(std::span<const TableColumn> columns);
+
+}  // namespace fenceline::transfer

@@ -1,0 +1,92 @@
+#include "transfer/csv_notation.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+
+namespace fenceline::transfer {
+namespace {
+
+std::string_view consume_digits(std::string_view& text) {
+  const std::string_view digits(text.begin(), std::ranges::find_if_not(text, absl::ascii_isdigit));
+  text.remove_prefix(digits.size());
+  return digits;
+}
+
+bool consume_any_of(std::string_view& text, std::string_view characters) {
+  if (text.empty() || !characters.contains(text.front())) return false;
+  text.remove_prefix(1);
+  return true;
+}
+
+/// Removes the notation of a sign, and returns whether it was negative.
+bool consume_sign(std::string_view& text) {
+  if (text.starts_with('(') && absl::ConsumeSuffix(&text, ")"))
+    return absl::ConsumePrefix(&text, "(");
+  if (absl::ConsumePrefix(&text, "+")) return false;
+  return absl::ConsumePrefix(&text, "-") || absl::ConsumeSuffix(&text, "-");
+}
+
+/// Appends the digits of the integer part. The last group has three digits, and inner groups have
+/// three or, as in India, two.
+bool consume_grouped_digits(std::string_view& text, std::string_view group_separators,
+                            std::string& output) {
+  std::string_view group = consume_digits(text);
+  output += group;
+  if (text.empty() || !group_separators.contains(text.front())) return true;
+  if (group.empty() || group.size() > 3 || group.starts_with('0')) return false;
+  for (const std::string_view separator = text.substr(0, 1);
+       absl::ConsumePrefix(&text, separator);) {
+    group = consume_digits(text);
+    if (group.size() != 2 && group.size() != 3) return false;
+    output += group;
+  }
+  return group.size() == 3;
+}
+
+}  // namespace
+
+std::optional<std::string> normalize_number(std::string_view text, DecimalSeparator separator) {
+  std::string ascii_text;
+  if (!std::ranges::all_of(text, absl::ascii_isascii)) {
+    text = ascii_text = absl::StrReplaceAll(
+        text, {{"\u00A0", " "}, {"\u202F", " "}, {"\u2019", "'"}, {"\u2212", "-"}});
+  }
+  text = absl::StripAsciiWhitespace(text);
+  std::string output = consume_sign(text) ? "-" : "";
+  // NaN and Infinity.
+  if (std::ranges::all_of(text, absl::ascii_isalpha)) return output.append(text);
+
+  const bool has_point = separator == DecimalSeparator::kPoint;
+  if (!consume_grouped_digits(text, has_point ? ", '" : ". '", output)) return std::nullopt;
+  if (consume_any_of(text, has_point ? "." : ",")) output.append(".").append(consume_digits(text));
+  if (consume_any_of(text, "eE")) {
+    output += consume_sign(text) ? "e-" : "e";
+    output += consume_digits(text);
+  }
+  if (!text.empty()) return std::nullopt;
+  return output;
+}
+
+std::optional<std::string> normalize_date(std::string_view text, DateOrder order) {
+  std::string_view rest = absl::StripLeadingAsciiWhitespace(text);
+  const auto consume_field = [&] {
+    const std::string_view digits = consume_digits(rest);
+    while (consume_any_of(rest, "-/., ")) {
+    }
+    return digits;
+  };
+  std::string_view day = consume_field();
+  std::string_view month = consume_field();
+  const std::string_view year = consume_digits(rest);
+  if (day.empty() || day.size() > 2 || month.empty() || year.size() < 4) return std::string(text);
+  if (order == DateOrder::kMonthFirst) std::swap(day, month);
+  int month_number = 0;
+  if (!absl::SimpleAtoi(month, &month_number) || month_number > 12) return std::nullopt;
+  return fmt::format("{}-{:02}-{:0>2}{}", year, month_number, day, rest);
+}
+
+}  // namespace fenceline::transfer

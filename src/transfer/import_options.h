@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "schema/text_format.h"
+
+namespace fenceline::transfer {
+
+enum class DateOrder : std::uint8_t { kDayFirst, kMonthFirst };
+enum class DecimalSeparator : char { kPoint = '.', kComma = ',' };
+enum class EmptyRowAction : std::uint8_t { kSkip, kLoadNulls };
+
+/// How files are read. What is unset is determined from each file, or is an error.
+struct ImportOptions {
+  std::vector<std::string> ignored_columns;
+  FormatOptions value_options;
+  // CSV only.
+  std::string encoding = "UTF-8";
+  std::optional<char> delimiter;
+  std::optional<DateOrder> date_order;
+  std::optional<DecimalSeparator> decimal_separator;
+  std::optional<EmptyRowAction> empty_row_action;
+  /// An unquoted field with this text is NULL, as an unquoted empty field is.
+  std::string null_text;
+};
+
+}  // namespace fenceline::transfer

@@ -1,0 +1,216 @@
+#include "transfer/sql_client.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+#include <libpq-fe.h>
+
+#include <array>
+#include <ranges>
+
+#include "common/byte_order.h"
+#include "schema/binary_format.h"
+
+namespace fenceline::transfer {
+namespace {
+
+using QueryResult = std::unique_ptr<PGresult, decltype(&PQclear)>;
+
+/// The signature, the flags and the size of the header extension.
+constexpr std::string_view kBinaryCopyHeader{"PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0", 19};
+constexpr std::size_t kBatchSize = 32 << 20;
+constexpr int kBinaryFormat = 1;
+
+std::unexpected<Error> make_connection_error(const PGconn* connection) {
+  return make_error(ErrorCode::kConnectionFailure, "{}",
+                    absl::StripAsciiWhitespace(PQerrorMessage(connection)));
+}
+
+/// Takes ownership of `pointer`.
+Result<QueryResult> check_result(const PGconn* connection, PGresult* pointer) {
+  QueryResult result(pointer, PQclear);
+  if (PQresultStatus(pointer) != PGRES_FATAL_ERROR) return result;
+  const char* sqlstate = PQresultErrorField(pointer, PG_DIAG_SQLSTATE);
+  if (sqlstate == nullptr) return make_connection_error(connection);
+  const char* detail = PQresultErrorField(pointer, PG_DIAG_MESSAGE_DETAIL);
+  return std::unexpected(
+      Error{std::string_view(sqlstate).starts_with("08") ? ErrorCode::kConnectionFailure
+                                                         : ErrorCode::kDataException,
+            fmt::format("{} (SQLSTATE {})", PQresultErrorField(pointer, PG_DIAG_MESSAGE_PRIMARY),
+                        sqlstate),
+            detail == nullptr ? "" : detail});
+}
+
+Result<TableColumn> make_column(std::string name, Oid type_oid, int type_modifier) {
+  const std::optional<DataType> type = find_type_by_oid(type_oid).transform(
+      [&](DataType base) { return apply_type_modifier(base, type_modifier); });
+  if (!type || !is_column_type(*type)) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "column \"{}\" has the unsupported type OID {}", name, type_oid);
+  }
+  return TableColumn{std::move(name), *type};
+}
+
+Result<std::vector<TableColumn>> describe_result(const PGresult* result) {
+  std::vector<TableColumn> columns;
+  for (int index = 0; index < PQnfields(result); ++index) {
+    ASSIGN_OR_RETURN(
+        columns.emplace_back(),
+        make_column(PQfname(result, index), PQftype(result, index), PQfmod(result, index)));
+  }
+  return columns;
+}
+
+/// Appends the only row of `result`, and returns its approximate size in memory.
+Result<std::size_t> append_row(const PGresult* result, std::span<const TableColumn> columns,
+                               std::span<ColumnVector> rows) {
+  std::size_t size = 0;
+  for (int index = 0; index < PQnfields(result); ++index) {
+    const std::string_view bytes(PQgetvalue(result, 0, index), PQgetlength(result, 0, index));
+    size += bytes.size() + sizeof(std::int32_t);
+    if (PQgetisnull(result, 0, index) != 0) {
+      rows[index].append_null();
+    } else {
+      RETURN_IF_ERROR(append_parsed_binary(rows[index], columns[index].type, bytes));
+    }
+  }
+  return size;
+}
+
+}  // namespace
+
+std::string quote_identifier(std::string_view name) {
+  return fmt::format("\"{}\"", absl::StrReplaceAll(name, {{"\"", "\"\""}}));
+}
+
+std::string quote_table_name(std::string_view name) {
+  const std::size_t dot = name.find('.');
+  if (dot == std::string_view::npos) return quote_identifier(name);
+  return quote_identifier(name.substr(0, dot)) + '.' + quote_identifier(name.substr(dot + 1));
+}
+
+std::vector<ColumnVector> make_column_vectors(std::span<const TableColumn> columns) {
+  std::vector<ColumnVector> vectors;
+  for (const TableColumn& column : columns) vectors.emplace_back(column.type.get_physical_type());
+  return vectors;
+}
+
+SqlClient::SqlClient(PGconn* connection) : connection_(connection, PQfinish) {}
+
+Result<SqlClient> SqlClient::connect(const std::string& dsn) {
+  const std::array<const char*, 4> keywords = {"dbname", "client_encoding",
+                                               "fallback_application_name"};
+  const std::array<const char*, 4> values = {dsn.c_str(), "UTF8", "fenceline"};
+  SqlClient client(PQconnectdbParams(keywords.data(), values.data(), /*expand_dbname=*/1));
+  if (PQstatus(client.connection_.get()) != CONNECTION_OK)
+    return make_connection_error(client.connection_.get());
+  return client;
+}
+
+Status SqlClient::execute(const std::string& sql) {
+  RETURN_IF_ERROR(check_result(connection_.get(), PQexec(connection_.get(), sql.c_str())));
+  return {};
+}
+
+Status SqlClient::commit() {
+  Status status = execute("COMMIT");
+  if (status || status.error().code != ErrorCode::kConnectionFailure) return status;
+  return make_error(ErrorCode::kCommitOutcomeUnknown,
+                    "the outcome of the commit is unknown; query the table before retrying: {}",
+                    status.error().message);
+}
+
+Result<std::vector<TableColumn>> SqlClient::describe_table(const std::string& quoted_name) {
+  const char* sql =
+      "SELECT attname, atttypid, atttypmod, attnotnull FROM pg_catalog.pg_attribute "
+      "WHERE attrelid = $1::text::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
+  const char* parameter = quoted_name.c_str();
+  ASSIGN_OR_RETURN(const QueryResult result,
+                   check_result(connection_.get(), PQexecParams(connection_.get(), sql, 1, nullptr,
+                                                                &parameter, nullptr, nullptr, 0)));
+  std::vector<TableColumn> columns;
+  for (int row = 0; row < PQntuples(result.get()); ++row) {
+    const auto get_field = [&](int index) {
+      return std::string(PQgetvalue(result.get(), row, index));
+    };
+    ASSIGN_OR_RETURN(columns.emplace_back(),
+                     make_column(get_field(0), std::stoi(get_field(1)), std::stoi(get_field(2))));
+    columns.back().is_nullable = get_field(3) == "f";
+  }
+  return columns;
+}
+
+Status SqlClient::start_copy(const std::string& quoted_name, std::span<const TableColumn> columns) {
+  const auto names =
+      columns | std::views::transform(&TableColumn::name) | std::views::transform(quote_identifier);
+  RETURN_IF_ERROR(execute(
+      fmt::format("COPY {} ({}) FROM STDIN (FORMAT binary)", quoted_name, fmt::join(names, ", "))));
+  return send_copy_data(kBinaryCopyHeader);
+}
+
+Status SqlClient::send_rows(std::span<const TableColumn> columns,
+                            std::span<const ColumnVector> rows) {
+  constexpr std::size_t kMessageSize = 256 << 10;
+  std::string data;
+  for (std::size_t row = 0; row < rows.front().size(); ++row) {
+    append_big_endian(data, static_cast<std::int16_t>(columns.size()));
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      append_binary_field(data, columns[index].type, rows[index], row);
+    }
+    if (data.size() >= kMessageSize) RETURN_IF_ERROR(send_copy_data(std::exchange(data, {})));
+  }
+  return send_copy_data(data);
+}
+
+Status SqlClient::send_copy_data(std::string_view data) {
+  if (PQputCopyData(connection_.get(), data.data(), static_cast<int>(data.size())) == 1) return {};
+  return make_connection_error(connection_.get());
+}
+
+Status SqlClient::finish_copy() {
+  RETURN_IF_ERROR(send_copy_data("\377\377"));
+  if (PQputCopyEnd(connection_.get(), nullptr) != 1)
+    return make_connection_error(connection_.get());
+  while (PGresult* result = PQgetResult(connection_.get()))
+    RETURN_IF_ERROR(check_result(connection_.get(), result));
+  return {};
+}
+
+Result<std::uint64_t> SqlClient::receive_copy(
+    const std::string& sql, const std::function<Status(std::string_view)>& consume_data) {
+  RETURN_IF_ERROR(execute(sql));
+  char* data = nullptr;
+  for (int size = 0; (size = PQgetCopyData(connection_.get(), &data, /*async=*/0)) > 0;) {
+    const std::unique_ptr<char, decltype(&PQfreemem)> owner(data, PQfreemem);
+    RETURN_IF_ERROR(consume_data(std::string_view(data, size)));
+  }
+  ASSIGN_OR_RETURN(const QueryResult result,
+                   check_result(connection_.get(), PQgetResult(connection_.get())));
+  if (PQresultStatus(result.get()) != PGRES_COMMAND_OK)
+    return make_connection_error(connection_.get());
+  return std::stoull(PQcmdTuples(result.get()));
+}
+
+Status SqlClient::receive_rows(const std::string& sql, const RowConsumer& consume_rows) {
+  PGconn* connection = connection_.get();
+  if (PQsendQueryParams(connection, sql.c_str(), 0, nullptr, nullptr, nullptr, nullptr,
+                        kBinaryFormat) != 1 ||
+      PQsetSingleRowMode(connection) != 1) {
+    return make_connection_error(connection);
+  }
+  ASSIGN_OR_RETURN(QueryResult result, check_result(connection, PQgetResult(connection)));
+  ASSIGN_OR_RETURN(const std::vector<TableColumn> columns, describe_result(result.get()));
+  do {
+    std::vector<ColumnVector> rows = make_column_vectors(columns);
+    for (std::size_t size = 0;
+         size < kBatchSize && PQresultStatus(result.get()) == PGRES_SINGLE_TUPLE;) {
+      ASSIGN_OR_RETURN(const std::size_t row_size, append_row(result.get(), columns, rows));
+      size += row_size;
+      ASSIGN_OR_RETURN(result, check_result(connection, PQgetResult(connection)));
+    }
+    RETURN_IF_ERROR(consume_rows(columns, rows));
+  } while (PQresultStatus(result.get()) == PGRES_SINGLE_TUPLE);
+  return {};
+}
+
+}  // namespace fenceline::transfer

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+#include "schema/column_vector.h"
+
+struct pg_conn;
+
+namespace fenceline::transfer {
+
+struct TableColumn {
+  std::string name;
+  DataType type;
+  bool is_nullable = true;
+
+  friend bool operator==(const TableColumn&, const TableColumn&) = default;
+};
+
+/// Receives the rows of a query. The first call comes even if there is no row.
+using RowConsumer =
+    std::function<Status(std::span<const TableColumn>, std::span<const ColumnVector>)>;
+
+/// Quotes `name`, so that SQL reads it as one identifier.
+std::string quote_identifier(std::string_view name);
+/// Quotes each part of TABLE or SCHEMA.TABLE.
+std::string quote_table_name(std::string_view name);
+
+/// A blocking libpq connection. Destroying it rolls back the open transaction. After an error it
+/// may only be destroyed.
+class SqlClient {
+ public:
+  /// libpq's environment variables supply what `dsn` omits.
+  static Result<SqlClient> connect(const std::string& dsn);
+
+  [[nodiscard]] Status execute(const std::string& sql);
+  /// Errors: kCommitOutcomeUnknown if the transaction may have committed.
+  [[nodiscard]] Status commit();
+  Result<std::vector<TableColumn>> describe_table(const std::string& quoted_name);
+
+  /// Starts a binary COPY. Each `send_rows` call until `finish_copy` passes the same `columns`.
+  [[nodiscard]] Status start_copy(const std::string& quoted_name,
+                                  std::span<const TableColumn> columns);
+  [[nodiscard]] Status send_rows(std::span<const TableColumn> columns,
+                                 std::span<const ColumnVector> rows);
+  [[nodiscard]] Status finish_copy();
+
+  /// Runs the COPY TO STDOUT statement `sql`, and returns its row count.
+  Result<std::uint64_t> receive_copy(const std::string& sql,
+                                     const std::function<Status(std::string_view)>& consume_data);
+  /// Streams the result of `sql` in batches of bounded size.
+  [[nodiscard]] Status receive_rows(const std::string& sql, const RowConsumer& consume_rows);
+
+ private:
+  explicit SqlClient(pg_conn* connection);
+
+  Status send_copy_data(std::string_view data);
+
+  std::unique_ptr<pg_conn, void (*)(pg_conn*)> connection_;
+};
+
+/// Returns one empty vector for each of `columns`.
+std::vector<ColumnVector> make_column_vectors(std::span<const TableColumn> columns);
+
+}  // namespace fenceline::transfer

@@ -1,0 +1,106 @@
+#include "transfer/table_export.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <arrow/io/buffered.h>
+#include <arrow/io/file.h>
+#include <arrow/table.h>
+#include <parquet/arrow/writer.h>
+#include <unistd.h>
+
+#include <ranges>
+
+#include "transfer/arrow_conversion.h"
+#include "transfer/arrow_status.h"
+#include "transfer/progress_bar.h"
+#include "transfer/sql_client.h"
+
+namespace fenceline::transfer {
+namespace {
+
+using OutputStream = std::shared_ptr<arrow::io::OutputStream>;
+
+constexpr std::int64_t kBufferSize = 1 << 20;
+
+Result<std::uint64_t> write_csv(SqlClient& client, const std::string& table,
+                                const OutputStream& output) {
+  ProgressBar progress_bar;
+  std::uint64_t line_count = 0;
+  return client.receive_copy(
+      fmt::format("COPY (SELECT * FROM {}) TO STDOUT (FORMAT csv, HEADER)", table),
+      [&](std::string_view line) {
+        progress_bar.show_progress(line_count++);
+        return from_arrow(output->Write(line));
+      });
+}
+
+Result<std::shared_ptr<arrow::Table>> make_arrow_table(std::span<const TableColumn> columns,
+                                                       std::span<const ColumnVector> rows) {
+  arrow::FieldVector fields;
+  arrow::ArrayVector arrays;
+  for (const auto& [column, values] : std::views::zip(columns, rows)) {
+    ASSIGN_OR_RETURN(arrays.emplace_back(), to_arrow_array(column.type, values));
+    fields.push_back(arrow::field(column.name, arrays.back()->type()));
+  }
+  return arrow::Table::Make(arrow::schema(fields), arrays);
+}
+
+Result<std::uint64_t> write_parquet(SqlClient& client, const std::string& table,
+                                    const OutputStream& output) {
+  ProgressBar progress_bar;
+  std::uint64_t row_count = 0;
+  std::unique_ptr<parquet::arrow::FileWriter> writer;
+  const auto write_rows = [&](std::span<const TableColumn> columns,
+                              std::span<const ColumnVector> rows) -> Status {
+    ASSIGN_OR_RETURN(const auto batch, make_arrow_table(columns, rows));
+    if (!writer) {
+      const auto properties = parquet::WriterProperties::Builder()
+                                  .compression(arrow::Compression::ZSTD)
+                                  ->enable_page_checksum()
+                                  ->build();
+      ASSIGN_OR_RETURN(writer,
+                       from_arrow(parquet::arrow::FileWriter::Open(
+                           *batch->schema(), arrow::default_memory_pool(), output, properties)));
+    }
+    row_count += batch->num_rows();
+    progress_bar.show_progress(row_count);
+    return from_arrow(writer->WriteTable(*batch));
+  };
+  RETURN_IF_ERROR(client.receive_rows("SELECT * FROM " + table, write_rows));
+  RETURN_IF_ERROR(from_arrow(writer->Close()));
+  return row_count;
+}
+
+}  // namespace
+
+Result<std::uint64_t> export_table(const ExportRequest& request) {
+  const std::string extension = absl::AsciiStrToLower(request.path.extension().string());
+  if (extension != ".csv" && extension != ".parquet") {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "{}: the extension must be .csv or .parquet", request.path.string());
+  }
+  if (!request.may_overwrite && std::filesystem::exists(request.path)) {
+    return make_error(ErrorCode::kIoError, "{}: the file exists; pass --overwrite to replace it",
+                      request.path.string());
+  }
+  ASSIGN_OR_RETURN(SqlClient client, SqlClient::connect(request.dsn));
+
+  const std::string temporary_path = fmt::format("{}.{}.partial", request.path.string(), getpid());
+  ASSIGN_OR_RETURN(const auto file, from_arrow(arrow::io::FileOutputStream::Open(temporary_path)));
+  const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
+  ASSIGN_OR_RETURN(const OutputStream output,
+                   from_arrow(arrow::io::BufferedOutputStream::Create(
+                       kBufferSize, arrow::default_memory_pool(), file)));
+  const auto write_file = extension == ".csv" ? write_csv : write_parquet;
+  ASSIGN_OR_RETURN(const std::uint64_t row_count,
+                   write_file(client, quote_table_name(request.table), output));
+  RETURN_IF_ERROR(from_arrow(output->Flush()));
+  if (fsync(file->file_descriptor()) != 0 ||
+      rename(temporary_path.c_str(), request.path.c_str()) != 0) {
+    return make_error(ErrorCode::kIoError, "{}: {}", request.path.string(),
+                      std::generic_category().message(errno));
+  }
+  return row_count;
+}
+
+}  // namespace fenceline::transfer

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "common/result.h"
+
+namespace fenceline::transfer {
+
+struct ExportRequest {
+  std::string dsn;
+  /// TABLE or SCHEMA.TABLE, without quotes.
+  std::string table;
+  /// Its extension, .csv or .parquet, selects the format.
+  std::filesystem::path path;
+  bool may_overwrite = false;
+};
+
+/// Writes the rows of one statement, and so of one table version, and returns their count. The
+/// file appears under its name only once it is complete.
+Result<std::uint64_t> export_table(const ExportRequest& request);
+
+}  // namespace fenceline::transfer

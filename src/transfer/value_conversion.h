@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string_view>
+
+#include "schema/text_format.h"
+#include "transfer/sql_client.h"
+
+namespace fenceline::transfer {
+
+bool is_integer_type(TypeId id);
+bool is_number_type(TypeId id);
+bool is_datetime_type(TypeId id);
+
+/// Errors: kNotNullViolation.
+[[nodiscard]] Status append_null_value(ColumnVector& output, const TableColumn& column);
+
+/// Parses `text` as COPY does, with two differences. An integer may have a fraction of zeros. A
+/// time of day or a UTC offset that `type` would discard is an error.
+[[nodiscard]] Status append_text_value(ColumnVector& output, const DataType& type,
+                                       std::string_view text, const FormatOptions& options);
+
+}  // namespace fenceline::transfer
