@@ -1,0 +1,99 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <deque>
+#include <limits>
+#include <mutex>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "bench/job_plan.h"
+#include "bench/query.h"
+#include "common/clock.h"
+
+namespace fenceline::bench {
+
+/// Inclusive bounds of a commit's LSN. They are equal unless the acknowledgement was lost.
+struct LsnBounds {
+  std::uint64_t lowest = 0;
+  std::uint64_t highest = std::numeric_limits<std::uint64_t>::max();
+};
+
+/// One execution of a query that returned rows.
+struct Execution {
+  Query query;
+  std::uint32_t replica = 0;
+  TimePoint send_time;
+  TimePoint receive_time;
+};
+
+/// Checks answers against the table versions that a replica may legally show. Version `n` of a
+/// table is its state after its first `n` changes. Thread-safe.
+///
+/// `check_answer` finds the versions that give exactly the answer's rows. Whether one of those was
+/// recent enough depends on LSNs that may be unknown at that time, so `check_order` decides that
+/// after the run.
+class AnswerChecker {
+ public:
+  AnswerChecker(const Dataset& dataset, const DatabaseState& initial_state,
+                std::span<const ChangeSequence> sequences, std::size_t replica_count);
+
+  /// Call before the next change of `table` is first sent to the primary.
+  void record_submission(std::uint32_t table);
+  /// Call when the oldest uncommitted change of `table` is known to be committed.
+  void record_commit(std::uint32_t table, LsnBounds lsn);
+
+  /// Records a violation unless `rows` is the complete answer for one submitted version.
+  void check_answer(const Execution& execution, std::string_view rows);
+
+  /// Records a violation for each answer that is older than its `min_lsn`, or than an answer
+  /// that the same replica gave before the query was sent. Call once, after all other calls.
+  void check_order();
+
+  std::uint64_t get_violation_count() const { return violation_count_; }
+  /// Describes the first few violations.
+  std::vector<std::string> get_violations() const;
+
+ private:
+  using Versions = absl::InlinedVector<std::uint32_t, 4>;
+
+  struct TableHistory {
+    std::vector<PartitionContent> changes;
+    std::atomic<std::uint32_t> submitted_count = 0;
+    /// Guarded by `mutex_`.
+    std::vector<LsnBounds> commits;
+  };
+
+  struct Observation {
+    Execution execution;
+    /// Ascending. Empty if the answer says nothing about the version.
+    Versions versions;
+    /// The answer of a kPosition query.
+    std::uint64_t position = 0;
+  };
+
+  std::string compute_version_answer(const Query& query, std::uint32_t version) const;
+  Versions find_matching_versions(const Query& query, std::uint32_t newest_version,
+                                  std::string_view rows) const;
+  /// Returns the lowest position from `lower_bound` on at which a replica gives that answer.
+  std::optional<std::uint64_t> find_position(const Observation& observation,
+                                             std::uint64_t lower_bound) const;
+  void check_replica_order(std::deque<Observation>& observations);
+  void record_violation(const Execution& execution, std::string_view reason);
+
+  const Dataset& dataset_;
+  const DatabaseState& initial_state_;
+  std::vector<TableHistory> tables_;
+  std::atomic<std::uint64_t> violation_count_ = 0;
+
+  mutable std::mutex mutex_;
+  /// By replica.
+  std::vector<std::deque<Observation>> observations_;
+  std::vector<std::string> violations_;
+};
+
+}  // namespace fenceline::bench

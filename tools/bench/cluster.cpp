@@ -1,0 +1,99 @@
+#include "bench/cluster.h"
+
+#include <curl/curl.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/process/v2/popen.hpp>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+namespace fenceline::bench {
+namespace {
+
+using nlohmann::json;
+
+std::size_t append_to_body(char* data, std::size_t, std::size_t size, void* body) {
+  static_cast<std::string*>(body)->append(data, size);
+  return size;
+}
+
+/// Sends a PUT if `request_body` is not empty, and otherwise a GET.
+Result<json> call_admin_api(const ClusterAddresses& cluster, std::string_view path,
+                            const std::string& request_body = {}) {
+  const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> request(curl_easy_init(),
+                                                                    curl_easy_cleanup);
+  const std::string url = fmt::format("{}/{}", cluster.admin_url, path);
+  std::string response_body;
+  curl_easy_setopt(request.get(), CURLOPT_URL, url.c_str());
+  curl_easy_setopt(request.get(), CURLOPT_NOPROXY, "*");
+  curl_easy_setopt(request.get(), CURLOPT_TIMEOUT, 60L);
+  curl_easy_setopt(request.get(), CURLOPT_FAILONERROR, 1L);
+  curl_easy_setopt(request.get(), CURLOPT_WRITEFUNCTION, append_to_body);
+  curl_easy_setopt(request.get(), CURLOPT_WRITEDATA, &response_body);
+  if (!request_body.empty()) {
+    curl_easy_setopt(request.get(), CURLOPT_CUSTOMREQUEST, "PUT");
+    curl_easy_setopt(request.get(), CURLOPT_POSTFIELDS, request_body.c_str());
+  }
+  if (const CURLcode code = curl_easy_perform(request.get()); code != CURLE_OK) {
+    return make_error(ErrorCode::kUnavailable, "cannot call {}: {}", url, curl_easy_strerror(code));
+  }
+  return json::parse(response_body);
+}
+
+std::int64_t sum_counts(const json& counts) {
+  if (counts.is_number()) return counts;
+  std::int64_t sum = 0;
+  for (const json& child : counts) sum += sum_counts(child);
+  return sum;
+}
+
+}  // namespace
+
+Result<ClusterAddresses> discover_cluster(const std::filesystem::path& directory) {
+  const auto program =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("fenceline");
+  boost::asio::io_context context;
+  boost::process::popen process(context, program.string(),
+                                {"cluster", "status", "--dir", directory.string(), "--json"});
+  std::string output;
+  boost::system::error_code end_of_file;
+  boost::asio::read(process, boost::asio::dynamic_buffer(output), end_of_file);
+  if (process.wait() != 0) {
+    return make_error(ErrorCode::kNotFound, "cannot read the status of the cluster in {}",
+                      directory.string());
+  }
+  const json status = json::parse(output);
+  ClusterAddresses cluster{.primary_dsn = status.at("primary_dsn"),
+                           .admin_url = status.at("store").at("admin_url")};
+  for (const json& node : status.at("nodes")) {
+    if (node.at("role") == "replica") cluster.replica_dsns.push_back(node.at("dsn"));
+  }
+  return cluster;
+}
+
+Status set_store_profile(const ClusterAddresses& cluster, const std::string& profile) {
+  if (!cluster.admin_url.empty()) RETURN_IF_ERROR(call_admin_api(cluster, "profile", profile));
+  return {};
+}
+
+Result<StoreCounters> fetch_store_counters(const ClusterAddresses& cluster) {
+  if (cluster.admin_url.empty()) return StoreCounters();
+  ASSIGN_OR_RETURN(const json statistics, call_admin_api(cluster, "stats"));
+  const json& requests = statistics.at("requests_by_class");
+  const json& candidate_requests = requests.at("candidate");
+  return StoreCounters{
+      .request_count = sum_counts(requests),
+      .change_request_count =
+          sum_counts(candidate_requests) - sum_counts(candidate_requests.at("lease")),
+      .replica_definition_request_count = sum_counts(requests.at("replica").at("table")),
+      .throttled_count = statistics.at("throttled")};
+}
+
+Result<std::uint64_t> fetch_stored_byte_count(const ClusterAddresses& cluster) {
+  if (cluster.admin_url.empty()) return 0;
+  ASSIGN_OR_RETURN(const json usage, call_admin_api(cluster, "usage"));
+  return usage.at("bytes").get<std::uint64_t>();
+}
+
+}  // namespace fenceline::bench

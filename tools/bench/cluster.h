@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+
+namespace fenceline::bench {
+
+struct ClusterAddresses {
+  std::string primary_dsn;
+  std::vector<std::string> replica_dsns;
+  /// Of the store emulator. If empty, the profile is not switched and all store counts are 0.
+  std::string admin_url;
+};
+
+/// Runs `fenceline cluster status` from this program's directory.
+[[nodiscard]] Result<ClusterAddresses> discover_cluster(const std::filesystem::path& directory);
+
+/// Totals since the store emulator started.
+struct StoreCounters {
+  std::int64_t request_count = 0;
+  /// Candidates' requests other than those for the lease.
+  std::int64_t change_request_count = 0;
+  /// Replicas' requests for table versions.
+  std::int64_t replica_definition_request_count = 0;
+  std::int64_t throttled_count = 0;
+};
+
+// These block.
+[[nodiscard]] Status set_store_profile(const ClusterAddresses& cluster, const std::string& profile);
+[[nodiscard]] Result<StoreCounters> fetch_store_counters(const ClusterAddresses& cluster);
+[[nodiscard]] Result<std::uint64_t> fetch_stored_byte_count(const ClusterAddresses& cluster);
+
+}  // namespace fenceline::bench

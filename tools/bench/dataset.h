@@ -1,0 +1,90 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+namespace fenceline::bench {
+
+/// Everything that determines the rows.
+struct DatasetParameters {
+  std::uint64_t seed = 0;
+  /// Tables with monthly partitions. One more table has daily partitions.
+  std::uint32_t table_count = 90;
+  std::uint32_t month_count = 24;
+  /// The expected number of rows in all monthly tables.
+  std::uint64_t row_count = 7'000'000;
+  std::uint32_t day_count = 2000;
+  std::uint32_t daily_account_count = 5;
+  /// If true, an invoice number says nothing about its month or its account.
+  bool has_random_invoice_numbers = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetParameters, seed, table_count, month_count, row_count,
+                                   day_count, daily_account_count, has_random_invoice_numbers)
+
+/// Identifies the rows of a partition. The initial load has generation 0.
+using Generation = std::int32_t;
+inline constexpr Generation kAbsent = -1;
+
+struct PartitionContent {
+  std::uint32_t table = 0;
+  std::uint32_t partition = 0;
+  Generation generation = 0;
+};
+
+/// Each account has this many invoices in each partition.
+inline constexpr std::uint32_t kInvoicesPerAccount = 2;
+
+/// Computes every row from (seed, table, partition, generation). Tables, partitions and accounts
+/// are zero-based indexes. Rows are appended in primary key order, in PostgreSQL's text format,
+/// with a tab between values and a newline after each row. Immutable.
+class Dataset {
+ public:
+  explicit Dataset(const DatasetParameters& parameters);
+
+  const DatasetParameters& get_parameters() const { return parameters_; }
+  /// The daily table is the last one.
+  std::uint32_t get_daily_table() const { return parameters_.table_count; }
+  std::uint32_t get_table_count() const { return parameters_.table_count + 1; }
+  std::uint32_t get_partition_count(std::uint32_t table) const;
+  std::uint32_t get_account_count(std::uint32_t table) const { return account_counts_[table]; }
+  std::uint64_t estimate_partition_row_count(std::uint32_t table) const;
+
+  std::string get_table_name(std::uint32_t table) const;
+  std::string get_partition_name(std::uint32_t table, std::uint32_t partition) const;
+  /// Returns the first date of `partition`, which is the upper bound of the previous one.
+  std::string format_start_date(std::uint32_t table, std::uint32_t partition) const;
+  static std::uint64_t get_account_id(std::uint32_t account);
+  std::uint64_t get_invoice_id(std::uint32_t table, std::uint32_t partition, std::uint32_t account,
+                               std::uint32_t invoice) const;
+
+  /// Returns the statements that create `table` and its index, without partitions.
+  std::string format_create_table(std::uint32_t table) const;
+  /// Returns the clause of ALTER TABLE that adds `partition`.
+  std::string format_add_partition(std::uint32_t table, std::uint32_t partition) const;
+
+  void append_invoice_lines(const PartitionContent& content, std::uint32_t account,
+                            std::uint32_t invoice, std::string& output) const;
+  void append_account_lines(const PartitionContent& content, std::uint32_t account,
+                            std::string& output) const;
+  /// Appends one row: the month, the account's line count and its total amount.
+  void append_account_total(const PartitionContent& content, std::uint32_t account,
+                            std::string& output) const;
+  /// Appends one row for each product: its code, line count, total quantity and total amount.
+  void append_product_totals(const PartitionContent& content, std::string& output) const;
+
+ private:
+  std::chrono::sys_days get_start_date(std::uint32_t table, std::uint32_t partition) const;
+  std::uint64_t hash_invoice(const PartitionContent& content, std::uint32_t account,
+                             std::uint32_t invoice) const;
+
+  DatasetParameters parameters_;
+  std::vector<std::uint32_t> account_counts_;
+};
+
+/// Mixes `value` into `hash`. The result is the same in every process.
+std::uint64_t combine_hash(std::uint64_t hash, std::uint64_t value);
+
+}  // namespace fenceline::bench

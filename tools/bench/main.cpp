@@ -1,0 +1,203 @@
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <optional>
+#include <random>
+
+#include "bench/benchmark.h"
+#include "bench/report.h"
+#include "bench/stored_state.h"
+#include "bench/summary.h"
+#include "common/resource_limits.h"
+
+namespace fenceline::bench {
+namespace {
+
+struct Arguments {
+  std::string command = "all";
+  std::filesystem::path cluster_directory;
+  ClusterAddresses cluster;
+  BenchmarkOptions options;
+  std::optional<std::uint64_t> seed;
+  std::optional<std::uint64_t> data_seed;
+  bool prints_json = false;
+  std::filesystem::path output_path;
+};
+
+const CLI::Range kFraction(0.0, 1.0);
+const CLI::Range kRate(1.0, 1e7);
+const CLI::Range kSeconds(0.0, 1e6);
+const CLI::Range kConnectionCount(1, 4096);
+
+void add_cluster_options(CLI::App& program, Arguments& arguments) {
+  CLI::App& group = *program.add_option_group("Cluster");
+  CLI::Option* directory = group.add_option("--cluster-dir", arguments.cluster_directory,
+                                            "Directory of `fenceline cluster up`");
+  CLI::Option* primary = group
+                             .add_option("--primary-dsn", arguments.cluster.primary_dsn,
+                                         "libpq DSN of all candidates; PGPASSWORD is read too")
+                             ->excludes(directory);
+  group
+      .add_option("--replica-dsn", arguments.cluster.replica_dsns,
+                  "libpq DSN; once for each replica")
+      ->allow_extra_args(false)
+      ->needs(primary);
+  group.add_option("--admin-url", arguments.cluster.admin_url, "The store emulator's /_admin URL")
+      ->needs(primary);
+  group.require_option(1, 3);
+}
+
+void add_dataset_options(CLI::App& group, BenchmarkOptions& options) {
+  DatasetParameters& dataset = options.dataset;
+  group.add_option("--tables", dataset.table_count, "Tables with monthly partitions")
+      ->check(CLI::Range(1, 100'000));
+  group.add_option("--months", dataset.month_count, "Partitions of each of those")
+      ->check(CLI::Range(kMonthsPerTotal, 1200U));
+  group.add_option("--rows", dataset.row_count, "Rows of all of those")
+      ->check(CLI::Range(1.0, 1e11));
+  group.add_option("--days", dataset.day_count, "Partitions of the daily table")
+      ->check(CLI::Range(12, 20'000));
+  group.add_option("--daily-accounts", dataset.daily_account_count, "Accounts of the daily table")
+      ->check(CLI::Range(1, 10'000'000));
+  group.add_flag("--random-invoice-numbers", dataset.has_random_invoice_numbers,
+                 "Make invoice numbers unrelated to the month");
+  group.add_option("--load-connections", options.load_connection_count, "Parallel COPY streams")
+      ->check(kConnectionCount);
+}
+
+void add_traffic_options(CLI::App& group, BenchmarkOptions& options) {
+  TrafficOptions& traffic = options.traffic;
+  ReadOptions& reads = options.reads;
+  group.add_option("--rate", options.rate, "Queries per second")->check(kRate);
+  group.add_option("--mix", traffic.mix, "Weights of account, invoice, totals, uniform and report")
+      ->delimiter(',')
+      ->check(CLI::NonNegativeNumber);
+  group.add_option("--zipf-exponent", traffic.zipf_exponent, "Skew of tables and accounts")
+      ->check(CLI::Range(0.0, 10.0));
+  group.add_option("--age-exponent", traffic.age_exponent, "Skew towards recent partitions")
+      ->check(CLI::Range(0.0, 10.0));
+  group
+      .add_option("--daily-fraction", traffic.daily_fraction, "Account lookups on the daily table")
+      ->check(kFraction);
+  group.add_option("--min-lsn-fraction", traffic.min_lsn_fraction, "Queries that set min_lsn")
+      ->check(kFraction);
+  group
+      .add_option("--popularity-period", traffic.popularity_period_seconds,
+                  "Seconds after which other accounts become popular; 0 is never")
+      ->check(kSeconds);
+  group.add_option("--threads", reads.thread_count, "Client threads")->check(CLI::Range(1, 256));
+  group.add_option("--connections", reads.connection_count, "Connections to each replica")
+      ->check(kConnectionCount);
+  group.add_option("--prepared-tables", reads.prepared_table_count,
+                   "Most popular tables whose statements are prepared under a name");
+  group.add_option("--attempt-timeout", reads.attempt_timeout_seconds, "Seconds until a retry")
+      ->check(kSeconds);
+  group
+      .add_option("--query-timeout", reads.query_timeout_seconds,
+                  "Seconds until a query is refused")
+      ->check(kSeconds);
+}
+
+void add_phase_options(CLI::App& group, BenchmarkOptions& options) {
+  const CLI::IsMember store_profiles({"fast", "s3", "slow-map"});
+  group.add_option("--store-profile", options.store_profile, "After the warm-up")
+      ->check(store_profiles);
+  group.add_option("--warm-up-store-profile", options.warm_up_store_profile, "During the warm-up")
+      ->check(store_profiles);
+  group.add_option("--warm-up", options.warm_up_seconds, "Seconds of warming the caches")
+      ->check(kSeconds);
+  group.add_option("--steady", options.steady_seconds, "Seconds before the job")->check(kSeconds);
+  group.add_option("--after-job", options.after_job_seconds, "Seconds after the job")
+      ->check(kSeconds);
+  group.add_option("--changes", options.change_count, "Changes of the job; a multiple of 3")
+      ->check(CLI::Range(0, 100'000));
+  group.add_option("--job-connections", options.job_connection_count, "Connections of the job")
+      ->check(kConnectionCount);
+  group.add_flag("--single-transaction", options.is_single_transaction,
+                 "Commit the job as one transaction");
+  group.add_option("--fault-command", options.fault_command,
+                   "Shell command to run after a third of the job");
+  group
+      .add_option("--isolated-changes", options.isolated_change_count,
+                  "Changes timed one at a time, on each of two tables; a multiple of 3")
+      ->check(CLI::Range(0, 1000));
+  group.add_option("--step-rates", options.step_rates, "Further rates to hold at the end")
+      ->delimiter(',')
+      ->check(kRate);
+  group.add_option("--step", options.step_seconds, "Seconds at each further rate")->check(kSeconds);
+}
+
+void add_options(CLI::App& program, Arguments& arguments) {
+  program.add_option("command", arguments.command, "load the data, run on loaded data, or all")
+      ->check(CLI::IsMember({"load", "run", "all"}));
+  // Values are assigned in the order in which options are defined, so the others override this one.
+  const auto set_profile = [&](const std::string& name) {
+    arguments.options = make_profile_options(name);
+  };
+  program
+      .add_option_function<std::string>("--profile", set_profile, "Sets the defaults; shown: small")
+      ->check(CLI::IsMember({"small", "pinebrook", "scale-out"}));
+  program.add_option("--seed", arguments.seed, "Of the traffic and the job; default: random");
+  program.add_option("--data-seed", arguments.data_seed, "Of the rows; default: --seed");
+  program.add_flag("--json", arguments.prints_json, "Print JSON instead of the summary");
+  program.add_option("--output", arguments.output_path, "Also write the JSON to this file");
+  add_cluster_options(program, arguments);
+  add_dataset_options(*program.add_option_group("Data (for load)"), arguments.options);
+  add_traffic_options(*program.add_option_group("Traffic"), arguments.options);
+  add_phase_options(*program.add_option_group("Phases"), arguments.options);
+}
+
+/// Returns whether the run passed.
+Result<bool> execute_command(Arguments arguments) {
+  BenchmarkOptions& options = arguments.options;
+  ClusterAddresses& cluster = arguments.cluster;
+  options.seed = arguments.seed.value_or(std::random_device()());
+  options.dataset.seed = arguments.data_seed.value_or(options.seed);
+  if (!arguments.cluster_directory.empty()) {
+    ASSIGN_OR_RETURN(cluster, discover_cluster(arguments.cluster_directory));
+  }
+  std::ofstream output;
+  if (!arguments.output_path.empty()) {
+    output.open(arguments.output_path);
+    if (!output)
+      return make_error(ErrorCode::kIoError, "cannot write {}", arguments.output_path.string());
+  }
+
+  Json report = {{"seed", options.seed}, {"replicas", cluster.replica_dsns.size()}};
+  if (arguments.command == "run") {
+    ASSIGN_OR_RETURN(options.dataset, fetch_dataset_parameters(cluster.primary_dsn));
+  } else {
+    ASSIGN_OR_RETURN(report["load"], load_dataset(cluster, options));
+    if (!arguments.prints_json) print_load_summary(report["load"]);
+  }
+  report["dataset"] = nlohmann::json(options.dataset);
+  if (arguments.command != "load") {
+    ASSIGN_OR_RETURN(RunRecord record, run_benchmark(cluster, options));
+    report.update(build_report(std::move(record)));
+    if (!arguments.prints_json) print_run_summary(report);
+  }
+  const std::string document = report.dump(2, ' ', false, Json::error_handler_t::replace);
+  if (arguments.prints_json) fmt::println("{}", document);
+  output << document << '\n';
+  return arguments.command == "load" || report["answers"]["passed"];
+}
+
+}  // namespace
+}  // namespace fenceline::bench
+
+int main(int argc, char** argv) {
+  fenceline::bench::Arguments arguments;
+  CLI::App program("Checked billing lookups on replicas during a partition job", "fenceline-bench");
+  program.option_defaults()->always_capture_default();
+  program.set_version_flag("--version", FENCELINE_VERSION);
+  fenceline::bench::add_options(program, arguments);
+  CLI11_PARSE(program, argc, argv);
+  fenceline::raise_file_descriptor_limit();
+  try {
+    const auto has_passed = fenceline::bench::execute_command(std::move(arguments));
+    if (has_passed) return *has_passed ? 0 : 1;
+    fmt::println(stderr, "fenceline-bench: {}", has_passed.error().message);
+  } catch (const std::exception& error) {
+    fmt::println(stderr, "fenceline-bench: {}", error.what());
+  }
+  return 2;
+}

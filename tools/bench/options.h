@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "bench/read_load.h"
+
+namespace fenceline::bench {
+
+/// The defaults are the profile `small`.
+struct BenchmarkOptions {
+  DatasetParameters dataset;
+  TrafficOptions traffic;
+  ReadOptions reads;
+  /// Of the traffic and the job.
+  std::uint64_t seed = 0;
+  /// Queries per second.
+  double rate = 1000;
+  /// After the job, each of these rates is held for `step_seconds`.
+  std::vector<double> step_rates;
+  std::string store_profile = "s3";
+  std::string warm_up_store_profile = "fast";
+
+  double warm_up_seconds = 10;
+  double steady_seconds = 10;
+  double after_job_seconds = 10;
+  double step_seconds = 10;
+
+  std::size_t load_connection_count = 4;
+  std::size_t job_connection_count = 32;
+  std::uint32_t change_count = 600;
+  bool is_single_transaction = false;
+  /// Changes made one at a time, on the daily table and again on a monthly one.
+  std::uint32_t isolated_change_count = 9;
+  /// A shell command that runs once a third of the job's transactions have committed.
+  std::string fault_command;
+};
+
+/// `name` is small, pinebrook or scale-out.
+BenchmarkOptions make_profile_options(std::string_view name);
+
+}  // namespace fenceline::bench

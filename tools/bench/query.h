@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "bench/dataset.h"
+
+namespace fenceline::bench {
+
+enum class QueryKind : std::uint8_t {
+  kAccountLines,
+  kInvoice,
+  kMonthlyTotals,
+  /// As kAccountLines, with parameters that are uniform over all data.
+  kUniformAccountLines,
+  kReport,
+  /// As kAccountLines, on a partition whose change was just acknowledged.
+  kChangedPartition,
+  /// Reads the replica's log position.
+  kPosition,
+};
+
+/// The kinds of the workload mix come first.
+inline constexpr std::size_t kMixKindCount = 5;
+inline constexpr std::uint32_t kMonthsPerTotal = 12;
+
+struct Query {
+  QueryKind kind = QueryKind::kAccountLines;
+  std::uint32_t table = 0;
+  /// The query reads the partitions from `first_partition` up to, not including, `end_partition`.
+  std::uint32_t first_partition = 0;
+  std::uint32_t end_partition = 0;
+  std::uint32_t account = 0;
+  std::uint32_t invoice = 0;
+  /// 0 if the query does not set `fenceline.min_lsn`.
+  std::uint64_t min_lsn = 0;
+};
+
+std::string_view get_kind_name(QueryKind kind);
+
+/// Two queries have the same name if and only if they have the same SQL text.
+std::string format_statement_name(const Query& query);
+std::string format_statement(const Dataset& dataset, const Query& query);
+std::vector<std::string> format_parameters(const Dataset& dataset, const Query& query);
+
+/// Returns the statement, its parameters and `min_lsn`, for an error message.
+std::string describe_query(const Dataset& dataset, const Query& query);
+
+/// Returns the rows, in the format of `Dataset`, that answer `query` when each partition has the
+/// generation that `get_generation` returns. `query.kind` must not be kPosition.
+std::string compute_answer(const Dataset& dataset, const Query& query,
+                           absl::FunctionRef<Generation(std::uint32_t)> get_generation);
+
+}  // namespace fenceline::bench

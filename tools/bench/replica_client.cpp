@@ -1,0 +1,65 @@
+#include "bench/replica_client.h"
+
+#include "bench/primary_client.h"
+
+namespace fenceline::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kOpenTimeout = 60s;
+constexpr Duration kReconnectDelay = 250ms;
+
+}  // namespace
+
+ReplicaClient::ReplicaClient(const Executor& executor, const std::string& dsn,
+                             std::size_t connection_count)
+    : busy_tokens_(executor, connection_count) {
+  while (connections_.size() < connection_count) {
+    idle_connections_.push_back(&connections_.emplace_back(executor, dsn));
+  }
+}
+
+Task<Status> ReplicaClient::open_connections(std::uint64_t lsn) {
+  const Deadline deadline = make_deadline(kOpenTimeout);
+  for (Connection& connection : connections_)
+    CO_RETURN_IF_ERROR(co_await connection.open(deadline));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::uint64_t position, co_await fetch_replay_lsn(connections_[0]));
+    if (position >= lsn) co_return Status();
+    if (Clock::now() > deadline) {
+      co_return make_error(ErrorCode::kTimeout, "a replica is at lsn={}, expected {}", position,
+                           lsn);
+    }
+    co_await sleep_for(10ms);
+  }
+}
+
+Task<Result<std::string>> ReplicaClient::execute_statement(const Statement& statement,
+                                                           Deadline deadline,
+                                                           Execution& execution) {
+  if (!busy_tokens_.try_send(boost::system::error_code())) {
+    co_await busy_tokens_.async_send(boost::system::error_code(), asio::use_awaitable);
+  }
+  Result<std::string> rows;
+  execution.send_time = Clock::now();
+  if (execution.send_time < available_time_) {
+    rows = make_error(ErrorCode::kConnectionFailure, "the replica is unavailable");
+  } else if (execution.send_time >= deadline) {
+    rows =
+        make_error(ErrorCode::kConnectionFailure, "no connection became idle before the timeout");
+  } else {
+    Connection* connection = idle_connections_.back();
+    idle_connections_.pop_back();
+    rows = co_await connection->execute_statement(statement, deadline);
+    idle_connections_.push_back(connection);
+    if (!rows && rows.error().code == ErrorCode::kConnectionFailure) {
+      available_time_ = make_deadline(kReconnectDelay);
+    }
+  }
+  execution.receive_time = Clock::now();
+  busy_tokens_.try_receive([](boost::system::error_code) {});
+  co_return rows;
+}
+
+}  // namespace fenceline::bench

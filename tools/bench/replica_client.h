@@ -1,0 +1,39 @@
+#pragma once
+
+#include <boost/asio/experimental/channel.hpp>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "bench/answer_checker.h"
+#include "bench/connection.h"
+
+namespace fenceline::bench {
+
+/// One thread's connections to one replica. Each carries one query at a time, so that a query
+/// that waits for the store delays no other. Not thread-safe.
+class ReplicaClient {
+ public:
+  ReplicaClient(const Executor& executor, const std::string& dsn, std::size_t connection_count);
+
+  /// Opens every connection, and waits until the replica has replayed `lsn`.
+  Task<Status> open_connections(std::uint64_t lsn);
+
+  /// Waits for an idle connection, executes `statement`, and sets the times of `execution`.
+  /// Errors: as for `Connection`.
+  Task<Result<std::string>> execute_statement(const Statement& statement, Deadline deadline,
+                                              Execution& execution);
+
+  /// False for a short time after a connection has failed.
+  bool is_available() const { return Clock::now() >= available_time_; }
+
+ private:
+  std::deque<Connection> connections_;
+  /// A stack, so that few connections are used and their statements are mostly prepared already.
+  std::vector<Connection*> idle_connections_;
+  /// A semaphore: it holds one element for each connection in use.
+  asio::experimental::channel<void(boost::system::error_code)> busy_tokens_;
+  TimePoint available_time_;
+};
+
+}  // namespace fenceline::bench

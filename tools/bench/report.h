@@ -1,0 +1,11 @@
+#pragma once
+
+#include "bench/run_record.h"
+
+namespace fenceline::bench {
+
+/// Computes the figures of a run. Its member `answers.passed` is false if an answer was wrong, a
+/// query failed, or no query was answered.
+Json build_report(RunRecord record);
+
+}  // namespace fenceline::bench

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "bench/query.h"
+#include "common/clock.h"
+
+namespace fenceline::bench {
+
+using Json = nlohmann::ordered_json;
+
+enum class Outcome : std::uint8_t {
+  kAnswered,
+  /// Every attempt until the query's timeout ended with a retryable error.
+  kRefused,
+  /// An error that is not retryable.
+  kFailed,
+};
+
+struct Sample {
+  TimePoint arrival_time;
+  /// From the scheduled arrival to the outcome.
+  float wait_ms = 0;
+  QueryKind kind = QueryKind::kAccountLines;
+  Outcome outcome = Outcome::kAnswered;
+  std::uint16_t retry_count = 0;
+
+  bool is_lookup() const { return kind < QueryKind::kReport; }
+};
+
+/// Keeps every sample, so that percentiles are exact. Thread-safe.
+class SampleLog {
+ public:
+  void add_sample(const Sample& sample);
+  /// Keeps the first few messages of each outcome.
+  void add_error(Outcome outcome, std::string message);
+
+  /// Returns the samples from `first_index` on, in the order in which they were added.
+  std::vector<Sample> copy_samples(std::size_t first_index = 0) const;
+  std::vector<std::string> get_errors(Outcome outcome) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::deque<Sample> samples_;
+  std::map<Outcome, std::vector<std::string>> errors_;
+};
+
+/// Returns the count, the nearest-rank percentiles and the maximum of `waits_ms`.
+Json summarize_waits(std::vector<float> waits_ms);
+
+inline double convert_to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+inline float convert_to_milliseconds(Duration duration) {
+  return std::chrono::duration<float, std::milli>(duration).count();
+}
+
+inline Duration convert_from_seconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+}  // namespace fenceline::bench

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "bench/samples.h"
+
+namespace fenceline::bench {
+
+/// Prints the result of `load_dataset` as text.
+void print_load_summary(const Json& load);
+/// Prints the result of `build_report` as text.
+void print_run_summary(const Json& report);
+
+}  // namespace fenceline::bench

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <random>
+#include <vector>
+
+#include "bench/database_state.h"
+#include "bench/query.h"
+#include "common/clock.h"
+
+namespace fenceline::bench {
+
+struct TrafficOptions {
+  /// The relative frequency of each QueryKind.
+  std::array<double, kMixKindCount> mix = {60, 20, 14.9, 5, 0.1};
+  /// Of the popularity of tables and of accounts.
+  double zipf_exponent = 0.99;
+  /// Of the popularity of partitions by age.
+  double age_exponent = 2;
+  /// The fraction of kAccountLines queries that read the daily table.
+  double daily_fraction = 0.01;
+  double min_lsn_fraction = 0.1;
+  /// After each such period, other accounts are the popular ones. 0 means never.
+  double popularity_period_seconds = 0;
+};
+
+/// Draws the queries of the workload. Immutable.
+class Traffic {
+ public:
+  /// The age of a partition counts from the newest one of its table in `state`.
+  Traffic(const Dataset& dataset, const DatabaseState& state, const TrafficOptions& options);
+
+  /// `elapsed` is the time since the traffic started. `newest_lsn` is the value for `min_lsn`.
+  Query draw_query(std::mt19937_64& random, Duration elapsed, std::uint64_t newest_lsn) const;
+
+ private:
+  std::uint32_t draw_account(std::mt19937_64& random, std::uint32_t table, Duration elapsed) const;
+
+  const Dataset& dataset_;
+  const DatabaseState& state_;
+  TrafficOptions options_;
+  // Cumulative weights. Any prefix of one is the distribution over that many values.
+  std::vector<double> kind_weights_;
+  std::vector<double> rank_weights_;
+  std::vector<double> age_weights_;
+  std::vector<double> table_size_weights_;
+};
+
+}  // namespace fenceline::bench
