@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
+#include <arrow/array.h>
 #include <arrow/io/buffered.h>
 #include <arrow/io/file.h>
 #include <arrow/table.h>
