@@ -1,26 +1,13 @@
-#include <sys/resource.h>
-
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <stdexcept>
 
 #include "cli/commands.h"
-
-namespace {
-
-/// Each client, peer and store request in progress needs a file descriptor.
-void raise_file_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-}  // namespace
+#include "common/resource_limits.h"
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
-  raise_file_descriptor_limit();
+  fenceline::raise_file_descriptor_limit();
 
   CLI::App program("A SQL database whose tables live in shared object storage", "fenceline");
   program.set_version_flag("--version", FENCELINE_VERSION);

@@ -1,10 +1,10 @@
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <iostream>
 
+#include "common/resource_limits.h"
 #include "store_emulator/admin_api.h"
 #include "store_emulator/s3_api.h"
 #include "store_emulator/s3_operations.h"
@@ -38,13 +38,6 @@ Task<HttpReply> handle_request(EmulatorState& state, HttpRequest& request) {
   co_return reply;
 }
 
-void raise_open_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 /// Serves until SIGINT or SIGTERM.
 void run_emulator(const Options& options) {
   const Result<NetworkAddress> address = parse_network_address(options.listen_address);
@@ -54,7 +47,7 @@ void run_emulator(const Options& options) {
   sigaddset(&stop_signals, SIGINT);
   sigaddset(&stop_signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
-  raise_open_file_limit();
+  raise_file_descriptor_limit();
 
   std::filesystem::create_directories(options.directory);
   lock_directory(options.directory);
