@@ -167,6 +167,9 @@ PeerNetwork::PeerNetwork(Executor executor, std::string secret)
   SSL_CTX_set_psk_server_callback(context, copy_secret);
   // No certificate is trusted, so a server that offers one in place of the key is refused.
   tls_context_->set_verify_mode(asio::ssl::verify_peer);
+  // OpenSSL refuses a pre-shared key with verify_peer unless the context has an ID.
+  const unsigned char context_id = 1;
+  SSL_CTX_set_session_id_context(context, &context_id, 1);
 }
 
 PeerNetwork::~PeerNetwork() = default;
