@@ -41,6 +41,8 @@ struct SessionState {
   StatementCache statement_cache;
   NamedObjects<const PreparedStatement> statements;
   std::vector<Notice> notices;
+  /// After the members that its portals use until they are destroyed.
+  SessionTransaction transaction;
 
  private:
   bool needs_latest_lsn() const;
@@ -52,10 +54,6 @@ struct SessionState {
   std::shared_ptr<const SessionAuthorization> authorization_;
   /// The committed position at which `authorization_` is current.
   std::optional<Lsn> authorization_lsn_;
-
- public:
-  /// Last, because its portals use the other members until they are destroyed.
-  SessionTransaction transaction;
 };
 
 }  // namespace fenceline

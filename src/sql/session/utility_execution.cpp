@@ -1,5 +1,6 @@
 #include "sql/session/utility_execution.h"
 
+#include <absl/functional/overload.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
@@ -247,23 +248,21 @@ Task<Result<PortalPointer>> bind_utility(SessionState& session,
                                          std::shared_ptr<const PreparedStatement> statement,
                                          const utility::Statement& command,
                                          std::vector<Value> parameters) {
-  if (const auto* fetch = std::get_if<utility::Fetch>(&command))
-    co_return bind_fetch(session, *fetch);
-  if (const auto* prepared = std::get_if<utility::Execute>(&command)) {
-    co_return co_await bind_execute(session, *prepared);
-  }
-  const auto start_execution = [&]<typename Command>(const Command& alternative) -> Execution {
-    if constexpr (std::is_same_v<Command, utility::DeclareCursor>) {
-      return declare_cursor(session, alternative, statement->parameter_types,
-                            std::move(parameters));
-    } else if constexpr (requires { execute(session, alternative); }) {
-      return execute(session, alternative);
-    } else {
-      std::unreachable();
-    }
+  const auto make_portal = [&](Execution execution) {
+    return std::make_shared<CommandPortal>(session, statement, statement->result_columns,
+                                           std::move(execution));
   };
-  co_return std::make_shared<CommandPortal>(session, statement, statement->result_columns,
-                                            std::visit(start_execution, command));
+  if (const auto* prepared = std::get_if<utility::Execute>(&command))
+    co_return co_await bind_execute(session, *prepared);
+  co_return std::visit<Result<PortalPointer>>(
+      absl::Overload{[&](const utility::Execute&) -> PortalPointer { std::unreachable(); },
+                     [&](const utility::Fetch& fetch) { return bind_fetch(session, fetch); },
+                     [&](const utility::DeclareCursor& declare) {
+                       return make_portal(declare_cursor(
+                           session, declare, statement->parameter_types, std::move(parameters)));
+                     },
+                     [&](const auto& other) { return make_portal(execute(session, other)); }},
+      command);
 }
 
 Status assign_setting(SessionState& session, std::string_view name,
