@@ -51,6 +51,8 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
           co_await resolver.async_resolve(address.host, std::to_string(address.port));
       co_await asio::async_connect(self->stream_.next_layer(), endpoints);
       self->stream_.next_layer().set_option(asio::ip::tcp::no_delay(true));
+      // No certificate is trusted, so a server that offers one in place of the key is refused.
+      self->stream_.set_verify_mode(asio::ssl::verify_peer);
       co_await self->stream_.async_handshake(asio::ssl::stream_base::client);
       co_await asio::async_write(self->stream_, asio::buffer(&service, 1));
       timer.cancel();
@@ -165,11 +167,6 @@ PeerNetwork::PeerNetwork(Executor executor, std::string secret)
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_psk_client_callback(context, copy_identity_and_secret);
   SSL_CTX_set_psk_server_callback(context, copy_secret);
-  // No certificate is trusted, so a server that offers one in place of the key is refused.
-  tls_context_->set_verify_mode(asio::ssl::verify_peer);
-  // OpenSSL refuses a pre-shared key with verify_peer unless the context has an ID.
-  const unsigned char context_id = 1;
-  SSL_CTX_set_session_id_context(context, &context_id, 1);
 }
 
 PeerNetwork::~PeerNetwork() = default;
