@@ -13,11 +13,10 @@ namespace {
 /// A ScaledDecimal repeats its operands, so nesting doubles its length.
 constexpr std::size_t kMaxScaledDecimalLength = 8192;
 
-/// A product whose type would exceed 38 digits remains a decimal if its scale and the integer
-/// digits of its factors are within these bounds. It is then an error if a value does exceed 38
-/// digits.
+/// A product whose type would exceed 38 digits remains a decimal if its scale and integer digits
+/// are within these bounds. It is then an error if a value does exceed 38 digits.
 constexpr int kMaxCheckedProductScale = 14;
-constexpr int kMaxCheckedFactorDigits = 24;
+constexpr int kMaxCheckedProductDigits = 40;
 
 int get_integer_digits(const DataType& type) { return type.precision - type.scale; }
 
@@ -32,8 +31,8 @@ std::optional<DataType> find_result_type(std::string_view name, const DataType& 
   const bool is_product = name == "*";
   const int scale = is_product ? left.scale + right.scale : std::max(left.scale, right.scale);
   const int precision = is_product ? left.precision + right.precision : integer_digits + scale + 1;
-  const bool is_checked =
-      is_product && scale <= kMaxCheckedProductScale && integer_digits <= kMaxCheckedFactorDigits;
+  const bool is_checked = is_product && scale <= kMaxCheckedProductScale &&
+                          precision - scale <= kMaxCheckedProductDigits;
   if (precision > kMaxNumericPrecision && !is_checked) return std::nullopt;
   return make_decimal_type(std::min(precision, kMaxNumericPrecision), scale);
 }
