@@ -1,0 +1,66 @@
+"""Runs fenceline-bench, at a reduced size, against a real cluster."""
+
+import json
+import subprocess
+
+import pytest
+from support.programs import BIN_DIRECTORY
+
+DATA_OPTIONS = ["--tables=6", "--months=12", "--rows=60000", "--days=100"]
+RUN_OPTIONS = [
+    *("--rate=300", "--mix=40,20,20,10,10", "--connections=8", "--store-profile=fast"),
+    *("--warm-up=0", "--steady=0.5", "--after-job=0.5", "--changes=60", "--isolated-changes=3"),
+]
+
+
+def run_bench(*arguments):
+    command = [BIN_DIRECTORY / "fenceline-bench", *arguments]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def get_report(cluster, *arguments, expected_status=0):
+    result = run_bench("--cluster-dir", cluster.directory, "--json", *arguments)
+    assert result.returncode == expected_status, result.stderr + result.stdout[:4000]
+    return json.loads(result.stdout)
+
+
+@pytest.fixture
+def loaded_cluster(start_cluster):
+    cluster = start_cluster("--log-delay=50ms", "--memory-cache=1MiB", replicas=2, standbys=1)
+    get_report(cluster, "load", "--seed=1", "--random-invoice-numbers", *DATA_OPTIONS)
+    return cluster
+
+
+def test_answers_are_right_through_a_primary_crash_and_on_reused_data(loaded_cluster):
+    primary_pid = loaded_cluster.get_status()["nodes"][0]["pid"]
+    fault_option = f"--fault-command=kill -KILL {primary_pid}"
+    report = get_report(loaded_cluster, "run", "--seed=2", fault_option, *RUN_OPTIONS)
+    assert loaded_cluster.wait_for_primary() == "candidate-2"
+    assert report["answers"]["refused"] == 0
+    assert report["job"]["transactions"]["count"] == 60
+    assert report["job"]["retries"] > 0
+    assert all(kind["count"] > 0 for kind in report["job_and_after"]["kinds"].values())
+    assert report["latency_series"][0]["queries"] > 0
+
+    report = get_report(loaded_cluster, "run", "--seed=3", "--single-transaction", *RUN_OPTIONS)
+    assert report["job"]["transactions"]["count"] == 1
+    assert report["dataset"]["seed"] == 1
+
+
+def test_fails_when_rows_are_missing(loaded_cluster):
+    with loaded_cluster.connect() as primary:
+        primary.execute("DELETE FROM lines_1 WHERE line_no = 2")
+    report = get_report(loaded_cluster, "run", "--seed=2", *RUN_OPTIONS, expected_status=1)
+    assert report["answers"]["wrong"] > 0
+    assert "no version gives these rows" in report["answers"]["messages"][0]
+
+
+def test_takes_explicit_addresses_and_prints_a_summary(cluster):
+    addresses = ["--primary-dsn", cluster.primary_dsn, "--replica-dsn", cluster.dsns["replica-1"]]
+    result = run_bench("run", *addresses)
+    assert result.returncode == 2
+    assert "fenceline-bench load" in result.stderr
+
+    result = run_bench(*addresses, "--profile=pinebrook", "--seed=4", *DATA_OPTIONS, *RUN_OPTIONS)
+    assert result.returncode == 0, result.stderr + result.stdout
+    assert "PASSED" in result.stdout
