@@ -3,10 +3,13 @@ JOBS ?= $(shell nproc)
 CMAKE_OPTIONS ?=
 export PATH := $(CURDIR)/.deps/toolchain/bin:$(PATH)
 
-.PHONY: build dependencies configure test format
+.PHONY: build demo dependencies configure test format
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
+
+demo: build
+	scripts/demo $(BUILD_DIRECTORY)
 
 # A work tree may link .deps to that of another checkout, which then maintains it.
 dependencies:

@@ -11,6 +11,7 @@ using Samples = std::span<const Sample>;
 
 /// The p99 at which a load still counts as sustained.
 constexpr double kSustainedP99Milliseconds = 100;
+constexpr double kRefusalLimit = 0.0001;
 constexpr Duration kFaultWindow = 10s;
 
 /// `samples` is sorted by arrival time.
@@ -139,12 +140,6 @@ double find_highest_sustained_rate(const Json& phases) {
 
 Json build_report(RunRecord record) {
   std::ranges::sort(record.samples, {}, &Sample::arrival_time);
-  Json answers = count_outcomes(record.samples);
-  answers["wrong"] = record.violation_count;
-  answers["passed"] = record.violation_count == 0 && answers["failed"] == 0 &&
-                      answers["refused"] < answers["queries"];
-  answers["messages"] = record.messages;
-
   Json phases = Json::array();
   for (const Phase& phase : record.phases) phases.push_back(summarize_phase(record, phase));
   Phase job_and_after = find_phase(record, kJobPhase);
@@ -154,6 +149,12 @@ Json build_report(RunRecord record) {
   headline["p99_ratio_to_steady"] =
       compute_ratio(headline["lookups"]["p99_ms"],
                     summarize_phase(record, find_phase(record, kSteadyPhase))["lookups"]["p99_ms"]);
+
+  Json answers = count_outcomes(record.samples);
+  answers["wrong"] = record.violation_count;
+  answers["passed"] = record.violation_count == 0 && answers["failed"] == 0 &&
+                      compute_ratio(headline["refused"], headline["queries"]) < kRefusalLimit;
+  answers["messages"] = record.messages;
 
   Json report = {{"answers", answers},
                  {"job_and_after", headline},

@@ -35,6 +35,7 @@ void print_load_summary(const Json& load) {
   fmt::println("Loaded about {:.0f} rows in {:.1f} s; the store holds {:.0f} MB.\n",
                get_number(load, "/estimated_rows"), get_number(load, "/seconds"),
                get_number(load, "/stored_bytes") / 1e6);
+  std::fflush(stdout);
 }
 
 void print_run_summary(const Json& report) {
