@@ -1,12 +1,14 @@
 #include "cache/cache_pool.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
-#include <array>
 
 #include "cache/peer_messages.pb.h"
 #include "common/byte_order.h"
 #include "common/checksum.h"
 #include "common/event.h"
+#include "common/metrics.h"
 
 namespace fenceline {
 namespace {
@@ -15,10 +17,7 @@ using namespace std::chrono_literals;
 
 /// An owner that is silent for this long is sent a probe, which it answers without the store.
 constexpr Duration kProbeDelay = 40ms;
-/// An owner that does not answer a probe in this time is bypassed.
-constexpr Duration kProbeTimeout = 60ms;
-constexpr Duration kBypassPeriod = 1s;
-constexpr Duration kOwnerTimeout = 3s;
+constexpr Duration kRecoveryProbeInterval = 1s;
 constexpr std::uint64_t kProbeRequestId = 0;
 
 /// A reply is the request ID, an outcome byte, and the extent or an error message.
@@ -57,24 +56,32 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
   /// Nothing if the peer gave no usable answer.
   using Reply = std::optional<Result<SharedBytes>>;
 
-  Peer(PeerNetwork& network, NetworkAddress address)
-      : network_(network), address_(std::move(address)) {}
+  Peer(PeerNetwork& network, NetworkAddress address, const CachePoolOptions& options)
+      : network_(network), address_(std::move(address)), options_(options) {}
   ~Peer() {
     if (channel_) channel_->close();
   }
 
-  bool is_bypassed(TimePoint now) const { return now < bypass_end_.load(); }
+  /// Probes a bypassed peer in the background, so that no read waits to find out that it is back.
+  bool check_availability(TimePoint now) {
+    if (!is_bypassed_) return true;
+    if (now >= next_probe_time_.load()) {
+      next_probe_time_ = now + kRecoveryProbeInterval;
+      send_probe();
+    }
+    return false;
+  }
 
-  Task<Reply> read_extent(const Extent& extent, RequestOptions options) {
+  Task<Reply> read_extent(const Extent& extent, RequestClass request_class) {
     const AsyncValue<Reply> pending;
-    const std::uint64_t request_id = send_request(extent, options.request_class, pending);
-    const Deadline deadline = std::min(options.deadline, make_deadline(kOwnerTimeout));
+    const std::uint64_t request_id = send_request(extent, request_class, pending);
+    const Deadline deadline = make_deadline(options_.owner_timeout);
     std::optional<Reply> reply = co_await pending.wait_until(make_deadline(kProbeDelay));
     // The owner may be waiting for the store, and reading the store here too would not be faster.
     while (!reply && Clock::now() < deadline) {
       const TimePoint probe_time = Clock::now();
       send_probe();
-      reply = co_await pending.wait_until(probe_time + kProbeTimeout);
+      reply = co_await pending.wait_until(probe_time + options_.probe_timeout);
       if (!reply && last_reply_time_.load() < probe_time) {
         start_bypass();
         break;
@@ -93,7 +100,18 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
   }
 
  private:
-  void start_bypass() { bypass_end_ = make_deadline(kBypassPeriod); }
+  void start_bypass() {
+    static auto& bypass_count = get_counter("fenceline_cache_bypasses_total",
+                                            "Times that a cache owner was found unusable");
+    next_probe_time_ = make_deadline(kRecoveryProbeInterval);
+    if (!is_bypassed_.exchange(true)) bypass_count.Increment();
+  }
+
+  /// The caller holds `mutex_`.
+  void send_message(const proto::ExtentRequest& request) {
+    if (!channel_) channel_ = network_.connect(address_, PeerService::kCache, make_handlers());
+    channel_->send_message(request.SerializeAsString());
+  }
 
   std::uint64_t send_request(const Extent& extent, RequestClass request_class,
                              const AsyncValue<Reply>& reply) {
@@ -104,14 +122,13 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
     const std::scoped_lock lock(mutex_);
     request.set_request_id(++last_request_id_);
     pending_.emplace(request.request_id(), reply);
-    if (!channel_) channel_ = network_.connect(address_, PeerService::kCache, make_handlers());
-    channel_->send_message(request.SerializeAsString());
+    send_message(request);
     return request.request_id();
   }
 
   void send_probe() {
     const std::scoped_lock lock(mutex_);
-    if (channel_) channel_->send_message(proto::ExtentRequest().SerializeAsString());
+    send_message(proto::ExtentRequest());
   }
 
   ChannelHandlers make_handlers() {
@@ -126,8 +143,10 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
   void handle_reply(std::string_view message) {
     if (message.size() < kReplyHeaderSize) return;
     last_reply_time_ = Clock::now();
+    const auto request_id = load_big_endian<std::uint64_t>(message.data());
+    if (request_id == kProbeRequestId) is_bypassed_ = false;
     std::unique_lock lock(mutex_);
-    const auto node = pending_.extract(load_big_endian<std::uint64_t>(message.data()));
+    const auto node = pending_.extract(request_id);
     lock.unlock();
     if (node.empty()) return;
     const std::string_view body = message.substr(kReplyHeaderSize);
@@ -152,7 +171,9 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
 
   PeerNetwork& network_;
   NetworkAddress address_;
-  std::atomic<TimePoint> bypass_end_;
+  CachePoolOptions options_;
+  std::atomic<bool> is_bypassed_ = false;
+  std::atomic<TimePoint> next_probe_time_;
   std::atomic<TimePoint> last_reply_time_;
   std::mutex mutex_;
   std::shared_ptr<Channel> channel_;
@@ -161,8 +182,8 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
 };
 
 void CachePool::serve_peers(const Executor& executor, ReadLocally read_locally) {
-  const auto handle_request = [=](const std::shared_ptr<Channel>& channel,
-                                  std::string_view message) {
+  const auto handle_request = [=, this](const std::shared_ptr<Channel>& channel,
+                                        std::string_view message) {
     proto::ExtentRequest request;
     if (!request.ParseFromString(message)) return channel->close();
     if (request.request_id() == kProbeRequestId) {
@@ -173,7 +194,7 @@ void CachePool::serve_peers(const Executor& executor, ReadLocally read_locally) 
     const Extent extent{reference->id, request.offset(), reference->size, reference->checksum};
     const RequestOptions options{std::clamp(static_cast<RequestClass>(request.request_class()),
                                             RequestClass::kMetadata, RequestClass::kCollection),
-                                 make_deadline(kOwnerTimeout)};
+                                 make_deadline(options_.owner_timeout)};
     spawn_task(executor,
                answer_request(channel, request.request_id(), read_locally(extent, options)));
   };
@@ -192,8 +213,9 @@ void CachePool::set_members(const std::vector<NetworkAddress>& members,
         known != members_.end()) {
       updated.push_back(*known);
     } else {
-      updated.push_back(
-          {hash, address == own_address ? nullptr : std::make_shared<Peer>(network_, address)});
+      updated.push_back({hash, address == own_address
+                                   ? nullptr
+                                   : std::make_shared<Peer>(network_, address, options_)});
     }
   }
   members_ = std::move(updated);
@@ -206,7 +228,7 @@ std::shared_ptr<CachePool::Peer> CachePool::find_owner(const Extent& extent) con
   std::uint64_t best_score = 0;
   for (const Member& member : members_) {
     const std::uint64_t score = compute_score(member.hash, extent);
-    if (score < best_score || (member.peer && member.peer->is_bypassed(now))) continue;
+    if (score < best_score || (member.peer && !member.peer->check_availability(now))) continue;
     owner = &member;
     best_score = score;
   }
@@ -214,10 +236,10 @@ std::shared_ptr<CachePool::Peer> CachePool::find_owner(const Extent& extent) con
 }
 
 Task<std::optional<Result<SharedBytes>>> CachePool::read_from_owner(Extent extent,
-                                                                    RequestOptions options) {
+                                                                    RequestClass request_class) {
   const std::shared_ptr<Peer> owner = find_owner(extent);
   if (!owner) co_return std::nullopt;
-  co_return co_await owner->read_extent(extent, options);
+  co_return co_await owner->read_extent(extent, request_class);
 }
 
 }  // namespace fenceline

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -14,22 +12,31 @@
 
 namespace fenceline {
 
+struct CachePoolOptions {
+  /// An owner that does not answer a probe in this time is bypassed until it answers one.
+  Duration probe_timeout = std::chrono::milliseconds(60);
+  /// Bounds the wait for an owner that answers probes but not the read.
+  Duration owner_timeout = std::chrono::seconds(3);
+};
+
 /// Gives each extent one owner among the replicas, by rendezvous hashing, and carries reads to it.
 /// Membership is only a hint: any source is safe, because every read is verified. Thread-safe.
 class CachePool {
  public:
   using ReadLocally = std::function<Task<Result<SharedBytes>>(Extent, RequestOptions)>;
 
-  explicit CachePool(PeerNetwork& network) : network_(network) {}
+  explicit CachePool(PeerNetwork& network, const CachePoolOptions& options = {})
+      : network_(network), options_(options) {}
 
   /// Answers peers with `read_locally`, on `executor`.
   void serve_peers(const Executor& executor, ReadLocally read_locally);
 
   void set_members(const std::vector<NetworkAddress>& members, const NetworkAddress& own_address);
 
-  /// Returns nothing if this server should read `extent` itself: it is the owner, or no other
-  /// responsive member ranks above it. Errors: the owner's failure to read from the store.
-  Task<std::optional<Result<SharedBytes>>> read_from_owner(Extent extent, RequestOptions options);
+  /// Returns nothing if this server should read `extent` itself: no other responsive member ranks
+  /// above it, or the owner gave no usable answer. Errors: kThrottled, from the owner.
+  Task<std::optional<Result<SharedBytes>>> read_from_owner(Extent extent,
+                                                           RequestClass request_class);
 
  private:
   class Peer;
@@ -44,6 +51,7 @@ class CachePool {
   };
 
   PeerNetwork& network_;
+  CachePoolOptions options_;
   mutable std::mutex mutex_;
   std::vector<Member> members_;
 };

@@ -3,16 +3,18 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 #include <vector>
 
 #include "common/byte_order.h"
+#include "common/checksum.h"
 #include "common/file.h"
 
 namespace fenceline {
 namespace {
 
-/// An entry is its checksum, its size and its bytes.
+/// An entry is its key, its size and its bytes.
 constexpr std::size_t kHeaderSize = sizeof(std::uint64_t) + sizeof(std::uint32_t);
 constexpr std::uint64_t kMinSegmentSize = 64 << 10;
 constexpr std::uint64_t kMaxSegmentSize = std::uint64_t{1} << 30;
@@ -28,13 +30,13 @@ struct DiskCache::Segment {
   std::filesystem::path path;
   File file;
   std::uint64_t size = 0;
-  std::vector<Checksum> checksums;
+  std::vector<EntryKey> keys;
 };
 
 DiskCache::DiskCache(std::filesystem::path directory, std::uint64_t capacity)
     : directory_(std::move(directory)),
-      segment_capacity_(std::clamp(capacity / 64, kMinSegmentSize, kMaxSegmentSize)),
-      max_segment_count_(std::max<std::size_t>(capacity / segment_capacity_, 1)) {
+      capacity_(capacity),
+      segment_capacity_(std::clamp(capacity / 64, kMinSegmentSize, kMaxSegmentSize)) {
   std::error_code ignored;
   std::filesystem::create_directories(directory_, ignored);
   std::set<std::uint64_t> numbers;
@@ -46,7 +48,18 @@ DiskCache::DiskCache(std::filesystem::path directory, std::uint64_t capacity)
     }
   }
   for (const std::uint64_t number : numbers) load_segment(number);
-  while (segments_.size() > max_segment_count_) evict_segment();
+  while (size_ > capacity_) evict_segment();
+}
+
+DiskCache::EntryKey DiskCache::compute_key(const Extent& extent) {
+  const ObjectId& object = extent.object;
+  const std::array<std::uint64_t, 6> fields = {object.transaction.epoch.value,
+                                               object.transaction.sequence,
+                                               object.counter,
+                                               extent.offset,
+                                               extent.size,
+                                               extent.checksum.value};
+  return {compute_checksum({reinterpret_cast<const char*>(fields.data()), sizeof(fields)}).value};
 }
 
 void DiskCache::load_segment(std::uint64_t number) {
@@ -54,24 +67,30 @@ void DiskCache::load_segment(std::uint64_t number) {
   next_segment_number_ = number + 1;
   const std::uint64_t file_size = std::min(segment->file.get_size(), 2 * kMaxSegmentSize);
   while (const std::optional<std::string> header = segment->file.read(segment->size, kHeaderSize)) {
-    const Checksum checksum{load_big_endian<std::uint64_t>(header->data())};
-    const auto size = load_big_endian<std::uint32_t>(header->data() + sizeof(checksum));
+    const EntryKey key{load_big_endian<std::uint64_t>(header->data())};
+    const auto size = load_big_endian<std::uint32_t>(header->data() + sizeof(key));
     const std::uint64_t offset = segment->size + kHeaderSize;
     if (size == 0 || offset + size > file_size) break;
-    index_[checksum] = {segment, static_cast<std::uint32_t>(offset), size};
-    segment->checksums.push_back(checksum);
+    index_[key] = {segment, static_cast<std::uint32_t>(offset), size};
+    segment->keys.push_back(key);
     segment->size = offset + size;
   }
+  size_ += segment->size;
+  std::error_code ignored;
+  if (segment->size < file_size)
+    std::filesystem::resize_file(segment->path, segment->size, ignored);
 }
 
 bool DiskCache::contains(const Extent& extent) const {
+  const EntryKey key = compute_key(extent);
   const std::scoped_lock lock(index_mutex_);
-  return index_.contains(extent.checksum);
+  return index_.contains(key);
 }
 
 std::optional<SharedBytes> DiskCache::read(const Extent& extent) {
+  const EntryKey key = compute_key(extent);
   std::unique_lock lock(index_mutex_);
-  const auto entry = index_.find(extent.checksum);
+  const auto entry = index_.find(key);
   if (entry == index_.end()) return std::nullopt;
   if (entry->second.use_count < kMaxUseCount) ++entry->second.use_count;
   const Location location = entry->second;
@@ -80,47 +99,55 @@ std::optional<SharedBytes> DiskCache::read(const Extent& extent) {
   std::optional<std::string> bytes = location.segment->file.read(location.offset, extent.size);
   if (bytes && verify_extent(extent, *bytes)) return SharedBytes(*std::move(bytes));
   lock.lock();
-  index_.erase(extent.checksum);
+  index_.erase(key);
   return std::nullopt;
 }
 
 void DiskCache::write(const Extent& extent, std::string_view bytes) {
+  // A size of 0 marks the end of a segment.
+  if (bytes.empty() || bytes.size() > std::min(capacity_ / 8, kMaxSegmentSize)) return;
   const std::scoped_lock lock(write_mutex_);
-  if (bytes.size() > segment_capacity_ || contains(extent)) return;
-  append_entry(extent.checksum, bytes, 0);
-  while (segments_.size() > max_segment_count_) evict_segment();
+  if (contains(extent)) return;
+  if (!append_entry(compute_key(extent), bytes, 0)) evict_segment();
+  while (size_ > capacity_) evict_segment();
 }
 
-void DiskCache::append_entry(Checksum checksum, std::string_view bytes, std::uint8_t use_count) {
+bool DiskCache::append_entry(EntryKey key, std::string_view bytes, std::uint8_t use_count) {
   if (segments_.empty() || segments_.back()->size + bytes.size() > segment_capacity_) {
     segments_.push_back(std::make_shared<Segment>(directory_, next_segment_number_++));
   }
   const std::shared_ptr<Segment>& segment = segments_.back();
   const auto size = static_cast<std::uint32_t>(bytes.size());
   std::string header;
-  append_big_endian(header, checksum.value);
+  append_big_endian(header, key.value);
   append_big_endian(header, size);
-  if (!segment->file.write(segment->size, header, bytes)) return;
+  if (!segment->file.write(segment->size, header, bytes)) return false;
   const auto offset = static_cast<std::uint32_t>(segment->size + kHeaderSize);
   segment->size = offset + size;
-  segment->checksums.push_back(checksum);
+  size_ += kHeaderSize + size;
+  segment->keys.push_back(key);
   const std::scoped_lock lock(index_mutex_);
-  index_[checksum] = {segment, offset, size, use_count};
+  index_[key] = {segment, offset, size, use_count};
+  return true;
 }
 
 void DiskCache::evict_segment() {
   const std::shared_ptr<Segment> segment = segments_.front();
   segments_.pop_front();
-  for (const Checksum checksum : segment->checksums) {
+  size_ -= segment->size;
+  // Without this limit, one write to a cache full of used entries would rewrite all of it.
+  std::uint64_t rewrite_budget = segment->size / 4 * 3;
+  for (const EntryKey key : segment->keys) {
     std::unique_lock lock(index_mutex_);
-    const auto entry = index_.find(checksum);
+    const auto entry = index_.find(key);
     if (entry == index_.end() || entry->second.segment != segment) continue;
     const Location location = entry->second;
     index_.erase(entry);
     lock.unlock();
-    if (location.use_count == 0) continue;
+    if (location.use_count == 0 || location.size > rewrite_budget) continue;
+    rewrite_budget -= location.size;
     if (const auto bytes = segment->file.read(location.offset, location.size)) {
-      append_entry(checksum, *bytes, location.use_count - 1);
+      append_entry(key, *bytes, location.use_count - 1);
     }
   }
   std::error_code ignored;

@@ -15,8 +15,8 @@ namespace fenceline {
 /// A size-bounded cache of extents in append-only segment files, which survives restarts.
 ///
 /// When it is full, the oldest segment is deleted, and those of its entries that were read since
-/// they were written are appended again. Entries are addressed by checksum and verified on each
-/// read, so a corrupt, stale or foreign directory causes only misses. Thread-safe; calls block.
+/// they were written are appended again. Every read is verified against the extent's checksum,
+/// so a corrupt, stale or foreign directory causes only misses. Thread-safe; calls block.
 class DiskCache {
  public:
   /// Indexes the segments that `directory` already holds.
@@ -26,11 +26,15 @@ class DiskCache {
   bool contains(const Extent& extent) const;
   std::optional<SharedBytes> read(const Extent& extent);
 
-  /// Drops the entry if the disk is full or fails.
+  /// Drops an entry larger than an eighth of the capacity. If the disk is full or fails, drops the
+  /// entry and evicts a segment, so that later writes find room.
   void write(const Extent& extent, std::string_view bytes);
 
  private:
   struct Segment;
+
+  /// A hash of the extent's object, range and checksum.
+  using EntryKey = Identifier<struct EntryKeyTag>;
 
   struct Location {
     std::shared_ptr<Segment> segment;
@@ -39,21 +43,24 @@ class DiskCache {
     std::uint8_t use_count = 0;
   };
 
+  static EntryKey compute_key(const Extent& extent);
+
   void load_segment(std::uint64_t number);
-  void append_entry(Checksum checksum, std::string_view bytes, std::uint8_t use_count);
+  bool append_entry(EntryKey key, std::string_view bytes, std::uint8_t use_count);
   void evict_segment();
 
   std::filesystem::path directory_;
+  std::uint64_t capacity_;
   std::uint64_t segment_capacity_;
-  std::size_t max_segment_count_;
 
-  /// Serializes writers, and guards `segments_` and `next_segment_number_`.
+  /// Serializes writers, and guards `segments_`, `size_` and `next_segment_number_`.
   std::mutex write_mutex_;
   std::deque<std::shared_ptr<Segment>> segments_;
+  std::uint64_t size_ = 0;
   std::uint64_t next_segment_number_ = 0;
 
   mutable std::mutex index_mutex_;
-  absl::flat_hash_map<Checksum, Location> index_;
+  absl::flat_hash_map<EntryKey, Location> index_;
 };
 
 }  // namespace fenceline

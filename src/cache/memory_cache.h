@@ -20,7 +20,7 @@ struct CacheKey {
   friend bool operator==(const CacheKey&, const CacheKey&) = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const CacheKey& key) {
-    return Hash::combine(std::move(hash), key.extent.checksum, key.variant);
+    return Hash::combine(std::move(hash), key.extent, key.variant);
   }
 };
 

@@ -1,10 +1,7 @@
 #include "cache/object_cache.h"
 
-#include <boost/asio/post.hpp>
-
 #include "cache/cache_pool.h"
-#include "cache/disk_cache.h"
-#include "common/concurrency.h"
+#include "cache/disk_tier.h"
 #include "common/metrics.h"
 
 namespace fenceline {
@@ -14,7 +11,8 @@ using namespace std::chrono_literals;
 
 /// Bounds how long a statement waits for a store that is down.
 constexpr Duration kStoreTimeout = 4s;
-constexpr std::size_t kMaxQueuedWriteSize = 64 << 20;
+/// Bytes that were corrupted in transit are read again.
+constexpr int kMaxStoreAttempts = 2;
 
 prometheus::Counter& get_read_counter(const std::string& tier) {
   return get_counter("fenceline_cache_reads_total", "Extents read, by the tier that had them",
@@ -34,8 +32,9 @@ ObjectCache::ObjectCache(ObjectReader& store, CachePool* pool, const CacheOption
       pool_(pool),
       memory_(options.memory_size),
       catalog_memory_(options.catalog_memory_size) {
-  if (options.disk_size > 0)
-    disk_ = std::make_unique<DiskCache>(options.directory, options.disk_size);
+  if (options.disk_size > 0) {
+    disk_ = std::make_unique<DiskTier>(options.directory, options.disk_size);
+  }
 }
 
 ObjectCache::~ObjectCache() = default;
@@ -76,73 +75,90 @@ CachePin ObjectCache::pin_object(StoredObject object) {
 
 Task<Result<SharedBytes>> ObjectCache::read_extent(Extent extent, RequestOptions options) {
   if (std::optional<SharedBytes> bytes = find_in_memory(extent)) co_return *std::move(bytes);
-  if (pool_ != nullptr && !(disk_ && disk_->contains(extent))) {
-    static auto& read_count = get_read_counter("peer");
-    std::optional<Result<SharedBytes>> reply = co_await pool_->read_from_owner(extent, options);
-    if (reply) {
-      read_count.Increment();
-      co_return make_retryable(*std::move(reply));
-    }
-  }
-  co_return make_retryable(co_await read_locally(extent, options));
+  const bool asks_owner = pool_ != nullptr && !(disk_ && disk_->contains(extent));
+  co_return make_retryable(co_await join_read(extent, options, asks_owner));
 }
 
 Task<Result<SharedBytes>> ObjectCache::read_locally(Extent extent, RequestOptions options) {
   if (std::optional<SharedBytes> bytes = find_in_memory(extent)) co_return *std::move(bytes);
-  std::unique_lock lock(mutex_);
-  const auto [entry, is_first] = reads_in_progress_.try_emplace(extent);
-  const AsyncValue<Result<SharedBytes>> shared_result = entry->second;
-  lock.unlock();
-  if (!is_first) co_return co_await shared_result.wait();
-
-  const Result<SharedBytes> bytes = co_await read_from_disk_or_store(extent, options);
-  if (bytes) insert_in_memory(extent, *bytes, false);
-  shared_result.set(bytes);
-  lock.lock();
-  reads_in_progress_.erase(extent);
-  lock.unlock();
-  co_return bytes;
+  co_return co_await join_read(extent, options, false);
 }
 
 Task<Result<SharedBytes>> ObjectCache::read_uncached(ObjectReference object,
                                                      RequestOptions options) {
   const Extent extent = object.get_extent();
   if (std::optional<SharedBytes> bytes = find_in_memory(extent)) co_return *std::move(bytes);
-  co_return make_retryable(co_await read_from_store(extent, options));
+  co_return make_retryable(co_await read_from_store(extent, options.request_class));
+}
+
+/// The read is a task of its own, so that each waiter's deadline ends only its own wait.
+Task<Result<SharedBytes>> ObjectCache::join_read(Extent extent, RequestOptions options,
+                                                 bool asks_owner) {
+  const Executor executor = co_await asio::this_coro::executor;
+  const ReadKey key{extent, asks_owner, options.request_class >= RequestClass::kScan};
+  std::unique_lock lock(mutex_);
+  const auto [entry, is_first] = reads_in_progress_.try_emplace(key);
+  const AsyncValue<Result<SharedBytes>> shared_result = entry->second;
+  lock.unlock();
+  if (is_first) spawn_task(executor, run_read(key, options.request_class));
+  std::optional<Result<SharedBytes>> bytes = co_await shared_result.wait_until(options.deadline);
+  if (bytes) co_return *std::move(bytes);
+  co_return make_error(ErrorCode::kTimeout, "the deadline expired while reading {}",
+                       format_object_key(extent.object));
+}
+
+Task<> ObjectCache::run_read(ReadKey key, RequestClass request_class) {
+  Task<Result<SharedBytes>> read = key.asks_owner
+                                       ? read_from_pool(key.extent, request_class)
+                                       : read_from_disk_or_store(key.extent, request_class);
+  Result<SharedBytes> bytes = co_await std::move(read);
+  std::unique_lock lock(mutex_);
+  const auto entry = reads_in_progress_.extract(key);
+  lock.unlock();
+  entry.mapped().set(std::move(bytes));
+}
+
+/// Keeps no copy of an owner's bytes: the caller caches what it decodes from them.
+Task<Result<SharedBytes>> ObjectCache::read_from_pool(Extent extent, RequestClass request_class) {
+  static auto& read_count = get_read_counter("peer");
+  std::optional<Result<SharedBytes>> reply = co_await pool_->read_from_owner(extent, request_class);
+  if (reply) {
+    read_count.Increment();
+    co_return *std::move(reply);
+  }
+  const RequestOptions options{request_class};
+  co_return co_await read_locally(extent, options);
 }
 
 Task<Result<SharedBytes>> ObjectCache::read_from_disk_or_store(Extent extent,
-                                                               RequestOptions options) {
-  if (disk_ && disk_->contains(extent)) {
+                                                               RequestClass request_class) {
+  // Another read of the extent may have ended between the caller's miss and this read's start.
+  std::optional<SharedBytes> bytes = find_in_memory(extent);
+  if (bytes) co_return *std::move(bytes);
+  if (disk_) bytes = co_await disk_->read(extent);
+  if (bytes) {
     static auto& read_count = get_read_counter("disk");
-    const auto read_disk = [&] { return disk_->read(extent); };
-    std::optional<SharedBytes> bytes = co_await run_on(disk_loop_.get_executor(), read_disk);
-    if (bytes) {
-      read_count.Increment();
-      co_return *std::move(bytes);
-    }
+    read_count.Increment();
+  } else {
+    CO_ASSIGN_OR_RETURN(bytes, co_await read_from_store(extent, request_class));
+    if (disk_) disk_->start_write(extent, *bytes);
   }
-  CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_from_store(extent, options));
-  if (disk_ && queued_write_size_ < kMaxQueuedWriteSize) {
-    queued_write_size_ += bytes.size();
-    asio::post(disk_loop_.get_executor(), [this, extent, bytes] {
-      disk_->write(extent, bytes.get_view());
-      queued_write_size_ -= bytes.size();
-    });
-  }
-  co_return bytes;
+  insert_in_memory(extent, *bytes, false);
+  co_return *std::move(bytes);
 }
 
-Task<Result<SharedBytes>> ObjectCache::read_from_store(Extent extent, RequestOptions options) {
+Task<Result<SharedBytes>> ObjectCache::read_from_store(Extent extent, RequestClass request_class) {
   static auto& read_count = get_read_counter("store");
-  read_count.Increment();
-  // Other statements may share this read, so one statement's deadline does not apply to it.
-  options.deadline = make_deadline(kStoreTimeout);
+  const RequestOptions options{request_class, make_deadline(kStoreTimeout)};
   const ByteRange range{extent.offset, extent.size};
-  CO_ASSIGN_OR_RETURN(SharedBytes bytes,
-                      co_await store_.read_range(format_object_key(extent.object), range, options));
-  CO_RETURN_IF_ERROR(verify_extent(extent, bytes.get_view()));
-  co_return bytes;
+  for (int attempt = 1;; ++attempt) {
+    read_count.Increment();
+    CO_ASSIGN_OR_RETURN(SharedBytes bytes, co_await store_.read_range(
+                                               format_object_key(extent.object), range, options));
+    const Status status = verify_extent(extent, bytes.get_view());
+    if (status) co_return bytes;
+    if (attempt == kMaxStoreAttempts) co_return std::unexpected(status.error());
+  }
 }
 
 }  // namespace fenceline

@@ -16,7 +16,7 @@
 namespace fenceline {
 
 class CachePool;
-class DiskCache;
+class DiskTier;
 
 struct CacheOptions {
   std::size_t memory_size = std::size_t{1} << 30;
@@ -31,6 +31,9 @@ struct CacheOptions {
 using CachePin = std::shared_ptr<const StoredObject>;
 
 /// The only way in which higher modules read immutable objects. Thread-safe.
+///
+/// A read may outlive the task that started it: stop the callers' event loops before destroying
+/// the cache.
 class ObjectCache {
  public:
   /// `pool` may be null.
@@ -41,7 +44,7 @@ class ObjectCache {
   /// misses share one request. Errors: kSerializationFailure, which tells the client to retry.
   Task<Result<SharedBytes>> read_extent(Extent extent, RequestOptions options);
 
-  /// Like `read_extent`, but asks no peer.
+  /// Like `read_extent`, but asks no peer and keeps the code of an error.
   Task<Result<SharedBytes>> read_locally(Extent extent, RequestOptions options);
 
   /// Reads a whole object that is about to be replaced, without caching it.
@@ -66,7 +69,7 @@ class ObjectCache {
                                           std::uint32_t variant = 0) {
     auto shared = std::make_shared<const T>(std::move(value));
     get_memory_tier(extent).insert({extent, variant + 1}, shared, shared->get_memory_size(),
-                                   is_catalog_object(extent));
+                                   extent.object.kind <= ObjectKind::kManifest);
     return shared;
   }
 
@@ -81,30 +84,44 @@ class ObjectCache {
   }
 
  private:
-  static bool is_catalog_object(const Extent& extent) {
-    return extent.object.kind <= ObjectKind::kPartitionMapPage;
-  }
+  /// Identifies the reads that may share one request.
+  struct ReadKey {
+    Extent extent;
+    /// A peer's request must not join a read that waits for a peer: two servers that disagree on
+    /// the owner would wait for each other.
+    bool asks_owner = false;
+    /// A lookup must not join a scan's read, which may wait long for quota.
+    bool is_background = false;
+
+    friend bool operator==(const ReadKey&, const ReadKey&) = default;
+    template <typename Hash>
+    friend Hash AbslHashValue(Hash hash, const ReadKey& key) {
+      return Hash::combine(std::move(hash), key.extent);
+    }
+  };
+
   MemoryCache& get_memory_tier(const Extent& extent) {
-    return is_catalog_object(extent) ? catalog_memory_ : memory_;
+    return extent.object.kind <= ObjectKind::kPartitionMapPage ? catalog_memory_ : memory_;
   }
 
   std::optional<SharedBytes> find_in_memory(const Extent& extent);
   void insert_in_memory(const Extent& extent, const SharedBytes& bytes, bool skips_probation);
-  Task<Result<SharedBytes>> read_from_disk_or_store(Extent extent, RequestOptions options);
-  Task<Result<SharedBytes>> read_from_store(Extent extent, RequestOptions options);
+  Task<Result<SharedBytes>> join_read(Extent extent, RequestOptions options, bool asks_owner);
+  Task<> run_read(ReadKey key, RequestClass request_class);
+  Task<Result<SharedBytes>> read_from_pool(Extent extent, RequestClass request_class);
+  Task<Result<SharedBytes>> read_from_disk_or_store(Extent extent, RequestClass request_class);
+  Task<Result<SharedBytes>> read_from_store(Extent extent, RequestClass request_class);
 
   ObjectReader& store_;
   CachePool* pool_;
   MemoryCache memory_;
   MemoryCache catalog_memory_;
-  std::unique_ptr<DiskCache> disk_;
-  std::atomic<std::size_t> queued_write_size_ = 0;
+  /// Null without a disk tier.
+  std::unique_ptr<DiskTier> disk_;
 
   std::mutex mutex_;
   absl::flat_hash_map<ObjectId, const StoredObject*> pinned_;
-  absl::flat_hash_map<Extent, AsyncValue<Result<SharedBytes>>> reads_in_progress_;
-
-  EventLoop disk_loop_{"disk", 2};
+  absl::flat_hash_map<ReadKey, AsyncValue<Result<SharedBytes>>> reads_in_progress_;
 };
 
 }  // namespace fenceline

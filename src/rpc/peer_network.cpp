@@ -1,5 +1,9 @@
 #include "rpc/peer_network.h"
 
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
@@ -19,6 +23,15 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
 constexpr std::size_t kReadSize = 64 << 10;
 constexpr Duration kHandshakeTimeout = 3s;
+/// Ends a connection whose data stays unacknowledged. Otherwise, after a network partition, it
+/// would stay silent until the next retransmission, which may be two minutes away.
+constexpr unsigned int kDeliveryTimeoutMs = 10'000;
+
+void configure_socket(TcpSocket& socket) {
+  socket.set_option(asio::ip::tcp::no_delay(true));
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kDeliveryTimeoutMs,
+             sizeof(kDeliveryTimeoutMs));
+}
 
 class TlsChannel final : public Channel, public std::enable_shared_from_this<TlsChannel> {
  public:
@@ -26,18 +39,20 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
       : stream_(std::move(socket), context), executor_(stream_.get_executor()) {}
 
   void send_message(std::string_view header, std::string_view payload) override {
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
+    if (is_closed_) return;
     if (queued_.size() + header.size() + payload.size() > kMaxQueuedBytes) return close();
     append_big_endian(queued_, static_cast<std::uint32_t>(header.size() + payload.size()));
     queued_.append(header).append(payload);
-    if (!std::exchange(is_writer_busy_, true))
-      spawn_task(executor_, write_queued(shared_from_this()));
+    if (std::exchange(is_writer_busy_, true)) return;
+    lock.unlock();
+    spawn_task(executor_, write_queued(shared_from_this()));
   }
 
   void close() override {
+    is_closed_ = true;
     asio::post(executor_, [self = shared_from_this()] {
       boost::system::error_code ignored;
-      self->is_closed_ = true;
       self->stream_.next_layer().close(ignored);
     });
   }
@@ -49,15 +64,18 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
       asio::ip::tcp::resolver resolver(self->executor_);
       const auto endpoints =
           co_await resolver.async_resolve(address.host, std::to_string(address.port));
+      // Connecting would reopen the socket.
+      if (self->is_closed_) co_return handlers.on_close();
       co_await asio::async_connect(self->stream_.next_layer(), endpoints);
-      self->stream_.next_layer().set_option(asio::ip::tcp::no_delay(true));
+      configure_socket(self->stream_.next_layer());
       // No certificate is trusted, so a server that offers one in place of the key is refused.
       self->stream_.set_verify_mode(asio::ssl::verify_peer);
       co_await self->stream_.async_handshake(asio::ssl::stream_base::client);
       co_await asio::async_write(self->stream_, asio::buffer(&service, 1));
       timer.cancel();
       co_await self->read_messages(handlers);
-    } catch (const boost::system::system_error&) {
+    } catch (const boost::system::system_error& error) {
+      spdlog::debug("connection to peer {} ended: {}", address, error.code().message());
       self->close();
     }
     handlers.on_close();
@@ -68,6 +86,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
     ChannelHandlers handlers;
     try {
       asio::steady_timer timer = self->start_handshake_timer();
+      configure_socket(self->stream_.next_layer());
       co_await self->stream_.async_handshake(asio::ssl::stream_base::server);
       PeerService service{};
       co_await asio::async_read(self->stream_, asio::buffer(&service, 1));
@@ -75,7 +94,8 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
       if (!services.contains(service)) co_return;
       handlers = services.at(service)(self);
       co_await self->read_messages(handlers);
-    } catch (const boost::system::system_error&) {
+    } catch (const boost::system::system_error& error) {
+      spdlog::debug("connection from a peer ended: {}", error.code().message());
       self->close();
     }
     if (handlers.on_close) handlers.on_close();
@@ -99,7 +119,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
       if (size == input.size()) input.resize(2 * size);
       size += co_await stream_.async_read_some(asio::buffer(&input[size], input.size() - size));
       std::string_view rest(input.data(), size);
-      while (rest.size() >= sizeof(std::uint32_t)) {
+      while (!is_closed_ && rest.size() >= sizeof(std::uint32_t)) {
         const std::size_t length = load_big_endian<std::uint32_t>(rest.data());
         if (rest.size() - sizeof(std::uint32_t) < length) break;
         handlers.on_message(rest.substr(sizeof(std::uint32_t), length));
@@ -130,8 +150,8 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
 
   asio::ssl::stream<TcpSocket> stream_;
   Executor executor_;
-  bool is_closed_ = false;
-  std::recursive_mutex mutex_;
+  std::atomic<bool> is_closed_ = false;
+  std::mutex mutex_;
   std::string queued_;
   /// Also true until the handshake has ended.
   bool is_writer_busy_ = true;

@@ -21,8 +21,10 @@ class Channel {
  public:
   virtual ~Channel() = default;
 
-  /// Never blocks. Closes the channel instead of queueing without bound for a slow peer.
+  /// Never blocks. Closes the channel instead of queueing without bound for a slow peer, so
+  /// the peer receives a prefix of the messages, without a gap.
   virtual void send_message(std::string_view header, std::string_view payload = {}) = 0;
+  /// Discards the messages that are still queued in either direction.
   virtual void close() = 0;
 };
 
@@ -41,7 +43,7 @@ class PeerNetwork {
  public:
   using AcceptHandler = std::function<ChannelHandlers(std::shared_ptr<Channel>)>;
 
-  /// `executor` has one thread. `secret` has 32 bytes.
+  /// `executor` has one thread. `secret` has 32 bytes. Stop `executor` before destroying this.
   PeerNetwork(Executor executor, std::string secret);
   ~PeerNetwork();
 

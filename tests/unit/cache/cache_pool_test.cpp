@@ -1,0 +1,228 @@
+#include "cache/cache_pool.h"
+
+#include <boost/asio/post.hpp>
+#include <future>
+
+#include "cache/object_cache.h"
+#include "common/concurrency.h"
+#include "support/memory_object_store.h"
+#include "support/result_matchers.h"
+#include "support/waiting.h"
+#include "test_objects.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kObjectCount = 120;
+const std::string kSecret(32, 's');
+
+Task<Result<SharedBytes>> return_result(Result<SharedBytes> result) { co_return result; }
+
+/// One server's cache on a loopback socket. It has its own copy of the store, to count its reads.
+struct Node {
+  explicit Node(const CachePoolOptions& pool_options, const std::string& secret = kSecret,
+                std::uint16_t port = 0)
+      : network(loop.get_executor(), secret), pool(network, pool_options) {
+    for (std::uint32_t index = 0; index < kObjectCount; ++index) {
+      store.put_object(make_test_object(index));
+    }
+    pool.serve_peers(loop.get_executor(), [this](const Extent& extent, RequestOptions options) {
+      ++served_count;
+      return forced_reply ? return_result(*forced_reply) : cache.read_locally(extent, options);
+    });
+    address = {"127.0.0.1", expect_ok(network.listen({"127.0.0.1", port}))};
+  }
+  ~Node() { loop.stop(); }
+
+  /// Replaces the answer to every peer's request.
+  void force_reply(std::optional<Result<SharedBytes>> reply) {
+    asio::post(loop.get_executor(), asio::use_future([&] { forced_reply = reply; })).get();
+  }
+
+  Result<SharedBytes> read_object(std::uint32_t index) {
+    const Extent extent = make_test_object(index).reference.get_extent();
+    return block_on(loop.get_executor(), cache.read_extent(extent, {}));
+  }
+
+  /// Reads all objects concurrently, and checks their bytes.
+  void read_all_objects() {
+    std::vector<Task<Result<SharedBytes>>> reads;
+    std::vector<SharedBytes> expected;
+    for (std::uint32_t index = 0; index < kObjectCount; ++index) {
+      const StoredObject object = make_test_object(index);
+      reads.push_back(cache.read_extent(object.reference.get_extent(), {}));
+      expected.push_back(object.bytes);
+    }
+    EXPECT_TRUE(expect_ok(block_on(loop.get_executor(),
+                                   await_all(std::move(reads), kObjectCount))) == expected);
+  }
+
+  EventLoop loop{"node"};
+  MemoryObjectStore store;
+  PeerNetwork network;
+  CachePool pool;
+  ObjectCache cache{store, &pool, {}};
+  NetworkAddress address;
+  std::atomic<std::size_t> served_count = 0;
+  std::optional<Result<SharedBytes>> forced_reply;
+};
+
+/// With these, a healthy owner on a loaded test machine is not bypassed.
+constexpr CachePoolOptions kLongTimeouts{.probe_timeout = 30s, .owner_timeout = 60s};
+
+class CachePoolTest : public testing::Test {
+ protected:
+  void start_nodes(std::size_t count, const CachePoolOptions& options = kLongTimeouts) {
+    for (std::size_t i = 0; i < count; ++i) nodes_.push_back(std::make_unique<Node>(options));
+    publish_members();
+  }
+
+  void publish_members() {
+    std::vector<NetworkAddress> members;
+    for (const auto& node : nodes_) members.push_back(node->address);
+    for (const auto& node : nodes_) node->pool.set_members(members, node->address);
+  }
+
+  /// Starts two nodes, of which node 1 owns every extent as far as node 0 knows.
+  void start_client_and_owner(const CachePoolOptions& options = kLongTimeouts) {
+    start_nodes(2, options);
+    nodes_[0]->pool.set_members({nodes_[1]->address}, nodes_[0]->address);
+  }
+
+  bool is_served_by_owner() {
+    const Extent extent = make_test_object(0).reference.get_extent();
+    Node& client = *nodes_[0];
+    return block_on(client.loop.get_executor(),
+                    client.pool.read_from_owner(extent, RequestClass::kLookup))
+        .has_value();
+  }
+
+  void read_on_all_nodes() {
+    std::vector<std::future<void>> readers;
+    for (const auto& node : nodes_) {
+      readers.push_back(std::async(std::launch::async, &Node::read_all_objects, node.get()));
+    }
+    for (auto& reader : readers) reader.get();
+  }
+
+  std::size_t count_store_reads() const {
+    std::size_t count = 0;
+    for (const auto& node : nodes_) count += node->store.get_read_count();
+    return count;
+  }
+
+  std::vector<std::unique_ptr<Node>> nodes_;
+};
+
+TEST_F(CachePoolTest, reads_each_object_from_store_once_when_all_nodes_start_cold) {
+  start_nodes(4);
+  read_on_all_nodes();
+  read_on_all_nodes();
+  EXPECT_EQ(count_store_reads(), kObjectCount);
+  for (const auto& node : nodes_) EXPECT_GT(node->store.get_read_count(), 0);
+}
+
+TEST_F(CachePoolTest, moves_ownership_only_to_node_that_joins) {
+  start_nodes(3);
+  read_on_all_nodes();
+  start_nodes(1);
+  read_on_all_nodes();
+  EXPECT_EQ(count_store_reads(), kObjectCount + nodes_[3]->store.get_read_count());
+}
+
+TEST_F(CachePoolTest, waits_for_owner_whose_store_read_is_slow_and_merges_requests_to_it) {
+  start_client_and_owner();
+  const AsyncValue<Status> release;
+  nodes_[1]->store.before_read = [release] { return release.wait(); };
+  Node& client = *nodes_[0];
+  for (int index = 0; index < 5; ++index) {
+    const RequestOptions options{.deadline = make_deadline(50ms)};
+    const Extent extent = make_test_object(0).reference.get_extent();
+    EXPECT_FALSE(block_on(client.loop.get_executor(), client.cache.read_extent(extent, options)));
+  }
+  wait_until([&] { return nodes_[1]->served_count > 0; });
+  EXPECT_EQ(nodes_[1]->served_count, 1);
+  release.set({});
+  EXPECT_EQ(expect_ok(client.read_object(0)), make_test_object(0).bytes);
+  EXPECT_EQ(client.store.get_read_count(), 0);
+}
+
+TEST_F(CachePoolTest, serves_nodes_that_disagree_on_owner) {
+  start_client_and_owner();
+  nodes_[1]->pool.set_members({nodes_[0]->address}, nodes_[1]->address);
+  read_on_all_nodes();
+}
+
+TEST_F(CachePoolTest, bypasses_dead_owner_until_it_restarts) {
+  start_client_and_owner();
+  ASSERT_TRUE(is_served_by_owner());
+  const std::uint16_t port = nodes_[1]->address.port;
+  nodes_[1].reset();
+  nodes_[0]->read_all_objects();
+  nodes_[1] = std::make_unique<Node>(kLongTimeouts, kSecret, port);
+  wait_until([&] { return is_served_by_owner(); });
+}
+
+TEST_F(CachePoolTest, bypasses_frozen_owner_and_sends_it_no_read_until_it_resumes) {
+  start_client_and_owner({});
+  wait_until([&] { return is_served_by_owner(); });
+  std::promise<void> resume;
+  asio::post(nodes_[1]->loop.get_executor(), [future = resume.get_future()] { future.wait(); });
+  const std::size_t served_count = nodes_[1]->served_count;
+  expect_ok(nodes_[0]->read_object(1));
+  // Longer than the interval between the probes of a bypassed owner.
+  for (const Deadline end = make_deadline(1500ms); Clock::now() < end;) {
+    ASSERT_FALSE(is_served_by_owner());
+  }
+  nodes_[0]->read_all_objects();
+  resume.set_value();
+  wait_until([&] { return is_served_by_owner(); });
+  EXPECT_LT(nodes_[1]->served_count - served_count, 10);
+}
+
+TEST_F(CachePoolTest, bypasses_owner_that_returns_corrupt_bytes) {
+  start_client_and_owner();
+  nodes_[1]->force_reply(make_test_object(kObjectCount).bytes);
+  nodes_[0]->read_all_objects();
+  EXPECT_EQ(nodes_[0]->store.get_read_count(), kObjectCount);
+  nodes_[1]->force_reply(std::nullopt);
+  wait_until([&] { return is_served_by_owner(); });
+}
+
+TEST_F(CachePoolTest, bypasses_node_of_other_database) {
+  start_nodes(1);
+  nodes_.push_back(std::make_unique<Node>(kLongTimeouts, std::string(32, 'x')));
+  publish_members();
+  read_on_all_nodes();
+  EXPECT_EQ(nodes_[0]->served_count + nodes_[1]->served_count, 0);
+}
+
+TEST_F(CachePoolTest, reads_store_itself_if_owner_cannot) {
+  start_client_and_owner();
+  nodes_[1]->force_reply(make_error(ErrorCode::kUnavailable, "cannot reach the store"));
+  nodes_[0]->read_all_objects();
+}
+
+TEST_F(CachePoolTest, does_not_add_to_overload_that_owner_reports) {
+  start_client_and_owner();
+  nodes_[1]->force_reply(make_error(ErrorCode::kThrottled, "the quota is used"));
+  EXPECT_EQ(get_error_code(nodes_[0]->read_object(0)), ErrorCode::kSerializationFailure);
+  EXPECT_EQ(count_store_reads(), 0);
+}
+
+TEST_F(CachePoolTest, returns_right_bytes_while_membership_changes) {
+  start_nodes(4);
+  const std::jthread publisher([&](const std::stop_token& stop) {
+    for (std::minstd_rand random; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
+      Node& node = *nodes_[random() % 4];
+      node.pool.set_members({nodes_[random() % 2]->address, nodes_[2 + random() % 2]->address},
+                            node.address);
+    }
+  });
+  for (int round = 0; round < 30; ++round) read_on_all_nodes();
+}
+
+}  // namespace
+}  // namespace fenceline

@@ -1,0 +1,154 @@
+#include "cache/disk_cache.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <fstream>
+#include <thread>
+
+#include "support/temporary_directory.h"
+#include "test_objects.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::uint64_t kCapacity = 1 << 20;
+
+class DiskCacheTest : public testing::Test {
+ protected:
+  void open_cache(std::uint64_t capacity = kCapacity) { cache_.emplace(directory_, capacity); }
+
+  void write_object(const StoredObject& object) {
+    cache_->write(object.reference.get_extent(), object.bytes.get_view());
+  }
+
+  void write_objects(std::uint32_t first_index, std::uint32_t count) {
+    for (std::uint32_t i = 0; i < count; ++i) write_object(make_test_object(first_index + i));
+  }
+
+  /// Returns false for a miss, and fails the test for wrong bytes.
+  bool read_object(const StoredObject& object) {
+    const std::optional<SharedBytes> bytes = cache_->read(object.reference.get_extent());
+    EXPECT_TRUE(!bytes || *bytes == object.bytes);
+    return bytes.has_value();
+  }
+
+  std::uint32_t count_hits(std::uint32_t first_index, std::uint32_t count) {
+    std::uint32_t hit_count = 0;
+    for (std::uint32_t i = 0; i < count; ++i)
+      hit_count += read_object(make_test_object(first_index + i));
+    return hit_count;
+  }
+
+  std::uint64_t measure_directory() const {
+    std::uint64_t size = 0;
+    for (const auto& file : std::filesystem::directory_iterator(directory_))
+      size += file.file_size();
+    return size;
+  }
+
+  const TemporaryDirectory temporary_directory_;
+  const std::filesystem::path directory_ = temporary_directory_.get_path() / "cache";
+  std::optional<DiskCache> cache_;
+};
+
+RC_GTEST_FIXTURE_PROP(DiskCacheTest, stays_within_capacity_through_restarts, ()) {
+  using Step = std::pair<std::uint8_t, std::uint8_t>;
+  std::uint64_t capacity = kCapacity;
+  open_cache();
+  for (const auto& [action, index] : *rc::gen::scale(3, rc::gen::arbitrary<std::vector<Step>>())) {
+    const StoredObject object = make_test_object(index, index * 300);
+    if (action % 32 == 31) open_cache(capacity = index * 8000);
+    if (!read_object(object)) write_object(object);
+    RC_ASSERT(measure_directory() <= capacity);
+  }
+}
+
+RC_GTEST_FIXTURE_PROP(DiskCacheTest, recovers_from_any_damage_to_segment, ()) {
+  open_cache();
+  write_objects(0, 20);
+  const std::filesystem::path path = directory_ / "0.segment";
+  const auto offsets = rc::gen::resize(100, rc::gen::inRange(0, 21'000));
+  // Every other offset is in an entry's header.
+  for (const int offset : *rc::gen::container<std::vector<int>>(offsets)) {
+    std::fstream(path)
+        .seekp(offset % 2 == 0 ? offset : offset / 1012 * 1012 + offset / 2 % 12)
+        .put('\1');
+  }
+  std::filesystem::resize_file(path, *offsets);
+  if (*rc::gen::arbitrary<bool>()) open_cache();
+  count_hits(0, 20);
+  write_objects(0, 20);
+  RC_ASSERT(count_hits(0, 20) == 20U);
+}
+
+TEST_F(DiskCacheTest, keeps_entries_across_restarts) {
+  for (std::uint32_t round = 0; round < 3; ++round) {
+    open_cache();
+    write_objects(round * 200, 100);
+    write_object(make_test_object(1000 + round, 0));
+    write_objects(round * 200 + 100, 100);
+  }
+  open_cache();
+  EXPECT_EQ(count_hits(0, 600), 600);
+}
+
+TEST_F(DiskCacheTest, misses_entry_of_other_database_with_same_id_and_size) {
+  open_cache();
+  write_object(make_test_object(1, 1000, 1));
+  open_cache();
+  EXPECT_FALSE(read_object(make_test_object(1, 1000, 2)));
+}
+
+TEST_F(DiskCacheTest, does_not_identify_extents_by_checksum_alone) {
+  open_cache();
+  const StoredObject object = make_test_object(1);
+  write_object(object);
+  Extent other_extent = object.reference.get_extent();
+  ++other_extent.object.counter;
+  EXPECT_FALSE(cache_->contains(other_extent));
+}
+
+TEST_F(DiskCacheTest, keeps_entries_in_use_and_evicts_others) {
+  open_cache();
+  write_objects(0, 40);
+  for (std::uint32_t round = 1; round <= 20; ++round) {
+    ASSERT_EQ(count_hits(0, 40), 40) << "round=" << round;
+    write_objects(round * 1000, 500);
+  }
+  EXPECT_EQ(count_hits(1000, 500), 0);
+  EXPECT_EQ(count_hits(20'000, 500), 500);
+}
+
+TEST_F(DiskCacheTest, resumes_after_write_failure) {
+  std::filesystem::create_directories(directory_ / "0.segment");
+  open_cache();
+  write_objects(0, 10);
+  EXPECT_EQ(count_hits(0, 10), 9);
+}
+
+TEST_F(DiskCacheTest, only_misses_if_directory_is_unusable) {
+  std::ofstream(directory_) << "a regular file";
+  open_cache();
+  write_objects(0, 10);
+  EXPECT_EQ(count_hits(0, 10), 0);
+}
+
+TEST_F(DiskCacheTest, serves_reads_during_evictions) {
+  open_cache();
+  std::vector<std::jthread> threads;
+  for (std::uint32_t seed = 1; seed <= 4; ++seed) {
+    threads.emplace_back([this, seed] {
+      std::minstd_rand random(seed);
+      for (int step = 0; step < 5000; ++step) {
+        const StoredObject object = make_test_object(random() % 2000);
+        if (!read_object(object)) write_object(object);
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_LE(measure_directory(), kCapacity);
+}
+
+}  // namespace
+}  // namespace fenceline

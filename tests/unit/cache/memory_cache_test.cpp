@@ -1,0 +1,61 @@
+#include "cache/memory_cache.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kCapacity = 4 << 20;
+
+CacheKey make_key(std::uint32_t index, std::uint32_t variant = 0) {
+  return {{.object = {.counter = index}, .checksum = Checksum{index}}, variant};
+}
+
+/// Returns whether `index` was cached, and caches it otherwise.
+bool access_entry(MemoryCache& cache, std::uint32_t index, bool skips_probation = false) {
+  if (cache.find(make_key(index))) return true;
+  cache.insert(make_key(index), std::make_shared<int>(), 1000, skips_probation);
+  return false;
+}
+
+void scan_entries(MemoryCache& cache, std::uint32_t first_index, std::uint32_t count) {
+  for (std::uint32_t i = 0; i < count; ++i) access_entry(cache, first_index + i);
+}
+
+RC_GTEST_PROP(MemoryCache, stays_within_capacity_and_returns_value_of_key, ()) {
+  using Access = std::tuple<std::uint8_t, bool, std::uint16_t, bool>;
+  const auto capacity = *rc::gen::element<std::size_t>(0, 100'000, 2'000'000);
+  MemoryCache cache(capacity);
+  for (const auto& [index, variant, size, skips_probation] :
+       *rc::gen::scale(10, rc::gen::arbitrary<std::vector<Access>>())) {
+    const CacheKey key = make_key(index, variant);
+    if (const auto value = cache.find(key)) {
+      RC_ASSERT(*static_cast<const CacheKey*>(value.get()) == key);
+    }
+    cache.insert(key, std::make_shared<CacheKey>(key), size, skips_probation);
+    RC_ASSERT(cache.get_size() <= capacity);
+  }
+}
+
+TEST(MemoryCache, keeps_working_set_and_metadata_during_scan) {
+  MemoryCache cache(kCapacity);
+  scan_entries(cache, 0, 2000);
+  scan_entries(cache, 0, 2000);
+  access_entry(cache, 2000, true);
+  scan_entries(cache, 10'000, 100'000);
+  for (std::uint32_t index = 0; index <= 2000; ++index) ASSERT_TRUE(cache.find(make_key(index)));
+}
+
+TEST(MemoryCache, adapts_to_new_working_set) {
+  MemoryCache cache(kCapacity);
+  for (const std::uint32_t first_index : {0, 10'000}) {
+    for (int round = 0; round < 10; ++round) scan_entries(cache, first_index, 2500);
+  }
+  for (std::uint32_t index = 10'000; index < 12'500; ++index) {
+    ASSERT_TRUE(cache.find(make_key(index)));
+  }
+}
+
+}  // namespace
+}  // namespace fenceline
