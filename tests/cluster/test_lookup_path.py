@@ -1,0 +1,216 @@
+"""The lookup path returns what the general engine and PostgreSQL return."""
+
+import os
+from random import Random
+
+import pytest
+from psycopg import pq
+from support.lookup_generator import DAYS, Lookup, LookupGenerator
+
+SEED = int(os.environ.get("FENCELINE_TEST_SEED", "1"))
+LOOKUPS_PER_STEP = 30
+MONTHS = range(1, 7)
+
+
+def get_days(month):
+    return [day for day in DAYS if day.startswith(f"2025-{month:02}")]
+
+
+def summarize_result(result, is_ordered):
+    """Returns the SQLSTATE, or the description and the rows."""
+    if result.status != pq.ExecStatus.TUPLES_OK:
+        return result.error_field(pq.DiagnosticField.SQLSTATE), result.get_error_message()
+    columns = range(result.nfields)
+    rows = [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
+    description = [
+        (result.fname(index), result.ftype(index), result.fmod(index)) for index in columns
+    ]
+    return description, rows if is_ordered else sorted(rows, key=repr)
+
+
+def run_lookup(connection, sql, lookup, result_format=pq.Format.TEXT):
+    parameters = [None if text is None else text.encode() for text in lookup.parameters]
+    result = connection.pgconn.exec_params(
+        sql.encode(), parameters, lookup.parameter_oids, result_format=result_format
+    )
+    return summarize_result(result, lookup.is_ordered)
+
+
+def is_on_lookup_path(connection, sql, lookup):
+    _, lines = run_lookup(connection, f"EXPLAIN {sql}", lookup)
+    return isinstance(lines, list) and any(line.startswith(b"Lookup on") for (line,) in lines)
+
+
+class TablePair:
+    """One table in Fenceline, and an unpartitioned table with the same rows in PostgreSQL."""
+
+    def __init__(self, actual, reference, generator, name, method):
+        self.actual = actual
+        self.reference = reference
+        self.generator = generator
+        self.name = name
+        self.method = method
+        self.lookup_path_count = 0
+        self.lookups = []
+        create = f"CREATE TABLE {name} ({generator.format_columns()})"
+        reference.execute(create)
+        actual.execute(create + (f" PARTITION BY {method} (day)" if method else ""))
+        for month in MONTHS if method else ():
+            self.add_partition(month)
+        self.execute_on_both(f"CREATE INDEX ON {name} (invoice)")
+
+    def execute_on_both(self, sql):
+        self.actual.execute(sql)
+        self.reference.execute(sql)
+
+    def add_partition(self, month):
+        bounds = f"FROM ('2025-{month:02}-01') TO ('2025-{month + 1:02}-01')"
+        if self.method == "LIST":
+            bounds = f"IN {tuple(get_days(month))}"
+        self.actual.execute(f"ALTER TABLE {self.name} ADD PARTITION p{month} FOR VALUES {bounds}")
+
+    def copy_rows(self, rows, actual_table=None):
+        for connection, table in ((self.actual, actual_table), (self.reference, None)):
+            sql = f"COPY {table or self.name} ({', '.join(rows[0])}) FROM STDIN"
+            with connection.cursor().copy(sql) as copy:
+                for row in rows:
+                    copy.write_row(list(row.values()))
+
+    def delete_reference_month(self, month):
+        self.reference.execute(f"DELETE FROM {self.name} WHERE day IN {tuple(get_days(month))}")
+
+    def exchange_partition(self, month):
+        self.delete_reference_month(month)
+        self.actual.execute(f"CREATE TABLE staging (LIKE {self.name} INCLUDING ALL)")
+        self.copy_rows(self.generator.generate_rows(1500, get_days(month)), "staging")
+        self.actual.execute(
+            f"ALTER TABLE {self.name} EXCHANGE PARTITION p{month} WITH TABLE staging"
+        )
+        self.actual.execute("DROP TABLE staging")
+
+    def drop_partition(self, month):
+        self.delete_reference_month(month)
+        self.actual.execute(f"ALTER TABLE {self.name} DROP PARTITION p{month}")
+
+    def check_lookups(self):
+        """Repeats a few earlier lookups too, whose plans the session has cached."""
+        random = self.generator.random
+        repeated = random.sample(self.lookups, min(len(self.lookups), 8))
+        new = [self.generator.generate_lookup() for _ in range(LOOKUPS_PER_STEP)]
+        self.lookups += new
+        for lookup in repeated + new:
+            sql = lookup.format_sql(self.name)
+            result_format = random.choice(list(pq.Format))
+            expected = run_lookup(self.reference, sql, lookup, result_format)
+            for variant in (sql, lookup.format_sql(self.name, is_general=True)):
+                actual = run_lookup(self.actual, variant, lookup, result_format)
+                context = f"seed={SEED}: {variant} with {lookup.parameters} {lookup.parameter_oids}"
+                assert actual[0] == expected[0], f"{context}: {actual[1][:200]}"
+                assert isinstance(expected[0], bytes) or actual[1] == expected[1], context
+        self.lookup_path_count += sum(
+            is_on_lookup_path(self.actual, lookup.format_sql(self.name), lookup) for lookup in new
+        )
+
+
+@pytest.mark.parametrize(
+    ("account_type", "method"),
+    [
+        ("bigint", "RANGE"),
+        ("text", "LIST"),
+        ("uuid", None),
+        ("numeric(38,6)", "RANGE"),
+        ("bytea", None),
+        ("float8", "RANGE"),
+    ],
+)
+def test_random_lookups_match_while_the_table_changes(cluster, postgres, account_type, method):
+    generator = LookupGenerator(Random(f"{SEED} {account_type}"), account_type)
+    name = f"lines_{account_type[:4]}"
+    with cluster.connect() as actual, postgres.connect() as reference:
+        tables = TablePair(actual, reference, generator, name, method)
+        tables.copy_rows(generator.generate_rows(9000))
+        tables.execute_on_both(f"CREATE INDEX ON {name} ({generator.indexed_columns[1]})")
+        tables.check_lookups()
+
+        dropped = next(name for name in ("c3", "c4") if name not in generator.indexed_columns)
+        tables.execute_on_both(f"ALTER TABLE {name} DROP COLUMN {dropped}")
+        tables.execute_on_both(f"ALTER TABLE {name} ADD COLUMN added integer DEFAULT 7")
+        del generator.columns[dropped]
+        generator.columns["added"] = "integer"
+        tables.copy_rows(generator.generate_rows(300, get_days(2)))
+        tables.check_lookups()
+
+        if method:
+            tables.exchange_partition(3)
+            tables.drop_partition(5)
+        tables.execute_on_both(f"CREATE INDEX ON {name} (added)")
+        generator.indexed_columns.append("added")
+        tables.check_lookups()
+
+        with actual.transaction(), reference.transaction():
+            tables.execute_on_both(f"DELETE FROM {name} WHERE line % 5 = 0")
+            tables.execute_on_both(f"UPDATE {name} SET invoice = 4 WHERE line % 97 = 0")
+            own_changes = Lookup("line", ["invoice = 4"])
+            sql = own_changes.format_sql(name)
+            assert run_lookup(actual, sql, own_changes) == run_lookup(reference, sql, own_changes)
+        tables.check_lookups()
+        assert tables.lookup_path_count > len(tables.lookups) / 2
+
+
+def test_random_lookups_match_in_a_partition_of_several_blocks(cluster, postgres):
+    generator = LookupGenerator(Random(SEED), "integer")
+    with cluster.connect() as actual, postgres.connect() as reference:
+        tables = TablePair(actual, reference, generator, "wide_lines", None)
+        tables.execute_on_both("ALTER TABLE wide_lines ADD COLUMN padding text")
+        rows = generator.generate_rows(12_000)
+        tables.copy_rows([row | {"padding": generator.random.randbytes(900).hex()} for row in rows])
+        tables.execute_on_both("ALTER TABLE wide_lines DROP COLUMN padding")
+        tables.check_lookups()
+        tables.copy_rows(generator.generate_rows(10))
+        tables.check_lookups()
+
+
+@pytest.fixture(scope="module")
+def events(cluster):
+    with cluster.connect() as connection:
+        connection.execute(
+            "CREATE TABLE events (id bigint PRIMARY KEY, kind integer) PARTITION BY RANGE (id);"
+            "ALTER TABLE events ADD PARTITION low FOR VALUES FROM (0) TO (50000),"
+            " ADD PARTITION high FOR VALUES FROM (50000) TO (100000);"
+            "INSERT INTO events SELECT n, n % 10 FROM generate_series(0, 99999) AS series(n)"
+        )
+        yield connection
+
+
+def test_explain_shows_what_was_pruned(events):
+    lines = events.execute("EXPLAIN SELECT * FROM events ORDER BY id DESC LIMIT 3").fetchall()
+    assert [line for (line,) in lines] == [
+        "Lookup on events",
+        "  Partitions: 1 of 2",
+        "  Row groups: 1",
+        "  Order: primary key",
+    ]
+
+
+def test_large_execution_of_a_lookup_runs_on_the_general_engine(events):
+    sql = "SELECT count(*), sum(id), max(kind) FROM events WHERE id < $1"
+    for bound, is_small in ((100, True), (90_000, False), (200, True)):
+        lookup = Lookup(parameters=[str(bound)], parameter_oids=[0])
+        assert is_on_lookup_path(events, sql, lookup) == is_small
+        expected = [b"%d" % value for value in (bound, sum(range(bound)), 9)]
+        assert run_lookup(events, sql, lookup)[1] == [expected]
+
+
+@pytest.mark.parametrize(
+    ("sql", "sqlstate"),
+    [
+        ("SELECT * FROM events WHERE id = 1 LIMIT -1", b"2201W"),
+        ("SELECT * FROM events WHERE id = 'x'", b"22P02"),
+        ("SELECT missing FROM events WHERE id = 1", b"42703"),
+        ("SELECT kind, count(*) FROM events WHERE id < 5", b"42803"),
+        ("SELECT id AS a, kind AS a FROM events WHERE id < 5 ORDER BY a", b"42702"),
+        ("SELECT events.id FROM events e WHERE id = 1", b"42P01"),
+    ],
+)
+def test_invalid_lookup_fails_as_in_postgres(events, sql, sqlstate):
+    assert run_lookup(events, sql, Lookup())[0] == sqlstate
