@@ -9,6 +9,7 @@
 #include <zstd.h>
 
 #include <bit>
+#include <ranges>
 
 #include "common/checksum.h"
 
@@ -107,17 +108,32 @@ void write_chunk(parquet::ColumnWriter& writer, const ColumnVector& column, RowL
       std::ssize(rows), levels.data(), nullptr, values.get());
 }
 
+/// A page holds its strings back to back, so this copies them in one piece.
+void append_strings(ColumnVector& column, std::span<const parquet::ByteArray> values) {
+  std::uint32_t offset = column.offsets.back();
+  column.offsets.resize(column.offsets.size() + values.size());
+  auto next_offset = column.offsets.end() - std::ssize(values);
+  for (const parquet::ByteArray& value : values) *next_offset++ = offset += value.len;
+  const auto are_adjacent = [](const parquet::ByteArray& value, const parquet::ByteArray& next) {
+    return value.ptr + value.len == next.ptr;
+  };
+  for (const auto run : values | std::views::chunk_by(are_adjacent)) {
+    column.bytes.append(reinterpret_cast<const char*>(run.front().ptr),
+                        reinterpret_cast<const char*>(run.back().ptr + run.back().len));
+  }
+}
+
 template <typename T>
 void append_values(ColumnVector& column, std::span<const T> values) {
   if constexpr (std::is_integral_v<T>) {
     column.integers.insert(column.integers.end(), values.begin(), values.end());
   } else if constexpr (std::is_floating_point_v<T>) {
     column.doubles.insert(column.doubles.end(), values.begin(), values.end());
+  } else if constexpr (std::is_same_v<T, parquet::ByteArray>) {
+    append_strings(column, values);
   } else {
     for (const T& value : values) {
-      if constexpr (std::is_same_v<T, parquet::ByteArray>) {
-        column.append_bytes(static_cast<std::string_view>(value));
-      } else if (column.physical_type == PhysicalType::kBytes) {
+      if (column.physical_type == PhysicalType::kBytes) {
         column.append_bytes({reinterpret_cast<const char*>(value.ptr), kFixedLength});
       } else {
         Int128 wide = 0;
