@@ -172,21 +172,26 @@ std::optional<RowSelection> aggregate_rows(const RowSelection& input,
   return select_all_rows(std::move(result));
 }
 
+std::shared_ptr<const ColumnVector> convert_to_unconstrained(const ColumnVector& decimals,
+                                                             int scale) {
+  auto texts = std::make_shared<ColumnVector>(PhysicalType::kBytes);
+  texts->reserve(decimals.size());
+  for (std::size_t row = 0; row < decimals.size(); ++row) {
+    if (decimals.is_null(row)) {
+      texts->append_null();
+      continue;
+    }
+    append_decimal_text(texts->bytes, get_number(decimals, row), scale);
+    texts->offsets.push_back(static_cast<std::uint32_t>(texts->bytes.size()));
+  }
+  return texts;
+}
+
 void finalize_aggregates(RowSelection& groups, std::span<const Expression> columns) {
   for (const auto& [column, values] : std::views::zip(columns, groups.batches.front().columns)) {
-    if (!is_numeric_aggregate(column)) continue;
-    auto texts = std::make_shared<ColumnVector>(PhysicalType::kBytes);
-    std::string text;
-    for (std::size_t row = 0; row < values->size(); ++row) {
-      if (values->is_null(row)) {
-        texts->append_null();
-        continue;
-      }
-      text.clear();
-      append_decimal_text(text, values->wide_integers[row], column.input_type.scale);
-      texts->append_bytes(text);
+    if (is_numeric_aggregate(column)) {
+      values = convert_to_unconstrained(*values, column.input_type.scale);
     }
-    values = std::move(texts);
   }
 }
 

@@ -12,6 +12,10 @@ namespace fenceline::lookup {
 std::optional<RowSelection> aggregate_rows(const RowSelection& input,
                                            std::span<const Expression> columns);
 
+/// Returns the values of a numeric(p,`scale`) column as an unconstrained numeric.
+std::shared_ptr<const ColumnVector> convert_to_unconstrained(const ColumnVector& decimals,
+                                                             int scale);
+
 /// Converts the numeric aggregates of `groups` to the representation of their result type.
 void finalize_aggregates(RowSelection& groups, std::span<const Expression> columns);
 

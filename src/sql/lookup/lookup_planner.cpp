@@ -6,6 +6,7 @@
 
 #include "catalog/catalog_snapshot.h"
 #include "common/metrics.h"
+#include "sql/lookup/aggregation.h"
 #include "sql/lookup/lookup_execution.h"
 #include "sql/query/name_resolution.h"
 
@@ -25,6 +26,41 @@ class SingleBatchStream final : public RowStream {
 
  private:
   std::optional<RowBatch> rows_;
+};
+
+/// Gives the rows of the general engine the types that the lookup has described. They differ where
+/// the engine holds an aggregate of type numeric with a fixed precision.
+class FallbackStream final : public RowStream {
+ public:
+  FallbackStream(std::unique_ptr<RowStream> rows, const QueryPlan& general_plan,
+                 const QueryPlan& lookup_plan)
+      : rows_(std::move(rows)),
+        source_columns_(general_plan.get_result_columns()),
+        target_columns_(lookup_plan.get_result_columns()) {}
+
+  Task<Result<std::optional<RowBatch>>> fetch_batch() override {
+    CO_ASSIGN_OR_RETURN(std::optional<RowBatch> batch, co_await rows_->fetch_batch());
+    if (!batch) co_return batch;
+    for (const auto& [values, source, target] :
+         std::views::zip(batch->columns, source_columns_, target_columns_)) {
+      if (source.type.get_physical_type() == target.type.get_physical_type() &&
+          source.type.scale == target.type.scale) {
+        continue;
+      }
+      if (source.type.id != TypeId::kNumeric || target.type != DataType{TypeId::kNumeric}) {
+        co_return make_error(ErrorCode::kInternal, "result column \"{}\" has type {}, expected {}",
+                             target.name, source.type, target.type);
+      }
+      values = lookup::convert_to_unconstrained(*values, source.type.scale);
+    }
+    co_return batch;
+  }
+  std::uint64_t get_affected_row_count() const override { return 0; }
+
+ private:
+  std::unique_ptr<RowStream> rows_;
+  std::span<const ResultColumn> source_columns_;
+  std::span<const ResultColumn> target_columns_;
 };
 
 /// The parts of a plan that do not depend on how it runs.
@@ -103,17 +139,11 @@ class LookupPlan final : public ReadOnlyPlan {
                                               "Executions of lookups that the general engine ran");
     fallback_count.Increment();
     if (!general_plan_) {
-      CO_ASSIGN_OR_RETURN(
-          auto plan, co_await services_.general_planner.prepare(sql_, parameter_types_, context));
-      if (!std::ranges::equal(plan->get_result_columns(), result_columns_, {}, &ResultColumn::type,
-                              &ResultColumn::type)) {
-        co_return make_error(
-            ErrorCode::kInternal,
-            "the lookup path and the general engine derive different result types");
-      }
-      general_plan_ = std::move(plan);
+      CO_ASSIGN_OR_RETURN(general_plan_, co_await services_.general_planner.prepare(
+                                             sql_, parameter_types_, context));
     }
-    co_return co_await general_plan_->start(context, parameters);
+    CO_ASSIGN_OR_RETURN(auto rows, co_await general_plan_->start(context, parameters));
+    co_return std::make_unique<FallbackStream>(std::move(rows), *general_plan_, *this);
   }
 
   RowBatch explain_result(const lookup::LookupResult& result, std::size_t partition_count) const {
