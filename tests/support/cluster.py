@@ -14,12 +14,20 @@ from support.waiting import wait_until
 class Cluster:
     """Its servers are named candidate-1 (the first primary), candidate-2, ..., replica-1, ..."""
 
-    def __init__(self, directory, *serve_options, replicas=1, standbys=0, store_profile="fast"):
+    def __init__(
+        self,
+        directory,
+        *serve_options,
+        replicas=1,
+        standbys=0,
+        store_profile="fast",
+        io_thread_count=2,
+    ):
         self.directory = directory
         self.up_arguments = [
             *("--detach", "--host", choose_loopback_host(), "--store-profile", store_profile),
             *("--replicas", str(replicas), "--standbys", str(standbys)),
-            *("--", "--io-threads=2", "--compute-threads=2", *serve_options),
+            *("--", f"--io-threads={io_thread_count}", "--compute-threads=2", *serve_options),
         ]
 
     def __enter__(self):

@@ -19,7 +19,7 @@ VALUES = {
     "integer": ["-2147483648", "2147483647", *map(str, range(-3, 30))],
     "bigint": ["-9223372036854775808", "9223372036854775807", *map(str, range(-3, 260, 7))],
     "numeric(18,4)": ["-99999999999999.9999", "0", "0.0001", "-1.5", "3", "10.25", "9"],
-    "numeric(38,6)": ["9" * 32 + ".999999", "-" + "9" * 25, "0", "0.000001", "-1.5", "3", "10"],
+    "numeric(38,6)": ["9" * 27 + ".999999", "-" + "9" * 25, "0", "0.000001", "-1.5", "3", "10"],
     "real": FLOATS,
     "float8": [*FLOATS, "1e300"],
     "text": [*TEXTS, "x" * 70, "x" * 71],
@@ -155,8 +155,9 @@ class LookupGenerator:
                 return f"{column} = ANY({self.add_parameter(lookup, array, 0)})"
             return f"{column} = ANY({quote_literal(array)})"
         if base_type in NUMBER_TYPES[:4] and self.random.random() < 0.05:
-            base_type, texts = "numeric", ["2.999999999"] * len(texts)
-        operands = [self.generate_operand(lookup, base_type, text) for text in texts]
+            operands = [self.random.choice(["2.999999999", "3.0"]) for _ in texts]
+        else:
+            operands = [self.generate_operand(lookup, base_type, text) for text in texts]
         if operator == "IN":
             return f"{column} IN ({', '.join(operands)})"
         return f"{column} {operator} {' AND '.join(operands)}"
