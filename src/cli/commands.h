@@ -15,5 +15,6 @@ void add_serve_command(CLI::App& program);
 void add_cluster_commands(CLI::App& program);
 void add_transfer_commands(CLI::App& program);
 void add_verify_command(CLI::App& program);
+void add_reincarnate_command(CLI::App& program);
 
 }  // namespace fenceline

@@ -17,6 +17,7 @@ int main(int argc, char** argv) {
   fenceline::add_cluster_commands(program);
   fenceline::add_transfer_commands(program);
   fenceline::add_verify_command(program);
+  fenceline::add_reincarnate_command(program);
   try {
     program.parse(argc, argv);
   } catch (const CLI::Error& error) {

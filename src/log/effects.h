@@ -54,6 +54,12 @@ using EffectResult = Result<EffectOutput>;
 using EffectId = std::uint64_t;
 using Continuation = std::function<void(const EffectResult&)>;
 
+/// The condition of a compare-and-swap. An empty `entity_tag` stands for an absent object.
+inline WriteCondition make_swap_condition(const EntityTag& entity_tag) {
+  if (entity_tag.empty()) return {.must_be_absent = true};
+  return {.expected_entity_tag = entity_tag};
+}
+
 inline bool is_absent(const EffectResult& result) {
   return !result && result.error().code == ErrorCode::kNotFound;
 }

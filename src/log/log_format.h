@@ -19,6 +19,7 @@ inline constexpr std::string_view kCheckpointKey = "checkpoint";
 inline constexpr std::string_view kIdentityKey = "identity";
 inline constexpr std::string_view kSlotPrefix = "log/";
 inline constexpr std::string_view kSnapshotPrefix = "snapshots/";
+inline constexpr std::string_view kObjectPrefix = "objects/";
 
 std::string format_slot_key(SlotIndex slot);
 std::string format_snapshot_key(const proto::CheckpointPointer& pointer);

@@ -1,22 +1,11 @@
 #include "log/log_reader.h"
 
 #include "common/assertion.h"
-#include "common/checksum.h"
 
 namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxEarlySlotCount = 1024;
-
-Result<LogState> decode_snapshot(const proto::CheckpointPointer& pointer,
-                                 const SharedBytes& bytes) {
-  ASSIGN_OR_RETURN(const auto snapshot, decode_log_object<proto::LogSnapshot>(bytes));
-  if (compute_checksum(bytes.get_view()).value != pointer.snapshot_checksum()) {
-    return make_error(ErrorCode::kCorruptData, "{} does not match the checkpoint",
-                      format_snapshot_key(pointer));
-  }
-  return decode_log_state(snapshot);
-}
 
 }  // namespace
 
@@ -94,7 +83,7 @@ void LogReader::check_truncation(SlotIndex index, std::function<void()> if_not_t
 void LogReader::load_snapshot(const proto::CheckpointPointer& pointer) {
   effects_.read_object(format_snapshot_key(pointer), [=, this](const EffectResult& result) {
     if (!result) return finish_pass(std::unexpected(result.error()));
-    Result<LogState> state = decode_snapshot(pointer, result->bytes);
+    Result<LogState> state = decode_checkpoint({pointer, result->bytes});
     if (!state) return finish_pass(std::unexpected(state.error()));
     if (state->incarnation != state_.incarnation) {
       return finish_pass(

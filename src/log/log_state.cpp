@@ -112,7 +112,16 @@ proto::LogSlot LogState::start_slot(Epoch epoch, std::uint64_t writer_id) const 
   return slot;
 }
 
-proto::LogSnapshot encode_log_state(const LogState& state) {
+proto::LogSlot LogState::make_takeover_slot(Epoch epoch, std::uint64_t writer_id,
+                                            const std::string& primary_address) const {
+  proto::LogSlot slot = start_slot(epoch, writer_id);
+  proto::LogRecord& record = *slot.add_records();
+  record.set_type(proto::LogRecord::TAKEOVER);
+  record.set_primary_address(primary_address);
+  return slot;
+}
+
+Checkpoint encode_checkpoint(const LogState& state) {
   proto::LogSnapshot snapshot;
   snapshot.set_incarnation(state.incarnation.value);
   snapshot.set_next_slot(state.next_slot);
@@ -131,10 +140,20 @@ proto::LogSnapshot encode_log_state(const LogState& state) {
     message.mutable_committed_sequences()->Add(epoch_state.committed_sequences.begin(),
                                                epoch_state.committed_sequences.end());
   }
-  return snapshot;
+  Checkpoint checkpoint{.snapshot = encode_log_object(snapshot)};
+  checkpoint.pointer.set_epoch(state.get_epoch().value);
+  checkpoint.pointer.set_next_slot(state.next_slot);
+  checkpoint.pointer.set_snapshot_checksum(compute_checksum(checkpoint.snapshot.get_view()).value);
+  return checkpoint;
 }
 
-Result<LogState> decode_log_state(const proto::LogSnapshot& snapshot) {
+Result<LogState> decode_checkpoint(const Checkpoint& checkpoint) {
+  const auto& [pointer, bytes] = checkpoint;
+  ASSIGN_OR_RETURN(const auto snapshot, decode_log_object<proto::LogSnapshot>(bytes));
+  if (compute_checksum(bytes.get_view()).value != pointer.snapshot_checksum()) {
+    return make_error(ErrorCode::kCorruptData, "{} does not match the checkpoint",
+                      format_snapshot_key(pointer));
+  }
   LogState state{IncarnationId{snapshot.incarnation()}, snapshot.next_slot(),
                  Checksum{snapshot.last_checksum()}, Lsn{snapshot.lsn()}};
   for (const proto::TableChange& message : snapshot.tables()) {

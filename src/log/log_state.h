@@ -41,6 +41,8 @@ struct LogState {
 
   /// Returns an empty slot that follows the last applied one.
   proto::LogSlot start_slot(Epoch epoch, std::uint64_t writer_id) const;
+  proto::LogSlot make_takeover_slot(Epoch epoch, std::uint64_t writer_id,
+                                    const std::string& primary_address) const;
 
   IncarnationId incarnation;
   SlotIndex next_slot = 0;
@@ -54,7 +56,12 @@ struct LogState {
   std::map<Epoch, EpochState> epochs;
 };
 
-proto::LogSnapshot encode_log_state(const LogState& state);
-[[nodiscard]] Result<LogState> decode_log_state(const proto::LogSnapshot& snapshot);
+struct Checkpoint {
+  proto::CheckpointPointer pointer;
+  SharedBytes snapshot;
+};
+
+Checkpoint encode_checkpoint(const LogState& state);
+[[nodiscard]] Result<LogState> decode_checkpoint(const Checkpoint& checkpoint);
 
 }  // namespace fenceline

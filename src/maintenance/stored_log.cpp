@@ -18,9 +18,13 @@ struct IgnoringObserver final : LogObserver {
 
 Task<Result<LogState>> read_stored_log(ObjectReader& reader) {
   CO_ASSIGN_OR_RETURN(const DatabaseIdentity identity, co_await load_identity(reader, nullptr));
+  co_return co_await read_stored_log(reader, identity.incarnation);
+}
+
+Task<Result<LogState>> read_stored_log(ObjectReader& reader, IncarnationId incarnation) {
   EffectQueue queue;
   IgnoringObserver observer;
-  LogReader log(queue, identity.incarnation, observer);
+  LogReader log(queue, incarnation, observer);
   std::optional<Status> status;
   log.read_to_end([&](const Status& result) { status = result; });
   while (!status) {

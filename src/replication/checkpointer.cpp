@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "common/checksum.h"
-
 namespace fenceline {
 namespace {
 
@@ -36,12 +34,8 @@ bool Checkpointer::is_checkpoint_due() const {
 }
 
 void Checkpointer::write_snapshot() {
-  const SharedBytes bytes = encode_log_object(encode_log_state(log_.get_state()));
+  const auto [pointer, bytes] = encode_checkpoint(log_.get_state());
   earliest_snapshot_time_ = effects_.get_time() + kDelayPerSnapshotByte * std::ssize(bytes);
-  proto::CheckpointPointer pointer;
-  pointer.set_epoch(epoch_.value);
-  pointer.set_next_slot(log_.get_state().next_slot);
-  pointer.set_snapshot_checksum(compute_checksum(bytes.get_view()).value);
   effects_.request_effect(WriteEffect{format_snapshot_key(pointer), bytes},
                           [=, this](const EffectResult& result) {
                             result ? advance_pointer(pointer) : wait_for_next_round();
@@ -54,9 +48,8 @@ void Checkpointer::advance_pointer(const proto::CheckpointPointer& pointer) {
         current->next_slot() > pointer.next_slot()) {
       return wait_for_next_round();
     }
-    WriteEffect write{std::string(kCheckpointKey), encode_log_object(pointer)};
-    write.condition = entity_tag.empty() ? WriteCondition{.must_be_absent = true}
-                                         : WriteCondition{.expected_entity_tag = entity_tag};
+    const WriteEffect write{std::string(kCheckpointKey), encode_log_object(pointer),
+                            make_swap_condition(entity_tag)};
     effects_.request_effect(write, [=, this](const EffectResult& result) {
       if (!result) return wait_for_next_round();
       checkpoint_slot_ = pointer.next_slot();

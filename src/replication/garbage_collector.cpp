@@ -27,7 +27,10 @@ GarbageCollector::GarbageCollector(EffectQueue& queue, const ProtocolOptions& op
 
 void GarbageCollector::wait_for_next_round() {
   const Duration delay = std::max(options_.lease_period / 2, options_.retention / 20);
-  effects_.start_timer(delay, [this] { start_round(); });
+  effects_.start_timer(delay, [=, this] {
+    waited_time_ += delay;
+    start_round();
+  });
 }
 
 bool GarbageCollector::is_collectable(const proto::GarbageBatch& batch, Duration age) const {
@@ -39,15 +42,14 @@ bool GarbageCollector::is_collectable(const proto::GarbageBatch& batch, Duration
 
 void GarbageCollector::start_round() {
   const LogState& state = log_.get_state();
-  const TimePoint now = effects_.get_time();
   // A successor collects too, after which `batch_times_` no longer matches the log state.
-  if (!checkpointer_.has_claimed_checkpoint() || now >= pipeline_.get_expiry()) {
+  if (!checkpointer_.has_claimed_checkpoint() || effects_.get_time() >= pipeline_.get_expiry()) {
     return wait_for_next_round();
   }
-  batch_times_.resize(state.garbage.size(), now);
+  batch_times_.resize(state.garbage.size(), waited_time_);
   std::size_t batch_count = 0;
   while (batch_count < std::min(state.garbage.size(), kMaxBatchesPerRound) &&
-         is_collectable(state.garbage[batch_count], now - batch_times_[batch_count])) {
+         is_collectable(state.garbage[batch_count], waited_time_ - batch_times_[batch_count])) {
     ++batch_count;
   }
   round_batch_count_ = batch_count;

@@ -38,8 +38,11 @@ class GarbageCollector {
   const Checkpointer& checkpointer_;
   CommitPipeline& pipeline_;
   Lsn oldest_pinned_lsn_;
-  /// When this primary first saw each garbage batch of the log state.
-  std::deque<TimePoint> batch_times_;
+  /// The sum of the waits between rounds. Ages are measured in it, so that a clock that jumps
+  /// forward shortens the retention period by at most one wait.
+  Duration waited_time_{};
+  /// The `waited_time_` at which this primary first saw each garbage batch of the log state.
+  std::deque<Duration> batch_times_;
   std::map<Epoch, SweepSchedule> epoch_sweeps_;
 
   std::deque<Step> steps_;

@@ -72,9 +72,8 @@ void LeaseKeeper::write_lease() {
   const bool is_release = state_ == State::kReleasing;
   own_lease_.set_renewal_count(own_lease_.renewal_count() + 1);
   own_lease_.set_is_released(is_release);
-  WriteEffect write{std::string(kLeaseKey), encode_log_object(own_lease_)};
-  write.condition = entity_tag_->empty() ? WriteCondition{.must_be_absent = true}
-                                         : WriteCondition{.expected_entity_tag = entity_tag_};
+  const WriteEffect write{std::string(kLeaseKey), encode_log_object(own_lease_),
+                          make_swap_condition(*entity_tag_)};
   const TimePoint send_time = effects_.get_time();
   effects_.request_effect(write, [=, this](const EffectResult& result) {
     if (!result) return read_lease();

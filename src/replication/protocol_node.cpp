@@ -71,10 +71,8 @@ void ProtocolNode::take_over(Epoch epoch) {
       is_taking_over_ = false;
       return;
     }
-    proto::LogSlot slot = log_.get_state().start_slot(epoch, options_.writer_id);
-    proto::LogRecord& record = *slot.add_records();
-    record.set_type(proto::LogRecord::TAKEOVER);
-    record.set_primary_address(options_.peer_address);
+    const proto::LogSlot slot =
+        log_.get_state().make_takeover_slot(epoch, options_.writer_id, options_.peer_address);
     const SharedBytes bytes = encode_log_object(slot);
     write_slot(effects_, slot, bytes, [=, this](SlotOutcome outcome) {
       is_taking_over_ = false;

@@ -55,8 +55,11 @@ void ReplicationNode::post_to_pipeline(Epoch epoch, std::function<void(CommitPip
 }
 
 Task<> ReplicationNode::run_effect(EffectId id, Effect effect) {
+  const bool is_deletion = std::holds_alternative<DeleteEffect>(effect) ||
+                           std::holds_alternative<DeleteTreeEffect>(effect);
   const EffectResult result = co_await perform_effect(
       std::move(effect), services_.reader, services_.writer, options_.protocol.lease_period);
+  if (is_deletion && !result) spdlog::warn("cannot delete garbage: {}", result.error().message);
   apply_event([&] { queue_.complete_effect(id, result); });
 }
 

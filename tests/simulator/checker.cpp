@@ -41,7 +41,6 @@ void Checker::append_slot(const SharedBytes& bytes) {
   for (const proto::LogRecord& record : slot.records()) {
     const TransactionId transaction{Epoch{epoch_}, record.transaction_sequence()};
     if (record.type() == proto::LogRecord::COMMIT) append_commit(transaction, record);
-    if (record.type() == proto::LogRecord::ABANDON) abandoned_.insert(transaction);
   }
   for (const proto::LogRecord& record : slot.records()) {
     if (record.type() == proto::LogRecord::INTENT) {
@@ -89,8 +88,8 @@ void Checker::check_deletion(const std::string& key) {
   if (release == release_times_.end()) return;
   if (!release->second) return expect(false, kDurability, "the live object {} is deleted", key);
   const Duration age = scheduler_.get_time() - *release->second;
-  expect(!scenario_.has_accurate_clocks() || age >= scenario_.protocol.retention * 9 / 10,
-         kDurability, "{} is deleted within the retention period, at age_ms={}", key, age / 1ms);
+  expect(age >= scenario_.protocol.retention * 9 / 10, kDurability,
+         "{} is deleted within the retention period, at age_ms={}", key, age / 1ms);
 }
 
 void Checker::check_decision(TransactionId transaction, const Result<Lsn>& result) {
@@ -129,13 +128,6 @@ std::optional<std::string> Checker::find_bucket_difference() const {
   std::vector<std::string> difference;
   std::ranges::set_symmetric_difference(expected, bucket_ | std::views::keys,
                                         std::back_inserter(difference));
-  if (!scenario_.has_accurate_clocks()) {
-    // A clock that jumps forward ends the wait for a delayed listing early.
-    std::erase_if(difference, [&](const std::string& key) {
-      const std::optional<ObjectId> id = parse_object_key(key);
-      return id && abandoned_.contains(id->transaction);
-    });
-  }
   if (difference.empty()) return std::nullopt;
   return difference.front();
 }

@@ -99,7 +99,6 @@ class Checker {
   std::set<TransactionId> intents_;
   std::map<TransactionId, Lsn> commits_;
   std::set<TransactionId> failures_;
-  std::set<TransactionId> abandoned_;
   Lsn acknowledged_lsn_;
   std::optional<Duration> acknowledgment_time_;
   Duration max_commit_gap_{};

@@ -68,8 +68,7 @@ struct Scenario {
   /// The faults stop after this time, and the cluster must then converge.
   Duration fault_duration = 6s;
 
-  /// Otherwise a deposed primary can serve a stale read, garbage can be deleted early, and an
-  /// abandoned upload can remain. Every other check still applies.
+  /// Otherwise a deposed primary can serve a stale read. Every other check still applies.
   bool has_accurate_clocks() const { return faults.clock_jump_rate == 0; }
 };
 

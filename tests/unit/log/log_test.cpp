@@ -32,10 +32,6 @@ LogState draw_state(LogGenerator& generator) {
   return state;
 }
 
-SharedBytes encode_snapshot(const LogState& state) {
-  return encode_log_object(encode_log_state(state));
-}
-
 TEST(LogFormat, RoundTripsTableChanges) {
   check_property([] {
     TableChange change{TableId{draw_integer<std::uint64_t>()}};
@@ -89,16 +85,14 @@ TEST(LogState, ContinuesFromSnapshotAsFromReplay) {
   check_property([] {
     LogGenerator generator;
     LogState replayed = draw_state(generator);
-    LogState loaded = decode_log_object<proto::LogSnapshot>(encode_snapshot(replayed))
-                          .and_then(decode_log_state)
-                          .value();
+    LogState loaded = decode_checkpoint(encode_checkpoint(replayed)).value();
     for (int count = draw_integer(10); count > 0; --count) {
       const proto::LogSlot slot = generator.draw_slot(replayed);
       RC_ASSERT(loaded.is_next_slot(slot));
       RC_ASSERT(apply_slot(replayed, slot).has_value() && apply_slot(loaded, slot).has_value());
     }
     RC_ASSERT(loaded.tables == generator.tables);
-    RC_ASSERT(encode_snapshot(loaded) == encode_snapshot(replayed));
+    RC_ASSERT(encode_checkpoint(loaded).snapshot == encode_checkpoint(replayed).snapshot);
   });
 }
 

@@ -1,0 +1,270 @@
+/*
+ * The log with takeover, truncation and garbage collection. `make model` checks it, and checks that
+ * it fails with each WITHOUT_* macro, which removes one rule of the protocol.
+ *
+ * There is no clock and no lease: the candidate of each epoch starts at any time, and stalls or
+ * crashes at any step. There is one table, and each
+ * commit replaces its only object. An intent changes no table, so it is left out.
+ */
+
+#ifndef EPOCH_COUNT
+#define EPOCH_COUNT 3
+#endif
+#ifndef SLOT_COUNT
+#define SLOT_COUNT 4
+#endif
+#ifndef HAS_LATE_WRITES
+#define HAS_LATE_WRITES true
+#endif
+
+/* A writer has one content per slot, so the epoch and the record type identify it. */
+#define ABSENT 0
+#define TAKEOVER(epoch) (2 * (epoch))
+#define COMMIT(epoch) (2 * (epoch) + 1)
+#define EPOCH_OF(content) ((content) / 2)
+#define IS_TAKEOVER(content) ((content) % 2 == 0)
+
+/* The store. */
+byte slots[SLOT_COUNT + 1];
+/* The first slot that the checkpoint does not cover. */
+byte checkpoint;
+/* The slot of the commit for which each epoch has uploaded an object, until that is deleted. */
+byte uploaded_slot[EPOCH_COUNT + 1];
+/* One write that has timed out, and can still take effect. */
+byte late_index, late_content;
+
+/*
+ * The true log: the first content of each slot. Each server's state is asserted to be a prefix of
+ * it, so a server looks up here what it has applied, below its own `next_slot` only.
+ */
+byte history[SLOT_COUNT + 1];
+byte history_length;
+/* The slot of the last commit, or 0. */
+byte live_slot;
+/* A commit that was reported as failed while its slot, the next one of the log, was still free. */
+byte failed_content;
+
+hidden byte other_epoch;
+
+/* The assertions. */
+#define is_in_log(index, content) (history[index] == (content))
+#define is_uploaded(index, content) (uploaded_slot[EPOCH_OF(content)] == (index))
+#define was_reported_as_failed(content) (failed_content == (content))
+#define deletes_live_object \
+  (live_slot >= next_slot && live_slot > 0 && EPOCH_OF(history[live_slot]) < epoch)
+
+#ifdef WITHOUT_CONDITIONAL_CREATE
+#define CAN_CREATE(index) true
+#else
+#define CAN_CREATE(index) (slots[index] == ABSENT)
+#endif
+
+#if defined(WITHOUT_CHECK_AFTER_MISSING_SLOT)
+#define READER_CHECKS_TRUNCATION(content) (content != ABSENT && IS_TAKEOVER(content))
+#elif defined(WITHOUT_CHECK_AFTER_READ_TAKEOVER)
+#define READER_CHECKS_TRUNCATION(content) (content == ABSENT)
+#else
+#define READER_CHECKS_TRUNCATION(content) (content == ABSENT || IS_TAKEOVER(content))
+#endif
+
+#if defined(WITHOUT_CHECK_AFTER_OWN_TAKEOVER)
+#define WRITER_CHECKS_TRUNCATION(content) (seen != content)
+#elif defined(WITHOUT_CHECK_AFTER_FOREIGN_SLOT)
+#define WRITER_CHECKS_TRUNCATION(content) (seen == content && IS_TAKEOVER(content))
+#else
+#define WRITER_CHECKS_TRUNCATION(content) (seen != content || IS_TAKEOVER(content))
+#endif
+
+#ifdef WITHOUT_MONOTONIC_CHECKPOINT
+#define CAN_SWAP_CHECKPOINT (checkpoint != next_slot)
+#else
+#define CAN_SWAP_CHECKPOINT (checkpoint < next_slot)
+#endif
+
+#ifdef WITHOUT_CHECKPOINT_BEFORE_DELETION
+#define TRUNCATION_LIMIT history_length
+#else
+#define TRUNCATION_LIMIT checkpoint
+#endif
+
+#ifdef WITHOUT_PERMANENT_FENCES
+#define IS_DELETABLE(index) true
+#else
+#define IS_DELETABLE(index) (!IS_TAKEOVER(history[index]))
+#endif
+
+inline create_slot(index, content) {
+  if
+  :: CAN_CREATE(index) -> slots[index] = content
+  :: else
+  fi;
+  if
+  :: index == history_length ->
+    history[index] = content;
+    history_length++;
+    if
+    :: !IS_TAKEOVER(content) ->
+      live_slot = index;
+      assert(!was_reported_as_failed(content));
+      assert(is_uploaded(index, content));
+      uploaded_slot[EPOCH_OF(content)] = 0
+    :: else
+    fi;
+    failed_content = ABSENT
+  :: else
+  fi
+}
+
+mtype = { WRITTEN, REJECTED, TRUNCATED };
+
+/* write_slot. A failed request is a read-back that is repeated, so it needs no step. */
+inline write_slot(content) {
+  do
+  :: atomic {
+      if
+      :: CAN_CREATE(next_slot) -> create_slot(next_slot, content); seen = content; break
+      :: create_slot(next_slot, content) /* 412, or the reply is lost. */
+      :: HAS_LATE_WRITES && late_content == ABSENT -> late_index = next_slot; late_content = content
+      fi
+    }
+#ifdef WITHOUT_READ_BACK
+    break
+#else
+    atomic {
+      seen = slots[next_slot];
+      if
+      :: seen != ABSENT -> break
+#ifdef WITHOUT_RETRY_AFTER_ABSENCE
+      :: else -> break
+#else
+      :: else
+#endif
+      fi
+    }
+#endif
+  od;
+  atomic {
+    if
+    :: checkpoint > next_slot && WRITER_CHECKS_TRUNCATION(content) -> outcome = TRUNCATED
+    :: else -> outcome = (seen == content -> WRITTEN : REJECTED)
+    fi;
+    seen = 0;
+    if
+    :: outcome == WRITTEN ->
+      /* A commit is acknowledged here. */
+      assert(is_in_log(next_slot, content));
+      next_slot++
+    :: outcome == REJECTED && !IS_TAKEOVER(content) ->
+      assert(!is_in_log(next_slot, content));
+      failed_content = (next_slot == history_length -> content : failed_content)
+    :: else
+    fi
+  }
+}
+
+/*
+ * GarbageCollector: deletes each object of an earlier epoch that is not committed as far as this
+ * server knows. A replaced object is unreferenced in every later state, so it is left out.
+ */
+inline collect_garbage() {
+  assert(!deletes_live_object);
+  for (other_epoch : 1 .. epoch - 1) { uploaded_slot[other_epoch] = 0 }
+}
+
+active [EPOCH_COUNT] proctype Candidate() {
+#define FINISH uploaded_slot[epoch] = 0; next_slot = 0; outcome = 0; goto finished
+  byte epoch = _pid + 1;
+  byte next_slot, seen;
+  mtype outcome;
+
+  /* ProtocolNode::take_over */
+  do
+  :: atomic {
+      /* The result of reading the log to its end, which Reader checks. */
+      next_slot = history_length;
+      if
+      :: next_slot == SLOT_COUNT -> FINISH
+#ifndef WITHOUT_EPOCH_CHECK
+      :: next_slot > 0 && EPOCH_OF(history[next_slot - 1]) >= epoch -> FINISH
+#endif
+      :: else
+      fi
+    }
+#ifdef WITHOUT_TAKEOVER_BEFORE_COLLECTION
+    atomic { collect_garbage() }
+#endif
+    write_slot(TAKEOVER(epoch));
+    if
+    :: atomic { outcome == WRITTEN -> outcome = 0; break }
+    :: atomic { else -> outcome = 0; next_slot = 0 }
+    fi
+  od;
+
+  /* The term. A stalled primary can take any of these steps long after it was fenced. */
+  do
+  :: atomic { CAN_SWAP_CHECKPOINT -> checkpoint = next_slot }
+  :: atomic { collect_garbage() }
+  :: atomic {
+      next_slot < SLOT_COUNT;
+#ifndef WITHOUT_UPLOAD_BEFORE_COMMIT
+      uploaded_slot[epoch] = next_slot
+#endif
+    }
+    write_slot(COMMIT(epoch));
+    atomic {
+      if
+      :: outcome == WRITTEN -> outcome = 0
+      :: else -> FINISH
+      fi
+    }
+  od;
+finished:
+  skip
+}
+
+/*
+ * LogReader: one step of a server at any position, in which it reads a slot and then `checkpoint`.
+ * If the checkpoint is past the slot, the server loads the snapshot, which is a prefix of the log.
+ */
+active proctype Reader() {
+  byte index, seen;
+  do
+  :: atomic {
+      select (index : 0 .. SLOT_COUNT);
+      seen = slots[index];
+      /* A read that agrees with the log cannot mislead. */
+      if
+      :: index > history_length || is_in_log(index, seen) -> index = 0; seen = 0
+      :: else -> break
+      fi
+    }
+  od;
+  /* The server must now avoid applying the slot, or taking its absence as the end of the log. */
+  assert(checkpoint > index && READER_CHECKS_TRUNCATION(seen))
+}
+
+/* Checkpointer: any primary, even a fenced one, deletes any one slot at any time. */
+active proctype Truncation() {
+  byte index;
+  do
+  :: atomic {
+      select (index : 0 .. SLOT_COUNT);
+      if
+      :: index < TRUNCATION_LIMIT && IS_DELETABLE(index) -> slots[index] = ABSENT
+      :: else
+      fi;
+      index = 0
+    }
+  od
+}
+
+active proctype LateWrite() {
+  do
+  :: atomic {
+      late_content != ABSENT ->
+      create_slot(late_index, late_content);
+      late_index = 0;
+      late_content = ABSENT
+    }
+  od
+}

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "common/identifiers.h"
+#include "object_store/object_store.h"
+
+namespace fenceline {
+
+struct ReincarnationReport {
+  IncarnationId incarnation;
+  Lsn lsn;
+  std::size_t table_count = 0;
+};
+
+/// Gives a restored or copied database a new incarnation ID and peer secret, so that no server of
+/// the original can exchange slots or cached objects with it. Changes no table. After an error or a
+/// crash, it can be run again.
+/// Errors: kObjectNotInPrerequisiteState if a primary is running, or if the log has a gap.
+Task<Result<ReincarnationReport>> reincarnate_database(ObjectReader& reader, ObjectWriter& writer);
+
+}  // namespace fenceline
