@@ -4,6 +4,7 @@ CMAKE_OPTIONS ?=
 export PATH := $(CURDIR)/.deps/toolchain/bin:$(PATH)
 
 .PHONY: build demo dependencies configure test format
+.PHONY: build dependencies configure test package format lint sanitize fuzz
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
@@ -29,3 +30,14 @@ test: configure
 format: dependencies
 	git ls-files -co --exclude-standard '*.cpp' '*.h' '*.proto' | xargs clang-format -i
 	ruff format --quiet .
+
+package: build
+	scripts/package $(BUILD_DIRECTORY)
+
+lint: configure
+	git ls-files '*.cpp' '*.h' '*.proto' | xargs clang-format --dry-run --Werror
+	ruff format --check --quiet .
+	ruff check --quiet .
+	git ls-files '*.py' ':!tests' | xargs --no-run-if-empty mypy
+	cmake --build $(BUILD_DIRECTORY) --target fenceline_messages_generated
+	JOBS=$(JOBS) BUILD_DIRECTORY=$(BUILD_DIRECTORY) scripts/run-clang-tidy

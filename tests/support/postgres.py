@@ -11,21 +11,23 @@ from support.programs import REFERENCE_BIN_DIRECTORY, choose_loopback_host
 from support.waiting import wait_until
 
 
+def make_command(program):
+    """PostgreSQL refuses to run as root. Under another user ID in a user namespace, it can still
+    read a checkout that only root may read."""
+    prefix = ["unshare", "--user", "--map-user=65534"] if os.geteuid() == 0 else []
+    return [*prefix, REFERENCE_BIN_DIRECTORY / program]
+
+
 class Postgres:
     """A server with the C collation and the UTC time zone. A context manager."""
 
     def __init__(self, *settings):
         self.directory = tempfile.mkdtemp(prefix="fenceline-postgres-")
-        # PostgreSQL refuses to run as root.
-        options = {"cwd": self.directory, "user": "nobody" if os.geteuid() == 0 else None}
-        if options["user"]:
-            shutil.chown(self.directory, options["user"])
         subprocess.run(
-            [REFERENCE_BIN_DIRECTORY / "initdb", "-D", "data", "-U", "postgres", "-A", "trust"]
+            [*make_command("initdb"), "-D", self.directory, "-U", "postgres", "-A", "trust"]
             + ["--locale=C", "--encoding=UTF8", "--no-sync"],
             check=True,
             stdout=subprocess.DEVNULL,
-            **options,
         )
         host = choose_loopback_host()
         settings = [
@@ -35,10 +37,9 @@ class Postgres:
             *settings,
         ]
         self.process = subprocess.Popen(
-            [REFERENCE_BIN_DIRECTORY / "postgres", "-D", "data", "-p", "15432"]
+            [*make_command("postgres"), "-D", self.directory, "-p", "15432"]
             + [f"--{setting}" for setting in settings],
             stderr=subprocess.DEVNULL,
-            **options,
         )
         self.dsn = f"host={host} port=15432 user=postgres dbname=postgres"
         wait_until(lambda: psycopg.pq.PGconn.ping(self.dsn.encode()) == psycopg.pq.Ping.OK)
