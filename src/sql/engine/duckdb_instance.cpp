@@ -22,6 +22,8 @@ constexpr std::string_view kDuckDbVersion = "v1.4.3";
 constexpr int kQueryNiceness = 10;
 /// A statement that waits for the store occupies a thread, so there are more threads than cores.
 constexpr std::size_t kMinCallerThreadCount = 8;
+/// DuckDB counts 16 bytes for a string of any length, so its default can hold gigabytes.
+constexpr std::size_t kStreamingBufferSize = 128 << 10;
 constexpr Duration kInterruptionCheckInterval = std::chrono::milliseconds(20);
 
 std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
@@ -78,6 +80,7 @@ class DuckDbStream::Query {
  private:
   void start() {
     const StatementContext& context = request_.state->context;
+    connection_.context->config.streaming_buffer_size = kStreamingBufferSize;
     connection_.context->registered_state->Insert(ExecutionState::kKey, request_.state);
     set_execution_settings(
         *connection_.context,
