@@ -24,6 +24,11 @@ class BlockReader {
                                         std::span<const ColumnId> columns,
                                         RequestOptions options) const;
 
+  /// Decodes one column from the bytes of `row_group`, without the cache.
+  [[nodiscard]] Result<ColumnVector> decode_column(const Block& block, const RowGroup& row_group,
+                                                   ColumnId column,
+                                                   std::string_view row_group_bytes) const;
+
   /// Decodes every column of the definition from the whole file `bytes`.
   [[nodiscard]] Result<std::vector<ColumnVector>> decode_block(const Block& block,
                                                                std::string_view bytes) const;
@@ -31,8 +36,6 @@ class BlockReader {
  private:
   ColumnVector make_constant_column(const Block& block, ColumnId column,
                                     std::size_t row_count) const;
-  Result<ColumnVector> decode_column(const Block& block, const RowGroup& row_group, ColumnId column,
-                                     std::string_view row_group_bytes) const;
 
   ObjectCache& cache_;
   const TableDefinition& definition_;

@@ -97,6 +97,25 @@ def test_many_chunks_keep_their_rows_and_evaluate_a_volatile_default_for_each(cl
         with cluster.connect_after(connection) as replica:
             export = "COPY (SELECT id, note FROM bulk ORDER BY id) TO STDOUT CSV"
             assert copy_out(replica, export) == data.encode()
+            assert copy_out(replica, "COPY bulk (id, note) TO STDOUT CSV") == data.encode()
+
+
+def test_table_export_follows_partitions_column_changes_and_uncommitted_rows(cluster):
+    bounds = ", ".join(
+        f"ADD PARTITION p{n} FOR VALUES FROM ({2 * n}) TO ({2 * n + 2})" for n in range(50)
+    )
+    with cluster.connect() as connection:
+        connection.execute(
+            f"""CREATE TABLE parts (dropped text, id int PRIMARY KEY) PARTITION BY RANGE (id);
+            ALTER TABLE parts {bounds};
+            INSERT INTO parts SELECT 'x', n FROM generate_series(40, 89) AS n;
+            ALTER TABLE parts DROP dropped, ADD added int DEFAULT 7"""
+        )
+        assert copy_out(connection, "COPY fenceline.pending_changes TO STDOUT") == b""
+        with connection.transaction():
+            connection.execute("INSERT INTO parts VALUES (90), (91)")
+            expected = "".join(f"7\t{n}\n" for n in range(40, 92)).encode()
+            assert copy_out(connection, "COPY parts (added, id) TO STDOUT") == expected
 
 
 def test_copy_that_the_client_aborts_changes_nothing(cluster):

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <optional>
 
 #include "sql/query/setting_values.h"
@@ -143,6 +144,29 @@ Status check_special_characters(const CopyFormat& format) {
 }
 
 }  // namespace
+
+Result<std::vector<std::size_t>> resolve_copy_columns(const CopyStatement& statement,
+                                                      const TableDefinition& table) {
+  std::vector<std::size_t> indexes;
+  for (const std::string& name : statement.columns) {
+    const std::optional<std::size_t> index = table.find_column_index(name);
+    if (!index) {
+      return make_error(ErrorCode::kUndefinedColumn,
+                        "column \"{}\" of relation \"{}\" does not exist", name,
+                        statement.table.name);
+    }
+    if (std::ranges::contains(indexes, *index)) {
+      return make_error(ErrorCode::kDuplicateColumn, "column \"{}\" specified more than once",
+                        name);
+    }
+    indexes.push_back(*index);
+  }
+  if (indexes.empty()) {
+    indexes.resize(table.columns.size());
+    std::ranges::iota(indexes, 0);
+  }
+  return indexes;
+}
 
 Result<CopyFormat> make_copy_format(const CopyStatement& statement,
                                     std::span<const ResultColumn> columns,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "schema/table_definition.h"
 #include "schema/text_format.h"
 #include "sql/copy/copy_statement.h"
 #include "sql/query/result_column.h"
@@ -37,6 +38,10 @@ struct CopyFormat {
   std::vector<CopyColumn> columns;
   FormatOptions value_options;
 };
+
+/// Returns the index in `table` of each column that `statement` transfers.
+[[nodiscard]] Result<std::vector<std::size_t>> resolve_copy_columns(const CopyStatement& statement,
+                                                                    const TableDefinition& table);
 
 /// Validates the options of `statement`, which transfers `columns`.
 [[nodiscard]] Result<CopyFormat> make_copy_format(const CopyStatement& statement,

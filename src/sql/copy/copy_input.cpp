@@ -43,24 +43,13 @@ Task<Status> CopyInput::start(const CopyStatement& statement) {
 }
 
 Result<std::vector<ResultColumn>> CopyInput::select_columns(const CopyStatement& statement) {
-  std::vector<std::string> names = statement.columns;
-  if (names.empty()) {
-    for (const ColumnDefinition& column : definition_->columns) names.push_back(column.name);
-  }
+  ASSIGN_OR_RETURN(const std::vector<std::size_t> indexes,
+                   resolve_copy_columns(statement, *definition_));
   sources_.resize(definition_->columns.size());
   std::vector<ResultColumn> columns;
-  for (const std::string& name : names) {
-    const std::optional<std::size_t> index = definition_->find_column_index(name);
-    if (!index) {
-      return make_error(ErrorCode::kUndefinedColumn,
-                        "column \"{}\" of relation \"{}\" does not exist", name, table_name_);
-    }
-    if (sources_[*index].field_index) {
-      return make_error(ErrorCode::kDuplicateColumn, "column \"{}\" specified more than once",
-                        name);
-    }
-    sources_[*index].field_index = columns.size();
-    columns.push_back({name, definition_->columns[*index].type});
+  for (const std::size_t index : indexes) {
+    sources_[index].field_index = columns.size();
+    columns.push_back({definition_->columns[index].name, definition_->columns[index].type});
   }
   return columns;
 }

@@ -8,62 +8,59 @@
 namespace fenceline {
 namespace {
 
-constexpr std::size_t kChunkMemorySize = std::size_t{512} << 10;
 constexpr std::size_t kMaxPendingChunkCount = 8;
-
-struct OutputChunk {
-  bool is_first = false;
-  bool is_last = false;
-  std::vector<RowBatch> batches;
-  std::size_t memory_size = 0;
-};
-
-SharedBytes encode_chunk(const CopyFormat& format, const OutputChunk& chunk) {
-  std::string output;
-  output.reserve(2 * std::min(chunk.memory_size, 2 * kChunkMemorySize));
-  if (chunk.is_first) append_copy_header(output, format);
-  for (const RowBatch& batch : chunk.batches) append_copy_rows(output, format, batch);
-  if (chunk.is_last) append_copy_trailer(output, format);
-  return SharedBytes(std::move(output));
-}
+constexpr std::size_t kExpectedFieldSize = 16;
 
 }  // namespace
 
-CopyOutput::CopyOutput(CopyFormat format, RowStream& rows, const Runtime& runtime)
+CopyOutput::CopyOutput(CopyFormat format, std::unique_ptr<ExportSource> source,
+                       const Runtime& runtime)
     : format_(std::make_shared<const CopyFormat>(std::move(format))),
-      rows_(rows),
+      source_(std::move(source)),
       runtime_(runtime) {}
 
 Task<Result<bool>> CopyOutput::read_messages(std::string& output) {
-  const std::size_t max_pending_count =
-      std::min(kMaxPendingChunkCount, runtime_.get_compute_thread_count() + 1);
-  while (!has_read_all_rows_ && pending_chunks_.size() < max_pending_count) {
-    CO_RETURN_IF_ERROR(co_await start_chunk());
+  if (has_trailer_) co_return false;
+  if (!std::exchange(has_header_, true)) append_copy_header(output, *format_);
+  CO_RETURN_IF_ERROR(co_await start_chunks());
+  if (pending_chunks_.empty()) {
+    append_copy_trailer(output, *format_);
+    has_trailer_ = true;
+    co_return true;
   }
-  if (pending_chunks_.empty()) co_return false;
-  const SharedBytes messages = co_await pending_chunks_.front().wait();
+  CO_ASSIGN_OR_RETURN(const EncodedChunk chunk, co_await pending_chunks_.front().wait());
   pending_chunks_.pop_front();
-  output.append(messages.get_view());
-  // Only the last chunk can be empty.
-  co_return messages.size() != 0;
+  output.append(chunk.messages.get_view());
+  row_count_ += chunk.row_count;
+  co_return true;
 }
 
-Task<Status> CopyOutput::start_chunk() {
-  OutputChunk chunk{.is_first = !std::exchange(has_started_, true)};
-  while (chunk.memory_size < kChunkMemorySize) {
-    CO_ASSIGN_OR_RETURN(std::optional<RowBatch> batch, co_await rows_.fetch_batch());
-    if (!batch) {
-      chunk.is_last = has_read_all_rows_ = true;
+Result<CopyOutput::EncodedChunk> CopyOutput::encode_chunk(
+    const CopyFormat& format, const ExportSource::ChunkLoader& load_rows) {
+  ASSIGN_OR_RETURN(const std::vector<RowBatch> batches, load_rows());
+  std::size_t row_count = 0;
+  for (const RowBatch& batch : batches) row_count += batch.row_count;
+  std::string messages;
+  messages.reserve(row_count * format.columns.size() * kExpectedFieldSize);
+  for (const RowBatch& batch : batches) append_copy_rows(messages, format, batch);
+  return EncodedChunk{SharedBytes(std::move(messages)), row_count};
+}
+
+Task<Status> CopyOutput::start_chunks() {
+  const std::size_t max_pending_count =
+      std::min(kMaxPendingChunkCount, runtime_.get_compute_thread_count() + 1);
+  while (source_ && pending_chunks_.size() < max_pending_count) {
+    CO_ASSIGN_OR_RETURN(std::optional<ExportSource::ChunkLoader> loader,
+                        co_await source_->take_chunk());
+    if (!loader) {
+      source_.reset();
       break;
     }
-    row_count_ += batch->row_count;
-    for (const auto& column : batch->columns) chunk.memory_size += column->get_memory_size();
-    chunk.batches.push_back(*std::move(batch));
+    asio::post(runtime_.get_compute_executor(), [format = format_, load_rows = *std::move(loader),
+                                                 result = pending_chunks_.emplace_back()] {
+      result.set(encode_chunk(*format, load_rows));
+    });
   }
-  asio::post(runtime_.get_compute_executor(),
-             [format = format_, chunk = std::move(chunk), result = pending_chunks_.emplace_back()] {
-               result.set(encode_chunk(*format, chunk));
-             });
   co_return Status();
 }
 

@@ -9,16 +9,14 @@
 #include "common/event.h"
 #include "common/runtime.h"
 #include "sql/copy/copy_format.h"
-#include "sql/query/query_plan.h"
+#include "sql/copy/export_source.h"
 
 namespace fenceline {
 
-/// COPY TO: encodes the rows of a stream on the compute pool, a bounded distance ahead of the
-/// client.
+/// COPY TO: encodes chunks on the compute pool, a bounded distance ahead of the client.
 class CopyOutput {
  public:
-  /// `rows` must outlive this object.
-  CopyOutput(CopyFormat format, RowStream& rows, const Runtime& runtime);
+  CopyOutput(CopyFormat format, std::unique_ptr<ExportSource> source, const Runtime& runtime);
 
   /// Appends CopyData messages. Returns false, and appends nothing, at the end.
   Task<Result<bool>> read_messages(std::string& output);
@@ -27,15 +25,23 @@ class CopyOutput {
   std::uint64_t get_row_count() const { return row_count_; }
 
  private:
-  Task<Status> start_chunk();
+  struct EncodedChunk {
+    SharedBytes messages;
+    std::size_t row_count = 0;
+  };
+
+  static Result<EncodedChunk> encode_chunk(const CopyFormat& format,
+                                           const ExportSource::ChunkLoader& load_rows);
+  Task<Status> start_chunks();
 
   std::shared_ptr<const CopyFormat> format_;
-  RowStream& rows_;
+  /// Null once it has ended.
+  std::unique_ptr<ExportSource> source_;
   const Runtime& runtime_;
   /// In the order of the output.
-  std::deque<AsyncValue<SharedBytes>> pending_chunks_;
-  bool has_started_ = false;
-  bool has_read_all_rows_ = false;
+  std::deque<AsyncValue<Result<EncodedChunk>>> pending_chunks_;
+  bool has_header_ = false;
+  bool has_trailer_ = false;
   std::uint64_t row_count_ = 0;
 };
 

@@ -1,6 +1,5 @@
 #include "sql/copy/row_encoder.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/charset.h>
 
 #include <algorithm>
@@ -14,6 +13,9 @@ namespace {
 
 constexpr std::string_view kControlCharacters = "\b\f\n\r\t\v";
 constexpr std::string_view kControlLetters = "bfnrtv";
+/// Covers the text of each type that is not held as bytes.
+constexpr absl::CharSet kNumberCharacters =
+    absl::CharSet::AsciiAlphanumerics() | absl::CharSet(" +-.:");
 
 /// Appends what `append_content` appends, after its size. `extra_size` is added to that number.
 void append_with_size(std::string& output, std::size_t extra_size, auto append_content) {
@@ -37,7 +39,17 @@ class FieldEscaper {
         is_csv_(format.encoding == CopyEncoding::kCsv),
         special_characters_(absl::CharSet::Char(format.delimiter) |
                             absl::CharSet::Char(is_csv_ ? format.quote : '\\') |
-                            absl::CharSet(is_csv_ ? "\r\n" : kControlCharacters)) {}
+                            absl::CharSet(is_csv_ ? "\r\n" : kControlCharacters)),
+        are_numbers_plain_(
+            !kNumberCharacters.contains(format.delimiter) &&
+            (!is_csv_ || (format.null_text.empty() && !kNumberCharacters.contains(format.quote)))) {
+  }
+
+  /// False if `escape_field` would change no value of `column`.
+  bool may_change(const CopyColumn& column, const ColumnVector& values) const {
+    return values.physical_type == PhysicalType::kBytes || column.is_always_quoted ||
+           !are_numbers_plain_;
+  }
 
   /// The field is the part of `output` from `start` on.
   void escape_field(std::string& output, std::size_t start, bool is_always_quoted) {
@@ -76,6 +88,7 @@ class FieldEscaper {
   const CopyFormat& format_;
   const bool is_csv_;
   const absl::CharSet special_characters_;
+  const bool are_numbers_plain_;
   std::string original_;
 };
 
@@ -88,7 +101,8 @@ void append_line(std::string& output, const CopyFormat& format, const RowBatch& 
     } else {
       const std::size_t start = output.size();
       append_text(output, column.type, *batch.columns[index], row, format.value_options);
-      escaper.escape_field(output, start, column.is_always_quoted);
+      if (escaper.may_change(column, *batch.columns[index]))
+        escaper.escape_field(output, start, column.is_always_quoted);
     }
     output.push_back(format.delimiter);
   }

@@ -2,26 +2,15 @@
 
 #include "sql/copy/copy_input.h"
 #include "sql/copy/copy_output.h"
+#include "sql/query/name_resolution.h"
+#include "sql/query/privileges.h"
 #include "sql/query/setting_values.h"
+#include "sql/query/table_locking.h"
 #include "sql/session/session_state.h"
 #include "sql/session/statement_binding.h"
 
 namespace fenceline {
 namespace {
-
-/// Presents a portal as the source of COPY TO.
-class PortalRows final : public RowStream {
- public:
-  explicit PortalRows(std::shared_ptr<Portal> portal) : portal_(std::move(portal)) {}
-
-  Task<Result<std::optional<RowBatch>>> fetch_batch() override {
-    return portal_->fetch_batch(Portal::kAllRows);
-  }
-  std::uint64_t get_affected_row_count() const override { return 0; }
-
- private:
-  std::shared_ptr<Portal> portal_;
-};
 
 std::string make_source_query(const CopyStatement& copy) {
   if (!copy.query.empty()) return copy.query;
@@ -80,7 +69,8 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   }
 
   Task<Result<bool>> read_messages(std::string& output) override {
-    return output_->read_messages(output);
+    CO_RETURN_IF_ERROR(output_context_.check_interrupts());
+    co_return co_await output_->read_messages(output);
   }
 
  private:
@@ -100,19 +90,50 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   }
 
   Task<Status> start_output() {
+    CO_ASSIGN_OR_RETURN(output_context_, co_await session_.make_context());
+    if (output_context_.transaction)
+      CO_RETURN_IF_ERROR(co_await wait_for_predecessors(output_context_));
+    const TableEntry* entry =
+        copy_.query.empty() ? find_table(output_context_, copy_.table) : nullptr;
+    Task<Status> start = entry ? start_table_output(*entry) : start_query_output();
+    co_return co_await std::move(start);
+  }
+
+  Task<Status> start_table_output(const TableEntry& entry) {
+    CO_RETURN_IF_ERROR(session_.transaction.check_structure_current(entry.id));
+    CO_ASSIGN_OR_RETURN(const auto table, co_await load_version(output_context_, entry));
+    const TableDefinition& definition = *table->definition;
+    CO_RETURN_IF_ERROR(check_privileges(*output_context_.authorization, definition,
+                                        copy_.table.name, kSelectPrivilege));
+    CO_ASSIGN_OR_RETURN(const auto indexes, resolve_copy_columns(copy_, definition));
+    std::vector<ResultColumn> columns;
+    std::vector<ColumnId> column_ids;
+    for (const std::size_t index : indexes) {
+      columns.push_back({definition.columns[index].name, definition.columns[index].type});
+      column_ids.push_back(definition.columns[index].id);
+    }
+    co_return create_output(
+        columns, make_table_source(session_.services.cache, table, std::move(column_ids)));
+  }
+
+  /// Also serves a name that is no stored table, such as that of a system view.
+  Task<Status> start_query_output() {
     const std::string sql = make_source_query(copy_);
-    CO_ASSIGN_OR_RETURN(std::shared_ptr<Portal> source,
-                        co_await bind_nested_query(session_, sql, {}, {}));
-    if (source->get_result_columns().empty()) {
+    CO_ASSIGN_OR_RETURN(const auto portal, co_await bind_nested_query(session_, sql, {}, {}));
+    if (portal->get_result_columns().empty()) {
       co_return make_error(ErrorCode::kFeatureNotSupported,
                            "COPY query must have a RETURNING clause");
     }
-    CO_ASSIGN_OR_RETURN(CopyFormat format,
-                        make_copy_format(copy_, source->get_result_columns(),
-                                         session_.settings.get_current()->format_options));
-    output_.emplace(std::move(format), source_.emplace(std::move(source)),
-                    session_.services.runtime);
-    co_return Status();
+    co_return create_output(portal->get_result_columns(),
+                            make_query_source([portal] { return portal->fetch_batch(kAllRows); }));
+  }
+
+  Status create_output(std::span<const ResultColumn> columns,
+                       std::unique_ptr<ExportSource> source) {
+    ASSIGN_OR_RETURN(CopyFormat format,
+                     make_copy_format(copy_, columns, output_context_.settings->format_options));
+    output_.emplace(std::move(format), std::move(source), session_.services.runtime);
+    return {};
   }
 
   SessionState& session_;
@@ -122,7 +143,8 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   std::shared_ptr<Transaction> writer_;
   std::unique_ptr<CopyInput> input_;
   std::uint64_t input_row_count_ = 0;
-  std::optional<PortalRows> source_;
+  /// Its snapshot keeps the exported blocks from being collected.
+  StatementContext output_context_;
   std::optional<CopyOutput> output_;
 };
 

@@ -6,25 +6,6 @@
 #include "sql/session/session_state.h"
 
 namespace fenceline {
-namespace {
-
-/// A server that has replayed a structure change never answers with the definition before it.
-Status check_structure_unchanged(const CatalogSnapshot& pinned, const CatalogSnapshot& latest,
-                                 const TableDependency& table) {
-  const TableEntry* pinned_entry = pinned.find_table(table.id);
-  const TableEntry* latest_entry = latest.find_table(table.id);
-  const bool is_created_by_transaction = pinned_entry == nullptr;
-  if (is_created_by_transaction ||
-      (latest_entry && latest_entry->definition_version == pinned_entry->definition_version)) {
-    return {};
-  }
-  return make_error(ErrorCode::kSerializationFailure,
-                    "the structure of table \"{}\" changed after the transaction's snapshot at "
-                    "lsn={}; retry the transaction",
-                    table.name, pinned.get_lsn());
-}
-
-}  // namespace
 
 bool PlannedQuery::is_current(const SessionState& session, const StatementContext& context) const {
   return validated_lsn_ == context.snapshot->get_lsn() && !context.transaction &&
@@ -39,12 +20,8 @@ Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementCon
   }
   if (!is_reusable) CO_RETURN_IF_ERROR(co_await replace_plan(session, context));
 
-  const CatalogSnapshot* pinned = session.transaction.get_pinned_snapshot();
   for (const TableDependency& table : plan_->get_table_dependencies()) {
-    if (pinned) {
-      CO_RETURN_IF_ERROR(
-          check_structure_unchanged(*pinned, *session.services.catalog.get_snapshot(), table));
-    }
+    CO_RETURN_IF_ERROR(session.transaction.check_structure_current(table.id));
     CO_RETURN_IF_ERROR(check_privileges(*context.authorization, *table.definition, table.name.name,
                                         table.privileges));
   }

@@ -49,6 +49,19 @@ std::shared_ptr<const CatalogSnapshot> SessionTransaction::take_snapshot() {
   return snapshot;
 }
 
+Status SessionTransaction::check_structure_current(TableId table) const {
+  // A table that this transaction created is not in its snapshot.
+  const TableEntry* pinned = pinned_snapshot_ ? pinned_snapshot_->find_table(table) : nullptr;
+  if (!pinned) return {};
+  const std::shared_ptr<const CatalogSnapshot> latest_snapshot = services_.catalog.get_snapshot();
+  const TableEntry* latest = latest_snapshot->find_table(table);
+  if (latest && latest->definition_version == pinned->definition_version) return {};
+  return make_error(ErrorCode::kSerializationFailure,
+                    "the structure of table \"{}\" changed after the transaction's snapshot at "
+                    "lsn={}; retry the transaction",
+                    pinned->name.name, pinned_snapshot_->get_lsn());
+}
+
 Status SessionTransaction::check_writable(std::string_view command) const {
   const SessionSettings& settings = *settings_.get_current();
   if (!services_.transactions || settings.is_hot_standby) {

@@ -42,6 +42,10 @@ class SessionTransaction {
   /// The committed state that a REPEATABLE READ transaction reads, or null.
   const CatalogSnapshot* get_pinned_snapshot() const { return pinned_snapshot_.get(); }
 
+  /// A server that has replayed a structure change never answers with the definition before it.
+  /// Errors: kSerializationFailure if that of `table` changed after the pinned snapshot.
+  [[nodiscard]] Status check_structure_current(TableId table) const;
+
   /// Null until the transaction writes.
   Transaction* find_writer() const { return writer_.get(); }
   /// Errors: kReadOnlyTransaction, naming `command`.
