@@ -9,13 +9,13 @@ class StoreAdmin:
 
     def __init__(self, admin_url):
         self.admin_url = admin_url
+        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
     def send_request(self, method, path, body=""):
         request = urllib.request.Request(
             f"{self.admin_url}/{path}", data=body.encode() or None, method=method
         )
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(request, timeout=60) as response:
+        with self.opener.open(request, timeout=60) as response:
             return json.load(response)
 
     def get_statistics(self):

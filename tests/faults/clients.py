@@ -1,0 +1,193 @@
+"""Clients that reconnect after a failure and record each operation in a history."""
+
+import contextlib
+import time
+
+import psycopg
+from faults.history import Change, Failure, Outcome, Read
+from faults.table_group import QUERIES, Copy, Row
+from support.waiting import wait_until
+
+
+def is_outcome_unknown(error):
+    return error.sqlstate in (None, "08007")
+
+
+def fetch_value(connection, query):
+    return connection.execute(query).fetchone()[0]
+
+
+def execute_statement(connection, statement):
+    if not isinstance(statement, Copy):
+        connection.execute(statement)
+        return
+    command = f"COPY {statement.table} ({', '.join(Row._fields)}) FROM STDIN"
+    with connection.cursor().copy(command) as copy:
+        for row in statement.rows:
+            copy.write_row(row)
+
+
+class Client:
+    """A connection to `server`, or to the primary if that is None. Used by one thread."""
+
+    def __init__(self, cluster, history, server=None):
+        self.cluster = cluster
+        self.history = history
+        self.server = server
+        self.connection = None
+        self.last_error = None
+
+    def close(self):
+        if self.connection is not None:
+            self.connection.close()
+            self.connection = None
+
+    def connect(self):
+        if self.connection is None:
+            self.connection = self.cluster.connect(
+                self.server, connect_timeout=2, prepare_threshold=None
+            )
+        return self.connection
+
+    @contextlib.contextmanager
+    def record_failure(self, is_write=False):
+        """Suppresses a database error, and keeps it in `last_error`."""
+        self.last_error = None
+        try:
+            yield
+        except psycopg.Error as error:
+            self.last_error = error
+            failure = Failure(self.server, time.monotonic(), error.sqlstate, str(error), is_write)
+            self.history.failures.append(failure)
+            if is_write or error.sqlstate != "40001":
+                self.close()
+
+
+class Reader(Client):
+    def try_read(self, group, query="rows", min_lsn=0, is_latest=False):
+        """Returns the recorded read, or None after a failure."""
+        with self.record_failure():
+            connection = self.connect()
+            consistency = "'latest'" if is_latest else "DEFAULT"
+            connection.execute("SET fenceline.min_lsn = 0; RESET fenceline.read_consistency")
+            start_time = time.monotonic()
+            lsn_before, is_in_recovery = connection.execute(
+                "SELECT fenceline_replay_lsn(), pg_is_in_recovery()"
+            ).fetchone()
+            if min_lsn or is_latest:
+                connection.execute(
+                    f"SET fenceline.min_lsn = {min_lsn}; "
+                    f"SET fenceline.read_consistency = {consistency}"
+                )
+            cursor = connection.execute(QUERIES[query].format(group=group.name))
+            columns = tuple(column.name for column in cursor.description)
+            answer = (columns, tuple(sorted(cursor.fetchall())))
+            lsn_after = fetch_value(connection, "SELECT fenceline_replay_lsn()")
+            read = Read(
+                *(group.name, query, self.server or connection.info.host),
+                *(start_time, time.monotonic(), answer, lsn_before, lsn_after, min_lsn),
+                is_latest=is_latest or not is_in_recovery,
+            )
+            self.history.reads.append(read)
+            return read
+        return None
+
+    def read_state(self, group, **options):
+        """Returns the answer to each query. Retries after a failure."""
+        return {
+            query: wait_until(lambda query=query: self.try_read(group, query, **options)).answer
+            for query in QUERIES
+        }
+
+
+class Writer(Client):
+    """The only writer of `group`."""
+
+    def __init__(self, cluster, history, group):
+        super().__init__(cluster, history)
+        self.group = group
+        self.last_lsn = 0
+
+    def try_change(self, plan):
+        """Runs `plan` once. Returns the recorded change, whose outcome is resolved."""
+        wait_until(self.try_connect)
+        start_time = time.monotonic()
+        outcome, lsn = self.run_transaction(plan.statements)
+        answers = plan.state.compute_answers()
+        min_lsn = max_lsn = lsn
+        # Without a position of its own, the change is ordered by a later commit.
+        if outcome is not Outcome.FAILED and lsn <= self.last_lsn:
+            min_lsn, max_lsn = self.last_lsn + 1, wait_until(self.try_commit_barrier)
+        self.last_lsn = max(self.last_lsn, max_lsn)
+        if outcome is None:
+            with contextlib.closing(Reader(self.cluster, self.history)) as reader:
+                is_applied = reader.read_state(self.group, min_lsn=max_lsn) == answers
+            outcome = Outcome.UNKNOWN_APPLIED if is_applied else Outcome.UNKNOWN_DISCARDED
+        description = "; ".join(str(statement)[:80] for statement in plan.statements)
+        change = Change(
+            *(self.group.name, description, start_time, time.monotonic()),
+            *(outcome, answers, min_lsn, max_lsn),
+        )
+        self.history.changes.append(change)
+        if change.is_applied():
+            self.group.state = plan.state
+        return change
+
+    def apply_change(self, plan):
+        """Repeats `plan` until it is applied."""
+        return wait_until(lambda: (change := self.try_change(plan)).is_applied() and change)
+
+    def try_connect(self):
+        with self.record_failure():
+            self.connect()
+        return self.connection is not None
+
+    def run_transaction(self, statements):
+        """Returns the outcome, or None if it is unknown, and the position, or 0."""
+        *preceding, last = ["BEGIN", *statements, "COMMIT"] if len(statements) > 1 else statements
+        outcome, lsn = Outcome.FAILED, 0
+        with self.record_failure(is_write=True):
+            for statement in preceding:
+                execute_statement(self.connection, statement)
+            outcome = None
+            execute_statement(self.connection, last)
+            outcome = Outcome.ACKNOWLEDGED
+            lsn = fetch_value(self.connection, "SELECT fenceline_commit_lsn()") or 0
+        if outcome is None and not is_outcome_unknown(self.last_error):
+            outcome = Outcome.FAILED
+        return outcome, lsn
+
+    def try_commit_barrier(self):
+        """Returns the position of a new commit, after which no earlier one can take effect."""
+        with self.record_failure(is_write=True):
+            self.connect().execute(f"CREATE TABLE IF NOT EXISTS {self.group.name}_barrier (x int)")
+            self.connection.execute(f"INSERT INTO {self.group.name}_barrier VALUES (0)")
+            return fetch_value(self.connection, "SELECT fenceline_commit_lsn()")
+        return None
+
+
+class Incrementer(Client):
+    """One of several writers of the same row."""
+
+    def try_create_counter(self):
+        with self.record_failure(is_write=True), self.connect().transaction():
+            self.connection.execute("DROP TABLE IF EXISTS counter")
+            self.connection.execute("CREATE TABLE counter (id integer PRIMARY KEY, value bigint)")
+            self.connection.execute("INSERT INTO counter VALUES (1, 0)")
+        return self.last_error is None
+
+    def try_increment(self, step=1):
+        """Returns the new value in a tuple, or None after a failure."""
+        with self.record_failure():
+            self.connect()
+        if self.last_error is not None:
+            return None
+        with self.record_failure(is_write=True):
+            statement = f"UPDATE counter SET value = value + {step} WHERE id = 1 RETURNING value"
+            row = self.connection.execute(statement).fetchone()
+            if step:
+                self.history.counter.acknowledged_values.append(row[0])
+            return row
+        if step and is_outcome_unknown(self.last_error):
+            self.history.counter.unknown_times.append(time.monotonic())
+        return None

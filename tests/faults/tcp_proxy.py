@@ -1,0 +1,62 @@
+"""A TCP proxy on loopback that can cut or corrupt either direction."""
+
+import contextlib
+import socket
+import threading
+
+DIRECTIONS = ("inbound", "outbound")
+
+
+class TcpProxy:
+    """Inbound data flows to `target_address`. A cut direction delivers nothing until it heals."""
+
+    def __init__(self, listen_address, target_address):
+        self.target_address = target_address
+        self.listener = socket.create_server(listen_address)
+        self.is_open = {direction: threading.Event() for direction in DIRECTIONS}
+        self.corrupts_outbound_data = False
+        self.corruption_count = 0
+        self.heal()
+        threading.Thread(target=self.accept_connections, daemon=True).start()
+
+    def cut(self, directions=DIRECTIONS):
+        for direction in directions:
+            self.is_open[direction].clear()
+
+    def heal(self):
+        self.corrupts_outbound_data = False
+        for event in self.is_open.values():
+            event.set()
+
+    def close(self):
+        self.heal()
+        self.listener.shutdown(socket.SHUT_RDWR)
+        self.listener.close()
+
+    def accept_connections(self):
+        with contextlib.suppress(OSError):
+            while True:
+                client, _ = self.listener.accept()
+                threading.Thread(target=self.serve_client, args=(client,), daemon=True).start()
+
+    def serve_client(self, client):
+        with contextlib.suppress(OSError), client:
+            with socket.create_connection(self.target_address) as target:
+                arguments = (target, client, "outbound")
+                thread = threading.Thread(target=self.forward_data, args=arguments, daemon=True)
+                thread.start()
+                self.forward_data(client, target, "inbound")
+                thread.join()
+
+    def forward_data(self, source, destination, direction):
+        with contextlib.suppress(OSError):
+            destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := bytearray(source.recv(1 << 16)):
+                self.is_open[direction].wait()
+                if direction == "outbound" and self.corrupts_outbound_data:
+                    data[-1] ^= 1
+                    self.corruption_count += 1
+                destination.sendall(data)
+        self.is_open[direction].wait()
+        with contextlib.suppress(OSError):
+            destination.shutdown(socket.SHUT_RDWR)

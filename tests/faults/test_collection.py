@@ -1,0 +1,139 @@
+"""Scenarios 13 and 14, `fenceline verify`, and the size of the bucket."""
+
+import shutil
+
+from faults.deployment import KEY_PREFIX
+from faults.fault_steps import (
+    EAGER_COLLECTION,
+    OBJECT_KEYS,
+    SHORT_LEASE,
+    count_takeovers,
+    read_verification,
+    wait_for_collection,
+    wait_for_fault,
+)
+from support.store_emulator import BUCKET, create_s3_client
+from support.waiting import wait_until
+
+
+def wait_for_truncation_to_fences(deployment, tail_slot_count):
+    """Waits until the log is one fence per takeover and the slots after the checkpoint."""
+
+    def is_truncated():
+        (*older, snapshot) = sorted(deployment.list_keys("snapshots/"))
+        checkpoint_slot = int(snapshot.split("/")[1][:16], 16)
+        slots = [int(key.removeprefix("log/"), 16) for key in deployment.list_keys("log/")]
+        fence_count = sum(slot < checkpoint_slot for slot in slots)
+        return (
+            not older
+            and fence_count == count_takeovers(deployment)
+            and len(slots) - fence_count <= tail_slot_count
+        )
+
+    wait_until(is_truncated)
+
+
+def test_exchanged_rows_survive_the_collection_of_their_staging_table(start_workload):
+    workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION, candidates=1, replicas=1)
+    deployment, writer = workload.cluster, workload.create_writer()
+    group, (replica,) = writer.group, deployment.replicas
+    workload.start_readers()
+    old_keys = deployment.list_keys("objects/")
+    for month in (1, 2):
+        writer.apply_change(group.plan_load_staging(month))
+        writer.apply_change(group.plan_exchange_partition(month))
+        writer.apply_change(group.plan_recreate_staging())
+    wait_for_collection(deployment)
+    assert old_keys - deployment.list_keys("objects/")
+
+    workload.stop()
+    replica.kill()
+    shutil.rmtree(replica.cache_directory)
+    replica.restart()
+    assert workload.create_reader(replica.name).read_state(group) == group.state.compute_answers()
+    workload.check_history()
+
+
+def test_bucket_ends_with_only_reachable_objects_and_fences(start_workload):
+    workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION, replicas=1)
+    deployment, store = workload.cluster, workload.cluster.store
+    workload.start_all()
+    failed_deletions = store.add_fault("fail_delete_key", key=OBJECT_KEYS, probability=0.02)
+    wait_for_fault(store, failed_deletions, "injected")
+    for method, action, discard in [
+        ("PUT", "hold_after", True),
+        ("PUT", "hold_before", False),
+        ("DELETE", "hold_before", True),
+        ("DELETE", "hold_after", True),
+        ("DELETE", "hold_before", False),
+    ]:
+        workload.wait_for_changes()
+        primary = deployment.wait_for_primary()
+        hold = store.add_fault(action, method=method, key=OBJECT_KEYS, access_key="candidate*")
+        wait_for_fault(store, hold)
+        primary.restart()
+        deployment.wait_for_primary()
+        store.remove_fault(hold, discard)
+    workload.check_history()
+
+    # Listings stay delayed, and some deletions keep failing.
+    wait_for_collection(deployment)
+    wait_for_truncation_to_fences(deployment, tail_slot_count=4)
+    directories = {key.partition("/")[0] for key in deployment.list_keys()}
+    assert directories == {"identity", "lease", "checkpoint", "log", "snapshots", "objects"}
+    workload.check_history()
+
+
+def test_bucket_and_start_up_stay_bounded_after_many_changes(start_workload):
+    workload = start_workload(
+        "--retention=0s", "--checkpoint-interval=32", candidates=1, replicas=1
+    )
+    deployment, (replica,) = workload.cluster, workload.cluster.replicas
+    deployment.store.set_listing_delay(0)
+    row_count = 1000
+    with deployment.connect() as connection:
+        connection.execute("CREATE TABLE events (id bigint PRIMARY KEY, note text)")
+        for row_id in range(row_count):
+            connection.execute("INSERT INTO events VALUES (%s, 'note')", [row_id * 7919 % 10007])
+    wait_for_collection(deployment)
+    wait_for_truncation_to_fences(deployment, tail_slot_count=32)
+    assert len(deployment.list_keys("objects/")) <= 20
+
+    replica.kill()
+    shutil.rmtree(replica.cache_directory)
+    requests = deployment.store.add_fault(
+        "error", key=OBJECT_KEYS, access_key="replica*", skip=10**9
+    )
+    replica.restart()
+    with deployment.connect(replica.name) as connection:
+        assert connection.execute("SELECT count(note) FROM events").fetchone() == (row_count,)
+    assert deployment.store.get_fault(requests)["matched"] <= 20
+
+
+def test_verify_reports_each_missing_or_damaged_object_and_orphans(start_workload):
+    workload = start_workload(SHORT_LEASE, "--retention=0s", candidates=1, replicas=0)
+    deployment = workload.cluster
+    deployment.store.set_listing_delay(0)
+    workload.create_writer()
+    wait_for_collection(deployment)
+    assert read_verification(deployment)["orphans"] == 0
+    deployment.candidates[0].kill()
+
+    client = create_s3_client(deployment.endpoint)
+    for key in deployment.list_keys("objects/"):
+        location = {"Bucket": BUCKET, "Key": KEY_PREFIX + key}
+        content = client.get_object(**location)["Body"].read()
+        client.delete_object(**location)
+        results = [deployment.run_verify()]
+        client.put_object(**location, Body=content[:-1] + bytes([content[-1] ^ 1]))
+        results.append(deployment.run_verify())
+        for result in results:
+            assert result.returncode == 1
+            assert key in result.stdout
+        client.put_object(**location, Body=content)
+
+    orphan_key = "objects/00000001/0000000fffff/00000001.parquet"
+    client.put_object(Bucket=BUCKET, Key=KEY_PREFIX + orphan_key, Body=b"orphan")
+    result = deployment.run_verify()
+    assert result.returncode == 0
+    assert f"orphan: {orphan_key}" in result.stdout

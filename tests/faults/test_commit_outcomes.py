@@ -1,0 +1,229 @@
+"""Scenarios 6 to 9: a commit takes effect once or never, and its client is told the truth."""
+
+import itertools
+
+import pytest
+from faults.clients import fetch_value
+from faults.deployment import KEY_PREFIX
+from faults.fault_steps import (
+    EAGER_COLLECTION,
+    LOG_KEYS,
+    LONG_LEASE,
+    SHORT_LEASE,
+    count_takeovers,
+    list_slot_keys,
+    read_verification,
+    wait_for_collection,
+    wait_for_fault,
+)
+from faults.history import Outcome
+from faults.table_group import QUERIES
+from faults.workload import run_in_background
+from support.waiting import wait_until
+
+
+def prepare_add(writer):
+    if 3 in writer.group.state.months:
+        writer.apply_change(writer.group.plan_drop_partition(3))
+    return writer.group.plan_add_partition(3)
+
+
+def restore_first_partition(writer):
+    if 1 not in writer.group.state.months:
+        writer.apply_change(writer.group.plan_create_tables())
+
+
+def prepare_drop(writer):
+    restore_first_partition(writer)
+    return writer.group.plan_drop_partition(1)
+
+
+def prepare_exchange(writer):
+    restore_first_partition(writer)
+    writer.apply_change(writer.group.plan_load_staging(1))
+    return writer.group.plan_exchange_partition(1)
+
+
+def prepare_copy(writer):
+    writer.apply_change(writer.group.plan_recreate_staging())
+    return writer.group.plan_load_staging(1)
+
+
+def prepare_compaction(writer):
+    return writer.group.plan_insert_row(1)
+
+
+def kill_primary_at_request(deployment, writer, plan, action, request_index):
+    """Returns the change, and whether it reached the request of that index."""
+    store, primary = deployment.store, deployment.wait_for_primary()
+    hold = store.add_fault(
+        action,
+        method="PUT",
+        key=f"{KEY_PREFIX}@(objects|log)/*",
+        access_key=primary.name,
+        skip=request_index,
+        count=1,
+    )
+    change = run_in_background(writer.try_change, plan)
+    wait_until(lambda: store.get_fault(hold)["held"] or change.done())
+    is_killed = not change.done()
+    if is_killed:
+        primary.kill()
+    store.remove_fault(hold, discard=True)
+    if is_killed:
+        primary.restart()
+    return change.result(), is_killed
+
+
+def kill_primary_at_each_request(workload, writer, prepare_change, action):
+    """Returns the outcomes of the interrupted changes."""
+    outcomes = []
+    while True:
+        change, is_killed = kill_primary_at_request(
+            workload.cluster, writer, prepare_change(writer), action, len(outcomes)
+        )
+        if is_killed:
+            outcomes.append(change.outcome)
+        elif change.outcome is Outcome.ACKNOWLEDGED:
+            return outcomes
+        for server in workload.cluster.servers:
+            answers = workload.create_reader(server).read_state(writer.group, is_latest=True)
+            assert answers == writer.group.state.compute_answers()
+
+
+def test_primary_killed_at_each_store_request_leaves_old_or_new(start_workload):
+    workload = start_workload("--lease-period=600ms", "--checkpoint-interval=16", replicas=1)
+    deployment, writer = workload.cluster, workload.create_writer()
+    workload.start_readers()
+    for prepare in (prepare_add, prepare_drop, prepare_exchange, prepare_copy, prepare_compaction):
+        outcomes_before = kill_primary_at_each_request(workload, writer, prepare, "hold_before")
+        outcomes_after = kill_primary_at_each_request(workload, writer, prepare, "hold_after")
+        # A change writes at least a version object, an INTENT and a COMMIT.
+        assert min(len(outcomes_before), len(outcomes_after)) >= 3
+        assert Outcome.UNKNOWN_DISCARDED in outcomes_before
+        assert Outcome.UNKNOWN_APPLIED in outcomes_after
+    workload.check_history()
+
+    for candidate in deployment.candidates:
+        candidate.restart(*EAGER_COLLECTION)
+    wait_for_collection(deployment)
+
+
+def test_dead_and_frozen_replicas_do_not_delay_changes(start_workload):
+    workload = start_workload(*EAGER_COLLECTION, LONG_LEASE, candidates=1, replicas=3)
+    dead, frozen, running = workload.cluster.replicas
+    writer = workload.create_writer()
+    group, old_answers = writer.group, writer.group.state.compute_answers()
+    workload.create_reader(frozen.name).read_state(group, min_lsn=writer.last_lsn)
+    connection = workload.cluster.connect(frozen.name)
+    with connection, connection.transaction(), connection.cursor("open_query") as cursor:
+        cursor.execute(QUERIES["rows"].format(group=group.name))
+        rows = cursor.fetchmany(1)
+        dead.kill()
+        frozen.freeze()
+        # Neither replica can answer before the job ends, so any wait for one would never end.
+        workload.start_readers([running.name])
+        for prepare_change in [prepare_add, prepare_exchange, prepare_drop] * 40:
+            assert writer.try_change(prepare_change(writer)).outcome is Outcome.ACKNOWLEDGED
+        frozen.resume()
+        assert tuple(sorted(rows + cursor.fetchall())) == old_answers["rows"][1]
+    dead.restart()
+    workload.check_history()
+
+
+@pytest.mark.parametrize("key", ["log/*", "objects/*", "@(lease|checkpoint)"])
+def test_write_whose_reply_is_lost_takes_effect_once(start_workload, key):
+    workload = start_workload("--lease-period=6s", "--checkpoint-interval=4")
+    store = workload.cluster.store
+    workload.start_all()
+    for skip_count in range(2):
+        fault = store.add_fault(
+            "lose_reply", method="PUT", key=KEY_PREFIX + key, probability=0.5, seed=skip_count
+        )
+        wait_for_fault(store, fault, "injected", 2 if "lease" in key else 20)
+        workload.wait_for_changes()
+        store.remove_fault(fault)
+    workload.check_history()
+    assert count_takeovers(workload.cluster) == 1
+    assert not any(failure.is_write for failure in workload.history.failures)
+
+
+def add_commit_fault(store, action, **fields):
+    """Affects the COMMIT slot of the next change, which follows its INTENT slot."""
+    prefix, _, index = list_slot_keys(store)[-1].rpartition("/")
+    key = f"{prefix}/{int(index, 16) + 2:0{len(index)}x}"
+    return store.add_fault(action, method="PUT", key=key, access_key="candidate-1", **fields)
+
+
+@pytest.mark.parametrize("action", ["late_write", "hold_before"])
+def test_commit_that_lands_after_its_read_back_is_not_reported_as_failed(start_workload, action):
+    workload = start_workload(candidates=1, replicas=1)
+    store, writer = workload.cluster.store, workload.create_writer()
+    workload.start_readers(["replica-1"], uses_consistency_settings=False)
+    plan = prepare_exchange(writer)
+    fault = add_commit_fault(store, action)
+    read_back = store.add_fault(
+        "hold_after", method="GET", key=LOG_KEYS, access_key="candidate-1", delay_ms=1
+    )
+    change = run_in_background(writer.try_change, plan)
+    wait_for_fault(store, fault)
+    wait_for_fault(store, read_back, "injected")
+    store.remove_all_faults()
+    assert change.result().is_applied()
+    workload.check_history()
+
+
+@pytest.mark.parametrize("ending", ["kill", "freeze", "none"])
+def test_commit_that_lands_after_a_takeover_never_appears(start_workload, ending):
+    workload = start_workload(SHORT_LEASE, replicas=1)
+    deployment, store = workload.cluster, workload.cluster.store
+    writer, primary = workload.create_writer(), deployment.candidates[0]
+    workload.start_readers(["replica-1"])
+    plan = prepare_exchange(writer)
+    wait_until(lambda: deployment.wait_for_primary() is primary)
+    late_write = add_commit_fault(store, "late_write")
+    change = run_in_background(writer.try_change, plan)
+    wait_for_fault(store, late_write)
+    lease_outage = store.add_fault("error", key=f"{KEY_PREFIX}lease", access_key=primary.name)
+    if ending != "none":
+        getattr(primary, ending)()
+    successor = deployment.wait_for_primary(excluded=primary)
+    with deployment.connect(successor.name) as connection:
+        query = "SELECT count(*) FROM fenceline.pending_changes WHERE table_name LIKE '%_lines'"
+        assert fetch_value(connection, query) == 0
+    store.remove_fault(late_write)
+    store.remove_fault(lease_outage)
+    {"kill": primary.restart, "freeze": primary.resume, "none": lambda: None}[ending]()
+    assert not change.result().is_applied()
+    workload.check_history()
+    wait_until(lambda: read_verification(deployment))
+
+
+def test_concurrent_writers_lose_no_update(start_workload):
+    workload = start_workload(LONG_LEASE, candidates=1, replicas=1)
+    workload.start_incrementers(8)
+    wait_until(lambda: len(workload.history.counter.acknowledged_values) >= 300)
+    workload.check_history()
+    counter = workload.history.counter
+    assert sorted(counter.acknowledged_values) == list(range(1, counter.final_value + 1))
+    assert workload.history.failures == []
+
+
+def test_concurrent_partition_changes_and_inserts_are_all_kept(start_workload):
+    deployment = start_workload(LONG_LEASE, candidates=1, replicas=0).cluster
+    client_count, step_count = 8, 10
+    with deployment.connect() as connection:
+        connection.execute("CREATE TABLE shared (id int PRIMARY KEY) PARTITION BY LIST (id)")
+
+        def add_rows(first_id):
+            with deployment.connect() as own_connection:
+                for row_id in range(first_id, client_count * step_count, client_count):
+                    own_connection.execute(
+                        f"ALTER TABLE shared ADD PARTITION p{row_id} FOR VALUES IN ({row_id})"
+                    )
+                    own_connection.execute(f"INSERT INTO shared VALUES ({row_id})")
+
+        for client in [run_in_background(add_rows, index) for index in range(client_count)]:
+            client.result()
+        rows = connection.execute("SELECT id FROM shared ORDER BY id")
+        assert list(itertools.chain(*rows)) == list(range(client_count * step_count))

@@ -1,0 +1,238 @@
+"""Scenarios 15 to 18: an overloaded or absent store, bad caches, clock jumps and power loss."""
+
+import random
+import shutil
+import time
+
+import pytest
+from faults.fault_steps import (
+    EAGER_COLLECTION,
+    LONG_LEASE,
+    OBJECT_KEYS,
+    SHORT_LEASE,
+    count_requests,
+    count_takeovers,
+    read_verification,
+    wait_for_fault,
+)
+from faults.table_group import QUERIES
+from faults.workload import run_in_background
+from support.waiting import wait_until
+
+OUTAGE_DURATION = 60
+# Objects that arrive with the stream stay in memory, and those from the store go to disk.
+DISK_CACHE_OPTIONS = (LONG_LEASE, "--withhold-objects")
+
+
+def test_forty_replicas_start_cold_during_changes(start_workload):
+    workload = start_workload(LONG_LEASE, "--memory-cache=16MiB", candidates=1, replicas=0)
+    deployment = workload.cluster
+    workload.start_writers(4)
+    workload.wait_for_changes(40)
+    deployment.store.set_profile("s3")
+    replicas = [deployment.add_server("replica") for _ in range(40)]
+    for replica in replicas:
+        replica.start()
+    workload.wait_for_changes()
+
+    def read_tables(replica):
+        replica.wait_until_ready()
+        reader = workload.create_reader(replica.name)
+        for group, _ in workload.groups:
+            reader.read_state(group)
+
+    for future in [run_in_background(read_tables, replica) for replica in replicas]:
+        future.result()
+    assert deployment.store.get_statistics()["throttled"] == 0
+    assert not any(failure.is_write for failure in workload.history.failures)
+    deployment.store.set_profile("fast")
+    workload.check_history()
+
+
+def test_half_of_all_requests_are_throttled_during_a_takeover(start_workload):
+    workload = start_workload("--withhold-objects", *EAGER_COLLECTION)
+    deployment = workload.cluster
+    workload.start_all()
+    throttling = deployment.store.add_fault("error", status=503, probability=0.5)
+    workload.wait_for_changes(3)
+    deployment.wait_for_primary().restart()
+    deployment.replicas[0].restart()
+    workload.wait_for_changes(3)
+    workload.wait_for_reads("replica-1", 3)
+    deployment.store.remove_fault(throttling)
+    workload.check_history()
+
+
+def test_request_rate_falls_while_the_store_throttles(start_workload):
+    workload = start_workload(LONG_LEASE, candidates=1, replicas=1)
+    deployment, store = workload.cluster, workload.cluster.store
+    writers = [workload.create_writer() for _ in range(16)]
+    deployment.replicas[0].restart("--disk-cache=0")
+    reader = workload.create_reader("replica-1")
+    wait_until(reader.connect)
+    throttling = store.add_fault("error", status=503, key=OBJECT_KEYS, access_key="replica*")
+    workload.start_readers(["replica-1"] * len(writers), uses_consistency_settings=False)
+    wait_until(lambda: len(workload.history.failures) >= len(writers))
+
+    # The fast store refuses at once, so retries without a back-off would be thousands a second.
+    start_time, start_count = time.monotonic(), count_requests(store)
+    wait_for_fault(store, throttling, "injected", store.get_fault(throttling)["injected"] + 20)
+    time.sleep(2)
+    assert (count_requests(store) - start_count) / (time.monotonic() - start_time) < 100
+    assert {failure.sqlstate for failure in workload.history.failures} == {"40001"}
+    store.remove_fault(throttling)
+    workload.check_history()
+
+
+def test_cached_queries_continue_while_the_store_is_down_for_a_minute(start_workload):
+    workload = start_workload(replicas=1)
+    deployment = workload.cluster
+    cold_group, warm_group = workload.create_writer().group, workload.create_writer().group
+    deployment.replicas[0].restart("--disk-cache=0")
+    workload.start_writers()
+    workload.start_incrementers()
+    workload.start_readers([candidate.name for candidate in deployment.candidates])
+    reader = workload.create_reader("replica-1")
+    expected = warm_group.state.compute_answers()
+    for query in ("rows", "lookup"):
+        assert wait_until(lambda query=query: reader.try_read(warm_group, query))
+
+    deployment.emulator.kill()
+    end_time = time.monotonic() + OUTAGE_DURATION
+    while time.monotonic() < end_time:
+        # A new connection must work too.
+        reader.close()
+        for query in ("rows", "lookup"):
+            assert reader.try_read(warm_group, query).answer == expected[query]
+        assert reader.try_read(cold_group) is None
+        assert reader.last_error.sqlstate == "40001"
+        time.sleep(0.5)
+    assert [server.get_role() for server in deployment.candidates] == ["standby", "standby"]
+
+    deployment.start_store()
+    workload.wait_for_changes()
+    workload.check_history()
+
+
+def list_cache_files(server):
+    return [path for path in server.cache_directory.rglob("*") if path.is_file()]
+
+
+def fill_cache(workload, server, groups):
+    server.restart()
+    for group in groups:
+        workload.create_reader(server.name).read_state(group)
+    wait_until(lambda: sum(path.stat().st_size for path in list_cache_files(server)) > 1000)
+
+
+def make_disk_full(paths):
+    for path in paths:
+        path.unlink()
+        path.symlink_to("/dev/full")
+
+
+def corrupt_bytes(paths):
+    generator = random.Random(0)
+    for path in paths:
+        content = bytearray(path.read_bytes())
+        for offset in range(20, len(content), 50):
+            content[offset] ^= 1 << generator.randrange(8)
+        path.write_bytes(content)
+
+
+def tear_files(paths):
+    """Leaves what a power loss can: files of the right size whose second half is zeros."""
+    for path in paths:
+        content = path.read_bytes()
+        path.write_bytes(content[: len(content) // 2].ljust(len(content), b"\0"))
+
+
+@pytest.mark.parametrize("damage_files", [make_disk_full, corrupt_bytes, tear_files])
+def test_damaged_cache_disk_changes_no_answer(start_workload, damage_files):
+    workload = start_workload(*DISK_CACHE_OPTIONS, candidates=1, replicas=1)
+    (replica,), writer = workload.cluster.replicas, workload.create_writer()
+    fill_cache(workload, replica, [writer.group])
+    replica.kill()
+    damage_files(list_cache_files(replica))
+    replica.restart()
+    reader = workload.create_reader(replica.name)
+    assert all(reader.try_read(writer.group, query) for query in QUERIES)
+    workload.start_random_changes(writer)
+    workload.start_readers()
+    workload.wait_for_changes()
+    workload.check_history()
+    assert workload.history.failures == []
+
+
+def test_stale_or_foreign_cache_disk_changes_no_answer(start_workload, tmp_path):
+    workload, foreign_workload = (
+        start_workload(*DISK_CACHE_OPTIONS, candidates=1, replicas=1) for _ in range(2)
+    )
+    (replica,), writer = workload.cluster.replicas, workload.create_writer()
+    # The same statements give the other database the same object IDs and sizes, with other rows.
+    foreign_writer = foreign_workload.create_writer()
+    next(foreign_writer.group.generations)
+    for current_writer in (writer, foreign_writer):
+        current_writer.apply_change(current_writer.group.plan_create_tables())
+    (foreign_replica,) = foreign_workload.cluster.replicas
+    fill_cache(foreign_workload, foreign_replica, [foreign_writer.group])
+    foreign_replica.kill()
+    fill_cache(workload, replica, [writer.group])
+    replica.kill()
+    stale_directory = shutil.copytree(replica.cache_directory, tmp_path / "stale-cache")
+
+    for directory in (foreign_replica.cache_directory, stale_directory):
+        replica.restart(f"--cache-dir={directory}")
+        reader = workload.create_reader(replica.name)
+        assert reader.read_state(writer.group) == writer.group.state.compute_answers()
+        writer.apply_change(writer.group.plan_create_tables())
+    workload.check_history()
+    assert workload.history.failures == []
+
+
+def test_peer_that_returns_corrupt_bytes_changes_no_answer(start_workload):
+    workload = start_workload(LONG_LEASE, "--withhold-objects", candidates=1, replicas=2)
+    replica, peer = workload.cluster.replicas
+    workload.start_writers()
+    workload.start_readers([replica.name], uses_consistency_settings=False)
+    wait_until(lambda: replica.get_metric('fenceline_cache_reads_total{tier="peer"}'))
+    peer.proxy.corrupts_outbound_data = True
+    wait_until(lambda: peer.proxy.corruption_count >= 3)
+    workload.wait_for_reads(replica.name)
+    workload.check_history()
+    assert workload.history.failures == []
+
+
+def test_wall_clock_jumps_break_no_promise(start_workload):
+    workload = start_workload("--lease-period=4s", *EAGER_COLLECTION, has_adjustable_clocks=True)
+    deployment = workload.cluster
+    workload.start_all()
+    year = 365 * 24 * 3600
+    for offsets in [(600, -600, 0, year), (-year, year, -600, 600), (0, 0, 0, 0)]:
+        for server, offset in zip(deployment.servers.values(), offsets, strict=True):
+            server.set_clock_offset(offset)
+            with deployment.connect(server.name) as connection:
+                (now,) = connection.execute("SELECT now()").fetchone()
+            assert abs(now.timestamp() - time.time() - offset) < 100
+        workload.wait_for_changes(20)
+    workload.check_history()
+    assert count_takeovers(deployment) == 1
+
+
+def test_every_process_dies_at_once(start_workload):
+    workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION)
+    deployment = workload.cluster
+    workload.start_all()
+    for _ in range(2):
+        processes = [deployment.emulator, *deployment.servers.values()]
+        for process in processes:
+            process.freeze()
+        for process in processes:
+            process.kill()
+        for server in deployment.servers.values():
+            tear_files(list_cache_files(server))
+            server.start()
+        deployment.start_store()
+        workload.wait_for_changes()
+    workload.check_history()
+    wait_until(lambda: read_verification(deployment))

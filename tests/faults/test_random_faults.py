@@ -1,0 +1,36 @@
+"""Checks the history of clients under a random schedule. docs/guarantees.md has the long run."""
+
+import collections
+import os
+
+import pytest
+from faults.fault_schedule import SERVER_OPTIONS, FaultSchedule
+from faults.fault_steps import wait_for_collection
+
+FIRST_SEED = int(os.environ.get("FENCELINE_FAULT_SEED", 1))
+SEED_COUNT = int(os.environ.get("FENCELINE_FAULT_SEED_COUNT", 1))
+FAULT_COUNT = int(os.environ.get("FENCELINE_FAULT_COUNT", 20))
+
+
+@pytest.mark.timeout(300 + 10 * FAULT_COUNT)
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
+def test_random_faults_break_no_promise(start_workload, seed):
+    workload = start_workload(*SERVER_OPTIONS, candidates=3, replicas=2)
+    workload.generator.seed(seed)
+    workload.start_all()
+    schedule = FaultSchedule(workload, seed)
+    schedule.run_faults(FAULT_COUNT)
+    workload.wait_for_changes()
+    workload.check_history()
+    wait_for_collection(workload.cluster)
+
+    history = workload.history
+    figures = {
+        "faults": schedule.fault_counts.total(),
+        "takeovers_during_upload": schedule.takeover_count,
+        **schedule.fault_counts,
+        "reads": len(history.reads),
+        "increments": len(history.counter.acknowledged_values),
+        **collections.Counter(change.outcome.name.lower() for change in history.changes),
+    }
+    print(f"checked: seed={seed}", *(f"{name}={value}" for name, value in figures.items()))

@@ -1,0 +1,175 @@
+"""Scenarios 10 to 12, planned switchover and latest reads: there is one primary."""
+
+import signal
+
+import pytest
+from faults.deployment import KEY_PREFIX
+from faults.fault_steps import (
+    EAGER_COLLECTION,
+    LOG_KEYS,
+    LONG_LEASE,
+    SHORT_LEASE,
+    count_takeovers,
+    read_verification,
+    wait_for_fault,
+    wait_for_truncation,
+)
+from faults.history import Outcome
+from faults.tcp_proxy import DIRECTIONS
+from support.waiting import wait_until
+
+
+def check_after_resumption(workload, frozen):
+    workload.wait_for_reads(frozen.name)
+    workload.wait_for_changes()
+    workload.check_history()
+    wait_until(lambda: read_verification(workload.cluster))
+
+
+@pytest.mark.parametrize("held_key", ["log/*", "objects/*", "checkpoint", "lease"])
+def test_frozen_primary_does_no_harm_after_its_successor_truncates(start_workload, held_key):
+    workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION)
+    deployment, store = workload.cluster, workload.cluster.store
+    workload.start_all()
+    primary = deployment.wait_for_primary()
+    hold = store.add_fault(
+        "hold_before", method="PUT", key=KEY_PREFIX + held_key, access_key=primary.name
+    )
+    wait_for_fault(store, hold)
+    primary.freeze()
+    deployment.wait_for_primary(excluded=primary)
+    # The other writers wait for the frozen server, as does its reader.
+    workload.start_writers(1)
+    wait_for_truncation(store)
+    store.remove_fault(hold)
+    primary.resume()
+    check_after_resumption(workload, primary)
+
+
+def test_takeover_slot_of_a_frozen_candidate_is_never_applied(start_workload):
+    workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION, replicas=2)
+    deployment, store = workload.cluster, workload.cluster.store
+    workload.start_writers()
+    workload.start_readers([replica.name for replica in deployment.replicas])
+    primary = deployment.wait_for_primary()
+    (candidate,) = set(deployment.candidates) - {primary}
+
+    # The primary's own write to the contested slot is held too, and lands first.
+    primary_hold = store.add_fault(
+        "hold_before", method="PUT", key=LOG_KEYS, access_key=primary.name
+    )
+    takeover_hold = store.add_fault(
+        "hold_before", method="PUT", key=LOG_KEYS, access_key=candidate.name
+    )
+    wait_for_fault(store, primary_hold)
+    primary.freeze()
+    takeover_key = wait_for_fault(store, takeover_hold)["last_request"].split()[-1]
+    candidate.freeze()
+    # This replica's next slot is the contested one.
+    lagging = deployment.replicas[0]
+    lagging.freeze()
+    store.remove_fault(primary_hold)
+    wait_until(lambda: store.list_keys(takeover_key))
+    primary.restart()
+    wait_until(lambda: not store.list_keys(takeover_key) or store.set_listing_delay(0))
+
+    # Without deletion, the stale TAKEOVER stays in the truncated slot for everyone to read.
+    store.add_fault("fail_delete_key", key=takeover_key)
+    store.remove_fault(takeover_hold)
+    wait_until(lambda: store.list_keys(takeover_key))
+    for server in (candidate, lagging):
+        server.resume()
+    workload.start_readers([candidate.name])
+    check_after_resumption(workload, candidate)
+
+
+@pytest.mark.parametrize("directions", [["inbound"], ["outbound"], DIRECTIONS], ids="_".join)
+def test_cut_between_candidates_causes_no_takeover(start_workload, directions):
+    workload = start_workload("--lease-period=4s")
+    deployment = workload.cluster
+    workload.start_all()
+    for candidate in deployment.candidates:
+        candidate.proxy.cut(directions)
+    # Six renewals span more than the lease period.
+    renewals = deployment.store.add_fault("error", method="PUT", key="*/lease", skip=10**9)
+    wait_for_fault(deployment.store, renewals, "matched", 6)
+    workload.wait_for_changes()
+    workload.check_history()
+    assert [server.get_role() for server in deployment.candidates] == ["primary", "standby"]
+    assert count_takeovers(deployment) == 1
+
+
+@pytest.mark.parametrize("action", ["disconnect", "hold_before"])
+def test_primary_that_loses_only_the_store_is_replaced_once(start_workload, action):
+    workload = start_workload("--lease-period=3s")
+    deployment = workload.cluster
+    primary, standby = deployment.candidates
+    workload.start_all()
+    outage = deployment.store.add_fault(action, access_key=primary.name)
+    assert deployment.wait_for_primary(excluded=primary) is standby
+    assert primary.get_role() == "standby"
+    workload.start_writers(1)
+    workload.wait_for_changes()
+    deployment.store.remove_fault(outage)
+    check_after_resumption(workload, primary)
+    assert standby.get_role() == "primary"
+    assert count_takeovers(deployment) == 2
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [{"action": "ignore_preconditions"}, {"action": "non_atomic_preconditions", "delay_ms": 1000}],
+    ids=["ignored", "non_atomic"],
+)
+def test_candidate_refuses_a_store_without_atomic_preconditions(start_workload, fault):
+    deployment = start_workload(candidates=0, replicas=0).cluster
+    deployment.store.add_fault(**fault)
+    candidate = deployment.add_server("candidate")
+    candidate.start()
+    assert candidate.process.wait(timeout=60) == 1
+    candidate.kill()
+    assert "does not enforce If-None-Match atomically" in candidate.read_log()
+    assert deployment.list_keys() == set()
+
+
+def test_planned_switchover_leaves_no_outcome_unknown(start_workload):
+    workload = start_workload("--lease-period=3s")
+    deployment = workload.cluster
+    workload.start_all()
+    primary = deployment.wait_for_primary()
+    primary.process.send_signal(signal.SIGUSR1)
+    deployment.wait_for_primary(excluded=primary)
+    workload.wait_for_changes()
+    workload.check_history()
+    outcomes = {change.outcome for change in workload.history.changes}
+    assert outcomes <= {Outcome.ACKNOWLEDGED, Outcome.FAILED}
+    assert workload.history.counter.unknown_times == []
+    assert count_takeovers(deployment) == 2
+
+
+def test_switchover_command_moves_the_primary(start_cluster, start_workload):
+    cluster = start_cluster(standbys=1)
+    workload = start_workload(cluster=cluster)
+    workload.start_writers()
+    workload.start_readers(["replica-1"])
+    for expected_primary in ("candidate-2", "candidate-1"):
+        workload.wait_for_changes()
+        assert expected_primary in cluster.run_command("switchover")
+        assert cluster.wait_for_primary() == expected_primary
+    workload.wait_for_changes()
+    workload.check_history()
+
+
+def test_latest_read_sees_what_the_stream_has_not_delivered(start_workload):
+    workload = start_workload(LONG_LEASE, "--log-delay=300ms", candidates=1, replicas=1)
+    writer, reader = workload.create_writer(), workload.create_reader("replica-1")
+    for query in ("rows", "lookup") * 5:
+        writer.apply_change(writer.group.plan_recreate_partition(1))
+        read = reader.try_read(writer.group, query, is_latest=True)
+        assert read.answer == writer.group.state.compute_answers()[query]
+
+    workload.cluster.store.add_fault("error", key=LOG_KEYS, access_key="replica*")
+    assert reader.try_read(writer.group, is_latest=True) is None
+    assert reader.last_error.sqlstate == "40001"
+    workload.cluster.store.remove_all_faults()
+    workload.check_history()
