@@ -3,8 +3,7 @@ JOBS ?= $(shell nproc)
 CMAKE_OPTIONS ?=
 export PATH := $(CURDIR)/.deps/toolchain/bin:$(PATH)
 
-.PHONY: build demo dependencies configure test format
-.PHONY: build dependencies configure test package format lint sanitize fuzz
+.PHONY: build demo dependencies configure test package format lint sanitize fuzz
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
