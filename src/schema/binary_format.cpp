@@ -10,6 +10,7 @@
 #include "schema/datetime_text.h"
 #include "schema/number_text.h"
 #include "schema/numeric_binary.h"
+#include "schema/object_identifier.h"
 #include "schema/text_format.h"
 
 namespace fenceline {
@@ -49,7 +50,8 @@ std::unexpected<Error> make_binary_error(const DataType& type, std::string_view 
                     "incorrect binary data format for type {}: size={}", type, bytes.size());
 }
 
-void append_array(std::string& output, DataType type, std::string_view text) {
+void append_array(std::string& output, DataType type, std::string_view text,
+                  std::int32_t lower_bound = 1) {
   type.is_array = false;
   const Result<std::vector<ArrayElement>> elements = split_array_text(text);
   FENCELINE_ASSERT(elements.has_value());
@@ -58,7 +60,7 @@ void append_array(std::string& output, DataType type, std::string_view text) {
   append_big_endian(output, get_type_oid(type));
   if (elements->empty()) return;
   append_big_endian(output, static_cast<std::int32_t>(elements->size()));
-  append_big_endian<std::int32_t>(output, 1);
+  append_big_endian(output, lower_bound);
   for (const ArrayElement& element : *elements) {
     std::string bytes;
     if (element) {
@@ -145,7 +147,16 @@ void append_binary(std::string& output, const DataType& type, const ColumnVector
       append_big_endian(output, interval.days);
       return append_big_endian(output, interval.months);
     }
+    case kInt2Vector:
+    case kOidVector: {
+      std::string text = fmt::format("{{{}}}", column.get_bytes(row));
+      std::ranges::replace(text, ' ', ',');
+      return append_array(output, {type.id == kOidVector ? kOid : kSmallint}, text,
+                          /*lower_bound=*/0);
+    }
     default:
+      if (is_oid_alias(type))
+        return append_big_endian(output, get_alias_oid(column.get_bytes(row)));
       output.append(column.get_bytes(row));
   }
 }
@@ -167,6 +178,8 @@ void append_binary_field(std::string& output, const DataType& type, const Column
 }
 
 Result<Value> parse_binary(const DataType& type, std::string_view bytes) {
+  if (is_catalog_type(type))
+    return make_error(ErrorCode::kFeatureNotSupported, "input of type {} is not supported", type);
   if (type.is_array) return parse_array(type, bytes);
   const std::int16_t size = describe_type(type.id).size;
   if (size > 0 && type.id != kName && size != std::ssize(bytes)) {

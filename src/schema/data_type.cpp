@@ -36,6 +36,13 @@ constexpr auto kTypeDescriptions = std::to_array<TypeDescription>({
     {kInterval, 1187, "interval", "interval", 16},
     {kNumeric, 1231, "numeric", "numeric", -1},
     {kUuid, 2951, "uuid", "uuid", 16},
+    {kInt2Vector, 0, "int2vector", "int2vector", -1},
+    {kOidVector, 0, "oidvector", "oidvector", -1},
+    {kRegproc, 0, "regproc", "regproc", 4},
+    {kRegclass, 0, "regclass", "regclass", 4},
+    {kRegtype, 0, "regtype", "regtype", 4},
+    {kRegnamespace, 0, "regnamespace", "regnamespace", 4},
+    {kRecord, 0, "record", "record", -1},
 });
 
 /// PostgreSQL adds the size of a variable-length header to each type modifier.
@@ -109,10 +116,15 @@ std::optional<DataType> find_type_by_oid(std::uint32_t oid) {
   return std::nullopt;
 }
 
+bool is_catalog_type(const DataType& type) {
+  return type.id != kUnknown && describe_type(type.id).array_oid == 0;
+}
+
 bool is_column_type(const DataType& type) {
   constexpr std::array kOtherTypes = {kChar,    kName,   kOid,  kJson,
                                       kUnknown, kBpchar, kTime, kInterval};
-  if (type.is_array || std::ranges::contains(kOtherTypes, type.id)) return false;
+  if (type.is_array || is_catalog_type(type) || std::ranges::contains(kOtherTypes, type.id))
+    return false;
   return type.id != kNumeric || (type.precision >= 1 && type.precision <= kMaxNumericPrecision &&
                                  type.scale <= type.precision);
 }

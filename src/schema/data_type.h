@@ -34,6 +34,14 @@ enum class TypeId : std::uint16_t {
   kBpchar = 1042,    ///< Bytes
   kTime = 1083,      ///< Integer, microseconds since midnight
   kInterval = 1186,  ///< Wide integer; see `Interval`
+  // Types of the system catalogs. They have no input and no array type.
+  kInt2Vector = 22,      ///< Bytes, the numbers separated by spaces
+  kOidVector = 30,       ///< As kInt2Vector
+  kRegproc = 24,         ///< Bytes; see object_identifier.h
+  kRegclass = 2205,      ///< As kRegproc
+  kRegtype = 2206,       ///< As kRegproc
+  kRegnamespace = 4089,  ///< As kRegproc
+  kRecord = 2249,        ///< Bytes; only within a statement
 };
 
 /// How values are held in memory. Follows the order of the alternatives of `Value`.
@@ -77,6 +85,8 @@ std::optional<DataType> find_type_by_oid(std::uint32_t oid);
 /// The inverse of `get_type_modifier`.
 DataType apply_type_modifier(DataType type, std::int32_t modifier);
 bool is_column_type(const DataType& type);
+/// Whether `type`, or its element type, exists only for the system catalogs.
+bool is_catalog_type(const DataType& type);
 
 /// Such as "numeric(18,4)"; also makes the type printable with fmt.
 std::string format_as(const DataType& type);

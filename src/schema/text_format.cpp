@@ -8,6 +8,7 @@
 #include "schema/datetime_text.h"
 #include "schema/interval_text.h"
 #include "schema/number_text.h"
+#include "schema/object_identifier.h"
 #include "schema/string_text.h"
 
 namespace fenceline {
@@ -72,6 +73,9 @@ Status parse_and_consume(const DataType& type, std::string_view text, const Form
     case kUuid:
       return parse_uuid(text).transform(consume);
     default:
+      if (is_catalog_type(type))
+        return make_error(ErrorCode::kFeatureNotSupported, "input of type {} is not supported",
+                          type);
       return parse_string(type, text).transform(consume);
   }
 }
@@ -114,7 +118,7 @@ void append_text(std::string& output, const DataType& type, const ColumnVector& 
     default:
       break;
   }
-  output.append(column.get_bytes(row));
+  output.append(is_oid_alias(type) ? get_alias_text(column.get_bytes(row)) : column.get_bytes(row));
 }
 
 std::string format_text(const DataType& type, const Value& value, const FormatOptions& options) {

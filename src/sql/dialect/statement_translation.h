@@ -53,7 +53,7 @@ struct TranslationContext {
   std::function<Result<Relation>(const std::string& schema, const std::string& name, RelationUse)>
       resolve_relation;
   /// Extends the allowlist. CURRENT_USER and the like call the function of that name, and so does a
-  /// cast to a type that is not built in, such as `regclass`.
+  /// cast to an OID alias type, such as `regclass`.
   std::span<const FunctionSignature> additional_functions;
   /// The types that the client declared. Missing and kUnknown ones are inferred.
   std::span<const DataType> parameter_types;

@@ -39,7 +39,7 @@ std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   auto database = std::make_unique<duckdb::DuckDB>(nullptr, &config);
   register_postgres_functions(*database->instance);
   register_scan_function(*database->instance);
-  register_session_function(*database->instance);
+  register_session_functions(*database->instance);
   return database;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/table_version.h"
+#include "sql/engine/catalog/catalog_objects.h"
 #include "sql/engine/query_engine.h"
 
 namespace fenceline {
@@ -30,6 +31,8 @@ struct ExecutionState final : duckdb::ClientContextState {
   EngineServices services;
   /// Also pins the statement's snapshot.
   StatementContext context;
+  /// Null unless the statement reads a system view or calls a catalog function.
+  std::shared_ptr<const CatalogObjects> objects;
   /// Indexed by the argument of the scan function.
   std::vector<ScanSource> sources;
 };

@@ -2,10 +2,12 @@
 
 #include <absl/strings/str_split.h>
 
+#include "common/concurrency.h"
 #include "sql/dialect/duckdb_conversion.h"
 #include "sql/engine/buffered_stream.h"
 #include "sql/engine/duckdb_instance.h"
 #include "sql/engine/row_modification.h"
+#include "sql/engine/session_functions.h"
 #include "sql/query/name_resolution.h"
 
 namespace fenceline {
@@ -28,13 +30,21 @@ QueryKind get_query_kind(const TranslatedStatement& statement) {
   std::unreachable();
 }
 
-Task<Result<ScanSource>> open_view(EngineServices services, const StatementContext& context,
-                                   const SystemView& view) {
-  ScanSource source{std::string(view.name)};
+ScanSource open_view(const ExecutionState& state, const SystemView& view) {
+  ScanSource source{view.name.name};
   for (const ResultColumn& column : view.columns) source.column_types.push_back(column.type);
-  CO_ASSIGN_OR_RETURN(const ViewRows rows, co_await view.compute_rows(services, context));
-  source.view_rows = make_row_batch(source.column_types, rows);
-  co_return source;
+  ViewRows rows(view);
+  if (view.add_rows != nullptr) view.add_rows(state, rows);
+  source.view_rows = std::move(rows).take_rows();
+  return source;
+}
+
+bool needs_catalog_objects(const TranslatedStatement& statement, const PlanRelations& relations) {
+  return calls_catalog_function(statement.duckdb_sql) ||
+         std::ranges::any_of(relations.sources, [](const auto& source) {
+           const auto* view = std::get_if<const SystemView*>(&source);
+           return view != nullptr && (*view)->needs_catalog_objects;
+         });
 }
 
 Task<Result<ScanSource>> open_table(const StatementContext& context, const TableName& name) {
@@ -49,7 +59,7 @@ Task<Result<ScanSource>> open_table(const StatementContext& context, const Table
 /// DuckDB returns its plan as the second column of one row.
 Task<Result<std::unique_ptr<RowStream>>> format_explanation(RowStream& source) {
   CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> batch, co_await source.fetch_batch());
-  ViewRows lines;
+  std::vector<std::vector<Value>> lines;
   lines.emplace_back(1, std::string("General path"));
   for (const std::string_view line :
        absl::StrSplit(batch.value().columns[1]->get_bytes(0), '\n', absl::SkipEmpty())) {
@@ -103,13 +113,21 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
     request.parameters.push_back(
         to_duckdb_value(statement_.parameter_types[index], parameters[index]));
   }
+  ExecutionState& state = *request.state;
+  if (needs_catalog_objects(statement_, relations_)) {
+    CO_ASSIGN_OR_RETURN(state.objects, co_await load_catalog_objects(context));
+  }
   for (const auto& relation : relations_.sources) {
-    const std::size_t* index = std::get_if<std::size_t>(&relation);
-    Task<Result<ScanSource>> open =
-        index != nullptr ? open_table(context, relations_.dependencies[*index].name)
-                         : open_view(services_, context, *std::get<const SystemView*>(relation));
-    CO_ASSIGN_OR_RETURN(ScanSource source, co_await std::move(open));
-    request.state->sources.push_back(std::move(source));
+    if (const std::size_t* index = std::get_if<std::size_t>(&relation)) {
+      CO_ASSIGN_OR_RETURN(ScanSource source,
+                          co_await open_table(context, relations_.dependencies[*index].name));
+      state.sources.push_back(std::move(source));
+    } else {
+      // A large catalog would delay the other connections of the I/O thread.
+      const auto open = [&] { return open_view(state, *std::get<const SystemView*>(relation)); };
+      ScanSource source = co_await run_on(duckdb_.get_executor(), open);
+      state.sources.push_back(std::move(source));
+    }
   }
   co_return request;
 }

@@ -39,10 +39,10 @@ class RelationResolver {
       if (use != RelationUse::kSelect) {
         return make_error(ErrorCode::kWrongObjectType, "cannot change the view \"{}\"", table_name);
       }
-      relations.sources.emplace_back(view);
-      for (const ResultColumn& column : view->columns)
-        relation.columns.push_back({column.name, column.type});
-      return relation;
+      return resolve_view(*view, [&](const SystemView& source) {
+        relations.sources.emplace_back(&source);
+        return format_scan_call(relations.sources.size() - 1);
+      });
     }
     ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context_, table_name));
     const std::shared_ptr<const TableDefinition> definition = find_definition(*entry);
@@ -103,6 +103,13 @@ Task<Result<std::shared_ptr<QueryPlan>>> QueryEngine::prepare(
       continue;
     }
     if (!statement) co_return std::unexpected(std::move(statement).error());
+    for (const ResultColumn& column : statement->result_columns) {
+      if (column.type.id == TypeId::kRecord ||
+          (column.type.is_array && is_catalog_type(column.type))) {
+        co_return make_error(ErrorCode::kFeatureNotSupported,
+                             "a result of type {} is not supported", column.type);
+      }
+    }
     if (statement->explain_mode == ExplainMode::kAnalyze &&
         statement->kind != RelationUse::kSelect) {
       co_return make_error(ErrorCode::kFeatureNotSupported,

@@ -5,141 +5,148 @@
 #include <duckdb/main/extension/extension_loader.hpp>
 
 #include "catalog/catalog_snapshot.h"
+#include "schema/array_text.h"
 #include "sql/dialect/duckdb_conversion.h"
 #include "sql/dialect/duckdb_errors.h"
+#include "sql/dialect/functions/function_catalog.h"
 #include "sql/engine/execution_state.h"
 #include "sql/query/name_resolution.h"
 
 namespace fenceline {
 namespace {
 
-using enum TypeId;
-using Arguments = std::span<const Value>;
+constexpr std::string_view kSessionFunctionPrefix = "fenceline_session_function";
+constexpr std::string_view kCatalogFunctionPrefix = "fenceline_catalog_function";
 
-constexpr std::string_view kDispatcherName = "fenceline_session_function";
+Value get_user_name(const FunctionCall& call) { return call.context.authorization->identity.user; }
 
-/// Returns NULL, without a call, if an argument is NULL.
-struct SessionFunction {
-  std::string_view name;
-  std::vector<DataType> argument_types;
-  DataType result_type;
-  Value (*evaluate)(const StatementContext&, Arguments);
-};
-
-Value get_user_name(const StatementContext& context, Arguments) {
-  return context.authorization->identity.user;
+Value get_database_name(const FunctionCall& call) {
+  return call.context.authorization->identity.database;
 }
 
-Value get_database_name(const StatementContext& context, Arguments) {
-  return context.authorization->identity.database;
-}
-
-Value get_current_setting(const StatementContext& context, Arguments arguments) {
-  const auto setting = get_setting(*context.settings, std::get<std::string>(arguments[0]));
-  const bool may_be_missing = arguments.size() > 1 && std::get<std::int64_t>(arguments[1]) != 0;
+Value get_current_setting(const FunctionCall& call) {
+  const auto setting = get_setting(*call.context.settings, call.get_text(0));
+  const bool may_be_missing = call.arguments.size() > 1 && call.get_integer(1) != 0;
   if (!setting && may_be_missing) return Null();
   return get_or_throw(setting).value;
 }
 
-const std::vector<SessionFunction>& get_functions() {
-  static const std::vector<SessionFunction> functions = {
-      {"fenceline_commit_lsn",
-       {},
-       {kBigint},
-       [](const StatementContext& context, Arguments) -> Value {
-         return static_cast<std::int64_t>(context.last_commit_lsn.value);
-       }},
-      {"fenceline_replay_lsn",
-       {},
-       {kBigint},
-       [](const StatementContext& context, Arguments) -> Value {
-         return static_cast<std::int64_t>(context.snapshot->get_lsn().value);
-       }},
-      {"pg_is_in_recovery",
-       {},
-       {kBoolean},
-       [](const StatementContext& context, Arguments) -> Value {
-         return std::int64_t{context.settings->is_hot_standby};
-       }},
-      {"pg_backend_pid",
-       {},
-       {kInteger},
-       [](const StatementContext& context, Arguments) -> Value {
-         return std::int64_t{context.authorization->identity.process_id};
-       }},
-      {"version",
-       {},
-       {kText},
-       [](const StatementContext&, Arguments) -> Value {
-         return "PostgreSQL 18.0 (Fenceline " FENCELINE_VERSION ")";
-       }},
-      {"current_schema",
-       {},
-       {kName},
-       [](const StatementContext& context, Arguments) -> Value {
-         const std::vector<std::string> schemas = get_search_schemas(context);
-         return schemas.empty() ? Value() : Value(schemas.front());
-       }},
-      {"current_user", {}, {kName}, get_user_name},
-      {"current_role", {}, {kName}, get_user_name},
-      {"session_user", {}, {kName}, get_user_name},
-      {"user", {}, {kName}, get_user_name},
-      {"current_database", {}, {kName}, get_database_name},
-      {"current_catalog", {}, {kName}, get_database_name},
-      {"current_setting", {{kText}}, {kText}, get_current_setting},
-      {"current_setting", {{kText}, {kBoolean}}, {kText}, get_current_setting},
-  };
-  return functions;
+Value get_current_schema(const FunctionCall& call) {
+  const std::vector<std::string> schemas = get_search_schemas(call.context);
+  return schemas.empty() ? Value() : Value(schemas.front());
 }
 
-/// The first argument is the index of the function.
-void call_function(duckdb::DataChunk& input, duckdb::ExpressionState& state,
-                   duckdb::Vector& output) {
-  const StatementContext& context = get_execution_state(state.GetContext()).context;
-  for (duckdb::idx_t row = 0; row < input.size(); ++row) {
-    const SessionFunction& function =
-        get_functions().at(input.GetValue(0, row).GetValue<std::uint32_t>());
-    std::vector<Value> arguments;
-    for (const DataType& type : function.argument_types) {
-      arguments.push_back(from_duckdb_value(type, input.GetValue(arguments.size() + 1, row)));
+Value get_current_schemas(const FunctionCall& call) {
+  std::vector<ArrayElement> schemas;
+  if (call.get_integer(0) != 0) schemas.emplace_back("pg_catalog");
+  std::ranges::move(get_search_schemas(call.context), std::back_inserter(schemas));
+  return join_array_text(schemas);
+}
+
+std::vector<SessionFunction> declare_session_functions() {
+  using Call = const FunctionCall&;
+  return {
+      {"fenceline_commit_lsn() int8",
+       [](Call call) -> Value {
+         return static_cast<std::int64_t>(call.context.last_commit_lsn.value);
+       }},
+      {"fenceline_replay_lsn() int8",
+       [](Call call) -> Value {
+         return static_cast<std::int64_t>(call.context.snapshot->get_lsn().value);
+       }},
+      {"pg_is_in_recovery() bool",
+       [](Call call) -> Value { return std::int64_t{call.context.settings->is_hot_standby}; }},
+      {"pg_backend_pid() int4",
+       [](Call call) -> Value {
+         return std::int64_t{call.context.authorization->identity.process_id};
+       }},
+      {"version() text",
+       [](Call) -> Value { return "PostgreSQL 18.0 (Fenceline " FENCELINE_VERSION ")"; }},
+      {"current_schema() name", get_current_schema},
+      {"current_schemas(bool) name[]", get_current_schemas},
+      {"current_user() name", get_user_name},
+      {"current_role() name", get_user_name},
+      {"session_user() name", get_user_name},
+      {"user() name", get_user_name},
+      {"current_database() name", get_database_name},
+      {"current_catalog() name", get_database_name},
+      {"current_setting(text) text", get_current_setting},
+      {"current_setting(text, bool) text", get_current_setting},
+  };
+}
+
+/// Three elements with the same index describe one function.
+struct FunctionTable {
+  void add_functions(std::string_view prefix, std::span<const SessionFunction> added) {
+    for (const SessionFunction& function : added) {
+      functions.push_back(function);
+      duckdb_names.push_back(fmt::format("{}{}", prefix, signatures.size()));
+      FunctionSignature& signature = signatures.emplace_back(
+          dialect::parse_declaration(function.declaration, duckdb_names.back() + "("));
+      for (std::size_t index = 0; index < signature.argument_types.size(); ++index) {
+        signature.duckdb_sql += fmt::format("{}{{{}}}", index == 0 ? "" : ", ", index);
+      }
+      signature.duckdb_sql += ")";
     }
-    const Value result =
-        std::ranges::any_of(arguments, is_null) ? Value() : function.evaluate(context, arguments);
-    output.SetValue(row, to_duckdb_value(function.result_type, result));
   }
-  if (input.AllConstant()) output.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
+
+  std::vector<SessionFunction> functions;
+  std::vector<std::string> duckdb_names;
+  std::vector<FunctionSignature> signatures;
+};
+
+const FunctionTable& get_function_table() {
+  static const FunctionTable table = [] {
+    FunctionTable result;
+    result.add_functions(kSessionFunctionPrefix, declare_session_functions());
+    result.add_functions(kCatalogFunctionPrefix, declare_catalog_functions());
+    return result;
+  }();
+  return table;
+}
+
+void call_function(const SessionFunction& function, const FunctionSignature& signature,
+                   duckdb::DataChunk& input, duckdb::ExpressionState& state,
+                   duckdb::Vector& output) {
+  const ExecutionState& execution = get_execution_state(state.GetContext());
+  const bool is_constant = input.AllConstant();
+  for (duckdb::idx_t row = 0; row < (is_constant ? 1 : input.size()); ++row) {
+    FunctionCall call{execution.context, execution.objects.get()};
+    for (const DataType& type : signature.argument_types) {
+      call.arguments.push_back(from_duckdb_value(type, input.GetValue(call.arguments.size(), row)));
+    }
+    const bool is_null_result = function.is_strict && std::ranges::any_of(call.arguments, is_null);
+    output.SetValue(row, to_duckdb_value(signature.result_type,
+                                         is_null_result ? Value() : function.evaluate(call)));
+  }
+  if (is_constant) output.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
 }
 
 }  // namespace
 
-void register_session_function(duckdb::DatabaseInstance& database) {
+void register_session_functions(duckdb::DatabaseInstance& database) {
   duckdb::ExtensionLoader loader(database, "fenceline");
-  for (std::size_t index = 0; index < get_functions().size(); ++index) {
-    const SessionFunction& function = get_functions()[index];
-    duckdb::vector<duckdb::LogicalType> argument_types = {duckdb::LogicalType::INTEGER};
-    for (const DataType& type : function.argument_types)
+  const FunctionTable& table = get_function_table();
+  for (std::size_t index = 0; index < table.functions.size(); ++index) {
+    const FunctionSignature& signature = table.signatures[index];
+    duckdb::vector<duckdb::LogicalType> argument_types;
+    for (const DataType& type : signature.argument_types)
       argument_types.push_back(to_duckdb_type(type));
-    duckdb::ScalarFunction scalar(fmt::format("{}{}", kDispatcherName, index), argument_types,
-                                  to_duckdb_type(function.result_type), call_function);
+    duckdb::ScalarFunction scalar(
+        table.duckdb_names[index], argument_types, to_duckdb_type(signature.result_type),
+        std::bind_front(call_function, table.functions[index], std::cref(signature)));
     scalar.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+    scalar.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
     loader.RegisterFunction(scalar);
   }
 }
 
 std::span<const FunctionSignature> get_session_functions() {
-  static const std::vector<FunctionSignature> signatures = [] {
-    std::vector<FunctionSignature> result;
-    for (const SessionFunction& function : get_functions()) {
-      std::string call = fmt::format("{0}{1}({1}", kDispatcherName, result.size());
-      for (std::size_t index = 0; index < function.argument_types.size(); ++index) {
-        call += fmt::format(", {{{}}}", index);
-      }
-      result.push_back(
-          {std::string(function.name), function.argument_types, function.result_type, call + ")"});
-    }
-    return result;
-  }();
-  return signatures;
+  return get_function_table().signatures;
+}
+
+bool calls_catalog_function(std::string_view duckdb_sql) {
+  return duckdb_sql.contains(kCatalogFunctionPrefix);
 }
 
 }  // namespace fenceline

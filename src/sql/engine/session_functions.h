@@ -2,16 +2,51 @@
 
 #include <span>
 
+#include "schema/object_identifier.h"
 #include "sql/dialect/statement_translation.h"
+#include "sql/query/statement_context.h"
 
 namespace duckdb {
 class DatabaseInstance;
 }
 
-/// The SQL functions that report on the server and the session, such as pg_is_in_recovery().
+/// The SQL functions that report on the server, the session and the catalog, such as
+/// pg_is_in_recovery() and format_type().
 namespace fenceline {
 
-void register_session_function(duckdb::DatabaseInstance& database);
+struct CatalogObjects;
+
+/// The inputs of one evaluation.
+struct FunctionCall {
+  std::int64_t get_integer(std::size_t index) const {
+    return std::get<std::int64_t>(arguments[index]);
+  }
+  Oid get_oid(std::size_t index) const { return static_cast<Oid>(get_integer(index)); }
+  const std::string& get_text(std::size_t index) const {
+    return std::get<std::string>(arguments[index]);
+  }
+
+  const StatementContext& context;
+  /// May be null, except for the functions of `declare_catalog_functions`.
+  const CatalogObjects* objects;
+  std::vector<Value> arguments;
+};
+
+struct SessionFunction {
+  /// Such as "current_setting(text) text".
+  std::string_view declaration;
+  /// Reports errors with `throw_error`.
+  Value (*evaluate)(const FunctionCall&);
+  /// If true, the result is NULL, without a call, when an argument is NULL.
+  bool is_strict = true;
+};
+
+/// In catalog/.
+std::vector<SessionFunction> declare_catalog_functions();
+
+void register_session_functions(duckdb::DatabaseInstance& database);
 std::span<const FunctionSignature> get_session_functions();
+/// Whether `duckdb_sql` may call a function that reads `CatalogObjects`.
+bool calls_catalog_function(std::string_view duckdb_sql);
 
 }  // namespace fenceline

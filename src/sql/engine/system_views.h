@@ -1,23 +1,82 @@
 #pragma once
 
+#include <concepts>
+#include <initializer_list>
+#include <span>
 #include <string_view>
 #include <vector>
 
+#include "schema/object_identifier.h"
+#include "sql/dialect/statement_translation.h"
 #include "sql/engine/query_engine.h"
 
+/// The relations of the schemas fenceline, pg_catalog and information_schema.
 namespace fenceline {
 
-using ViewRows = std::vector<std::vector<Value>>;
+struct ExecutionState;
+class ViewRows;
 
-/// A relation whose rows are computed when a statement starts.
+/// A relation whose rows are computed when a statement starts, or are the result of a query.
 struct SystemView {
-  std::string_view schema;
-  std::string_view name;
+  QualifiedName name;
+  /// PostgreSQL's OID of this relation, or 0.
+  Oid oid = 0;
   std::vector<ResultColumn> columns;
-  Task<Result<ViewRows>> (*compute_rows)(EngineServices, const StatementContext&);
+  /// For each column, its value in the rows that do not set it.
+  std::vector<Value> default_values;
+  /// Null if the view has no rows, or has a `query`.
+  void (*add_rows)(const ExecutionState&, ViewRows&) = nullptr;
+  /// Whether `add_rows` reads `ExecutionState::objects`.
+  bool needs_catalog_objects = true;
+  /// A SELECT that reads only system views.
+  std::string query;
 };
 
-/// Returns null if there is no such view.
+/// Collects the rows of one view.
+class ViewRows {
+ public:
+  struct Field {
+    Field(std::string_view field_name, Value field_value)
+        : name(field_name), value(std::move(field_value)) {}
+    Field(std::string_view field_name, std::integral auto number)
+        : Field(field_name, Value(static_cast<std::int64_t>(number))) {}
+
+    std::string_view name;
+    Value value;
+  };
+
+  explicit ViewRows(const SystemView& view);
+
+  /// The other columns get their default values.
+  void add_row(std::initializer_list<Field> fields);
+  RowBatch take_rows() &&;
+
+ private:
+  const SystemView& view_;
+  std::vector<ColumnVector> columns_;
+};
+
+/// `columns` has the form "name type, name type=default, ...". Without a declared default, it is 0
+/// or false for a type that is held as an integer, and NULL otherwise; "=null" makes it NULL.
+SystemView declare_view(QualifiedName name, Oid oid, std::string_view columns,
+                        void (*add_rows)(const ExecutionState&, ViewRows&) = nullptr);
+
+const std::vector<SystemView>& get_system_views();
+/// An unqualified `name` is searched in pg_catalog. Returns null if there is no such view.
 const SystemView* find_system_view(const TableName& name);
+
+/// Returns the FROM item of `view`. `add_scan` is called for each view without a query that this
+/// reads, and returns the FROM item that scans it.
+Result<Relation> resolve_view(const SystemView& view,
+                              const std::function<std::string(const SystemView&)>& add_scan);
+
+// The declarations, in catalog/.
+std::vector<SystemView> declare_fenceline_views();
+std::vector<SystemView> declare_relation_catalogs();
+std::vector<SystemView> declare_type_catalogs();
+std::vector<SystemView> declare_server_catalogs();
+std::vector<SystemView> declare_empty_catalogs();
+/// Their columns are not set.
+std::vector<SystemView> declare_derived_views();
 
 }  // namespace fenceline

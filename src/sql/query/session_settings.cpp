@@ -171,6 +171,7 @@ std::vector<SettingDefinition> define_settings() {
       define_choice(
           "DateStyle", "The text format of dates.",
           "ISO, MDY|ISO, DMY|ISO, YMD|ISO=ISO, MDY|MDY=ISO, MDY|DMY=ISO, DMY|YMD=ISO, YMD"),
+      define_text("default_table_access_method", "The storage format of tables.", "parquet"),
       define_text("default_transaction_deferrable", kIgnored, "off", normalize_flag),
       {"default_transaction_isolation", "The isolation level of each new transaction.",
        access_field(&Settings::default_isolation_level, parse_isolation_level,

@@ -20,6 +20,28 @@ std::string make_text_list(std::span<const TypedSql> values) {
   return fmt::format("CAST([{}] AS VARCHAR[])", fmt::join(texts, ", "));
 }
 
+/// Returns a DuckDB expression of the JSON text of `value`, or NULL.
+std::string make_json_text(TypedSql value) {
+  value = resolve_unknown(std::move(value));
+  if (has_id(value.type, TypeId::kJson)) return value.sql;
+  if (!is_string(value.type) && !is_integer(value.type) && value.type != kBooleanType) {
+    throw_unsupported(fmt::format("conversion of {} to JSON", value.type), value.position);
+  }
+  return fmt::format("CAST(to_json({}) AS VARCHAR)", value.sql);
+}
+
+/// `arguments` are keys and values in turn.
+TypedSql make_json_object(std::span<const TypedSql> arguments) {
+  std::vector<std::string> members;
+  for (std::size_t index = 0; index < arguments.size(); index += 2) {
+    members.push_back(fmt::format(
+        "coalesce({}, error('null value not allowed for object key')), ' : ', coalesce({}, 'null')",
+        make_json_text(coerce(arguments[index], kTextType, CastContext::kAssignment)),
+        make_json_text(arguments[index + 1])));
+  }
+  return make_sql({TypeId::kJson}, "concat('{{', {}, '}}')", fmt::join(members, ", ', ', "));
+}
+
 /// Translates the functions that accept arguments of any type.
 std::optional<TypedSql> translate_variadic(std::string_view name,
                                            std::span<const TypedSql> arguments) {
@@ -37,6 +59,7 @@ std::optional<TypedSql> translate_variadic(std::string_view name,
     return make_sql(kTextType, "pg_join({}, {}, NULL)", make_text_list(arguments.subspan(1)),
                     get_text(0));
   }
+  if (name == "json_build_object" && arguments.size() % 2 == 0) return make_json_object(arguments);
   if (name == "format") {
     return make_sql(kTextType, "pg_format({}, {})", get_text(0),
                     make_text_list(arguments.subspan(1)));
@@ -94,7 +117,7 @@ std::optional<TypedSql> specialize_call(const FunctionSignature& signature,
 std::optional<DataType> find_cast_function(std::string_view name) {
   const auto descriptions = get_type_descriptions();
   const auto type = std::ranges::find(descriptions, name, &TypeDescription::internal_name);
-  if (type == descriptions.end()) return std::nullopt;
+  if (type == descriptions.end() || is_catalog_type({type->id})) return std::nullopt;
   constexpr std::array kExcluded = {TypeId::kUnknown, TypeId::kJson, TypeId::kBpchar,
                                     TypeId::kChar};
   return std::ranges::contains(kExcluded, type->id) ? std::nullopt
@@ -106,7 +129,8 @@ std::optional<DataType> find_cast_function(std::string_view name) {
 bool returns_set(std::string_view function_name) {
   return function_name == "generate_series" || function_name == "generate_subscripts" ||
          function_name == "unnest" || function_name == "string_to_table" ||
-         function_name == "regexp_split_to_table";
+         function_name == "regexp_split_to_table" || function_name == "pg_partition_ancestors" ||
+         function_name == "information_schema._pg_expandarray";
 }
 
 TypedSql call_function(std::string_view name, std::vector<TypedSql> arguments,

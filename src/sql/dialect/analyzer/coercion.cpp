@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/assertion.h"
+#include "schema/object_identifier.h"
 #include "schema/text_format.h"
 #include "sql/dialect/analyzer/decimal_arithmetic.h"
 #include "sql/dialect/functions/function_catalog.h"
@@ -74,6 +75,8 @@ TypedSql convert(TypedSql value, const DataType& target, CastContext context) {
   }
   if (is_string(target)) return convert_to_string(std::move(value), target, context);
   if (is_string(source)) return make_input(value, target);
+  if (is_oid_alias(source))
+    return make_duckdb_cast(fmt::format("pg_alias_oid({})", value.sql), target);
   if (value.literal && (target.id == kNumeric || (is_integer(source) && is_integer(target)))) {
     if (const auto parsed = parse_text(target, *value.literal, {}))
       return make_constant(target, *parsed);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "schema/object_identifier.h"
 #include "sql/dialect/analyzer/translation.h"
 
 namespace fenceline::dialect {
@@ -45,7 +46,11 @@ TypedSql translate_array(const Expression& expression, Scope& scope,
 }
 
 TypedSql translate_subscript(const Expression& expression, Scope& scope) {
-  const std::vector<TypedSql> operands = translate_expressions(expression.arguments, scope);
+  std::vector<TypedSql> operands = translate_expressions(expression.arguments, scope);
+  if (is_vector(operands[0].type)) {
+    operands = {call_function("unnest", {operands[0]}, scope.state),
+                call_function("+", {operands[1], make_number_constant("1")}, scope.state)};
+  }
   if (!operands[0].type.is_array) {
     throw_error_at(expression.position, ErrorCode::kDatatypeMismatch,
                    "cannot subscript type {} because it does not support subscripting",
@@ -66,11 +71,8 @@ TypedSql translate_cast(const Expression& expression, Scope& scope) {
   const Result<DataType> type = syntax.name == "char"
                                     ? DataType{.id = TypeId::kChar, .is_array = syntax.is_array}
                                     : resolve_type(syntax);
-  if (!type) {
-    if (!std::ranges::contains(scope.state.context.additional_functions, syntax.name,
-                               &FunctionSignature::name)) {
-      throw_error(type.error());
-    }
+  if (!type) throw_error(type.error());
+  if (is_oid_alias(*type)) {
     return call_function(syntax.name, {translate_expression(operand, scope)}, scope.state);
   }
   if (type->id == TypeId::kBpchar || type->id == TypeId::kJson || type->id == TypeId::kUnknown) {

@@ -137,6 +137,7 @@ TypedSql compare_with_subquery(const Expression& expression, Scope& scope) {
 TypedSql compare_with_array(const Expression& expression, Scope& scope) {
   TypedSql value = translate_expression(expression.arguments[0], scope);
   TypedSql array = translate_expression(expression.arguments[1], scope);
+  if (is_vector(array.type)) array = call_function("unnest", {array}, scope.state);
   if (is_unknown(array.type)) {
     const bool is_text = is_unknown(value.type) || is_string(value.type);
     array =

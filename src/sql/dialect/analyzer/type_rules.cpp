@@ -6,6 +6,7 @@
 #include <array>
 #include <ranges>
 
+#include "schema/object_identifier.h"
 #include "sql/dialect/analyzer/typed_sql.h"
 
 namespace fenceline::dialect {
@@ -48,6 +49,8 @@ std::optional<CastContext> find_scalar_cast(const DataType& source, const DataTy
     return target.id == kChar || (is_system_type && target.id != kText) ? kAssignment : kImplicit;
   }
   if ((is_integer(source) && target.id == kOid) || is_pair(kTime, kInterval)) return kImplicit;
+  if (is_oid_alias(source) && target.id == kOid) return kImplicit;
+  if (is_oid_alias(source) && is_integer(target)) return kAssignment;
   if (is_pair(kOid, kInteger) || is_pair(kOid, kBigint) || is_pair(kTimestamp, kTime) ||
       is_pair(kTimestampTz, kTime) || is_pair(kInterval, kTime)) {
     return kAssignment;
@@ -173,7 +176,7 @@ bool can_cast(const DataType& source, const DataType& target, CastContext contex
   if (!source.is_array && !target.is_array) {
     if (const auto required = find_scalar_cast(source, target)) return *required <= context;
   }
-  if (is_string(target)) return context >= CastContext::kAssignment;
+  if (is_string(target)) return context >= CastContext::kAssignment && source.id != kRecord;
   return is_string(source) && context == CastContext::kExplicit;
 }
 

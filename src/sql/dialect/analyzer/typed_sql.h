@@ -88,6 +88,9 @@ DataType make_decimal_type(int precision, int scale);
 inline bool has_id(const DataType& type, TypeId id) { return type.id == id && !type.is_array; }
 inline bool is_unknown(const DataType& type) { return has_id(type, TypeId::kUnknown); }
 inline bool is_decimal(const DataType& type) { return type.precision != 0 && !type.is_array; }
+inline bool is_vector(const DataType& type) {
+  return has_id(type, TypeId::kInt2Vector) || has_id(type, TypeId::kOidVector);
+}
 bool is_integer(const DataType& type);
 bool is_string(const DataType& type);
 

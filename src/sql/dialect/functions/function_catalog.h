@@ -15,6 +15,11 @@ namespace fenceline::dialect {
 /// between types are the overloads of "cast".
 std::span<const FunctionSignature> find_builtin_functions(std::string_view name);
 
+/// Parses a type of the program's own declarations: an internal name such as "int4[]", or "any".
+DataType parse_declared_type(std::string_view name);
+/// `declaration` has the form "length(text) int4".
+FunctionSignature parse_declaration(std::string_view declaration, std::string duckdb_sql);
+
 /// Packs `type` into the constant that tells a generic function its argument or result type.
 constexpr std::int64_t encode_type(const DataType& type) {
   return std::int64_t{type.max_length} << 33 | std::int64_t{type.is_array} << 32 |

@@ -10,7 +10,6 @@
 #include "common/assertion.h"
 
 namespace fenceline::dialect {
-namespace {
 
 DataType parse_declared_type(std::string_view name) {
   DataType type{.is_array = absl::ConsumeSuffix(&name, "[]")};
@@ -22,9 +21,7 @@ DataType parse_declared_type(std::string_view name) {
   return type;
 }
 
-}  // namespace
-
-void FunctionRegistry::add_sql(std::string_view declaration, std::string duckdb_sql) {
+FunctionSignature parse_declaration(std::string_view declaration, std::string duckdb_sql) {
   const std::vector<std::string_view> words =
       absl::StrSplit(declaration, absl::ByAnyChar("(), "), absl::SkipEmpty());
   FunctionSignature signature{
@@ -32,7 +29,12 @@ void FunctionRegistry::add_sql(std::string_view declaration, std::string duckdb_
   for (const std::string_view word : std::span(words).subspan(1, words.size() - 2)) {
     signature.argument_types.push_back(parse_declared_type(word));
   }
-  signatures[words.front()].push_back(std::move(signature));
+  return signature;
+}
+
+void FunctionRegistry::add_sql(std::string_view declaration, std::string duckdb_sql) {
+  FunctionSignature signature = parse_declaration(declaration, std::move(duckdb_sql));
+  signatures[signature.name].push_back(std::move(signature));
 }
 
 void FunctionRegistry::add_internal_scalar(duckdb::ScalarFunction function) {
@@ -69,10 +71,11 @@ const FunctionRegistry& get_function_registry() {
     FunctionRegistry registry;
     for (const auto add_functions :
          {add_aggregate_functions, add_array_functions, add_binary_string_functions,
-          add_datetime_arithmetic, add_datetime_conversions, add_datetime_field_functions,
-          add_datetime_formatting, add_datetime_parsing, add_float_functions, add_generic_functions,
-          add_integer_functions, add_number_formatting, add_numeric_functions,
-          add_numeric_power_functions, add_pattern_functions, add_string_functions}) {
+          add_catalog_type_functions, add_datetime_arithmetic, add_datetime_conversions,
+          add_datetime_field_functions, add_datetime_formatting, add_datetime_parsing,
+          add_float_functions, add_generic_functions, add_integer_functions, add_number_formatting,
+          add_numeric_functions, add_numeric_power_functions, add_pattern_functions,
+          add_string_functions}) {
       add_functions(registry);
     }
     return registry;

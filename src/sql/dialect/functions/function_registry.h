@@ -101,6 +101,7 @@ const FunctionRegistry& get_function_registry();
 void add_aggregate_functions(FunctionRegistry& registry);
 void add_array_functions(FunctionRegistry& registry);
 void add_binary_string_functions(FunctionRegistry& registry);
+void add_catalog_type_functions(FunctionRegistry& registry);
 void add_datetime_arithmetic(FunctionRegistry& registry);
 void add_datetime_conversions(FunctionRegistry& registry);
 void add_datetime_field_functions(FunctionRegistry& registry);

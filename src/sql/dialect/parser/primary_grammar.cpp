@@ -23,8 +23,11 @@ Expression parse_parenthesized(TokenStream& tokens, std::uint32_t position) {
     expression = make_expression(kRow, position, "", std::move(fields));
   }
   tokens.expect(")");
-  if (tokens.matches(".")) throw_unsupported("field selection", tokens.get_position());
-  return expression;
+  if (!tokens.accept(".")) return expression;
+  // The only records are those of information_schema._pg_expandarray.
+  if (!tokens.matches_any({"x", "n"})) throw_unsupported("field selection", tokens.get_position());
+  return make_expression(kFunction, position, "." + tokens.take().text,
+                         make_arguments(std::move(expression)));
 }
 
 Expression parse_case(TokenStream& tokens, std::uint32_t position) {

@@ -1,0 +1,280 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "sql/dialect/duckdb_errors.h"
+#include "sql/engine/catalog/catalog_objects.h"
+#include "sql/engine/catalog/catalog_types.h"
+#include "sql/engine/session_functions.h"
+#include "sql/query/lexer.h"
+#include "sql/query/name_resolution.h"
+#include "sql/query/privileges.h"
+#include "sql/query/system_definition.h"
+#include "sql/query/token_cursor.h"
+
+namespace fenceline {
+namespace {
+
+using Call = const FunctionCall&;
+
+Value make_boolean(bool value) { return std::int64_t{value}; }
+
+/// Parses all of `text` with a member function of TokenCursor.
+template <typename T>
+Result<T> parse_name(std::string_view text, std::optional<T> (TokenCursor::*consume)()) {
+  ASSIGN_OR_RETURN(const std::vector<Token> tokens, read_tokens(text));
+  TokenCursor cursor(text, tokens);
+  const std::optional<T> name = (cursor.*consume)();
+  RETURN_IF_ERROR(cursor.finish(name.has_value()));
+  return name.value();
+}
+
+/// Returns the number that `text` is, or that argument 0 holds.
+std::optional<Oid> find_oid_argument(Call call) {
+  const auto* text = std::get_if<std::string>(call.arguments.data());
+  if (text == nullptr) return call.get_oid(0);
+  Oid oid = 0;
+  return absl::SimpleAtoi(*text, &oid) ? std::optional(oid) : std::nullopt;
+}
+
+/// Argument `index` is an OID, for which the result may be null, or a name.
+const CatalogRelation* resolve_relation(Call call, std::size_t index = 0) {
+  const auto* text = std::get_if<std::string>(&call.arguments[index]);
+  Oid oid = text == nullptr ? call.get_oid(index) : 0;
+  if (text == nullptr || absl::SimpleAtoi(*text, &oid)) return call.objects->find_relation(oid);
+  const TableName name = get_or_throw(parse_name(*text, &TokenCursor::consume_table_name));
+  const CatalogRelation* relation = call.objects->find_relation(name);
+  if (relation == nullptr) throw_error(make_undefined_table_error(name).error());
+  return relation;
+}
+
+Value make_regclass(Call call, const CatalogRelation& relation) {
+  return make_oid_alias(relation.oid, call.objects->format_name(relation));
+}
+
+Value cast_to_regclass(Call call) {
+  const CatalogRelation* relation = resolve_relation(call);
+  return relation != nullptr ? make_regclass(call, *relation)
+                             : make_oid_alias(find_oid_argument(call).value(), "");
+}
+
+Value find_regclass(Call call) {
+  const Result<TableName> name = parse_name(call.get_text(0), &TokenCursor::consume_table_name);
+  const CatalogRelation* relation = name ? call.objects->find_relation(*name) : nullptr;
+  return relation != nullptr ? make_regclass(call, *relation) : Value();
+}
+
+Value make_regtype(Oid oid) {
+  const std::optional<DataType> type = find_type_by_oid(oid);
+  return make_oid_alias(oid, type ? format_as(*type) : "");
+}
+
+Value cast_to_regtype(Call call) {
+  if (const std::optional<Oid> oid = find_oid_argument(call)) return make_regtype(*oid);
+  return make_regtype(
+      get_type_oid(get_or_throw(parse_name(call.get_text(0), &TokenCursor::consume_data_type))));
+}
+
+Value find_regtype(Call call) {
+  const Result<DataType> type = parse_name(call.get_text(0), &TokenCursor::consume_data_type);
+  return type ? make_regtype(get_type_oid(*type)) : Value();
+}
+
+Value cast_to_regnamespace(Call call) {
+  std::optional<Oid> oid = find_oid_argument(call);
+  if (!oid) {
+    const std::string name =
+        get_or_throw(parse_name(call.get_text(0), &TokenCursor::consume_label));
+    if (!call.objects->schemas.contains(name))
+      throw_error(ErrorCode::kInvalidSchemaName, "schema \"{}\" does not exist", name);
+    oid = call.objects->schemas.at(name);
+  }
+  const std::string_view name = call.objects->find_schema_name(*oid);
+  return make_oid_alias(*oid, name.empty() ? "" : quote_identifier(name));
+}
+
+Value cast_to_regproc(Call call) {
+  const std::optional<Oid> number = find_oid_argument(call);
+  const Oid oid =
+      number ? *number : find_function_oid(absl::StripPrefix(call.get_text(0), "pg_catalog."));
+  if (find_function_name(oid).empty()) {
+    throw_error(ErrorCode::kFeatureNotSupported,
+                "regproc is supported only for the input functions of types");
+  }
+  return make_oid_alias(oid, find_function_name(oid));
+}
+
+Value format_type(Call call) {
+  if (is_null(call.arguments[0])) return Null();
+  const std::optional<DataType> type = find_type_by_oid(call.get_oid(0));
+  if (!type) return call.get_oid(0) == 0 ? "-" : "???";
+  if (is_null(call.arguments[1])) return format_as(*type);
+  return format_as(apply_type_modifier(*type, static_cast<std::int32_t>(call.get_integer(1))));
+}
+
+std::string format_key(const CatalogRelation& index) {
+  const auto names = index.columns | std::views::transform(&ColumnDefinition::name);
+  return fmt::format("({})", fmt::join(names | std::views::transform(quote_identifier), ", "));
+}
+
+/// The optional arguments are a column number, or 0, and whether to omit a visible schema.
+Value get_index_definition(Call call) {
+  const CatalogRelation* index = resolve_relation(call);
+  if (index == nullptr || index->kind != RelationKind::kIndex) return Null();
+  const bool has_options = call.arguments.size() > 1;
+  if (const std::int64_t number = has_options ? call.get_integer(1) : 0; number != 0) {
+    return number > 0 && number <= std::ssize(index->columns)
+               ? quote_identifier(index->columns[number - 1].name)
+               : "";
+  }
+  const CatalogRelation& table = *call.objects->find_relation(index->table);
+  const std::string table_name =
+      has_options && call.get_integer(2) != 0
+          ? call.objects->format_name(table)
+          : quote_identifier(table.name.schema) + "." + quote_identifier(table.name.name);
+  return fmt::format("CREATE {}INDEX {} ON {} USING btree {}",
+                     index->is_primary_key ? "UNIQUE " : "", quote_identifier(index->name.name),
+                     table_name, format_key(*index));
+}
+
+Value get_constraint_definition(Call call) {
+  const CatalogRelation* index = resolve_relation(call);
+  return index != nullptr && index->is_primary_key ? Value("PRIMARY KEY " + format_key(*index))
+                                                   : Value();
+}
+
+Value check_table_visibility(Call call) {
+  const CatalogRelation* relation = resolve_relation(call);
+  return relation != nullptr ? make_boolean(call.objects->is_visible(*relation)) : Value();
+}
+
+Value find_user_name(Call call) {
+  const std::string_view name = call.objects->find_user_name(call.get_oid(0));
+  return name.empty() ? fmt::format("unknown (OID={})", call.get_oid(0)) : std::string(name);
+}
+
+std::uint8_t parse_privileges(std::string_view text) {
+  static const std::map<std::string, Privilege> kPrivileges = {{"SELECT", kSelectPrivilege},
+                                                               {"INSERT", kInsertPrivilege},
+                                                               {"UPDATE", kUpdatePrivilege},
+                                                               {"DELETE", kDeletePrivilege},
+                                                               {"TRUNCATE", kTruncatePrivilege}};
+  std::uint8_t privileges = 0;
+  for (const std::string_view word : absl::StrSplit(text, ',')) {
+    const auto privilege =
+        kPrivileges.find(absl::AsciiStrToUpper(absl::StripAsciiWhitespace(word)));
+    if (privilege == kPrivileges.end())
+      throw_error(ErrorCode::kInvalidParameterValue, "unrecognized privilege type: \"{}\"", word);
+    privileges |= privilege->second;
+  }
+  return privileges;
+}
+
+/// The arguments are an optional user, the table and a list of privileges, of which one suffices.
+Value check_table_privilege(Call call) {
+  SessionAuthorization user = *call.context.authorization;
+  const std::size_t table_index = call.arguments.size() - 2;
+  if (table_index != 0) {
+    const UserDefinition* named = user.system->find_user(call.get_text(0));
+    if (named == nullptr)
+      throw_error(ErrorCode::kUndefinedObject, "role \"{}\" does not exist", call.get_text(0));
+    user.user_id = named->id;
+    user.is_superuser = named->is_superuser;
+  }
+  const CatalogRelation* relation = resolve_relation(call, table_index);
+  if (relation == nullptr) return Null();
+  const std::uint8_t held =
+      relation->version
+          ? get_privileges(user, *relation->version->definition)
+          : std::uint8_t{relation->kind == RelationKind::kView ? kSelectPrivilege : 0};
+  return make_boolean((held & parse_privileges(call.get_text(table_index + 1))) != 0);
+}
+
+/// Indexes are stored within the blocks of their table, so they have no size of their own.
+Value get_table_size(Call call) {
+  const CatalogRelation* table = resolve_relation(call);
+  return table != nullptr && table->version
+             ? Value(static_cast<std::int64_t>(sum_partitions(*table->version).byte_count))
+             : Value();
+}
+
+Value format_size(Call call) {
+  constexpr std::int64_t kLimit = 10 * 1024;
+  constexpr std::array kUnits = {"kB", "MB", "GB", "TB", "PB"};
+  const std::int64_t size = call.get_integer(0);
+  if (size > -kLimit && size < kLimit) return fmt::format("{} bytes", size);
+  // One more bit is kept for rounding.
+  std::int64_t halves = size / 512;
+  const auto* unit = kUnits.begin();
+  for (; std::abs(halves) >= 2 * kLimit - 1 && unit + 1 != kUnits.end(); ++unit) halves /= 1024;
+  return fmt::format("{} {}", (halves + (size < 0 ? -1 : 1)) / 2, *unit);
+}
+
+Value get_first_argument(Call call) { return call.arguments[0]; }
+
+Value get_null(Call) { return Null(); }
+
+}  // namespace
+
+std::vector<SessionFunction> declare_catalog_functions() {
+  return {
+      {"regclass(text) regclass", cast_to_regclass},
+      {"regclass(oid) regclass", cast_to_regclass},
+      {"to_regclass(text) regclass", find_regclass},
+      {"regtype(text) regtype", cast_to_regtype},
+      {"regtype(oid) regtype", cast_to_regtype},
+      {"to_regtype(text) regtype", find_regtype},
+      {"regnamespace(text) regnamespace", cast_to_regnamespace},
+      {"regnamespace(oid) regnamespace", cast_to_regnamespace},
+      {"regproc(text) regproc", cast_to_regproc},
+      {"regproc(oid) regproc", cast_to_regproc},
+      {"format_type(oid, int4) text", format_type, /*is_strict=*/false},
+      // Expressions are stored as SQL text.
+      {"pg_get_expr(text, oid) text", get_first_argument},
+      {"pg_get_expr(text, oid, bool) text", get_first_argument},
+      {"pg_get_indexdef(oid) text", get_index_definition},
+      {"pg_get_indexdef(oid, int4, bool) text", get_index_definition},
+      {"pg_get_constraintdef(oid) text", get_constraint_definition},
+      {"pg_get_constraintdef(oid, bool) text", get_constraint_definition},
+      {"pg_get_userbyid(oid) name", find_user_name},
+      {"pg_table_is_visible(oid) bool", check_table_visibility},
+      {"pg_type_is_visible(oid) bool",
+       [](Call call) { return find_type_by_oid(call.get_oid(0)) ? make_boolean(true) : Value(); }},
+      {"pg_collation_is_visible(oid) bool",
+       [](Call call) {
+         const Oid oid = call.get_oid(0);
+         return oid == kDefaultCollationOid || oid == kCCollationOid ? make_boolean(true) : Value();
+       }},
+      {"has_table_privilege(oid, text) bool", check_table_privilege},
+      {"has_table_privilege(text, text) bool", check_table_privilege},
+      {"has_table_privilege(name, oid, text) bool", check_table_privilege},
+      {"has_table_privilege(name, text, text) bool", check_table_privilege},
+      {"pg_table_size(oid) int8", get_table_size},
+      {"pg_table_size(text) int8", get_table_size},
+      {"pg_total_relation_size(oid) int8", get_table_size},
+      {"pg_total_relation_size(text) int8", get_table_size},
+      {"pg_size_pretty(int8) text", format_size},
+      {"pg_encoding_to_char(int4) name",
+       [](Call call) -> Value {
+         constexpr std::int64_t kUtf8 = 6;
+         if (call.get_integer(0) == kUtf8) return "UTF8";
+         throw_error(ErrorCode::kFeatureNotSupported, "encoding {} is not supported",
+                     call.get_integer(0));
+       }},
+      // Comments, sequences, statistics objects and publications cannot be created.
+      {"obj_description(oid) text", get_null},
+      {"obj_description(oid, name) text", get_null},
+      {"shobj_description(oid, name) text", get_null},
+      {"col_description(oid, int4) text", get_null},
+      {"pg_get_serial_sequence(text, text) text", get_null},
+      {"pg_get_statisticsobjdef_columns(oid) text", get_null},
+      {"pg_relation_is_publishable(oid) bool", [](Call) { return make_boolean(false); }},
+      {"pg_partition_ancestors(oid) regclass[]", [](Call) -> Value { return "{}"; }},
+  };
+}
+
+}  // namespace fenceline

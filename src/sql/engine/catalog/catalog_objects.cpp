@@ -1,0 +1,165 @@
+#include "sql/engine/catalog/catalog_objects.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/crc/crc32c.h>
+
+#include <algorithm>
+
+#include "common/concurrency.h"
+#include "sql/engine/system_views.h"
+#include "sql/query/lexer.h"
+#include "sql/query/name_resolution.h"
+#include "sql/query/system_definition.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxConcurrentLoads = 32;
+/// PostgreSQL's FirstNormalObjectId.
+constexpr Oid kFirstAssignedOid = 16384;
+/// Some clients read an OID as a signed integer.
+constexpr Oid kAssignedOidCount = (Oid{1} << 31) - kFirstAssignedOid;
+constexpr Oid kPublicSchemaOid = 2200;
+
+std::string_view find_name(const std::map<std::string, Oid, std::less<>>& objects, Oid oid) {
+  const auto object = std::ranges::find(objects, oid, [](const auto& item) { return item.second; });
+  return object == objects.end() ? std::string_view() : object->first;
+}
+
+class ObjectCollector {
+ public:
+  explicit ObjectCollector(const StatementContext& context) {
+    const SystemDefinition& system = *context.authorization->system;
+    objects_->schemas = {{"pg_catalog", kCatalogSchemaOid},
+                         {"information_schema", assign_oid("schema information_schema")},
+                         {"fenceline", assign_oid("schema fenceline")}};
+    for (const auto& [name, schema] : system.schemas) {
+      objects_->schemas[name] =
+          name == kDefaultSchema ? kPublicSchemaOid : assign_oid("schema " + name);
+    }
+    for (const auto& [name, user] : system.users) {
+      objects_->users[name] = user.id == UserId{1}
+                                  ? kFirstSuperuserOid
+                                  : assign_oid(fmt::format("user {}", user.id.value));
+      objects_->user_names[user.id] = name;
+    }
+    objects_->search_path = get_search_schemas(context);
+    objects_->search_path.insert(objects_->search_path.begin(), "pg_catalog");
+  }
+
+  void add_view(const SystemView& view) {
+    CatalogRelation relation{
+        view.oid != 0 ? view.oid
+                      : assign_oid(fmt::format("view {}.{}", view.name.schema, view.name.name)),
+        view.name, RelationKind::kView};
+    for (const ResultColumn& column : view.columns)
+      relation.columns.push_back({.name = column.name, .type = column.type});
+    add_relation(std::move(relation));
+  }
+
+  void add_table(const TableEntry& entry, const std::shared_ptr<const TableVersion>& version) {
+    const TableDefinition& definition = *version->definition;
+    const auto owner = objects_->user_names.find(definition.owner);
+    const CatalogRelation& table = add_relation(
+        {assign_oid(fmt::format("table {}", entry.id.value)), entry.name, RelationKind::kTable,
+         owner == objects_->user_names.end() ? kFirstSuperuserOid
+                                             : objects_->users.at(owner->second),
+         definition.columns, entry, version});
+    if (!definition.primary_key.empty()) {
+      add_index(table, {definition.primary_key_name, definition.primary_key}).is_primary_key = true;
+    }
+    for (const IndexDefinition& index : definition.indexes) add_index(table, index);
+  }
+
+  std::shared_ptr<const CatalogObjects> get_objects() const { return objects_; }
+
+ private:
+  Oid assign_oid(std::string_view identity) {
+    Oid offset = static_cast<Oid>(absl::ComputeCrc32c(identity)) % kAssignedOidCount;
+    while (!used_offsets_.insert(offset).second) offset = (offset + 1) % kAssignedOidCount;
+    return kFirstAssignedOid + offset;
+  }
+
+  CatalogRelation& add_relation(CatalogRelation relation) {
+    CatalogRelation& added = objects_->relations[relation.name];
+    added = std::move(relation);
+    objects_->relations_by_oid[added.oid] = &added;
+    return added;
+  }
+
+  CatalogRelation& add_index(const CatalogRelation& table, const IndexDefinition& index) {
+    CatalogRelation relation{
+        assign_oid(fmt::format("index {} {}", table.entry.id.value, index.name)),
+        {table.name.schema, index.name},
+        RelationKind::kIndex,
+        table.owner};
+    relation.table = table.oid;
+    for (const ColumnId id : index.columns) {
+      const std::size_t column_index = table.version->definition->get_column_index(id);
+      relation.key.push_back(static_cast<int>(column_index) + 1);
+      relation.columns.push_back(
+          {id, table.columns[column_index].name, table.columns[column_index].type});
+    }
+    return add_relation(std::move(relation));
+  }
+
+  std::shared_ptr<CatalogObjects> objects_ = std::make_shared<CatalogObjects>();
+  absl::flat_hash_set<Oid> used_offsets_;
+};
+
+}  // namespace
+
+const CatalogRelation* CatalogObjects::find_relation(Oid oid) const {
+  const auto relation = relations_by_oid.find(oid);
+  return relation == relations_by_oid.end() ? nullptr : relation->second;
+}
+
+const CatalogRelation* CatalogObjects::find_relation(const TableName& name) const {
+  for (const std::string& schema :
+       name.schema.empty() ? std::span(search_path) : std::span(&name.schema, 1)) {
+    const auto relation = relations.find({schema, name.name});
+    if (relation != relations.end()) return &relation->second;
+  }
+  return nullptr;
+}
+
+bool CatalogObjects::is_visible(const CatalogRelation& relation) const {
+  return find_relation(TableName{"", relation.name.name}) == &relation;
+}
+
+std::string CatalogObjects::format_name(const CatalogRelation& relation) const {
+  return (is_visible(relation) ? "" : quote_identifier(relation.name.schema) + ".") +
+         quote_identifier(relation.name.name);
+}
+
+std::string_view CatalogObjects::find_schema_name(Oid oid) const { return find_name(schemas, oid); }
+
+std::string_view CatalogObjects::find_user_name(Oid oid) const { return find_name(users, oid); }
+
+Task<Result<std::shared_ptr<const CatalogObjects>>> load_catalog_objects(
+    const StatementContext& context) {
+  std::vector<const TableEntry*> entries = list_tables(context);
+  // On a collision the older table keeps its OID.
+  std::ranges::sort(entries, {}, &TableEntry::id);
+  std::vector<Task<Result<std::shared_ptr<const TableVersion>>>> loads;
+  for (const TableEntry* entry : entries) loads.push_back(load_version(context, *entry));
+  CO_ASSIGN_OR_RETURN(const auto versions,
+                      co_await await_all(std::move(loads), kMaxConcurrentLoads));
+
+  ObjectCollector collector(context);
+  for (const SystemView& view : get_system_views()) collector.add_view(view);
+  for (std::size_t index = 0; index < entries.size(); ++index)
+    collector.add_table(*entries[index], versions[index]);
+  co_return collector.get_objects();
+}
+
+PartitionContent sum_partitions(const TableVersion& version) {
+  PartitionContent total;
+  for (std::size_t index = 0; index < version.partitions.size(); ++index) {
+    total.row_count += version.partitions[index].content.row_count;
+    total.byte_count += version.partitions[index].content.byte_count;
+  }
+  return total;
+}
+
+}  // namespace fenceline

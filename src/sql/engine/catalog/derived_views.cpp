@@ -1,0 +1,94 @@
+#include "sql/engine/system_views.h"
+
+namespace fenceline {
+namespace {
+
+SystemView declare_query(QualifiedName name, std::string query) {
+  return {.name = std::move(name), .query = std::move(query)};
+}
+
+/// Selects `columns` for each relation `c`, in the schema `n`, on which the user has a privilege.
+std::string select_from_accessible(std::string_view columns, std::string_view joins = "") {
+  return fmt::format(R"(
+      SELECT {} FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace {}
+      WHERE c.relkind <> 'i' AND has_table_privilege(c.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE'))",
+                     columns, joins);
+}
+
+constexpr std::string_view kTableName =
+    "current_database() AS table_catalog, nspname AS table_schema, relname AS table_name";
+constexpr std::string_view kConstraintName =
+    "current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS "
+    "constraint_name";
+
+// A type modifier is the length, or the precision times 65536 plus the scale, plus 4.
+constexpr std::string_view kColumnDescription = R"(
+    attname AS column_name, attnum::integer AS ordinal_position, adbin::varchar AS column_default,
+    CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END::varchar AS is_nullable,
+    CASE WHEN attndims > 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END::varchar AS data_type,
+    CASE typname WHEN 'varchar' THEN nullif(atttypmod, -1) - 4 END AS character_maximum_length,
+    CASE typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64
+                 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
+                 WHEN 'numeric' THEN (atttypmod - 4) / 65536 END AS numeric_precision,
+    CASE WHEN typname IN ('int2', 'int4', 'int8', 'float4', 'float8') THEN 2
+         WHEN typname = 'numeric' THEN 10 END AS numeric_precision_radix,
+    CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 0
+         WHEN typname = 'numeric' THEN (atttypmod - 4) % 65536 END AS numeric_scale,
+    CASE WHEN typname = 'date' THEN 0
+         WHEN typname IN ('timestamp', 'timestamptz') THEN 6 END AS datetime_precision,
+    NULL::name AS collation_name, NULL::name AS domain_name, current_database() AS udt_catalog,
+    'pg_catalog'::name AS udt_schema, typname AS udt_name, 'NO'::varchar AS is_identity,
+    'NEVER'::varchar AS is_generated, NULL::varchar AS generation_expression,
+    CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable)";
+
+}  // namespace
+
+std::vector<SystemView> declare_derived_views() {
+  return {
+      declare_query({"pg_catalog", "pg_tables"}, R"(
+          SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner,
+                 NULL::name AS tablespace, relhasindex AS hasindexes, relhasrules AS hasrules,
+                 relhastriggers AS hastriggers, relrowsecurity AS rowsecurity
+          FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r')"),
+      declare_query({"pg_catalog", "pg_indexes"}, R"(
+          SELECT nspname AS schemaname, t.relname AS tablename, i.relname AS indexname,
+                 NULL::name AS tablespace, pg_get_indexdef(indexrelid) AS indexdef
+          FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid
+               JOIN pg_namespace n ON n.oid = t.relnamespace)"),
+      declare_query({"pg_catalog", "pg_user"}, R"(
+          SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb,
+                 rolsuper AS usesuper, rolreplication AS userepl, rolbypassrls AS usebypassrls,
+                 rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
+          FROM pg_roles WHERE rolcanlogin)"),
+      declare_query({"information_schema", "schemata"}, R"(
+          SELECT current_database() AS catalog_name, nspname AS schema_name,
+                 pg_get_userbyid(nspowner) AS schema_owner
+          FROM pg_namespace)"),
+      declare_query({"information_schema", "tables"},
+                    select_from_accessible(fmt::format(R"(
+          {}, CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type,
+          CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into)",
+                                                       kTableName))),
+      declare_query(
+          {"information_schema", "columns"},
+          select_from_accessible(fmt::format("{}, {}", kTableName, kColumnDescription), R"(
+              JOIN pg_attribute ON attrelid = c.oid JOIN pg_type t ON t.oid = atttypid
+              LEFT JOIN pg_attrdef ON adrelid = c.oid AND adnum = attnum)")),
+      declare_query({"information_schema", "table_constraints"},
+                    select_from_accessible(fmt::format(R"(
+              {}, {}, 'PRIMARY KEY'::varchar AS constraint_type, 'NO'::varchar AS is_deferrable,
+              'NO'::varchar AS initially_deferred, 'YES'::varchar AS enforced)",
+                                                       kConstraintName, kTableName),
+                                           "JOIN pg_constraint ON conrelid = c.oid")),
+      declare_query(
+          {"information_schema", "key_column_usage"},
+          select_from_accessible(
+              fmt::format(R"(
+              {}, {}, attname AS column_name, attnum::integer AS ordinal_position,
+              NULL::integer AS position_in_unique_constraint)",
+                          kConstraintName, kTableName),
+              "JOIN pg_constraint ON conrelid = c.oid JOIN pg_attribute ON attrelid = conindid")),
+  };
+}
+
+}  // namespace fenceline

@@ -1,0 +1,130 @@
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "catalog/catalog.h"
+#include "replication/replication_status.h"
+#include "sql/engine/execution_state.h"
+#include "sql/engine/system_views.h"
+
+namespace fenceline {
+namespace {
+
+void add_table_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const auto& [name, table] : state.objects->relations) {
+    if (!table.version) continue;
+    const PartitionContent total = sum_partitions(*table.version);
+    const bool is_partitioned =
+        table.version->definition->partition_method != PartitionMethod::kNone;
+    rows.add_row({{"schema_name", name.schema},
+                  {"table_name", name.name},
+                  {"table_id", table.entry.id.value},
+                  {"definition_version", table.entry.definition_version.value},
+                  {"partition_count", is_partitioned ? table.version->partitions.size() : 0},
+                  {"row_count", total.row_count},
+                  {"byte_count", total.byte_count},
+                  {"version_key", format_object_key(table.entry.version.id)}});
+  }
+}
+
+/// Returns the bounds as ADD PARTITION writes them.
+std::string format_bounds(const Partition& partition, const DataType& type,
+                          const FormatOptions& options) {
+  const auto format_value = [&](std::string_view key) {
+    const std::optional<Value> value = consume_key_value(key, type.get_physical_type());
+    return fmt::format(
+        "'{}'", absl::StrReplaceAll(format_text(type, value.value(), options), {{"'", "''"}}));
+  };
+  if (!partition.list_values.empty()) {
+    return fmt::format(
+        "IN ({})", fmt::join(partition.list_values | std::views::transform(format_value), ", "));
+  }
+  const KeyRange& bounds = partition.bounds;
+  return fmt::format("FROM ({}) TO ({})",
+                     bounds.lower.empty() ? "MINVALUE" : format_value(bounds.lower),
+                     bounds.upper ? format_value(*bounds.upper) : "MAXVALUE");
+}
+
+void add_partition_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const auto& [name, table] : state.objects->relations) {
+    if (!table.version || table.version->definition->partition_method == PartitionMethod::kNone)
+      continue;
+    const TableDefinition& definition = *table.version->definition;
+    const ColumnDefinition& column = definition.get_column(definition.partition_column);
+    for (std::size_t index = 0; index < table.version->partitions.size(); ++index) {
+      const Partition& partition = table.version->partitions[index];
+      const PartitionContent& content = partition.content;
+      rows.add_row({{"schema_name", name.schema},
+                    {"table_name", name.name},
+                    {"partition_name", partition.name},
+                    {"bounds",
+                     format_bounds(partition, column.type, state.context.settings->format_options)},
+                    {"row_count", content.row_count},
+                    {"byte_count", content.byte_count},
+                    {"manifest_key",
+                     content.manifest ? Value(format_object_key(content.manifest->id)) : Value()},
+                    {"column_name", column.name}});
+    }
+  }
+}
+
+void add_pending_change_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const PendingChange& pending : state.services.replication.get_pending_changes()) {
+    for (const TableChange& change : pending.changes) {
+      const TableEntry* entry =
+          change.new_entry ? &*change.new_entry : state.context.snapshot->find_table(change.id);
+      rows.add_row({{"epoch", pending.transaction.epoch.value},
+                    {"transaction_sequence", pending.transaction.sequence},
+                    {"table_id", change.id.value},
+                    {"table_name", entry == nullptr ? Value() : Value(entry->name.name)},
+                    {"definition_version", change.new_entry ? Value(static_cast<std::int64_t>(
+                                                                  entry->definition_version.value))
+                                                            : Value()}});
+    }
+  }
+}
+
+void add_replica_rows(const ExecutionState& state, ViewRows& rows) {
+  const Lsn lsn = state.context.snapshot->get_lsn();
+  for (const ReplicaStatus& replica : state.services.replication.get_replicas()) {
+    rows.add_row({{"name", replica.name},
+                  {"role", replica.role == ServerRole::kStandby ? "standby" : "replica"},
+                  {"peer_address", replica.peer_address},
+                  {"replay_lsn", replica.replay_lsn.value},
+                  {"lag_commit_count", lsn.value - std::min(lsn, replica.replay_lsn).value},
+                  {"oldest_pinned_lsn", replica.oldest_pinned_lsn.value}});
+  }
+}
+
+/// Such a view works even while the store is unavailable.
+SystemView omit_catalog_objects(SystemView view) {
+  view.needs_catalog_objects = false;
+  return view;
+}
+
+}  // namespace
+
+std::vector<SystemView> declare_fenceline_views() {
+  return {
+      declare_view({"fenceline", "tables"}, 0,
+                   "schema_name text, table_name text, table_id int8, definition_version int8, "
+                   "partition_count int8, row_count int8, byte_count int8, version_key text",
+                   add_table_rows),
+      declare_view({"fenceline", "partitions"}, 0,
+                   "schema_name text, table_name text, partition_name text, bounds text, row_count "
+                   "int8, byte_count int8, manifest_key text, column_name text",
+                   add_partition_rows),
+      omit_catalog_objects(declare_view({"fenceline", "pending_changes"}, 0,
+                                        "epoch int8, transaction_sequence int8, table_id int8, "
+                                        "table_name text, definition_version int8",
+                                        add_pending_change_rows)),
+      omit_catalog_objects(declare_view({"fenceline", "replicas"}, 0,
+                                        "name text, role text, peer_address text, replay_lsn int8, "
+                                        "lag_commit_count int8, oldest_pinned_lsn int8",
+                                        add_replica_rows)),
+  };
+}
+
+}  // namespace fenceline

@@ -1,0 +1,178 @@
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "schema/array_text.h"
+#include "sql/engine/catalog/catalog_types.h"
+#include "sql/engine/execution_state.h"
+#include "sql/engine/system_views.h"
+#include "sql/query/lexer.h"
+#include "sql/query/privileges.h"
+
+namespace fenceline {
+namespace {
+
+constexpr Oid kTableMethodOid = 2;
+constexpr Oid kIndexMethodOid = 403;
+
+auto list_relations(const ExecutionState& state) {
+  return std::views::values(state.objects->relations);
+}
+
+/// Returns the privileges as an array of PostgreSQL's aclitem, or NULL if only the owner has any.
+Value format_access_list(const CatalogObjects& objects, const CatalogRelation& relation) {
+  if (!relation.version || relation.version->definition->grants.empty()) return Null();
+  constexpr std::array<std::pair<Privilege, char>, 5> kCodes = {{{kInsertPrivilege, 'a'},
+                                                                 {kSelectPrivilege, 'r'},
+                                                                 {kUpdatePrivilege, 'w'},
+                                                                 {kDeletePrivilege, 'd'},
+                                                                 {kTruncatePrivilege, 'D'}}};
+  const std::string owner = quote_identifier(objects.find_user_name(relation.owner));
+  std::vector<ArrayElement> items;
+  const auto add_item = [&](std::string_view grantee, std::uint8_t privileges) {
+    std::string codes;
+    for (const auto& [privilege, code] : kCodes) {
+      if ((privileges & privilege) != 0) codes += code;
+    }
+    items.emplace_back(fmt::format("{}={}/{}", grantee, codes, owner));
+  };
+  add_item(owner, kAllPrivileges);
+  for (const Grant& grant : relation.version->definition->grants) {
+    const auto user = objects.user_names.find(grant.grantee);
+    if (grant.grantee == kPublicUserId) add_item("", grant.privileges);
+    if (user != objects.user_names.end())
+      add_item(quote_identifier(user->second), grant.privileges);
+  }
+  return join_array_text(items);
+}
+
+void add_class_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const CatalogRelation& relation : list_relations(state)) {
+    const bool is_table = relation.kind == RelationKind::kTable;
+    const Oid method = relation.kind == RelationKind::kIndex ? kIndexMethodOid : 0;
+    rows.add_row({{"oid", relation.oid},
+                  {"relname", relation.name.name},
+                  {"relnamespace", state.objects->schemas.at(relation.name.schema)},
+                  {"relowner", relation.owner},
+                  {"relam", is_table ? kTableMethodOid : method},
+                  {"reltuples", is_table ? double{static_cast<float>(
+                                               sum_partitions(*relation.version).row_count)}
+                                         : -1.0},
+                  {"relhasindex", !relation.entry.index_names.empty()},
+                  {"relkind", std::string(1, std::to_underlying(relation.kind))},
+                  {"relnatts", relation.columns.size()},
+                  {"relreplident", is_table ? "d" : "n"},
+                  {"relacl", format_access_list(*state.objects, relation)}});
+  }
+}
+
+void add_attribute_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const CatalogRelation& relation : list_relations(state)) {
+    for (const auto& [index, column] : std::views::enumerate(relation.columns)) {
+      const DataType& type = column.type;
+      rows.add_row({{"attrelid", relation.oid},
+                    {"attname", column.name},
+                    {"atttypid", get_type_oid(type)},
+                    {"attlen", type.is_array ? -1 : describe_type(type.id).size},
+                    {"attnum", index + 1},
+                    {"atttypmod", get_type_modifier(type)},
+                    {"attndims", type.is_array},
+                    {"attstorage", get_storage_code(type)},
+                    {"attnotnull", !column.is_nullable},
+                    {"atthasdef", !column.default_expression.empty()},
+                    {"attcollation", get_collation_oid(type)}});
+    }
+  }
+}
+
+void add_default_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const CatalogRelation& relation : list_relations(state)) {
+    for (const auto& [index, column] : std::views::enumerate(relation.columns)) {
+      if (column.default_expression.empty()) continue;
+      rows.add_row(
+          {{"adrelid", relation.oid}, {"adnum", index + 1}, {"adbin", column.default_expression}});
+    }
+  }
+}
+
+void add_index_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const CatalogRelation& index : list_relations(state)) {
+    if (index.kind != RelationKind::kIndex) continue;
+    const auto format_vector = [&](auto get_element) {
+      const auto types = index.columns | std::views::transform(&ColumnDefinition::type);
+      return fmt::to_string(fmt::join(types | std::views::transform(get_element), " "));
+    };
+    rows.add_row({{"indexrelid", index.oid},
+                  {"indrelid", index.table},
+                  {"indnatts", index.key.size()},
+                  {"indnkeyatts", index.key.size()},
+                  {"indisunique", index.is_primary_key},
+                  {"indisprimary", index.is_primary_key},
+                  {"indkey", fmt::to_string(fmt::join(index.key, " "))},
+                  {"indcollation", format_vector(get_collation_oid)},
+                  {"indclass", format_vector(get_operator_class_oid)},
+                  {"indoption", format_vector([](const DataType&) { return 0; })}});
+  }
+}
+
+void add_constraint_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const CatalogRelation& index : list_relations(state)) {
+    if (!index.is_primary_key) continue;
+    rows.add_row({{"oid", index.oid},
+                  {"conname", index.name.name},
+                  {"connamespace", state.objects->schemas.at(index.name.schema)},
+                  {"conrelid", index.table},
+                  {"conindid", index.oid},
+                  {"conkey", fmt::format("{{{}}}", fmt::join(index.key, ","))}});
+  }
+}
+
+void add_access_method_rows(const ExecutionState&, ViewRows& rows) {
+  rows.add_row({{"oid", kTableMethodOid}, {"amname", "parquet"}, {"amtype", "t"}});
+  rows.add_row({{"oid", kIndexMethodOid}, {"amname", "btree"}, {"amtype", "i"}});
+}
+
+}  // namespace
+
+std::vector<SystemView> declare_relation_catalogs() {
+  return {
+      declare_view(
+          {"pg_catalog", "pg_class"}, 1259,
+          "oid oid, relname name, relnamespace oid, reloftype oid, relowner oid, relam oid, "
+          "reltablespace oid, relpages int4, reltuples float4, reltoastrelid oid, relhasindex "
+          "bool, relisshared bool, relpersistence char=p, relkind char, relnatts int2, relchecks "
+          "int2, relhasrules bool, relhastriggers bool, relhassubclass bool, relrowsecurity bool, "
+          "relforcerowsecurity bool, relispopulated bool=t, relreplident char, relispartition "
+          "bool, relacl text[], reloptions text[], relpartbound text",
+          add_class_rows),
+      declare_view({"pg_catalog", "pg_attribute"}, 1249,
+                   "attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod "
+                   "int4, attndims int2, attstorage char, attcompression char=, attnotnull bool, "
+                   "atthasdef bool, attidentity char=, attgenerated char=, attisdropped bool, "
+                   "attislocal bool=t, attinhcount int2, attcollation oid, attstattarget "
+                   "int2=null, attacl text[], attoptions text[], attfdwoptions text[]",
+                   add_attribute_rows),
+      declare_view({"pg_catalog", "pg_attrdef"}, 2604, "adrelid oid, adnum int2, adbin text",
+                   add_default_rows),
+      declare_view(
+          {"pg_catalog", "pg_index"}, 2610,
+          "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, "
+          "indnullsnotdistinct bool, indisprimary bool, indisexclusion bool, indimmediate bool=t, "
+          "indisclustered bool, indisvalid bool=t, indcheckxmin bool, indisready bool=t, indislive "
+          "bool=t, indisreplident bool, indkey int2vector, indcollation oidvector, indclass "
+          "oidvector, indoption int2vector, indexprs text, indpred text",
+          add_index_rows),
+      declare_view(
+          {"pg_catalog", "pg_constraint"}, 2606,
+          "oid oid, conname name, connamespace oid, contype char=p, condeferrable bool, "
+          "condeferred bool, conenforced bool=t, convalidated bool=t, conrelid oid, contypid oid, "
+          "conindid oid, conparentid oid, confrelid oid, confupdtype char=, confdeltype char=, "
+          "confmatchtype char=, conislocal bool=t, coninhcount int2, connoinherit bool=t, "
+          "conperiod bool, conkey int2[], confkey int2[], conbin text",
+          add_constraint_rows),
+      declare_view({"pg_catalog", "pg_am"}, 2601, "oid oid, amname name, amtype char",
+                   add_access_method_rows),
+  };
+}
+
+}  // namespace fenceline
