@@ -93,15 +93,15 @@ Result<std::string_view> CsvReader::peek_lines(std::size_t minimum_size) {
 }
 
 Result<bool> CsvReader::read_record(CsvRecord& record) {
-  // The parser consumes nothing while `lines` ends inside a quoted field.
   for (std::size_t minimum_size = 0;;) {
     ASSIGN_OR_RETURN(const std::string_view lines, peek_lines(minimum_size));
     if (lines.empty()) return false;
     arrow::csv::BlockParser parser(parse_options_, /*num_cols=*/-1, /*first_row=*/-1,
                                    /*max_num_rows=*/1);
     std::uint32_t record_size = 0;
-    RETURN_IF_ERROR(from_arrow(parser.Parse(lines, &record_size)));
-    if (record_size == 0) {
+    const arrow::Status status = parser.Parse(lines, &record_size);
+    // Invalid means that there is no complete record: `lines` ends inside a quoted field.
+    if (status.IsInvalid()) {
       if (lines.size() < minimum_size) {
         return make_error(ErrorCode::kBadCopyFileFormat,
                           "line {}: a quoted field has no closing quote", line_);
@@ -109,6 +109,7 @@ Result<bool> CsvReader::read_record(CsvRecord& record) {
       minimum_size = 2 * lines.size();
       continue;
     }
+    RETURN_IF_ERROR(from_arrow(status));
     record.line = line_;
     record.fields.resize(parser.num_cols());
     auto field = record.fields.begin();

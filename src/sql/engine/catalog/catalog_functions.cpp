@@ -187,10 +187,9 @@ Value check_table_privilege(Call call) {
   }
   const CatalogRelation* relation = resolve_relation(call, table_index);
   if (relation == nullptr) return Null();
-  const std::uint8_t held =
-      relation->version
-          ? get_privileges(user, *relation->version->definition)
-          : std::uint8_t{relation->kind == RelationKind::kView ? kSelectPrivilege : 0};
+  std::uint8_t held = 0;
+  if (relation->kind == RelationKind::kView) held = kSelectPrivilege;
+  if (relation->version) held = get_privileges(user, *relation->version->definition);
   return make_boolean((held & parse_privileges(call.get_text(table_index + 1))) != 0);
 }
 
