@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CMAKE_OPTIONS ?=
 export PATH := $(CURDIR)/.deps/toolchain/bin:$(PATH)
 
-.PHONY: build demo dependencies configure test package format lint sanitize fuzz
+.PHONY: build demo dependencies configure test test-clients package format lint sanitize fuzz
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
@@ -25,6 +25,14 @@ test: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --progress
 	FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin pytest -n $$(( ($(JOBS) + 3) / 4 ))
+
+# Needs root on a Debian system that lacks a JDK or the JDBC driver.
+test-clients: build
+	@scripts/install-environment environments/reference.yml .deps/reference
+	@command -v javac >/dev/null && test -f "$${JDBC_DRIVER:-/usr/share/java/postgresql.jar}" || \
+	  { apt-get update -q && apt-get install -qy default-jdk-headless libpostgresql-jdbc-java; }
+	npm install --prefix tests/clients --silent --no-package-lock --no-audit --ignore-scripts
+	FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin pytest tests/clients
 
 format: dependencies
 	git ls-files -co --exclude-standard '*.cpp' '*.h' '*.proto' | xargs clang-format -i

@@ -36,11 +36,13 @@ def test_pgbench_runs_custom_scripts(cluster, protocol):
         connection.execute("""
             DROP TABLE IF EXISTS balances, payments;
             CREATE TABLE balances (account_id integer PRIMARY KEY, balance bigint);
-            CREATE TABLE payments (account_id integer, amount integer, balance bigint, paid_at timestamp);
+            CREATE TABLE payments (account_id integer, amount integer, balance bigint,
+                                   paid_at timestamp);
             INSERT INTO balances VALUES (0, 0), (1, 0)""")
         run_pgbench(cluster.get_dsn(), PAYMENT_SCRIPT, protocol)
         totals = """SELECT count(*), sum(amount) = b.balance AND max(p.balance) = b.balance
-                    FROM payments p JOIN balances b USING (account_id) GROUP BY b.account_id, b.balance"""
+                    FROM payments p JOIN balances b USING (account_id)
+                    GROUP BY b.account_id, b.balance"""
         assert connection.execute(totals).fetchall() == [(10, True), (10, True)]
         cluster.connect_after(connection).close()
     # pgbench has no pipelines in the simple protocol.

@@ -211,7 +211,8 @@ def test_converts_parquet_types(database, run_transfer, tmp_path):
         return run_transfer("import", "input.data")
 
     query = """FROM (VALUES (1::utinyint, timestamp_ns '2026-01-02', 1234.5::double, 'Café'),
-                            (2, '2026-01-31', -0.25, 'a, "b"')) t("Line ID", billed_on, amount, note)"""
+                            (2, '2026-01-31', -0.25, 'a, "b"'))
+                 t("Line ID", billed_on, amount, note)"""
     message = import_query(query.replace("-31", "-31 08:00")).stderr
     assert 'row 2, column 2 ("billed_on"): type date would discard' in message
     assert "unsupported type list" in import_query("SELECT [1] AS line_id").stderr
