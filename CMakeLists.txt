@@ -30,6 +30,7 @@ if(FENCELINE_SANITIZE)
                                                      -fno-sanitize-recover=all)
   target_link_options(fenceline_options INTERFACE -fsanitize=${FENCELINE_SANITIZE})
 else()
+  target_sources(fenceline_allocator INTERFACE src/allocator/allocator.cpp)
   target_link_libraries(fenceline_allocator INTERFACE mimalloc)
 endif()
 
