@@ -72,6 +72,25 @@ TEST(CopyCodec, reads_back_its_output_wherever_the_messages_end) {
   }));
 }
 
+TEST(CopyCodec, gives_whole_rows_or_an_error_for_damaged_input) {
+  EXPECT_TRUE(rc::check([] {
+    const CopyFormat format =
+        expect_ok(parse_format(*rc::gen::element<std::string>("", "CSV", "BINARY")));
+    std::string data = encode_rows(format, Rows(20, {std::string("a\"\\\n"), std::int64_t{1}}));
+    data[*rc::gen::inRange<std::size_t>(0, data.size())] = *rc::gen::arbitrary<char>();
+    data.resize(*rc::gen::inRange<std::size_t>(0, data.size()));
+    ChunkSplitter splitter(format, 1);
+    const Result<std::optional<std::string>> first = splitter.append_data(data);
+    const Result<std::string> last = splitter.finish();
+    if (!first || !last) return;
+    for (const std::string& chunk : {first->value_or(""), *last}) {
+      const ParsedChunk parsed = parse_chunk(format, chunk, false);
+      if (parsed.error) RC_ASSERT(validate_text(parsed.error->error.message).has_value());
+      if (!parsed.error) RC_ASSERT(parsed.columns[1].size() == parsed.row_count);
+    }
+  }));
+}
+
 TEST(CopyCodec, distinguishes_null_from_an_empty_string) {
   const Rows rows{{Value(), Value()}, {std::string(), std::int64_t{1}}};
   const CopyFormat format = expect_ok(parse_format("(FORMAT csv)"));

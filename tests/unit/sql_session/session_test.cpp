@@ -1,3 +1,7 @@
+#include <absl/strings/str_split.h>
+
+#include <random>
+
 #include "unit/sql_session/test_database.h"
 
 namespace fenceline {
@@ -85,6 +89,35 @@ TEST_F(SessionTest, reports_the_line_of_an_error_in_a_later_chunk) {
             "COPY t, line 300001, column id");
   EXPECT_EQ(client.get_error("COPY t FROM STDIN CSV", data + "2,y\n"), ErrorCode::kUniqueViolation);
   EXPECT_EQ(client.execute("COPY t FROM STDIN CSV", data), "COPY 300000");
+}
+
+TEST_F(SessionTest, survives_statements_with_replaced_and_missing_tokens) {
+  const std::vector<std::vector<std::string>> statements = [] {
+    std::vector<std::vector<std::string>> token_lists;
+    for (const char* sql :
+         {"CREATE TABLE u ( id int PRIMARY KEY , LIKE t , n numeric ( 4 , 2 ) DEFAULT 1 )",
+          "CREATE TABLE p ( id int , note text ) PARTITION BY RANGE ( id )",
+          "ALTER TABLE p ADD PARTITION a FOR VALUES FROM ( 1 ) TO ( 9 ) , DROP note",
+          "ALTER TABLE p EXCHANGE PARTITION a WITH TABLE t", "ALTER TABLE t RENAME TO u",
+          "CREATE INDEX a ON t ( note )", "DROP TABLE IF EXISTS u , p", "GRANT ALL ON t TO public",
+          "COPY t ( id ) FROM STDIN ( FORMAT csv , NULL '' )", "SET LOCAL TimeZone = 'UTC'",
+          "DECLARE a CURSOR WITH HOLD FOR SELECT * FROM t", "FETCH 1 FROM a", "BEGIN",
+          "SAVEPOINT a", "ROLLBACK TO a", "COMMIT", "PREPARE a ( int ) AS SELECT * FROM t",
+          "EXECUTE a"}) {
+      token_lists.push_back(absl::StrSplit(sql, ' '));
+    }
+    return token_lists;
+  }();
+  std::mt19937 random(1);
+  const auto choose = [&](auto& items) -> auto& { return items[random() % items.size()]; };
+  for (int step = 0; step < 20'000; ++step) {
+    std::vector<std::string> tokens = choose(statements);
+    if (random() % 2 == 0) choose(tokens) = random() % 4 == 0 ? "" : choose(choose(statements));
+    const std::string sql = absl::StrJoin(tokens, " ");
+    // The client handles only input transfers.
+    if (sql.starts_with("COPY") && sql.contains(" TO ")) continue;
+    ASSERT_NE(client.get_error(sql, fmt::format("{}\n", step)), ErrorCode::kInternal) << sql;
+  }
 }
 
 TEST_F(SessionTest, recreated_user_does_not_inherit_a_session) {
