@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CMAKE_OPTIONS ?=
 export PATH := $(CURDIR)/.deps/toolchain/bin:$(PATH)
 
-.PHONY: build demo dependencies configure test test-clients package format lint sanitize fuzz
+.PHONY: build demo dependencies configure test test-clients package format lint sanitize fuzz model
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
@@ -33,6 +33,10 @@ test-clients: build
 	  { apt-get update -q && apt-get install -qy default-jdk-headless libpostgresql-jdbc-java; }
 	npm install --prefix tests/clients --silent --no-package-lock --no-audit --ignore-scripts
 	FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin pytest tests/clients
+
+# Needs Spin and a C compiler.
+model:
+	JOBS=3 scripts/check-model $(BUILD_DIRECTORY)/model
 
 format: dependencies
 	git ls-files -co --exclude-standard '*.cpp' '*.h' '*.proto' | xargs clang-format -i
