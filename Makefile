@@ -3,10 +3,15 @@ JOBS ?= $(shell nproc)
 CMAKE_OPTIONS ?=
 export PATH := $(CURDIR)/.deps/toolchain/bin:$(PATH)
 
-.PHONY: build demo dependencies configure test test-clients package format lint sanitize fuzz model
+.PHONY: benchmark-peers build demo dependencies configure test test-clients package format lint sanitize fuzz model
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
+
+benchmark-peers: build
+	@scripts/install-environment environments/reference.yml .deps/reference
+	scripts/benchmark-peers
+	scripts/benchmark-lookups
 
 demo: build
 	scripts/demo $(BUILD_DIRECTORY)

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 
 import psycopg
 from support.programs import BIN_DIRECTORY, REFERENCE_BIN_DIRECTORY, choose_loopback_host
@@ -22,12 +23,18 @@ class Cluster:
         standbys=0,
         store_profile="fast",
         io_thread_count=2,
+        compute_thread_count=2,
     ):
         self.directory = directory
         self.up_arguments = [
             *("--detach", "--host", choose_loopback_host(), "--store-profile", store_profile),
             *("--replicas", str(replicas), "--standbys", str(standbys)),
-            *("--", f"--io-threads={io_thread_count}", "--compute-threads=2", *serve_options),
+            *(
+                "--",
+                f"--io-threads={io_thread_count}",
+                f"--compute-threads={compute_thread_count}",
+                *serve_options,
+            ),
         ]
 
     def __enter__(self):
@@ -38,7 +45,7 @@ class Cluster:
         self.stop()
         for path in sorted(self.directory.glob("*/output.log")):
             log = path.read_text(errors="replace")
-            print(f"--- {path.parent.name}\n{log[-4000:]}")
+            print(f"--- {path.parent.name}\n{log[-4000:]}", file=sys.stderr)
             for marker in ("assertion failed", "Sanitizer", "runtime error:", "terminate called"):
                 assert marker not in log, f"{path} reports a defect"
 
