@@ -53,7 +53,7 @@ foreach(directory
     src/common src/schema src/object_store src/rpc src/cache src/log src/block_storage src/catalog
     src/replication src/transaction src/maintenance src/sql src/pgwire src/server src/transfer
     src/cli
-    tools/store_emulator tools/bench tests/store_contract tests/simulator tests/faults
+    tools/store_emulator tools/bench tests/store_contract tests/benchmarks tests/simulator tests/faults
     tests/fuzz)
   file(GLOB module CONFIGURE_DEPENDS "${directory}/CMakeLists.txt")
   if(module)

@@ -1,0 +1,6 @@
+foreach(name cache_benchmark store_benchmark)
+  add_executable(${name} ${name}.cpp)
+  target_link_libraries(${name} PRIVATE fenceline_cache fenceline_allocator absl::random_random)
+  target_include_directories(${name} PRIVATE "${PROJECT_SOURCE_DIR}/tests")
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}/tests")
+endforeach()
