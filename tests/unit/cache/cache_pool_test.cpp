@@ -1,5 +1,7 @@
 #include "cache/cache_pool.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/post.hpp>
 #include <future>
 
@@ -74,6 +76,11 @@ constexpr CachePoolOptions kLongTimeouts{.probe_timeout = 30s, .owner_timeout = 
 
 class CachePoolTest : public testing::Test {
  protected:
+  CachePoolTest() {
+    // Creates the logger before any thread does: ThreadSanitizer cannot see spdlog's own guard.
+    spdlog::default_logger();
+  }
+
   void start_nodes(std::size_t count, const CachePoolOptions& options = kLongTimeouts) {
     for (std::size_t i = 0; i < count; ++i) nodes_.push_back(std::make_unique<Node>(options));
     publish_members();

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
@@ -55,6 +56,8 @@ class Receiver {
 class PeerNetworkTest : public testing::Test {
  protected:
   PeerNetworkTest() {
+    // Creates the logger before any thread does: ThreadSanitizer cannot see spdlog's own guard.
+    spdlog::default_logger();
     server_.add_service(PeerService::kCache, [this](const std::shared_ptr<Channel>& channel) {
       ++accept_count_;
       ChannelHandlers handlers = server_receiver_.make_handlers();
