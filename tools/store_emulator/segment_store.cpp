@@ -155,7 +155,7 @@ bool SegmentStore::compact_segment() {
       segments_.begin(), segments_.end() - 1,
       [](const auto& segment) { return segment->get_live_size() < segment->get_size() / 2; });
   if (position == segments_.end() - 1) return false;
-  const std::shared_ptr<Segment> segment = *position;
+  const std::shared_ptr<Segment> segment = std::move(*position);
   segments_.erase(position);
   IndexChanges changes;
   for (const auto& [key, record] : segment->scan_records()) {
