@@ -90,6 +90,29 @@ void fill_uuids(duckdb::Vector& output, const ColumnVector& column, std::size_t 
   }
 }
 
+void fill_strings(duckdb::Vector& output, const ColumnVector& column, std::size_t offset,
+                  std::size_t row_count) {
+  // An inlined string_t is its size and then its bytes, padded with zeros. A load and a mask build
+  // one several times faster than its constructor, which calls memcpy.
+  constexpr std::size_t kSizeBits = 32;
+  auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(output);
+  const char* const data = column.bytes.data();
+  const std::size_t data_size = column.bytes.size();
+  const std::uint32_t* const offsets = column.offsets.data() + offset;
+  for (std::size_t row = 0; row < row_count; ++row) {
+    const std::uint32_t start = offsets[row];
+    const std::uint32_t size = offsets[row + 1] - start;
+    if (size <= duckdb::string_t::INLINE_LENGTH && start + sizeof(UInt128) <= data_size) {
+      UInt128 bytes = 0;
+      std::memcpy(&bytes, data + start, sizeof(bytes));
+      const UInt128 mask = (UInt128{1} << (8 * size)) - 1;
+      strings[row] = std::bit_cast<duckdb::string_t>((bytes & mask) << kSizeBits | size);
+    } else {
+      std::construct_at(strings + row, data + start, size);
+    }
+  }
+}
+
 /// Calls `append_value` with each row index and a pointer to its value, which is null for NULL.
 template <typename Source>
 void for_each_value(const duckdb::UnifiedVectorFormat& format, std::size_t row_count,
@@ -204,11 +227,7 @@ void fill_duckdb_vector(duckdb::Vector& output, const DataType& type,
   if (type.id == TypeId::kUuid) {
     fill_uuids(output, *column, offset, row_count);
   } else if (column->physical_type == PhysicalType::kBytes) {
-    auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(output);
-    for (std::size_t row = 0; row < row_count; ++row) {
-      const std::string_view bytes = column->get_bytes(offset + row);
-      strings[row] = duckdb::string_t(bytes.data(), static_cast<std::uint32_t>(bytes.size()));
-    }
+    fill_strings(output, *column, offset, row_count);
     duckdb::StringVector::AddBuffer(output, duckdb::make_buffer<ColumnReference>(column));
   } else {
     fill_fixed_width(output, *column, offset, row_count);

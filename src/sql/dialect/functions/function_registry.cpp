@@ -8,8 +8,17 @@
 #include <algorithm>
 
 #include "common/assertion.h"
+#include "sql/dialect/functions/run_evaluation.h"
 
 namespace fenceline::dialect {
+namespace {
+
+bool is_calendar_type(const DataType& type) {
+  return type.id == TypeId::kDate || type.id == TypeId::kTimestamp ||
+         type.id == TypeId::kTimestampTz;
+}
+
+}  // namespace
 
 DataType parse_declared_type(std::string_view name) {
   DataType type{.is_array = absl::ConsumeSuffix(&name, "[]")};
@@ -61,6 +70,9 @@ void FunctionRegistry::add_duckdb_function(std::string_view name, const NativeFu
                                 function.execute);
   for (const DataType& type : function.argument_types) {
     scalar.arguments.push_back(to_duckdb_type(type));
+  }
+  if (std::ranges::any_of(function.argument_types, is_calendar_type)) {
+    scalar.function = evaluate_once_per_run(function.execute);
   }
   scalar.stability = function.stability;
   add_internal_scalar(std::move(scalar));
