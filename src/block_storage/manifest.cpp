@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "block_storage/manifest.pb.h"
+#include "common/checksum.h"
 #include "common/envelope.h"
 #include "schema/table_definition.h"
 
@@ -133,22 +134,55 @@ Result<Manifest> decode_manifest(std::string_view bytes) {
   return manifest;
 }
 
+std::vector<ObjectReference> list_block_objects(const Manifest& manifest) {
+  std::vector<ObjectReference> objects;
+  for (const Block& block : manifest.blocks) {
+    objects.push_back(block.object);
+    if (block.index_object) objects.push_back(*block.index_object);
+  }
+  return objects;
+}
+
+std::shared_ptr<const Manifest> find_manifest(ObjectCache& cache, const PartitionContent& content) {
+  if (content.manifest) return cache.find_decoded<Manifest>(content.manifest->get_extent());
+  const std::string& bytes = content.inline_manifest;
+  // The bytes name a block, whose ID is never reused, so their checksum identifies them.
+  const Extent extent{{.kind = ObjectKind::kManifest}, 0, bytes.size(), compute_checksum(bytes)};
+  if (auto cached = cache.find_decoded<Manifest>(extent)) return cached;
+  Result<Manifest> manifest = decode_manifest(bytes);
+  return manifest ? cache.insert_decoded(extent, *std::move(manifest)) : nullptr;
+}
+
 Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ObjectCache& cache,
-                                                            const ObjectReference& manifest) {
-  return cache.load_decoded<Manifest>(manifest.get_extent(), {RequestClass::kMetadata},
-                                      decode_manifest);
+                                                            const PartitionContent& content) {
+  if (auto manifest = find_manifest(cache, content)) co_return manifest;
+  if (!content.manifest)
+    co_return std::unexpected(decode_manifest(content.inline_manifest).error());
+  const RequestOptions options{RequestClass::kMetadata};
+  co_return co_await cache.load_decoded<Manifest>(content.manifest->get_extent(), options,
+                                                  decode_manifest);
+}
+
+Result<std::vector<ObjectReference>> list_content_objects(const PartitionContent& content) {
+  if (content.is_empty()) return std::vector<ObjectReference>();
+  if (content.manifest) return std::vector{*content.manifest};
+  return decode_manifest(content.inline_manifest).transform(list_block_objects);
 }
 
 void encode_content(const PartitionContent& content, proto::PartitionContent& message) {
   if (content.manifest) encode_reference(*content.manifest, *message.mutable_manifest());
+  message.set_inline_manifest(content.inline_manifest);
   message.set_row_count(content.row_count);
   message.set_byte_count(content.byte_count);
   encode_summaries(content.summaries, *message.mutable_summaries());
 }
 
 Result<PartitionContent> decode_content(const proto::PartitionContent& message) {
-  PartitionContent content{
-      {}, message.row_count(), message.byte_count(), decode_summaries(message.summaries())};
+  PartitionContent content{{},
+                           message.row_count(),
+                           message.byte_count(),
+                           decode_summaries(message.summaries()),
+                           message.inline_manifest()};
   if (message.has_manifest()) {
     ASSIGN_OR_RETURN(content.manifest, decode_reference(message.manifest()));
   }

@@ -67,18 +67,34 @@ struct Manifest {
 std::string encode_manifest(std::span<const Block> blocks);
 [[nodiscard]] Result<Manifest> decode_manifest(std::string_view bytes);
 
-Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ObjectCache& cache,
-                                                            const ObjectReference& manifest);
+/// Returns the objects of `manifest`.
+std::vector<ObjectReference> list_block_objects(const Manifest& manifest);
 
 /// What a partition map holds about the rows of a partition.
 struct PartitionContent {
-  /// Absent if there are no rows.
+  bool is_empty() const { return row_count == 0; }
+
+  /// Absent if there are no rows, or if the manifest is inline.
   std::optional<ObjectReference> manifest;
   std::uint64_t row_count = 0;
   std::uint64_t byte_count = 0;
   /// Of indexed columns, so that a lookup by index can skip partitions without their manifests.
   std::vector<ColumnSummary> summaries;
+  /// A manifest of up to kMaxInlineManifestSize bytes is not an object of its own. A cold lookup in
+  /// a small partition therefore takes one request instead of two in sequence.
+  std::string inline_manifest;
 };
+
+inline constexpr std::size_t kMaxInlineManifestSize = 512;
+
+/// Returns null unless the manifest is cached or inline. `content` must not be empty.
+std::shared_ptr<const Manifest> find_manifest(ObjectCache& cache, const PartitionContent& content);
+Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ObjectCache& cache,
+                                                            const PartitionContent& content);
+
+/// Returns the objects that `content` references directly.
+[[nodiscard]] Result<std::vector<ObjectReference>> list_content_objects(
+    const PartitionContent& content);
 
 void encode_content(const PartitionContent& content, proto::PartitionContent& message);
 [[nodiscard]] Result<PartitionContent> decode_content(const proto::PartitionContent& message);

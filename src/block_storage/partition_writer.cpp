@@ -68,9 +68,8 @@ bool have_same_column_history(const TableDefinition& left, const TableDefinition
 
 Task<Result<std::vector<Block>>> PartitionWriter::load_blocks(
     const PartitionContent& content) const {
-  if (!content.manifest) co_return std::vector<Block>();
-  CO_ASSIGN_OR_RETURN(const auto manifest,
-                      co_await load_manifest(services_.cache, *content.manifest));
+  if (content.is_empty()) co_return std::vector<Block>();
+  CO_ASSIGN_OR_RETURN(const auto manifest, co_await load_manifest(services_.cache, content));
   co_return manifest->blocks;
 }
 
@@ -237,8 +236,13 @@ Task<Result<PartitionContent>> PartitionWriter::replace_manifest(const Partition
     if (auto summary = merge_summaries(blocks, column))
       result.summaries.push_back(*std::move(summary));
   }
-  CO_ASSIGN_OR_RETURN(result.manifest, co_await services_.sink.add_object(ObjectKind::kManifest,
-                                                                          encode_manifest(blocks)));
+  std::string manifest = encode_manifest(blocks);
+  if (manifest.size() <= kMaxInlineManifestSize) {
+    result.inline_manifest = std::move(manifest);
+  } else {
+    CO_ASSIGN_OR_RETURN(result.manifest, co_await services_.sink.add_object(ObjectKind::kManifest,
+                                                                            std::move(manifest)));
+  }
   co_return result;
 }
 

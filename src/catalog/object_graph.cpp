@@ -8,23 +8,22 @@ Result<std::vector<ObjectReference>> list_child_objects(const ObjectReference& o
                                                         std::string_view bytes) {
   RETURN_IF_ERROR(verify_extent(object.get_extent(), bytes));
   std::vector<ObjectReference> children;
-  const auto add_manifests = [&](const PartitionPage& page) {
+  const auto add_contents = [&](const PartitionPage& page) -> Status {
     for (const Partition& partition : page.partitions) {
-      if (partition.content.manifest) children.push_back(*partition.content.manifest);
+      ASSIGN_OR_RETURN(const auto objects, list_content_objects(partition.content));
+      children.insert(children.end(), objects.begin(), objects.end());
     }
+    return {};
   };
   if (object.id.kind == ObjectKind::kTableVersion) {
     ASSIGN_OR_RETURN(const StoredTableVersion stored, decode_table_version(bytes));
     children = stored.pages;
-    for (const auto& page : stored.version.partitions.get_pages()) add_manifests(*page);
+    for (const auto& page : stored.version.partitions.get_pages())
+      RETURN_IF_ERROR(add_contents(*page));
   } else if (object.id.kind == ObjectKind::kPartitionMapPage) {
-    RETURN_IF_ERROR(decode_partition_page(bytes).transform(add_manifests));
+    RETURN_IF_ERROR(decode_partition_page(bytes).and_then(add_contents));
   } else if (object.id.kind == ObjectKind::kManifest) {
-    ASSIGN_OR_RETURN(const Manifest manifest, decode_manifest(bytes));
-    for (const Block& block : manifest.blocks) {
-      children.push_back(block.object);
-      if (block.index_object) children.push_back(*block.index_object);
-    }
+    return decode_manifest(bytes).transform(list_block_objects);
   }
   return children;
 }

@@ -13,7 +13,8 @@ bool Partition::contains(std::string_view value) const {
 std::size_t PartitionPage::get_memory_size() const {
   std::size_t size = sizeof(*this);
   for (const Partition& partition : partitions) {
-    size += sizeof(Partition) + partition.content.summaries.size() * sizeof(ColumnSummary) +
+    size += sizeof(Partition) + partition.content.inline_manifest.size() +
+            partition.content.summaries.size() * sizeof(ColumnSummary) +
             partition.list_values.size() * sizeof(EncodedKey);
   }
   return size;

@@ -60,7 +60,7 @@ TableScan::TableScan(ObjectCache& cache, std::shared_ptr<const TableVersion> tab
   }
   std::erase_if(partitions_, [&](std::size_t index) {
     const PartitionContent& content = table_->partitions[index].content;
-    return !content.manifest || !constraints_.may_match(content.summaries);
+    return content.is_empty() || !constraints_.may_match(content.summaries);
   });
 }
 
@@ -72,14 +72,14 @@ bool TableScan::enforces_constraint(ColumnId column) const {
 
 Task<Result<std::vector<RowGroupLocation>>> TableScan::select_row_groups(
     std::span<const std::size_t> partitions) const {
-  const auto get_reference = [&](std::size_t index) -> const ObjectReference& {
-    return *table_->partitions[partitions[index]].content.manifest;
+  const auto get_content = [&](std::size_t index) -> const PartitionContent& {
+    return table_->partitions[partitions[index]].content;
   };
   std::vector<std::shared_ptr<const Manifest>> manifests(partitions.size());
   for (std::size_t index = 0; index < partitions.size(); ++index) {
-    manifests[index] = cache_.find_decoded<Manifest>(get_reference(index).get_extent());
+    manifests[index] = find_manifest(cache_, get_content(index));
   }
-  const auto load = [&](std::size_t index) { return load_manifest(cache_, get_reference(index)); };
+  const auto load = [&](std::size_t index) { return load_manifest(cache_, get_content(index)); };
   CO_RETURN_IF_ERROR(co_await load_missing(manifests, load));
 
   std::vector<BlockCandidate> candidates;

@@ -66,8 +66,8 @@ Status check_same_columns(const TableDefinition& target, const TableDefinition& 
 Task<Status> check_partition_bounds(ObjectCache& cache, const TableDefinition& definition,
                                     const PartitionContent& content, ColumnId column,
                                     const Partition& partition) {
-  if (!content.manifest) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto manifest, co_await load_manifest(cache, *content.manifest));
+  if (content.is_empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto manifest, co_await load_manifest(cache, content));
   const BlockReader reader(cache, definition);
   for (const Block& block : manifest->blocks) {
     if (is_proven_inside(find_summary(block.summaries, column), partition)) continue;

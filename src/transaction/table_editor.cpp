@@ -168,7 +168,7 @@ Task<Status> TableEditor::add_index(std::string name, std::vector<std::string> c
 }
 
 Task<Status> TableEditor::index_partition(std::size_t index) {
-  if (!partitions_[index].content.manifest) co_return Status();
+  if (partitions_[index].content.is_empty()) co_return Status();
   const PartitionWriter writer(transaction_.get_writer_services(), definition_);
   CO_ASSIGN_OR_RETURN(PartitionContent content,
                       co_await writer.build_indexes(partitions_[index].content));
@@ -222,7 +222,7 @@ void TableEditor::drop_partition(std::size_t index) {
 }
 
 void TableEditor::truncate_partition(std::size_t index) {
-  if (!partitions_[index].content.manifest) return;
+  if (partitions_[index].content.is_empty()) return;
   transaction_.discard_content(partitions_[index].content);
   partitions_.set_content(index, {});
 }

@@ -152,7 +152,11 @@ void Transaction::drop_table(TableId table) {
 }
 
 void Transaction::discard_content(const PartitionContent& content) {
-  if (content.manifest) uploader_->discard_object({*content.manifest, true});
+  // What cannot be decoded stays in the store, where `fenceline verify` lists it.
+  for (const ObjectReference& object :
+       list_content_objects(content).value_or(std::vector<ObjectReference>())) {
+    uploader_->discard_object({object, content.manifest.has_value()});
+  }
 }
 
 Task<Status> Transaction::wait_for_predecessors() {

@@ -63,8 +63,6 @@ void add_partition_rows(const ExecutionState& state, ViewRows& rows) {
                      format_bounds(partition, column.type, state.context.settings->format_options)},
                     {"row_count", content.row_count},
                     {"byte_count", content.byte_count},
-                    {"manifest_key",
-                     content.manifest ? Value(format_object_key(content.manifest->id)) : Value()},
                     {"column_name", column.name}});
     }
   }
@@ -114,7 +112,7 @@ std::vector<SystemView> declare_fenceline_views() {
                    add_table_rows),
       declare_view({"fenceline", "partitions"}, 0,
                    "schema_name text, table_name text, partition_name text, bounds text, row_count "
-                   "int8, byte_count int8, manifest_key text, column_name text",
+                   "int8, byte_count int8, column_name text",
                    add_partition_rows),
       omit_catalog_objects(declare_view({"fenceline", "pending_changes"}, 0,
                                         "epoch int8, transaction_sequence int8, table_id int8, "
