@@ -16,6 +16,13 @@ struct Candidate {
   std::uint64_t row_line = 0;
 };
 
+bool has_padding(const CsvRecord& record) {
+  return record.fields.size() > 1 &&
+         std::ranges::all_of(std::span(record.fields).subspan(1), [](const CsvField& field) {
+           return !field.is_quoted && field.text.starts_with(' ');
+         });
+}
+
 /// Replaces `best` with any better header that `reader` finds.
 Status scan_for_header(CsvReader& reader, char delimiter, std::span<const TableColumn> table,
                        Candidate& best) {
@@ -25,6 +32,7 @@ Status scan_for_header(CsvReader& reader, char delimiter, std::span<const TableC
     ASSIGN_OR_RETURN(const bool has_record, reader.read_record(record));
     if (!has_record) break;
     Candidate candidate{{delimiter, record.line}};
+    candidate.header.has_padding = has_padding(record);
     std::size_t value_count = 0;
     for (const CsvField& field : record.fields) {
       const std::string& name =

@@ -12,6 +12,8 @@ struct CsvHeader {
   std::uint64_t line = 0;
   /// Without surrounding whitespace.
   std::vector<std::string> names;
+  /// Whether a space follows each delimiter of the header, and so belongs to the delimiter.
+  bool has_padding = false;
 };
 
 /// Finds the delimiter and the line, among the first 100, that name the most columns of `table`.

@@ -55,6 +55,7 @@ class CsvSource final : public RowSource {
       ASSIGN_OR_RETURN(const bool has_record, reader_.read_record(record_));
       if (!has_record) break;
       if (record_.line <= header_.line) continue;
+      if (header_.has_padding) RETURN_IF_ERROR(remove_padding());
       ASSIGN_OR_RETURN(const bool is_row, check_record());
       if (!is_row) continue;
       for (std::size_t index = 0; index < rows.size(); ++index) {
@@ -77,6 +78,20 @@ class CsvSource final : public RowSource {
         cause.code, "line {}, column {} ({:?}): {:.300}{}", record_.line, field_index + 1,
         header_.names[field_index], cause.message,
         is_encoding_error ? "; pass the file's --encoding, such as windows-1252" : "");
+  }
+
+  Status remove_padding() {
+    for (std::size_t index = 1; index < std::min(record_.fields.size(), header_.names.size());
+         ++index) {
+      CsvField& field = record_.fields[index];
+      if (field.is_quoted || !field.text.starts_with(' ')) continue;
+      field.text.erase(0, 1);
+      if (field.text.starts_with('"')) {
+        return make_field_error(index, {ErrorCode::kBadCopyFileFormat,
+                                        "a space precedes the opening quote; remove it"});
+      }
+    }
+    return {};
   }
 
   /// Returns whether `record_` is a row, in which case it has a field for each mapped column.

@@ -85,6 +85,9 @@ EQUIVALENT_FILES = {
     "trailing_delimiter": CLEAN_CSV.replace("\n", ",\n"),
     "column_order": "note|amount|billed_on|line_id\nCafé|1234.5|2026-01-02|1.0\n"
     '"a, ""b"""|-.25|2026-01-31|2\n',
+    "space_after_delimiter": make_csv("2026-01-02", "2026-01-31")
+    .replace(";", "; ")
+    .replace('; "', ';"'),
     "tabs": make_csv("2026/01/02", "20260131").replace(";", "\t"),
     "day_first": make_csv("02.01.2026", "31.1.2026"),
     "month_first": make_csv("1/2/2026", "1/31/2026 00:00"),
@@ -125,6 +128,7 @@ REFUSED_FILES = {
     + '3,2026-01-02,1,"a\n4,2026-01-02,1,b\n',
     'line 1, column 4 ("memo") is none of': CLEAN_CSV.replace("note", "memo"),
     'column 4 ("Amount") occurs twice': CLEAN_CSV.replace("note", "Amount"),
+    "a space precedes the opening quote": 'line_id, billed_on, amount, note\n1, 2026-01-02, 1, "a"',
     "line 1: may be a row": "3,2026-01-02,1,a\n" + CLEAN_CSV,
     "none of the first 100 lines is a header": CLEAN_CSV.removeprefix(HEADER),
     "pass the file's --encoding": CLEAN_CSV.encode("cp1252"),

@@ -76,6 +76,10 @@ COLUMN_TYPES = "(16, 17, 20, 21, 23, 25, 700, 701, 1043, 1082, 1114, 1184, 1700,
             FROM information_schema.table_constraints
                  NATURAL JOIN information_schema.key_column_usage
             WHERE {USER_SCHEMAS} AND constraint_type = 'PRIMARY KEY'""",
+        f"""SELECT * FROM information_schema.constraint_column_usage
+            WHERE {USER_SCHEMAS} AND constraint_name LIKE '%pkey'""",
+        f"SELECT table_name FROM information_schema.views WHERE {USER_SCHEMAS}",
+        "SELECT * FROM information_schema.referential_constraints",
         "SELECT * FROM pg_tables WHERE schemaname IN ('public', 'archive')",
         "SELECT * FROM pg_indexes WHERE schemaname IN ('public', 'archive')",
         f"""SELECT oid, typname, typlen, typtype, typcategory, typelem, typarray, typinput,
@@ -106,6 +110,7 @@ def test_catalog_query_matches_postgres(dsns, query):
         ("SELECT 'absent'::regnamespace", "3F000"),
         ("SELECT * FROM pg_proc", "42P01"),
         ("SELECT array_agg(oid::regclass) FROM pg_class", "0A000"),
+        ("SELECT format_type(1114, 3)", "0A000"),
         ("SELECT '1 2'::int2vector", "0A000"),
         ("CREATE TABLE aliases (name regclass)", "0A000"),
         ("DELETE FROM pg_class", "42809"),

@@ -176,7 +176,7 @@ bool can_cast(const DataType& source, const DataType& target, CastContext contex
   if (!source.is_array && !target.is_array) {
     if (const auto required = find_scalar_cast(source, target)) return *required <= context;
   }
-  if (is_string(target)) return context >= CastContext::kAssignment && source.id != kRecord;
+  if (is_string(target)) return context >= CastContext::kAssignment;
   return is_string(source) && context == CastContext::kExplicit;
 }
 

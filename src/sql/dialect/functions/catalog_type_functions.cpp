@@ -30,12 +30,12 @@ void add_catalog_type_functions(FunctionRegistry& registry) {
   add_vector_functions(registry, "int2", "SMALLINT");
   add_vector_functions(registry, "oid", "UINTEGER");
 
-  // The only function that returns a record: the element `x` and its ordinal `n`, as "x n".
-  registry.add_sql(
-      "information_schema._pg_expandarray(int2vector) record[]",
-      "list_transform(string_split({0}, ' '), lambda element, ordinal: element || ' ' || ordinal)");
-  registry.add_sql(".x(record) int2", "CAST(split_part({0}, ' ', 1) AS SMALLINT)");
-  registry.add_sql(".n(record) int4", "CAST(split_part({0}, ' ', 2) AS INTEGER)");
+  // The only function that returns a record: the element `x` and its ordinal `n`, as "(x,n)".
+  registry.add_sql("information_schema._pg_expandarray(int2vector) record[]",
+                   "list_transform(string_split({0}, ' '), lambda element, ordinal: '(' || element "
+                   "|| ',' || ordinal || ')')");
+  registry.add_sql(".x(record) int2", "CAST(split_part(trim({0}, '()'), ',', 1) AS SMALLINT)");
+  registry.add_sql(".n(record) int4", "CAST(split_part(trim({0}, '()'), ',', 2) AS INTEGER)");
 }
 
 }  // namespace fenceline::dialect

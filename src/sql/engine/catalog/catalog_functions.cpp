@@ -113,7 +113,11 @@ Value format_type(Call call) {
   const std::optional<DataType> type = find_type_by_oid(call.get_oid(0));
   if (!type) return call.get_oid(0) == 0 ? "-" : "???";
   if (is_null(call.arguments[1])) return format_as(*type);
-  return format_as(apply_type_modifier(*type, static_cast<std::int32_t>(call.get_integer(1))));
+  const auto modifier = static_cast<std::int32_t>(call.get_integer(1));
+  const DataType modified = apply_type_modifier(*type, modifier);
+  if (modifier < 0 || get_type_modifier(modified) == modifier) return format_as(modified);
+  throw_error(ErrorCode::kFeatureNotSupported, "modifier {} of type {} is not supported", modifier,
+              *type);
 }
 
 std::string format_key(const CatalogRelation& index) {
@@ -252,6 +256,8 @@ std::vector<SessionFunction> declare_catalog_functions() {
       {"has_table_privilege(text, text) bool", check_table_privilege},
       {"has_table_privilege(name, oid, text) bool", check_table_privilege},
       {"has_table_privilege(name, text, text) bool", check_table_privilege},
+      {"pg_relation_size(oid) int8", get_table_size},
+      {"pg_relation_size(text) int8", get_table_size},
       {"pg_table_size(oid) int8", get_table_size},
       {"pg_table_size(text) int8", get_table_size},
       {"pg_total_relation_size(oid) int8", get_table_size},

@@ -55,6 +55,9 @@ std::vector<SystemView> declare_derived_views() {
                  NULL::name AS tablespace, pg_get_indexdef(indexrelid) AS indexdef
           FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid
                JOIN pg_namespace n ON n.oid = t.relnamespace)"),
+      declare_query({"pg_catalog", "pg_views"}, R"(
+          SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner
+          FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v')"),
       declare_query({"pg_catalog", "pg_user"}, R"(
           SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb,
                  rolsuper AS usesuper, rolreplication AS userepl, rolbypassrls AS usebypassrls,
@@ -88,6 +91,13 @@ std::vector<SystemView> declare_derived_views() {
               NULL::integer AS position_in_unique_constraint)",
                           kConstraintName, kTableName),
               "JOIN pg_constraint ON conrelid = c.oid JOIN pg_attribute ON attrelid = conindid")),
+      declare_query({"information_schema", "constraint_column_usage"}, R"(
+          SELECT table_catalog, table_schema, table_name, column_name,
+                 constraint_catalog, constraint_schema, constraint_name
+          FROM information_schema.key_column_usage)"),
+      declare_query({"information_schema", "views"}, R"(
+          SELECT table_catalog, table_schema, table_name, is_insertable_into
+          FROM information_schema.tables WHERE table_type = 'VIEW')"),
   };
 }
 

@@ -60,6 +60,11 @@ std::vector<SystemView> declare_empty_catalogs() {
   return {
       declare_view({"pg_catalog", "pg_description"}, 2609,
                    "objoid oid, classoid oid, objsubid int4, description text"),
+      declare_view(
+          {"information_schema", "referential_constraints"}, 0,
+          "constraint_catalog name, constraint_schema name, constraint_name name, "
+          "unique_constraint_catalog name, unique_constraint_schema name, unique_constraint_name "
+          "name, match_option varchar, update_rule varchar, delete_rule varchar"),
       declare_view({"pg_catalog", "pg_inherits"}, 2611,
                    "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
       declare_view({"pg_catalog", "pg_enum"}, 3501,
