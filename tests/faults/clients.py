@@ -8,6 +8,9 @@ from faults.history import Change, Failure, Outcome, Read
 from faults.table_group import QUERIES, Copy, Row
 from support.waiting import wait_until
 
+# Longer than the longest outage that a test injects.
+RETRY_TIMEOUT = 180
+
 
 def is_outcome_unknown(error):
     return error.sqlstate in (None, "08007")
@@ -49,6 +52,11 @@ class Client:
             )
         return self.connection
 
+    def try_connect(self):
+        with self.record_failure():
+            self.connect()
+        return self.connection is not None
+
     @contextlib.contextmanager
     def record_failure(self, is_write=False):
         """Suppresses a database error, and keeps it in `last_error`."""
@@ -64,6 +72,9 @@ class Client:
 
 
 class Reader(Client):
+    # The connection on which the server last claimed to be the primary.
+    primary_connection = None
+
     def try_read(self, group, query="rows", min_lsn=0, is_latest=False):
         """Returns the recorded read, or None after a failure."""
         with self.record_failure():
@@ -74,6 +85,8 @@ class Reader(Client):
             lsn_before, is_in_recovery = connection.execute(
                 "SELECT fenceline_replay_lsn(), pg_is_in_recovery()"
             ).fetchone()
+            if not is_in_recovery:
+                self.primary_connection = connection
             if min_lsn or is_latest:
                 connection.execute(
                     f"SET fenceline.min_lsn = {min_lsn}; "
@@ -86,7 +99,7 @@ class Reader(Client):
             read = Read(
                 *(group.name, query, self.server or connection.info.host),
                 *(start_time, time.monotonic(), answer, lsn_before, lsn_after, min_lsn),
-                is_latest=is_latest or not is_in_recovery,
+                is_latest=is_latest or connection is self.primary_connection,
             )
             self.history.reads.append(read)
             return read
@@ -110,14 +123,14 @@ class Writer(Client):
 
     def try_change(self, plan):
         """Runs `plan` once. Returns the recorded change, whose outcome is resolved."""
-        wait_until(self.try_connect)
+        wait_until(self.try_connect, RETRY_TIMEOUT)
         start_time = time.monotonic()
         outcome, lsn = self.run_transaction(plan.statements)
         answers = plan.state.compute_answers()
         min_lsn = max_lsn = lsn
         # Without a position of its own, the change is ordered by a later commit.
         if outcome is not Outcome.FAILED and lsn <= self.last_lsn:
-            min_lsn, max_lsn = self.last_lsn + 1, wait_until(self.try_commit_barrier)
+            min_lsn, max_lsn = self.last_lsn + 1, wait_until(self.try_commit_barrier, RETRY_TIMEOUT)
         self.last_lsn = max(self.last_lsn, max_lsn)
         if outcome is None:
             with contextlib.closing(Reader(self.cluster, self.history)) as reader:
@@ -136,11 +149,6 @@ class Writer(Client):
     def apply_change(self, plan):
         """Repeats `plan` until it is applied."""
         return wait_until(lambda: (change := self.try_change(plan)).is_applied() and change)
-
-    def try_connect(self):
-        with self.record_failure():
-            self.connect()
-        return self.connection is not None
 
     def run_transaction(self, statements):
         """Returns the outcome, or None if it is unknown, and the position, or 0."""
@@ -170,24 +178,39 @@ class Incrementer(Client):
     """One of several writers of the same row."""
 
     def try_create_counter(self):
-        with self.record_failure(is_write=True), self.connect().transaction():
-            self.connection.execute("DROP TABLE IF EXISTS counter")
-            self.connection.execute("CREATE TABLE counter (id integer PRIMARY KEY, value bigint)")
-            self.connection.execute("INSERT INTO counter VALUES (1, 0)")
+        with self.record_failure(is_write=True):
+            self.connect().execute(
+                "DROP TABLE IF EXISTS counter, receipts;"
+                "CREATE TABLE receipts (receipt text);"
+                "CREATE TABLE counter (id integer PRIMARY KEY, value bigint);"
+                "INSERT INTO counter VALUES (1, 0)"
+            )
         return self.last_error is None
 
-    def try_increment(self, step=1):
-        """Returns the new value in a tuple, or None after a failure."""
-        with self.record_failure():
-            self.connect()
-        if self.last_error is not None:
-            return None
+    def try_increment(self, generator):
+        if not self.try_connect():
+            return
+        counter = self.history.counter
+        statement = "UPDATE counter SET value = value + 1 WHERE id = 1 RETURNING value"
+        receipt = generator.choice([None, generator.randbytes(12).hex()])
+        if receipt:
+            statement += f"; INSERT INTO receipts VALUES ('{receipt}')"
+        outcome = Outcome.FAILED
         with self.record_failure(is_write=True):
-            statement = f"UPDATE counter SET value = value + {step} WHERE id = 1 RETURNING value"
-            row = self.connection.execute(statement).fetchone()
-            if step:
-                self.history.counter.acknowledged_values.append(row[0])
-            return row
-        if step and is_outcome_unknown(self.last_error):
-            self.history.counter.unknown_times.append(time.monotonic())
-        return None
+            counter.acknowledged_values.append(fetch_value(self.connection, statement))
+            outcome = Outcome.ACKNOWLEDGED
+        if self.last_error is not None and is_outcome_unknown(self.last_error):
+            counter.unknown_statements.append(statement)
+            outcome = None
+        if receipt:
+            counter.receipt_outcomes[receipt] = outcome
+
+    def try_read_final_state(self):
+        """It commits first, so that no earlier increment can take effect later."""
+        counter = self.history.counter
+        with self.record_failure(is_write=True):
+            statement = "UPDATE counter SET value = value RETURNING value"
+            counter.final_value = fetch_value(self.connect(), statement)
+            rows = self.connection.execute("SELECT receipt FROM receipts")
+            counter.final_receipts = [receipt for (receipt,) in rows]
+        return self.last_error is None

@@ -192,7 +192,7 @@ class Deployment:
             crashed += [process.name for marker in DEFECT_MARKERS if marker in process.read_log()]
         for server in self.servers.values():
             server.proxy.close()
-        assert not crashed
+        assert not crashed, f"crashed: {crashed}"
 
     def connect(self, name=None, **options):
         """Connects in autocommit mode to the server `name`, or to the primary."""

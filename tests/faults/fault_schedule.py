@@ -6,13 +6,13 @@ import random
 import shutil
 import time
 
-from faults.fault_steps import OBJECT_KEYS
+from faults.fault_steps import LOG_KEYS, OBJECT_KEYS
 from faults.tcp_proxy import DIRECTIONS
 from support.waiting import wait_until
 
 SERVER_OPTIONS = ("--lease-period=1s", "--retention=1s", "--checkpoint-interval=8")
 MAX_FAULT_DURATION = 2
-TAKEOVER_PROBABILITY = 0.4
+TAKEOVER_PROBABILITY = 0.5
 STORE_FAULTS = [
     {"action": "error", "status": 500},
     {"action": "error", "status": 503},
@@ -37,7 +37,7 @@ class FaultSchedule:
         self.store = workload.cluster.store
         self.generator = random.Random(seed)
         self.fault_counts = collections.Counter()
-        self.takeover_count = 0
+        self.upload_takeover_count = 0
 
     @contextlib.contextmanager
     def kill_server(self, server):
@@ -100,14 +100,15 @@ class FaultSchedule:
                 self.inject_fault(stack, faults, server)
                 time.sleep(self.generator.uniform(0, MAX_FAULT_DURATION / len(servers)))
 
-    def run_takeover_during_upload(self):
-        """The upload lands after the takeover, or never."""
+    def run_takeover_during_write(self):
+        """The upload or log slot lands before the takeover, after it, or never."""
         self.workload.wait_for_changes(1)
+        key = self.generator.choice([OBJECT_KEYS, OBJECT_KEYS, LOG_KEYS])
         action = self.generator.choice(["hold_before", "hold_after"])
         primary = self.deployment.wait_for_primary()
-        hold = self.store.add_fault(action, method="PUT", key=OBJECT_KEYS, access_key=primary.name)
+        hold = self.store.add_fault(action, method="PUT", key=key, access_key=primary.name)
         wait_until(lambda: self.store.get_fault(hold)["held"] or primary.get_role() != "primary")
-        self.takeover_count += self.store.get_fault(hold)["held"] > 0
+        self.upload_takeover_count += key == OBJECT_KEYS and self.store.get_fault(hold)["held"] > 0
         with contextlib.ExitStack() as stack:
             faults = [self.kill_server, self.lose_cache_disk, self.freeze_server, self.cut_store]
             self.inject_fault(stack, faults, primary)
@@ -118,7 +119,7 @@ class FaultSchedule:
     def run_faults(self, fault_count):
         while self.fault_counts.total() < fault_count:
             if self.generator.random() < TAKEOVER_PROBABILITY:
-                self.run_takeover_during_upload()
+                self.run_takeover_during_write()
             else:
                 self.run_overlapping_faults()
         for server in self.deployment.servers.values():

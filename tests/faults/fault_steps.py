@@ -28,6 +28,13 @@ def list_slot_keys(store):
     return sorted(store.list_keys(LOG_KEYS.rstrip("*")))
 
 
+def add_commit_fault(store, action, **fields):
+    """Affects the COMMIT slot of the next change, which follows its INTENT slot."""
+    prefix, _, index = list_slot_keys(store)[-1].rpartition("/")
+    key = f"{prefix}/{int(index, 16) + 2:0{len(index)}x}"
+    return store.add_fault(action, method="PUT", key=key, access_key="candidate-1", **fields)
+
+
 def wait_for_truncation(store):
     """Waits until the slot that follows the current end of the log is deleted or is a fence."""
     store.set_listing_delay(0)

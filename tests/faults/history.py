@@ -46,7 +46,7 @@ class Read:
     lsn_before: int
     lsn_after: int
     min_lsn: int = 0
-    # The server claimed to be the primary, or read_consistency was 'latest'.
+    # The server has claimed to be the primary on this connection, or read_consistency was 'latest'.
     is_latest: bool = False
 
 
@@ -65,8 +65,12 @@ class Counter:
     """A row that concurrent writers increment from zero."""
 
     acknowledged_values: list[int] = field(default_factory=list)
-    unknown_times: list[float] = field(default_factory=list)
+    unknown_statements: list[str] = field(default_factory=list)
     final_value: int = 0
+    # Some increments also insert a unique receipt into a second table. The outcome of each is
+    # ACKNOWLEDGED, FAILED, or None if it is unknown.
+    receipt_outcomes: dict[str, Outcome | None] = field(default_factory=dict)
+    final_receipts: list[str] = field(default_factory=list)
 
 
 @dataclass

@@ -37,6 +37,7 @@ def find_violations(history):
         *check_answers(history),
         *check_positions(history.reads),
         *check_counter(history.counter),
+        *check_receipts(history.counter),
         *check_failures(history.failures),
         *check_replica_writes(history.replica_write_count),
     ]
@@ -158,10 +159,21 @@ def check_counter(counter):
         if previous == value:
             yield Violation(Rule.LOST_UPDATE, f"two increments returned value={value}")
     lowest = max([len(values), *values[-1:]])
-    highest = len(values) + len(counter.unknown_times)
+    highest = len(values) + len(counter.unknown_statements)
     if not lowest <= counter.final_value <= highest:
         evidence = f"final_value={counter.final_value}, expected {lowest} to {highest}"
         yield Violation(Rule.LOST_UPDATE, evidence)
+
+
+def check_receipts(counter):
+    stored_counts = collections.Counter(counter.final_receipts)
+    for receipt, outcome in counter.receipt_outcomes.items():
+        stored_count = stored_counts[receipt]
+        evidence = f"receipt={receipt} outcome={outcome} stored_count={stored_count}"
+        if outcome is Outcome.FAILED and stored_count > 0:
+            yield Violation(Rule.UNCOMMITTED_READ, evidence)
+        elif stored_count > 1 or (outcome is Outcome.ACKNOWLEDGED and stored_count == 0):
+            yield Violation(Rule.LOST_UPDATE, evidence)
 
 
 def check_failures(failures):

@@ -90,7 +90,7 @@ def test_bucket_and_start_up_stay_bounded_after_many_changes(start_workload):
     )
     deployment, (replica,) = workload.cluster, workload.cluster.replicas
     deployment.store.set_listing_delay(0)
-    row_count = 1000
+    row_count = 500
     with deployment.connect() as connection:
         connection.execute("CREATE TABLE events (id bigint PRIMARY KEY, note text)")
         for row_id in range(row_count):

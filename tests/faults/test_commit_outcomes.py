@@ -10,8 +10,8 @@ from faults.fault_steps import (
     LOG_KEYS,
     LONG_LEASE,
     SHORT_LEASE,
+    add_commit_fault,
     count_takeovers,
-    list_slot_keys,
     read_verification,
     wait_for_collection,
     wait_for_fault,
@@ -146,13 +146,6 @@ def test_write_whose_reply_is_lost_takes_effect_once(start_workload, key):
     workload.check_history()
     assert count_takeovers(workload.cluster) == 1
     assert not any(failure.is_write for failure in workload.history.failures)
-
-
-def add_commit_fault(store, action, **fields):
-    """Affects the COMMIT slot of the next change, which follows its INTENT slot."""
-    prefix, _, index = list_slot_keys(store)[-1].rpartition("/")
-    key = f"{prefix}/{int(index, 16) + 2:0{len(index)}x}"
-    return store.add_fault(action, method="PUT", key=key, access_key="candidate-1", **fields)
 
 
 @pytest.mark.parametrize("action", ["late_write", "hold_before"])

@@ -10,11 +10,13 @@ from faults.fault_steps import (
     LONG_LEASE,
     OBJECT_KEYS,
     SHORT_LEASE,
+    add_commit_fault,
     count_requests,
     count_takeovers,
     read_verification,
     wait_for_fault,
 )
+from faults.history import Outcome
 from faults.table_group import QUERIES
 from faults.workload import run_in_background
 from support.waiting import wait_until
@@ -85,18 +87,26 @@ def test_request_rate_falls_while_the_store_throttles(start_workload):
 
 
 def test_cached_queries_continue_while_the_store_is_down_for_a_minute(start_workload):
-    workload = start_workload(replicas=1)
-    deployment = workload.cluster
+    workload = start_workload("--lease-period=6s", "--checkpoint-interval=9999", replicas=1)
+    deployment, store = workload.cluster, workload.cluster.store
     cold_group, warm_group = workload.create_writer().group, workload.create_writer().group
     deployment.replicas[0].restart("--disk-cache=0")
-    workload.start_writers()
-    workload.start_incrementers()
+    committing_writer, uploading_writer = workload.create_writer(), workload.create_writer()
     workload.start_readers([candidate.name for candidate in deployment.candidates])
     reader = workload.create_reader("replica-1")
     expected = warm_group.state.compute_answers()
     for query in ("rows", "lookup"):
         assert wait_until(lambda query=query: reader.try_read(warm_group, query))
 
+    # One change is durable but unconfirmed when the outage starts, and another is uploading.
+    changes = []
+    for writer, add_hold in [
+        (committing_writer, lambda: add_commit_fault(store, "hold_after")),
+        (uploading_writer, lambda: store.add_fault("hold_before", method="PUT", key=OBJECT_KEYS)),
+    ]:
+        hold = add_hold()
+        changes.append(run_in_background(writer.try_change, writer.group.plan_add_partition(3)))
+        wait_for_fault(store, hold)
     deployment.emulator.kill()
     end_time = time.monotonic() + OUTAGE_DURATION
     while time.monotonic() < end_time:
@@ -109,7 +119,16 @@ def test_cached_queries_continue_while_the_store_is_down_for_a_minute(start_work
         time.sleep(0.5)
     assert [server.get_role() for server in deployment.candidates] == ["standby", "standby"]
 
+    write_failures = [failure for failure in workload.history.failures if failure.is_write]
+    assert sorted(failure.sqlstate for failure in write_failures if failure.sqlstate) == [
+        "08007",
+        "40001",
+    ]
+
     deployment.start_store()
+    outcomes = [change.result().outcome for change in changes]
+    assert outcomes == [Outcome.UNKNOWN_APPLIED, Outcome.FAILED]
+    workload.start_random_changes(committing_writer)
     workload.wait_for_changes()
     workload.check_history()
 

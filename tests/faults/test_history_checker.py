@@ -90,7 +90,7 @@ def test_rejects_invalid_commit_position(start_time, lsn):
     ],
 )
 def test_counts_each_increment_once(fields, is_valid):
-    counter = replace(Counter([1, 3, 2], unknown_times=[0], final_value=3), **fields)
+    counter = replace(Counter([1, 3, 2], unknown_statements=["UPDATE"], final_value=3), **fields)
     assert find_violated_rules(counter=counter) == ([] if is_valid else [Rule.LOST_UPDATE])
 
 
@@ -106,6 +106,22 @@ def test_counts_each_increment_once(fields, is_valid):
 def test_allows_only_documented_errors(sqlstate, is_write, is_valid):
     rules = find_violated_rules(failures=[Failure("replica-1", 0, sqlstate, "", is_write)])
     assert rules == ([] if is_valid else [Rule.UNDOCUMENTED_ERROR])
+
+
+@pytest.mark.parametrize(
+    ("outcome", "stored_count", "rules"),
+    [
+        (Outcome.ACKNOWLEDGED, 1, []),
+        (None, 0, []),
+        (None, 1, []),
+        (Outcome.ACKNOWLEDGED, 0, [Rule.LOST_UPDATE]),
+        (None, 2, [Rule.LOST_UPDATE]),
+        (Outcome.FAILED, 1, [Rule.UNCOMMITTED_READ]),
+    ],
+)
+def test_matches_receipts_with_outcomes(outcome, stored_count, rules):
+    counter = Counter(receipt_outcomes={"a1": outcome}, final_receipts=["a1"] * stored_count)
+    assert find_violated_rules(counter=counter) == rules
 
 
 def test_rejects_write_by_a_replica():

@@ -27,7 +27,7 @@ def test_random_faults_break_no_promise(start_workload, seed):
     history = workload.history
     figures = {
         "faults": schedule.fault_counts.total(),
-        "takeovers_during_upload": schedule.takeover_count,
+        "takeovers_during_upload": schedule.upload_takeover_count,
         **schedule.fault_counts,
         "reads": len(history.reads),
         "increments": len(history.counter.acknowledged_values),

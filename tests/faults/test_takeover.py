@@ -143,7 +143,7 @@ def test_planned_switchover_leaves_no_outcome_unknown(start_workload):
     workload.check_history()
     outcomes = {change.outcome for change in workload.history.changes}
     assert outcomes <= {Outcome.ACKNOWLEDGED, Outcome.FAILED}
-    assert workload.history.counter.unknown_times == []
+    assert workload.history.counter.unknown_statements == []
     assert count_takeovers(deployment) == 2
 
 

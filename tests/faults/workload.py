@@ -73,12 +73,12 @@ class Workload:
             writer, lambda generator: writer.try_change(writer.group.plan_random_change(generator))
         )
 
-    def start_incrementers(self, client_count=2):
+    def start_incrementers(self, client_count=3):
         clients = [Incrementer(self.cluster, self.history) for _ in range(client_count)]
         wait_until(clients[0].try_create_counter)
         self.has_counter = True
         for client in clients:
-            self.start_loop(client, lambda _, client=client: client.try_increment())
+            self.start_loop(client, client.try_increment)
 
     def start_readers(self, servers=None, uses_consistency_settings=True):
         for server in servers or self.cluster.dsns:
@@ -137,7 +137,7 @@ class Workload:
         self.stop()
         if self.has_counter:
             with contextlib.closing(Incrementer(self.cluster, self.history)) as client:
-                (self.history.counter.final_value,) = wait_until(lambda: client.try_increment(0))
+                wait_until(client.try_read_final_state)
         self.assert_no_violation()
         for server in self.cluster.dsns:
             with contextlib.closing(self.create_reader(server)) as reader:

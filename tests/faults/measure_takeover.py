@@ -1,0 +1,60 @@
+"""Measures the time from a kill or freeze of the primary to the next acknowledged change.
+
+Run it as `PYTHONPATH=tests python -m faults.measure_takeover`.
+"""
+
+import contextlib
+import random
+import statistics
+import tempfile
+import time
+from pathlib import Path
+
+from faults.deployment import Deployment
+from faults.history import Outcome
+from faults.workload import Workload
+from support.waiting import wait_until
+
+TRIAL_COUNT = 12
+
+
+def measure_takeover(workload, writer, fault):
+    primary = workload.cluster.wait_for_primary()
+    # The time since the last renewal of the lease affects the result.
+    time.sleep(random.uniform(0.5, 1))
+    writer.close()
+    start_time = time.monotonic()
+    getattr(primary, fault)()
+    group = writer.group
+    plan = group.plan_drop_partition(3) if 3 in group.state.months else group.plan_add_partition(3)
+    wait_until(lambda: writer.try_change(plan).outcome is Outcome.ACKNOWLEDGED)
+    duration = time.monotonic() - start_time
+    primary.restart()
+    return duration
+
+
+def print_figures(deployment):
+    deployment.start()
+    workload = Workload(deployment)
+    writer = workload.create_writer()
+    replicas = [replica.name for replica in deployment.replicas]
+    deployment.store.set_profile("s3")
+    workload.start_readers(replicas, uses_consistency_settings=False)
+    for fault in ("kill", "freeze"):
+        durations = [measure_takeover(workload, writer, fault) for _ in range(TRIAL_COUNT)]
+        print(
+            f"{fault}: min={min(durations):.2f} s median={statistics.median(durations):.2f} s "
+            f"max={max(durations):.2f} s"
+        )
+    workload.stop()
+    waits = [read.end_time - read.start_time for read in workload.history.reads]
+    failure_count = sum(failure.server in replicas for failure in workload.history.failures)
+    print(f"replicas: reads={len(waits)} failures={failure_count} max_wait={max(waits):.3f} s")
+    workload.check_history()
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
+        deployment = Deployment(Path(directory))
+        stack.callback(deployment.stop)
+        print_figures(deployment)
