@@ -16,6 +16,19 @@ std::optional<std::uint32_t> find_position(const Block& block, ColumnId column) 
 
 }  // namespace
 
+/// The columns of a row group that have been decoded so far. They share one cache entry, because
+/// finding an entry costs about as much as encoding a column of a lookup's result.
+struct BlockReader::DecodedRowGroup {
+  std::size_t get_memory_size() const {
+    std::size_t size = columns.capacity() * sizeof(columns[0]);
+    for (const auto& column : columns) size += column ? column->get_memory_size() : 0;
+    return size;
+  }
+
+  /// By position in the file. Null if not decoded.
+  std::vector<std::shared_ptr<const ColumnVector>> columns;
+};
+
 ColumnVector BlockReader::make_constant_column(const Block& block, ColumnId column,
                                                std::size_t row_count) const {
   const ColumnDefinition& definition = definition_.get_column(column);
@@ -39,14 +52,15 @@ Result<ColumnVector> BlockReader::decode_column(const Block& block, const RowGro
                              definition_.get_column(column).type, row_group.row_count);
 }
 
-std::optional<RowBatch> BlockReader::find_row_group(const Block& block, const RowGroup& row_group,
+std::optional<RowBatch> BlockReader::select_columns(const Block& block, const RowGroup& row_group,
+                                                    const DecodedRowGroup* decoded,
                                                     std::span<const ColumnId> columns) const {
   RowBatch batch{.row_count = row_group.row_count};
   batch.columns.reserve(columns.size());
   for (const ColumnId column : columns) {
     if (const std::optional<std::uint32_t> position = find_position(block, column)) {
-      batch.columns.push_back(cache_.find_decoded<ColumnVector>(row_group.extent, *position));
-      if (!batch.columns.back()) return std::nullopt;
+      if (decoded == nullptr || !decoded->columns[*position]) return std::nullopt;
+      batch.columns.push_back(decoded->columns[*position]);
     } else {
       batch.columns.push_back(
           std::make_shared<ColumnVector>(make_constant_column(block, column, row_group.row_count)));
@@ -55,22 +69,33 @@ std::optional<RowBatch> BlockReader::find_row_group(const Block& block, const Ro
   return batch;
 }
 
+std::optional<RowBatch> BlockReader::find_row_group(const Block& block, const RowGroup& row_group,
+                                                    std::span<const ColumnId> columns) const {
+  const auto decoded = cache_.find_decoded<DecodedRowGroup>(row_group.extent);
+  if (decoded) {
+    // Each copy of a pointer is an atomic operation, which would await its cache miss alone.
+    for (const auto& column : decoded->columns) __builtin_prefetch(column.get());
+  }
+  return select_columns(block, row_group, decoded.get(), columns);
+}
+
 Task<Result<RowBatch>> BlockReader::read_row_group(const Block& block, const RowGroup& row_group,
                                                    std::span<const ColumnId> columns,
                                                    RequestOptions options) const {
-  if (std::optional<RowBatch> batch = find_row_group(block, row_group, columns)) co_return *batch;
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes,
                       co_await cache_.read_extent(row_group.extent, options));
-  RowBatch batch{.row_count = row_group.row_count};
+  const auto cached = cache_.find_decoded<DecodedRowGroup>(row_group.extent);
+  DecodedRowGroup decoded = cached ? *cached : DecodedRowGroup();
+  decoded.columns.resize(block.column_ids.size());
   for (const ColumnId column : columns) {
+    const std::optional<std::uint32_t> position = find_position(block, column);
+    if (!position || decoded.columns[*position]) continue;
     CO_ASSIGN_OR_RETURN(ColumnVector values,
                         decode_column(block, row_group, column, bytes.get_view()));
-    const std::optional<std::uint32_t> position = find_position(block, column);
-    batch.columns.push_back(
-        position ? cache_.insert_decoded(row_group.extent, std::move(values), *position)
-                 : std::make_shared<ColumnVector>(std::move(values)));
+    decoded.columns[*position] = std::make_shared<ColumnVector>(std::move(values));
   }
-  co_return batch;
+  const auto extended = cache_.insert_decoded(row_group.extent, std::move(decoded));
+  co_return *select_columns(block, row_group, extended.get(), columns);
 }
 
 Result<std::vector<ColumnVector>> BlockReader::decode_block(const Block& block,

@@ -19,7 +19,7 @@ class BlockReader {
   std::optional<RowBatch> find_row_group(const Block& block, const RowGroup& row_group,
                                          std::span<const ColumnId> columns) const;
 
-  /// Takes at most one ranged GET.
+  /// Decodes and caches the columns that are not cached. Takes at most one ranged GET.
   Task<Result<RowBatch>> read_row_group(const Block& block, const RowGroup& row_group,
                                         std::span<const ColumnId> columns,
                                         RequestOptions options) const;
@@ -34,6 +34,12 @@ class BlockReader {
                                                                std::string_view bytes) const;
 
  private:
+  struct DecodedRowGroup;
+
+  /// Returns nothing if `decoded`, which may be null, lacks a column that the block stores.
+  std::optional<RowBatch> select_columns(const Block& block, const RowGroup& row_group,
+                                         const DecodedRowGroup* decoded,
+                                         std::span<const ColumnId> columns) const;
   ColumnVector make_constant_column(const Block& block, ColumnId column,
                                     std::size_t row_count) const;
 

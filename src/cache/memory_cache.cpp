@@ -24,11 +24,21 @@ void MemoryCache::insert(const CacheKey& key, std::shared_ptr<const void> value,
   if (size > shard_capacity_) return;
   Shard& shard = get_shard(key);
   const std::scoped_lock lock(shard.mutex);
-  if (shard.entries.contains(key)) return;
+  if (const auto existing = shard.entries.find(key); existing != shard.entries.end()) {
+    Entry& entry = existing->second;
+    if (size <= entry.size) return;
+    shard.size += size - entry.size;
+    if (entry.is_on_probation) shard.probation_size += size - entry.size;
+    entry.value.swap(value);
+    entry.size = size;
+    while (shard.size > shard_capacity_) shard.evict_entry(shard_capacity_);
+    return;
+  }
   while (shard.size + size > shard_capacity_) shard.evict_entry(shard_capacity_);
-  shard.entries.emplace(key, Entry{std::move(value), size});
+  const bool is_on_probation = !skips_probation && !shard.ghosts.contains(absl::HashOf(key));
+  shard.entries.emplace(key, Entry{std::move(value), size, 0, is_on_probation});
   shard.size += size;
-  if (skips_probation || shard.ghosts.contains(absl::HashOf(key))) {
+  if (!is_on_probation) {
     shard.main_queue.push_back(key);
   } else {
     shard.probation_queue.push_back(key);
@@ -44,6 +54,7 @@ void MemoryCache::Shard::evict_entry(std::size_t capacity) {
   queue.pop_front();
   Entry& entry = entries.at(key);
   if (is_on_probation) probation_size -= entry.size;
+  entry.is_on_probation = false;
   if (entry.use_count > 0) {
     --entry.use_count;
     main_queue.push_back(key);

@@ -12,7 +12,7 @@
 
 namespace fenceline {
 
-/// Identifies one form of an extent, such as its bytes or one decoded column.
+/// Identifies one form of an extent, such as its bytes or its decoded form.
 struct CacheKey {
   Extent extent;
   std::uint32_t variant = 0;
@@ -33,7 +33,8 @@ class MemoryCache {
 
   std::shared_ptr<const void> find(const CacheKey& key);
 
-  /// `skips_probation` admits the entry to the main queue at once.
+  /// `skips_probation` admits the entry to the main queue at once. An existing entry is replaced
+  /// only by a larger value, such as a row group with more decoded columns.
   void insert(const CacheKey& key, std::shared_ptr<const void> value, std::size_t size,
               bool skips_probation);
 
@@ -46,6 +47,7 @@ class MemoryCache {
     std::shared_ptr<const void> value;
     std::size_t size = 0;
     std::uint8_t use_count = 0;
+    bool is_on_probation = false;
   };
 
   struct alignas(64) Shard {

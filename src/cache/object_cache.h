@@ -56,19 +56,18 @@ class ObjectCache {
   /// Serves every extent of `object`, which need not be in the store, until the pin is released.
   [[nodiscard]] CachePin pin_object(StoredObject object);
 
-  /// Returns the decoded form that `insert_decoded` stored, or null. `variant` distinguishes the
-  /// forms of one extent.
+  /// Returns the decoded form that `insert_decoded` stored, or null.
   template <typename T>
-  std::shared_ptr<const T> find_decoded(const Extent& extent, std::uint32_t variant = 0) {
-    return std::static_pointer_cast<const T>(get_memory_tier(extent).find({extent, variant + 1}));
+  std::shared_ptr<const T> find_decoded(const Extent& extent) {
+    return std::static_pointer_cast<const T>(
+        get_memory_tier(extent).find({extent, kDecodedVariant}));
   }
 
-  /// T has `get_memory_size()`.
+  /// T has `get_memory_size()`. Replaces a smaller decoded form of `extent`.
   template <typename T>
-  std::shared_ptr<const T> insert_decoded(const Extent& extent, T value,
-                                          std::uint32_t variant = 0) {
+  std::shared_ptr<const T> insert_decoded(const Extent& extent, T value) {
     auto shared = std::make_shared<const T>(std::move(value));
-    get_memory_tier(extent).insert({extent, variant + 1}, shared, shared->get_memory_size(),
+    get_memory_tier(extent).insert({extent, kDecodedVariant}, shared, shared->get_memory_size(),
                                    extent.object.kind <= ObjectKind::kManifest);
     return shared;
   }
@@ -84,6 +83,8 @@ class ObjectCache {
   }
 
  private:
+  static constexpr std::uint32_t kDecodedVariant = 1;
+
   /// Identifies the reads that may share one request.
   struct ReadKey {
     Extent extent;
