@@ -34,6 +34,33 @@ void remove_duplicates(std::vector<std::size_t>& values) {
   values.erase(std::ranges::unique(values).begin(), values.end());
 }
 
+/// Narrows the sorted rows [first, end) of `column` to those that equal the first value of `bound`,
+/// and consumes that value. If there are none, both become the first row above it.
+void narrow_to_value(const ColumnVector& column, std::string_view& bound, std::size_t& first,
+                     std::size_t& end) {
+  const auto rows = std::views::iota(first, end);
+  const auto narrow = [&](const auto& value, auto get_value) {
+    const auto equal_rows = std::ranges::equal_range(rows, value, {}, get_value);
+    end = first + static_cast<std::size_t>(equal_rows.end() - rows.begin());
+    first += static_cast<std::size_t>(equal_rows.begin() - rows.begin());
+  };
+  if (column.physical_type == PhysicalType::kInteger) {
+    narrow(decode_integer_bound(bound), [&](std::size_t row) { return column.integers[row]; });
+    bound.remove_prefix(std::min(bound.size(), sizeof(std::int64_t)));
+    return;
+  }
+  EncodedKey key;
+  narrow(0, [&](std::size_t row) {
+    key.clear();
+    append_key_value(key, column, row);
+    return std::string_view(key).compare(bound.substr(0, key.size()));
+  });
+  if (first == end) return;
+  key.clear();
+  append_key_value(key, column, first);
+  bound.remove_prefix(key.size());
+}
+
 }  // namespace
 
 TableScan::TableScan(ObjectCache& cache, std::shared_ptr<const TableVersion> table,
@@ -175,16 +202,15 @@ Task<Result<std::vector<RowBatch>>> TableScan::read_row_groups(
 
 void TableScan::narrow_batch(const RowGroup& row_group, RowBatch& batch) const {
   if (key_positions_.empty()) return;
-  EncodedKey key;
-  const auto count_rows_below = [&](const EncodedKey& bound) {
-    const auto rows = std::views::iota(std::size_t{0}, std::size_t{row_group.row_count});
-    const auto is_below = [&](std::size_t row) {
-      key.clear();
-      for (const std::size_t position : key_positions_)
-        append_key_value(key, *batch.columns[position], row);
-      return key < bound;
-    };
-    return static_cast<std::size_t>(std::ranges::partition_point(rows, is_below) - rows.begin());
+  const auto count_rows_below = [&](std::string_view bound) {
+    // The rows [first, end) equal the part of `bound` that is consumed.
+    std::size_t first = 0;
+    std::size_t end = row_group.row_count;
+    for (const std::size_t position : key_positions_) {
+      if (first == end || bound.empty()) break;
+      narrow_to_value(*batch.columns[position], bound, first, end);
+    }
+    return first;
   };
   const auto ranges =
       find_overlapping_ranges(key_ranges_.ranges, row_group.first_key, row_group.last_key);
@@ -192,6 +218,7 @@ void TableScan::narrow_batch(const RowGroup& row_group, RowBatch& batch) const {
   const std::size_t end =
       ranges.back().upper ? count_rows_below(*ranges.back().upper) : batch.row_count;
   batch.row_count = std::max(end, batch.offset) - batch.offset;
+  for (const auto& column : batch.columns) column->prefetch_rows(batch.offset, batch.row_count);
 }
 
 }  // namespace fenceline

@@ -16,6 +16,16 @@ void visit_fixed_width_member(PhysicalType type, Function function) {
   function(&ColumnVector::doubles);
 }
 
+void prefetch_memory(const void* start, std::size_t size) {
+  constexpr std::size_t kCacheLineSize = 64;
+  // Beyond this, the processor recognises the sequential access.
+  constexpr std::size_t kMaxPrefetchSize = 512;
+  for (std::size_t offset = 0; offset < std::min(size + kCacheLineSize, kMaxPrefetchSize);
+       offset += kCacheLineSize) {
+    __builtin_prefetch(static_cast<const char*>(start) + std::min(offset, size));
+  }
+}
+
 template <typename Container>
 std::size_t get_allocated_size(const Container& container) {
   return container.capacity() * sizeof(typename Container::value_type);
@@ -45,6 +55,16 @@ Value ColumnVector::get_value(std::size_t row) const {
   Value value;
   visit_fixed_width_member(physical_type, [&](auto values) { value = (this->*values)[row]; });
   return value;
+}
+
+void ColumnVector::prefetch_rows(std::size_t offset, std::size_t row_count) const {
+  if (physical_type == PhysicalType::kBytes) {
+    return prefetch_memory(bytes.data() + offsets[offset],
+                           offsets[offset + row_count] - offsets[offset]);
+  }
+  visit_fixed_width_member(physical_type, [&]<typename T>(std::vector<T> ColumnVector::* values) {
+    prefetch_memory((this->*values).data() + offset, row_count * sizeof(T));
+  });
 }
 
 void ColumnVector::append_null() {

@@ -29,6 +29,9 @@ struct ColumnVector {
     return {bytes.data() + offsets[row], offsets[row + 1] - offsets[row]};
   }
   Value get_value(std::size_t row) const;
+  /// Starts loading the beginning of these rows into the processor's cache. For bytes, it has to
+  /// await `offsets`.
+  void prefetch_rows(std::size_t offset, std::size_t row_count) const;
 
   void append_null();
   void append_bytes(std::string_view value) {

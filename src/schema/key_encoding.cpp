@@ -1,5 +1,6 @@
 #include "schema/key_encoding.h"
 
+#include <array>
 #include <bit>
 #include <cmath>
 #include <limits>
@@ -96,6 +97,12 @@ std::optional<Value> consume_key_value(std::string_view& key, PhysicalType type)
   }
   if (is_wide) return static_cast<Int128>(UInt128{word ^ kSignBit} << 64 | consume_word(key));
   return static_cast<std::int64_t>(word ^ kSignBit);
+}
+
+std::int64_t decode_integer_bound(std::string_view bound) {
+  std::array<char, sizeof(std::int64_t)> bytes{};
+  bound.copy(bytes.data(), bytes.size());
+  return static_cast<std::int64_t>(load_big_endian<std::uint64_t>(bytes.data()) ^ kSignBit);
 }
 
 std::optional<EncodedKey> get_prefix_successor(EncodedKey prefix) {

@@ -22,6 +22,10 @@ EncodedKey encode_key_value(const Value& value);
 /// Decodes the first value of `key` and removes it. Returns nothing if `key` is malformed.
 std::optional<Value> consume_key_value(std::string_view& key, PhysicalType type);
 
+/// Returns the least integer whose encoding is not below the first 8 bytes of `bound`, which may be
+/// shorter.
+std::int64_t decode_integer_bound(std::string_view bound);
+
 /// Returns the least key above all keys that begin with `prefix`, or nothing if none exists.
 std::optional<EncodedKey> get_prefix_successor(EncodedKey prefix);
 
