@@ -52,10 +52,16 @@ std::optional<std::size_t> PartitionMap::find_by_name(std::string_view name) con
 }
 
 std::size_t PartitionMap::count_starting_by(std::string_view value) const {
-  const auto indexes = std::views::iota(std::size_t{0}, size());
-  const auto starts_by = [&](std::size_t index) { return (*this)[index].bounds.lower <= value; };
-  return static_cast<std::size_t>(std::ranges::partition_point(indexes, starts_by) -
-                                  indexes.begin());
+  const auto starts_by = [&](const Partition& partition) {
+    return partition.bounds.lower <= value;
+  };
+  const auto next_page = std::ranges::partition_point(
+      pages_, [&](const auto& page) { return starts_by(page->partitions.front()); });
+  if (next_page == pages_.begin()) return 0;
+  const auto page = static_cast<std::size_t>(next_page - pages_.begin()) - 1;
+  const std::vector<Partition>& partitions = pages_[page]->partitions;
+  const auto later_count = partitions.end() - std::ranges::partition_point(partitions, starts_by);
+  return page_ends_[page] - static_cast<std::size_t>(later_count);
 }
 
 std::optional<std::size_t> PartitionMap::find_by_value(std::string_view value) const {

@@ -218,7 +218,6 @@ void TableScan::narrow_batch(const RowGroup& row_group, RowBatch& batch) const {
   const std::size_t end =
       ranges.back().upper ? count_rows_below(*ranges.back().upper) : batch.row_count;
   batch.row_count = std::max(end, batch.offset) - batch.offset;
-  for (const auto& column : batch.columns) column->prefetch_rows(batch.offset, batch.row_count);
 }
 
 }  // namespace fenceline

@@ -58,6 +58,27 @@ std::optional<std::size_t> evaluate_row_count(const std::optional<Operand>& oper
   return std::get<std::int64_t>(*value);
 }
 
+/// Moves the rows that satisfy `constraint`, or IS NULL if that is null, to the front of `rows`.
+std::span<RowSelection::Row> filter_rows(std::span<RowSelection::Row> rows,
+                                         const ColumnVector& column,
+                                         const ColumnConstraint* constraint) {
+  const auto keep_if = [&](auto is_match) {
+    const auto rejected =
+        std::ranges::remove_if(rows, std::not_fn(is_match), &RowSelection::Row::index);
+    return rows.first(rows.size() - rejected.size());
+  };
+  if (constraint == nullptr) return keep_if([&](std::size_t row) { return column.is_null(row); });
+  if (column.physical_type == PhysicalType::kInteger && constraint->ranges.size() == 1 &&
+      constraint->ranges.front().upper) {
+    const std::int64_t lower = decode_integer_bound(constraint->ranges.front().lower);
+    const std::int64_t upper = decode_integer_bound(*constraint->ranges.front().upper);
+    return keep_if([&](std::size_t row) {
+      return column.integers[row] >= lower && column.integers[row] < upper && !column.is_null(row);
+    });
+  }
+  return keep_if([&](std::size_t row) { return constraint->contains(column, row); });
+}
+
 /// Applies the predicates that the scan does not enforce.
 class RowFilter {
  public:
@@ -80,16 +101,15 @@ class RowFilter {
     auto index = static_cast<std::uint32_t>(batch.offset);
     for (RowSelection::Row& row : rows) row = {batch_index, index++};
     for (const auto& [position, constraint] : conditions_) {
-      const ColumnVector& column = *batch.columns[position];
-      const auto is_rejected = [&](RowSelection::Row row) {
-        return constraint == nullptr ? !column.is_null(row.index)
-                                     : !constraint->contains(column, row.index);
-      };
-      rows = rows.first(rows.size() - std::ranges::remove_if(rows, is_rejected).size());
+      rows = filter_rows(rows, *batch.columns[position], constraint);
     }
     if (is_backward) std::ranges::reverse(rows);
     selection.rows.resize(start + rows.size());
-    if (!rows.empty()) selection.batches.push_back(std::move(batch));
+    if (rows.empty()) return;
+    // The caller reads a few rows of each column next; their cache misses can overlap.
+    const std::size_t first_row = (is_backward ? rows.back() : rows.front()).index;
+    for (const auto& column : batch.columns) column->prefetch_rows(first_row, rows.size());
+    selection.batches.push_back(std::move(batch));
   }
 
  private:
@@ -183,7 +203,8 @@ Task<Result<std::optional<LookupResult>>> execute_lookup(const LookupQuery& quer
   if (needs_sort) selection.sort_rows(query.sort_keys);
   selection.keep_range(*offset, *limit);
   if (query.is_grouped()) finalize_aggregates(selection, query.group_columns);
-  if (!selection.rows.empty()) result.rows = selection.project(query.output_positions);
+  if (selection.rows.empty()) co_return result;
+  result.rows = selection.project(query.output_positions);
   co_return result;
 }
 
