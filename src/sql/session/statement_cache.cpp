@@ -1,6 +1,7 @@
 #include "sql/session/statement_cache.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fenceline {
 namespace {
@@ -24,7 +25,13 @@ std::shared_ptr<const PreparedStatement> StatementCache::find(
 void StatementCache::insert(std::shared_ptr<const PreparedStatement> statement,
                             std::vector<DataType> requested_types, std::size_t memory_size) {
   const auto match = index_.find(Key{statement->sql, requested_types});
-  if (match != index_.end()) remove(match->second);
+  if (match != index_.end()) {
+    remove(match->second);
+  } else if (statement->parameter_types.empty()) {
+    const std::size_t hash = absl::HashOf(statement->sql);
+    const auto tag = static_cast<std::uint32_t>(hash >> 32);
+    if (std::exchange(recent_hashes_[hash % recent_hashes_.size()], tag) != tag) return;
+  }
   if (memory_size > capacity_ / kMinEntryCount) return;
   while (memory_size_ + memory_size > capacity_) remove(std::prev(entries_.end()));
   entries_.push_front({std::move(statement), std::move(requested_types), memory_size});

@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <cstddef>
+#include <cstdint>
 #include <list>
 #include <memory>
 #include <span>
@@ -22,7 +24,8 @@ class StatementCache {
   std::shared_ptr<const PreparedStatement> find(std::string_view sql,
                                                 std::span<const DataType> requested_types);
 
-  /// Replaces an entry with the same key. Ignores a statement that would displace many others.
+  /// Replaces an entry with the same key. Ignores a statement that would displace many others, and
+  /// the first occurrence of one without parameters, whose literals are unlikely to recur.
   void insert(std::shared_ptr<const PreparedStatement> statement,
               std::vector<DataType> requested_types, std::size_t memory_size);
 
@@ -51,6 +54,8 @@ class StatementCache {
 
   const std::size_t capacity_;
   std::size_t memory_size_ = 0;
+  /// Hashes of recent statements that were not admitted, direct-mapped.
+  std::array<std::uint32_t, 256> recent_hashes_{};
   /// The most recently used entry is first.
   std::list<Entry> entries_;
   absl::flat_hash_map<Key, std::list<Entry>::iterator> index_;
