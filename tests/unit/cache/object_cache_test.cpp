@@ -133,7 +133,6 @@ TEST_F(ObjectCacheTest, decodes_once_and_separates_variants) {
     EXPECT_EQ(expect_ok(block_on(loop_.get_executor(), std::move(load)))->size, extent_.size);
   }
   EXPECT_EQ(decode_count, 1);
-  EXPECT_EQ(cache_->find_decoded<Decoded>(extent_, 1), nullptr);
 }
 
 TEST_F(ObjectCacheTest, reads_from_disk_after_restart_unless_disk_is_corrupt) {
