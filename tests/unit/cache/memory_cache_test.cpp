@@ -38,6 +38,14 @@ RC_GTEST_PROP(MemoryCache, stays_within_capacity_and_returns_value_of_key, ()) {
   }
 }
 
+TEST(MemoryCache, replaces_entry_only_with_larger_value) {
+  MemoryCache cache(kCapacity);
+  for (const std::size_t size : {200, 300, 100}) {
+    cache.insert(make_key(1), std::make_shared<std::size_t>(size), size, false);
+  }
+  EXPECT_EQ(*static_cast<const std::size_t*>(cache.find(make_key(1)).get()), 300);
+}
+
 TEST(MemoryCache, keeps_working_set_and_metadata_during_scan) {
   MemoryCache cache(kCapacity);
   scan_entries(cache, 0, 2000);
