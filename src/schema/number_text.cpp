@@ -140,6 +140,21 @@ void append_digits_with_point(std::string& output, std::string_view digits, std:
   output.append(scale - digits.size(), '0').append(digits);
 }
 
+/// Whether the scientific `text` lies exactly halfway between `value` and an adjacent number.
+template <typename Float>
+bool is_midpoint(std::string_view text, Float value) {
+  const auto get_significand = [](std::string_view number) {
+    number = number.substr(0, number.find('e'));
+    return number.substr(0, number.find_last_not_of("0.") + 1);
+  };
+  // A long double holds the midpoint exactly. One that is short in decimal is below 10^41.
+  return std::ranges::any_of(std::array<Float, 2>{0, value * 2}, [&](Float direction) {
+    const long double midpoint =
+        (static_cast<long double>(value) + std::nextafter(value, direction)) / 2;
+    return get_significand(fmt::format("{:.41e}", midpoint)) == get_significand(text);
+  });
+}
+
 template <typename Float>
 void append_finite_float(std::string& output, Float value) {
   // PostgreSQL switches to an exponent where printf's %g would.
@@ -148,7 +163,18 @@ void append_finite_float(std::string& output, Float value) {
   const bool is_fixed = value == 0 || (magnitude >= Float(1e-4) && magnitude < kExponentThreshold);
   std::array<char, 32> buffer;
   const auto format = is_fixed ? std::chars_format::fixed : std::chars_format::scientific;
-  output.append(buffer.data(), std::to_chars(buffer.begin(), buffer.end(), value, format).ptr);
+  std::string_view text(buffer.data(),
+                        std::to_chars(buffer.begin(), buffer.end(), value, format).ptr);
+  // A midpoint reads back only by the rule for ties, so PostgreSQL prints more digits instead.
+  if (magnitude * std::numeric_limits<Float>::epsilon() >= 2) [[unlikely]] {
+    auto precision = static_cast<int>(
+        std::ranges::count_if(text.substr(0, text.find('e')), absl::ascii_isdigit));
+    while (is_midpoint(text, value)) {
+      text = {buffer.data(),
+              std::to_chars(buffer.begin(), buffer.end(), value, format, precision++).ptr};
+    }
+  }
+  output.append(text);
 }
 
 }  // namespace

@@ -10,9 +10,11 @@ PRODUCTIONS = {
         strpos(<text>, <text>); scale(<num>); (<bool>)::integer""",
     "num": """<num> + <num>; <num> - <num>; <num> * <num>; <num> / <num>; <num> % <num>; -(<num>);
         <num> * <int>; <int> + <num>; <num> / <int>; abs(<num>); round(<num>); round(<num>, 2);
-        round(<num>, quantity); trunc(<num>, 3); ceil(<num>); floor(<num>); sign(<num>);
+        round(<num>, quantity); round(<num> / <num>, 2); (<num> / <int>)::numeric(30,4);
+        trunc(<num>, 3); ceil(<num>); floor(<num>); sign(<num>);
         (<num>)::numeric(20,3); (<int>)::numeric; (<float>)::numeric; coalesce(<num>, <int>);
-        extract(epoch FROM <interval>); extract(day FROM <timestamp>); sqrt(abs(<num>))""",
+        extract(epoch FROM <interval>); extract(day FROM <timestamp>); sqrt(abs(<num>));
+        extract(year FROM <date>)""",
     "float": """<float> + <float>; <float> * <num>; <int> - <float>; <float> / <float>;
         (<num>)::float8; (<num>)::real; round(<float>); date_part('second', <timestamp>)""",
     "text": """<text> || <text>; <text> || <num>; (<float>)::text; (<interval>)::text;
@@ -73,6 +75,11 @@ def generate_query(seed):
             f"SELECT id, <{kind}> FROM lines",
             f"SELECT id, <{kind}> FROM lines",
             "SELECT id FROM lines WHERE <bool>",
+            f"SELECT count(*), min(id) FROM lines GROUP BY <{kind}>",
+            f"SELECT id, rank() OVER (PARTITION BY <bool> ORDER BY <{kind}>) FROM lines",
+            f"SELECT id, <{kind}> IN (SELECT <{kind}> FROM lines WHERE id < 9) FROM lines",
+            f"SELECT count(*) FROM (SELECT <{kind}> FROM lines EXCEPT SELECT <{kind}> FROM lines)",
+            "SELECT a.id, (SELECT sum(<num>) FROM lines WHERE account_id = a.id) FROM accounts a",
             f"SELECT id FROM lines ORDER BY <{kind}> DESC, id",
             f"SELECT account_id, {choose_alternative(generator, AGGREGATES)} FROM lines GROUP BY 1",
         ]

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <numbers>
+#include <span>
 
 #include "schema/number_text.h"
 
@@ -12,12 +13,43 @@ namespace {
 
 using Integer = Numeric::Integer;
 
+template <typename T>
+T get_power(int exponent) {
+  if constexpr (std::is_same_v<T, Int128>) {
+    return get_power_of_ten(exponent);
+  } else {
+    return Numeric::get_power_of_ten(exponent);
+  }
+}
+
+/// Calls `function` with the unscaled magnitude of `value`, in 128 bits if it fits.
+auto visit_magnitude(const Numeric& value, auto function) {
+  const std::optional<Int128> narrow = value.get_narrow_unscaled();
+  if (!narrow || std::abs(*narrow) >= get_power_of_ten(kMaxNumericPrecision))
+    return function(abs(value.get_unscaled()));
+  return function(std::abs(*narrow));
+}
+
 /// The leading digit in base 10,000.
-Integer get_leading_digit(const Numeric& value, int weight) {
+int get_leading_digit(const Numeric& value, int weight) {
+  if (value.get_sign() == 0) return 0;
   const int shift = value.get_scale() + 4 * weight;
-  const Integer magnitude = abs(value.get_unscaled());
-  return shift >= 0 ? magnitude / Numeric::get_power_of_ten(shift)
-                    : magnitude * Numeric::get_power_of_ten(-shift);
+  return visit_magnitude(value, [&]<typename T>(const T& magnitude) {
+    return static_cast<int>(shift >= 0 ? magnitude / get_power<T>(shift)
+                                       : magnitude * get_power<T>(-shift));
+  });
+}
+
+/// Returns `dividend` * 10^`shift` / `divisor`, if 128 bits suffice. `divisor` is positive.
+std::optional<Int128> divide_narrow(const Numeric& dividend, const Numeric& divisor, int shift,
+                                    RoundingMode mode) {
+  std::optional<Int128> left = dividend.get_narrow_unscaled();
+  const std::optional<Int128> right = divisor.get_narrow_unscaled();
+  if (!left || !right || shift < 0 || shift > kMaxNumericPrecision ||
+      __builtin_mul_overflow(*left, get_power_of_ten(shift), &*left)) {
+    return std::nullopt;
+  }
+  return divide_rounding(*left, *right, mode);
 }
 
 }  // namespace
@@ -47,10 +79,18 @@ Numeric Numeric::from_text(std::string_view text) {
                  point == text.npos ? 0 : static_cast<int>(text.size() - point - 1));
 }
 
+std::optional<Int128> Numeric::get_narrow_unscaled() const {
+  const std::span limbs(unscaled_.backend().limbs(), unscaled_.backend().size());
+  static_assert(sizeof(limbs[0]) == sizeof(std::uint64_t));
+  if (limbs.size() > 2 || (limbs.size() == 2 && limbs[1] >> 63 != 0)) return std::nullopt;
+  const Int128 magnitude = limbs.size() == 2 ? Int128{limbs[1]} << 64 | limbs[0] : Int128{limbs[0]};
+  return get_sign() < 0 ? -magnitude : magnitude;
+}
+
 std::string Numeric::to_text() const {
   std::string text;
-  if (unscaled_.is_zero() || msb(abs(unscaled_)) < 127) {
-    append_decimal_text(text, unscaled_.convert_to<Int128>(), scale_);
+  if (const std::optional<Int128> narrow = get_narrow_unscaled()) {
+    append_decimal_text(text, *narrow, scale_);
     return text;
   }
   text = abs(unscaled_).str();
@@ -75,11 +115,14 @@ std::string Numeric::to_sort_key() const {
 
 int Numeric::get_exponent() const {
   if (get_sign() == 0) return 0;
-  const Integer magnitude = abs(unscaled_);
-  auto exponent = static_cast<int>(static_cast<double>(msb(magnitude)) * std::numbers::ln2 /
-                                   std::numbers::ln10);
-  if (magnitude >= get_power_of_ten(exponent + 1)) ++exponent;
-  return exponent - scale_;
+  const auto& backend = unscaled_.backend();
+  const auto top_bit =
+      (backend.size() - 1) * 64 + std::bit_width(backend.limbs()[backend.size() - 1]) - 1;
+  const auto estimate =
+      static_cast<int>(static_cast<double>(top_bit) * std::numbers::ln2 / std::numbers::ln10);
+  return visit_magnitude(*this, [&]<typename T>(const T& magnitude) {
+    return estimate + (magnitude >= get_power<T>(estimate + 1) ? 1 : 0) - scale_;
+  });
 }
 
 Numeric Numeric::rescale(int scale, RoundingMode mode) const {
@@ -116,6 +159,8 @@ Result<Numeric> divide_to_scale(const Numeric& dividend, const Numeric& divisor,
   if (divisor.get_sign() == 0) return make_error(ErrorCode::kDivisionByZero, "division by zero");
   if (divisor.get_sign() < 0) return divide_to_scale(-dividend, -divisor, scale, mode);
   const int shift = scale + divisor.get_scale() - dividend.get_scale();
+  if (const auto quotient = divide_narrow(dividend, divisor, shift, mode))
+    return Numeric(*quotient, scale);
   return Numeric(divide_rounding(
                      dividend.get_unscaled() * Numeric::get_power_of_ten(std::max(shift, 0)),
                      divisor.get_unscaled() * Numeric::get_power_of_ten(std::max(-shift, 0)), mode),

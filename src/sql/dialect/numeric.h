@@ -3,6 +3,7 @@
 #include <boost/multiprecision/cpp_int.hpp>
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -39,6 +40,8 @@ class Numeric {
   std::string to_sort_key() const;
 
   const Integer& get_unscaled() const { return unscaled_; }
+  /// Nothing if it needs more than 128 bits.
+  std::optional<Int128> get_narrow_unscaled() const;
   int get_scale() const { return scale_; }
   int get_sign() const { return unscaled_.sign(); }
   /// The power of ten of the leading digit, or 0 for zero.

@@ -37,6 +37,7 @@ Result<TranslatedStatement> translate_statement(std::string_view sql,
     check_sql_length(query.sql.size());
 
     TranslatedStatement result{statement.kind, statement.explain_mode, std::move(query.sql)};
+    result.has_row_ids = statement.kind == RelationUse::kDelete || !statement.assignments.empty();
     for (const DataType& type : state.parameter_types) {
       result.parameter_types.push_back(type);
       if (!is_unknown(type)) continue;

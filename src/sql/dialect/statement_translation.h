@@ -30,7 +30,7 @@ struct RelationColumn {
 struct Relation {
   /// A DuckDB FROM item without an alias: a quoted name, a table function call or a subquery in
   /// parentheses. It yields `columns` in order, with the types of `to_duckdb_type`. The target of
-  /// an UPDATE or DELETE also has the BIGINT column or virtual column `rowid`.
+  /// a row change also has the BIGINT column or virtual column `rowid`.
   std::string duckdb_sql;
   std::vector<RelationColumn> columns;
 };
@@ -65,13 +65,15 @@ struct TranslatedStatement {
   RelationUse kind = RelationUse::kSelect;
   ExplainMode explain_mode = ExplainMode::kNone;
   /// A SELECT whose parameters are a subset of $1, $2, ... It yields, in this order:
-  /// for UPDATE and DELETE, the `rowid` of each affected row, once;
+  /// if `has_row_ids`, the `rowid` of each replaced or deleted row, once, or NULL for a new row;
   /// for INSERT and UPDATE, every column of the new row, cast to the column's type;
   /// then `result_columns`.
   std::string duckdb_sql;
   std::vector<DataType> parameter_types;
   /// The select list, or the RETURNING list.
   std::vector<ResultColumn> result_columns;
+  /// True for UPDATE, DELETE and INSERT with ON CONFLICT DO UPDATE.
+  bool has_row_ids = false;
 };
 
 /// Translates one SELECT, VALUES, TABLE, INSERT, UPDATE or DELETE, with optional WITH and EXPLAIN.

@@ -35,6 +35,8 @@ std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   config.options.enable_external_access = false;
   config.options.autoinstall_known_extensions = false;
   config.options.autoload_known_extensions = false;
+  // DuckDB stores nothing for us, so an internal error of one statement must not fail later ones.
+  config.options.disable_database_invalidation = true;
   config.options.lock_configuration = true;
   auto database = std::make_unique<duckdb::DuckDB>(nullptr, &config);
   register_postgres_functions(*database->instance);

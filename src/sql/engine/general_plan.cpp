@@ -93,8 +93,7 @@ const TableDependency* GeneralPlan::get_write_target() const {
 std::vector<DataType> GeneralPlan::get_output_types() const {
   if (kind_ == QueryKind::kExplain) return {kTextType, kTextType};
   std::vector<DataType> types;
-  if (kind_ == QueryKind::kUpdate || kind_ == QueryKind::kDelete)
-    types.push_back({TypeId::kBigint});
+  if (statement_.has_row_ids) types.push_back({TypeId::kBigint});
   if (kind_ == QueryKind::kInsert || kind_ == QueryKind::kUpdate) {
     for (const ColumnDefinition& column : get_write_target()->definition->columns)
       types.push_back(column.type);
@@ -140,7 +139,8 @@ Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start(const StatementConte
   if (kind_ == QueryKind::kExplain) co_return co_await format_explanation(*stream);
   CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, get_write_target()->name));
   const TableState table{*entry, context.transaction->find_version(entry->id)};
-  co_return co_await modify_rows(kind_, *stream, *context.transaction, table);
+  co_return co_await modify_rows(kind_, statement_.has_row_ids, *stream, *context.transaction,
+                                 table);
 }
 
 }  // namespace fenceline

@@ -15,9 +15,10 @@ RowBatch select_columns(const RowBatch& batch, std::size_t first, std::size_t co
 
 }  // namespace
 
-Task<Result<std::unique_ptr<RowStream>>> modify_rows(QueryKind kind, RowStream& source,
-                                                     Transaction& transaction, TableState table) {
-  const std::size_t row_id_count = kind == QueryKind::kInsert ? 0 : 1;
+Task<Result<std::unique_ptr<RowStream>>> modify_rows(QueryKind kind, bool has_row_ids,
+                                                     RowStream& source, Transaction& transaction,
+                                                     TableState table) {
+  const std::size_t row_id_count = has_row_ids ? 1 : 0;
   const std::size_t new_column_count =
       kind == QueryKind::kDelete ? 0 : table.version->definition->columns.size();
   const std::size_t first_returned = row_id_count + new_column_count;
@@ -36,12 +37,15 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(QueryKind kind, RowStream& 
           select_columns(*batch, first_returned, batch->columns.size() - first_returned));
     }
     RowBatch new_rows = select_columns(*batch, row_id_count, new_column_count);
-    if (kind == QueryKind::kInsert) {
+    if (!has_row_ids) {
       CO_RETURN_IF_ERROR(co_await changes.insert_rows(std::move(new_rows)));
       if (!returns_rows) continue;
     } else {
-      for (const RowId row : batch->columns[0]->integers) changes.delete_row(row);
-      if (kind == QueryKind::kUpdate) updated_rows.push_back(std::move(new_rows));
+      const ColumnVector& row_ids = *batch->columns[0];
+      for (std::size_t row = 0; row < batch->row_count; ++row) {
+        if (!row_ids.is_null(row)) changes.delete_row(row_ids.integers[row]);
+      }
+      if (kind != QueryKind::kDelete) updated_rows.push_back(std::move(new_rows));
     }
     for (const auto& column : batch->columns) buffered_size += column->get_memory_size();
     if (buffered_size > kMaxBufferedSize) {

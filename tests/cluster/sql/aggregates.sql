@@ -33,3 +33,4 @@ SELECT id, sum(amount) OVER (ORDER BY billed_on RANGE INTERVAL '30 days' PRECEDI
 SELECT account_id, sum(sum(amount)) OVER (ORDER BY account_id), rank() OVER (ORDER BY avg(amount)) FROM lines GROUP BY account_id;
 SELECT id FROM lines WHERE row_number() OVER () = 1;
 SELECT rank() FROM lines;
+SELECT sum(amount / quantity) FILTER (WHERE quantity <> 0), avg(100 / quantity) FILTER (WHERE quantity > 0), sum(coalesce(discount, 0)) FILTER (WHERE id < 3) FROM lines;

@@ -20,3 +20,4 @@ SELECT id FROM lines WHERE billed_on BETWEEN '2026-01-01' AND '2026-01-31' OR pa
 SELECT now() = current_timestamp, current_date = now()::date, localtimestamp = now()::timestamp, now() - INTERVAL '1 hour' < statement_timestamp();
 SELECT billed_on + billed_on FROM lines;
 SELECT n, date_trunc('month', day), to_char(day, 'FMDay, DD Month YYYY'), extract(week FROM day), day + n / 70, day + INTERVAL '1 month', date_trunc('year', nullif(day, DATE '2027-01-01')) FROM (SELECT n, DATE '2026-01-30' + n / 100 * 7 AS day FROM generate_series(0, 5000) AS n) AS days WHERE n % 3 <> 1;
+SELECT id, (created_at, paid_at) OVERLAPS (DATE '2026-02-01', DATE '2026-03-15'), (billed_on, billed_on + 30) OVERLAPS (DATE '2026-02-04', NULL) FROM lines;

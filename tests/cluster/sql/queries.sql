@@ -63,3 +63,18 @@ SELECT generate_series(1, 3), unnest(ARRAY[1.5, 2]), * FROM generate_series(0.5,
 SELECT * FROM generate_series(1, 3, 0);
 SELECT (ARRAY[1, 2])[2], (ARRAY[1, 2])[-1], cardinality(ARRAY[1, NULL]), array_length('{}'::int[], 1), ARRAY[1] || 2, ARRAY['a'] || '{b}', array_to_string(ARRAY[1.5, NULL], ',', '-'), array_position(ARRAY['a', 'b'], 'b'), ARRAY[1, 2] @> ARRAY[2], ARRAY[1, 2] = ARRAY[1, 2], ARRAY['a b', NULL, ''];
 SELECT id FROM accounts WHERE token = md5('3')::uuid OR token < '2fffffff-0000-0000-0000-000000000000';
+WITH RECURSIVE numbers(n) AS (WITH seed AS (SELECT 1) SELECT * FROM seed UNION ALL SELECT n + 1 FROM numbers WHERE n < 3) SELECT * FROM numbers;
+SELECT count(CASE floor(random() * 2) WHEN 0 THEN 'a' WHEN 1 THEN 'b' END), min(nullif(floor(random() * 2), 0)), min(greatest(round(random()::numeric), 0.5)), max(least(0.5, round(random()::numeric))) FROM lines;
+SELECT rate * NULL, -NULL::numeric(4,1), (NULL::numeric(4,1)[])[1], NULL::int[]::text[], NULL::int[] || 1, array_remove(NULL::int[], 1), greatest(NULL::date, NULL), NULL::int + 1, md5(NULL), sha256(NULL), array_position(NULL::int[], 1), NULL LIKE 'a', NULL::int[] && ARRAY[1], 1.5 = ANY (NULL::numeric[]) FROM lines WHERE id = 1;
+SELECT sum(NULL::numeric), avg(NULL::int), max(NULL), min(NULL::numeric(4,1)), string_agg(NULL, ','), array_agg(NULL::int), string_agg(name, NULL ORDER BY id), count(NULL), percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY credit) FROM accounts;
+SELECT id, lag(id, NULL) OVER (ORDER BY id), lag(id, -1) OVER (ORDER BY id), lead(credit, parent_id) OVER (ORDER BY id), sum(id) OVER (ORDER BY NULL::int) FROM accounts;
+SELECT NOT (id = 3), count(*) FROM accounts GROUP BY id = 3;
+SELECT (id > 2 AND id < 9), 'x', count(*) FROM accounts GROUP BY id > 2 AND id < 9, 2;
+SELECT (SELECT max(id) FROM lines WHERE amount / 3 < a.credit / 2), count(*) FROM accounts a GROUP BY credit;
+SELECT (SELECT count(*) FROM lines WHERE amount > t.third) FROM (SELECT credit / 3 AS third FROM accounts) t GROUP BY third;
+SELECT a.id, l.id FROM accounts a FULL JOIN lines l ON a.credit / 2 = l.discount;
+SELECT a.id, l.id FROM accounts a LEFT JOIN lines l ON l.account_id = a.id AND l.amount = (SELECT max(amount) FROM lines WHERE account_id = a.id);
+SELECT a.id, t.x FROM accounts a LEFT JOIN (SELECT 1 AS id, 'x' AS x) t USING (id);
+SELECT DISTINCT 'x', NULL FROM accounts ORDER BY 1;
+SELECT id FROM accounts ORDER BY (SELECT sum(amount) FROM lines WHERE account_id = accounts.id), id;
+SELECT count(*) FROM accounts ORDER BY sum(credit) / 3;

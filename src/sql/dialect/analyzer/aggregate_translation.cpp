@@ -77,9 +77,6 @@ AggregateCall::AggregateCall(const Expression& call, Scope& scope)
       throw_unsupported("DISTINCT or ORDER BY in a window function call", call.position);
     }
     over_sql_ = translate_over_clause(call, scope);
-  } else if (scope.clause > Clause::kWindow) {
-    throw_error_at(call.position, ErrorCode::kGroupingError,
-                   "aggregate functions are not allowed in {}", scope.clause);
   }
   ++state_.variable_count;
   const std::size_t local_count = scope.local_reference_count;
@@ -88,6 +85,10 @@ AggregateCall::AggregateCall(const Expression& call, Scope& scope)
   if (clauses_.window) return;
   if (scope.local_reference_count == local_count && scope.outer_reference_count > outer_count) {
     throw_unsupported("an aggregate of an outer query inside a subquery", call.position);
+  }
+  if (scope.clause > Clause::kWindow) {
+    throw_error_at(call.position, ErrorCode::kGroupingError,
+                   "aggregate functions are not allowed in {}", scope.clause);
   }
   scope.has_aggregates = true;
 }
@@ -113,9 +114,15 @@ void AggregateCall::translate_arguments(const Expression& call, Scope& scope) {
   } else {
     order_sql_ = translate_sort_items(clauses_.order_by, scope);
   }
-  if (clauses_.filter) {
-    filter_sql_ = fmt::format(" FILTER ({})",
-                              translate_condition(clauses_.filter, scope, scope.clause, "WHERE"));
+  if (!clauses_.filter) return;
+  const TypedSql filter =
+      coerce_argument(translate_expression(*clauses_.filter, scope), kBooleanType, "FILTER");
+  filter_sql_ = fmt::format(" FILTER (WHERE {})", filter.sql);
+  // DuckDB also evaluates the argument, which may fail, for the rows that the filter rejects.
+  const bool has_aggregated_argument = !clauses_.is_within_group && !arguments_.empty();
+  if (has_aggregated_argument && call.arguments[0].kind != ExpressionKind::kColumn &&
+      !arguments_[0].is_constant) {
+    arguments_[0] = make_null_unless(filter, std::move(arguments_[0]));
   }
 }
 
@@ -185,8 +192,9 @@ TypedSql AggregateCall::translate_extremum() const {
           : resolve_argument({kSmallint, kInteger, kBigint, kNumeric, kReal, kDouble, kOid, kText,
                               kBytea, kDate, kTime, kTimestamp, kTimestampTz, kInterval});
   if (!needs_sort_key(value.type)) return {apply(name_, value.sql), value.type};
+  if (type.is_array) throw_unsupported(fmt::format("{}({})", name_, type));
   return {
-      apply(fmt::format("arg_{}", name_), fmt::format("{}, {}", value.sql, make_sort_key(value))),
+      apply(fmt::format("pg_{}_{}", describe_type(value.type.id).internal_name, name_), value.sql),
       value.type};
 }
 
@@ -220,8 +228,9 @@ TypedSql AggregateCall::translate_ordered_set() {
   const std::string list =
       fmt::format("list_filter({}, lambda element: element IS NOT NULL)", apply("list", value.sql));
   if (is_continuous) return make_sql(value.type, "pg_percentile_cont({}, {})", list, fraction_sql);
-  return make_sql(value.type, "list_extract({0}, pg_percentile_index(len({0}), {1}))", list,
-                  fraction_sql);
+  return make_duckdb_cast(
+      fmt::format("list_extract({0}, pg_percentile_index(len({0}), {1}))", list, fraction_sql),
+      value.type);
 }
 
 TypedSql AggregateCall::translate() {

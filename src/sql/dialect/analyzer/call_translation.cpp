@@ -9,11 +9,6 @@
 namespace fenceline::dialect {
 namespace {
 
-bool is_volatile(std::string_view name) {
-  return name == "random" || name == "gen_random_uuid" || name == "uuidv4" || name == "uuidv7" ||
-         name == "clock_timestamp";
-}
-
 std::string make_text_list(std::span<const TypedSql> values) {
   std::vector<std::string> texts;
   for (const TypedSql& value : values) texts.push_back(make_output_text(value).sql);
@@ -91,6 +86,22 @@ void cast_text_operands(std::string_view name, std::span<TypedSql> arguments) {
     argument = coerce(std::move(argument), kTextType, CastContext::kAssignment);
 }
 
+/// A field without a fraction is a decimal.
+std::optional<TypedSql> specialize_extract(const TypedSql& unit_name, const TypedSql& value) {
+  using enum DateUnit;
+  const DateUnit unit = parse_date_unit(*unit_name.literal);
+  if (unit < kMinute || unit == kEpoch) return std::nullopt;
+  std::string sql = fmt::format("pg_extract_integer({}, {})", unit_name.sql, value.sql);
+  if (value.type.id == TypeId::kDate || value.type.id == TypeId::kTimestamp) {
+    // DuckDB's faster functions agree, except on years before 1 and infinite ones.
+    if (unit == kMonth || unit == kDay)
+      sql = fmt::format("{}({})", unit == kDay ? "day" : "month", value.sql);
+    if (unit == kYear && !is_volatile(value.sql))
+      sql = fmt::format("CASE WHEN year({0}) > 0 THEN year({0}) ELSE {1} END", value.sql, sql);
+  }
+  return cast_decimal({sql, kBigintType}, make_decimal_type(12, 0));
+}
+
 /// Finds a translation that is equivalent to that of `signature`, but faster.
 std::optional<TypedSql> specialize_call(const FunctionSignature& signature,
                                         std::span<const TypedSql> arguments) {
@@ -98,11 +109,7 @@ std::optional<TypedSql> specialize_call(const FunctionSignature& signature,
   if (arguments.empty()) return std::nullopt;
   if (signature.argument_types[0] == kNumericType) return translate_decimal_call(name, arguments);
   if (name == "extract" && arguments[0].literal) {
-    const DateUnit unit = parse_date_unit(*arguments[0].literal);
-    if (unit < DateUnit::kMinute || unit == DateUnit::kEpoch) return std::nullopt;
-    const TypedSql field = make_sql(kBigintType, "pg_extract_integer({}, {})", arguments[0].sql,
-                                    coerce(arguments[1], signature.argument_types[1]).sql);
-    return cast_decimal(field, make_decimal_type(12, 0));
+    return specialize_extract(arguments[0], coerce(arguments[1], signature.argument_types[1]));
   }
   // DuckDB optimizes, and pushes down, only a LIKE without an escape character.
   if ((name == "~~" || name == "!~~") && arguments[1].literal &&
@@ -144,7 +151,6 @@ TypedSql call_function(std::string_view name, std::vector<TypedSql> arguments,
     return coerce(std::move(arguments[0]), *type, CastContext::kExplicit);
   }
   cast_text_operands(name, arguments);
-  if (is_volatile(name)) ++state.variable_count;
 
   std::vector<const FunctionSignature*> candidates;
   for (const auto functions : {find_builtin_functions(name), state.context.additional_functions}) {
@@ -158,12 +164,14 @@ TypedSql call_function(std::string_view name, std::vector<TypedSql> arguments,
     if (signature.argument_types[index] == kNumericType)
       arguments[index] = coerce_to_numeric(std::move(arguments[index]));
   }
+  if (is_volatile(fmt::format("({})", signature.duckdb_sql))) ++state.variable_count;
   if (auto result = specialize_call(signature, arguments)) return *std::move(result);
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     arguments[index] = coerce(std::move(arguments[index]), signature.argument_types[index]);
   }
-  return expand_template(signature.result_type, fmt::format("({})", signature.duckdb_sql),
-                         arguments);
+  const TypedSql result =
+      expand_template(signature.result_type, fmt::format("({})", signature.duckdb_sql), arguments);
+  return result.type.is_array ? make_duckdb_cast(result.sql, result.type) : result;
 }
 
 TypedSql translate_call(const Expression& call, Scope& scope) {
@@ -181,6 +189,7 @@ TypedSql translate_call(const Expression& call, Scope& scope) {
     throw_unsupported(fmt::format("a set-returning function in {}", scope.clause), call.position);
   }
   ++scope.state.variable_count;
+  scope.has_set_returning_calls = true;
   return make_sql(get_element_type(result.type), "unnest({})", result.sql);
 }
 

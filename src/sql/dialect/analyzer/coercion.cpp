@@ -61,6 +61,7 @@ TypedSql convert_numeric(const TypedSql& value, const DataType& target) {
     return make_duckdb_cast(rounded.sql, target);
   }
   if (is_integer(target)) return call_cast_function(value, target);
+  if (is_decimal(target) && value.quotient) return cast_quotient(*value.quotient, target);
   if (is_decimal(target) && is_decimal(number.type)) return cast_decimal(number, target);
   return make_input(make_output_text(value), target);
 }
@@ -87,6 +88,7 @@ TypedSql convert(TypedSql value, const DataType& target, CastContext context) {
                                       : call_cast_function(value, kNumericType),
                    target, context);
   }
+  if (source.id == kBigint && target.id == kOid) return make_input(make_output_text(value), target);
   const bool is_integral = is_integer(source) || source.id == kOid;
   if ((is_integral && target.id != kBoolean) || target.id == kDouble) {
     return make_duckdb_cast(value.sql, target);

@@ -33,8 +33,9 @@ template <typename Convert>
 TypedSql transform_elements(const TypedSql& array, Convert convert) {
   const TypedSql element = convert(TypedSql{"element", get_element_type(array.type)});
   if (element.sql == "element") return {array.sql, get_array_type(element.type)};
-  return make_sql(get_array_type(element.type), "list_transform({}, lambda element: {})", array.sql,
-                  element.sql);
+  const std::string sql =
+      fmt::format("list_transform({}, lambda element: {})", array.sql, element.sql);
+  return make_duckdb_cast(sql, get_array_type(element.type));
 }
 
 std::vector<DataType> get_types(std::span<const TypedSql> values);

@@ -18,6 +18,8 @@ DataType choose_comparison_type(std::span<const TypedSql> values, std::string_vi
   const std::optional<DataType> type = find_common_type(types);
   if (!type || type->id == kJson)
     throw_undefined_function(name, std::array{types[0], types.back()});
+  if (type->is_array && name != "=" && name != "<>")
+    throw_unsupported(fmt::format("operator {} on arrays", name));
   // An operator compares a real with any other number in double precision.
   const bool is_mixed =
       values.size() == 2 && types[0] != types[1] && std::ranges::none_of(types, is_unknown);
@@ -81,19 +83,20 @@ std::string make_sort_key(const TypedSql& value) {
   return fmt::format("pg_{}_key({})", describe_type(value.type.id).internal_name, value.sql);
 }
 
-std::vector<std::string> make_comparison_keys(std::vector<TypedSql> values, std::string_view name) {
+std::vector<TypedSql> make_comparison_keys(std::vector<TypedSql> values, std::string_view name) {
   DataType type = choose_comparison_type(values, name);
   if (type == kNumericType) {
     for (TypedSql& value : values) value = TypedSql(get_fastest_form(coerce_to_numeric(value)));
     type = find_common_decimal(get_types(values)).value_or(kNumericType);
   }
-  std::vector<std::string> keys;
+  const DataType key_type =
+      needs_sort_key(type) ? DataType{.id = kBytea, .is_array = type.is_array} : type;
   for (TypedSql& value : values) {
     value = coerce(std::move(value), type);
     value.scaled_decimal = nullptr;
-    keys.push_back(make_sort_key(value));
+    value = {make_sort_key(value), key_type};
   }
-  return keys;
+  return values;
 }
 
 TypedSql make_comparison(std::string_view name, TypedSql left, TypedSql right) {
@@ -104,9 +107,9 @@ TypedSql make_comparison(std::string_view name, TypedSql left, TypedSql right) {
     if (name != "=" && name != "<>") mirrored[0] = name[0] == '<' ? '>' : '<';
     return compare_with_bounds(mirrored, right, *bounds);
   }
-  const std::vector<std::string> keys =
+  const std::vector<TypedSql> keys =
       make_comparison_keys({std::move(left), std::move(right)}, name);
-  return make_sql(kBooleanType, "({} {} {})", keys[0], name, keys[1]);
+  return make_sql(kBooleanType, "({} {} {})", keys[0].sql, name, keys[1].sql);
 }
 
 }  // namespace fenceline::dialect

@@ -18,7 +18,7 @@ bool needs_sort_key(const DataType& type);
 std::string make_sort_key(const TypedSql& value);
 
 /// Returns keys of one DuckDB type by which the first of `values` compares with the others.
-std::vector<std::string> make_comparison_keys(std::vector<TypedSql> values, std::string_view name);
+std::vector<TypedSql> make_comparison_keys(std::vector<TypedSql> values, std::string_view name);
 
 /// `name` is a comparison operator.
 TypedSql make_comparison(std::string_view name, TypedSql left, TypedSql right);

@@ -17,16 +17,21 @@ TypedSql select_branch(std::vector<TypedSql> branches, const DataType& type, aut
   }
   const auto decimal_type =
       type == kNumericType ? find_common_decimal(decimal_types) : std::nullopt;
-  SqlList values;
+  const auto format_as_type = [&](const DataType& target) {
+    SqlList values;
+    for (const TypedSql& branch : branches) {
+      values.push_back(coerce(is_decimal(target) ? get_fastest_form(branch) : branch, target).sql);
+    }
+    return make_sql(target, "{}", format(values));
+  };
+  TypedSql result = format_as_type(decimal_type.value_or(type));
+  if (!decimal_type) return result;
+  if (is_volatile(result.sql)) return format_as_type(type);
   SqlList scales;
   for (const TypedSql& branch : branches) {
-    values.push_back(decimal_type ? coerce(get_fastest_form(branch), *decimal_type).sql
-                                  : coerce(branch, type).sql);
-    if (decimal_type)
-      scales.push_back(is_null_literal(branch) ? "CAST(NULL AS INTEGER)" : get_scale_sql(branch));
+    scales.push_back(is_null_literal(branch) ? "CAST(NULL AS INTEGER)" : get_scale_sql(branch));
   }
-  if (!decimal_type) return make_sql(type, "{}", format(values));
-  return make_scaled_decimal({format(values), *decimal_type}, format(scales));
+  return make_scaled_decimal(std::move(result), format(scales));
 }
 
 /// `results` has the ELSE result first, which is the order in which PostgreSQL chooses the type.
@@ -39,6 +44,18 @@ TypedSql make_case(const SqlList& conditions, std::vector<TypedSql> results) {
     }
     return fmt::format("{} ELSE {} END", sql, values[0]);
   });
+}
+
+/// Yields `second` if `first` is NULL or the comparison of `second` with `first` holds.
+TypedSql choose_extremum(std::string_view comparison, const TypedSql& first,
+                         const TypedSql& second) {
+  const auto choose = [&](const TypedSql& candidate) {
+    return make_case(
+        {fmt::format("({} OR {} IS NULL)", make_comparison(comparison, candidate, first).sql,
+                     get_fastest_form(first).sql)},
+        {first, candidate});
+  };
+  return evaluate_once(second, choose);
 }
 
 TypedSql translate_extremum(std::string_view name, std::vector<TypedSql>& arguments) {
@@ -54,12 +71,9 @@ TypedSql translate_extremum(std::string_view name, std::vector<TypedSql>& argume
   // A tournament, since each comparison repeats its operands. The first of equal values wins.
   while (arguments.size() > 1) {
     for (std::size_t index = 0; index + 1 < arguments.size(); ++index) {
-      TypedSql& first = arguments[index];
-      const TypedSql& second = arguments[index + 1];
-      const TypedSql is_better = make_comparison(name == "least" ? "<" : ">", second, first);
-      first =
-          make_case({fmt::format("({} OR {} IS NULL)", is_better.sql, get_fastest_form(first).sql)},
-                    {first, second});
+      arguments[index] = evaluate_once(arguments[index], [&](const TypedSql& first) {
+        return choose_extremum(name == "least" ? "<" : ">", first, arguments[index + 1]);
+      });
       arguments.erase(arguments.begin() + static_cast<std::ptrdiff_t>(index) + 1);
     }
   }
@@ -83,15 +97,8 @@ TypedSql translate_nullif(TypedSql value, const TypedSql& other) {
   return make_case({is_equal.sql}, {std::move(value), TypedSql{"NULL"}});
 }
 
-}  // namespace
-
-TypedSql translate_case(const Expression& expression, Scope& scope) {
-  std::span<const Expression> arguments = expression.arguments;
-  std::optional<TypedSql> operand;
-  if (expression.kind == ExpressionKind::kSimpleCase) {
-    operand = resolve_unknown(translate_expression(arguments[0], scope));
-    arguments = arguments.subspan(1);
-  }
+TypedSql translate_branches(const std::optional<TypedSql>& operand,
+                            std::span<const Expression> arguments, Scope& scope) {
   SqlList conditions;
   std::vector<TypedSql> results(1);
   std::size_t length = 0;
@@ -106,17 +113,48 @@ TypedSql translate_case(const Expression& expression, Scope& scope) {
   return make_case(conditions, std::move(results));
 }
 
-std::optional<TypedSql> translate_conditional(std::string_view name,
-                                              std::vector<TypedSql>& arguments) {
-  if (arguments.empty()) return std::nullopt;
-  if (name == "nullif" && arguments.size() == 2)
-    return translate_nullif(arguments[0], arguments[1]);
-  if (name == "greatest" || name == "least") return translate_extremum(name, arguments);
-  if (name != "coalesce") return std::nullopt;
+TypedSql translate_coalesce(std::vector<TypedSql> arguments) {
+  // DuckDB would evaluate a repeated subexpression, which may fail, for every row, unless it is in
+  // a CASE.
+  for (TypedSql& argument : std::span(arguments).subspan(1)) {
+    if (!argument.is_constant &&
+        (argument.sql.contains("pg_operator") || argument.sql.contains("pg_decimal_divide"))) {
+      argument = make_null_unless({"pg_opaque_true()"}, std::move(argument));
+    }
+  }
   const DataType type = choose_common_type(arguments, "COALESCE");
   return select_branch(std::move(arguments), type, [](const SqlList& values) {
     return fmt::format("coalesce({})", fmt::join(values, ", "));
   });
+}
+
+}  // namespace
+
+TypedSql translate_case(const Expression& expression, Scope& scope) {
+  const std::span<const Expression> arguments = expression.arguments;
+  if (expression.kind == ExpressionKind::kCase)
+    return translate_branches(std::nullopt, arguments, scope);
+  return evaluate_once(resolve_unknown(translate_expression(arguments[0], scope)),
+                       [&](const TypedSql& operand) {
+                         return translate_branches(operand, arguments.subspan(1), scope);
+                       });
+}
+
+TypedSql make_null_unless(const TypedSql& condition, TypedSql value) {
+  return make_case({condition.sql}, {TypedSql{"NULL"}, std::move(value)});
+}
+
+std::optional<TypedSql> translate_conditional(std::string_view name,
+                                              std::vector<TypedSql>& arguments) {
+  if (arguments.empty()) return std::nullopt;
+  if (name == "nullif" && arguments.size() == 2) {
+    return evaluate_once(arguments[0], [&](TypedSql value) {
+      return translate_nullif(std::move(value), arguments[1]);
+    });
+  }
+  if (name == "greatest" || name == "least") return translate_extremum(name, arguments);
+  if (name == "coalesce") return translate_coalesce(std::move(arguments));
+  return std::nullopt;
 }
 
 }  // namespace fenceline::dialect

@@ -46,13 +46,15 @@ std::optional<TypedSql> translate_binary(std::string_view name, const TypedSql& 
       find_result_type(name, left_decimal.type, right_decimal.type);
   if (!type) return std::nullopt;
   // Beyond 18 digits, DuckDB's operators keep 64 bits and overflow.
-  TypedSql result = type->precision <= kMaxIntegerPrecision
-                        ? make_sql(*type, "({} {} {})", left_decimal.sql, name, right_decimal.sql)
-                        : make_sql(*type, "pg_decimal_{}({}, {}, {})",
-                                   name == "*"   ? "multiply"
-                                   : name == "+" ? "add"
-                                                 : "subtract",
-                                   left_decimal.sql, right_decimal.sql, encode_type(*type));
+  TypedSql result =
+      type->precision <= kMaxIntegerPrecision
+          ? make_duckdb_cast(fmt::format("{} {} {}", left_decimal.sql, name, right_decimal.sql),
+                             *type)
+          : make_sql(*type, "pg_decimal_{}({}, {}, {})",
+                     name == "*"   ? "multiply"
+                     : name == "+" ? "add"
+                                   : "subtract",
+                     left_decimal.sql, right_decimal.sql, encode_type(*type));
   if (!left.scaled_decimal && !right.scaled_decimal) return result;
   if (name == "*") {
     return make_scaled_decimal(result,
@@ -66,16 +68,38 @@ std::optional<TypedSql> translate_binary(std::string_view name, const TypedSql& 
       result, fmt::format("greatest({}, {})", get_scale_sql(left), get_scale_sql(right)));
 }
 
+/// Returns the decimal that holds the rounding of a number with `integer_digits` to the scale in
+/// `arguments`, if that is a literal.
+std::optional<DataType> find_rounded_type(std::span<const TypedSql> arguments, int integer_digits) {
+  int scale = 0;
+  const bool is_known =
+      arguments.size() == 1 || absl::SimpleAtoi(arguments[1].literal.value_or(""), &scale);
+  if (!is_known || scale < 0 || scale > kMaxNumericPrecision - integer_digits) return std::nullopt;
+  return make_decimal_type(std::max(integer_digits + scale, 1), scale);
+}
+
 std::optional<TypedSql> translate_rounding(std::span<const TypedSql> arguments, RoundingMode mode) {
   const TypedSql& value = get_fastest_form(arguments[0]);
-  int scale = 0;
-  if (arguments.size() == 2 && !absl::SimpleAtoi(arguments[1].literal.value_or(""), &scale)) {
-    return std::nullopt;
-  }
-  if (scale < 0 || scale > kMaxNumericPrecision - get_integer_digits(value.type))
-    return std::nullopt;
-  if (scale <= value.type.scale) return round_decimal(value, scale, mode);
-  return cast_decimal(value, make_decimal_type(get_integer_digits(value.type) + scale, scale));
+  return find_rounded_type(arguments, get_integer_digits(value.type))
+      .transform([&](const DataType& type) {
+        return type.scale <= value.type.scale ? round_decimal(value, type.scale, mode)
+                                              : cast_decimal(value, type);
+      });
+}
+
+std::optional<TypedSql> round_quotient(std::span<const TypedSql> arguments) {
+  const DecimalQuotient& quotient = *arguments[0].quotient;
+  const int integer_digits =
+      get_integer_digits(quotient.dividend.type) + quotient.divisor.type.scale + 1;
+  return find_rounded_type(arguments, integer_digits).transform([&](const DataType& type) {
+    return cast_quotient(quotient, type);
+  });
+}
+
+TypedSql divide_decimals(const TypedSql& dividend, const TypedSql& divisor) {
+  TypedSql result = cast_quotient({dividend, divisor}, kNumericType);
+  result.quotient = std::make_shared<DecimalQuotient>(dividend, divisor);
+  return result;
 }
 
 }  // namespace
@@ -130,10 +154,18 @@ TypedSql round_decimal(const TypedSql& value, int scale, RoundingMode mode) {
   return rescale(value, make_decimal_type(get_integer_digits(value.type) + scale + 1, scale), mode);
 }
 
+TypedSql cast_quotient(const DecimalQuotient& quotient, const DataType& target) {
+  return make_sql(target, "pg_decimal_divide({}, {}, {})", quotient.dividend.sql,
+                  quotient.divisor.sql, encode_type(target));
+}
+
 std::optional<TypedSql> translate_decimal_call(std::string_view name,
                                                std::span<const TypedSql> arguments) {
   const TypedSql& value = get_fastest_form(arguments[0]);
+  if (name == "round" && value.quotient) return round_quotient(arguments);
   if (!is_decimal(value.type)) return std::nullopt;
+  if (name == "/" && is_decimal(arguments[0].type) && is_decimal(arguments[1].type))
+    return divide_decimals(value, arguments[1]);
   if (name == "round") return translate_rounding(arguments, RoundingMode::kHalfAwayFromZero);
   if (name == "trunc") return translate_rounding(arguments, RoundingMode::kTowardZero);
   if (name == "floor") return translate_rounding(arguments, RoundingMode::kFloor);
@@ -143,7 +175,7 @@ std::optional<TypedSql> translate_decimal_call(std::string_view name,
     return translate_binary(name, arguments[0], arguments[1]);
   }
   if (name != "-" && name != "abs") return std::nullopt;
-  TypedSql result = make_sql(value.type, "({}({}))", name, value.sql);
+  TypedSql result = make_duckdb_cast(fmt::format("{}({})", name, value.sql), value.type);
   if (!arguments[0].scaled_decimal) return result;
   return make_scaled_decimal(std::move(result), arguments[0].scaled_decimal->scale_sql);
 }

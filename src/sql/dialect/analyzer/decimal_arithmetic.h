@@ -28,6 +28,9 @@ TypedSql cast_decimal(const TypedSql& value, const DataType& target);
 /// `scale` is at most that of `value`.
 TypedSql round_decimal(const TypedSql& value, int scale, RoundingMode mode);
 
+/// Rounds `quotient` half away from zero to the numeric `target`.
+TypedSql cast_quotient(const DecimalQuotient& quotient, const DataType& target);
+
 /// Translates the numeric function or operator `name`, if its result can be a decimal.
 std::optional<TypedSql> translate_decimal_call(std::string_view name,
                                                std::span<const TypedSql> arguments);

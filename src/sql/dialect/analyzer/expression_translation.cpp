@@ -56,8 +56,10 @@ TypedSql translate_subscript(const Expression& expression, Scope& scope) {
                    "cannot subscript type {} because it does not support subscripting",
                    operands[0].type);
   }
-  return make_sql(get_element_type(operands[0].type), "list_extract({}, greatest({}, 0))",
-                  operands[0].sql, coerce_argument(operands[1], kIntegerType, "a subscript").sql);
+  const TypedSql index = coerce_argument(operands[1], kIntegerType, "a subscript");
+  return make_duckdb_cast(
+      fmt::format("list_extract({}, greatest({}, 0))", operands[0].sql, index.sql),
+      get_element_type(operands[0].type));
 }
 
 TypedSql translate_cast(const Expression& expression, Scope& scope) {

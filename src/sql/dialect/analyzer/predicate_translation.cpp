@@ -77,7 +77,8 @@ TypedSql translate_is_distinct(const Expression& expression, Scope& scope) {
   check_field_counts(left, right);
   Row conditions;
   for (std::size_t index = 0; index < left.size(); ++index) {
-    const std::vector<std::string> keys = make_comparison_keys({left[index], right[index]}, "=");
+    const std::vector<std::string> keys =
+        get_sql_list(make_comparison_keys({left[index], right[index]}, "="));
     conditions.push_back(make_sql(kBooleanType, "({} IS DISTINCT FROM {})", keys[0], keys[1]));
   }
   return join_conditions(conditions, "OR");
@@ -99,7 +100,7 @@ TypedSql translate_between(const Expression& expression, Scope& scope) {
 TypedSql translate_in(const Expression& expression, Scope& scope) {
   if (expression.arguments[0].kind != kRow) {
     const std::vector<std::string> keys =
-        make_comparison_keys(translate_expressions(expression.arguments, scope), "=");
+        get_sql_list(make_comparison_keys(translate_expressions(expression.arguments, scope), "="));
     return make_sql(kBooleanType, "({} IN ({}))", keys[0],
                     fmt::join(std::span(keys).subspan(1), ", "));
   }
@@ -122,7 +123,7 @@ TypedSql compare_with_subquery(const Expression& expression, Scope& scope) {
   const bool is_any = expression.kind == kAny;
   if (left.size() == 1 && is_comparison_operator(expression.text)) {
     const std::vector<std::string> keys =
-        make_comparison_keys({left[0], right[0]}, expression.text);
+        get_sql_list(make_comparison_keys({left[0], right[0]}, expression.text));
     return make_sql(kBooleanType, "({} {} {} (SELECT {} FROM {}))", keys[0], expression.text,
                     is_any ? "ANY" : "ALL", keys[1], from.sql);
   }
@@ -154,9 +155,9 @@ TypedSql compare_with_array(const Expression& expression, Scope& scope) {
     if (expression.text != (is_any ? "=" : "<>")) {
       return compare_rows(expression.text, {value}, {element}, scope.state);
     }
-    std::vector<std::string> keys = make_comparison_keys({value, element}, expression.text);
-    needle = std::move(keys[0]);
-    return TypedSql{std::move(keys[1])};
+    std::vector<TypedSql> keys = make_comparison_keys({value, element}, expression.text);
+    needle = std::move(keys[0].sql);
+    return std::move(keys[1]);
   });
   return make_sql(kBooleanType, "({}pg_any({}, {}))", negation, needle, haystack.sql);
 }
@@ -176,7 +177,9 @@ TypedSql translate_predicate(const Expression& expression, Scope& scope) {
         operands.push_back(
             coerce_argument(translate_expression(operand, scope), kBooleanType, keyword));
       }
-      if (expression.kind == kNot) return make_sql(kBooleanType, "(NOT {})", operands[0].sql);
+      // The cast keeps DuckDB from inverting a comparison, which would no longer match GROUP BY.
+      if (expression.kind == kNot)
+        return make_sql(kBooleanType, "(NOT CAST({} AS BOOLEAN))", operands[0].sql);
       return join_conditions(operands, keyword);
     }
     case kIs:

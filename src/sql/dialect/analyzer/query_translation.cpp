@@ -81,12 +81,11 @@ TranslatedQuery translate_body(const Query& query, Scope& scope, UntypedOutputs 
 }  // namespace
 
 TranslatedQuery translate_query(const Query& query, Scope& outer, UntypedOutputs untyped_outputs) {
-  check_nesting_depth(++outer.state.query_depth);
   Scope scope = outer.make_child();
   const std::string with = translate_with(query.with, scope);
   TranslatedQuery result = translate_body(query, scope, untyped_outputs);
   result.sql.insert(0, with);
-  --outer.state.query_depth;
+
   return result;
 }
 
@@ -101,14 +100,16 @@ std::string translate_with(const WithClause& with, Scope& scope) {
     const NamedQuery declaration{
         .name = table.name, .duckdb_name = scope.state.make_alias(), .is_defined = false};
     if (with.is_recursive) scope.named_queries.push_back(declaration);
-    const bool may_recurse = with.is_recursive && table.query->kind == QueryKind::kUnion &&
-                             table.query->with.tables.empty();
+    const bool may_recurse = with.is_recursive && table.query->kind == QueryKind::kUnion;
+    Scope inner = scope.make_child();
+    const std::string inner_with = may_recurse ? translate_with(table.query->with, inner) : "";
     const TranslatedQuery query =
-        may_recurse ? translate_recursive_union(table, scope.named_queries.back(), scope)
+        may_recurse ? translate_recursive_union(table, scope.named_queries.back(), inner)
                     : translate_query(*table.query, scope);
     if (!with.is_recursive) scope.named_queries.push_back(declaration);
     define_columns(scope.named_queries.back(), query.columns, table);
-    definitions.push_back(fmt::format("{} AS ({})", declaration.duckdb_name, query.sql));
+    definitions.push_back(
+        fmt::format("{} AS ({}{})", declaration.duckdb_name, inner_with, query.sql));
   }
   if (definitions.empty()) return "";
   return fmt::format("WITH {}{} ", with.is_recursive ? "RECURSIVE " : "",

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <ranges>
 
@@ -65,9 +66,22 @@ std::vector<std::size_t> find_insert_columns(const Statement& statement, const R
   return indexes;
 }
 
+/// The rows that a statement changes.
+struct ChangedRows {
+  /// Empty for an INSERT that replaces no row.
+  std::optional<ScopeColumn> row_id;
+  std::string distinct_sql;
+  /// From FROM on.
+  std::string source_sql;
+  /// The tables that RETURNING sees. The first is the target, with the new values.
+  ScopeTables tables;
+  /// For each column of an INSERT, the values in all rows, if they are constants.
+  std::map<std::size_t, std::vector<std::string>> constant_values;
+};
+
 /// Unlike in a query, each value of the VALUES of an INSERT is cast to its column by itself.
 TranslatedQuery translate_insert_source(const Statement& statement, const Relation& table,
-                                        Scope& outer) {
+                                        Scope& outer, ChangedRows& changes) {
   const Query& query = statement.query;
   if (query.kind != QueryKind::kValues || !query.with.tables.empty() || !query.order_by.empty() ||
       query.limit || query.offset) {
@@ -78,69 +92,71 @@ TranslatedQuery translate_insert_source(const Statement& statement, const Relati
       find_insert_columns(statement, table, query.rows[0].size());
   Scope scope = outer.make_child();
   scope.clause = Clause::kValues;
+  const std::size_t variable_count = scope.state.variable_count;
   std::vector<std::vector<TypedSql>> rows;
   for (const std::vector<Expression>& expressions : query.rows) {
     std::vector<TypedSql>& row = rows.emplace_back();
     for (const auto& [expression, index] : std::views::zip(expressions, indexes)) {
       row.push_back(translate_new_value(expression, table.columns[index], scope));
+      if (statement.on_conflict) changes.constant_values[index].push_back(row.back().sql);
     }
   }
+  if (scope.state.variable_count != variable_count) changes.constant_values.clear();
   return make_values_query(rows);
 }
 
-/// The rows that a statement changes.
-struct ChangedRows {
-  /// What the engine receives: the row ID and the new columns, as far as the statement has them.
-  std::vector<ScopeColumn> outputs;
-  std::string distinct_sql;
-  /// From FROM on.
-  std::string source_sql;
-  /// The tables that RETURNING sees. The first is the target, with the new values.
-  ScopeTables tables;
-};
-
 ChangedRows translate_insert(const Statement& statement, const Relation& table, Scope& outer) {
+  ChangedRows rows;
   const TranslatedFrom source =
-      bind_query(translate_insert_source(statement, table, outer), outer.state);
+      bind_query(translate_insert_source(statement, table, outer, rows), outer.state);
   const std::vector<ScopeColumn>& values = source.tables[0]->columns;
-  ChangedRows rows{.source_sql = source.sql};
+  std::vector<ScopeColumn> columns;
   for (const RelationColumn& column : table.columns) {
-    rows.outputs.push_back({column.name, translate_default(column, outer.state)});
+    columns.push_back({column.name, translate_default(column, outer.state)});
   }
   for (const auto& [value, index] :
        std::views::zip(values, find_insert_columns(statement, table, values.size()))) {
-    rows.outputs[index].value = coerce_to_column(value.value, table.columns[index]);
+    columns[index].value = coerce_to_column(value.value, table.columns[index]);
   }
   const FromItem& target = statement.target;
+  rows.source_sql = source.sql;
   rows.tables = {std::make_shared<ScopeTable>(target.alias.empty() ? target.name : target.alias,
-                                              rows.outputs)};
+                                              std::move(columns))};
   return rows;
 }
 
-ChangedRows translate_update_or_delete(const Statement& statement, const Relation& table,
-                                       Scope& outer) {
-  const std::string row_id = fmt::format("t{}.rowid", outer.state.alias_count);
-  TranslatedFrom from = bind_relation(table, statement.target, outer.state);
-  translate_from(statement.query.from, outer, from);
-  Scope scope = outer.make_child(from.tables);
-  scope.clause = Clause::kRowChange;
-  ChangedRows rows{
-      .outputs = {{"", {row_id, kBigintType}}},
-      .distinct_sql = statement.query.from.empty() ? "" : fmt::format("DISTINCT ON ({}) ", row_id),
-      .source_sql =
-          from.sql + translate_condition(statement.query.where, scope, Clause::kWhere, "WHERE"),
-      .tables = from.tables};
-  if (statement.kind == RelationUse::kDelete) return rows;
+/// Returns the columns of the first table of `scope` after the SET clause.
+std::vector<ScopeColumn> apply_assignments(const Statement& statement, const Relation& table,
+                                           Scope& scope) {
+  const ClauseGuard guard(scope, Clause::kRowChange);
   const auto names = statement.assignments | std::views::transform(&Assignment::column) |
                      std::ranges::to<std::vector>();
-  std::vector<ScopeColumn> columns = from.tables[0]->columns;
+  std::vector<ScopeColumn> columns = scope.tables[0]->columns;
   for (const auto& [assignment, index] :
        std::views::zip(statement.assignments,
                        find_columns(names, table, statement.target, ErrorCode::kSyntaxError))) {
     columns[index].value = translate_new_value(assignment.value, table.columns[index], scope);
   }
-  rows.outputs.insert(rows.outputs.end(), columns.begin(), columns.end());
-  rows.tables[0]->columns = std::move(columns);
+  return columns;
+}
+
+/// Refers to the table that is bound next.
+ScopeColumn make_row_id(const StatementState& state) {
+  return {"", make_sql(kBigintType, "t{}.rowid", state.alias_count)};
+}
+
+ChangedRows translate_update_or_delete(const Statement& statement, const Relation& table,
+                                       Scope& outer) {
+  ChangedRows rows{make_row_id(outer.state)};
+  TranslatedFrom from = bind_relation(table, statement.target, outer.state);
+  translate_from(statement.query.from, outer, from);
+  Scope scope = outer.make_child(from.tables);
+  if (!statement.query.from.empty())
+    rows.distinct_sql = fmt::format("DISTINCT ON ({}) ", rows.row_id->value.sql);
+  rows.source_sql =
+      from.sql + translate_condition(statement.query.where, scope, Clause::kWhere, "WHERE");
+  rows.tables = from.tables;
+  rows.tables[0]->columns = apply_assignments(statement, table, scope);
   return rows;
 }
 
@@ -150,25 +166,113 @@ TranslatedQuery select_rows(const ChangedRows& rows, const std::vector<ScopeColu
           columns};
 }
 
-/// RETURNING reads the result of the inner query, so that a volatile value is computed once.
-TranslatedQuery add_returning(const Statement& statement, const ChangedRows& rows, Scope& outer) {
-  const bool has_row_id = statement.kind != RelationUse::kInsert;
-  std::vector<ScopeColumn> columns(rows.outputs.begin(),
-                                   rows.outputs.begin() + (has_row_id ? 1 : 0));
+/// Returns the columns of the primary key, which is the only constraint that rows can conflict on.
+std::vector<std::size_t> find_conflict_key(const Statement& statement, const Relation& table) {
+  std::vector<std::size_t> key;
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    if (table.columns[index].is_in_primary_key) key.push_back(index);
+  }
+  const std::vector<std::size_t> named = find_columns(
+      statement.on_conflict->key_columns, table, statement.target, ErrorCode::kDuplicateColumn);
+  if (!named.empty() && !std::ranges::is_permutation(named, key)) {
+    throw_error(ErrorCode::kInvalidColumnReference,
+                "there is no unique constraint matching the ON CONFLICT specification");
+  }
+  return key;
+}
+
+/// Appends a column that numbers the rows with the same `key`, in the order of their insertion.
+TranslatedFrom number_proposed_rows(const ChangedRows& rows, std::span<const std::size_t> key,
+                                    StatementState& state) {
+  std::vector<ScopeColumn> columns = rows.tables[0]->columns;
+  columns.push_back({"", {"row_number() OVER ()", kBigintType}});
+  const TranslatedFrom ordered = bind_query(select_rows(rows, columns), state);
+  columns = ordered.tables[0]->columns;
+  const auto get_sql = [&](std::size_t index) { return columns[index].value.sql; };
+  columns.back().value.sql =
+      fmt::format("row_number() OVER (PARTITION BY {} ORDER BY {})",
+                  fmt::join(key | std::views::transform(get_sql), ", "), columns.back().value.sql);
+  return bind_query(select_rows({.source_sql = ordered.sql}, columns), state);
+}
+
+/// Joins the proposed `rows` with the stored ones. The table is locked, so none can appear later.
+ChangedRows resolve_conflicts(const Statement& statement, const Relation& table, ChangedRows rows,
+                              Scope& outer) {
+  const std::vector<std::size_t> key = find_conflict_key(statement, table);
+  if (key.empty()) return rows;
+  const TranslatedFrom proposed = number_proposed_rows(rows, key, outer.state);
+  ScopeTable& excluded = *proposed.tables[0];
+  excluded.name = "excluded";
+  const TypedSql duplicate_number = excluded.columns.back().value;
+  excluded.columns.pop_back();
+  const ScopeColumn row_id = make_row_id(outer.state);
+  const TranslatedFrom stored = bind_relation(table, statement.target, outer.state);
+  ScopeTable& target = *stored.tables[0];
+  target.is_read = !statement.on_conflict->key_columns.empty();
+  rows.source_sql = fmt::format("{} LEFT JOIN {} ON true", proposed.sql, stored.sql);
+  for (const std::size_t index : key) {
+    const std::string& column = target.columns[index].value.sql;
+    rows.source_sql += fmt::format(" AND {} = {}", column, excluded.columns[index].value.sql);
+    // Lets the scan prune.
+    if (!rows.constant_values.contains(index)) continue;
+    rows.source_sql +=
+        fmt::format(" AND {} IN ({})", column, fmt::join(rows.constant_values[index], ", "));
+  }
+  rows.tables = stored.tables;
+  const std::string is_new = fmt::format("{} IS NULL", row_id.value.sql);
+  if (statement.assignments.empty()) {
+    rows.source_sql += fmt::format(" WHERE {} AND {} = 1", is_new, duplicate_number.sql);
+    target.columns = excluded.columns;
+    return rows;
+  }
+  resolve_relation(statement.target, RelationUse::kUpdate, outer.state);
+  Scope scope = outer.make_child({stored.tables[0], proposed.tables[0]});
+  const std::optional<Expression>& where = statement.on_conflict->update_condition;
+  const std::string condition =
+      where ? coerce_argument(translate_in_clause(*where, scope, Clause::kWhere), kBooleanType,
+                              "WHERE")
+                  .sql
+            : "true";
+  rows.row_id = row_id;
+  rows.source_sql += fmt::format(
+      " WHERE {} = -1 AND CASE WHEN {} THEN true ELSE {} END",
+      make_minimum_check({fmt::format("-{}", duplicate_number.sql)}, -1,
+                         {ErrorCode::kCardinalityViolation,
+                          "ON CONFLICT DO UPDATE command cannot affect row a second time"}),
+      is_new, condition);
+  target.columns = apply_assignments(statement, table, scope);
+  for (const auto& [column, inserted] : std::views::zip(target.columns, excluded.columns)) {
+    column.value = make_sql(column.value.type, "CASE WHEN {} THEN {} ELSE {} END", is_new,
+                            inserted.value.sql, column.value.sql);
+  }
+  return rows;
+}
+
+/// Selects what the engine receives, and then the RETURNING list, whose columns it returns.
+TranslatedQuery select_changes(const Statement& statement, const ChangedRows& rows, Scope& outer) {
+  std::vector<ScopeColumn> columns;
+  if (rows.row_id) columns.push_back(*rows.row_id);
+  const std::size_t row_id_count = columns.size();
+  const std::size_t output_count =
+      row_id_count + (statement.kind == RelationUse::kDelete ? 0 : rows.tables[0]->columns.size());
   for (const auto& table : rows.tables)
     columns.insert(columns.end(), table->columns.begin(), table->columns.end());
+  if (statement.returning.empty()) {
+    columns.resize(output_count);
+    return {select_rows(rows, columns).sql};
+  }
+  // RETURNING reads the result of an inner query, so that a volatile value is computed once.
   const TranslatedFrom from = bind_query(select_rows(rows, columns), outer.state);
   columns = from.tables[0]->columns;
-  auto next = columns.begin() + (has_row_id ? 1 : 0);
+  std::size_t index = row_id_count;
   for (const auto& table : rows.tables) {
-    for (ScopeColumn& column : table->columns) column = *next++;
+    for (ScopeColumn& column : table->columns) column = columns[index++];
   }
   Scope scope = outer.make_child(rows.tables);
   std::vector<ScopeColumn> returned = translate_returning(statement.returning, scope);
-  columns.resize(rows.outputs.size());
+  columns.resize(output_count);
   columns.insert(columns.end(), returned.begin(), returned.end());
-  return {fmt::format("SELECT {} FROM {}", format_select_list(columns), from.sql),
-          std::move(returned)};
+  return {select_rows({.source_sql = from.sql}, columns).sql, std::move(returned)};
 }
 
 }  // namespace
@@ -176,12 +280,11 @@ TranslatedQuery add_returning(const Statement& statement, const ChangedRows& row
 TranslatedQuery translate_row_change(const Statement& statement, Scope& outer) {
   const Relation table = resolve_relation(statement.target, statement.kind, outer.state);
   const std::string with = translate_with(statement.with, outer);
-  const ChangedRows rows = statement.kind == RelationUse::kInsert
-                               ? translate_insert(statement, table, outer)
-                               : translate_update_or_delete(statement, table, outer);
-  TranslatedQuery result = statement.returning.empty()
-                               ? TranslatedQuery{select_rows(rows, rows.outputs).sql}
-                               : add_returning(statement, rows, outer);
+  ChangedRows rows = statement.kind == RelationUse::kInsert
+                         ? translate_insert(statement, table, outer)
+                         : translate_update_or_delete(statement, table, outer);
+  if (statement.on_conflict) rows = resolve_conflicts(statement, table, std::move(rows), outer);
+  TranslatedQuery result = select_changes(statement, rows, outer);
   if (rows.tables[0]->is_read)
     resolve_relation(statement.target, RelationUse::kSelect, outer.state);
   result.sql.insert(0, with);

@@ -30,7 +30,6 @@ struct StatementState {
   /// Counts references to columns, subqueries, aggregates and volatile functions.
   std::size_t variable_count = 0;
   std::size_t generated_byte_count = 0;
-  std::size_t query_depth = 0;
 };
 
 struct ScopeColumn {
@@ -110,6 +109,7 @@ struct Scope {
 
   std::vector<GroupedExpression> grouped_expressions;
   bool has_aggregates = false;
+  bool has_set_returning_calls = false;
   /// The error to report if this level turns out to be grouped.
   std::optional<Error> grouping_error;
   /// References to columns of this level, and from within it to those of outer levels.

@@ -16,8 +16,9 @@ class SelectList {
   /// Translates an expression of GROUP BY, where an input column precedes an item of its name.
   TypedSql translate_group_key(const Expression& expression);
   std::vector<ScopeColumn> translate_items(UntypedOutputs untyped_outputs);
-  /// Both follow `translate_items`, and `translate_distinct` follows `translate_order_by`.
-  std::string translate_order_by(const Query& query);
+  /// Returns the clauses from ORDER BY on. Follows `translate_items`.
+  std::string translate_order_and_limits(const Query& query);
+  /// Follows `translate_order_and_limits`.
   std::string translate_distinct(const Query& query);
 
  private:
@@ -33,6 +34,8 @@ class SelectList {
   /// Returns the position of the select item, or else the expression, by which DuckDB sorts.
   std::string translate_sort_key(const Expression& expression, std::string_view clause,
                                  bool must_be_selected);
+  std::string translate_row_count(const std::optional<Expression>& expression,
+                                  std::string_view keyword, ErrorCode code);
   std::string get_sort_key(const Item& item) const;
 
   Scope& scope_;
@@ -114,6 +117,9 @@ std::vector<ScopeColumn> SelectList::translate_items(UntypedOutputs untyped_outp
 }
 
 std::string SelectList::get_sort_key(const Item& item) const {
+  if (needs_sort_key(item.column.value.type) && is_volatile(item.column.value.sql)) {
+    throw_unsupported("sorting by a random numeric or interval of the select list", item.position);
+  }
   if (needs_sort_key(item.column.value.type)) return make_sort_key(item.column.value);
   return std::to_string(&item - items_.data() + 1);
 }
@@ -132,15 +138,28 @@ std::string SelectList::translate_sort_key(const Expression& expression, std::st
   return make_sort_key(value);
 }
 
-std::string SelectList::translate_order_by(const Query& query) {
+std::string SelectList::translate_row_count(const std::optional<Expression>& expression,
+                                            std::string_view keyword, ErrorCode code) {
+  if (!expression) return "NULL";
+  const TypedSql count = coerce_argument(translate_in_clause(*expression, scope_, Clause::kLimit),
+                                         kBigintType, keyword);
+  return make_minimum_check(count, 0, {code, fmt::format("{} must not be negative", keyword)});
+}
+
+std::string SelectList::translate_order_and_limits(const Query& query) {
   const bool must_be_selected =
       query.kind == QueryKind::kSelect && query.is_distinct && query.distinct_on.empty();
-  std::string sql;
+  std::string order;
   for (const SortItem& item : query.order_by) {
     order_keys_.push_back(translate_sort_key(item.expression, "ORDER BY", must_be_selected));
-    sql += (sql.empty() ? " ORDER BY " : ", ") + format_sort_item(order_keys_.back(), item);
+    order += (order.empty() ? " ORDER BY " : ", ") + format_sort_item(order_keys_.back(), item);
   }
-  return sql;
+  if (!query.limit && !query.offset) return order;
+  const std::string offset =
+      translate_row_count(query.offset, "OFFSET", ErrorCode::kInvalidRowCountInOffset);
+  const std::string limit =
+      translate_row_count(query.limit, "LIMIT", ErrorCode::kInvalidRowCountInLimit);
+  return fmt::format("{} LIMIT {}{}", order, limit, query.offset ? " OFFSET " + offset : "");
 }
 
 std::string SelectList::translate_distinct(const Query& query) {
@@ -167,23 +186,6 @@ std::string SelectList::translate_distinct(const Query& query) {
   return fmt::format("DISTINCT ON ({}) ", fmt::join(keys, ", "));
 }
 
-std::string translate_row_count(const std::optional<Expression>& expression, Scope& scope,
-                                std::string_view keyword, ErrorCode code) {
-  if (!expression) return "";
-  const TypedSql count = coerce_argument(translate_in_clause(*expression, scope, Clause::kLimit),
-                                         kBigintType, keyword);
-  return fmt::format(
-      " {} {}", keyword,
-      make_minimum_check(count, 0, {code, fmt::format("{} must not be negative", keyword)}));
-}
-
-std::string translate_limits(const Query& query, Scope& scope) {
-  const std::string limit =
-      translate_row_count(query.limit, scope, "LIMIT", ErrorCode::kInvalidRowCountInLimit);
-  return limit +
-         translate_row_count(query.offset, scope, "OFFSET", ErrorCode::kInvalidRowCountInOffset);
-}
-
 }  // namespace
 
 TranslatedQuery translate_select(const Query& query, Scope& outer, UntypedOutputs untyped_outputs) {
@@ -199,14 +201,17 @@ TranslatedQuery translate_select(const Query& query, Scope& outer, UntypedOutput
   std::vector<ScopeColumn> columns =
       list.translate_items(query.is_distinct ? UntypedOutputs::kResolve : untyped_outputs);
   const std::string having = translate_condition(query.having, scope, Clause::kHaving, "HAVING");
-  const std::string order_by = list.translate_order_by(query);
+  const std::string order_by = list.translate_order_and_limits(query);
   const std::string distinct = list.translate_distinct(query);
+  if (scope.has_set_returning_calls && !query.distinct_on.empty()) {
+    throw_unsupported("a set-returning function in the select list with DISTINCT ON");
+  }
   const bool is_grouped = scope.has_aggregates || !query.group_by.empty() || query.having;
   if (is_grouped && scope.grouping_error) throw_error(*scope.grouping_error);
-  return {fmt::format("SELECT {}{}{}{}{}{}{}{}{}", distinct, format_select_list(columns),
-                      from.sql.empty() ? "" : " FROM ", from.sql, where, group_by, having, order_by,
-                      translate_limits(query, scope)),
-          std::move(columns)};
+  return {
+      fmt::format("SELECT {}{}{}{}{}{}{}{}", distinct, format_select_list(columns),
+                  from.sql.empty() ? "" : " FROM ", from.sql, where, group_by, having, order_by),
+      std::move(columns)};
 }
 
 TranslatedQuery sort_and_limit(const TranslatedQuery& input, const Query& query, Scope& outer) {
@@ -222,9 +227,8 @@ TranslatedQuery sort_and_limit(const TranslatedQuery& input, const Query& query,
   const SelectItem star{{ExpressionKind::kStar}};
   SelectList list({&star, 1}, scope);
   std::vector<ScopeColumn> columns = list.translate_items(UntypedOutputs::kResolve);
-  const std::string order_by = list.translate_order_by(query);
-  return {fmt::format("SELECT {} FROM {}{}{}", format_select_list(columns), from.sql, order_by,
-                      translate_limits(query, scope)),
+  const std::string order_by = list.translate_order_and_limits(query);
+  return {fmt::format("SELECT {} FROM {}{}", format_select_list(columns), from.sql, order_by),
           std::move(columns)};
 }
 

@@ -45,6 +45,8 @@ TypedSql translate_predicate(const Expression& expression, Scope& scope);
 
 // conditional_translation.cpp
 TypedSql translate_case(const Expression& expression, Scope& scope);
+/// `CASE WHEN condition THEN value END`.
+TypedSql make_null_unless(const TypedSql& condition, TypedSql value);
 /// Translates COALESCE, NULLIF, GREATEST and LEAST; nothing for another `name`.
 std::optional<TypedSql> translate_conditional(std::string_view name,
                                               std::vector<TypedSql>& arguments);

@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <array>
 
 #include "schema/number_text.h"
 #include "schema/text_format.h"
@@ -39,6 +40,11 @@ TypedSql expand_template(const DataType& type, std::string_view sql_template,
     replacements.emplace_back(fmt::format("{{{}}}", replacements.size()), argument.sql);
   }
   return make_sql(type, "{}", absl::StrReplaceAll(sql_template, replacements));
+}
+
+bool is_volatile(std::string_view sql) {
+  constexpr std::array kCalls = {"(random())", "(uuidv4())", "(uuidv7())", "(pg_clock_timestamp_"};
+  return std::ranges::any_of(kCalls, [&](const char* call) { return sql.contains(call); });
 }
 
 std::vector<std::string> get_sql_list(std::span<const TypedSql> values) {

@@ -25,6 +25,7 @@ inline constexpr DataType kNumericType{TypeId::kNumeric};
 inline constexpr DataType kTextType{TypeId::kText};
 
 struct ScaledDecimal;
+struct DecimalQuotient;
 
 /// A translated expression. A numeric with a precision is a DuckDB DECIMAL, and is called a decimal
 /// here; every value of it shows the same scale in PostgreSQL. Any other numeric is text.
@@ -42,6 +43,8 @@ struct TypedSql {
   DataType* parameter_type = nullptr;
   /// A faster form of an unconstrained numeric, if it has one.
   std::shared_ptr<const ScaledDecimal> scaled_decimal;
+  /// The operands of a division of decimals, which is faster if its result is rounded at once.
+  std::shared_ptr<const DecimalQuotient> quotient;
 };
 
 /// A numeric whose scale varies by row up to that of a decimal, such as `coalesce(amount, 0)`.
@@ -49,6 +52,11 @@ struct ScaledDecimal {
   TypedSql decimal;
   /// An INTEGER expression.
   std::string scale_sql;
+};
+
+struct DecimalQuotient {
+  TypedSql dividend;
+  TypedSql divisor;
 };
 
 /// Throws kStatementTooComplex if generated SQL of `length` bytes is too long.
@@ -69,7 +77,9 @@ TypedSql expand_template(const DataType& type, std::string_view sql_template,
 std::vector<std::string> get_sql_list(std::span<const TypedSql> values);
 std::string quote_string(std::string_view text);
 std::string get_duckdb_type_name(const DataType& type);
-/// Uses DuckDB's cast, which must agree with PostgreSQL's for these types.
+/// Uses DuckDB's cast, which must agree with PostgreSQL's for these types. A call of one of
+/// DuckDB's DECIMAL or list functions also needs it: with a constant NULL argument, its result has
+/// no type.
 TypedSql make_duckdb_cast(std::string_view sql, const DataType& type);
 TypedSql make_constant(const DataType& type, const Value& value);
 /// Gives the number literal `text` the first of integer, bigint and numeric that holds it.
@@ -78,6 +88,21 @@ TypedSql make_number_constant(std::string_view text);
 TypedSql make_numeric_constant(std::string_view text);
 /// Returns a BIGINT expression that throws `error` if `value` is less than `minimum`.
 std::string make_minimum_check(const TypedSql& value, int minimum, const Error& error);
+
+/// Whether two evaluations of `sql` for one row may differ.
+bool is_volatile(std::string_view sql);
+
+/// Returns `build(value)`, which may repeat its argument, with `value` evaluated only once.
+template <typename Build>
+TypedSql evaluate_once(TypedSql value, Build build) {
+  if (!is_volatile(value.sql)) return build(std::move(value));
+  // Nested calls have different operands, which need different names.
+  const std::string name = fmt::format("operand{}", std::hash<std::string>()(value.sql));
+  const TypedSql result = build(TypedSql{name, value.type});
+  return make_duckdb_cast(
+      fmt::format("list_transform([{}], lambda {}: {})[1]", value.sql, name, result.sql),
+      result.type);
+}
 
 /// Removes the precision, scale and length.
 DataType get_base_type(const DataType& type);

@@ -20,6 +20,21 @@ struct Sum {
   std::optional<T> total;
 };
 
+/// The last of equal values wins, as in PostgreSQL.
+template <typename T, bool IsMaximum>
+struct Extremum {
+  using Input = T;
+  void add(const T& value) {
+    if (!best || (IsMaximum ? value <=> *best : *best <=> value) >= 0) best = value;
+  }
+  void merge(const Extremum& other) {
+    if (other.best) add(*other.best);
+  }
+  std::optional<T> finish() const { return best; }
+
+  std::optional<T> best;
+};
+
 struct Dispersion {
   bool is_sample;
   bool is_deviation;
@@ -160,6 +175,10 @@ std::optional<T> interpolate_percentile(const Array<T>& sorted, double fraction)
 void add_aggregate_functions(FunctionRegistry& registry) {
   add_aggregate<Sum<Numeric>>(registry, "pg_numeric_sum");
   add_aggregate<Sum<Interval>>(registry, "pg_interval_sum");
+  add_aggregate<Extremum<Numeric, false>>(registry, "pg_numeric_min");
+  add_aggregate<Extremum<Numeric, true>>(registry, "pg_numeric_max");
+  add_aggregate<Extremum<Interval, false>>(registry, "pg_interval_min");
+  add_aggregate<Extremum<Interval, true>>(registry, "pg_interval_max");
   add_aggregate<Sum<float>>(registry, "pg_float4_sum");
   add_dispersion<{.is_sample = true, .is_deviation = false}>(registry, "var_samp");
   add_dispersion<{.is_sample = false, .is_deviation = false}>(registry, "var_pop");

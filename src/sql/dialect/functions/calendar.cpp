@@ -199,6 +199,11 @@ TimestampTz to_utc(Timestamp timestamp, const absl::TimeZone& time_zone) {
   return {make_timestamp(convert_local_to_utc(timestamp.microseconds, time_zone)).microseconds};
 }
 
+Int128 get_length(Interval interval) {
+  return (Int128{interval.months} * kDaysPerMonth + interval.days) * kMicrosecondsPerDay +
+         interval.microseconds;
+}
+
 Interval operator-(const Interval& interval) { return Interval{} - interval; }
 
 Interval operator+(const Interval& left, const Interval& right) {

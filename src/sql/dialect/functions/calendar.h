@@ -90,6 +90,11 @@ Timestamp to_timestamp(Date date);
 Timestamp to_local(TimestampTz timestamp, const absl::TimeZone& time_zone);
 TimestampTz to_utc(Timestamp timestamp, const absl::TimeZone& time_zone);
 
+/// In microseconds, by which intervals compare.
+Int128 get_length(Interval interval);
+inline std::weak_ordering operator<=>(const Interval& left, const Interval& right) {
+  return get_length(left) <=> get_length(right);
+}
 Interval operator-(const Interval& interval);
 Interval operator+(const Interval& left, const Interval& right);
 Interval operator-(const Interval& left, const Interval& right);

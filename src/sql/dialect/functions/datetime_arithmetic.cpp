@@ -51,11 +51,6 @@ Timestamp combine_date_and_time(Date date, Time time) {
   return add_interval(to_timestamp(date), {0, 0, time.microseconds});
 }
 
-Int128 get_length(Interval interval) {
-  return (Int128{interval.months} * kDaysPerMonth + interval.days) * kMicrosecondsPerDay +
-         interval.microseconds;
-}
-
 Interval justify_hours(Interval interval) {
   const Int128 length = get_length({0, interval.days, interval.microseconds});
   return make_interval(interval.months, length / kMicrosecondsPerDay, length % kMicrosecondsPerDay);
@@ -124,6 +119,18 @@ T find_bin(Interval stride, T timestamp, T origin) {
   return {make_timestamp(origin.microseconds + index * length).microseconds};
 }
 
+template <typename T>
+std::optional<bool> test_overlap(std::optional<T> start, std::optional<T> end,
+                                 std::optional<T> other_start, std::optional<T> other_end) {
+  if (!start || (end && *end < *start)) std::swap(start, end);
+  if (!other_start || (other_end && *other_end < *other_start)) std::swap(other_start, other_end);
+  if (!start || !other_start) return std::nullopt;
+  if (*other_start < *start) return test_overlap(other_start, other_end, start, end);
+  if (*start < *other_start && end && *other_start < *end) return true;
+  if (!end || !other_end) return std::nullopt;
+  return *start == *other_start;
+}
+
 int get_direction(Interval step) { return (get_length(step) > 0) - (get_length(step) < 0); }
 
 Array<TimestampTz> generate_in_zone(TimestampTz start, TimestampTz stop, Interval step,
@@ -190,6 +197,8 @@ void add_datetime_arithmetic(FunctionRegistry& registry) {
   add_date_operators(registry);
   add_timestamp_operators(registry);
   add_interval_operators(registry);
+  registry.add("overlaps", test_overlap<Timestamp>);
+  registry.add("overlaps", test_overlap<TimestampTz>);
   registry.add("justify_hours", justify_hours);
   registry.add("justify_days", justify_days);
   registry.add("justify_interval", justify_interval);

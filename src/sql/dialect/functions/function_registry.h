@@ -107,13 +107,14 @@ void add_datetime_conversions(FunctionRegistry& registry);
 void add_datetime_field_functions(FunctionRegistry& registry);
 void add_datetime_formatting(FunctionRegistry& registry);
 void add_datetime_parsing(FunctionRegistry& registry);
+void add_decimal_functions(FunctionRegistry& registry);
 void add_float_functions(FunctionRegistry& registry);
-void add_generic_functions(FunctionRegistry& registry);
 void add_integer_functions(FunctionRegistry& registry);
 void add_number_formatting(FunctionRegistry& registry);
 void add_numeric_functions(FunctionRegistry& registry);
 void add_numeric_power_functions(FunctionRegistry& registry);
 void add_pattern_functions(FunctionRegistry& registry);
 void add_string_functions(FunctionRegistry& registry);
+void add_text_conversion_functions(FunctionRegistry& registry);
 
 }  // namespace fenceline::dialect

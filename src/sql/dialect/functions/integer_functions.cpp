@@ -95,6 +95,9 @@ void add_integer_functions(FunctionRegistry& registry) {
     if (value < minimum) throw_error(static_cast<ErrorCode>(code), "{}", message);
     return value;
   });
+  // A condition that the optimizer cannot remove.
+  registry.add_internal("pg_opaque_true", [] { return true; });
+  registry.scalar_functions.back().stability = duckdb::FunctionStability::VOLATILE;
   registry.add("cast", [](bool value) { return std::int32_t{value}; });
   registry.add("cast", [](std::int32_t value) { return value != 0; });
 }

@@ -110,6 +110,9 @@ struct SqlTraits<NumberPattern> : StringTraits<TypeId::kText> {
     for (std::string_view text = StringTraits::load(value); !text.empty();) {
       parse_pattern_item(text, pattern);
     }
+    if (pattern.has_point && pattern.fraction_digit_count == 0) {
+      throw_unsupported("a number pattern without digits after its decimal point");
+    }
     return pattern;
   }
 };

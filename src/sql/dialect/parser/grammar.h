@@ -56,15 +56,9 @@ std::vector<Expression> make_arguments(Arguments... arguments) {
   return list;
 }
 
-/// Throws kStatementTooComplex if the tree becomes too high.
 inline Expression make_expression(ExpressionKind kind, std::uint32_t position, std::string text,
                                   std::vector<Expression> arguments = {}) {
-  Expression expression{kind, position, std::move(text), std::move(arguments)};
-  for (const Expression& argument : expression.arguments) {
-    expression.height = std::max(expression.height, argument.height + 1);
-  }
-  check_nesting_depth(expression.height);
-  return expression;
+  return {kind, position, std::move(text), std::move(arguments)};
 }
 
 inline Expression make_cast(Expression operand, TypeSyntax type, std::uint32_t position) {

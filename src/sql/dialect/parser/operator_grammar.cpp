@@ -146,8 +146,20 @@ Expression parse_in(TokenStream& tokens, Expression operand, std::uint32_t posit
   return result;
 }
 
+Expression parse_overlaps(TokenStream& tokens, Expression left, std::uint32_t position) {
+  std::vector<Expression> arguments;
+  for (const Expression& period : {std::move(left), parse_primary(tokens)}) {
+    if (period.kind != kRow || period.arguments.size() != 2) {
+      throw_error_at(position, ErrorCode::kSyntaxError,
+                     "each side of OVERLAPS must have two values");
+    }
+    arguments.insert(arguments.end(), period.arguments.begin(), period.arguments.end());
+  }
+  return make_expression(kFunction, position, "overlaps", std::move(arguments));
+}
+
 Expression parse_pattern_match(TokenStream& tokens, Expression operand, std::uint32_t position) {
-  tokens.reject_keywords({"overlaps"});
+  if (tokens.accept("overlaps")) return parse_overlaps(tokens, std::move(operand), position);
   const bool is_negated = tokens.accept("not");
   if (tokens.accept("between")) {
     return negate_if(is_negated, parse_between(tokens, std::move(operand), position));
@@ -242,6 +254,7 @@ Expression parse_above(TokenStream& tokens, Precedence minimum) {
   const TokenStream::NestingGuard guard(tokens);
   Expression expression = parse_prefix(tokens);
   for (Precedence next; (next = get_infix_precedence(tokens)) > minimum;) {
+    tokens.add_tree_level();
     expression = parse_infix(tokens, std::move(expression), next);
   }
   return expression;

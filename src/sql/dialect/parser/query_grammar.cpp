@@ -179,10 +179,8 @@ Query parse_set_operations(TokenStream& tokens, bool is_intersection) {
     return is_intersection ? parse_query_primary(tokens) : parse_set_operations(tokens, true);
   };
   Query query = parse_input();
-  for (std::size_t height = 1;
-       is_intersection ? tokens.matches("intersect") : tokens.matches_any({"union", "except"});
-       ++height) {
-    check_nesting_depth(height);
+  while (is_intersection ? tokens.matches("intersect") : tokens.matches_any({"union", "except"})) {
+    tokens.add_tree_level();
     const bool is_union = tokens.take().text == "union";
     Query operation{is_intersection ? QueryKind::kIntersect
                     : is_union      ? QueryKind::kUnion
@@ -265,8 +263,8 @@ SelectItem parse_select_item(TokenStream& tokens) {
 FromItem parse_from_item(TokenStream& tokens) {
   const TokenStream::NestingGuard guard(tokens);
   FromItem item = parse_from_primary(tokens);
-  for (std::size_t height = 1; has_join(tokens); ++height) {
-    check_nesting_depth(height);
+  while (has_join(tokens)) {
+    tokens.add_tree_level();
     item = parse_join(tokens, std::move(item));
   }
   return item;

@@ -33,26 +33,7 @@ ExplainMode parse_explain(TokenStream& tokens) {
   return is_analyzed ? ExplainMode::kAnalyze : ExplainMode::kPlan;
 }
 
-void parse_insert(TokenStream& tokens, Statement& statement) {
-  statement.kind = RelationUse::kInsert;
-  statement.target = parse_table_name(tokens);
-  if (tokens.accept("as")) statement.target.alias = tokens.take_name();
-  if (tokens.matches("(") && !tokens.matches_any({"select", "with", "values", "table", "("}, 1)) {
-    statement.insert_columns = parse_name_list(tokens);
-  }
-  tokens.reject_keywords({"overriding"});
-  if (statement.insert_columns.empty() && tokens.accept("default", "values")) {
-    statement.query.kind = QueryKind::kValues;
-    statement.query.rows.emplace_back();
-  } else {
-    statement.query = parse_query(tokens);
-  }
-  if (tokens.matches("on") && tokens.matches("conflict", 1)) {
-    throw_unsupported("ON CONFLICT", tokens.get_position());
-  }
-}
-
-void parse_assignments(TokenStream& tokens, std::vector<Assignment>& assignments) {
+void parse_assignment(TokenStream& tokens, std::vector<Assignment>& assignments) {
   const bool is_row = tokens.matches("(");
   const std::vector<std::string> columns =
       is_row ? parse_name_list(tokens) : std::vector{tokens.take_name()};
@@ -71,18 +52,51 @@ void parse_assignments(TokenStream& tokens, std::vector<Assignment>& assignments
   }
 }
 
+void parse_set_clause(TokenStream& tokens, Statement& statement) {
+  tokens.expect("set");
+  do {
+    parse_assignment(tokens, statement.assignments);
+  } while (tokens.accept(","));
+}
+
+void parse_conflict_clause(TokenStream& tokens, Statement& statement) {
+  ConflictClause& clause = statement.on_conflict.emplace();
+  if (tokens.matches("(")) clause.key_columns = parse_name_list(tokens);
+  tokens.reject_keywords({"on", "where"});
+  if (tokens.accept("do", "nothing")) return;
+  tokens.expect("do", "update");
+  if (clause.key_columns.empty()) {
+    throw_error(ErrorCode::kSyntaxError,
+                "ON CONFLICT DO UPDATE requires the columns of the primary key");
+  }
+  parse_set_clause(tokens, statement);
+  if (tokens.accept("where")) clause.update_condition = parse_expression(tokens);
+}
+
+void parse_insert(TokenStream& tokens, Statement& statement) {
+  statement.kind = RelationUse::kInsert;
+  statement.target = parse_table_name(tokens);
+  if (tokens.accept("as")) statement.target.alias = tokens.take_name();
+  if (tokens.matches("(") && !tokens.matches_any({"select", "with", "values", "table", "("}, 1)) {
+    statement.insert_columns = parse_name_list(tokens);
+  }
+  tokens.reject_keywords({"overriding"});
+  if (statement.insert_columns.empty() && tokens.accept("default", "values")) {
+    statement.query.kind = QueryKind::kValues;
+    statement.query.rows.emplace_back();
+  } else {
+    statement.query = parse_query(tokens);
+  }
+  if (tokens.accept("on", "conflict")) parse_conflict_clause(tokens, statement);
+}
+
 void parse_update_or_delete(TokenStream& tokens, Statement& statement, RelationUse kind) {
   statement.kind = kind;
   statement.target = parse_table_name(tokens);
   if (tokens.accept("as") || (tokens.has_name() && !tokens.matches("set"))) {
     statement.target.alias = tokens.take_name();
   }
-  if (kind == RelationUse::kUpdate) {
-    tokens.expect("set");
-    do {
-      parse_assignments(tokens, statement.assignments);
-    } while (tokens.accept(","));
-  }
+  if (kind == RelationUse::kUpdate) parse_set_clause(tokens, statement);
   if (tokens.accept(kind == RelationUse::kUpdate ? "from" : "using")) {
     statement.query.from = tokens.parse_list(parse_from_item);
   }

@@ -54,8 +54,6 @@ struct Expression {
   std::string qualifier;
   /// IS NOT, for kIs.
   bool is_negated = false;
-  /// The height of the tree of `arguments`.
-  std::uint32_t height = 0;
   /// Has PostgreSQL's internal name, such as "int4" for INTEGER.
   TypeSyntax type;
   std::shared_ptr<const Query> subquery;
@@ -185,6 +183,12 @@ struct Assignment {
   Expression value;
 };
 
+/// ON CONFLICT. DO UPDATE has its assignments in the statement, and DO NOTHING has none.
+struct ConflictClause {
+  std::vector<std::string> key_columns;
+  std::optional<Expression> update_condition;
+};
+
 struct Statement {
   RelationUse kind = RelationUse::kSelect;
   ExplainMode explain_mode = ExplainMode::kNone;
@@ -195,6 +199,7 @@ struct Statement {
   WithClause with;
   FromItem target;
   std::vector<std::string> insert_columns;
+  std::optional<ConflictClause> on_conflict;
   std::vector<Assignment> assignments;
   std::vector<SelectItem> returning;
 };

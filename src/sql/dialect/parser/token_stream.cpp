@@ -11,6 +11,12 @@ namespace {
 
 constexpr std::size_t kMaxTokenCount = 2'000'000;
 
+/// A string in plain quotes continues after a line break.
+bool continues_string(const DecodedToken& previous, const Token& token) {
+  return previous.source.starts_with('\'') && token.text.starts_with('\'') &&
+         std::string_view(previous.source.end(), token.text.begin()).contains('\n');
+}
+
 std::string decode_token(const Token& token) {
   switch (token.kind) {
     case TokenKind::kWord:
@@ -30,9 +36,9 @@ std::string decode_token(const Token& token) {
 }  // namespace
 
 void check_nesting_depth(std::size_t depth) {
-  if (depth <= kMaxSyntaxDepth) return;
+  if (depth <= kMaxNestingDepth) return;
   throw_error(ErrorCode::kStatementTooComplex, "statement is nested more than {} levels deep",
-              kMaxSyntaxDepth);
+              kMaxNestingDepth);
 }
 
 TokenStream::TokenStream(std::string_view sql) : sql_(sql) {
@@ -47,6 +53,11 @@ TokenStream::TokenStream(std::string_view sql) : sql_(sql) {
     if (token.kind == TokenKind::kInvalid) {
       throw_error_at(static_cast<std::uint32_t>(token.text.data() - sql.data()) + 1,
                      ErrorCode::kSyntaxError, "{}", make_syntax_error(sql, token).error().message);
+    }
+    if (!tokens_.empty() && continues_string(tokens_.back(), token)) {
+      tokens_.back().text += decode_token(token);
+      tokens_.back().source = {tokens_.back().source.begin(), token.text.end()};
+      continue;
     }
     tokens_.push_back({token.kind, decode_token(token), token.text});
     group_ends_.push_back(0);

@@ -1,20 +1,18 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <initializer_list>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "sql/query/lexer.h"
 
 namespace fenceline::dialect {
 
-/// The bound on the nesting of parentheses and subqueries, and on the height of a tree of
-/// operators, joins or set operations.
-inline constexpr std::uint32_t kMaxSyntaxDepth = 300;
-
-/// Throws kStatementTooComplex if `depth` exceeds kMaxSyntaxDepth.
+/// Throws kStatementTooComplex if `depth` exceeds kMaxNestingDepth.
 void check_nesting_depth(std::size_t depth);
 
 struct DecodedToken {
@@ -82,18 +80,26 @@ class TokenStream {
   /// Throws kFeatureNotSupported if the next token is one of `keywords`.
   void reject_keywords(std::initializer_list<std::string_view> keywords) const;
 
-  /// Counts one level of recursion for its lifetime.
+  /// Bounds the recursion of the parser and the height of its tree, for the lifetime of one rule.
   class NestingGuard {
    public:
-    explicit NestingGuard(TokenStream& tokens) : depth_(tokens.depth_) {
-      check_nesting_depth(++depth_);
+    explicit NestingGuard(TokenStream& tokens)
+        : tokens_(tokens), sibling_height_(std::exchange(tokens.height_, 0)) {
+      check_nesting_depth(++tokens.depth_);
     }
     NestingGuard(const NestingGuard&) = delete;
-    ~NestingGuard() { --depth_; }
+    ~NestingGuard() {
+      --tokens_.depth_;
+      tokens_.height_ = std::max(tokens_.height_, sibling_height_);
+    }
 
    private:
-    std::size_t& depth_;
+    TokenStream& tokens_;
+    std::size_t sibling_height_;
   };
+
+  /// Counts a node that a loop puts above everything that the current rule has parsed.
+  void add_tree_level() { check_nesting_depth(++height_); }
 
  private:
   std::string_view sql_;
@@ -102,6 +108,7 @@ class TokenStream {
   std::vector<std::uint32_t> group_ends_;
   std::size_t index_ = 0;
   std::size_t depth_ = 0;
+  std::size_t height_ = 0;
 };
 
 }  // namespace fenceline::dialect

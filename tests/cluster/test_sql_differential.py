@@ -1,0 +1,109 @@
+"""Compares values, result types, column names and SQLSTATEs with those of PostgreSQL."""
+
+import re
+from pathlib import Path
+
+import pytest
+from psycopg.pq import DiagnosticField, ExecStatus
+from support.random_sql import generate_query
+
+SQL_DIRECTORY = Path(__file__).parent / "sql"
+RANDOM_QUERY_COUNT = 300
+TIME_ZONES = ["UTC", "America/New_York"]
+
+PARAMETERIZED_QUERIES = [
+    ("SELECT $1, $2 + 1, $3::date + $4::int, $5 || 'x'", ["a", "2", "2026-01-31", "1", None]),
+    ("SELECT id FROM lines WHERE amount > $1 AND rate <= $2", ["100.00005", "0.1"]),
+    ("SELECT id FROM lines WHERE discount = $1 OR discount = $2", ["0.750", "1.501"]),
+    ("SELECT id FROM lines WHERE billed_on BETWEEN $1 AND $2", ["2026-01-01", "2026-01-31"]),
+    ("SELECT id FROM lines WHERE paid_at < $1 OR note LIKE $2", ["2026-03-10 01:00", "50\\%%"]),
+    ("SELECT id FROM lines WHERE id = ANY ($1) OR note = ANY ($2)", ["{1,NULL,7}", "{fee}"]),
+    ("SELECT id FROM lines WHERE discount = ANY ($1) OR id IN ($2, $3)", ["{0.750}", "1", "2"]),
+    ("SELECT id FROM accounts WHERE name = $1 OR token = $2", ["bolt1", "0" * 32]),
+    ("SELECT id, amount * $1, coalesce(discount, $2) FROM lines", ["1.190", "0"]),
+    ("SELECT id FROM lines ORDER BY id LIMIT $1 OFFSET $2", ["3", "4"]),
+    ("SELECT string_agg(name, $1 ORDER BY id) FROM accounts", ["; "]),
+    ("SELECT date_trunc($1, created_at), sum(amount) FROM lines GROUP BY 1", ["month"]),
+    ("SELECT $1 UNION ALL SELECT credit FROM accounts", ["1.5"]),
+    ("SELECT * FROM generate_series(1, $1)", ["3"]),
+    ("UPDATE accounts SET credit = $1, name = $2 WHERE id = $3", ["1.005", "x", "0"]),
+    ("INSERT INTO accounts SELECT $1, $2 WHERE $3", ["99", "x", "false"]),
+    ("SELECT $2", ["a", "b"]),
+]
+
+
+def read_statements(topic):
+    """Each statement is one line."""
+    lines = (SQL_DIRECTORY / f"{topic}.sql").read_text().splitlines()
+    return [line for line in lines if line and not line.startswith("--")]
+
+
+def describe_result(result, sql):
+    if result.status == ExecStatus.FATAL_ERROR:
+        return {"sqlstate": result.error_field(DiagnosticField.SQLSTATE)}
+    columns = range(result.nfields)
+    rows = [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
+    outer_query = sql
+    while (stripped := re.sub(r"\([^()]*\)", "", outer_query)) != outer_query:
+        outer_query = stripped
+    return {
+        "tag": result.command_status,
+        "columns": [(result.fname(column), result.ftype(column)) for column in columns],
+        "rows": rows if "ORDER BY" in outer_query else sorted(rows, key=repr),
+    }
+
+
+def execute_simple(connection, sql):
+    return describe_result(connection.pgconn.exec_(sql.encode()), sql)
+
+
+def execute_prepared(connection, sql, parameters):
+    """Leaves the types of `parameters` to the server."""
+    prepared = connection.pgconn.prepare(b"", sql.encode())
+    if prepared.status == ExecStatus.FATAL_ERROR:
+        return describe_result(prepared, sql)
+    description = connection.pgconn.describe_prepared(b"")
+    values = [None if value is None else value.encode() for value in parameters]
+    return {
+        "parameter_types": [description.param_type(index) for index in range(description.nparams)],
+        **describe_result(connection.pgconn.exec_prepared(b"", values), sql),
+    }
+
+
+@pytest.fixture(scope="module")
+def connections(cluster, postgres):
+    with cluster.connect() as fenceline, postgres.connect() as reference:
+        for statement in read_statements("schema"):
+            fenceline.execute(statement)
+            reference.execute(statement)
+        yield fenceline, reference
+
+
+def assert_same_results(connections, statements, time_zone="UTC"):
+    fenceline, reference = connections
+    for sql in [f"SET TimeZone = '{time_zone}'", *statements]:
+        assert execute_simple(fenceline, sql) == execute_simple(reference, sql), sql
+
+
+@pytest.mark.parametrize("topic", ["numerics", "aggregates", "queries", "strings", "row_changes"])
+def test_statements_match_postgres(connections, topic):
+    assert_same_results(connections, read_statements(topic))
+
+
+@pytest.mark.parametrize("time_zone", TIME_ZONES)
+def test_datetime_queries_match_postgres(connections, time_zone):
+    assert_same_results(connections, read_statements("datetimes"), time_zone)
+
+
+@pytest.mark.parametrize("time_zone", TIME_ZONES)
+def test_random_queries_match_postgres(connections, time_zone):
+    first_seed = TIME_ZONES.index(time_zone) * RANDOM_QUERY_COUNT
+    seeds = range(first_seed, first_seed + RANDOM_QUERY_COUNT)
+    assert_same_results(connections, map(generate_query, seeds), time_zone)
+
+
+def test_parameter_types_and_results_match_postgres(connections):
+    fenceline, reference = connections
+    for sql, parameters in PARAMETERIZED_QUERIES:
+        expected = execute_prepared(reference, sql, parameters)
+        assert execute_prepared(fenceline, sql, parameters) == expected, sql
