@@ -99,7 +99,17 @@ def test_datetime_queries_match_postgres(connections, time_zone):
 def test_random_queries_match_postgres(connections, time_zone):
     first_seed = TIME_ZONES.index(time_zone) * RANDOM_QUERY_COUNT
     seeds = range(first_seed, first_seed + RANDOM_QUERY_COUNT)
-    assert_same_results(connections, map(generate_query, seeds), time_zone)
+    # PostgreSQL's planner also evaluates constants in branches that no row reaches. Whether their
+    # errors are raised is not part of the semantics, so those queries have no expected result.
+    queries = [
+        query
+        for query in map(generate_query, seeds)
+        if not execute_simple(connections[1], f"EXPLAIN {query}")
+        .get("sqlstate", b"")
+        .startswith(b"22")
+    ]
+    assert len(queries) > 0.9 * RANDOM_QUERY_COUNT
+    assert_same_results(connections, queries, time_zone)
 
 
 def test_parameter_types_and_results_match_postgres(connections):

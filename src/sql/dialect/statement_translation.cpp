@@ -10,6 +10,10 @@ namespace {
 
 using namespace dialect;
 
+/// Some constructs repeat their operands, so nesting them expands a short statement exponentially.
+constexpr std::size_t kBaseSqlLength = std::size_t{1} << 20;
+constexpr std::size_t kMaxExpansionFactor = 64;
+
 /// Turns what `translate` throws into an error whose position counts the characters of `sql`.
 auto catch_errors(std::string_view sql, auto translate) -> Result<decltype(translate())> {
   try {
@@ -34,7 +38,7 @@ Result<TranslatedStatement> translate_statement(std::string_view sql,
     TranslatedQuery query = is_select ? translate_query(statement.query, scope)
                                       : translate_row_change(statement, scope);
     if (is_select && query.columns.empty()) throw_unsupported("a result without columns");
-    check_sql_length(query.sql.size());
+    check_sql_length(query.sql.size(), kBaseSqlLength + kMaxExpansionFactor * sql.size());
 
     TranslatedStatement result{statement.kind, statement.explain_mode, std::move(query.sql)};
     result.has_row_ids = statement.kind == RelationUse::kDelete || !statement.assignments.empty();

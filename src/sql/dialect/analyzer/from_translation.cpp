@@ -7,8 +7,8 @@
 namespace fenceline::dialect {
 namespace {
 
-/// The bound on the FROM items of one query level, which DuckDB plans recursively.
-constexpr std::size_t kMaxTableCount = 500;
+/// Bounds the time that DuckDB takes to order the joins of one query level.
+constexpr std::size_t kMaxTableCount = 128;
 
 TranslatedFrom translate_item(const FromItem& item, Scope& outer, const ScopeTables& preceding);
 

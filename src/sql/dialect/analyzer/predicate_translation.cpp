@@ -13,6 +13,12 @@ using enum ExpressionKind;
 using Row = std::vector<TypedSql>;
 
 TypedSql join_conditions(std::span<const TypedSql> conditions, std::string_view keyword) {
+  // The time that DuckDB takes to plan is quadratic in their number.
+  constexpr std::size_t kMaxConditionCount = 10'000;
+  if (conditions.size() > kMaxConditionCount) {
+    throw_error(ErrorCode::kStatementTooComplex, "{} joins more than {} conditions", keyword,
+                kMaxConditionCount);
+  }
   const std::string separator = fmt::format(" {} ", keyword);
   return make_sql(kBooleanType, "({})", fmt::join(get_sql_list(conditions), separator));
 }

@@ -7,6 +7,20 @@
 namespace fenceline::dialect {
 namespace {
 
+/// The time that DuckDB takes to plan doubles with each level of subqueries that may be correlated.
+constexpr std::size_t kMaxSubqueryDepth = 10;
+
+void check_subquery_depth(const Scope& outer) {
+  std::size_t depth = 0;
+  for (const Scope* scope = &outer; scope != nullptr; scope = scope->parent) {
+    if (scope->clause != Clause::kFrom || !scope->tables.empty()) ++depth;
+  }
+  if (depth <= kMaxSubqueryDepth) return;
+  throw_error(ErrorCode::kStatementTooComplex,
+              "subqueries in expressions or LATERAL are nested more than {} levels deep",
+              kMaxSubqueryDepth);
+}
+
 TranslatedQuery translate_values(const Query& query, Scope& outer) {
   Scope scope = outer.make_child();
   scope.clause = Clause::kValues;
@@ -81,6 +95,7 @@ TranslatedQuery translate_body(const Query& query, Scope& scope, UntypedOutputs 
 }  // namespace
 
 TranslatedQuery translate_query(const Query& query, Scope& outer, UntypedOutputs untyped_outputs) {
+  check_subquery_depth(outer);
   Scope scope = outer.make_child();
   const std::string with = translate_with(query.with, scope);
   TranslatedQuery result = translate_body(query, scope, untyped_outputs);

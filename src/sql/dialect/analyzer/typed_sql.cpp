@@ -16,8 +16,6 @@ namespace {
 
 using enum TypeId;
 
-constexpr std::size_t kMaxSqlLength = std::size_t{64} << 20;
-
 /// Whether DuckDB reads PostgreSQL's output `text` as the same value.
 bool is_portable_text(const DataType& type, std::string_view text) {
   if (type.is_array || type.id == kInterval || type.id == kBytea) return false;
@@ -27,10 +25,10 @@ bool is_portable_text(const DataType& type, std::string_view text) {
 
 }  // namespace
 
-void check_sql_length(std::size_t length) {
-  if (length <= kMaxSqlLength) return;
-  throw_error(ErrorCode::kStatementTooComplex, "statement expands to more than {} bytes",
-              kMaxSqlLength);
+void check_sql_length(std::size_t length, std::size_t limit) {
+  limit = std::min(limit, kMaxSqlLength);
+  if (length <= limit) return;
+  throw_error(ErrorCode::kStatementTooComplex, "statement expands to more than {} bytes", limit);
 }
 
 TypedSql expand_template(const DataType& type, std::string_view sql_template,

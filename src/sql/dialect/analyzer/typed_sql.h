@@ -59,8 +59,10 @@ struct DecimalQuotient {
   TypedSql divisor;
 };
 
-/// Throws kStatementTooComplex if generated SQL of `length` bytes is too long.
-void check_sql_length(std::size_t length);
+inline constexpr std::size_t kMaxSqlLength = std::size_t{64} << 20;
+
+/// Throws kStatementTooComplex if generated SQL of `length` bytes exceeds `limit` or kMaxSqlLength.
+void check_sql_length(std::size_t length, std::size_t limit = kMaxSqlLength);
 
 template <typename... Arguments>
 TypedSql make_sql(const DataType& type, fmt::format_string<Arguments...> format,
