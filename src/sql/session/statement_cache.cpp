@@ -7,6 +7,7 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMinEntryCount = 16;
+constexpr std::size_t kFreelyAdmittedCount = 64;
 
 }  // namespace
 
@@ -27,7 +28,7 @@ void StatementCache::insert(std::shared_ptr<const PreparedStatement> statement,
   const auto match = index_.find(Key{statement->sql, requested_types});
   if (match != index_.end()) {
     remove(match->second);
-  } else if (statement->parameter_types.empty()) {
+  } else if (statement->parameter_types.empty() && entries_.size() >= kFreelyAdmittedCount) {
     const std::size_t hash = absl::HashOf(statement->sql);
     const auto tag = static_cast<std::uint32_t>(hash >> 32);
     if (std::exchange(recent_hashes_[hash % recent_hashes_.size()], tag) != tag) return;

@@ -24,8 +24,9 @@ class StatementCache {
   std::shared_ptr<const PreparedStatement> find(std::string_view sql,
                                                 std::span<const DataType> requested_types);
 
-  /// Replaces an entry with the same key. Ignores a statement that would displace many others, and
-  /// the first occurrence of one without parameters, whose literals are unlikely to recur.
+  /// Replaces an entry with the same key. Ignores a statement that would displace many others.
+  /// Unless the cache is small, it admits one without parameters only when it recurs, which most
+  /// literals never do.
   void insert(std::shared_ptr<const PreparedStatement> statement,
               std::vector<DataType> requested_types, std::size_t memory_size);
 
