@@ -57,9 +57,16 @@ The fused division has to equal PostgreSQL's two roundings, first to 17 or more 
 and then to the requested scale. One rounding is the same if the scaled dividend is below 10^15;
 larger ones take the general path.
 
+## Long VALUES lists
+
+DuckDB parses, binds and evaluates each value of a VALUES list as an expression. From 16 rows on,
+constant columns are therefore passed as one array text each. An INSERT of 10,000 rows of six
+literals went from 777 to 350 ms including its commit (one run each; PostgreSQL took 120 ms). With
+6,000 parameters there was no gain (153 and 199 ms), since each is still an expression.
+
 ## What the comparison with PostgreSQL found
 
-The sources were our own queries, about 19,000 runs of random ones, and the SELECT statements of 35
+The sources were our own queries, about 9,000 random ones, and the SELECT statements of 35
 files of PostgreSQL's regression suite, run on both systems.
 
 - `sum(a / b) FILTER (WHERE b <> 0)` failed: DuckDB evaluates the argument for rejected rows too.

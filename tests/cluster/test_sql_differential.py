@@ -112,6 +112,26 @@ def test_random_queries_match_postgres(connections, time_zone):
     assert_same_results(connections, queries, time_zone)
 
 
+@pytest.mark.parametrize("last_code", ["'ab  '", "'abc'", "1 + 1"])
+def test_long_values_lists_match_postgres(connections, last_code):
+    texts = ["NULL", "'NULL'", "''", "' {\"a\\,'' '", "'é'", "1.50", "true"]
+    rows = [
+        f"({index}.5, {texts[index % len(texts)]}, 1.00{index}, '2026-03-08 {index % 24}:30', "
+        f"'\\x0{index % 10}', {'DEFAULT' if index < 39 else last_code})"
+        for index in range(40)
+    ]
+    statements = [
+        "CREATE TABLE batch (id integer, note text, amount numeric(6,3), at timestamptz, "
+        "data bytea, code varchar(2) DEFAULT 'x')",
+        f"INSERT INTO batch VALUES {', '.join(rows)}",
+        "SELECT * FROM batch",
+        "DROP TABLE batch",
+        "VALUES "
+        + ", ".join(f"({index}.{index}, '{index}', ARRAY[{index}])" for index in range(40)),
+    ]
+    assert_same_results(connections, statements, "America/New_York")
+
+
 def test_parameter_types_and_results_match_postgres(connections):
     fenceline, reference = connections
     for sql, parameters in PARAMETERIZED_QUERIES:

@@ -13,10 +13,6 @@ namespace {
 
 using enum TypeId;
 
-TypedSql make_input(const TypedSql& text, const DataType& type) {
-  return make_sql(type, "pg_input({}, {})", text.sql, encode_type(type));
-}
-
 /// Gives an untyped value the type `target`, which has no precision or length.
 TypedSql assign_type(const TypedSql& value, const DataType& target) {
   if (value.parameter_type != nullptr) {
@@ -136,6 +132,10 @@ TypedSql resolve_unknown(TypedSql value) {
 
 TypedSql make_output_text(TypedSql value) {
   value = resolve_unknown(std::move(value));
+  if (value.type == kTextType || value.type == DataType{kVarchar}) {
+    return {
+        .sql = std::move(value.sql), .type = kTextType, .input_text = std::move(value.input_text)};
+  }
   if (is_string(value.type) || value.type == kNumericType) return {std::move(value.sql), kTextType};
   if (value.literal) return make_constant(kTextType, *value.literal);
   if (value.type == get_array_type({kTimestampTz})) {

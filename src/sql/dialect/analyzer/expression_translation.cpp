@@ -96,11 +96,13 @@ TypedSql translate_by_kind(const Expression& expression, Scope& scope) {
     case kNull:
       return {"NULL"};
     case kBoolean:
-      return {expression.text, kBooleanType};
+      return {.sql = expression.text, .type = kBooleanType, .input_text = expression.text};
     case kNumber:
       return make_number_constant(expression.text);
     case kString:
-      return {.sql = quote_string(expression.text), .literal = expression.text};
+      return {.sql = quote_string(expression.text),
+              .literal = expression.text,
+              .input_text = expression.text};
     case kParameter:
       return translate_parameter(expression, scope.state);
     case kDefault:

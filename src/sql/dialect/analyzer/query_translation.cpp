@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "sql/dialect/analyzer/comparison.h"
 #include "sql/dialect/analyzer/translation.h"
@@ -21,9 +22,30 @@ void check_subquery_depth(const Scope& outer) {
               kMaxSubqueryDepth);
 }
 
+/// DuckDB takes far longer to plan a value of a VALUES list than to read an element of an array.
+constexpr std::size_t kMinColumnarRowCount = 16;
+
+/// Yields the constants in the column `index` of `rows`, one for each row.
+TypedSql unnest_column(const std::vector<std::vector<TypedSql>>& rows, std::size_t index) {
+  const DataType& type = rows[0][index].type;
+  const auto values =
+      rows | std::views::transform([&](const auto& row) -> const TypedSql& { return row[index]; });
+  std::vector<ArrayElement> texts;
+  for (const TypedSql& value : values) {
+    if (!value.input_text)
+      return make_sql(type, "unnest([{}])",
+                      fmt::join(values | std::views::transform(&TypedSql::sql), ", "));
+    texts.push_back(*value.input_text);
+  }
+  return make_input(
+      make_sql(kTextType, "unnest(pg_split_array({}))", quote_string(join_array_text(texts))),
+      type);
+}
+
 TranslatedQuery translate_values(const Query& query, Scope& outer) {
   Scope scope = outer.make_child();
   scope.clause = Clause::kValues;
+  const std::size_t variable_count = scope.state.variable_count;
   std::vector<std::vector<TypedSql>> rows;
   for (const std::vector<Expression>& row : query.rows)
     rows.push_back(translate_expressions(row, scope));
@@ -34,7 +56,7 @@ TranslatedQuery translate_values(const Query& query, Scope& outer) {
     unify_types(column, "VALUES");
     for (std::size_t row = 0; row < rows.size(); ++row) rows[row][index] = std::move(column[row]);
   }
-  return make_values_query(rows);
+  return make_values_query(rows, scope.state.variable_count == variable_count);
 }
 
 void define_columns(NamedQuery& named, std::vector<ScopeColumn> columns, const CommonTable& table) {
@@ -144,12 +166,17 @@ void check_row_lengths(const Query& values) {
   }
 }
 
-TranslatedQuery make_values_query(const std::vector<std::vector<TypedSql>>& rows) {
+TranslatedQuery make_values_query(const std::vector<std::vector<TypedSql>>& rows,
+                                  bool is_constant) {
   TranslatedQuery query;
   for (const TypedSql& value : rows[0]) {
     query.columns.push_back({fmt::format("column{}", query.columns.size() + 1), value});
   }
-  if (rows.size() == 1) {
+  const bool is_columnar = is_constant && rows.size() >= kMinColumnarRowCount;
+  for (std::size_t index = 0; is_columnar && index < rows[0].size(); ++index) {
+    query.columns[index].value = unnest_column(rows, index);
+  }
+  if (rows.size() == 1 || is_columnar) {
     query.sql = "SELECT " + format_select_list(query.columns);
     return query;
   }

@@ -101,8 +101,9 @@ TranslatedQuery translate_insert_source(const Statement& statement, const Relati
       if (statement.on_conflict) changes.constant_values[index].push_back(row.back().sql);
     }
   }
-  if (scope.state.variable_count != variable_count) changes.constant_values.clear();
-  return make_values_query(rows);
+  const bool is_constant = scope.state.variable_count == variable_count;
+  if (!is_constant) changes.constant_values.clear();
+  return make_values_query(rows, is_constant);
 }
 
 ChangedRows translate_insert(const Statement& statement, const Relation& table, Scope& outer) {

@@ -108,7 +108,7 @@ TranslatedQuery translate_query(const Query& query, Scope& outer,
 std::string translate_with(const WithClause& with, Scope& scope);
 void check_row_lengths(const Query& values);
 /// Selects from `rows`, whose columns already have one type each.
-TranslatedQuery make_values_query(const std::vector<std::vector<TypedSql>>& rows);
+TranslatedQuery make_values_query(const std::vector<std::vector<TypedSql>>& rows, bool is_constant);
 
 // set_operation_translation.cpp
 TranslatedQuery combine_queries(const Query& operation, const TranslatedQuery& left,

@@ -61,11 +61,19 @@ TypedSql make_duckdb_cast(std::string_view sql, const DataType& type) {
   return make_sql(type, "CAST({} AS {})", sql, get_duckdb_type_name(type));
 }
 
+TypedSql make_input(const TypedSql& text, const DataType& type) {
+  TypedSql result = make_sql(type, "pg_input({}, {})", text.sql, encode_type(type));
+  if (is_unknown(text.type) || text.type == kTextType) result.input_text = text.input_text;
+  return result;
+}
+
 TypedSql make_constant(const DataType& type, const Value& value) {
-  if (is_null(value)) return make_duckdb_cast("NULL", type);
-  const std::string text = format_text(type, value, {});
-  if (is_portable_text(type, text)) return make_duckdb_cast(quote_string(text), type);
-  return make_sql(type, "pg_input({}, {})", quote_string(text), encode_type(type));
+  const ArrayElement text = is_null(value) ? ArrayElement() : format_text(type, value, {});
+  const TypedSql literal{text ? quote_string(*text) : "NULL"};
+  TypedSql constant = !text || is_portable_text(type, *text) ? make_duckdb_cast(literal.sql, type)
+                                                             : make_input(literal, type);
+  constant.input_text = text;
+  return constant;
 }
 
 TypedSql make_number_constant(std::string_view text) {
@@ -85,7 +93,7 @@ TypedSql make_numeric_constant(std::string_view text) {
   const DataType type =
       digit_count <= kMaxNumericPrecision ? make_decimal_type(digit_count, scale) : kNumericType;
   TypedSql constant = make_duckdb_cast(quote_string(normalized), type);
-  constant.literal = std::move(normalized);
+  constant.input_text = constant.literal = std::move(normalized);
   return constant;
 }
 

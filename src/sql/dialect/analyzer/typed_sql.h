@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "schema/array_text.h"
 #include "schema/data_type.h"
 #include "schema/value.h"
 #include "sql/dialect/statement_error.h"
@@ -39,6 +40,8 @@ struct TypedSql {
   bool is_constant = false;
   /// The text of a string or number literal.
   std::optional<std::string> literal;
+  /// For some constants, the text that the input function of `type` reads as this value.
+  std::optional<ArrayElement> input_text;
   /// For a parameter of type kUnknown, where its inferred type is recorded.
   DataType* parameter_type = nullptr;
   /// A faster form of an unconstrained numeric, if it has one.
@@ -83,6 +86,8 @@ std::string get_duckdb_type_name(const DataType& type);
 /// DuckDB's DECIMAL or list functions also needs it: with a constant NULL argument, its result has
 /// no type.
 TypedSql make_duckdb_cast(std::string_view sql, const DataType& type);
+/// Reads `text` with the input function of `type`.
+TypedSql make_input(const TypedSql& text, const DataType& type);
 TypedSql make_constant(const DataType& type, const Value& value);
 /// Gives the number literal `text` the first of integer, bigint and numeric that holds it.
 TypedSql make_number_constant(std::string_view text);

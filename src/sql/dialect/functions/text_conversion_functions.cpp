@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "schema/array_text.h"
 #include "sql/dialect/functions/generic_function.h"
 #include "sql/dialect/functions/numeric_traits.h"
 
@@ -69,6 +70,8 @@ void execute_bound(DataChunk& input, ExpressionState&, Vector& output) {
 }  // namespace
 
 void add_text_conversion_functions(FunctionRegistry& registry) {
+  registry.add_internal("pg_split_array",
+                        [](std::string_view text) { return get_or_throw(split_array_text(text)); });
   registry.add_internal_scalar(make_generic_function(
       "pg_decimal_bound", {LogicalType::VARCHAR, LogicalType::BIGINT}, execute_bound));
   for (duckdb::ScalarFunction function :
