@@ -80,9 +80,14 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
     // The owner may be waiting for the store, and reading the store here too would not be faster.
     while (!reply && Clock::now() < deadline) {
       const TimePoint probe_time = Clock::now();
-      send_probe();
+      // Any reply shows that the owner is alive, and the waiting reads share one probe.
+      const TimePoint silence_start = probe_time - kProbeDelay;
+      if (last_reply_time_.load() < silence_start && last_probe_time_.load() < silence_start) {
+        last_probe_time_ = probe_time;
+        send_probe();
+      }
       reply = co_await pending.wait_until(probe_time + options_.probe_timeout);
-      if (!reply && last_reply_time_.load() < probe_time) {
+      if (!reply && last_reply_time_.load() < silence_start - kProbeDelay) {
         start_bypass();
         break;
       }
@@ -174,6 +179,7 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
   CachePoolOptions options_;
   std::atomic<bool> is_bypassed_ = false;
   std::atomic<TimePoint> next_probe_time_;
+  std::atomic<TimePoint> last_probe_time_;
   std::atomic<TimePoint> last_reply_time_;
   std::mutex mutex_;
   std::shared_ptr<Channel> channel_;

@@ -16,7 +16,7 @@ constexpr double kMinQuota = 1;
 /// Unused quota accumulates for this long.
 constexpr Duration kBurstPeriod = 500ms;
 /// A lookup that would wait longer is refused.
-constexpr Duration kMaxLookupWait = 250ms;
+constexpr Duration kMaxLookupWait = 100ms;
 constexpr Duration kMaxScanWait = 30s;
 
 class AdmittingTransport final : public HttpTransport {
@@ -31,7 +31,7 @@ class AdmittingTransport final : public HttpTransport {
     // Scans take only quota that lookups leave unused, and wait for it.
     while (!wait && request_class >= RequestClass::kScan &&
            Clock::now() - arrival_time < kMaxScanWait) {
-      co_await sleep_for(kMaxLookupWait / 4);
+      co_await sleep_for(kMaxLookupWait / 2);
       wait = controller_.admit_request(request_class, Clock::now());
     }
     if (!wait) {
@@ -39,12 +39,15 @@ class AdmittingTransport final : public HttpTransport {
       co_return std::unexpected(wait.error());
     }
     if (*wait > Duration::zero()) co_await sleep_for(*wait);
-    if (request_class < RequestClass::kScan || request.options.deadline == kNoDeadline) {
-      co_return co_await inner_->send_request(request);
+    std::optional<HttpRequest> delayed_request;
+    if (request_class >= RequestClass::kScan && request.options.deadline != kNoDeadline) {
+      delayed_request.emplace(request).options.deadline += Clock::now() - arrival_time;
     }
-    HttpRequest delayed_request = request;
-    delayed_request.options.deadline += Clock::now() - arrival_time;
-    co_return co_await inner_->send_request(delayed_request);
+    const HttpRequest& admitted_request = delayed_request ? *delayed_request : request;
+    Result<HttpResponse> response = co_await inner_->send_request(admitted_request);
+    if (response && (response->status == 429 || response->status == 503))
+      controller_.record_throttling();
+    co_return response;
   }
 
  private:
@@ -77,14 +80,19 @@ void AdmissionController::set_quota(double requests_per_second) {
   quota_ = requests_per_second;
 }
 
-double AdmissionController::measure_demand(TimePoint now) {
+StoreUsage AdmissionController::measure_usage(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   const double elapsed = Seconds(now - measurement_time_).count();
   if (elapsed > 0.05) {
-    demand_ = (demand_ + std::exchange(request_count_, 0) / elapsed) / 2;
+    usage_.demand = (usage_.demand + std::exchange(request_count_, 0) / elapsed) / 2;
     measurement_time_ = now;
   }
-  return demand_;
+  return std::exchange(usage_, {usage_.demand});
+}
+
+void AdmissionController::record_throttling() {
+  const std::scoped_lock lock(mutex_);
+  usage_.is_throttled = true;
 }
 
 Result<Duration> AdmissionController::admit_request(RequestClass request_class, TimePoint now) {
@@ -96,6 +104,7 @@ Result<Duration> AdmissionController::admit_request(RequestClass request_class, 
                             : request_class == RequestClass::kLookup ? kMaxLookupWait
                                                                      : -kBurstPeriod / 2;
   if (start - now > max_wait) {
+    usage_.has_refusals |= request_class < RequestClass::kScan;
     return make_error(ErrorCode::kThrottled, "this server has used its quota={:.0f} requests/s",
                       quota_);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "object_store/http_transport.h"
+#include "object_store/request_limit.h"
 
 namespace fenceline {
 
@@ -21,8 +22,8 @@ class AdmissionController {
 
   void set_quota(double requests_per_second);
 
-  /// Returns the requests per second that were asked for recently, refused ones included.
-  double measure_demand(TimePoint now);
+  StoreUsage measure_usage(TimePoint now);
+  void record_throttling();
 
   /// Returns how long the request must wait. Errors: kThrottled if the wait would be too long.
   [[nodiscard]] Result<Duration> admit_request(RequestClass request_class, TimePoint now);
@@ -33,7 +34,7 @@ class AdmissionController {
   /// When the requests admitted so far will have used up their quota.
   TimePoint next_free_time_;
   double request_count_ = 0;
-  double demand_ = 0;
+  StoreUsage usage_;
   TimePoint measurement_time_;
 };
 

@@ -106,8 +106,8 @@ void ReplicationNode::lead_followers(ProtocolNode::Term& term) {
   term.collector.set_oldest_pinned_lsn(oldest_pinned_lsn);
   if (get_role() != ServerRole::kPrimary) return;
   services_.admission.set_quota(
-      publisher_.send_heartbeats(node_->get_log().get_state().next_slot, options_.request_limit,
-                                 services_.admission.measure_demand(Clock::now())));
+      publisher_.send_heartbeats(node_->get_log().get_state().next_slot, request_limit_,
+                                 services_.admission.measure_usage(Clock::now())));
 }
 
 ChannelHandlers ReplicationNode::accept_follower(const std::shared_ptr<Channel>& channel) {
@@ -164,7 +164,10 @@ void ReplicationNode::send_report() {
   report.set_next_slot(node_->get_log().get_state().next_slot);
   report.set_replay_lsn(node_->get_log().get_state().lsn.value);
   report.set_oldest_pinned_lsn(oldest_pinned_lsn.value);
-  report.set_demand(services_.admission.measure_demand(Clock::now()));
+  const StoreUsage usage = services_.admission.measure_usage(Clock::now());
+  report.set_demand(usage.demand);
+  report.set_has_refusals(usage.has_refusals);
+  report.set_is_throttled(usage.is_throttled);
   primary_channel_->send_message(report.SerializeAsString());
 }
 

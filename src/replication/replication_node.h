@@ -88,6 +88,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   EffectQueue queue_;
   std::optional<ProtocolNode> node_;
   StreamPublisher publisher_;
+  RequestLimit request_limit_{options_.request_limit};
   std::shared_ptr<Channel> primary_channel_;
   std::string primary_address_;
   TimePoint primary_message_time_;

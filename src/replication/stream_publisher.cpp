@@ -25,6 +25,8 @@ void StreamPublisher::handle_report(const std::shared_ptr<Channel>& channel,
       if (index >= report.next_slot()) channel->send_message(message);
     }
   }
+  reported_usage_.has_refusals |= report.has_refusals();
+  reported_usage_.is_throttled |= report.is_throttled();
   Follower& follower = followers_[channel];
   follower.report = std::move(report);
   follower.report_time = Clock::now();
@@ -70,16 +72,20 @@ void StreamPublisher::update_membership() {
   for (Follower& follower : followers_ | std::views::values) follower.knows_membership = false;
 }
 
-double StreamPublisher::send_heartbeats(SlotIndex next_slot, double request_limit,
-                                        double own_demand) {
+double StreamPublisher::send_heartbeats(SlotIndex next_slot, RequestLimit& request_limit,
+                                        const StoreUsage& own_usage) {
   if (!membership_start_) membership_start_ = make_deadline(next_slot > 1 ? kMembershipDelay : 0s);
   update_membership();
   std::vector<double> demands;
   for (const Follower& follower : followers_ | std::views::values) {
     demands.push_back(follower.report.demand());
   }
-  demands.push_back(own_demand);
-  const std::vector<double> quotas = divide_request_limit(request_limit, demands);
+  demands.push_back(own_usage.demand);
+  StoreUsage usage = std::exchange(reported_usage_, {});
+  usage.has_refusals |= own_usage.has_refusals;
+  usage.is_throttled |= own_usage.is_throttled;
+  const std::vector<double> quotas =
+      divide_request_limit(request_limit.update_limit(usage, Clock::now()), demands);
   for (const auto& [entry, quota] : std::views::zip(followers_, quotas)) {
     proto::StreamMessage message;
     proto::Heartbeat& heartbeat = *message.mutable_heartbeat();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "log/log_format.h"
+#include "object_store/request_limit.h"
 #include "replication/replication_status.h"
 #include "replication/stream_messages.pb.h"
 #include "rpc/peer_network.h"
@@ -27,7 +28,8 @@ class StreamPublisher {
                     const std::vector<StoredObject>& objects);
 
   /// Sends each follower a heartbeat with its share of `request_limit`, and returns the primary's.
-  double send_heartbeats(SlotIndex next_slot, double request_limit, double own_demand);
+  double send_heartbeats(SlotIndex next_slot, RequestLimit& request_limit,
+                         const StoreUsage& own_usage);
 
   std::vector<ReplicaStatus> get_replicas() const;
 
@@ -44,6 +46,8 @@ class StreamPublisher {
   /// Lets a follower that reconnects continue without the store.
   std::deque<std::pair<SlotIndex, std::string>> recent_messages_;
   std::size_t recent_size_ = 0;
+  /// What the followers have reported since the last heartbeat.
+  StoreUsage reported_usage_;
   std::vector<std::string> replica_addresses_;
   /// After a takeover, replicas keep their last membership until all have had time to reconnect.
   std::optional<TimePoint> membership_start_;

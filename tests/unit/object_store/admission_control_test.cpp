@@ -51,7 +51,7 @@ RC_GTEST_PROP(AdmissionController, never_schedules_more_than_quota_and_burst, ()
     const Result<Duration> wait =
         controller.admit_request(static_cast<RequestClass>(2 + step % 4), now);
     if (!wait) continue;
-    RC_ASSERT(*wait >= 0ms && *wait <= 500ms);
+    RC_ASSERT(*wait >= 0ms && *wait <= 200ms);
     const std::chrono::duration<double> period = now + *wait - kStartTime + 500ms;
     RC_ASSERT(admitted_count++ <= quota * period.count() + 1);
   }
@@ -61,7 +61,7 @@ TEST(AdmissionController, admits_log_and_uploads_during_overload) {
   AdmissionController controller(100);
   const auto counts = count_admissions(
       controller, {RequestClass::kLookup, RequestClass::kLog, RequestClass::kUpload});
-  EXPECT_NEAR(counts[0], 1075, 2);
+  EXPECT_NEAR(counts[0], 1060, 2);
   EXPECT_EQ(counts[1], 10'000);
   EXPECT_EQ(counts[2], 10'000);
 }
@@ -84,10 +84,10 @@ TEST(AdmissionController, gives_unused_quota_to_scans) {
 
 TEST(AdmissionController, counts_refused_requests_as_demand) {
   AdmissionController controller(100);
-  controller.measure_demand(kStartTime);
+  controller.measure_usage(kStartTime);
   count_admissions(controller, {RequestClass::kLookup});
   // The estimate moves halfway to each measurement.
-  EXPECT_NEAR(controller.measure_demand(kStartTime + 10s), 500, 1);
+  EXPECT_NEAR(controller.measure_usage(kStartTime + 10s).demand, 500, 1);
 }
 
 /// Answers 200 unless the deadline has expired.

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "common/clock.h"
+
+namespace fenceline {
+
+/// What one server, or the whole cluster, has seen of the store since its last measurement.
+struct StoreUsage {
+  /// The reads per second that were asked for, refused ones included.
+  double demand = 0;
+  /// A lookup was refused for lack of quota.
+  bool has_refusals = false;
+  /// The store answered 503.
+  bool is_throttled = false;
+};
+
+/// The requests per second that the primary divides among the servers.
+///
+/// It is the configured limit, unless lookups are being refused although the store throttles
+/// nothing. It then rises gradually, because a store may allow more than it guarantees. The first
+/// 503 returns it to the configured limit, for twice as long each time. Not thread-safe.
+class RequestLimit {
+ public:
+  explicit RequestLimit(double configured_limit)
+      : configured_limit_(configured_limit), limit_(configured_limit) {}
+
+  /// Call about ten times a second.
+  double update_limit(const StoreUsage& usage, TimePoint now);
+
+ private:
+  double configured_limit_;
+  double limit_;
+  Duration hold_period_ = std::chrono::minutes(1);
+  TimePoint hold_end_;
+};
+
+}  // namespace fenceline
