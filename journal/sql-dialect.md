@@ -81,6 +81,6 @@ files of PostgreSQL's regression suite, run on both systems.
 - A first bound on nesting counted each expression tree separately, so chains inside subqueries
   multiplied it. The parser now tracks the height of the whole tree.
 
-Remaining differences that the regression suite shows: `min` of `0` and `-0` as floats, a variance
-at the last of 1,000 fraction digits, one expression under two aliases in different grouping sets,
-and the one interval whose fields PostgreSQL reserves for infinity.
+Remaining differences that the regression suite shows: `min` of `0` and `-0` as floats, and the one
+interval whose fields PostgreSQL reserves for infinity. Some statements that PostgreSQL rejects are
+answered, such as a set-returning function inside CASE.

@@ -61,6 +61,7 @@ ErrorCode get_error_code(duckdb::ExceptionType type) {
       return ErrorCode::kIoError;
     // The translation has validated the statement, so DuckDB rejects only what it cannot execute.
     case BINDER:
+    case CATALOG:
     case PARSER:
     case NOT_IMPLEMENTED:
       return ErrorCode::kFeatureNotSupported;

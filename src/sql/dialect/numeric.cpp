@@ -150,8 +150,7 @@ Numeric operator+(const Numeric& left, const Numeric& right) {
 }
 
 Numeric operator*(const Numeric& left, const Numeric& right) {
-  Numeric product(left.unscaled_ * right.unscaled_, left.scale_ + right.scale_);
-  return product.scale_ > Numeric::kMaxScale ? product.rescale(Numeric::kMaxScale) : product;
+  return Numeric(left.unscaled_ * right.unscaled_, left.scale_ + right.scale_);
 }
 
 Result<Numeric> divide_to_scale(const Numeric& dividend, const Numeric& divisor, int scale,

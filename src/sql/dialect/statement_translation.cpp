@@ -32,13 +32,15 @@ Result<TranslatedStatement> translate_statement(std::string_view sql,
   return catch_errors(sql, [&] {
     TokenStream tokens(sql);
     const Statement statement = parse_statement(tokens);
-    StatementState state{context, {context.parameter_types.begin(), context.parameter_types.end()}};
+    StatementState state{context,
+                         {context.parameter_types.begin(), context.parameter_types.end()},
+                         kBaseSqlLength + kMaxExpansionFactor * sql.size()};
     Scope scope{state};
     const bool is_select = statement.kind == RelationUse::kSelect;
     TranslatedQuery query = is_select ? translate_query(statement.query, scope)
                                       : translate_row_change(statement, scope);
     if (is_select && query.columns.empty()) throw_unsupported("a result without columns");
-    check_sql_length(query.sql.size(), kBaseSqlLength + kMaxExpansionFactor * sql.size());
+    state.count_generated_bytes(query.sql.size());
 
     TranslatedStatement result{statement.kind, statement.explain_mode, std::move(query.sql)};
     result.has_row_ids = statement.kind == RelationUse::kDelete || !statement.assignments.empty();

@@ -78,3 +78,4 @@ SELECT a.id, t.x FROM accounts a LEFT JOIN (SELECT 1 AS id, 'x' AS x) t USING (i
 SELECT DISTINCT 'x', NULL FROM accounts ORDER BY 1;
 SELECT id FROM accounts ORDER BY (SELECT sum(amount) FROM lines WHERE account_id = accounts.id), id;
 SELECT count(*) FROM accounts ORDER BY sum(credit) / 3;
+SELECT id FROM accounts ORDER BY id OFFSET 9;

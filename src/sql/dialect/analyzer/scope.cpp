@@ -47,6 +47,7 @@ std::string_view format_as(Clause clause) {
 void StatementState::count_generated_bytes(std::size_t byte_count) {
   // A byte is counted once for every construct that contains it.
   constexpr std::size_t kUsualNestingDepth = 8;
+  check_sql_length(byte_count, max_sql_length);
   check_sql_length((generated_byte_count += byte_count) / kUsualNestingDepth);
 }
 

@@ -26,6 +26,8 @@ struct StatementState {
   const TranslationContext& context;
   /// A deque, since TypedSql points to its elements.
   std::deque<DataType> parameter_types;
+  /// The bound on the generated SQL.
+  std::size_t max_sql_length;
   std::size_t alias_count = 0;
   /// Counts references to columns, subqueries, aggregates and volatile functions.
   std::size_t variable_count = 0;

@@ -14,7 +14,7 @@ class SelectList {
   SelectList(std::span<const SelectItem> items, Scope& scope);
 
   /// Translates an expression of GROUP BY, where an input column precedes an item of its name.
-  TypedSql translate_group_key(const Expression& expression);
+  TypedSql translate_group_key(const Expression& expression, bool has_grouping_sets);
   std::vector<ScopeColumn> translate_items(UntypedOutputs untyped_outputs);
   /// Returns the clauses from ORDER BY on. Follows `translate_items`.
   std::string translate_order_and_limits(const Query& query);
@@ -89,7 +89,7 @@ SelectList::Item* SelectList::find_item(const Expression& reference, std::string
   return found;
 }
 
-TypedSql SelectList::translate_group_key(const Expression& expression) {
+TypedSql SelectList::translate_group_key(const Expression& expression, bool has_grouping_sets) {
   const bool is_input_column =
       expression.kind == ExpressionKind::kColumn && scope_.has_column(expression.text);
   Item* item = is_input_column ? nullptr : find_item(expression, "GROUP BY");
@@ -99,6 +99,13 @@ TypedSql SelectList::translate_group_key(const Expression& expression) {
   if (item == nullptr) return translate(expression);
   if (!std::exchange(item->is_group_key, true) && item->expression != nullptr) {
     item->column.value = translate(*item->expression);
+  }
+  const auto is_same_key = [&](const Item& other) {
+    return other.is_group_key && other.column.value.sql == item->column.value.sql;
+  };
+  if (has_grouping_sets && std::ranges::count_if(items_, is_same_key) > 1) {
+    throw_unsupported("grouping sets over two select items with one expression",
+                      expression.position);
   }
   return item->column.value;
 }
@@ -196,8 +203,12 @@ TranslatedQuery translate_select(const Query& query, Scope& outer, UntypedOutput
   scope.clause = Clause::kSelectList;
   SelectList list(query.select_list, scope);
   const std::string where = translate_condition(query.where, scope, Clause::kWhere, "WHERE");
+  const bool has_grouping_sets = std::ranges::any_of(query.group_by, [](const GroupingItem& item) {
+    return item.kind != GroupingKind::kExpressions;
+  });
   const std::string group_by = translate_group_by(
-      query.group_by, scope, [&](const Expression& key) { return list.translate_group_key(key); });
+      query.group_by, scope,
+      [&](const Expression& key) { return list.translate_group_key(key, has_grouping_sets); });
   std::vector<ScopeColumn> columns =
       list.translate_items(query.is_distinct ? UntypedOutputs::kResolve : untyped_outputs);
   const std::string having = translate_condition(query.having, scope, Clause::kHaving, "HAVING");

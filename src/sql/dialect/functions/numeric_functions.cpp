@@ -76,7 +76,10 @@ std::string_view shorten_fraction(std::string_view text, std::int32_t scale) {
 void add_numeric_functions(FunctionRegistry& registry) {
   registry.add("+", [](Number left, Number right) { return left + right; });
   registry.add("-", [](Number left, Number right) { return left - right; });
-  registry.add("*", [](Number left, Number right) { return left * right; });
+  registry.add("*", [](Number left, Number right) {
+    const Numeric product = left * right;
+    return product.get_scale() > Numeric::kMaxScale ? product.rescale(Numeric::kMaxScale) : product;
+  });
   registry.add(
       "/", [](Number left, Number right) { return get_or_throw(divide_numerics(left, right)); });
   registry.add("%", get_remainder);
