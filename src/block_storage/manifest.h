@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <string>
 #include <vector>
@@ -26,6 +27,23 @@ struct ColumnSummary {
 };
 
 const ColumnSummary* find_summary(std::span<const ColumnSummary> summaries, ColumnId column);
+
+/// Returns nothing unless each of `summary_lists` has a summary of `column`.
+std::optional<ColumnSummary> merge_summaries(std::ranges::range auto&& summary_lists,
+                                             ColumnId column) {
+  ColumnSummary merged{column};
+  for (const std::vector<ColumnSummary>& summaries : summary_lists) {
+    const ColumnSummary* summary = find_summary(summaries, column);
+    if (summary == nullptr) return std::nullopt;
+    merged.has_null |= summary->has_null;
+    if (summary->minimum.empty()) continue;
+    if (merged.minimum.empty() || summary->minimum < merged.minimum) {
+      merged.minimum = summary->minimum;
+    }
+    if (summary->maximum > merged.maximum) merged.maximum = summary->maximum;
+  }
+  return merged;
+}
 
 struct RowGroup {
   Extent extent;

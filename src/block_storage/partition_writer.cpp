@@ -19,21 +19,6 @@ std::span<const T> take_prefix(std::span<const T>& values, auto predicate) {
   return prefix;
 }
 
-/// Returns nothing unless every block has a summary of `column`.
-std::optional<ColumnSummary> merge_summaries(std::span<const Block> blocks, ColumnId column) {
-  ColumnSummary merged{column};
-  for (const Block& block : blocks) {
-    const ColumnSummary* summary = find_summary(block.summaries, column);
-    if (summary == nullptr) return std::nullopt;
-    merged.has_null |= summary->has_null;
-    if (summary->minimum.empty()) continue;
-    if (merged.minimum.empty() || summary->minimum < merged.minimum)
-      merged.minimum = summary->minimum;
-    merged.maximum = std::max(merged.maximum, summary->maximum);
-  }
-  return merged;
-}
-
 void rebind_columns(Block& block, const TableDefinition& source, const TableDefinition& target) {
   const Block old_block = block;
   std::ranges::fill(block.column_ids, ColumnId());
@@ -233,7 +218,7 @@ Task<Result<PartitionContent>> PartitionWriter::replace_manifest(const Partition
     result.byte_count += block.object.size;
   }
   for (const ColumnId column : definition_.get_indexed_columns()) {
-    if (auto summary = merge_summaries(blocks, column))
+    if (auto summary = merge_summaries(blocks | std::views::transform(&Block::summaries), column))
       result.summaries.push_back(*std::move(summary));
   }
   std::string manifest = encode_manifest(blocks);

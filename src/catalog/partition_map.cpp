@@ -20,6 +20,20 @@ std::size_t PartitionPage::get_memory_size() const {
   return size;
 }
 
+void PartitionPage::summarize_partitions() {
+  auto summary_lists =
+      partitions | std::views::transform(&Partition::content) |
+      std::views::filter([](const PartitionContent& content) { return !content.is_empty(); }) |
+      std::views::transform(&PartitionContent::summaries);
+  summaries.clear();
+  if (summary_lists.empty()) return;
+  for (const ColumnSummary& summary : summary_lists.front()) {
+    if (auto merged = merge_summaries(summary_lists, summary.column)) {
+      summaries.push_back(*std::move(merged));
+    }
+  }
+}
+
 PartitionMap::PartitionMap(std::vector<std::shared_ptr<const PartitionPage>> pages)
     : pages_(std::move(pages)) {
   count_partitions();

@@ -24,10 +24,14 @@ struct Partition {
 
 struct PartitionPage {
   std::size_t get_memory_size() const;
+  /// Derives `summaries` from `partitions`.
+  void summarize_partitions();
 
   std::vector<Partition> partitions;
   /// Absent until the page is stored as an object of its own.
   std::optional<ObjectReference> reference;
+  /// Lets a lookup by index skip the whole page. Not stored, and empty in a page being edited.
+  std::vector<ColumnSummary> summaries;
 };
 
 /// A table's partitions in the order of their lower bounds, in copy-on-write pages. Copies share

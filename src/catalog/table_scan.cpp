@@ -78,17 +78,30 @@ TableScan::TableScan(ObjectCache& cache, std::shared_ptr<const TableVersion> tab
         static_cast<std::size_t>(std::ranges::find(columns_, column) - columns_.begin()));
     if (key_positions_.back() == columns_.size()) columns_.push_back(column);
   }
-  if (const ColumnConstraint* constraint = constraints_.find(definition.partition_column)) {
-    for (const KeyRange& range : constraint->ranges)
-      table_->partitions.find_overlapping(range, partitions_);
+  select_partitions();
+}
+
+void TableScan::select_partitions() {
+  const PartitionMap& map = table_->partitions;
+  const auto may_match = [&](const Partition& partition) {
+    return !partition.content.is_empty() && constraints_.may_match(partition.content.summaries);
+  };
+  if (const ColumnConstraint* constraint =
+          constraints_.find(table_->definition->partition_column)) {
+    for (const KeyRange& range : constraint->ranges) map.find_overlapping(range, partitions_);
     remove_duplicates(partitions_);
-  } else {
-    table_->partitions.find_overlapping({}, partitions_);
+    std::erase_if(partitions_, [&](std::size_t index) { return !may_match(map[index]); });
+    return;
   }
-  std::erase_if(partitions_, [&](std::size_t index) {
-    const PartitionContent& content = table_->partitions[index].content;
-    return content.is_empty() || !constraints_.may_match(content.summaries);
-  });
+  std::size_t page_start = 0;
+  for (const auto& page : map.get_pages()) {
+    if (constraints_.may_match(page->summaries)) {
+      for (std::size_t index = 0; index < page->partitions.size(); ++index) {
+        if (may_match(page->partitions[index])) partitions_.push_back(page_start + index);
+      }
+    }
+    page_start += page->partitions.size();
+  }
 }
 
 bool TableScan::enforces_constraint(ColumnId column) const {

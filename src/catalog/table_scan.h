@@ -60,6 +60,7 @@ class TableScan {
     std::vector<std::size_t> ordinals;
   };
 
+  void select_partitions();
   void add_candidates(std::size_t partition_index, const std::shared_ptr<const Manifest>& manifest,
                       std::vector<BlockCandidate>& candidates) const;
   Task<Status> probe_index(BlockCandidate& candidate) const;

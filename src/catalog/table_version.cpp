@@ -32,6 +32,7 @@ Result<PartitionPage> decode_page(const proto::PartitionPage& message) {
     partition.list_values.assign(entry.list_values().begin(), entry.list_values().end());
     ASSIGN_OR_RETURN(partition.content, decode_content(entry.content()));
   }
+  page.summarize_partitions();
   return page;
 }
 

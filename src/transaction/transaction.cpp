@@ -186,6 +186,7 @@ Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& wor
       pages.push_back(page);
       if (page->reference || version.partitions.get_pages().size() == 1) continue;
       PartitionPage stored = *page;
+      stored.summarize_partitions();
       CO_ASSIGN_OR_RETURN(stored.reference,
                           co_await uploader_->add_object(ObjectKind::kPartitionMapPage,
                                                          encode_partition_page(stored)));

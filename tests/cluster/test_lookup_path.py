@@ -168,6 +168,25 @@ def test_random_lookups_match_in_a_partition_of_several_blocks(cluster, postgres
         tables.check_lookups()
 
 
+def test_index_lookup_finds_rows_in_every_page_of_a_large_partition_map(cluster):
+    clauses = [f"ADD PARTITION p{n} FOR VALUES FROM ({n}) TO ({n + 1})" for n in range(400)]
+    with cluster.connect() as writer:
+        writer.execute(
+            "CREATE TABLE days (day integer PRIMARY KEY, invoice bigint) PARTITION BY RANGE (day);"
+            f"ALTER TABLE days {', '.join(clauses)}; CREATE INDEX ON days (invoice);"
+            "INSERT INTO days SELECT n, n * 10 FROM generate_series(0, 399, 3) AS series(n)"
+        )
+        sql = "SELECT day FROM days WHERE invoice IN (30, 2100, 3990, 5000) ORDER BY day"
+        expected = [(1,), (3,), (210,), (399,)]
+        with writer.transaction():
+            writer.execute("INSERT INTO days VALUES (1, 5000)")
+            assert writer.execute(sql).fetchall() == expected
+        with cluster.connect_after(writer) as replica:
+            for connection in (writer, replica):
+                assert connection.execute(sql).fetchall() == expected
+                assert ("  Partitions: 4 of 400",) in connection.execute(f"EXPLAIN {sql}")
+
+
 @pytest.fixture(scope="module")
 def events(cluster):
     with cluster.connect() as connection:
