@@ -7,12 +7,14 @@ from typing import NamedTuple
 MONTHS = (1, 2, 3, 4)
 ACCOUNT_COUNT = 12
 LOOKUP_ACCOUNT = 3
+LOOKUP_INVOICE = 1004
 
-# The first runs on the general engine, the second on the lookup path.
+# They cover the general engine, the lookup path, a secondary index and a system view.
 QUERIES = {
     "rows": "SELECT 'lines' AS source, * FROM {group}_lines "
     "UNION ALL SELECT 'staging', * FROM {group}_staging",
     "lookup": f"SELECT * FROM {{group}}_lines WHERE account_id = {LOOKUP_ACCOUNT}",
+    "index": f"SELECT * FROM {{group}}_lines WHERE invoice_id = {LOOKUP_INVOICE}",
     "partitions": "SELECT partition_name FROM fenceline.partitions "
     "WHERE table_name = '{group}_lines'",
 }
@@ -23,6 +25,11 @@ class Row(NamedTuple):
     month: int
     # Unique to the change that wrote the row.
     generation: int
+    invoice_id: int
+
+
+def make_row(account_id, month, generation):
+    return Row(account_id, month, generation, invoice_id=1000 + (account_id + generation) % 16)
 
 
 class Copy(NamedTuple):
@@ -46,6 +53,7 @@ class State:
         return {
             "rows": (("source", *columns), (*(("lines", *row) for row in lines), *staging)),
             "lookup": (columns, tuple(row for row in lines if row[0] == LOOKUP_ACCOUNT)),
+            "index": (columns, tuple(row for row in lines if row[3] == LOOKUP_INVOICE)),
             "partitions": (("partition_name",), tuple(sorted((f"p{m}",) for m in self.months))),
         }
 
@@ -76,7 +84,7 @@ class TableGroup:
 
     def generate_rows(self, month):
         generation = next(self.generations)
-        return frozenset(Row(account, month, generation) for account in range(ACCOUNT_COUNT))
+        return frozenset(make_row(account, month, generation) for account in range(ACCOUNT_COUNT))
 
     def make_plan(self, statements, **state_changes):
         return Plan(statements, replace(self.state, **state_changes))
@@ -92,9 +100,10 @@ class TableGroup:
             f"DROP TABLE IF EXISTS {self.lines_table}",
             f"DROP TABLE IF EXISTS {self.staging_table}",
             f"CREATE TABLE {self.lines_table} (account_id bigint, month integer, "
-            "generation bigint NOT NULL, tag_0 bigint DEFAULT 0, "
+            "generation bigint NOT NULL, invoice_id bigint, tag_0 bigint DEFAULT 0, "
             "PRIMARY KEY (account_id, month)) PARTITION BY RANGE (month)",
             f"ALTER TABLE {self.lines_table} {', '.join(map(format_add_partition, months))}",
+            f"CREATE INDEX {self.name}_invoice ON {self.lines_table} (invoice_id)",
             self.format_create_staging(),
             Copy(self.lines_table, rows),
         ]
@@ -140,7 +149,7 @@ class TableGroup:
     def plan_insert_row(self, month):
         """The server merges the new row with the small blocks of the partition."""
         generation = next(self.generations)
-        row = Row(ACCOUNT_COUNT + generation, month, generation)
+        row = make_row(ACCOUNT_COUNT + generation, month, generation)
         statement = f"INSERT INTO {self.lines_table} VALUES {tuple(row)}"
         return self.make_plan([statement], lines=self.state.lines | {row})
 
