@@ -191,13 +191,14 @@ class Incrementer(Client):
         if not self.try_connect():
             return
         counter = self.history.counter
-        statement = "UPDATE counter SET value = value + 1 WHERE id = 1 RETURNING value"
         receipt = generator.choice([None, generator.randbytes(12).hex()])
-        if receipt:
-            statement += f"; INSERT INTO receipts VALUES ('{receipt}')"
+        # Without RETURNING, the server builds on earlier increments that may still fail.
+        ending = f"; INSERT INTO receipts VALUES ('{receipt}')" if receipt else " RETURNING value"
+        statement = f"UPDATE counter SET value = value + 1 WHERE id = 1{ending}"
         outcome = Outcome.FAILED
         with self.record_failure(is_write=True):
-            counter.acknowledged_values.append(fetch_value(self.connection, statement))
+            cursor = self.connection.execute(statement)
+            counter.acknowledged_values.append(None if receipt else cursor.fetchone()[0])
             outcome = Outcome.ACKNOWLEDGED
         if self.last_error is not None and is_outcome_unknown(self.last_error):
             counter.unknown_statements.append(statement)

@@ -83,6 +83,16 @@ class FaultSchedule:
         yield
         self.store.remove_fault(fault)
 
+    @contextlib.contextmanager
+    def reject_uploads(self, _):
+        """A server does not retry this status, so transactions abort on a running primary."""
+        seed = self.generator.randrange(2**32)
+        fault = self.store.add_fault(
+            "error", status=403, method="PUT", key=OBJECT_KEYS, probability=0.1, seed=seed
+        )
+        yield
+        self.store.remove_fault(fault)
+
     def inject_fault(self, stack, faults, server):
         fault = self.generator.choice(faults)
         self.fault_counts[fault.__name__] += 1
@@ -91,7 +101,7 @@ class FaultSchedule:
 
     def run_overlapping_faults(self):
         faults = [self.kill_server, self.lose_cache_disk, self.freeze_server, self.cut_network]
-        faults += [self.cut_store, self.disturb_store, self.disturb_store]
+        faults += [self.cut_store, self.reject_uploads, self.disturb_store, self.disturb_store]
         servers = self.generator.sample(
             list(self.deployment.servers.values()), self.generator.randint(1, 3)
         )

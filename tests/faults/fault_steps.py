@@ -42,7 +42,7 @@ def wait_for_truncation(store):
 
     def is_truncated():
         indexes = [int(key.rpartition("/")[2], 16) for key in list_slot_keys(store)]
-        return indexes[-1] > end_index + 2 and end_index + 2 not in indexes
+        return max(indexes, default=0) > end_index + 2 and end_index + 2 not in indexes
 
     wait_until(is_truncated)
 

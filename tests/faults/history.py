@@ -64,7 +64,8 @@ class Failure:
 class Counter:
     """A row that concurrent writers increment from zero."""
 
-    acknowledged_values: list[int] = field(default_factory=list)
+    # None stands for an increment that returned no value.
+    acknowledged_values: list[int | None] = field(default_factory=list)
     unknown_statements: list[str] = field(default_factory=list)
     final_value: int = 0
     # Some increments also insert a unique receipt into a second table. The outcome of each is

@@ -154,12 +154,12 @@ def check_positions(reads):
 
 
 def check_counter(counter):
-    values = sorted(counter.acknowledged_values)
+    values = sorted(value for value in counter.acknowledged_values if value is not None)
     for previous, value in itertools.pairwise(values):
         if previous == value:
             yield Violation(Rule.LOST_UPDATE, f"two increments returned value={value}")
-    lowest = max([len(values), *values[-1:]])
-    highest = len(values) + len(counter.unknown_statements)
+    lowest = max([len(counter.acknowledged_values), *values[-1:]])
+    highest = len(counter.acknowledged_values) + len(counter.unknown_statements)
     if not lowest <= counter.final_value <= highest:
         evidence = f"final_value={counter.final_value}, expected {lowest} to {highest}"
         yield Violation(Rule.LOST_UPDATE, evidence)

@@ -2,6 +2,7 @@
 
 import itertools
 
+import psycopg
 import pytest
 from faults.clients import fetch_value
 from faults.deployment import KEY_PREFIX
@@ -9,7 +10,7 @@ from faults.fault_steps import (
     EAGER_COLLECTION,
     LOG_KEYS,
     LONG_LEASE,
-    SHORT_LEASE,
+    OBJECT_KEYS,
     add_commit_fault,
     count_takeovers,
     read_verification,
@@ -168,12 +169,11 @@ def test_commit_that_lands_after_its_read_back_is_not_reported_as_failed(start_w
 
 @pytest.mark.parametrize("ending", ["kill", "freeze", "none"])
 def test_commit_that_lands_after_a_takeover_never_appears(start_workload, ending):
-    workload = start_workload(SHORT_LEASE, replicas=1)
+    workload = start_workload(replicas=1)
     deployment, store = workload.cluster, workload.cluster.store
     writer, primary = workload.create_writer(), deployment.candidates[0]
     workload.start_readers(["replica-1"])
     plan = prepare_exchange(writer)
-    wait_until(lambda: deployment.wait_for_primary() is primary)
     late_write = add_commit_fault(store, "late_write")
     change = run_in_background(writer.try_change, plan)
     wait_for_fault(store, late_write)
@@ -192,13 +192,46 @@ def test_commit_that_lands_after_a_takeover_never_appears(start_workload, ending
     wait_until(lambda: read_verification(deployment))
 
 
+def test_change_that_builds_on_a_failed_upload_does_not_commit_it(start_workload):
+    deployment = start_workload(LONG_LEASE, candidates=1, replicas=0).cluster
+    store = deployment.store
+    with deployment.connect() as first, deployment.connect() as second:
+        first.execute("CREATE TABLE events (id integer PRIMARY KEY)")
+        hold = store.add_fault("hold_before", method="PUT", key="*.parquet", count=1)
+        first_insert = run_in_background(first.execute, "INSERT INTO events VALUES (1)")
+        held_key = wait_for_fault(store, hold)["last_request"].split()[-1]
+        store.add_fault("error", status=403, key=held_key)
+        second_insert = run_in_background(second.execute, "INSERT INTO events VALUES (2)")
+        with deployment.connect() as observer:
+            query = "SELECT count(*) FROM fenceline.pending_changes"
+            wait_until(lambda: fetch_value(observer, query) == 2)
+        store.remove_fault(hold, discard=True)
+        for insert in (first_insert, second_insert):
+            assert isinstance(insert.exception(), psycopg.errors.SerializationFailure)
+        second.execute("INSERT INTO events VALUES (2)")
+        assert second.execute("SELECT id FROM events").fetchall() == [(2,)]
+
+
+def test_rejected_uploads_fail_only_their_own_changes_and_dependents(start_workload):
+    workload = start_workload(LONG_LEASE, candidates=1, replicas=1)
+    store = workload.cluster.store
+    workload.start_all()
+    rejection = store.add_fault(
+        "error", status=403, method="PUT", key=OBJECT_KEYS, probability=0.05
+    )
+    wait_for_fault(store, rejection, "injected", 60)
+    store.remove_fault(rejection)
+    workload.check_history()
+    assert read_verification(workload.cluster)
+
+
 def test_concurrent_writers_lose_no_update(start_workload):
     workload = start_workload(LONG_LEASE, candidates=1, replicas=1)
     workload.start_incrementers(8)
     wait_until(lambda: len(workload.history.counter.acknowledged_values) >= 300)
     workload.check_history()
     counter = workload.history.counter
-    assert sorted(counter.acknowledged_values) == list(range(1, counter.final_value + 1))
+    assert counter.final_value == len(counter.acknowledged_values)
     assert workload.history.failures == []
 
 

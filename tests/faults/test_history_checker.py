@@ -83,6 +83,8 @@ def test_rejects_invalid_commit_position(start_time, lsn):
     [
         ({}, True),
         ({"final_value": 4}, True),
+        ({"acknowledged_values": [1, None, None]}, True),
+        ({"acknowledged_values": [1, None, None, None]}, False),
         ({"final_value": 2}, False),
         ({"final_value": 5}, False),
         ({"acknowledged_values": [1, 2, 2]}, False),

@@ -9,6 +9,7 @@ from faults.fault_steps import (
     LOG_KEYS,
     LONG_LEASE,
     SHORT_LEASE,
+    add_commit_fault,
     count_takeovers,
     read_verification,
     wait_for_fault,
@@ -16,6 +17,7 @@ from faults.fault_steps import (
 )
 from faults.history import Outcome
 from faults.tcp_proxy import DIRECTIONS
+from faults.workload import run_in_background
 from support.waiting import wait_until
 
 
@@ -43,6 +45,24 @@ def test_frozen_primary_does_no_harm_after_its_successor_truncates(start_workloa
     wait_for_truncation(store)
     store.remove_fault(hold)
     primary.resume()
+    check_after_resumption(workload, primary)
+
+
+def test_frozen_primary_does_not_acknowledge_a_commit_behind_the_checkpoint(start_workload):
+    workload = start_workload("--checkpoint-interval=4", replicas=1)
+    deployment, store = workload.cluster, workload.cluster.store
+    primary, writer = deployment.candidates[0], workload.create_writer()
+    workload.start_readers()
+    hold = add_commit_fault(store, "hold_before")
+    change = run_in_background(writer.try_change, writer.group.plan_drop_partition(1))
+    wait_for_fault(store, hold)
+    primary.freeze()
+    deployment.wait_for_primary(excluded=primary)
+    workload.start_writers(1)
+    wait_for_truncation(store)
+    store.remove_fault(hold)
+    primary.resume()
+    assert not change.result().is_applied()
     check_after_resumption(workload, primary)
 
 
