@@ -1,12 +1,10 @@
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
+#include "cli/json_log.h"
+#include "cli/option_sources.h"
 #include "cli/store_options.h"
 #include "server/server.h"
 
@@ -59,7 +57,7 @@ void add_network_options(CLI::App& serve, ServerOptions& options) {
   serve.add_option("--peer-address", options.replication.protocol.peer_address,
                    "HOST:PORT at which the other servers reach this one, if not --peer-listen");
   add_address_option(serve, "--http-listen", options.http_address,
-                     "For /metrics, /health and /ready");
+                     "For the status page, /metrics, /health and /ready");
   CLI::Option* certificate =
       serve.add_option("--tls-certificate", options.tls_certificate_file,
                        "PEM certificate chain; SQL clients must then use TLS");
@@ -127,14 +125,10 @@ void add_serve_command(CLI::App& program) {
   add_protocol_options(serve, options->replication);
   add_network_options(serve, *options);
   add_resource_options(serve, *options);
-  for (CLI::Option* option : serve.get_options()) {
-    if (option == serve.get_help_ptr()) continue;
-    option->envname("FENCELINE_" + absl::AsciiStrToUpper(
-                                       absl::StrReplaceAll(option->get_lnames()[0], {{"-", "_"}})));
-  }
+  add_option_sources(serve);
   set_action(serve, [options, &serve] {
-    spdlog::set_default_logger(spdlog::stderr_logger_mt("fenceline"));
-    spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+    const std::string& name = options->replication.name;
+    start_json_log(name.empty() ? format_as(options->sql_address) : name);
     if (serve.count("--disk-cache") == 0 && serve.count("--cache-dir") > 0)
       options->cache.disk_size = kDefaultDiskCacheSize;
     options->store.thread_count = options->compute_thread_count / 8 + 1;

@@ -5,17 +5,12 @@ import os
 import socket
 import struct
 import subprocess
-import urllib.request
 
 import psycopg
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 from support.programs import BIN_DIRECTORY
-
-
-def fetch_url(url):
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
-        return response.read().decode()
+from support.server import fetch_url
 
 
 @pytest.mark.parametrize("name", ["candidate-1", "replica-1"])

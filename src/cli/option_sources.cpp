@@ -1,0 +1,65 @@
+#include "cli/option_sources.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <sstream>
+
+namespace fenceline {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+/// CLI11 would ignore a variable with an invalid value. A value added here is validated.
+void apply_variables(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const char* value = std::getenv(option->get_envname().c_str());
+    if (value != nullptr && *value != '\0') option->add_result(value);
+  }
+}
+
+/// CLI11's `set_config` works only for the root command, and ranks the file above variables.
+void apply_file(CLI::App& command, const std::string& path) {
+  const std::ifstream file(path);
+  if (!file) throw CLI::FileError::Missing(path);
+  const std::string text = (std::ostringstream() << file.rdbuf()).str();
+  std::istringstream stream{std::string(absl::StripPrefix(text, kByteOrderMark))};
+  for (const CLI::ConfigItem& item : CLI::ConfigTOML().from_config(stream)) {
+    if (item.name == "++" || item.name == "--") continue;  // The bounds of a section.
+    const std::string key = item.fullname();
+    CLI::Option* option =
+        command.get_option_no_throw("--" + absl::StrReplaceAll(key, {{"_", "-"}}));
+    if (option == nullptr || !option->get_configurable()) {
+      throw CLI::ConfigError(fmt::format("{}: unknown key \"{}\"", path, key));
+    }
+    if (item.inputs.size() != 1) {
+      throw CLI::ConfigError(
+          fmt::format("{}: key \"{}\" has {} values, expected 1", path, key, item.inputs.size()));
+    }
+    if (option->empty()) option->add_result(item.inputs);
+  }
+}
+
+}  // namespace
+
+void add_option_sources(CLI::App& command) {
+  command
+      .add_option_function<std::string>(
+          "--config", [&command](const std::string& path) { apply_file(command, path); },
+          "TOML file with options, such as memory-cache = \"2GiB\"")
+      ->type_name("FILE")
+      ->configurable(false)
+      ->callback_priority(CLI::CallbackPriority::PreRequirementsCheck);
+  for (CLI::Option* option : command.get_options()) {
+    if (option == command.get_help_ptr()) continue;
+    option->envname("FENCELINE_" + absl::AsciiStrToUpper(
+                                       absl::StrReplaceAll(option->get_lnames()[0], {{"-", "_"}})));
+  }
+  command.preparse_callback([&command](std::size_t) { apply_variables(command); });
+}
+
+}  // namespace fenceline
