@@ -16,6 +16,7 @@ dependencies:
   - libduckdb=1.4.3
   - libarrow=25.0.0
   - libparquet=25.0.0
+  - aws-crt-cpp=0.40.1
   - libcurl=8.23.0
   - libboost-devel=1.91.0
   - openssl=3.6.5

@@ -10,7 +10,7 @@ void add_store_options(CLI::App& command, S3Options& options) {
 }
 
 Result<std::unique_ptr<ObjectStore>> open_store(const S3Options& options) {
-  ASSIGN_OR_RETURN(StoreCredentials credentials, read_environment_credentials());
+  ASSIGN_OR_RETURN(StoreCredentials credentials, load_store_credentials());
   return create_s3_store(options, std::move(credentials), nullptr);
 }
 

@@ -9,7 +9,7 @@ namespace fenceline {
 /// Adds --store and --endpoint.
 void add_store_options(CLI::App& command, S3Options& options);
 
-/// Opens the store with the credentials of the environment, for an offline command.
+/// Opens the store with credentials from the AWS sources, for an offline command.
 [[nodiscard]] Result<std::unique_ptr<ObjectStore>> open_store(const S3Options& options);
 
 }  // namespace fenceline

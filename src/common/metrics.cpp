@@ -26,8 +26,7 @@ prometheus::Gauge& get_gauge(const std::string& name, const std::string& help,
 
 prometheus::Histogram& get_latency_histogram(const std::string& name, const std::string& help,
                                              const prometheus::Labels& labels) {
-  const prometheus::Histogram::BucketBoundaries buckets = {
-      0.00005, 0.0002, 0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10};
+  const std::vector buckets(kLatencyBucketBounds.begin(), kLatencyBucketBounds.end());
   return prometheus::BuildHistogram()
       .Name(name)
       .Help(help)

@@ -1,1 +1,2 @@
-fenceline_add_library(object_store PUBLIC fenceline_common PRIVATE Boost::url CURL::libcurl)
+fenceline_add_library(object_store PUBLIC fenceline_common
+                      PRIVATE aws-c-common aws-c-sdkutils aws-crt-cpp Boost::url CURL::libcurl)

@@ -104,7 +104,7 @@ class TransferLoop {
 class CurlTransport final : public HttpTransport {
  public:
   CurlTransport(StoreCredentials credentials, std::size_t thread_count)
-      : credentials_(std::move(credentials)), loops_(thread_count) {}
+      : refresher_(std::move(credentials)), loops_(thread_count) {}
 
   Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
     request_count_.Increment();
@@ -116,6 +116,7 @@ class CurlTransport final : public HttpTransport {
 
  private:
   std::unique_ptr<Transfer> make_transfer(const HttpRequest& request) const {
+    const std::shared_ptr<const StoreCredentials> credentials = refresher_.get_credentials();
     auto transfer = std::make_unique<Transfer>();
     const auto set_option = [&](CURLoption option, auto value) {
       curl_easy_setopt(transfer->handle.get(), option, value);
@@ -126,8 +127,8 @@ class CurlTransport final : public HttpTransport {
     for (const std::string& header : request.headers) add_header(header);
     add_header("x-amz-content-sha256: " +
                absl::BytesToHexString(compute_sha256(request.body.get_view())));
-    if (!credentials_.session_token.empty()) {
-      add_header("x-amz-security-token: " + credentials_.session_token);
+    if (!credentials->session_token.empty()) {
+      add_header("x-amz-security-token: " + credentials->session_token);
     }
     if (request.method == "GET") {
       set_option(CURLOPT_LOW_SPEED_LIMIT, 1L);
@@ -147,10 +148,10 @@ class CurlTransport final : public HttpTransport {
     set_option(CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
     set_option(CURLOPT_URL, request.url.c_str());
     set_option(CURLOPT_HTTPHEADER, transfer->headers.get());
-    set_option(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", credentials_.region).c_str());
-    set_option(CURLOPT_USERNAME, credentials_.access_key.c_str());
-    set_option(CURLOPT_PASSWORD, credentials_.secret_key.c_str());
-    set_option(CURLOPT_CAINFO, credentials_.ca_file.c_str());
+    set_option(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", credentials->region).c_str());
+    set_option(CURLOPT_USERNAME, credentials->access_key.c_str());
+    set_option(CURLOPT_PASSWORD, credentials->secret_key.c_str());
+    set_option(CURLOPT_CAINFO, credentials->ca_file.c_str());
     set_option(CURLOPT_PROXY, "");
     set_option(CURLOPT_NOSIGNAL, 1L);
     set_option(CURLOPT_WRITEFUNCTION, append_response);
@@ -158,7 +159,7 @@ class CurlTransport final : public HttpTransport {
     return transfer;
   }
 
-  StoreCredentials credentials_;
+  CredentialRefresher refresher_;
   std::vector<TransferLoop> loops_;
   std::atomic<std::size_t> next_loop_ = 0;
   prometheus::Counter& request_count_ =

@@ -7,6 +7,7 @@
 #include "common/bytes.h"
 #include "common/result.h"
 #include "common/task.h"
+#include "object_store/credentials.h"
 #include "object_store/object_store.h"
 
 namespace fenceline {
@@ -34,15 +35,6 @@ class HttpTransport {
 
   /// Returns any response, whatever its status. Errors: kTimeout, kUnavailable, kThrottled.
   virtual Task<Result<HttpResponse>> send_request(const HttpRequest& request) = 0;
-};
-
-struct StoreCredentials {
-  std::string access_key;
-  std::string secret_key;
-  std::string session_token;
-  std::string region;
-  /// The certificate authorities that may sign the store's certificate.
-  std::string ca_file;
 };
 
 /// Makes one attempt for each request. `thread_count` threads carry any number of requests.

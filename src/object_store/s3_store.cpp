@@ -9,7 +9,6 @@
 #include <boost/url/encode.hpp>
 #include <boost/url/parse.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
-#include <filesystem>
 #include <ranges>
 #include <sstream>
 
@@ -186,27 +185,7 @@ class S3Store final : public ObjectStore {
   std::string prefix_;
 };
 
-std::string read_variable(const char* name, std::string_view fallback = "") {
-  const char* value = std::getenv(name);
-  return std::string(value == nullptr || *value == '\0' ? fallback : value);
-}
-
 }  // namespace
-
-Result<StoreCredentials> read_environment_credentials() {
-  constexpr std::string_view kRedHatBundle = "/etc/pki/tls/certs/ca-bundle.crt";
-  StoreCredentials credentials{
-      read_variable("AWS_ACCESS_KEY_ID"), read_variable("AWS_SECRET_ACCESS_KEY"),
-      read_variable("AWS_SESSION_TOKEN"), read_variable("AWS_REGION", "us-east-1"),
-      read_variable("AWS_CA_BUNDLE", std::filesystem::exists(kRedHatBundle)
-                                         ? kRedHatBundle
-                                         : "/etc/ssl/certs/ca-certificates.crt")};
-  if (credentials.access_key.empty() || credentials.secret_key.empty()) {
-    return make_error(ErrorCode::kInvalidParameterValue,
-                      "no store credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
-  }
-  return credentials;
-}
 
 Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
                                                      StoreCredentials credentials,

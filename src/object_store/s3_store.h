@@ -18,9 +18,6 @@ struct S3Options {
 
 class ObjectStore : public ObjectReader, public ObjectWriter {};
 
-/// Reads AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, AWS_REGION and AWS_CA_BUNDLE.
-[[nodiscard]] Result<StoreCredentials> read_environment_credentials();
-
 /// `admission` may be null. Errors: kInvalidParameterValue.
 [[nodiscard]] Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
                                                                    StoreCredentials credentials,

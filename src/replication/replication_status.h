@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -17,6 +18,11 @@ struct ReplicaStatus {
   ServerRole role = ServerRole::kReplica;
   Lsn replay_lsn;
   Lsn oldest_pinned_lsn;
+  /// The store reads per second that it asks for.
+  double store_demand = 0;
+
+  /// Returns the number of commits up to `lsn` that it has not applied.
+  auto compute_lag(Lsn lsn) const { return lsn.value - std::min(lsn, replay_lsn).value; }
 };
 
 struct PendingChange {

@@ -107,7 +107,8 @@ std::vector<ReplicaStatus> StreamPublisher::get_replicas() const {
     const proto::FollowerReport& report = follower.report;
     replicas.push_back({report.name(), report.peer_address(),
                         report.is_candidate() ? ServerRole::kStandby : ServerRole::kReplica,
-                        Lsn{report.replay_lsn()}, Lsn{report.oldest_pinned_lsn()}});
+                        Lsn{report.replay_lsn()}, Lsn{report.oldest_pinned_lsn()},
+                        report.demand()});
   }
   std::ranges::sort(replicas, {}, &ReplicaStatus::name);
   return replicas;

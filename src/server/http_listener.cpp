@@ -11,6 +11,7 @@
 
 #include "common/cryptography.h"
 #include "common/metrics.h"
+#include "server/statement_latency.h"
 
 namespace fenceline {
 namespace {
@@ -20,23 +21,38 @@ using Request = http::request<http::empty_body>;
 using Response = http::response<http::string_body>;
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(10);
+constexpr std::string_view kStatusPage =
+#include "server/status_page.inc"
+    ;
+constexpr std::string_view kContentSecurityPolicy =
+    "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; connect-src 'self'";
 
 Response make_response(http::status status, std::string_view content_type, std::string body) {
   Response response(status, 11, std::move(body));
   response.set(http::field::content_type, content_type);
+  response.set(http::field::cache_control, "no-store");
+  response.set("Content-Security-Policy", kContentSecurityPolicy);
+  response.set("X-Content-Type-Options", "nosniff");
   response.keep_alive(false);
   response.prepare_payload();
   return response;
 }
 
+Response make_json_response(const StatusMonitor* monitor,
+                            std::string (StatusMonitor::*format)() const) {
+  if (monitor == nullptr) {
+    return make_response(http::status::service_unavailable, "application/json",
+                         R"({"role": "down"})");
+  }
+  return make_response(http::status::ok, "application/json", (monitor->*format)());
+}
+
 struct HttpService {
   Response answer_request(const Request& request) const {
-    if (request.target() == "/health") return make_response(http::status::ok, "text/plain", "ok\n");
-    if (request.target() == "/ready") {
-      const ServerStatus status = get_status();
-      return make_response(status.is_ready ? http::status::ok : http::status::service_unavailable,
-                           "application/json", status.description);
-    }
+    const std::string_view path = request.target().substr(0, request.target().find('?'));
+    const StatusMonitor* monitor = find_monitor();
+    if (path == "/health") return make_response(http::status::ok, "text/plain", "ok\n");
+    if (path == "/ready") return make_json_response(monitor, &StatusMonitor::format_readiness);
     if (!password.empty() &&
         !are_secrets_equal(request[http::field::authorization],
                            "Basic " + absl::Base64Escape("fenceline:" + password))) {
@@ -44,8 +60,13 @@ struct HttpService {
       response.set(http::field::www_authenticate, "Basic realm=\"fenceline\"");
       return response;
     }
-    if (request.target() == "/metrics") {
-      return make_response(http::status::ok, "text/plain; version=0.0.4", format_metrics());
+    if (path == "/") return make_response(http::status::ok, "text/html", std::string(kStatusPage));
+    if (path == "/status.json") return make_json_response(monitor, &StatusMonitor::format_status);
+    if (path == "/metrics") {
+      publish_statement_latencies();
+      return make_response(
+          http::status::ok, "text/plain; version=0.0.4",
+          format_metrics() + (monitor != nullptr ? monitor->format_replication_metrics() : ""));
     }
     return make_response(http::status::not_found, "text/plain", "not found\n");
   }
@@ -65,7 +86,7 @@ struct HttpService {
 
   const TlsIdentity* tls;
   std::string password;
-  std::function<ServerStatus()> get_status;
+  StatusMonitorFinder find_monitor;
 };
 
 Task<> serve_connection(std::shared_ptr<const HttpService> service, TcpSocket connection) {
@@ -77,10 +98,10 @@ Task<> serve_connection(std::shared_ptr<const HttpService> service, TcpSocket co
 }  // namespace
 
 Status start_http_listener(const Executor& executor, const ServerOptions& options,
-                           const TlsIdentity* tls, std::function<ServerStatus()> get_status) {
+                           const TlsIdentity* tls, StatusMonitorFinder find_monitor) {
   if (is_loopback_address(options.http_address)) tls = nullptr;
   const auto service =
-      std::make_shared<const HttpService>(tls, options.http_password, std::move(get_status));
+      std::make_shared<const HttpService>(tls, options.http_password, std::move(find_monitor));
   ASSIGN_OR_RETURN(const auto endpoint,
                    start_tcp_listener(
                        executor, options.http_address, [=] { return executor; },

@@ -1,23 +1,19 @@
 #pragma once
 
 #include <functional>
-#include <string>
 
 #include "server/client_socket.h"
 #include "server/server_options.h"
+#include "server/status_monitor.h"
 
 namespace fenceline {
 
-struct ServerStatus {
-  bool is_ready = false;
-  /// A JSON object.
-  std::string description;
-};
+/// Returns null until the server answers queries.
+using StatusMonitorFinder = std::function<const StatusMonitor*()>;
 
-/// Serves /health, /ready and /metrics for as long as `executor` runs. `tls` may be null.
-/// `options` and `tls` must outlive the listener.
+/// Serves the status page, /status.json, /metrics, /health and /ready for as long as `executor`
+/// runs. `tls` may be null. `options` and `tls` must outlive the listener.
 [[nodiscard]] Status start_http_listener(const Executor& executor, const ServerOptions& options,
-                                         const TlsIdentity* tls,
-                                         std::function<ServerStatus()> get_status);
+                                         const TlsIdentity* tls, StatusMonitorFinder find_monitor);
 
 }  // namespace fenceline

@@ -4,6 +4,7 @@
 #include "pgwire/backend_messages.h"
 #include "pgwire/sqlstate.h"
 #include "schema/binary_format.h"
+#include "server/statement_latency.h"
 #include "sql/query/lexer.h"
 
 namespace fenceline {
@@ -56,7 +57,7 @@ Task<Status> QueryHandler::run() {
   append_ready();
   for (std::size_t message_count = 1;; ++message_count) {
     CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_frame());
-    is_awaiting_query_ = false;
+    if (std::exchange(is_awaiting_query_, false)) request_start_time_ = Clock::now();
     if (frame.type == 'X') co_return Status();
     if (is_skipping_ && frame.type != 'S') continue;
     if (!std::string_view("QPBDECSHdcf").contains(frame.type)) {
@@ -67,7 +68,10 @@ Task<Status> QueryHandler::run() {
     if (!status && status.error().code == ErrorCode::kConnectionFailure) co_return status;
     if (!status) report_error(status.error());
     is_skipping_ = !status;
-    if (frame.type == 'Q' || frame.type == 'S') append_ready();
+    if (frame.type == 'Q' || frame.type == 'S') {
+      append_ready();
+      record_statement_latency(Clock::now() - request_start_time_);
+    }
     if (output_.size() >= kFlushThreshold) CO_RETURN_IF_ERROR(co_await socket_.flush());
     if (message_count % kMessagesPerYield == 0) co_await yield_executor();
   }

@@ -50,6 +50,7 @@ class QueryHandler {
   /// After an error in the extended protocol, messages are ignored until Sync.
   bool is_skipping_ = false;
   bool is_awaiting_query_ = true;
+  TimePoint request_start_time_;
   std::atomic<bool> is_idle_ = false;
   /// A portal whose columns differ from those that its statement was described with.
   std::weak_ptr<Portal> undescribed_portal_;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
-#include <nlohmann/json.hpp>
 
 #include "cache/cache_pool.h"
 #include "common/byte_order.h"
@@ -110,11 +109,11 @@ class Server {
     }
     RETURN_IF_ERROR(sql_listener_.emplace(options_, tls_.get(), runtime_).listen());
     return start_http_listener(control_loop_.get_executor(), options_, tls_.get(),
-                               [this] { return get_status(); });
+                               [this] { return sql_listener_->is_ready() ? &*monitor_ : nullptr; });
   }
 
   Status open_store() {
-    ASSIGN_OR_RETURN(StoreCredentials credentials, read_environment_credentials());
+    ASSIGN_OR_RETURN(StoreCredentials credentials, load_store_credentials());
     ASSIGN_OR_RETURN(store_, create_s3_store(options_.store, std::move(credentials), &admission_));
     RETURN_IF_ERROR(retry_step("reach the store", [&] { return check_missing_key(*store_); }));
     if (!options_.replication.protocol.is_candidate) return {};
@@ -141,9 +140,11 @@ class Server {
     const auto set_members = [this, own_address](const auto& members) {
       pool_->set_members(members, own_address);
     };
-    replication_.emplace(std::move(options), identity.incarnation,
+    replication_.emplace(options, identity.incarnation,
                          ReplicationServices{*store_, writer_, *network_, *cache_, *catalog_,
                                              admission_, set_members});
+    monitor_.emplace(std::move(options), *replication_, *catalog_);
+    spawn_task(control_loop_.get_executor(), monitor_->sample_store_usage());
     return {};
   }
 
@@ -173,15 +174,6 @@ class Server {
     co_return Status();
   }
 
-  ServerStatus get_status() const {
-    if (!sql_listener_->is_ready()) return {false, R"({"role": "down"})"};
-    constexpr std::array kRoleNames = {"replica", "standby", "primary"};
-    const nlohmann::json description = {
-        {"role", kRoleNames[std::to_underlying(replication_->get_role())]},
-        {"replay_lsn", catalog_->get_snapshot()->get_lsn().value}};
-    return {true, description.dump()};
-  }
-
   const ServerOptions options_;
   Runtime runtime_{options_.io_thread_count, options_.compute_thread_count};
   EventLoop control_loop_{"control"};
@@ -197,6 +189,7 @@ class Server {
   std::optional<ObjectCache> cache_;
   std::optional<Catalog> catalog_;
   std::optional<ReplicationNode> replication_;
+  std::optional<StatusMonitor> monitor_;
   std::optional<TransactionManager> transactions_;
   std::optional<QueryEngine> engine_;
   std::optional<LookupPlanner> lookup_planner_;

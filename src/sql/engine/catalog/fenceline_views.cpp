@@ -91,7 +91,7 @@ void add_replica_rows(const ExecutionState& state, ViewRows& rows) {
                   {"role", replica.role == ServerRole::kStandby ? "standby" : "replica"},
                   {"peer_address", replica.peer_address},
                   {"replay_lsn", replica.replay_lsn.value},
-                  {"lag_commit_count", lsn.value - std::min(lsn, replica.replay_lsn).value},
+                  {"lag_commit_count", replica.compute_lag(lsn)},
                   {"oldest_pinned_lsn", replica.oldest_pinned_lsn.value}});
   }
 }

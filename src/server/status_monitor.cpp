@@ -1,0 +1,116 @@
+#include "server/status_monitor.h"
+
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "common/metrics.h"
+
+namespace fenceline {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kSampleInterval = std::chrono::seconds(1);
+constexpr std::size_t kMaxSampleCount = 300;
+constexpr std::size_t kMaxListedChangeCount = 100;
+
+const char* get_role_name(ServerRole role) {
+  return std::array{"replica", "standby", "primary"}[std::to_underlying(role)];
+}
+
+json describe_followers(const ReplicationStatus& replication, Lsn lsn) {
+  json followers = json::array();
+  for (const ReplicaStatus& follower : replication.get_replicas()) {
+    followers.push_back({{"name", follower.name},
+                         {"role", get_role_name(follower.role)},
+                         {"peer_address", follower.peer_address},
+                         {"replay_lsn", follower.replay_lsn.value},
+                         {"lag_commit_count", follower.compute_lag(lsn)},
+                         {"store_demand", std::lround(follower.store_demand)}});
+  }
+  return followers;
+}
+
+json describe_change(TransactionId transaction, const TableChange& change,
+                     const CatalogSnapshot& snapshot) {
+  const TableEntry* entry = change.new_entry ? &*change.new_entry : snapshot.find_table(change.id);
+  const char* kind = change.base_version ? "change" : "create";
+  return {{"transaction", fmt::format("{}.{}", transaction.epoch, transaction.sequence)},
+          {"table_name", entry == nullptr ? "" : entry->name.name},
+          {"kind", change.new_entry ? kind : "drop"}};
+}
+
+}  // namespace
+
+Task<> StatusMonitor::sample_store_usage() {
+  auto& request_count =
+      get_counter("fenceline_store_requests_total", "Requests sent to the object store");
+  auto& quota = get_gauge("fenceline_store_quota", "Store reads per second granted");
+  while (true) {
+    const TimePoint start_time = Clock::now();
+    const double start_count = request_count.Value();
+    co_await sleep_for(kSampleInterval);
+    const std::chrono::duration<double> elapsed = Clock::now() - start_time;
+    StoreSample sample{(request_count.Value() - start_count) / elapsed.count(), quota.Value()};
+    if (replication_.get_role() == ServerRole::kPrimary) sample.budget = options_.request_limit;
+    for (const ReplicaStatus& follower : replication_.get_replicas()) {
+      sample.request_rate += follower.store_demand;
+    }
+    if (store_samples_.size() == kMaxSampleCount) store_samples_.pop_front();
+    store_samples_.push_back(sample);
+  }
+}
+
+std::string StatusMonitor::format_readiness() const {
+  return json{{"role", get_role_name(replication_.get_role())},
+              {"replay_lsn", catalog_.get_snapshot()->get_lsn().value}}
+      .dump();
+}
+
+std::string StatusMonitor::format_status() const {
+  const auto snapshot = catalog_.get_snapshot();
+  json changes = json::array();
+  std::size_t change_count = 0;
+  for (const PendingChange& pending : replication_.get_pending_changes()) {
+    for (const TableChange& change : pending.changes) {
+      if (++change_count > kMaxListedChangeCount) continue;
+      changes.push_back(describe_change(pending.transaction, change, *snapshot));
+    }
+  }
+  json samples = json::array();
+  for (const StoreSample& sample : store_samples_) {
+    samples.push_back({{"request_rate", std::lround(sample.request_rate)},
+                       {"budget", std::lround(sample.budget)}});
+  }
+  const json status = {{"name", options_.name},
+                       {"role", get_role_name(replication_.get_role())},
+                       {"replay_lsn", snapshot->get_lsn().value},
+                       {"followers", describe_followers(replication_, snapshot->get_lsn())},
+                       {"pending_change_count", change_count},
+                       {"pending_changes", std::move(changes)},
+                       {"store_samples", std::move(samples)}};
+  return status.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+std::string StatusMonitor::format_replication_metrics() const {
+  // A registry for each call, so that no series outlives its follower.
+  prometheus::Registry registry;
+  const auto add_family = [&](const char* name, const char* help) -> auto& {
+    return prometheus::BuildGauge().Name(name).Help(help).Register(registry);
+  };
+  add_family("fenceline_role", "1 for this server's role")
+      .Add({{"role", get_role_name(replication_.get_role())}}, 1);
+  add_family("fenceline_pending_transactions", "Transactions with an undecided INTENT")
+      .Add({}, static_cast<double>(replication_.get_pending_changes().size()));
+  auto& lags = add_family("fenceline_follower_lag_commits", "Commits that a follower is behind");
+  const Lsn lsn = catalog_.get_snapshot()->get_lsn();
+  for (const ReplicaStatus& follower : replication_.get_replicas()) {
+    lags.Add({{"follower", follower.name}}, static_cast<double>(follower.compute_lag(lsn)));
+  }
+  return prometheus::TextSerializer().Serialize(registry.Collect());
+}
+
+}  // namespace fenceline
