@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CMAKE_OPTIONS ?=
 export PATH := $(CURDIR)/.deps/toolchain/bin:$(PATH)
 
-.PHONY: benchmark-peers build demo dependencies configure test test-clients package format lint sanitize fuzz model
+.PHONY: benchmark-peers build demo dependencies configure test test-clients test-package package format lint sanitize fuzz model
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
@@ -31,11 +31,12 @@ test: configure
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --progress
 	FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin pytest -n $$(( ($(JOBS) + 3) / 4 ))
 
-# Needs root on a Debian system that lacks a JDK or the JDBC driver.
+# Needs root on a Debian system that lacks a JDK, the JDBC driver or Chromium.
 test-clients: build
 	@scripts/install-environment environments/reference.yml .deps/reference
 	@command -v javac >/dev/null && test -f "$${JDBC_DRIVER:-/usr/share/java/postgresql.jar}" || \
 	  { apt-get update -q && apt-get install -qy default-jdk-headless libpostgresql-jdbc-java; }
+	@command -v chromium >/dev/null || { apt-get update -q && apt-get install -qy chromium; }
 	npm install --prefix tests/clients --silent --no-package-lock --no-audit --ignore-scripts
 	FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin pytest tests/clients
 
@@ -49,6 +50,9 @@ format: dependencies
 
 package: build
 	scripts/package $(BUILD_DIRECTORY)
+
+test-package: package
+	scripts/test-package $(BUILD_DIRECTORY)
 
 lint: configure
 	git ls-files '*.cpp' '*.h' '*.proto' | xargs clang-format --dry-run --Werror
