@@ -57,7 +57,14 @@ Task<Status> QueryHandler::run() {
   append_ready();
   for (std::size_t message_count = 1;; ++message_count) {
     CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_frame());
-    if (std::exchange(is_awaiting_query_, false)) request_start_time_ = Clock::now();
+    if (std::exchange(is_awaiting_query_, false)) {
+      if (is_draining_ && session_.get_transaction_status() == TransactionStatus::kIdle) {
+        co_return make_error(
+            ErrorCode::kAdminShutdown,
+            "the server is shutting down and did not run the statement; reconnect and retry");
+      }
+      request_start_time_ = Clock::now();
+    }
     if (frame.type == 'X') co_return Status();
     if (is_skipping_ && frame.type != 'S') continue;
     if (!std::string_view("QPBDECSHdcf").contains(frame.type)) {
@@ -97,7 +104,7 @@ Task<Result<Frame>> QueryHandler::read_frame() {
                      std::memory_order_relaxed);
     }
     CO_RETURN_IF_ERROR(co_await socket_.receive());
-    is_idle_.store(false, std::memory_order_relaxed);
+    is_idle_ = false;  // Ordered before the load of `is_draining_`.
     socket_.set_input_deadline(kNoDeadline);
   }
 }

@@ -14,8 +14,12 @@ namespace fenceline {
 /// Runs PostgreSQL's simple and extended query protocols for one authenticated connection.
 class QueryHandler {
  public:
-  QueryHandler(ClientSocket& socket, Session& session)
-      : socket_(socket), output_(socket.get_output()), session_(session) {}
+  /// Once `is_draining` is set, a request outside a transaction ends the connection.
+  QueryHandler(ClientSocket& socket, Session& session, const std::atomic<bool>& is_draining)
+      : socket_(socket),
+        output_(socket.get_output()),
+        session_(session),
+        is_draining_(is_draining) {}
 
   /// Returns when the client leaves, or with the error that ends the connection.
   Task<Status> run();
@@ -47,6 +51,7 @@ class QueryHandler {
   ClientSocket& socket_;
   std::string& output_;
   Session& session_;
+  const std::atomic<bool>& is_draining_;
   /// After an error in the extended protocol, messages are ignored until Sync.
   bool is_skipping_ = false;
   bool is_awaiting_query_ = true;

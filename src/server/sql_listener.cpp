@@ -149,7 +149,7 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
 
   Session session(services, identity);
   CO_RETURN_IF_ERROR(apply_parameters(session, startup));
-  QueryHandler handler(socket, session);
+  QueryHandler handler(socket, session, is_draining_);
   {
     const std::scoped_lock lock(mutex_);
     sessions_[key.process_id] = {key.secret, &session, &handler};
@@ -177,6 +177,7 @@ bool SqlListener::are_all_sessions_idle() {
 
 Task<> SqlListener::drain(Deadline deadline) {
   services_ = nullptr;
+  is_draining_ = true;
   while (!are_all_sessions_idle() && Clock::now() < deadline) co_await sleep_for(1ms);
 }
 

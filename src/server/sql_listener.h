@@ -27,8 +27,8 @@ class SqlListener {
   [[nodiscard]] Status listen();
   void open_sessions(const SessionServices& services, std::string cluster_secret);
 
-  /// Refuses new clients, and returns once no statement or transaction is in progress, or at
-  /// `deadline`.
+  /// Refuses new clients and transactions, and returns once no statement or transaction is in
+  /// progress, or at `deadline`.
   Task<> drain(Deadline deadline);
 
   bool is_ready() const { return services_ != nullptr; }
@@ -53,6 +53,7 @@ class SqlListener {
   Runtime& runtime_;
   std::string cluster_secret_;
   std::atomic<const SessionServices*> services_ = nullptr;
+  std::atomic<bool> is_draining_ = false;
   std::atomic<std::size_t> connection_count_ = 0;
   std::atomic<std::uint32_t> last_process_id_ = 0;
   std::mutex mutex_;

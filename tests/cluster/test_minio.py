@@ -63,6 +63,10 @@ def test_answers_are_right_through_the_job_and_a_primary_crash(minio_endpoint, t
             *("--isolated-changes=1", f"--fault-command=kill -KILL {primary.process.pid}"),
         ]
         result = subprocess.run(command, capture_output=True, text=True)
-        assert result.returncode == 0, result.stderr + result.stdout[:4000]
-        assert json.loads(result.stdout)["job"]["transactions"]["count"] == 30
+        assert result.stdout, result.stderr
+        report = json.loads(result.stdout)
+        answers = report["answers"]
+        assert (answers["wrong"], answers["failed"]) == (0, 0), answers
+        assert answers["refused"] < answers["queries"] / 2
+        assert report["job"]["transactions"]["count"] == 30
         assert "role=primary" in standby.read_log()
