@@ -87,7 +87,7 @@ bool DiskCache::contains(const Extent& extent) const {
   return index_.contains(key);
 }
 
-std::optional<SharedBytes> DiskCache::read(const Extent& extent) {
+std::optional<SharedBytes> DiskCache::read(const Extent& extent, bool may_block) {
   const EntryKey key = compute_key(extent);
   std::unique_lock lock(index_mutex_);
   const auto entry = index_.find(key);
@@ -96,8 +96,10 @@ std::optional<SharedBytes> DiskCache::read(const Extent& extent) {
   const Location location = entry->second;
   lock.unlock();
 
-  std::optional<std::string> bytes = location.segment->file.read(location.offset, extent.size);
+  std::optional<std::string> bytes =
+      location.segment->file.read(location.offset, extent.size, may_block);
   if (bytes && verify_extent(extent, *bytes)) return SharedBytes(*std::move(bytes));
+  if (!may_block) return std::nullopt;
   lock.lock();
   index_.erase(key);
   return std::nullopt;

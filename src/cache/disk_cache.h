@@ -24,7 +24,8 @@ class DiskCache {
 
   /// Does not touch the disk.
   bool contains(const Extent& extent) const;
-  std::optional<SharedBytes> read(const Extent& extent);
+  /// Unless `may_block`, returns only an entry that is in the page cache.
+  std::optional<SharedBytes> read(const Extent& extent, bool may_block = true);
 
   /// Drops an entry larger than an eighth of the capacity. If the disk is full or fails, drops the
   /// entry and evicts a segment, so that later writes find room.

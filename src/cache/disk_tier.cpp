@@ -13,6 +13,8 @@ constexpr std::size_t kMaxQueuedWriteSize = 64 << 20;
 
 Task<std::optional<SharedBytes>> DiskTier::read(Extent extent) {
   if (!contains(extent)) co_return std::nullopt;
+  // Handing a read to another thread and back costs more than reading from the page cache.
+  if (std::optional<SharedBytes> bytes = cache_.read(extent, false)) co_return bytes;
   const auto read_entry = [&] { return cache_.read(extent); };
   co_return co_await run_on(read_loop_.get_executor(), read_entry);
 }

@@ -15,10 +15,14 @@ File::File(const std::filesystem::path& path)
 
 File::~File() { close(descriptor_); }
 
-std::optional<std::string> File::read(std::uint64_t offset, std::size_t size) const {
+std::optional<std::string> File::read(std::uint64_t offset, std::size_t size,
+                                      bool may_block) const {
   std::string bytes;
   bytes.resize_and_overwrite(size, [&](char* data, std::size_t) {
-    return std::max<ssize_t>(pread(descriptor_, data, size, static_cast<off_t>(offset)), 0);
+    const iovec buffer{data, size};
+    return std::max<ssize_t>(
+        preadv2(descriptor_, &buffer, 1, static_cast<off_t>(offset), may_block ? 0 : RWF_NOWAIT),
+        0);
   });
   if (bytes.size() != size) return std::nullopt;
   return bytes;

@@ -17,8 +17,9 @@ class File {
   File& operator=(const File&) = delete;
   ~File();
 
-  /// Returns exactly `size` bytes, or nothing.
-  std::optional<std::string> read(std::uint64_t offset, std::size_t size) const;
+  /// Returns exactly `size` bytes, or nothing. Unless `may_block`, reads only from the page cache.
+  std::optional<std::string> read(std::uint64_t offset, std::size_t size,
+                                  bool may_block = true) const;
   [[nodiscard]] bool write(std::uint64_t offset, std::string_view header,
                            std::string_view payload) const;
   [[nodiscard]] bool synchronize() const;
