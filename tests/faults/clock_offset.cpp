@@ -1,5 +1,5 @@
-/// Shifts the wall clock of a process through LD_PRELOAD. The offset in seconds is the target of
-/// the symbolic link that CLOCK_OFFSET_LINK names, so reading it allocates no memory.
+/// Shifts the clocks of a process through LD_PRELOAD. WALL_CLOCK_OFFSET and MONOTONIC_CLOCK_OFFSET
+/// each name a symbolic link whose target is an offset in seconds, so reading allocates no memory.
 
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -11,8 +11,8 @@
 
 namespace {
 
-std::time_t read_offset() {
-  const char* path = std::getenv("CLOCK_OFFSET_LINK");
+std::time_t read_offset(const char* variable) {
+  const char* path = std::getenv(variable);
   std::array<char, 32> text{};
   std::time_t offset = 0;
   if (path != nullptr && readlink(path, text.data(), text.size()) > 0)
@@ -24,7 +24,8 @@ std::time_t read_offset() {
 
 extern "C" int clock_gettime(clockid_t clock, timespec* result) noexcept {
   const auto status = static_cast<int>(syscall(SYS_clock_gettime, clock, result));
-  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) result->tv_sec += read_offset();
+  if (clock == CLOCK_REALTIME) result->tv_sec += read_offset("WALL_CLOCK_OFFSET");
+  if (clock == CLOCK_MONOTONIC) result->tv_sec += read_offset("MONOTONIC_CLOCK_OFFSET");
   return status;
 }
 

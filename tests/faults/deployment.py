@@ -110,14 +110,14 @@ class Server(Process):
         self.start(*arguments)
         self.wait_until_ready()
 
-    def set_clock_offset(self, seconds):
-        """Shifts the wall clock. The first call must precede the start of the process."""
-        link = self.log_path.with_name("clock-offset")
+    def set_clock_offset(self, clock, seconds):
+        """`clock` is "wall" or "monotonic". The first call must precede the process's start."""
+        link = self.log_path.with_name(f"{clock}-clock-offset")
         link.with_suffix(".new").symlink_to(str(seconds))
         link.with_suffix(".new").replace(link)
         self.environment |= {
             "LD_PRELOAD": str(BIN_DIRECTORY.parent / "tests/libclock_offset.so"),
-            "CLOCK_OFFSET_LINK": str(link),
+            f"{clock.upper()}_CLOCK_OFFSET": str(link),
             "ASAN_OPTIONS": f"{os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0",
         }
 
@@ -150,7 +150,8 @@ class Deployment:
         self.candidates = [self.add_server("candidate") for _ in range(candidates)]
         self.replicas = [self.add_server("replica") for _ in range(replicas)]
         for server in self.servers.values() if has_adjustable_clocks else ():
-            server.set_clock_offset(0)
+            server.set_clock_offset("wall", 0)
+            server.set_clock_offset("monotonic", 0)
 
     def add_server(self, role):
         """Returns a server that is not started."""

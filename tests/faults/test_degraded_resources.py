@@ -19,6 +19,7 @@ from faults.fault_steps import (
 from faults.history import Outcome
 from faults.table_group import QUERIES
 from faults.workload import run_in_background
+from psycopg import errors
 from support.waiting import wait_until
 
 OUTAGE_DURATION = 60
@@ -229,13 +230,33 @@ def test_wall_clock_jumps_break_no_promise(start_workload):
     year = 365 * 24 * 3600
     for offsets in [(600, -600, 0, year), (-year, year, -600, 600), (0, 0, 0, 0)]:
         for server, offset in zip(deployment.servers.values(), offsets, strict=True):
-            server.set_clock_offset(offset)
+            server.set_clock_offset("wall", offset)
             with deployment.connect(server.name) as connection:
                 (now,) = connection.execute("SELECT now()").fetchone()
             assert abs(now.timestamp() - time.time() - offset) < 100
         workload.wait_for_changes(20)
     workload.check_history()
     assert count_takeovers(deployment) == 1
+
+
+def test_writes_and_latest_reads_do_not_depend_on_monotonic_clocks(start_workload):
+    workload = start_workload("--lease-period=10s", replicas=0, has_adjustable_clocks=True)
+    deployment = workload.cluster
+    primary, standby = deployment.candidates
+    with deployment.connect(primary.name) as connection:
+        connection.execute("CREATE TABLE events (id integer)")
+        connection.execute("SET fenceline.read_consistency = 'latest'")
+        # The standby's clock jumps, so it takes over while the primary's lease is still valid.
+        hold = deployment.store.add_fault("hold_before", key="*/lease", access_key=primary.name)
+        wait_for_fault(deployment.store, hold)
+        standby.set_clock_offset("monotonic", 10)
+        deployment.wait_for_primary(excluded=primary)
+        with deployment.connect(standby.name) as successor:
+            successor.execute("INSERT INTO events VALUES (1)")
+            assert connection.execute("SELECT id FROM events").fetchall() == [(1,)]
+            with pytest.raises((errors.SerializationFailure, errors.ReadOnlySqlTransaction)):
+                connection.execute("INSERT INTO events VALUES (2)")
+            assert successor.execute("SELECT id FROM events").fetchall() == [(1,)]
 
 
 def test_every_process_dies_at_once(start_workload):

@@ -60,8 +60,9 @@ void SessionState::update_server_values() {
 bool SessionState::needs_latest_lsn() const {
   if (transaction.get_pinned_snapshot()) return false;
   const SessionSettings& current = *settings.get_current();
-  return current.is_hot_standby &&
-         (was_primary_ || current.read_consistency == ReadConsistency::kLatest);
+  // A primary reads the log too: its lease proves nothing if a monotonic clock jumped or stopped.
+  return current.read_consistency == ReadConsistency::kLatest ||
+         (current.is_hot_standby && was_primary_);
 }
 
 Task<Status> SessionState::wait_for_required_lsn() {
@@ -78,10 +79,9 @@ Task<Status> SessionState::wait_for_required_lsn() {
   if (needs_latest_lsn()) {
     const Result<Lsn> latest_lsn = co_await services.replication.fetch_latest_lsn(deadline);
     if (!latest_lsn) {
-      co_return make_error(
-          ErrorCode::kSerializationFailure,
-          "cannot obtain the latest position from the primary: {}; retry the query",
-          latest_lsn.error().message);
+      co_return make_error(ErrorCode::kSerializationFailure,
+                           "cannot obtain the latest position: {}; retry the query",
+                           latest_lsn.error().message);
     }
     required_lsn = std::max(required_lsn, *latest_lsn);
   }
