@@ -1,0 +1,65 @@
+# Fault testing on real processes
+
+## Problem
+
+The simulator runs the protocol, but models the catalog, the cache, the sockets, the sessions and the
+transaction layer. A promise can also break in those, or between them. These tests see only what a
+client sees, and were written without sharing code with the server.
+
+## The checker
+
+| Option | Result |
+|---|---|
+| A general linearizability search over SQL histories | Not built. It is exponential in the unknown outcomes, and replicas are allowed to lag |
+| One writer for each group of tables, and a model that gives the whole expected answer | Chosen. An answer maps to the versions that could give it, and each promise is a bound on that version. One pass checks it |
+
+A single writer hides lost updates, so three more clients increment one row. Half of their increments
+also insert a receipt into a second table, which identifies each transaction afterwards.
+
+After 08007 or a lost connection, a read alone decides nothing: the slot can land later. The writer first
+commits a row to another table. That commit follows the unknown slot or the fence in the log, so the read
+after it is final, and its LSN bounds the unknown one.
+
+"No query waits" and "no replica delays a change" are tested without a time limit. The upload is held, or
+the replica stays frozen, until the queries or changes have finished.
+
+## Bugs found
+
+| Bug | Found by | Fix |
+|---|---|---|
+| `read_consistency = 'latest'` on a primary trusted the lease. After a standby's monotonic clock jumped 10 s, the standby took over early and committed, and the old primary answered without that row | Comparing the documented assumption ("needs no clock") with the session code, then a test that shifts one server's clock | `latest` reads the log on every server |
+
+The random schedule found no violation. It first ran after the simulator's findings were fixed.
+
+## Weaknesses in the tests
+
+**Nearly all tests passed while the log stream was broken.** At first no peer connection completed its TLS
+handshake, and replicas silently followed the log in the store. Only the test that counts reads from a
+peer failed. Now each deployment waits until the primary lists all followers, and one test makes the
+stream the only source of definitions.
+
+**Planted defects.** Because so little failed, ten defects were planted in the server, one at a time.
+
+| Defect | First version of the tests | Added |
+|---|---|---|
+| Commit without waiting for uploads | Detected by the slow map test, not by 20 random faults | Rejected uploads under load |
+| The writer's own slot is taken as foreign | Detected | |
+| The disk cache is not verified | Detected | |
+| A primary ignores the expiry of its lease | Detected | |
+| `latest` does not read the log | Detected | |
+| Collection ignores running statements | Detected | |
+| A foreign slot is taken as the writer's own | Missed by the frozen primary and random tests | A frozen primary whose held slot is a COMMIT, and is behind the checkpoint |
+| Fence slots are deleted | Missed by the same tests | The same test |
+| The base version is not checked at commit | Missed: every increment had RETURNING, which waits for its predecessor, and no upload ever failed for good | Increments without RETURNING, 403 on uploads, and a change that builds on a failed one |
+| A reader applies a TAKEOVER from a truncated slot | Missed | Nothing. The slot changes no table, and the next read loads the checkpoint, so SQL showed no difference. The model covers this rule |
+
+**One false alarm.** The checker reported a stale read after a DELETE of no rows. Such a statement commits
+nothing, so `fenceline_commit_lsn()` still gave the position of the preceding barrier commit, which the
+client recorded as the DELETE's. The client now counts barriers as its own commits.
+
+**One run ended by SIGHUP.** A frozen server got that signal at the moment when the shell that had started
+the run in the background exited. The same seed passed in the foreground.
+
+**Clocks.** A server crashed at start-up under libfaketime 0.9.8. `clock_offset.cpp` replaces it: it
+allocates nothing and calls the kernel directly. Making the monotonic clock jump every 20 ms prevented any
+takeover, presumably because every request timed out, so the test makes one jump.
