@@ -17,7 +17,7 @@ A single writer hides lost updates, so three more clients increment one row. Hal
 also insert a receipt into a second table, which identifies each transaction afterwards.
 
 After 08007 or a lost connection, a read alone decides nothing: the slot can land later. The writer first
-commits a row to another table. That commit follows the unknown slot or the fence in the log, so the read
+commits a row to another table. These clients lose a connection only when its server dies, so that commit follows the unknown slot or the fence in the log, so the read
 after it is final, and its LSN bounds the unknown one.
 
 "No query waits" and "no replica delays a change" are tested without a time limit. The upload is held, or

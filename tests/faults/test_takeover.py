@@ -21,6 +21,19 @@ from faults.workload import run_in_background
 from support.waiting import wait_until
 
 
+def freeze_until_truncation(workload, primary, hold):
+    """The request that `hold` holds lands once the successor has truncated the log."""
+    store = workload.cluster.store
+    wait_for_fault(store, hold)
+    primary.freeze()
+    workload.cluster.wait_for_primary(excluded=primary)
+    # The existing writers wait for the frozen server, as does its reader.
+    workload.start_writers(1)
+    wait_for_truncation(store)
+    store.remove_fault(hold)
+    primary.resume()
+
+
 def check_after_resumption(workload, frozen):
     workload.wait_for_reads(frozen.name)
     workload.wait_for_changes()
@@ -37,14 +50,7 @@ def test_frozen_primary_does_no_harm_after_its_successor_truncates(start_workloa
     hold = store.add_fault(
         "hold_before", method="PUT", key=KEY_PREFIX + held_key, access_key=primary.name
     )
-    wait_for_fault(store, hold)
-    primary.freeze()
-    deployment.wait_for_primary(excluded=primary)
-    # The other writers wait for the frozen server, as does its reader.
-    workload.start_writers(1)
-    wait_for_truncation(store)
-    store.remove_fault(hold)
-    primary.resume()
+    freeze_until_truncation(workload, primary, hold)
     check_after_resumption(workload, primary)
 
 
@@ -55,13 +61,7 @@ def test_frozen_primary_does_not_acknowledge_a_commit_behind_the_checkpoint(star
     workload.start_readers()
     hold = add_commit_fault(store, "hold_before")
     change = run_in_background(writer.try_change, writer.group.plan_drop_partition(1))
-    wait_for_fault(store, hold)
-    primary.freeze()
-    deployment.wait_for_primary(excluded=primary)
-    workload.start_writers(1)
-    wait_for_truncation(store)
-    store.remove_fault(hold)
-    primary.resume()
+    freeze_until_truncation(workload, primary, hold)
     assert not change.result().is_applied()
     check_after_resumption(workload, primary)
 
