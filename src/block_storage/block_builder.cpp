@@ -1,6 +1,7 @@
 #include "block_storage/block_builder.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 #include <set>
 
@@ -10,12 +11,29 @@
 namespace fenceline {
 namespace {
 
-constexpr std::size_t kRowsPerGroup = 1024;
 /// Ends a row group of long values early.
 constexpr std::size_t kMaxGroupTextSize = 1 << 20;
-/// Bounds the memory that rewriting a block of highly compressible rows takes.
-constexpr std::size_t kMaxDecodedBlockSize = 48 << 20;
+constexpr double kTargetBlockSize = 4 << 20;
+/// These bound the memory and the time that rewriting a block of compressible rows takes.
+constexpr double kTargetDecodedSize = 48 << 20;
+constexpr double kTargetRowCount = 512 << 10;
+constexpr double kMaxNewFillRatio = 1.125;
 constexpr std::size_t kMaxSummaryValueSize = 64;
+
+double compute_fill_ratio(std::size_t stored_size, std::size_t decoded_size,
+                          std::size_t row_count) {
+  return std::max({static_cast<double>(stored_size) / kTargetBlockSize,
+                   static_cast<double>(decoded_size) / kTargetDecodedSize,
+                   static_cast<double>(row_count) / kTargetRowCount});
+}
+
+std::size_t get_text_size(std::span<const ColumnVector> columns, std::uint32_t row) {
+  std::size_t size = 0;
+  for (const ColumnVector& column : columns) {
+    if (!column.bytes.empty()) size += column.get_bytes(row).size();
+  }
+  return size;
+}
 
 std::vector<RowList> divide_into_row_groups(std::span<const ColumnVector> columns, RowList rows) {
   std::vector<RowList> row_groups;
@@ -24,9 +42,7 @@ std::vector<RowList> divide_into_row_groups(std::span<const ColumnVector> column
     for (std::size_t text_size = 0;
          row_count < std::min(rows.size(), kRowsPerGroup) && text_size < kMaxGroupTextSize;
          ++row_count) {
-      for (const ColumnVector& column : columns) {
-        if (!column.bytes.empty()) text_size += column.get_bytes(rows[row_count]).size();
-      }
+      text_size += get_text_size(columns, rows[row_count]);
     }
     row_groups.push_back(rows.first(row_count));
     rows = rows.subspan(row_count);
@@ -34,11 +50,39 @@ std::vector<RowList> divide_into_row_groups(std::span<const ColumnVector> column
   return row_groups;
 }
 
-ColumnSummary summarize_column(ColumnId id, const ColumnVector& column,
-                               std::span<const RowList> row_groups) {
+/// Divides `rows` as `block` does.
+std::vector<RowList> list_group_rows(const Block& block, RowList rows) {
+  std::vector<RowList> row_groups;
+  for (const RowGroup& group : block.row_groups) {
+    row_groups.push_back(rows.first(group.row_count));
+    rows = rows.subspan(group.row_count);
+  }
+  return row_groups;
+}
+
+/// Extrapolates from one row group.
+std::size_t estimate_stored_size(const TableDefinition& definition, const SortedRows& rows) {
+  const std::size_t decoded_size = get_decoded_size(rows.columns);
+  if (static_cast<double>(decoded_size) <= kTargetBlockSize) return decoded_size;
+  const RowList second_half = RowList(rows.order).subspan(rows.order.size() / 2);
+  const RowList sample = divide_into_row_groups(
+      rows.columns, second_half.first(std::min(kRowsPerGroup, second_half.size())))[0];
+  const ParquetFile file = encode_parquet(definition.columns, rows.columns, {&sample, 1});
+  return file.row_groups[0].extent.size * decoded_size / get_decoded_size(rows.columns, sample);
+}
+
+std::set<ColumnId> list_summarized_columns(const TableDefinition& definition) {
+  std::set<ColumnId> columns = definition.get_indexed_columns();
+  // Any key column of a staging table can be the partition column of the table that it is swapped
+  // into.
+  columns.insert(definition.primary_key.begin(), definition.primary_key.end());
+  return columns;
+}
+
+void add_summary(Block& block, ColumnId id, const ColumnVector& column, RowList rows) {
   ColumnSummary summary{id};
   EncodedKey key;
-  for (const std::uint32_t row : row_groups | std::views::join) {
+  for (const std::uint32_t row : rows) {
     summary.has_null |= column.is_null(row);
     if (column.is_null(row)) continue;
     key.clear();
@@ -46,79 +90,104 @@ ColumnSummary summarize_column(ColumnId id, const ColumnVector& column,
     if (summary.minimum.empty() || key < summary.minimum) summary.minimum = key;
     if (key > summary.maximum) summary.maximum = key;
   }
-  return summary;
+  if (std::max(summary.minimum.size(), summary.maximum.size()) <= kMaxSummaryValueSize)
+    block.summaries.push_back(std::move(summary));
+}
+
+void add_index(EncodedBlock& encoded, ColumnId id, const ColumnVector& column, RowList rows) {
+  if (encoded.block.row_groups.size() == 1) return;
+  for (const std::string& page : build_index_pages(column, list_group_rows(encoded.block, rows))) {
+    encoded.block.indexes[id].push_back(
+        {{}, encoded.index_bytes.size(), page.size(), compute_checksum(page)});
+    encoded.index_bytes += page;
+  }
 }
 
 }  // namespace
 
+std::size_t get_decoded_size(std::span<const ColumnVector> columns) {
+  std::size_t size = 0;
+  for (const ColumnVector& column : columns)
+    size += column.bytes.size() + column.size() * sizeof(std::int64_t);
+  return size;
+}
+
+std::size_t get_decoded_size(std::span<const ColumnVector> columns, RowList rows) {
+  std::size_t size = rows.size() * columns.size() * sizeof(std::int64_t);
+  for (const std::uint32_t row : rows) size += get_text_size(columns, row);
+  return size;
+}
+
+double get_fill_ratio(const Block& block) {
+  return compute_fill_ratio(block.object.size, block.decoded_size, block.get_row_count());
+}
+
 std::vector<RowList> divide_into_blocks(const TableDefinition& definition, const SortedRows& rows) {
-  const RowList order = rows.order;
-  std::size_t decoded_size = 0;
-  for (const ColumnVector& column : rows.columns) {
-    decoded_size += column.bytes.size() + column.size() * sizeof(std::int64_t);
-  }
-  std::size_t block_count = 1;
-  if (decoded_size > kTargetBlockSize) {
-    const RowList sample =
-        divide_into_row_groups(rows.columns,
-                               order.subspan(order.size() / 2)
-                                   .first(std::min(kRowsPerGroup, order.size() - order.size() / 2)))
-            .front();
-    const ParquetFile file = encode_parquet(definition.columns, rows.columns, {&sample, 1});
-    const std::size_t encoded_size = file.row_groups[0].extent.size * order.size() / sample.size();
-    block_count +=
-        std::max(encoded_size / (kTargetBlockSize * 9 / 8), decoded_size / kMaxDecodedBlockSize);
-  }
+  RowList remaining = rows.order;
+  const std::size_t decoded_size = get_decoded_size(rows.columns);
+  const double fill_ratio =
+      compute_fill_ratio(estimate_stored_size(definition, rows), decoded_size, remaining.size());
+  const std::size_t block_count = static_cast<std::size_t>(fill_ratio / kMaxNewFillRatio) + 1;
+  // The blocks get equal shares of the bytes, because the sizes of rows can be skewed.
   std::vector<RowList> blocks;
-  for (const auto block : order | std::views::chunk(order.size() / block_count + 1)) {
-    blocks.emplace_back(block);
+  while (!remaining.empty()) {
+    const std::size_t max_row_count =
+        std::min(remaining.size(), static_cast<std::size_t>(kTargetRowCount * kMaxNewFillRatio));
+    std::size_t row_count = 0;
+    for (std::size_t size = 0; row_count < max_row_count && size * block_count < decoded_size;)
+      size += get_decoded_size(rows.columns, remaining.subspan(row_count++, 1));
+    blocks.push_back(remaining.first(row_count));
+    remaining = remaining.subspan(row_count);
   }
   return blocks;
 }
 
-EncodedBlock encode_block(const TableDefinition& definition, const SortedRows& rows,
-                          RowList block_rows) {
+EncodedBlock encode_rows(const TableDefinition& definition, const SortedRows& rows,
+                         RowList block_rows) {
   const std::vector<RowList> row_groups = divide_into_row_groups(rows.columns, block_rows);
   ParquetFile file = encode_parquet(definition.columns, rows.columns, row_groups);
-  EncodedBlock encoded{{.row_groups = std::move(file.row_groups)}, std::move(file.bytes)};
-  for (const ColumnDefinition& column : definition.columns)
-    encoded.block.column_ids.push_back(column.id);
-  for (const auto& [row_group, group_rows] :
-       std::views::zip(encoded.block.row_groups, row_groups)) {
+  Block block{.row_groups = std::move(file.row_groups),
+              .decoded_size = get_decoded_size(rows.columns, block_rows)};
+  for (const ColumnDefinition& column : definition.columns) block.column_ids.push_back(column.id);
+  for (const auto& [row_group, group_rows] : std::views::zip(block.row_groups, row_groups)) {
     row_group.first_key = rows.keys.get_bytes(group_rows.front());
     row_group.last_key = rows.keys.get_bytes(group_rows.back());
   }
-  index_block(definition, rows.columns, row_groups, encoded);
+  for (const ColumnId id : list_summarized_columns(definition))
+    add_summary(block, id, rows.columns[definition.get_column_index(id)], block_rows);
+  return {std::move(block), std::move(file.bytes)};
+}
+
+EncodedBlock encode_block(const TableDefinition& definition, const SortedRows& rows,
+                          RowList block_rows) {
+  EncodedBlock encoded = encode_rows(definition, rows, block_rows);
+  for (const ColumnId id : definition.get_indexed_columns())
+    add_index(encoded, id, rows.columns[definition.get_column_index(id)], block_rows);
   return encoded;
 }
 
-void index_block(const TableDefinition& definition, std::span<const ColumnVector> columns,
-                 std::span<const RowList> row_groups, EncodedBlock& encoded) {
-  const std::set<ColumnId> indexed_columns = definition.get_indexed_columns();
-  std::set<ColumnId> summarized_columns = indexed_columns;
-  // Any key column of a staging table can be the partition column of the table that it is swapped
-  // into.
-  summarized_columns.insert(definition.primary_key.begin(), definition.primary_key.end());
+Status rebuild_indexes(const BlockReader& reader, std::string_view bytes, EncodedBlock& encoded) {
   Block& block = encoded.block;
-  block.summaries.clear();
-  for (const ColumnId id : summarized_columns) {
-    ColumnSummary summary =
-        summarize_column(id, columns[definition.get_column_index(id)], row_groups);
-    if (std::max(summary.minimum.size(), summary.maximum.size()) <= kMaxSummaryValueSize) {
-      block.summaries.push_back(std::move(summary));
-    }
-  }
   block.indexes.clear();
   block.index_object.reset();
-  if (row_groups.size() == 1) return;
-  for (const ColumnId id : indexed_columns) {
-    for (const std::string& page :
-         build_index_pages(columns[definition.get_column_index(id)], row_groups)) {
-      block.indexes[id].push_back(
-          {{}, encoded.index_bytes.size(), page.size(), compute_checksum(page)});
-      encoded.index_bytes += page;
-    }
+  std::vector<std::uint32_t> rows(block.get_row_count());
+  std::iota(rows.begin(), rows.end(), 0);
+  for (const ColumnId id : reader.get_definition().get_indexed_columns()) {
+    ASSIGN_OR_RETURN(const ColumnVector column,
+                     reader.decode_column(block, block.row_groups, id, bytes));
+    if (find_summary(block.summaries, id) == nullptr) add_summary(block, id, column, rows);
+    add_index(encoded, id, column, rows);
   }
+  return {};
+}
+
+std::optional<ObjectReference> prune_indexes(const TableDefinition& definition, Block& block) {
+  const std::set<ColumnId> indexed = definition.get_indexed_columns();
+  const std::set<ColumnId> summarized = list_summarized_columns(definition);
+  std::erase_if(block.indexes, [&](const auto& index) { return !indexed.contains(index.first); });
+  std::erase_if(block.summaries,
+                [&](const ColumnSummary& summary) { return !summarized.contains(summary.column); });
+  return block.indexes.empty() ? std::exchange(block.index_object, std::nullopt) : std::nullopt;
 }
 
 }  // namespace fenceline

@@ -3,29 +3,47 @@
 #include <string>
 #include <vector>
 
+#include "block_storage/block_reader.h"
 #include "block_storage/parquet_codec.h"
 #include "block_storage/sorted_rows.h"
 
 namespace fenceline {
 
-inline constexpr std::size_t kTargetBlockSize = 4 << 20;
+inline constexpr std::size_t kRowsPerGroup = 1024;
 
 /// A block whose objects have no IDs yet.
 struct EncodedBlock {
   Block block;
+  /// Empty if the block keeps its file.
   std::string parquet_bytes;
   /// Empty if the block needs no index.
   std::string index_bytes;
 };
 
-/// Divides `rows.order` into blocks of about kTargetBlockSize.
+/// The approximate memory size of all rows of `columns`, or of `rows`.
+std::size_t get_decoded_size(std::span<const ColumnVector> columns);
+std::size_t get_decoded_size(std::span<const ColumnVector> columns, RowList rows);
+
+/// The size of `block` relative to its target: by stored size, decoded size or row count, whichever
+/// is the largest.
+double get_fill_ratio(const Block& block);
+
+/// Divides `rows.order` into blocks with a fill ratio of up to about 1.
 std::vector<RowList> divide_into_blocks(const TableDefinition& definition, const SortedRows& rows);
 
+/// Returns a block with summaries, but without indexes.
+EncodedBlock encode_rows(const TableDefinition& definition, const SortedRows& rows,
+                         RowList block_rows);
 EncodedBlock encode_block(const TableDefinition& definition, const SortedRows& rows,
                           RowList block_rows);
 
-/// Replaces the summaries and the indexes of `encoded.block`, whose row groups are `row_groups`.
-void index_block(const TableDefinition& definition, std::span<const ColumnVector> columns,
-                 std::span<const RowList> row_groups, EncodedBlock& encoded);
+/// Replaces the indexes of `encoded.block`, whose file is `bytes`, and adds the summaries that its
+/// indexed columns lack.
+[[nodiscard]] Status rebuild_indexes(const BlockReader& reader, std::string_view bytes,
+                                     EncodedBlock& encoded);
+
+/// Removes the indexes and summaries that `definition` does not call for. Returns the index object
+/// if the block no longer references it.
+std::optional<ObjectReference> prune_indexes(const TableDefinition& definition, Block& block);
 
 }  // namespace fenceline

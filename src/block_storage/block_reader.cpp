@@ -98,17 +98,25 @@ Task<Result<RowBatch>> BlockReader::read_row_group(const Block& block, const Row
   co_return *select_columns(block, row_group, extended.get(), columns);
 }
 
-Result<std::vector<ColumnVector>> BlockReader::decode_block(const Block& block,
-                                                            std::string_view bytes) const {
+Result<ColumnVector> BlockReader::decode_column(const Block& block,
+                                                std::span<const RowGroup> row_groups,
+                                                ColumnId column, std::string_view bytes) const {
+  ColumnVector result(definition_.get_column(column).type.get_physical_type());
+  for (const RowGroup& row_group : row_groups) {
+    ASSIGN_OR_RETURN(const ColumnVector values,
+                     decode_column(block, row_group, column,
+                                   bytes.substr(row_group.extent.offset, row_group.extent.size)));
+    result.append_range(values, 0, values.size());
+  }
+  return result;
+}
+
+Result<std::vector<ColumnVector>> BlockReader::decode_row_groups(
+    const Block& block, std::span<const RowGroup> row_groups, std::string_view bytes) const {
   std::vector<ColumnVector> columns;
   for (const ColumnDefinition& definition : definition_.columns) {
-    ColumnVector& column = columns.emplace_back(definition.type.get_physical_type());
-    for (const RowGroup& row_group : block.row_groups) {
-      ASSIGN_OR_RETURN(const ColumnVector values,
-                       decode_column(block, row_group, definition.id,
-                                     bytes.substr(row_group.extent.offset, row_group.extent.size)));
-      column.append_range(values, 0, values.size());
-    }
+    ASSIGN_OR_RETURN(ColumnVector column, decode_column(block, row_groups, definition.id, bytes));
+    columns.push_back(std::move(column));
   }
   return columns;
 }

@@ -15,6 +15,8 @@ class BlockReader {
   BlockReader(ObjectCache& cache, const TableDefinition& definition)
       : cache_(cache), definition_(definition) {}
 
+  const TableDefinition& get_definition() const { return definition_; }
+
   /// Returns nothing unless every column is cached in decoded form.
   std::optional<RowBatch> find_row_group(const Block& block, const RowGroup& row_group,
                                          std::span<const ColumnId> columns) const;
@@ -29,9 +31,14 @@ class BlockReader {
                                                    ColumnId column,
                                                    std::string_view row_group_bytes) const;
 
-  /// Decodes every column of the definition from the whole file `bytes`.
-  [[nodiscard]] Result<std::vector<ColumnVector>> decode_block(const Block& block,
-                                                               std::string_view bytes) const;
+  /// Decodes one column of `row_groups` from the whole file `bytes`.
+  [[nodiscard]] Result<ColumnVector> decode_column(const Block& block,
+                                                   std::span<const RowGroup> row_groups,
+                                                   ColumnId column, std::string_view bytes) const;
+
+  /// Decodes every column of the definition likewise.
+  [[nodiscard]] Result<std::vector<ColumnVector>> decode_row_groups(
+      const Block& block, std::span<const RowGroup> row_groups, std::string_view bytes) const;
 
  private:
   struct DecodedRowGroup;

@@ -39,6 +39,7 @@ std::vector<ColumnSummary> decode_summaries(const SummaryList& list) {
 
 void encode_block(const Block& block, proto::Block& message) {
   encode_reference(block.object, *message.mutable_object());
+  message.set_decoded_size(block.decoded_size);
   for (const ColumnId id : block.column_ids) message.add_column_ids(id.value);
   for (const auto& [id, value] : block.constants) {
     proto::ConstantColumn& constant = *message.add_constants();
@@ -69,7 +70,7 @@ void encode_block(const Block& block, proto::Block& message) {
 }
 
 Result<Block> decode_block(const proto::Block& message, std::uint64_t& next_row) {
-  Block block;
+  Block block{.decoded_size = message.decoded_size()};
   ASSIGN_OR_RETURN(block.object, decode_reference(message.object()));
   for (const std::uint32_t id : message.column_ids()) block.column_ids.push_back({id});
   for (const proto::ConstantColumn& constant : message.constants()) {
@@ -105,6 +106,13 @@ Result<Block> decode_block(const proto::Block& message, std::uint64_t& next_row)
 }
 
 }  // namespace
+
+void ColumnSummary::include(const ColumnSummary& other) {
+  has_null |= other.has_null;
+  if (other.minimum.empty()) return;
+  if (minimum.empty() || other.minimum < minimum) minimum = other.minimum;
+  maximum = std::max(maximum, other.maximum);
+}
 
 const ColumnSummary* find_summary(std::span<const ColumnSummary> summaries, ColumnId column) {
   const auto summary = std::ranges::find(summaries, column, &ColumnSummary::column);

@@ -18,8 +18,11 @@ namespace proto {
 class PartitionContent;
 }
 
-/// The bounds of one column's values. Both are empty if every value is NULL.
+/// Bounds of one column's values, which need not be tight. Both are empty only if every value is
+/// NULL.
 struct ColumnSummary {
+  void include(const ColumnSummary& other);
+
   ColumnId column;
   EncodedKey minimum;
   EncodedKey maximum;
@@ -35,12 +38,7 @@ std::optional<ColumnSummary> merge_summaries(std::ranges::range auto&& summary_l
   for (const std::vector<ColumnSummary>& summaries : summary_lists) {
     const ColumnSummary* summary = find_summary(summaries, column);
     if (summary == nullptr) return std::nullopt;
-    merged.has_null |= summary->has_null;
-    if (summary->minimum.empty()) continue;
-    if (merged.minimum.empty() || summary->minimum < merged.minimum) {
-      merged.minimum = summary->minimum;
-    }
-    if (summary->maximum > merged.maximum) merged.maximum = summary->maximum;
+    merged.include(*summary);
   }
   return merged;
 }
@@ -72,6 +70,8 @@ struct Block {
   /// Holds the pages of `indexes`. A block of one row group needs no index.
   std::optional<ObjectReference> index_object;
   std::map<ColumnId, std::vector<Extent>> indexes;
+  /// The approximate memory size of the rows in the file.
+  std::uint64_t decoded_size = 0;
 };
 
 /// The blocks of one partition, in key order. Their key ranges do not overlap.

@@ -5,10 +5,12 @@
 #include <parquet/column_page.h>
 #include <parquet/column_reader.h>
 #include <parquet/column_writer.h>
+#include <parquet/file_reader.h>
 #include <parquet/file_writer.h>
 #include <zstd.h>
 
 #include <bit>
+#include <map>
 #include <ranges>
 
 #include "common/checksum.h"
@@ -20,6 +22,7 @@ using parquet::LogicalType;
 using parquet::Type;
 
 constexpr int kFixedLength = 16;
+constexpr std::string_view kMagic = "PAR1";
 
 parquet::schema::NodePtr make_schema_node(const std::string& name, const DataType& type) {
   const auto make_node = [&](Type::type physical, std::shared_ptr<const LogicalType> logical) {
@@ -167,16 +170,19 @@ void read_chunk(parquet::ColumnReader& reader, std::size_t row_count, ColumnVect
   }
 }
 
+std::shared_ptr<arrow::io::BufferReader> open_buffer(std::string_view bytes) {
+  return std::make_shared<arrow::io::BufferReader>(std::make_shared<arrow::Buffer>(bytes));
+}
+
 /// Decompresses pages with one context for each thread. The library would create one for each
 /// chunk.
 class ZstdPageReader final : public parquet::PageReader {
  public:
   ZstdPageReader(std::string_view chunk, std::size_t row_count,
                  const parquet::ColumnDescriptor& descriptor)
-      : inner_(
-            Open(std::make_shared<arrow::io::BufferReader>(std::make_shared<arrow::Buffer>(chunk)),
-                 static_cast<std::int64_t>(row_count), parquet::Compression::UNCOMPRESSED,
-                 parquet::default_reader_properties(), descriptor)) {}
+      : inner_(Open(open_buffer(chunk), static_cast<std::int64_t>(row_count),
+                    parquet::Compression::UNCOMPRESSED, parquet::default_reader_properties(),
+                    descriptor)) {}
 
   std::shared_ptr<parquet::Page> NextPage() override {
     thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(
@@ -204,8 +210,12 @@ class ZstdPageReader final : public parquet::PageReader {
   std::unique_ptr<parquet::PageReader> inner_;
 };
 
-std::unique_ptr<parquet::ParquetFileWriter> open_writer(
-    std::shared_ptr<arrow::io::OutputStream> output, std::span<const ColumnDefinition> columns) {
+struct FileLayout {
+  std::shared_ptr<parquet::schema::GroupNode> schema;
+  std::shared_ptr<parquet::WriterProperties> properties;
+};
+
+FileLayout make_layout(std::span<const ColumnDefinition> columns) {
   parquet::WriterProperties::Builder properties;
   properties.compression(parquet::Compression::ZSTD)->compression_level(1);
   properties.disable_dictionary()->disable_statistics()->disable_write_page_index();
@@ -222,7 +232,38 @@ std::unique_ptr<parquet::ParquetFileWriter> open_writer(
   }
   const auto root = std::static_pointer_cast<parquet::schema::GroupNode>(
       parquet::schema::GroupNode::Make("schema", parquet::Repetition::REQUIRED, nodes));
-  return parquet::ParquetFileWriter::Open(std::move(output), root, properties.build());
+  return {root, properties.build()};
+}
+
+void finish_file(arrow::io::BufferOutputStream& output, ParquetFile& file) {
+  file.bytes = output.Finish().ValueOrDie()->ToString();
+  for (RowGroup& group : file.row_groups) {
+    group.extent.checksum = compute_checksum(
+        std::string_view(file.bytes).substr(group.extent.offset, group.extent.size));
+  }
+}
+
+/// Appends the chunks of `source`, which lie in `file`, to `output` and to `footer`.
+RowGroup copy_row_group(std::string_view file, const parquet::RowGroupMetaData& source,
+                        arrow::io::OutputStream& output, parquet::FileMetaDataBuilder& footer) {
+  parquet::RowGroupMetaDataBuilder& builder = *footer.AppendRowGroup();
+  builder.set_num_rows(source.num_rows());
+  RowGroup group{{.offset = static_cast<std::uint64_t>(output.Tell().ValueOrDie())},
+                 static_cast<std::uint32_t>(source.num_rows())};
+  for (int column = 0; column < source.num_columns(); ++column) {
+    const std::unique_ptr<parquet::ColumnChunkMetaData> chunk = source.ColumnChunk(column);
+    const std::int64_t size = chunk->total_compressed_size();
+    std::map<parquet::Encoding::type, std::int32_t> page_counts;
+    for (const parquet::PageEncodingStats& pages : chunk->encoding_stats())
+      page_counts[pages.encoding] = pages.count;
+    builder.NextColumnChunk()->Finish(chunk->num_values(), 0, -1, output.Tell().ValueOrDie(), size,
+                                      chunk->total_uncompressed_size(), false, false, {},
+                                      page_counts);
+    PARQUET_THROW_NOT_OK(output.Write(file.data() + chunk->data_page_offset(), size));
+    group.extent.size += group.chunk_sizes.emplace_back(static_cast<std::uint32_t>(size));
+  }
+  builder.Finish(source.total_byte_size());
+  return group;
 }
 
 }  // namespace
@@ -232,7 +273,8 @@ ParquetFile encode_parquet(std::span<const ColumnDefinition> definitions,
                            std::span<const RowList> row_groups) {
   const auto output = arrow::io::BufferOutputStream::Create().ValueOrDie();
   const auto get_position = [&] { return static_cast<std::uint64_t>(output->Tell().ValueOrDie()); };
-  const std::unique_ptr<parquet::ParquetFileWriter> writer = open_writer(output, definitions);
+  const FileLayout layout = make_layout(definitions);
+  const auto writer = parquet::ParquetFileWriter::Open(output, layout.schema, layout.properties);
   ParquetFile file;
   for (const RowList rows : row_groups) {
     parquet::RowGroupWriter& group_writer = *writer->AppendRowGroup();
@@ -249,11 +291,28 @@ ParquetFile encode_parquet(std::span<const ColumnDefinition> definitions,
     }
   }
   writer->Close();
-  file.bytes = output->Finish().ValueOrDie()->ToString();
-  for (RowGroup& group : file.row_groups) {
-    group.extent.checksum = compute_checksum(
-        std::string_view(file.bytes).substr(group.extent.offset, group.extent.size));
+  finish_file(*output, file);
+  return file;
+}
+
+ParquetFile splice_parquet(std::span<const ColumnDefinition> definitions,
+                           std::span<const RowGroupSource> sources) {
+  const FileLayout layout = make_layout(definitions);
+  parquet::SchemaDescriptor schema;
+  schema.Init(layout.schema);
+  const auto footer = parquet::FileMetaDataBuilder::Make(&schema, layout.properties);
+  const auto output = arrow::io::BufferOutputStream::Create().ValueOrDie();
+  PARQUET_THROW_NOT_OK(output->Write(kMagic));
+  std::map<const char*, std::shared_ptr<parquet::FileMetaData>> source_footers;
+  ParquetFile file;
+  for (const RowGroupSource& source : sources) {
+    std::shared_ptr<parquet::FileMetaData>& source_footer = source_footers[source.file.data()];
+    if (!source_footer) source_footer = parquet::ReadMetaData(open_buffer(source.file));
+    file.row_groups.push_back(copy_row_group(
+        source.file, *source_footer->RowGroup(static_cast<int>(source.ordinal)), *output, *footer));
   }
+  parquet::WriteFileMetaData(*footer->Finish(), output.get());
+  finish_file(*output, file);
   return file;
 }
 

@@ -24,6 +24,16 @@ ParquetFile encode_parquet(std::span<const ColumnDefinition> definitions,
                            std::span<const ColumnVector> columns,
                            std::span<const RowList> row_groups);
 
+/// A row group of a file that `encode_parquet` or `splice_parquet` has written.
+struct RowGroupSource {
+  std::string_view file;
+  std::size_t ordinal = 0;
+};
+
+/// Copies row groups with the types of `definitions` into a new file, without decoding them.
+ParquetFile splice_parquet(std::span<const ColumnDefinition> definitions,
+                           std::span<const RowGroupSource> sources);
+
 /// Decodes one column chunk without the file's footer. Errors: kCorruptData.
 [[nodiscard]] Result<ColumnVector> decode_column_chunk(std::string_view chunk, const DataType& type,
                                                        std::size_t row_count);

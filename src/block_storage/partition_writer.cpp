@@ -1,23 +1,16 @@
 #include "block_storage/partition_writer.h"
 
 #include <algorithm>
-#include <numeric>
 #include <ranges>
+#include <set>
 
-#include "block_storage/block_reader.h"
+#include "block_storage/block_patch.h"
 #include "common/concurrency.h"
 
 namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxConcurrentRewrites = 4;
-
-template <typename T>
-std::span<const T> take_prefix(std::span<const T>& values, auto predicate) {
-  const auto prefix = std::span(values.begin(), std::ranges::partition_point(values, predicate));
-  values = values.subspan(prefix.size());
-  return prefix;
-}
 
 void rebind_columns(Block& block, const TableDefinition& source, const TableDefinition& target) {
   const Block old_block = block;
@@ -58,14 +51,13 @@ Task<Result<std::vector<Block>>> PartitionWriter::load_blocks(
   co_return manifest->blocks;
 }
 
-Task<Result<std::vector<ColumnVector>>> PartitionWriter::read_block(const Block& block) const {
-  const RequestOptions options{RequestClass::kUpload};
-  CO_ASSIGN_OR_RETURN(const SharedBytes bytes,
-                      co_await services_.cache.read_uncached(block.object, options));
-  const auto decode = [&] {
-    return BlockReader(services_.cache, definition_).decode_block(block, bytes.get_view());
-  };
-  co_return co_await run_on(services_.runtime.get_compute_executor(), decode);
+Task<Result<SharedBytes>> PartitionWriter::read_block(const Block& block) const {
+  return services_.cache.read_uncached(block.object, {RequestClass::kUpload});
+}
+
+void PartitionWriter::discard_block(const Block& block) const {
+  services_.sink.discard_object({block.object});
+  if (block.index_object) services_.sink.discard_object({*block.index_object});
 }
 
 Task<Result<PartitionContent>> PartitionWriter::change_rows(
@@ -75,79 +67,74 @@ Task<Result<PartitionContent>> PartitionWriter::change_rows(
   CO_ASSIGN_OR_RETURN(const SortedRows rows,
                       co_await run_on(services_.runtime.get_compute_executor(), sort));
   CO_ASSIGN_OR_RETURN(const std::vector<Block> old_blocks, co_await load_blocks(content));
-  std::vector<Block> blocks;
-  if (old_blocks.empty()) CO_RETURN_IF_ERROR(co_await write_blocks(rows, blocks));
-
-  std::vector<BlockChange> changes;
-  RowList remaining_rows = rows.order;
-  for (const Block& block : old_blocks) {
-    const RowGroup* next = &block == &old_blocks.back() ? nullptr : &(&block)[1].row_groups.front();
-    const auto is_inserted_here = [&](std::uint32_t row) {
-      return next == nullptr || rows.keys.get_bytes(row) < next->first_key;
-    };
-    const auto is_deleted_here = [&](std::uint64_t row) {
-      return next == nullptr || row < next->first_row;
-    };
-    changes.push_back({&block, take_prefix(remaining_rows, is_inserted_here),
-                       take_prefix(deleted_rows, is_deleted_here)});
+  const std::vector<BlockRewrite> rewrites =
+      plan_rewrites(old_blocks, {&rows, rows.order, deleted_rows});
+  std::set<const Block*> kept_blocks;
+  std::vector<Task<Result<std::vector<Block>>>> tasks;
+  for (const BlockRewrite& rewrite : rewrites) {
+    if (rewrite.keeps_block()) kept_blocks.insert(rewrite.blocks.front());
+    tasks.push_back(rewrite_blocks(rewrite));
   }
-  const auto start_change = [&](std::size_t index) { return change_block(changes[index], rows); };
-  CO_RETURN_IF_ERROR(
-      co_await run_concurrently(changes.size(), kMaxConcurrentRewrites, start_change));
-  for (BlockChange& change : changes) std::ranges::move(change.result, std::back_inserter(blocks));
+  CO_ASSIGN_OR_RETURN(auto results, co_await await_all(std::move(tasks), kMaxConcurrentRewrites));
+  for (const Block& block : old_blocks) {
+    if (!kept_blocks.contains(&block)) discard_block(block);
+  }
+  std::vector<Block> blocks;
+  std::ranges::move(results | std::views::join, std::back_inserter(blocks));
   co_return co_await replace_manifest(content, std::move(blocks));
 }
 
-Task<Status> PartitionWriter::change_block(BlockChange& change, const SortedRows& inserted) const {
-  const Block& block = *change.block;
-  // Rows that follow a large block begin a new one. A small block absorbs them, so that a series of
-  // small inserts leaves no series of small blocks.
-  const bool keeps_block =
-      change.deleted_rows.empty() &&
-      (change.inserted.empty() ||
-       (block.object.size >= kTargetBlockSize / 2 &&
-        (definition_.primary_key.empty() ||
-         inserted.keys.get_bytes(change.inserted.front()) > block.row_groups.back().last_key)));
-  std::vector<ColumnVector> stored;
-  if (keeps_block) {
-    change.result.push_back(block);
-    if (change.inserted.empty()) co_return Status();
-  } else {
-    if (change.deleted_rows.size() < block.get_row_count()) {
-      CO_ASSIGN_OR_RETURN(stored, co_await read_block(block));
-    }
-    services_.sink.discard_object({block.object});
-    if (block.index_object) services_.sink.discard_object({*block.index_object});
-  }
+Task<Result<std::vector<Block>>> PartitionWriter::rewrite_blocks(
+    const BlockRewrite& rewrite) const {
+  const RowDelta& delta = rewrite.delta;
+  if (rewrite.keeps_block()) co_return std::vector(1, *rewrite.blocks.front());
+  if (rewrite.blocks.empty() && delta.inserted.size() == delta.new_rows->order.size())
+    co_return co_await write_blocks(*delta.new_rows);
+  if (rewrite.blocks.size() == 1 && can_patch_block(definition_, *rewrite.blocks.front(), delta))
+    co_return co_await write_patched_block(*rewrite.blocks.front(), delta);
 
+  const Executor executor = services_.runtime.get_compute_executor();
+  std::vector<ColumnVector> columns = make_empty_columns(definition_);
+  for (const Block* block : rewrite.blocks) {
+    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(*block));
+    const auto append_block = [&]() -> Status {
+      ASSIGN_OR_RETURN(const auto stored,
+                       reader_.decode_row_groups(*block, block->row_groups, bytes.get_view()));
+      delta.append_surviving_rows(columns, stored, block->row_groups.front().first_row);
+      return {};
+    };
+    CO_RETURN_IF_ERROR(co_await run_on(executor, append_block));
+  }
   const auto merge = [&] {
-    std::vector<ColumnVector> columns = make_empty_columns(definition_);
-    std::vector<std::uint32_t> kept_rows;
-    for (std::uint32_t row = 0; !stored.empty() && row < stored.front().size(); ++row) {
-      const std::uint64_t ordinal = block.row_groups.front().first_row + row;
-      if (!std::ranges::binary_search(change.deleted_rows, ordinal)) kept_rows.push_back(row);
-    }
-    for (std::size_t index = 0; index < columns.size(); ++index) {
-      if (!stored.empty()) columns[index].append_rows(stored[index], kept_rows);
-      columns[index].append_rows(inserted.columns[index], change.inserted);
-    }
+    delta.append_inserted_rows(columns);
     return sort_rows(definition_, std::move(columns));
   };
-  CO_ASSIGN_OR_RETURN(const SortedRows rows,
-                      co_await run_on(services_.runtime.get_compute_executor(), merge));
-  co_return co_await write_blocks(rows, change.result);
+  CO_ASSIGN_OR_RETURN(const SortedRows rows, co_await run_on(executor, merge));
+  co_return co_await write_blocks(rows);
 }
 
-Task<Status> PartitionWriter::write_blocks(const SortedRows& rows,
-                                           std::vector<Block>& blocks) const {
-  const std::vector<RowList> block_rows = divide_into_blocks(definition_, rows);
-  const std::size_t first = blocks.size();
-  blocks.resize(first + block_rows.size());
+Task<Result<std::vector<Block>>> PartitionWriter::write_patched_block(const Block& block,
+                                                                      RowDelta delta) const {
+  CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(block));
+  const auto patch = [&] { return patch_block(reader_, block, bytes.get_view(), delta); };
+  CO_ASSIGN_OR_RETURN(EncodedBlock encoded,
+                      co_await run_on(services_.runtime.get_compute_executor(), patch));
+  std::vector<Block> blocks(1);
+  CO_ASSIGN_OR_RETURN(blocks.front(), co_await store_block(std::move(encoded)));
+  co_return blocks;
+}
+
+Task<Result<std::vector<Block>>> PartitionWriter::write_blocks(const SortedRows& rows) const {
+  const auto divide = [&] { return divide_into_blocks(definition_, rows); };
+  const std::vector<RowList> block_rows =
+      co_await run_on(services_.runtime.get_compute_executor(), divide);
+  std::vector<Block> blocks(block_rows.size());
   const auto start_write = [&](std::size_t index) {
-    return write_block(rows, block_rows[index], blocks[first + index]);
+    return write_block(rows, block_rows[index], blocks[index]);
   };
-  co_return co_await run_concurrently(block_rows.size(),
-                                      services_.runtime.get_compute_thread_count(), start_write);
+  CO_RETURN_IF_ERROR(co_await run_concurrently(
+      blocks.size(), services_.runtime.get_compute_thread_count(), start_write));
+  co_return blocks;
 }
 
 Task<Status> PartitionWriter::write_block(const SortedRows& rows, RowList block_rows,
@@ -181,23 +168,19 @@ Task<Result<PartitionContent>> PartitionWriter::build_indexes(PartitionContent c
 }
 
 Task<Status> PartitionWriter::reindex_block(Block& block) const {
-  CO_ASSIGN_OR_RETURN(const std::vector<ColumnVector> columns, co_await read_block(block));
+  CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(block));
   if (block.index_object) services_.sink.discard_object({*block.index_object});
-  const auto build = [&] {
-    std::vector<std::uint32_t> rows(block.get_row_count());
-    std::iota(rows.begin(), rows.end(), 0);
-    std::vector<RowList> row_groups;
-    for (const RowGroup& group : block.row_groups) {
-      row_groups.push_back(RowList(rows).subspan(
-          group.first_row - block.row_groups.front().first_row, group.row_count));
-    }
-    EncodedBlock encoded{block};
-    index_block(definition_, columns, row_groups, encoded);
-    return encoded;
-  };
-  EncodedBlock encoded = co_await run_on(services_.runtime.get_compute_executor(), build);
+  EncodedBlock encoded{block};
+  const auto build = [&] { return rebuild_indexes(reader_, bytes.get_view(), encoded); };
+  CO_RETURN_IF_ERROR(co_await run_on(services_.runtime.get_compute_executor(), build));
   CO_ASSIGN_OR_RETURN(block, co_await store_block(std::move(encoded)));
   co_return Status();
+}
+
+Task<Result<PartitionContent>> PartitionWriter::remove_unused_indexes(
+    PartitionContent content) const {
+  CO_ASSIGN_OR_RETURN(std::vector<Block> blocks, co_await load_blocks(content));
+  co_return co_await replace_manifest(content, std::move(blocks));
 }
 
 Task<Result<PartitionContent>> PartitionWriter::adopt_content(PartitionContent content,
@@ -213,7 +196,9 @@ Task<Result<PartitionContent>> PartitionWriter::replace_manifest(const Partition
   if (content.manifest) services_.sink.discard_object({*content.manifest});
   PartitionContent result;
   if (blocks.empty()) co_return result;
-  for (const Block& block : blocks) {
+  for (Block& block : blocks) {
+    if (const auto unused = prune_indexes(definition_, block))
+      services_.sink.discard_object({*unused});
     result.row_count += block.get_row_count();
     result.byte_count += block.object.size;
   }

@@ -6,6 +6,7 @@
 
 #include "block_storage/block_builder.h"
 #include "block_storage/object_sink.h"
+#include "block_storage/rewrite_plan.h"
 
 namespace fenceline {
 
@@ -21,10 +22,10 @@ struct WriterServices {
 class PartitionWriter {
  public:
   PartitionWriter(WriterServices services, const TableDefinition& definition)
-      : services_(services), definition_(definition) {}
+      : services_(services), definition_(definition), reader_(services.cache, definition) {}
 
-  /// `inserted` has every column of the definition. `deleted_rows` holds sorted ordinals in
-  /// `content`. Errors: kUniqueViolation.
+  /// `inserted` has every column of the definition. `deleted_rows` holds sorted, distinct ordinals
+  /// in `content`. Errors: kUniqueViolation.
   Task<Result<PartitionContent>> change_rows(PartitionContent content,
                                              std::vector<ColumnVector> inserted,
                                              std::span<const std::uint64_t> deleted_rows) const;
@@ -32,24 +33,21 @@ class PartitionWriter {
   /// Builds the indexes of the definition.
   Task<Result<PartitionContent>> build_indexes(PartitionContent content) const;
 
+  /// Releases the indexes that the definition no longer has. Writes at most a manifest.
+  Task<Result<PartitionContent>> remove_unused_indexes(PartitionContent content) const;
+
   /// Takes over `content` from a table whose columns match by position, but whose column IDs and
   /// initial values may differ. Writes at most a manifest.
   Task<Result<PartitionContent>> adopt_content(PartitionContent content,
                                                const TableDefinition& source) const;
 
  private:
-  /// The changes that fall into the key range of one block, and the blocks that then replace it.
-  struct BlockChange {
-    const Block* block = nullptr;
-    RowList inserted;
-    std::span<const std::uint64_t> deleted_rows;
-    std::vector<Block> result;
-  };
-
   Task<Result<std::vector<Block>>> load_blocks(const PartitionContent& content) const;
-  Task<Result<std::vector<ColumnVector>>> read_block(const Block& block) const;
-  Task<Status> change_block(BlockChange& change, const SortedRows& inserted) const;
-  Task<Status> write_blocks(const SortedRows& rows, std::vector<Block>& blocks) const;
+  Task<Result<SharedBytes>> read_block(const Block& block) const;
+  void discard_block(const Block& block) const;
+  Task<Result<std::vector<Block>>> rewrite_blocks(const BlockRewrite& rewrite) const;
+  Task<Result<std::vector<Block>>> write_patched_block(const Block& block, RowDelta delta) const;
+  Task<Result<std::vector<Block>>> write_blocks(const SortedRows& rows) const;
   Task<Status> write_block(const SortedRows& rows, RowList block_rows, Block& block) const;
   Task<Status> reindex_block(Block& block) const;
   Task<Result<Block>> store_block(EncodedBlock encoded) const;
@@ -58,6 +56,7 @@ class PartitionWriter {
 
   WriterServices services_;
   const TableDefinition& definition_;
+  BlockReader reader_;
 };
 
 }  // namespace fenceline

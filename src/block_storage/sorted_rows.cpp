@@ -14,7 +14,11 @@
 namespace fenceline {
 namespace {
 
-ColumnVector encode_keys(const TableDefinition& definition, std::span<const ColumnVector> columns) {
+/// A manifest holds two keys for each row group.
+constexpr std::size_t kMaxKeySize = 8 << 10;
+
+Result<ColumnVector> encode_keys(const TableDefinition& definition,
+                                 std::span<const ColumnVector> columns) {
   std::vector<const ColumnVector*> key_columns;
   for (const ColumnId id : definition.primary_key) {
     key_columns.push_back(&columns[definition.get_column_index(id)]);
@@ -25,6 +29,11 @@ ColumnVector encode_keys(const TableDefinition& definition, std::span<const Colu
   keys.bytes.reserve(row_count * key_columns.size() * sizeof(std::int64_t));
   for (std::size_t row = 0; row < row_count; ++row) {
     for (const ColumnVector* column : key_columns) append_key_value(keys.bytes, *column, row);
+    if (const std::size_t size = keys.bytes.size() - keys.offsets.back(); size > kMaxKeySize) {
+      return make_error(ErrorCode::kProgramLimitExceeded,
+                        "index row size {} exceeds maximum {} for index \"{}\"", size, kMaxKeySize,
+                        definition.primary_key_name);
+    }
     keys.offsets.push_back(static_cast<std::uint32_t>(keys.bytes.size()));
   }
   return keys;
@@ -73,7 +82,7 @@ std::unexpected<Error> make_duplicate_error(const TableDefinition& definition,
 
 Result<SortedRows> sort_rows(const TableDefinition& definition, std::vector<ColumnVector> columns) {
   SortedRows rows{std::move(columns)};
-  rows.keys = encode_keys(definition, rows.columns);
+  ASSIGN_OR_RETURN(rows.keys, encode_keys(definition, rows.columns));
   rows.order.resize(rows.keys.size());
   std::iota(rows.order.begin(), rows.order.end(), 0);
   if (definition.primary_key.empty()) return rows;

@@ -18,7 +18,7 @@ struct SortedRows {
   std::vector<std::uint32_t> order;
 };
 
-/// Errors: kUniqueViolation.
+/// Errors: kUniqueViolation; kProgramLimitExceeded for a long key.
 [[nodiscard]] Result<SortedRows> sort_rows(const TableDefinition& definition,
                                            std::vector<ColumnVector> columns);
 

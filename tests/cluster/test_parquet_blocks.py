@@ -73,3 +73,18 @@ def test_blocks_are_sorted_and_near_target_size(cluster, tmp_path):
         ids = [int(line) for line in query_with_duckdb(tmp_path, f"SELECT id FROM '{path}'")]
         assert ids == list(range(ids[0], ids[0] + len(ids)))
     assert query_with_duckdb(tmp_path, "SELECT count(DISTINCT id) FROM {blocks}") == ["700000"]
+
+
+def test_duckdb_reads_a_block_with_copied_row_groups(cluster, tmp_path):
+    with cluster.connect() as client:
+        client.execute(
+            """CREATE TABLE patched (id bigint PRIMARY KEY, note text);
+            INSERT INTO patched SELECT g, 'old' FROM generate_series(1, 10000) g"""
+        )
+        client.execute("DELETE FROM patched WHERE id = 1")
+        old_keys = cluster.store.list_keys().keys()
+        client.execute("UPDATE patched SET note = 'new' WHERE id = 5000")
+    download_new_blocks(cluster, old_keys, tmp_path)
+
+    query = "SELECT note, count(*), sum(id) FROM {blocks} GROUP BY note ORDER BY note"
+    assert query_with_duckdb(tmp_path, query) == ["new|1|5000", "old|9998|49999999"]
