@@ -116,7 +116,7 @@ Task<Status> ClientSocket::flush() {
   co_return make_status(error);
 }
 
-void ClientSocket::set_input_deadline(Deadline deadline) {
+void ClientSocket::set_deadline(Deadline deadline) {
   timer_ = nullptr;
   if (deadline == kNoDeadline) return;
   timer_ = std::make_shared<Timer>(asio::steady_timer(socket_.get_executor(), deadline));

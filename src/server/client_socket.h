@@ -50,8 +50,8 @@ class ClientSocket {
   /// Sends all output. A client that does not read suspends its own statement.
   Task<Status> flush();
 
-  /// Makes `receive` fail at `deadline`.
-  void set_input_deadline(Deadline deadline);
+  /// Closes the socket at `deadline`, which makes `receive` and `flush` fail.
+  void set_deadline(Deadline deadline);
 
  private:
   struct Tls;

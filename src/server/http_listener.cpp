@@ -91,7 +91,7 @@ struct HttpService {
 
 Task<> serve_connection(std::shared_ptr<const HttpService> service, TcpSocket connection) {
   ClientSocket socket(std::move(connection));
-  socket.set_input_deadline(make_deadline(kRequestTimeout));
+  socket.set_deadline(make_deadline(kRequestTimeout));
   std::ignore = co_await service->serve_request(socket);
 }
 

@@ -15,6 +15,8 @@ using namespace pgwire;
 constexpr std::size_t kFlushThreshold = 64 << 10;
 /// A client that pipelines without pause must not keep the thread from other connections.
 constexpr std::size_t kMessagesPerYield = 256;
+/// After statement_timeout, a client that is only slow has this long to receive the error.
+constexpr Duration kTransferGracePeriod = std::chrono::seconds(2);
 
 FormatCodes get_result_formats(const Portal& portal) {
   return {{portal.result_formats.begin(), portal.result_formats.end()}};
@@ -56,7 +58,11 @@ void append_description(std::string& output, const std::vector<ResultColumn>& co
 Task<Status> QueryHandler::run() {
   append_ready();
   for (std::size_t message_count = 1;; ++message_count) {
-    CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_frame());
+    const Deadline deadline = is_awaiting_query_ ? session_.get_idle_deadline() : kNoDeadline;
+    CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_frame(deadline));
+    if (frame.type == 'X') co_return Status();
+    // The rest of a COPY that has failed.
+    if (std::string_view("dcf").contains(frame.type)) continue;
     if (std::exchange(is_awaiting_query_, false)) {
       if (is_draining_ && session_.get_transaction_status() == TransactionStatus::kIdle) {
         co_return make_error(
@@ -65,9 +71,8 @@ Task<Status> QueryHandler::run() {
       }
       request_start_time_ = Clock::now();
     }
-    if (frame.type == 'X') co_return Status();
     if (is_skipping_ && frame.type != 'S') continue;
-    if (!std::string_view("QPBDECSHdcf").contains(frame.type)) {
+    if (!std::string_view("QPBDECSH").contains(frame.type)) {
       co_return make_error(ErrorCode::kProtocolViolation, "invalid frontend message type {}",
                            int{frame.type});
     }
@@ -84,7 +89,7 @@ Task<Status> QueryHandler::run() {
   }
 }
 
-Task<Result<Frame>> QueryHandler::read_frame() {
+Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline) {
   while (true) {
     const Result<std::optional<Frame>> frame =
         find_frame(socket_.get_input(), true, kMaxMessageSize);
@@ -97,15 +102,15 @@ Task<Result<Frame>> QueryHandler::read_frame() {
       socket_.consume_input((*frame)->size);
       co_return **frame;
     }
+    socket_.set_deadline(deadline);
     CO_RETURN_IF_ERROR(co_await socket_.flush());
     if (is_awaiting_query_) {
-      socket_.set_input_deadline(session_.get_idle_deadline());
       is_idle_.store(session_.get_transaction_status() == TransactionStatus::kIdle,
                      std::memory_order_relaxed);
     }
     CO_RETURN_IF_ERROR(co_await socket_.receive());
     is_idle_ = false;  // Ordered before the load of `is_draining_`.
-    socket_.set_input_deadline(kNoDeadline);
+    socket_.set_deadline(kNoDeadline);
   }
 }
 
@@ -125,10 +130,8 @@ Task<Status> QueryHandler::handle_message(const Frame& frame) {
       return make_ready_task(close_target(frame.body));
     case 'S':
       return session_.finish_implicit_transaction();
-    case 'H':
+    default:
       return socket_.flush();
-    default:  // The rest of a COPY that has failed.
-      return make_ready_task(Status());
   }
 }
 
@@ -266,7 +269,7 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
 
 Task<Status> QueryHandler::receive_copy_data(CopyTransfer& transfer) {
   while (true) {
-    CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_frame());
+    CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_frame(get_transfer_deadline()));
     if (frame.type == 'd') {
       CO_RETURN_IF_ERROR(co_await transfer.write_data(frame.body));
     } else if (frame.type == 'c') {
@@ -292,9 +295,17 @@ Task<Status> QueryHandler::send_copy_data(CopyTransfer& transfer) {
 }
 
 Task<Status> QueryHandler::flush_and_yield() {
+  socket_.set_deadline(get_transfer_deadline());
   CO_RETURN_IF_ERROR(co_await socket_.flush());
+  socket_.set_deadline(kNoDeadline);
   co_await yield_executor();
   co_return Status();
+}
+
+Deadline QueryHandler::get_transfer_deadline() const {
+  const Deadline deadline = session_.get_statement_deadline();
+  return deadline == kNoDeadline ? deadline
+                                 : std::max(deadline, Clock::now()) + kTransferGracePeriod;
 }
 
 void QueryHandler::append_completion(std::string_view tag) {

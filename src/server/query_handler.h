@@ -28,8 +28,8 @@ class QueryHandler {
   bool is_idle() const { return is_idle_; }
 
  private:
-  /// The frame is valid until the next call.
-  Task<Result<pgwire::Frame>> read_frame();
+  /// The frame is valid until the next call. Waiting past `deadline` ends the connection.
+  Task<Result<pgwire::Frame>> read_frame(Deadline deadline);
   Task<Status> handle_message(const pgwire::Frame& frame);
   Task<Status> run_simple_query(std::string_view body);
   Task<Status> parse_statement(std::string_view body);
@@ -43,6 +43,8 @@ class QueryHandler {
   Task<Status> receive_copy_data(CopyTransfer& transfer);
   Task<Status> send_copy_data(CopyTransfer& transfer);
   Task<Status> flush_and_yield();
+  /// When a statement that waits for the client ends the connection, and so releases its locks.
+  Deadline get_transfer_deadline() const;
   void append_completion(std::string_view tag);
   void append_notices();
   void append_ready();

@@ -97,13 +97,13 @@ Task<> SqlListener::serve_connection(TcpSocket connection) {
   if (!status && status.error().code != ErrorCode::kConnectionFailure) {
     append_error(socket.get_output(), status.error(), true);
   }
-  socket.set_input_deadline(make_deadline(kHandshakeTimeout));
+  socket.set_deadline(make_deadline(kHandshakeTimeout));
   std::ignore = co_await socket.flush();
   gauge.Set(static_cast<double>(--connection_count_));
 }
 
 Task<Status> SqlListener::serve_client(ClientSocket& socket) {
-  socket.set_input_deadline(make_deadline(kHandshakeTimeout));
+  socket.set_deadline(make_deadline(kHandshakeTimeout));
   CO_ASSIGN_OR_RETURN(const InitialMessage message, co_await read_startup_message(socket, tls_));
   if (const auto* key = std::get_if<CancelKey>(&message)) {
     cancel_statement(*key);
@@ -145,7 +145,7 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
         ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist; connect to \"{}\"",
         identity.database.empty() ? identity.user : identity.database, kDatabaseName);
   }
-  socket.set_input_deadline(kNoDeadline);
+  socket.set_deadline(kNoDeadline);
 
   Session session(services, identity);
   CO_RETURN_IF_ERROR(apply_parameters(session, startup));

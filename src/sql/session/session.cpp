@@ -52,6 +52,10 @@ Deadline Session::get_idle_deadline() const {
   return make_deadline(timeout);
 }
 
+Deadline Session::get_statement_deadline() const {
+  return state_->activity.get_interruption()->deadline;
+}
+
 void Session::cancel() { state_->activity.get_interruption()->is_canceled = true; }
 
 Task<Result<std::shared_ptr<const PreparedStatement>>> Session::prepare(

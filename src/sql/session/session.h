@@ -48,6 +48,8 @@ class Session {
   TransactionStatus get_transaction_status() const;
   /// When to end a connection that stays idle from now on (idle_in_transaction_session_timeout).
   Deadline get_idle_deadline() const;
+  /// When statement_timeout ends the statement in progress.
+  Deadline get_statement_deadline() const;
 
   /// Cancels the statement in progress, if there is one. Thread-safe.
   void cancel();

@@ -1,0 +1,238 @@
+"""Raw messages get the same replies from Fenceline and from PostgreSQL."""
+
+import contextlib
+import os
+import socket
+import struct
+
+import psycopg
+import pytest
+from support.waiting import wait_until
+
+SYNC, FLUSH, COPY_DONE = (b"S", b""), (b"H", b""), (b"c", b"")
+
+
+def encode_strings(*texts):
+    return b"".join(text.encode() + b"\0" for text in texts)
+
+
+def make_query(sql):
+    return b"Q", encode_strings(sql)
+
+
+def make_parse(sql, statement=""):
+    return b"P", encode_strings(statement, sql) + b"\0\0"
+
+
+def make_bind(statement="", portal="", parameters=(), result_formats=()):
+    body = encode_strings(portal, statement) + struct.pack(">HH", 0, len(parameters))
+    body += b"".join(struct.pack(">I", len(value)) + value for value in parameters)
+    return b"B", body + struct.pack(
+        f">H{len(result_formats)}H", len(result_formats), *result_formats
+    )
+
+
+def make_describe(kind, name=""):
+    return b"D", kind + encode_strings(name)
+
+
+def make_close(kind, name=""):
+    return b"C", kind + encode_strings(name)
+
+
+def make_execute(portal="", max_row_count=0):
+    return b"E", encode_strings(portal) + struct.pack(">I", max_row_count)
+
+
+def make_run(sql):
+    return [make_parse(sql), make_bind(), make_execute()]
+
+
+class RawClient:
+    def __init__(self, connection):
+        self.socket = socket.socket(fileno=os.dup(connection.fileno()))
+        self.socket.settimeout(60)
+        self.input = self.socket.makefile("rb")
+
+    def close(self):
+        self.input.close()
+        self.socket.close()
+
+    def send_messages(self, messages):
+        frames = (kind + struct.pack(">I", len(body) + 4) + body for kind, body in messages)
+        self.socket.sendall(b"".join(frames))
+
+    def read_reply(self):
+        """Returns the message type, and the part of the body that both servers must agree on."""
+        kind, size = struct.unpack(">cI", self.input.read(5))
+        body = self.input.read(size - 4)
+        if kind in b"EN":
+            body = next(field[1:] for field in body.split(b"\0") if field.startswith(b"C"))
+        return kind, body[:2] if kind == b"T" else body
+
+    def run_script(self, messages):
+        self.send_messages([*messages, make_query("ROLLBACK"), make_query("SELECT 'end'")])
+        replies = []
+        while not (reply := self.read_reply())[1].endswith(b"end"):
+            replies.append(reply)
+        return replies
+
+
+SELECT = "SELECT id FROM t ORDER BY id"
+COPY = "COPY t FROM STDIN"
+BEGIN = make_query("BEGIN")
+SCRIPTS = {
+    "error_skips_to_sync": [
+        *make_run("INSERT INTO t VALUES (4)"),
+        *make_run("INSERT INTO t VALUES (1)"),
+        *[make_query("SELECT 1"), FLUSH, *make_run("SELECT 2"), SYNC, SYNC],
+    ],
+    "sync_commits_a_pipeline": [
+        *[*make_run("INSERT INTO t VALUES (4)"), *make_run(SELECT), SYNC],
+        *[*make_run("INSERT INTO t VALUES (5)"), make_parse("SELEC"), SYNC],
+    ],
+    "begin_adopts_the_pipeline": [*make_run("DELETE FROM t"), *make_run("BEGIN"), SYNC],
+    "commit_within_a_pipeline": [
+        *[*make_run("BEGIN"), *make_run("DELETE FROM t WHERE id = 1"), *make_run("COMMIT")],
+        *[*make_run("DELETE FROM t"), *make_run("SELECT 1 / (id - id) FROM absent"), SYNC],
+    ],
+    "suspended_portal": [
+        *[make_parse(SELECT), make_bind(), make_execute("", 2), make_execute("", 1)],
+        *[make_execute("", 1), make_execute(), SYNC, make_execute(), SYNC],
+    ],
+    "named_portal_keeps_its_rows": [
+        *[BEGIN, make_parse(SELECT, "s"), make_bind("s", "p"), make_execute("p", 1), SYNC],
+        *[make_query("DELETE FROM t"), make_close(b"S", "s"), make_execute("p"), SYNC],
+        *[make_query("COMMIT"), make_execute("p"), SYNC],
+    ],
+    "suspended_write_is_complete": [
+        *[make_parse("INSERT INTO t VALUES (7), (8) RETURNING 1"), make_bind()],
+        *[make_execute("", 1), SYNC],
+    ],
+    "portal_in_failed_block": [
+        *[BEGIN, make_parse(SELECT), make_bind("", "p"), make_execute("p", 1), SYNC],
+        *[make_query("SELEC"), make_parse(SELECT), SYNC, *make_run("ROLLBACK"), SYNC],
+    ],
+    "names": [
+        *[make_parse(SELECT, "s"), make_parse(SELECT, "s"), SYNC, make_bind("absent"), SYNC],
+        *[make_bind("s", "p"), make_bind("s", "p"), SYNC, make_describe(b"P", "absent"), SYNC],
+        *[make_close(b"S", "absent"), make_close(b"P", "absent"), SYNC],
+        *[make_parse(SELECT), SYNC, make_query("SELECT 1"), make_bind(), SYNC],
+    ],
+    "empty_statement": [
+        *[make_parse(""), make_describe(b"S"), make_bind(), make_describe(b"P")],
+        *[make_execute(), SYNC, make_query(" ; "), make_parse("SELECT 1; SELECT 2"), SYNC],
+    ],
+    "parameters_and_formats": [
+        *[make_parse("SELECT id FROM t WHERE id = $1", "s"), make_describe(b"S", "s")],
+        *[make_bind("s", "", [b"2"], [1]), make_execute(), make_bind("s"), SYNC],
+        *[make_bind("s", "", [b"x"]), SYNC, make_bind("s", "", [b"2"], [1, 1]), SYNC],
+    ],
+    "changed_result_type": [
+        *[make_parse("SELECT * FROM t", "s"), SYNC, make_query("ALTER TABLE t ADD note text")],
+        *[make_bind("s", "p"), make_execute("p"), SYNC],
+    ],
+    "copy_ignores_sync": [
+        *make_run(COPY),
+        SYNC,
+        (b"d", b"4"),
+        FLUSH,
+        (b"d", b"\n"),
+        COPY_DONE,
+        SYNC,
+    ],
+    "copy_fails": [make_query(COPY), (b"d", b"4\n"), (b"f", b"no\0"), (b"d", b"5\n"), COPY_DONE],
+    "copy_of_bad_data": [*make_run(COPY), (b"d", b"x\n"), COPY_DONE, *make_run(SELECT), SYNC],
+    "copy_within_a_query": [make_query(f"{COPY}; {SELECT}; SELECT x"), (b"d", b"4\n"), COPY_DONE],
+    "copy_out": [make_parse(f"COPY ({SELECT}) TO STDOUT"), make_bind(), make_execute("", 1), SYNC],
+}
+RESET = """DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY);
+INSERT INTO t VALUES (1), (2), (3)"""
+
+
+@contextlib.contextmanager
+def connect_raw(server):
+    with server.connect() as connection, contextlib.closing(RawClient(connection)) as client:
+        connection.execute(RESET)
+        yield client
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_replies_equal_those_of_postgres(cluster, postgres, name):
+    replies = []
+    for server in (cluster, postgres):
+        with connect_raw(server) as client:
+            replies.append(client.run_script([*SCRIPTS[name], make_query(SELECT)]))
+    assert replies[0] == replies[1]
+
+
+def test_flush_delivers_replies_and_errors_before_sync(cluster):
+    with connect_raw(cluster) as client:
+        client.send_messages([make_parse(SELECT), FLUSH])
+        assert client.read_reply() == (b"1", b"")
+        client.send_messages([make_bind("absent"), FLUSH])
+        assert client.read_reply() == (b"E", b"26000")
+
+
+def test_changed_result_type_is_never_sent_without_its_description(cluster):
+    with connect_raw(cluster) as client:
+        replies = client.run_script(
+            [
+                *[make_parse("SELECT * FROM t WHERE id = 1", "s"), SYNC],
+                make_query("ALTER TABLE t ADD note text"),
+                *[make_bind("s"), make_execute(), SYNC],
+                *[make_bind("s"), make_describe(b"S", "s"), make_execute(), SYNC],
+                *[make_bind("s"), make_describe(b"P"), make_execute(), SYNC],
+            ]
+        )
+    outcomes = [(kind, body[:5]) for kind, body in replies if kind in b"ED"]
+    assert outcomes == [(b"E", b"0A000"), (b"E", b"0A000"), (b"D", b"\0\2\0\0\0")]
+
+
+LARGE_WRITE = "INSERT INTO t SELECT generate_series(4, 20000) RETURNING repeat('x', 10000)"
+
+
+@pytest.mark.parametrize(
+    "messages",
+    [
+        [make_query(COPY), (b"d", b"4\n")],
+        [*make_run("DELETE FROM t"), FLUSH],
+        [make_query(LARGE_WRITE)],
+    ],
+)
+def test_disconnect_rolls_back_and_releases_the_lock(cluster, messages):
+    with cluster.connect() as other:
+        with connect_raw(cluster) as client:
+            client.send_messages(messages)
+            client.read_reply()
+            client.socket.shutdown(socket.SHUT_RDWR)
+        assert other.execute("DELETE FROM t").rowcount == 3
+
+
+@pytest.mark.parametrize(
+    "messages",
+    [
+        [make_query(f"SET statement_timeout = 1000; {LARGE_WRITE}")],
+        [make_query(f"SET statement_timeout = 1000; {COPY}")],
+        [
+            make_query("SET idle_in_transaction_session_timeout = 1000"),
+            make_query(f"BEGIN; DELETE FROM t; SAVEPOINT s; {COPY}"),
+            *[(b"f", b"no\0"), COPY_DONE],
+        ],
+    ],
+)
+def test_timeout_releases_the_lock_of_a_stalled_client(cluster, messages):
+    with cluster.connect() as other, connect_raw(cluster) as client:
+        client.send_messages(messages)
+        wait_until(lambda: client.read_reply()[0] in b"GD")
+        other.execute("SET lock_timeout = '20s'")
+        assert other.execute("DELETE FROM t").rowcount == 3
+
+
+def test_cancel_ends_only_a_running_statement(cluster):
+    with cluster.connect() as client:
+        client.cancel()
+        assert client.execute("SELECT 1").fetchone() == (1,)
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            for _ in client.cursor().stream("SELECT * FROM generate_series(1, 1000000000)"):
+                client.cancel()
