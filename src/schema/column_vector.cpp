@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/assertion.h"
-
 namespace fenceline {
 namespace {
 
@@ -96,6 +94,7 @@ void ColumnVector::append_range(const ColumnVector& source, std::size_t offset,
     const auto shift = static_cast<std::uint32_t>(bytes.size()) - source.offsets[offset];
     bytes.append(source.bytes, source.offsets[offset],
                  source.offsets[end] - source.offsets[offset]);
+    FENCELINE_ASSERT(bytes.size() <= std::numeric_limits<std::uint32_t>::max());
     for (std::size_t row = offset; row < end; ++row) {
       offsets.push_back(source.offsets[row + 1] + shift);
     }
@@ -123,6 +122,14 @@ void ColumnVector::append_rows(const ColumnVector& source, std::span<const std::
     std::ranges::transform(rows, (this->*values).data() + old_size,
                            [&](std::uint32_t row) { return (source.*values)[row]; });
   });
+}
+
+Status check_batch_size(std::size_t byte_count) {
+  constexpr std::size_t kMaxBatchSize = std::size_t{1} << 30;
+  if (byte_count <= kMaxBatchSize) return {};
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "a row or a batch of values exceeds the maximum size of {} MiB",
+                    kMaxBatchSize >> 20);
 }
 
 RowBatch make_row_batch(std::vector<ColumnVector> columns) {

@@ -2,12 +2,15 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "common/assertion.h"
+#include "common/result.h"
 #include "schema/data_type.h"
 #include "schema/value.h"
 
@@ -36,6 +39,7 @@ struct ColumnVector {
   void append_null();
   void append_bytes(std::string_view value) {
     bytes.append(value);
+    FENCELINE_ASSERT(bytes.size() <= std::numeric_limits<std::uint32_t>::max());
     offsets.push_back(static_cast<std::uint32_t>(bytes.size()));
   }
   void append_value(const Value& value);
@@ -60,6 +64,10 @@ struct RowBatch {
   std::size_t offset = 0;
   std::size_t row_count = 0;
 };
+
+/// Checks the bytes of text in one row, or in one column of a batch. The limit leaves room to merge
+/// batches below the 4 GiB of `ColumnVector::offsets`. Errors: kProgramLimitExceeded.
+[[nodiscard]] Status check_batch_size(std::size_t byte_count);
 
 /// `columns` must have the same size and must not be empty.
 RowBatch make_row_batch(std::vector<ColumnVector> columns);

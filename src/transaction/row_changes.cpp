@@ -101,6 +101,7 @@ Task<Status> RowChanges::flush_changes() {
 }
 
 Task<Status> RowChanges::flush_partition(std::size_t index, PartitionChanges changes) {
+  CO_RETURN_IF_ERROR(transaction_.check_interrupts());
   std::ranges::sort(changes.deleted_rows);
   const PartitionWriter writer(transaction_.get_writer_services(), *version_.definition);
   CO_ASSIGN_OR_RETURN(

@@ -11,12 +11,20 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxConcurrentPartitions = 8;
+/// Rewriting a block repeats the value in memory for each of its rows.
+constexpr std::size_t kMaxInitialValueSize = 1024;
 
 }  // namespace
 
 TableEditor::TableEditor(Transaction& transaction, QualifiedName name, UserId owner)
     : transaction_(transaction), entry_{.name = std::move(name)}, definition_{.owner = owner} {
   partitions_.add_partition({});
+}
+
+bool TableEditor::has_rows() const {
+  return std::ranges::any_of(partitions_.get_pages(), [](const auto& page) {
+    return !std::ranges::all_of(page->partitions, &PartitionContent::is_empty, &Partition::content);
+  });
 }
 
 Result<ColumnDefinition*> TableEditor::find_column(std::string_view name) {
@@ -38,8 +46,9 @@ Result<std::vector<ColumnId>> TableEditor::find_columns(const std::vector<std::s
   return ids;
 }
 
-Result<std::size_t> TableEditor::find_partition(std::string_view name) const {
-  if (const std::optional<std::size_t> index = partitions_.find_by_name(name)) return *index;
+Result<std::size_t> TableEditor::find_partition(std::string_view name) {
+  if (const std::optional<std::size_t> index = directory_.find_by_name(partitions_, name))
+    return *index;
   return make_error(ErrorCode::kUndefinedTable,
                     "partition \"{}\" of relation \"{}\" does not exist", name, entry_.name.name);
 }
@@ -59,13 +68,20 @@ Status TableEditor::add_column(ColumnDefinition column) {
                       column.name, column.type,
                       column.type.id == TypeId::kNumeric ? "; use numeric(p,s) with p <= 38" : "");
   }
-  for (std::size_t index = 0;
-       !column.is_nullable && is_null(column.initial_value) && index < partitions_.size();
-       ++index) {
-    if (partitions_[index].content.row_count == 0) continue;
+  if (!column.is_nullable && is_null(column.initial_value) && has_rows()) {
     return make_error(ErrorCode::kNotNullViolation,
                       "column \"{}\" of relation \"{}\" contains null values", column.name,
                       entry_.name.name);
+  }
+  const auto* initial_bytes = std::get_if<std::string>(&column.initial_value);
+  if (initial_bytes != nullptr && initial_bytes->size() > kMaxInitialValueSize) {
+    if (has_rows()) {
+      return make_error(
+          ErrorCode::kProgramLimitExceeded,
+          "the DEFAULT of column \"{}\" has {} bytes, but a table with rows allows {}", column.name,
+          initial_bytes->size(), kMaxInitialValueSize);
+    }
+    column.initial_value = Null();
   }
   column.id = std::exchange(definition_.next_column_id, definition_.next_column_id.get_next());
   definition_.columns.push_back(std::move(column));
@@ -112,11 +128,11 @@ Task<Result<std::string>> TableEditor::claim_name(std::string name, std::string 
                                     kMaxNameSize - std::min(ending.size(), kMaxNameSize / 2))) +
           (ending.size() > kMaxNameSize / 2 ? fmt::format("_idx{}", attempt) : ending);
     }
-    CO_ASSIGN_OR_RETURN(const auto existing, co_await transaction_.lock_relation(candidate));
+    CO_ASSIGN_OR_RETURN(const bool is_unused, co_await transaction_.lock_unused_name(candidate));
     const bool is_own_name =
         candidate == entry_.name || candidate.name == definition_.primary_key_name ||
         std::ranges::contains(definition_.indexes, candidate.name, &IndexDefinition::name);
-    if (!existing && !is_own_name) co_return candidate.name;
+    if (is_unused && !is_own_name) co_return candidate.name;
     if (!name.empty())
       co_return make_error(ErrorCode::kDuplicateTable, "relation \"{}\" already exists", name);
   }
@@ -162,33 +178,38 @@ Task<Status> TableEditor::add_index(std::string name, std::vector<std::string> c
   const std::string suffix = fmt::format("{}_idx", fmt::join(column_names, "_"));
   CO_ASSIGN_OR_RETURN(index.name, co_await claim_name(std::move(name), suffix));
   definition_.indexes.push_back(std::move(index));
-  const auto start_partition = [this](std::size_t partition) { return index_partition(partition); };
-  co_return co_await run_concurrently(partitions_.size(), kMaxConcurrentPartitions,
-                                      start_partition);
+  co_return co_await rewrite_partitions(&PartitionWriter::build_indexes);
 }
 
-Task<Status> TableEditor::index_partition(std::size_t index) {
+Task<Status> TableEditor::rewrite_partitions(ContentRewrite rewrite) {
+  const auto start_rewrite = [&](std::size_t index) { return rewrite_partition(index, rewrite); };
+  co_return co_await run_concurrently(partitions_.size(), kMaxConcurrentPartitions, start_rewrite);
+}
+
+Task<Status> TableEditor::rewrite_partition(std::size_t index, ContentRewrite rewrite) {
   if (partitions_[index].content.is_empty()) co_return Status();
+  CO_RETURN_IF_ERROR(transaction_.check_interrupts());
   const PartitionWriter writer(transaction_.get_writer_services(), definition_);
-  CO_ASSIGN_OR_RETURN(PartitionContent content,
-                      co_await writer.build_indexes(partitions_[index].content));
+  Task<Result<PartitionContent>> task = (writer.*rewrite)(partitions_[index].content);
+  CO_ASSIGN_OR_RETURN(PartitionContent content, co_await std::move(task));
   partitions_.set_content(index, std::move(content));
   co_return Status();
 }
 
-Status TableEditor::drop_index(std::string_view name) {
-  if (std::erase_if(definition_.indexes, [&](const auto& index) { return index.name == name; }) > 0)
-    return {};
+Task<Status> TableEditor::drop_index(std::string_view name) {
   if (name == definition_.primary_key_name) {
-    return make_error(ErrorCode::kDependentObjectsStillExist,
-                      "cannot drop index {} because the primary key of table {} requires it", name,
-                      entry_.name.name);
+    co_return make_error(ErrorCode::kDependentObjectsStillExist,
+                         "cannot drop index {} because the primary key of table {} requires it",
+                         name, entry_.name.name);
   }
-  return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not an index", name);
+  if (std::erase_if(definition_.indexes, [&](const auto& index) { return index.name == name; }) ==
+      0)
+    co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not an index", name);
+  co_return co_await rewrite_partitions(&PartitionWriter::remove_unused_indexes);
 }
 
 Status TableEditor::add_partition(Partition partition) {
-  if (partitions_.find_by_name(partition.name)) {
+  if (directory_.find_by_name(partitions_, partition.name)) {
     return make_error(ErrorCode::kDuplicateTable,
                       "partition \"{}\" of relation \"{}\" already exists", partition.name,
                       entry_.name.name);
@@ -204,7 +225,7 @@ Status TableEditor::add_partition(Partition partition) {
   std::vector<std::size_t> overlapping;
   if (partition.list_values.empty()) partitions_.find_overlapping(partition.bounds, overlapping);
   for (const EncodedKey& value : partition.list_values) {
-    if (const std::optional<std::size_t> index = partitions_.find_by_value(value))
+    if (const std::optional<std::size_t> index = directory_.find_by_list_value(partitions_, value))
       overlapping.push_back(*index);
   }
   if (!overlapping.empty()) {
@@ -212,12 +233,14 @@ Status TableEditor::add_partition(Partition partition) {
                       "partition \"{}\" would overlap partition \"{}\"", partition.name,
                       partitions_[overlapping.front()].name);
   }
+  directory_.add_partition(partition);
   partitions_.add_partition(std::move(partition));
   return {};
 }
 
 void TableEditor::drop_partition(std::size_t index) {
   transaction_.discard_content(partitions_[index].content);
+  directory_.remove_partition(partitions_[index]);
   partitions_.remove_partition(index);
 }
 
@@ -248,12 +271,14 @@ Task<Status> TableEditor::exchange_partition(std::size_t index, TableEditor& oth
                       co_await other_writer.adopt_content(partitions_[index].content, definition_));
   partitions_.set_content(index, std::move(incoming));
   other.partitions_.set_content(0, std::move(outgoing));
+  CO_RETURN_IF_ERROR(co_await complete_indexes(index, other.definition_));
+  co_return co_await other.complete_indexes(0, definition_);
+}
 
-  // Rows that were loaded without one of this table's indexes get it now.
+Task<Status> TableEditor::complete_indexes(std::size_t index, const TableDefinition& source) {
   for (const ColumnId id : definition_.get_indexed_columns()) {
-    const ColumnId other_id = other.definition_.columns[definition_.get_column_index(id)].id;
-    if (!other.definition_.get_indexed_columns().contains(other_id))
-      co_return co_await index_partition(index);
+    if (!source.get_indexed_columns().contains(source.columns[definition_.get_column_index(id)].id))
+      co_return co_await rewrite_partition(index, &PartitionWriter::build_indexes);
   }
   co_return Status();
 }

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "transaction/partition_directory.h"
 #include "transaction/transaction.h"
 
 namespace fenceline {
@@ -26,11 +27,12 @@ class TableEditor {
   const QualifiedName& get_name() const { return entry_.name; }
   const TableDefinition& get_definition() const { return definition_; }
   const PartitionMap& get_partitions() const { return partitions_; }
+  bool has_rows() const;
 
   /// Errors: kUndefinedColumn.
   [[nodiscard]] Result<ColumnDefinition*> find_column(std::string_view name);
   /// Errors: kUndefinedTable.
-  [[nodiscard]] Result<std::size_t> find_partition(std::string_view name) const;
+  [[nodiscard]] Result<std::size_t> find_partition(std::string_view name);
 
   /// Assigns the column's ID. Existing rows read `column.initial_value`.
   [[nodiscard]] Status add_column(ColumnDefinition column);
@@ -45,7 +47,7 @@ class TableEditor {
 
   /// An empty `name` is generated.
   Task<Status> add_index(std::string name, std::vector<std::string> column_names);
-  [[nodiscard]] Status drop_index(std::string_view name);
+  Task<Status> drop_index(std::string_view name);
 
   [[nodiscard]] Status add_partition(Partition partition);
   void drop_partition(std::size_t index);
@@ -62,12 +64,18 @@ class TableEditor {
   Result<std::vector<ColumnId>> find_columns(const std::vector<std::string>& names);
   /// Locks a free name for a table or an index. An empty `name` is derived from `suffix`.
   Task<Result<std::string>> claim_name(std::string name, std::string suffix);
-  Task<Status> index_partition(std::size_t index);
+  using ContentRewrite =
+      Task<Result<PartitionContent>> (PartitionWriter::*)(PartitionContent) const;
+  Task<Status> rewrite_partition(std::size_t index, ContentRewrite rewrite);
+  Task<Status> rewrite_partitions(ContentRewrite rewrite);
+  /// Builds the indexes that rows which came from the table `source` lack.
+  Task<Status> complete_indexes(std::size_t index, const TableDefinition& source);
 
   Transaction& transaction_;
   TableEntry entry_;
   TableDefinition definition_;
   PartitionMap partitions_;
+  PartitionDirectory directory_;
 };
 
 }  // namespace fenceline

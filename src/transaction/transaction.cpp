@@ -13,6 +13,11 @@ std::vector<std::string> list_index_names(const TableDefinition& definition) {
   return names;
 }
 
+std::unexpected<Error> make_failed_base_error() {
+  return make_error(ErrorCode::kSerializationFailure,
+                    "a change that this transaction was based on failed; retry it");
+}
+
 Task<> report_uploads(CommitLog& log, std::shared_ptr<Uploader> uploader) {
   Status status = co_await uploader->wait_for_uploads();
   log.finish_uploads(uploader->get_transaction_id(), std::move(status));
@@ -89,17 +94,22 @@ Task<Result<std::optional<TableState>>> Transaction::lock_relation(QualifiedName
   }
 }
 
+Task<Result<bool>> Transaction::lock_unused_name(QualifiedName name) {
+  const auto is_unused = [&] {
+    return find_relation(*manager_.catalog_.get_snapshot(), name) == nullptr;
+  };
+  if (!is_unused()) co_return false;
+  CO_RETURN_IF_ERROR(co_await lock_name(name));
+  co_return is_unused();
+}
+
 Task<Status> Transaction::open_table(const TableEntry& committed_entry) {
   const TableId id = committed_entry.id;
   TableState state;
-  std::unique_lock lock(manager_.mutex_);
-  if (const auto proposed = manager_.proposed_tables_.find(id);
-      proposed != manager_.proposed_tables_.end()) {
-    state = proposed->second.state;
-    predecessors_.push_back(proposed->second.decision);
-    lock.unlock();
+  if (const std::optional<ProposedVersion> proposed = manager_.proposed_versions_.find_newest(id)) {
+    state = proposed->state;
+    predecessors_.push_back(proposed->decision);
   } else {
-    lock.unlock();
     // A proposal may have been committed since the caller's snapshot.
     const std::shared_ptr<const CatalogSnapshot> snapshot = manager_.catalog_.get_snapshot();
     if (snapshot->find_table(id) == nullptr) co_return Status();
@@ -162,10 +172,7 @@ void Transaction::discard_content(const PartitionContent& content) {
 Task<Status> Transaction::wait_for_predecessors() {
   for (; !predecessors_.empty(); predecessors_.pop_back()) {
     const Result<Lsn> decision = co_await predecessors_.back().wait();
-    if (!decision) {
-      co_return make_error(ErrorCode::kSerializationFailure,
-                           "a change that this transaction was based on failed; retry it");
-    }
+    if (!decision) co_return make_failed_base_error();
   }
   co_return Status();
 }
@@ -213,7 +220,7 @@ Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& wor
   co_return change;
 }
 
-AsyncValue<Result<Lsn>> Transaction::propose_changes(std::vector<TableChange> changes) {
+Result<AsyncValue<Result<Lsn>>> Transaction::propose_changes(std::vector<TableChange> changes) {
   // Names are resolved in the committed snapshot, so a change of names keeps its locks until then.
   const bool keeps_names = std::ranges::all_of(changes, [&](const TableChange& change) {
     const TableWork& work = tables_.at(change.id);
@@ -221,25 +228,17 @@ AsyncValue<Result<Lsn>> Transaction::propose_changes(std::vector<TableChange> ch
            list_relation_names(work.base->entry) == list_relation_names(work.current->entry);
   });
   const AsyncValue<Result<Lsn>> decision;
+  std::vector<ProposedVersion> versions;
   if (keeps_names) {
-    const std::scoped_lock lock(manager_.mutex_);
-    for (const TableChange& change : changes) {
-      manager_.proposed_tables_[change.id] = {*tables_.at(change.id).current, decision};
-    }
+    for (const TableChange& change : changes)
+      versions.push_back({*tables_.at(change.id).current, decision});
   }
+  if (!manager_.proposed_versions_.add_proposal(changes, versions)) return make_failed_base_error();
   CommitProposal proposal{.changes = changes};
   uploader_->fill_proposal(proposal);
   proposal.on_decision = [&manager = manager_, decision,
                           changes = std::move(changes)](const Result<Lsn>& result) {
-    const std::scoped_lock lock(manager.mutex_);
-    for (const TableChange& change : changes) {
-      // After a failure, the proposals that were based on this one will fail too.
-      const auto proposed = manager.proposed_tables_.find(change.id);
-      if (proposed != manager.proposed_tables_.end() &&
-          (!result || proposed->second.state.entry == change.new_entry)) {
-        manager.proposed_tables_.erase(proposed);
-      }
-    }
+    manager.proposed_versions_.remove_proposal(changes, result.has_value());
     decision.set(result);
   };
   manager_.log_.propose_commit(uploader_->get_transaction_id(), std::move(proposal));
@@ -266,7 +265,7 @@ Task<Result<std::optional<Lsn>>> Transaction::commit() {
     CO_ASSIGN_OR_RETURN(TableChange change, co_await store_table(table, work));
     changes.push_back(std::move(change));
   }
-  const AsyncValue<Result<Lsn>> decision = propose_changes(std::move(changes));
+  CO_ASSIGN_OR_RETURN(const auto decision, propose_changes(std::move(changes)));
   const Executor executor = co_await asio::this_coro::executor;
   spawn_task(executor, report_uploads(manager_.log_, uploader_));
   co_return co_await decision.wait();

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <vector>
@@ -10,16 +9,10 @@
 #include "block_storage/partition_writer.h"
 #include "catalog/catalog.h"
 #include "transaction/lock_table.h"
+#include "transaction/proposed_versions.h"
 #include "transaction/uploader.h"
 
 namespace fenceline {
-
-/// A table as one transaction sees it.
-struct TableState {
-  /// `entry.version` names the version that the transaction started from.
-  TableEntry entry;
-  std::shared_ptr<const TableVersion> version;
-};
 
 /// What the transactions of one candidate share. Thread-safe.
 class TransactionManager {
@@ -31,13 +24,6 @@ class TransactionManager {
  private:
   friend class Transaction;
 
-  /// A version that is proposed but undecided. The next writer builds on it instead of waiting, so
-  /// that the writers of one table share log slots.
-  struct ProposedTable {
-    TableState state;
-    AsyncValue<Result<Lsn>> decision;
-  };
-
   Catalog& catalog_;
   ObjectCache& cache_;
   ObjectWriter& writer_;
@@ -45,8 +31,7 @@ class TransactionManager {
   Runtime& runtime_;
   LockTable locks_;
   std::atomic<std::uint32_t> table_counter_ = 0;
-  std::mutex mutex_;
-  absl::flat_hash_map<TableId, ProposedTable> proposed_tables_;
+  ProposedVersions proposed_versions_{catalog_};
 };
 
 /// The uncommitted changes of one session. Destroying it rolls them back. After an error, only
@@ -83,6 +68,10 @@ class Transaction {
   /// Locks `name`, and returns the table that has it or has an index of that name, if there is one.
   Task<Result<std::optional<TableState>>> lock_relation(QualifiedName name);
 
+  /// Locks `name` for a new relation. Returns false if a relation has it, whose lock it then does
+  /// not wait for.
+  Task<Result<bool>> lock_unused_name(QualifiedName name);
+
   /// The caller has locked each of the table's names.
   void create_table(const QualifiedName& name, TableVersion version);
   /// Replaces a locked table. The caller has locked each name that it adds.
@@ -90,6 +79,8 @@ class Transaction {
   void drop_table(TableId table);
 
   WriterServices get_writer_services() { return {manager_.cache_, *uploader_, manager_.runtime_}; }
+  /// Errors: kQueryCanceled.
+  [[nodiscard]] Status check_interrupts() const { return interruption_.check(); }
   /// Makes the rows of a partition garbage.
   void discard_content(const PartitionContent& content);
 
@@ -113,7 +104,7 @@ class Transaction {
   Task<Status> open_table(const TableEntry& committed_entry);
   void replace_state(TableId table, std::optional<TableState> state);
   Task<Result<TableChange>> store_table(TableId table, TableWork& work);
-  AsyncValue<Result<Lsn>> propose_changes(std::vector<TableChange> changes);
+  Result<AsyncValue<Result<Lsn>>> propose_changes(std::vector<TableChange> changes);
 
   TransactionManager& manager_;
   std::shared_ptr<Uploader> uploader_;

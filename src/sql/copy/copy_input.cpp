@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
-#include "sql/query/privileges.h"
 #include "sql/query/table_locking.h"
 #include "transaction/row_changes.h"
 
@@ -12,6 +11,8 @@ namespace {
 
 constexpr std::size_t kChunkSize = std::size_t{1} << 20;
 constexpr std::size_t kMaxPendingChunkCount = 8;
+/// Bounds what the constant defaults add to a batch, which the size of the input does not.
+constexpr std::size_t kMaxDefaultsSize = std::size_t{16} << 20;
 
 }  // namespace
 
@@ -23,10 +24,9 @@ CopyInput::~CopyInput() = default;
 
 Task<Status> CopyInput::start(const CopyStatement& statement) {
   table_name_ = statement.table.name;
-  CO_ASSIGN_OR_RETURN(TableState table, co_await lock_table(context_, statement.table));
+  CO_ASSIGN_OR_RETURN(TableState table,
+                      co_await lock_table(context_, statement.table, kInsertPrivilege));
   definition_ = table.version->definition;
-  CO_RETURN_IF_ERROR(
-      check_privileges(*context_.authorization, *definition_, table_name_, kInsertPrivilege));
   CO_ASSIGN_OR_RETURN(const std::vector<ResultColumn> columns, select_columns(statement));
   CO_ASSIGN_OR_RETURN(CopyFormat format,
                       make_copy_format(statement, columns, context_.settings->format_options));
@@ -63,6 +63,8 @@ Task<Status> CopyInput::evaluate_defaults() {
     CO_ASSIGN_OR_RETURN(
         sources_[index].default_value,
         co_await planner_.evaluate_constant(column.default_expression, column.type, context_));
+    if (const auto* bytes = std::get_if<std::string>(&*sources_[index].default_value))
+      row_defaults_size_ += bytes->size();
   }
   co_return Status();
 }
@@ -112,26 +114,31 @@ Task<Status> CopyInput::insert_oldest_chunk() {
   has_end_marker_ = chunk->is_end_of_data;
   line_count_ += chunk->line_count;
   row_count_ += chunk->row_count;
-  if (chunk->row_count == 0) co_return Status();
-  CO_ASSIGN_OR_RETURN(RowBatch rows, co_await complete_rows(*chunk));
-  co_return co_await changes_->insert_rows(std::move(rows));
+  const std::size_t max_row_count = kMaxDefaultsSize / (row_defaults_size_ + 1) + 1;
+  for (std::size_t offset = 0; offset < chunk->row_count; offset += max_row_count) {
+    const std::size_t row_count = std::min(max_row_count, chunk->row_count - offset);
+    CO_ASSIGN_OR_RETURN(RowBatch rows, co_await complete_rows(*chunk, offset, row_count));
+    CO_RETURN_IF_ERROR(co_await changes_->insert_rows(std::move(rows)));
+  }
+  co_return Status();
 }
 
-Task<Result<RowBatch>> CopyInput::complete_rows(ParsedChunk& chunk) const {
+Task<Result<RowBatch>> CopyInput::complete_rows(ParsedChunk& chunk, std::size_t offset,
+                                                std::size_t row_count) const {
   std::vector<ColumnVector> columns;
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     const ColumnDefinition& column = definition_->columns[index];
     const ColumnSource& source = sources_[index];
     ColumnVector& values = columns.emplace_back(column.type.get_physical_type());
-    if (source.field_index) {
+    if (source.field_index && row_count == chunk.row_count) {
       values = std::move(chunk.columns[*source.field_index]);
+    } else if (source.field_index) {
+      values.append_range(chunk.columns[*source.field_index], offset, row_count);
     } else if (source.default_value) {
-      for (std::size_t row = 0; row < chunk.row_count; ++row)
-        values.append_value(*source.default_value);
+      for (std::size_t row = 0; row < row_count; ++row) values.append_value(*source.default_value);
     } else {
-      CO_ASSIGN_OR_RETURN(
-          values, co_await planner_.evaluate_for_rows(column.default_expression, column.type,
-                                                      chunk.row_count, context_));
+      CO_ASSIGN_OR_RETURN(values, co_await planner_.evaluate_for_rows(
+                                      column.default_expression, column.type, row_count, context_));
     }
   }
   co_return make_row_batch(std::move(columns));

@@ -47,7 +47,8 @@ class CopyInput {
   Task<Status> evaluate_defaults();
   void start_parsing(std::string chunk);
   Task<Status> insert_oldest_chunk();
-  Task<Result<RowBatch>> complete_rows(ParsedChunk& chunk) const;
+  Task<Result<RowBatch>> complete_rows(ParsedChunk& chunk, std::size_t offset,
+                                       std::size_t row_count) const;
   Error locate_error(ChunkError error) const;
 
   StatementContext context_;
@@ -56,6 +57,8 @@ class CopyInput {
   std::string table_name_;
   std::shared_ptr<const TableDefinition> definition_;
   std::vector<ColumnSource> sources_;
+  /// The bytes of text that the constant defaults add to one row.
+  std::size_t row_defaults_size_ = 0;
   std::shared_ptr<const CopyFormat> format_;
   std::optional<ChunkSplitter> splitter_;
   std::unique_ptr<RowChanges> changes_;

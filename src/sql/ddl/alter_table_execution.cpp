@@ -15,13 +15,6 @@ Status skip_error(Environment& environment, Status status, ErrorCode code, bool 
   return environment.skip_if(is_skipped && has_code, std::unexpected(std::move(status).error()));
 }
 
-bool has_rows(const PartitionMap& partitions) {
-  for (std::size_t index = 0; index < partitions.size(); ++index) {
-    if (partitions[index].content.row_count != 0) return true;
-  }
-  return false;
-}
-
 Task<Result<EncodedKey>> evaluate_bound(const Environment& environment,
                                         const TableDefinition& table,
                                         const std::string& expression) {
@@ -117,8 +110,7 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const A
   }
   CO_ASSIGN_OR_RETURN(ColumnDefinition column, co_await make_column(environment, action.column));
   const bool is_new = !editor.get_definition().find_column_index(column.name);
-  if (is_new && is_volatile_expression(column.default_expression) &&
-      has_rows(editor.get_partitions())) {
+  if (is_new && is_volatile_expression(column.default_expression) && editor.has_rows()) {
     co_return make_error(
         ErrorCode::kFeatureNotSupported,
         "adding column \"{}\" with a volatile DEFAULT to a table with rows is not supported",

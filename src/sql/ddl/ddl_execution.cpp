@@ -13,14 +13,12 @@ Status Environment::skip_if(bool is_skipped, std::unexpected<Error> error) {
 
 Task<Result<std::optional<TableState>>> Environment::lock_owned_table(const TableName& name,
                                                                       bool if_exists) {
-  Result<TableState> table = co_await lock_table(context, name);
+  Result<TableState> table = co_await lock_table(context, name, kOwnership);
   if (!table) {
     const bool is_skipped = if_exists && table.error().code == ErrorCode::kUndefinedTable;
     CO_RETURN_IF_ERROR(skip_if(is_skipped, std::unexpected(std::move(table).error())));
     co_return std::nullopt;
   }
-  CO_RETURN_IF_ERROR(
-      check_ownership(*context.authorization, *table->version->definition, name.name));
   co_return *std::move(table);
 }
 

@@ -86,8 +86,8 @@ Task<Status> add_element(Environment& environment, TableEditor& editor, TableKey
 Task<Status> execute(Environment& environment, const CreateTable& statement) {
   StatementContext& context = environment.context;
   CO_ASSIGN_OR_RETURN(const QualifiedName name, resolve_new_name(context, statement.name));
-  CO_ASSIGN_OR_RETURN(const auto existing, co_await lock_name(context, name));
-  if (existing)
+  CO_ASSIGN_OR_RETURN(const bool is_unused, co_await lock_unused_name(context, name));
+  if (!is_unused)
     co_return environment.skip_if(statement.if_not_exists,
                                   make_duplicate_relation_error(name.name));
 
@@ -123,9 +123,8 @@ Task<Status> execute(Environment& environment, const DropTable& statement) {
 
 Task<Status> execute(Environment& environment, const TruncateTable& statement) {
   for (const TableName& name : statement.names) {
-    CO_ASSIGN_OR_RETURN(const TableState table, co_await lock_table(environment.context, name));
-    CO_RETURN_IF_ERROR(check_privileges(*environment.context.authorization,
-                                        *table.version->definition, name.name, kTruncatePrivilege));
+    CO_ASSIGN_OR_RETURN(const TableState table,
+                        co_await lock_table(environment.context, name, kTruncatePrivilege));
     TableEditor editor(environment.get_transaction(), table);
     for (std::size_t index = 0; index < editor.get_partitions().size(); ++index)
       editor.truncate_partition(index);
@@ -138,8 +137,8 @@ Task<Status> execute(Environment& environment, const CreateIndex& statement) {
   CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_table(statement.table));
   if (!statement.name.empty()) {
     const QualifiedName name{table->entry.name.schema, statement.name};
-    CO_ASSIGN_OR_RETURN(const auto existing, co_await lock_name(environment.context, name));
-    if (existing)
+    CO_ASSIGN_OR_RETURN(const bool is_unused, co_await lock_unused_name(environment.context, name));
+    if (!is_unused)
       co_return environment.skip_if(statement.if_not_exists,
                                     make_duplicate_relation_error(name.name));
   }
@@ -151,17 +150,16 @@ Task<Status> execute(Environment& environment, const CreateIndex& statement) {
 
 Task<Status> execute(Environment& environment, const DropIndex& statement) {
   for (const TableName& name : statement.names) {
-    CO_ASSIGN_OR_RETURN(const auto table, co_await lock_relation(environment.context, name));
+    CO_ASSIGN_OR_RETURN(const auto table,
+                        co_await lock_relation(environment.context, name, kOwnership));
     if (!table) {
       CO_RETURN_IF_ERROR(environment.skip_if(
           statement.if_exists,
           make_error(ErrorCode::kUndefinedObject, "index \"{}\" does not exist", name)));
       continue;
     }
-    CO_RETURN_IF_ERROR(check_ownership(*environment.context.authorization,
-                                       *table->version->definition, table->entry.name.name));
     TableEditor editor(environment.get_transaction(), *table);
-    CO_RETURN_IF_ERROR(editor.drop_index(name.name));
+    CO_RETURN_IF_ERROR(co_await editor.drop_index(name.name));
     editor.finish();
   }
   co_return Status();

@@ -143,6 +143,11 @@ void append_numbers(std::vector<Target>& output, const duckdb::UnifiedVectorForm
   });
 }
 
+void append_checked_bytes(ColumnVector& output, std::string_view value) {
+  get_or_throw(check_batch_size(output.bytes.size() + value.size()));
+  output.append_bytes(value);
+}
+
 void append_values(ColumnVector& output, const LogicalType& type,
                    const duckdb::UnifiedVectorFormat& format, std::size_t row_count) {
   if (type.id() == duckdb::LogicalTypeId::UUID) {
@@ -167,7 +172,8 @@ void append_values(ColumnVector& output, const LogicalType& type,
       return append_numbers<double>(output.doubles, format, row_count);
     case DuckdbLayout::VARCHAR:
       return for_each_value<duckdb::string_t>(format, row_count, [&](auto, const auto* value) {
-        output.append_bytes(value ? std::string_view(value->GetData(), value->GetSize()) : "");
+        append_checked_bytes(output,
+                             value ? std::string_view(value->GetData(), value->GetSize()) : "");
       });
     default:
       return append_numbers<duckdb::hugeint_t>(output.wide_integers, format, row_count);
@@ -247,7 +253,9 @@ void append_duckdb_vector(ColumnVector& output, const DataType& type, duckdb::Ve
   }
   if (type.is_array) {
     for (std::size_t row = 0; row < row_count; ++row) {
-      output.append_value(from_duckdb_value(type, input.GetValue(row)));
+      const Value value = from_duckdb_value(type, input.GetValue(row));
+      is_null(value) ? output.append_null()
+                     : append_checked_bytes(output, std::get<std::string>(value));
     }
     return;
   }

@@ -44,6 +44,7 @@ Result<TranslatedStatement> translate_statement(std::string_view sql,
 
     TranslatedStatement result{statement.kind, statement.explain_mode, std::move(query.sql)};
     result.has_row_ids = statement.kind == RelationUse::kDelete || !statement.assignments.empty();
+    result.has_conflict_clause = statement.on_conflict.has_value();
     for (const DataType& type : state.parameter_types) {
       result.parameter_types.push_back(type);
       if (!is_unknown(type)) continue;

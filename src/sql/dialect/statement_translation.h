@@ -74,6 +74,7 @@ struct TranslatedStatement {
   std::vector<ResultColumn> result_columns;
   /// True for UPDATE, DELETE and INSERT with ON CONFLICT DO UPDATE.
   bool has_row_ids = false;
+  bool has_conflict_clause = false;
 };
 
 /// Translates one SELECT, VALUES, TABLE, INSERT, UPDATE or DELETE, with optional WITH and EXPLAIN.

@@ -24,6 +24,8 @@ constexpr int kQueryNiceness = 10;
 constexpr std::size_t kMinCallerThreadCount = 8;
 /// DuckDB counts 16 bytes for a string of any length, so its default can hold gigabytes.
 constexpr std::size_t kStreamingBufferSize = 128 << 10;
+/// Ends a batch of long values early.
+constexpr std::size_t kTargetBatchSize = 16 << 20;
 constexpr Duration kInterruptionCheckInterval = std::chrono::milliseconds(20);
 
 std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
@@ -43,6 +45,22 @@ std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   register_scan_function(*database->instance);
   register_session_functions(*database->instance);
   return database;
+}
+
+/// Returns the bytes of text in each row of `chunk`.
+std::vector<std::size_t> measure_rows(duckdb::DataChunk& chunk) {
+  std::vector<std::size_t> sizes(chunk.size());
+  for (duckdb::Vector& vector : chunk.data) {
+    if (vector.GetType().InternalType() != duckdb::PhysicalType::VARCHAR) continue;
+    duckdb::UnifiedVectorFormat format;
+    vector.ToUnifiedFormat(chunk.size(), format);
+    const auto* values = duckdb::UnifiedVectorFormat::GetData<duckdb::string_t>(format);
+    for (std::size_t row = 0; row < sizes.size(); ++row) {
+      const duckdb::idx_t index = format.sel->get_index(row);
+      if (format.validity.RowIsValid(index)) sizes[row] += values[index].GetSize();
+    }
+  }
+  return sizes;
 }
 
 }  // namespace
@@ -67,13 +85,16 @@ class DuckDbStream::Query {
     if (is_complete_) return std::nullopt;
     try {
       if (!result_) start();
-      const duckdb::unique_ptr<duckdb::DataChunk> chunk =
-          result_->HasError() ? nullptr : result_->FetchRaw();
-      is_complete_ = !chunk || chunk->size() == 0;
-      if (result_->HasError())
-        return std::unexpected(translate_exception(result_->GetErrorObject()));
-      if (is_complete_) return std::nullopt;
-      return convert_chunk(*chunk);
+      if (next_row_ == row_sizes_.size()) {
+        chunk_ = result_->HasError() ? nullptr : result_->FetchRaw();
+        is_complete_ = !chunk_ || chunk_->size() == 0;
+        if (result_->HasError())
+          return std::unexpected(translate_exception(result_->GetErrorObject()));
+        if (is_complete_) return std::nullopt;
+        row_sizes_ = measure_rows(*chunk_);
+        next_row_ = 0;
+      }
+      return convert_next_rows();
     } catch (const std::exception& exception) {
       return std::unexpected(translate_exception(duckdb::ErrorData(exception)));
     }
@@ -100,17 +121,24 @@ class DuckDbStream::Query {
     result_ = pending->Execute();
   }
 
-  Result<RowBatch> convert_chunk(duckdb::DataChunk& chunk) const {
-    RowBatch batch{.row_count = chunk.size()};
+  Result<RowBatch> convert_next_rows() {
+    const std::size_t first_row = next_row_;
+    std::size_t batch_size = row_sizes_[next_row_++];
+    RETURN_IF_ERROR(check_batch_size(batch_size));
+    while (next_row_ < row_sizes_.size() && batch_size + row_sizes_[next_row_] <= kTargetBatchSize)
+      batch_size += row_sizes_[next_row_++];
+    RowBatch batch{.row_count = next_row_ - first_row};
     for (std::size_t index = 0; index < request_.column_types.size(); ++index) {
       const DataType& type = request_.column_types[index];
-      duckdb::Vector& vector = chunk.data.at(index);
+      duckdb::Vector vector(chunk_->data.at(index));
+      if (first_row > 0)
+        vector.Slice(duckdb::SelectionVector(first_row, batch.row_count), batch.row_count);
       if (vector.GetType() != to_duckdb_type(type)) {
         return make_error(ErrorCode::kInternal, "result column {} has type {}, expected {}",
                           index + 1, vector.GetType().ToString(), type);
       }
       const auto column = std::make_shared<ColumnVector>(type.get_physical_type());
-      append_duckdb_vector(*column, type, vector, chunk.size());
+      append_duckdb_vector(*column, type, vector, batch.row_count);
       batch.columns.push_back(column);
     }
     return batch;
@@ -119,6 +147,9 @@ class DuckDbStream::Query {
   duckdb::Connection connection_;
   DuckDbRequest request_;
   duckdb::unique_ptr<duckdb::QueryResult> result_;
+  duckdb::unique_ptr<duckdb::DataChunk> chunk_;
+  std::vector<std::size_t> row_sizes_;
+  std::size_t next_row_ = 0;
   bool is_complete_ = false;
 };
 

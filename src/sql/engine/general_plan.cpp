@@ -90,6 +90,11 @@ const TableDependency* GeneralPlan::get_write_target() const {
   return relations_.write_target ? &relations_.dependencies[*relations_.write_target] : nullptr;
 }
 
+bool GeneralPlan::is_blind_insert() const {
+  return kind_ == QueryKind::kInsert && !statement_.has_conflict_clause &&
+         relations_.dependencies.size() == 1;
+}
+
 std::vector<DataType> GeneralPlan::get_output_types() const {
   if (kind_ == QueryKind::kExplain) return {kTextType, kTextType};
   std::vector<DataType> types;

@@ -37,6 +37,7 @@ class GeneralPlan final : public QueryPlan {
     return relations_.dependencies;
   }
   const TableDependency* get_write_target() const override;
+  bool is_blind_insert() const override;
   std::size_t get_memory_size() const override {
     return sizeof(*this) + 2 * statement_.duckdb_sql.size();
   }

@@ -22,15 +22,13 @@ std::uint8_t get_privileges(const SessionAuthorization& user, const TableDefinit
 
 Status check_privileges(const SessionAuthorization& user, const TableDefinition& table,
                         std::string_view table_name, std::uint8_t privileges) {
+  if (privileges == kOwnership) {
+    if (has_ownership(user, table)) return {};
+    return make_error(ErrorCode::kInsufficientPrivilege, "must be owner of table {}", table_name);
+  }
   if ((get_privileges(user, table) & privileges) == privileges) return {};
   return make_error(ErrorCode::kInsufficientPrivilege, "permission denied for table {}",
                     table_name);
-}
-
-Status check_ownership(const SessionAuthorization& user, const TableDefinition& table,
-                       std::string_view table_name) {
-  if (has_ownership(user, table)) return {};
-  return make_error(ErrorCode::kInsufficientPrivilege, "must be owner of table {}", table_name);
 }
 
 }  // namespace fenceline

@@ -13,16 +13,15 @@ inline constexpr UserId kPublicUserId{0};
 inline constexpr std::uint8_t kAllPrivileges =
     kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege;
 
+/// May be required like a privilege, but cannot be granted.
+inline constexpr std::uint8_t kOwnership = 0x80;
+
 /// Returns the user's `Privilege` flags. A superuser and the owner have all.
 std::uint8_t get_privileges(const SessionAuthorization& user, const TableDefinition& table);
 
-/// Errors: kInsufficientPrivilege unless the user has all of `privileges`.
+/// Errors: kInsufficientPrivilege unless the user has all of `privileges`, or kOwnership.
 [[nodiscard]] Status check_privileges(const SessionAuthorization& user,
                                       const TableDefinition& table, std::string_view table_name,
                                       std::uint8_t privileges);
-
-/// Errors: kInsufficientPrivilege unless the user is the owner or a superuser.
-[[nodiscard]] Status check_ownership(const SessionAuthorization& user, const TableDefinition& table,
-                                     std::string_view table_name);
 
 }  // namespace fenceline

@@ -60,6 +60,8 @@ class QueryPlan {
   virtual const std::vector<TableDependency>& get_table_dependencies() const = 0;
   /// The dependency that the statement changes, or null.
   virtual const TableDependency* get_write_target() const = 0;
+  /// Whether it inserts rows that depend on no stored row.
+  virtual bool is_blind_insert() const { return false; }
   /// An estimate, which bounds the plan cache.
   virtual std::size_t get_memory_size() const = 0;
 

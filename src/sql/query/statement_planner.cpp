@@ -105,6 +105,7 @@ Task<Result<ColumnVector>> StatementPlanner::evaluate_for_rows(
   while (values.size() <= row_count) {
     CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> batch, co_await stream->fetch_batch());
     if (!batch) break;
+    CO_RETURN_IF_ERROR(check_batch_size(values.bytes.size() + batch->columns[0]->bytes.size()));
     CO_RETURN_IF_ERROR(append_converted(values, type, *batch, (*plan)->get_result_columns()[0].type,
                                         context.settings->format_options));
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/query/name_resolution.h"
+#include "sql/query/privileges.h"
 
 namespace fenceline {
 namespace {
@@ -15,30 +16,47 @@ void renew_snapshot(StatementContext& context) {
   if (is_read_committed(context)) context.snapshot = context.catalog->get_snapshot();
 }
 
-}  // namespace
-
-Task<Result<std::optional<TableState>>> lock_name(StatementContext& context, QualifiedName name) {
+template <typename T>
+Task<Result<T>> wait_for_lock(StatementContext& context, const QualifiedName& name,
+                              Task<Result<T>> locking) {
   const Deadline statement_deadline = context.interruption->deadline;
   const auto timeout = context.settings->lock_timeout;
   if (timeout.count() != 0)
     context.interruption->deadline = std::min(statement_deadline, make_deadline(timeout));
-  Result<std::optional<TableState>> table = co_await context.transaction->lock_relation(name);
+  Result<T> result = co_await std::move(locking);
   context.interruption->deadline = statement_deadline;
-  if (!table && table.error().code == ErrorCode::kQueryCanceled && context.check_interrupts()) {
+  if (!result && result.error().code == ErrorCode::kQueryCanceled && context.check_interrupts()) {
     co_return make_error(ErrorCode::kLockNotAvailable,
                          "canceling statement due to lock timeout on relation \"{}\"", name.name);
   }
   renew_snapshot(context);
-  co_return table;
+  co_return result;
 }
 
-Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context, TableName name) {
+}  // namespace
+
+Task<Result<bool>> lock_unused_name(StatementContext& context, QualifiedName name) {
+  co_return co_await wait_for_lock(context, name, context.transaction->lock_unused_name(name));
+}
+
+Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context, TableName name,
+                                                      std::uint8_t privileges) {
+  const auto check_access = [&](const TableEntry& entry, const TableVersion& version) {
+    return check_privileges(*context.authorization, *version.definition, entry.name.name,
+                            privileges);
+  };
   // The table can be dropped or renamed during the wait, which may uncover another one.
   while (const TableEntry* entry = find_relation(context, name)) {
-    QualifiedName full_name{entry->name.schema, name.name};
-    CO_ASSIGN_OR_RETURN(std::optional<TableState> table,
-                        co_await lock_name(context, std::move(full_name)));
-    if (table) co_return table;
+    CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
+    CO_RETURN_IF_ERROR(check_access(*entry, *version));
+    const QualifiedName full_name{entry->name.schema, name.name};
+    CO_ASSIGN_OR_RETURN(
+        std::optional<TableState> table,
+        co_await wait_for_lock(context, full_name, context.transaction->lock_relation(full_name)));
+    if (table) {
+      CO_RETURN_IF_ERROR(check_access(table->entry, *table->version));
+      co_return table;
+    }
     if (!is_read_committed(context)) {
       co_return make_error(
           ErrorCode::kSerializationFailure,
@@ -49,8 +67,10 @@ Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context,
   co_return std::nullopt;
 }
 
-Task<Result<TableState>> lock_table(StatementContext& context, TableName name) {
-  CO_ASSIGN_OR_RETURN(std::optional<TableState> table, co_await lock_relation(context, name));
+Task<Result<TableState>> lock_table(StatementContext& context, TableName name,
+                                    std::uint8_t privileges) {
+  CO_ASSIGN_OR_RETURN(std::optional<TableState> table,
+                      co_await lock_relation(context, name, privileges));
   if (!table) co_return make_undefined_table_error(name);
   if (table->entry.name.name != name.name)
     co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name);

@@ -7,17 +7,22 @@
 #include "transaction/transaction.h"
 
 /// The waits of a statement whose `context.transaction` is set. Under READ COMMITTED each function
-/// then renews `context.snapshot`, so that the statement sees what it waited for.
+/// then renews `context.snapshot`, so that the statement sees what it waited for. A wait for a
+/// lock fails with kLockNotAvailable after lock_timeout.
 namespace fenceline {
 
-/// `Transaction::lock_relation` within lock_timeout. Errors: kLockNotAvailable too.
-Task<Result<std::optional<TableState>>> lock_name(StatementContext& context, QualifiedName name);
+/// See `Transaction::lock_unused_name`.
+Task<Result<bool>> lock_unused_name(StatementContext& context, QualifiedName name);
 
 /// Locks the table that has `name` or has an index of that name. Returns nothing if there is none.
-Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context, TableName name);
+/// Checks `privileges` after the wait, and also before it, so that a user without them cannot block
+/// the table's writers. Errors: kInsufficientPrivilege.
+Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context, TableName name,
+                                                      std::uint8_t privileges);
 
-/// Errors: kUndefinedTable; kWrongObjectType for an index.
-Task<Result<TableState>> lock_table(StatementContext& context, TableName name);
+/// Errors: kUndefinedTable too; kWrongObjectType for an index.
+Task<Result<TableState>> lock_table(StatementContext& context, TableName name,
+                                    std::uint8_t privileges);
 
 /// See `Transaction::wait_for_predecessors`.
 Task<Status> wait_for_predecessors(StatementContext& context);

@@ -1,5 +1,6 @@
 #include "sql/session/query_portal.h"
 
+#include <algorithm>
 #include <array>
 
 #include "sql/query/table_locking.h"
@@ -78,16 +79,23 @@ Task<Status> QueryPortal::execute_write() {
   CO_ASSIGN_OR_RETURN(writer_,
                       session_.transaction.get_writer(get_command_name(plan_->get_kind())));
   context_.transaction = writer_.get();
-  CO_RETURN_IF_ERROR(co_await lock_table(context_, plan_->get_write_target()->name));
+  const TableDependency& target = *plan_->get_write_target();
+  CO_RETURN_IF_ERROR(co_await lock_table(context_, target.name, target.privileges));
   // A statement that returns no rows and reads no other table can share a log slot with the
   // uncommitted change that it builds on.
-  if (!get_result_columns().empty() || plan_->get_table_dependencies().size() > 1) {
+  const auto is_other_table = [&](const TableDependency& table) { return table.id != target.id; };
+  if (!get_result_columns().empty() ||
+      std::ranges::any_of(plan_->get_table_dependencies(), is_other_table)) {
     CO_RETURN_IF_ERROR(co_await wait_for_predecessors(context_));
   }
   CO_RETURN_IF_ERROR(co_await update_plan());
   CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
   CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
   affected_row_count_ = stream_->get_affected_row_count();
+  // In a block, the client receives the row count before any commit has validated it.
+  if (!plan_->is_blind_insert() && session_.transaction.get_status() != TransactionStatus::kIdle) {
+    co_return co_await writer_->wait_for_predecessors();
+  }
   co_return Status();
 }
 

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "catalog/catalog.h"
+
+namespace fenceline {
+
+/// A table as one transaction sees it.
+struct TableState {
+  /// `entry.version` names the version that the transaction started from.
+  TableEntry entry;
+  std::shared_ptr<const TableVersion> version;
+};
+
+struct ProposedVersion {
+  TableState state;
+  AsyncValue<Result<Lsn>> decision;
+};
+
+/// The table versions that are proposed but undecided. The next writer builds on the newest one
+/// instead of waiting, so that the writers of one table share log slots. Thread-safe.
+class ProposedVersions {
+ public:
+  explicit ProposedVersions(const Catalog& catalog) : catalog_(catalog) {}
+
+  std::optional<ProposedVersion> find_newest(TableId table) const;
+
+  /// Adds `versions`, which result from `changes`. Returns false, and adds nothing, if a base
+  /// version has failed: a successor would build on this proposal and fail too, without end.
+  [[nodiscard]] bool add_proposal(std::span<const TableChange> changes,
+                                  std::span<const ProposedVersion> versions);
+
+  /// Removes the versions of `changes` and, after a failure, those that are based on them.
+  void remove_proposal(std::span<const TableChange> changes, bool is_committed);
+
+ private:
+  bool has_newest_base(const TableChange& change) const;
+
+  const Catalog& catalog_;
+  mutable std::mutex mutex_;
+  /// Each version is based on the one before it. No chain is empty.
+  absl::flat_hash_map<TableId, std::deque<ProposedVersion>> chains_;
+};
+
+}  // namespace fenceline
