@@ -110,7 +110,9 @@ void DiskCache::write(const Extent& extent, std::string_view bytes) {
   if (bytes.empty() || bytes.size() > std::min(capacity_ / 8, kMaxSegmentSize)) return;
   const std::scoped_lock lock(write_mutex_);
   if (contains(extent)) return;
-  if (!append_entry(compute_key(extent), bytes, 0)) evict_segment();
+  // A miss on metadata precedes another miss, and metadata is small, so it stays longer.
+  const std::uint8_t use_count = extent.object.kind == ObjectKind::kBlock ? 0 : kMaxUseCount;
+  if (!append_entry(compute_key(extent), bytes, use_count)) evict_segment();
   while (size_ > capacity_) evict_segment();
 }
 

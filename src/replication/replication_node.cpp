@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
+#include "common/compression.h"
 #include "common/concurrency.h"
 #include "common/metrics.h"
 #include "replication/effect_executor.h"
@@ -176,10 +177,11 @@ Task<> ReplicationNode::receive_stream_message(std::string bytes) {
   proto::StreamMessage message;
   if (!message.ParseFromString(bytes)) co_return;
   primary_message_time_ = Clock::now();
-  for (proto::StreamedObject& object : *message.mutable_objects()) {
-    if (const Result<ObjectReference> reference = decode_reference(object.reference())) {
-      services_.cache.insert_object(
-          {*reference, SharedBytes(std::move(*object.mutable_content()))});
+  for (const proto::StreamedObject& object : message.objects()) {
+    const Result<ObjectReference> reference = decode_reference(object.reference());
+    if (!reference || reference->size > kMaxStreamedSize) continue;
+    if (auto content = decompress_bytes(object.compressed_content(), reference->size)) {
+      services_.cache.insert_object({*reference, SharedBytes(*std::move(content))});
     }
   }
   apply_event([&] {

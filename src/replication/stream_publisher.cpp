@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/compression.h"
 #include "object_store/admission_control.h"
 
 namespace fenceline {
@@ -13,8 +14,6 @@ using namespace std::chrono_literals;
 constexpr Duration kFollowerTimeout = 5s;
 constexpr Duration kMembershipDelay = 5s;
 constexpr std::size_t kMaxRecentSize = 8 << 20;
-/// Followers discover further objects in the store.
-constexpr std::size_t kMaxStreamedSize = 16 << 20;
 
 }  // namespace
 
@@ -46,7 +45,7 @@ void StreamPublisher::publish_slot(SlotIndex index, const SharedBytes& slot,
     if ((streamed_size += object.bytes.size()) > kMaxStreamedSize) break;
     proto::StreamedObject& streamed = *message.add_objects();
     encode_reference(object.reference, *streamed.mutable_reference());
-    streamed.set_content(object.bytes.get_view());
+    streamed.set_compressed_content(compress_bytes(object.bytes.get_view()));
   }
   const std::string& bytes =
       recent_messages_.emplace_back(index, message.SerializeAsString()).second;

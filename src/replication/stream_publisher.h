@@ -15,6 +15,9 @@
 
 namespace fenceline {
 
+/// The bytes of objects that travel with one slot. Followers discover further ones in the store.
+inline constexpr std::size_t kMaxStreamedSize = 16 << 20;
+
 /// The primary's side of the stream. It never waits for a follower. Not thread-safe.
 class StreamPublisher {
  public:
