@@ -10,6 +10,9 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxBufferedSize = std::size_t{512} << 20;
+/// While all statements together buffer more than this, each writes at kMinBufferedSize.
+constexpr std::size_t kMaxTotalBufferedSize = std::size_t{3} << 30;
+constexpr std::size_t kMinBufferedSize = std::size_t{16} << 20;
 constexpr std::size_t kMaxConcurrentPartitions = 16;
 
 }  // namespace
@@ -72,32 +75,37 @@ Status RowChanges::route_rows(const RowBatch& rows) {
     }
     target->push_back(static_cast<std::uint32_t>(row));
   }
+  const std::size_t old_buffered_size = buffered_size_;
   for (const auto& [index, row_list] : partition_rows) {
     for (const auto& [inserted, column] :
          std::views::zip(get_changes(index).inserted, rows.columns)) {
-      buffered_size_ -= inserted.get_memory_size();
+      const std::size_t old_size = inserted.get_memory_size();
       inserted.append_rows(*column, row_list);
-      buffered_size_ += inserted.get_memory_size();
+      buffered_size_ += inserted.get_memory_size() - old_size;
     }
   }
+  total_buffered_size_ += buffered_size_ - old_buffered_size;
   return {};
 }
 
 Task<Status> RowChanges::insert_rows(RowBatch rows) {
   CO_RETURN_IF_ERROR(check_not_null(rows));
   CO_RETURN_IF_ERROR(route_rows(rows));
-  if (buffered_size_ < kMaxBufferedSize) co_return Status();
+  const bool is_memory_scarce = total_buffered_size_ > kMaxTotalBufferedSize;
+  if (buffered_size_ < (is_memory_scarce ? kMinBufferedSize : kMaxBufferedSize)) co_return Status();
   co_return co_await flush_changes();
 }
 
 Task<Status> RowChanges::flush_changes() {
   std::vector<std::pair<std::size_t, PartitionChanges>> partitions;
   std::ranges::move(std::exchange(changes_, {}), std::back_inserter(partitions));
-  buffered_size_ = 0;
   const auto start_flush = [&](std::size_t index) {
     return flush_partition(partitions[index].first, std::move(partitions[index].second));
   };
-  co_return co_await run_concurrently(partitions.size(), kMaxConcurrentPartitions, start_flush);
+  Status status =
+      co_await run_concurrently(partitions.size(), kMaxConcurrentPartitions, start_flush);
+  total_buffered_size_ -= std::exchange(buffered_size_, 0);
+  co_return status;
 }
 
 Task<Status> RowChanges::flush_partition(std::size_t index, PartitionChanges changes) {

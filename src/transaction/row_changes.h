@@ -14,7 +14,13 @@ namespace fenceline {
 class RowChanges {
  public:
   RowChanges(Transaction& transaction, TableState table)
-      : transaction_(transaction), entry_(std::move(table.entry)), version_(*table.version) {}
+      : transaction_(transaction),
+        entry_(std::move(table.entry)),
+        version_(*table.version),
+        total_buffered_size_(transaction.get_buffered_row_size()) {}
+  RowChanges(const RowChanges&) = delete;
+  RowChanges& operator=(const RowChanges&) = delete;
+  ~RowChanges() { total_buffered_size_ -= buffered_size_; }
 
   /// All deletions must precede the first insertion, and no row may be deleted twice.
   void delete_row(RowId row);
@@ -42,6 +48,7 @@ class RowChanges {
   TableVersion version_;
   std::map<std::size_t, PartitionChanges> changes_;
   std::size_t buffered_size_ = 0;
+  std::atomic<std::size_t>& total_buffered_size_;
   bool has_changes_ = false;
 };
 

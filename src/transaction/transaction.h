@@ -31,6 +31,7 @@ class TransactionManager {
   Runtime& runtime_;
   LockTable locks_;
   std::atomic<std::uint32_t> table_counter_ = 0;
+  std::atomic<std::size_t> buffered_row_size_ = 0;
   ProposedVersions proposed_versions_{catalog_};
 };
 
@@ -79,6 +80,8 @@ class Transaction {
   void drop_table(TableId table);
 
   WriterServices get_writer_services() { return {manager_.cache_, *uploader_, manager_.runtime_}; }
+  /// The bytes of rows that all statements on this server hold before they write them.
+  std::atomic<std::size_t>& get_buffered_row_size() { return manager_.buffered_row_size_; }
   /// Errors: kQueryCanceled.
   [[nodiscard]] Status check_interrupts() const { return interruption_.check(); }
   /// Makes the rows of a partition garbage.

@@ -81,7 +81,8 @@ def test_one_vector_of_values_may_exceed_four_gibibytes(cluster):
     with cluster.connect() as client:
         client.execute("CREATE TABLE long_values (id int PRIMARY KEY, note text)")
         client.execute(
-            f"INSERT INTO long_values SELECT g, repeat('abcdefg', {count}) FROM generate_series(1, 2048) g"
+            f"INSERT INTO long_values SELECT g, repeat('abcdefg', {count})"
+            " FROM generate_series(1, 2048) g"
         )
         query = "SELECT md5(note) FROM long_values WHERE id IN (1, 1953, 2048)"
         assert (

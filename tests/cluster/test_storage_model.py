@@ -70,6 +70,17 @@ def run_transaction(connection, generator, committed, random):
     return model if is_committed else committed
 
 
+def split_and_remove_map_pages(connection):
+    """Grows a partition map to several pages, and shrinks it to one."""
+    additions = (f"ADD PARTITION p{key} FOR VALUES IN ({key})" for key in range(400))
+    connection.execute("CREATE TABLE paged (id integer) PARTITION BY LIST (id)")
+    connection.execute(f"ALTER TABLE paged {', '.join(additions)}")
+    connection.execute("INSERT INTO paged SELECT g FROM generate_series(0, 399, 7) g")
+    for keys in [range(240, 400), range(80, 240), range(40)]:
+        connection.execute(f"ALTER TABLE paged {', '.join(f'DROP PARTITION p{k}' for k in keys)}")
+        assert connection.execute("SELECT count(*) FROM paged WHERE id = 42").fetchone() == (1,)
+
+
 def test_random_transactions_match_the_model(start_cluster):
     random = Random(SEED)
     cluster = start_cluster("--retention=0s")
@@ -77,6 +88,7 @@ def test_random_transactions_match_the_model(start_cluster):
     with cluster.connect() as primary, cluster.connect("replica-1") as replica:
         replica.execute("SET fenceline.read_consistency = latest")
         replica.execute("SET fenceline.replay_timeout = '1min'")
+        split_and_remove_map_pages(primary)
         for method, has_key in itertools.product(["RANGE", "LIST"], [True, False]):
             generator, model = StatementGenerator(random, method, has_key), Model()
             primary.execute(f"DROP TABLE IF EXISTS archive, staging; {generator.format_schema()}")
