@@ -77,7 +77,8 @@ double StreamPublisher::send_heartbeats(SlotIndex next_slot, RequestLimit& reque
   update_membership();
   std::vector<double> demands;
   for (const Follower& follower : followers_ | std::views::values) {
-    demands.push_back(follower.report.demand());
+    // Also replaces NaN, which would spread to the quota of every server.
+    demands.push_back(follower.report.demand() > 0 ? follower.report.demand() : 0);
   }
   demands.push_back(own_usage.demand);
   StoreUsage usage = std::exchange(reported_usage_, {});

@@ -118,6 +118,8 @@ void append_binary(std::string& output, const DataType& type, const ColumnVector
   switch (type.id) {
     case kBoolean:
       return output.push_back(static_cast<char>(column.integers[row]));
+    case kChar:
+      return output.push_back(column.get_bytes(row).empty() ? '\0' : column.get_bytes(row)[0]);
     case kSmallint:
       return append_big_endian(output, static_cast<std::int16_t>(column.integers[row]));
     case kInteger:
@@ -222,6 +224,8 @@ Result<Value> parse_binary(const DataType& type, std::string_view bytes) {
     case kBytea:
     case kUuid:
       return std::string(bytes);
+    case kChar:
+      return parse_text(type, data[0] == '\0' ? "" : bytes, {});
     default:
       return parse_text(type, bytes, {});
   }

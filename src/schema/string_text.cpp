@@ -48,6 +48,15 @@ Result<std::string> parse_escaped_bytea(std::string_view text) {
   return bytes;
 }
 
+/// PostgreSQL keeps the first byte of a "char", and writes one above 127 as an octal escape.
+Result<std::string_view> parse_single_byte(std::string_view text) {
+  if (!text.empty() && (!absl::ascii_isascii(text[0]) || (text[0] == '\\' && text.size() == 4))) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "type \"char\" supports only unescaped ASCII characters");
+  }
+  return text.substr(0, 1);
+}
+
 }  // namespace
 
 Status validate_text(std::string_view text) {
@@ -61,6 +70,7 @@ Status validate_text(std::string_view text) {
 
 Result<std::string_view> parse_string(const DataType& type, std::string_view text) {
   RETURN_IF_ERROR(validate_text(text));
+  if (type.id == TypeId::kChar) return parse_single_byte(text);
   if (type.max_length == 0 || text.size() <= type.max_length) return text;
   const std::size_t size = get_prefix_size(text, type.max_length);
   if (text.find_first_not_of(' ', size) != text.npos) {

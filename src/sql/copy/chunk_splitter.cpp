@@ -10,7 +10,8 @@ namespace fenceline {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-constexpr std::size_t kBinaryHeaderSize = kBinaryCopySignature.size() + 2 * sizeof(std::uint32_t);
+constexpr std::size_t kExtensionSizeOffset = kBinaryCopySignature.size() + sizeof(std::uint32_t);
+constexpr std::size_t kBinaryHeaderSize = kExtensionSizeOffset + sizeof(std::uint32_t);
 constexpr std::size_t kNotFound = std::string_view::npos;
 
 }  // namespace
@@ -18,6 +19,7 @@ constexpr std::size_t kNotFound = std::string_view::npos;
 Result<std::optional<std::string>> ChunkSplitter::append_data(std::string_view data) {
   buffer_.append(data);
   if (buffer_.size() < std::max(chunk_size_, kBinaryHeaderSize)) return std::nullopt;
+  if (is_header_extension_incomplete()) return std::nullopt;
   RETURN_IF_ERROR(remove_preamble());
   switch (format_.encoding) {
     case CopyEncoding::kText:
@@ -49,6 +51,12 @@ Result<std::string> ChunkSplitter::finish() {
   return std::move(buffer_);
 }
 
+bool ChunkSplitter::is_header_extension_incomplete() const {
+  if (is_preamble_removed_ || format_.encoding != CopyEncoding::kBinary) return false;
+  const auto size = load_big_endian<std::uint32_t>(&buffer_[kExtensionSizeOffset]);
+  return size <= kMaxCopyRowSize && size > buffer_.size() - kBinaryHeaderSize;
+}
+
 Status ChunkSplitter::remove_preamble() {
   if (std::exchange(is_preamble_removed_, true)) return {};
   if (format_.encoding != CopyEncoding::kBinary) {
@@ -58,9 +66,8 @@ Status ChunkSplitter::remove_preamble() {
   if (buffer_.size() < kBinaryHeaderSize || !buffer_.starts_with(kBinaryCopySignature)) {
     return make_error(ErrorCode::kBadCopyFileFormat, "COPY file signature not recognized");
   }
-  const char* fields = buffer_.data() + kBinaryCopySignature.size();
-  const auto flags = load_big_endian<std::uint32_t>(fields);
-  const auto extension_size = load_big_endian<std::uint32_t>(fields + sizeof(flags));
+  const auto flags = load_big_endian<std::uint32_t>(&buffer_[kBinaryCopySignature.size()]);
+  const auto extension_size = load_big_endian<std::uint32_t>(&buffer_[kExtensionSizeOffset]);
   if ((flags >> 16) != 0 || extension_size > buffer_.size() - kBinaryHeaderSize) {
     return make_error(ErrorCode::kBadCopyFileFormat,
                       "invalid COPY file header: flags={:#x}, extension_size={}", flags,

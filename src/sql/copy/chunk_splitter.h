@@ -28,6 +28,7 @@ class ChunkSplitter {
   [[nodiscard]] Result<std::string> finish();
 
  private:
+  bool is_header_extension_incomplete() const;
   Status remove_preamble();
   void scan_text();
   void scan_csv();

@@ -106,8 +106,8 @@ Task<Status> CopyInput::insert_oldest_chunk() {
   pending_chunks_.pop_front();
   if (has_end_marker_) {
     // PostgreSQL ignores text after the end marker, and refuses binary data after it.
-    if (format_->encoding != CopyEncoding::kBinary || (chunk->row_count == 0 && !chunk->error))
-      co_return Status();
+    const bool is_empty = chunk->row_count == 0 && !chunk->error && !chunk->is_end_of_data;
+    if (format_->encoding != CopyEncoding::kBinary || is_empty) co_return Status();
     co_return make_error(ErrorCode::kBadCopyFileFormat, "received copy data after EOF marker");
   }
   if (chunk->error) co_return std::unexpected(locate_error(*std::move(chunk->error)));

@@ -52,6 +52,8 @@ TEST(ValueFormat, normalizes_text_and_round_trips_binary) {
       {{kBytea}, "a\\000\\\\", "\\x61005c"},
       {{kUuid}, "{A0EEBC999C0B4EF8-BB6D6BB9BD380A11}", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"},
       {kShortText, "äö  ", "äö"},
+      {{kChar}, "", ""},
+      {{kChar}, "abc", "a"},
       {kTextArray, R"({ a b ,"\"",null,"null"})", R"({"a b","\"",NULL,"null"})"},
   };
   for (const auto& [type, input, expected] : cases) {
@@ -73,6 +75,7 @@ TEST(ValueFormat, rejects_bad_text_with_postgres_code) {
       {{kDate}, "01/02/2026", kInvalidDatetimeFormat},
       {{kTimestampTz}, "2026-01-01 00:00 ../../etc/passwd", kInvalidDatetimeFormat},
       {{kText}, "\xff", kCharacterNotInRepertoire},
+      {{kChar}, "ä", kFeatureNotSupported},
       {kShortText, "abc", kStringDataRightTruncation},
   };
   for (const auto& [type, input, expected] : cases) {

@@ -91,6 +91,16 @@ TEST(CopyCodec, gives_whole_rows_or_an_error_for_damaged_input) {
   }));
 }
 
+TEST(CopyCodec, skips_a_header_extension_that_spans_messages) {
+  const CopyFormat format = expect_ok(parse_format("BINARY"));
+  const Rows rows{{std::string("a"), std::int64_t{1}}};
+  std::string data = encode_rows(format, rows);
+  data.replace(kBinaryCopySignature.size() + 7, 1,
+               "\x09"
+               "extension");
+  EXPECT_TRUE(decode_rows(format, data, 1) == rows);
+}
+
 TEST(CopyCodec, distinguishes_null_from_an_empty_string) {
   const Rows rows{{Value(), Value()}, {std::string(), std::int64_t{1}}};
   const CopyFormat format = expect_ok(parse_format("(FORMAT csv)"));
