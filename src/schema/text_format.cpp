@@ -84,6 +84,12 @@ Status parse_and_consume(const DataType& type, std::string_view text, const Form
 
 void append_text(std::string& output, const DataType& type, const ColumnVector& column,
                  std::size_t row, const FormatOptions& options) {
+  if (type.is_array && type.id == kTimestampTz) {
+    // The elements may be held in another time zone than that of the session.
+    output += normalize_array_text(type, column.get_bytes(row), options)
+                  .value_or(std::string(column.get_bytes(row)));
+    return;
+  }
   switch (type.is_array ? kText : type.id) {
     case kBoolean:
       return output.push_back(column.integers[row] != 0 ? 't' : 'f');

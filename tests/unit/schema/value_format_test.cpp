@@ -63,6 +63,12 @@ TEST(ValueFormat, normalizes_text_and_round_trips_binary) {
   }
 }
 
+TEST(ValueFormat, writes_array_elements_in_the_session_time_zone) {
+  const DataType type{.id = kTimestampTz, .is_array = true};
+  const Value value = expect_ok(parse_text(type, "{epoch}", {}));
+  EXPECT_EQ(format_text(type, value, {absl::FixedTimeZone(3600)}), R"({"1970-01-01 01:00:00+01"})");
+}
+
 TEST(ValueFormat, rejects_bad_text_with_postgres_code) {
   using enum ErrorCode;
   const std::vector<std::tuple<DataType, std::string, ErrorCode>> cases = {
