@@ -26,9 +26,7 @@ target_link_libraries(fenceline_options INTERFACE Threads::Threads)
 
 add_library(fenceline_allocator INTERFACE)
 if(FENCELINE_SANITIZE)
-  target_compile_options(fenceline_options INTERFACE -O1 -fsanitize=${FENCELINE_SANITIZE}
-                                                     -fno-sanitize-recover=all)
-  target_link_options(fenceline_options INTERFACE -fsanitize=${FENCELINE_SANITIZE})
+  include(cmake/sanitizers.cmake)
 else()
   target_sources(fenceline_allocator INTERFACE src/allocator/allocator.cpp)
   target_link_libraries(fenceline_allocator INTERFACE mimalloc)

@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CMAKE_OPTIONS ?=
 export PATH := $(CURDIR)/.deps/toolchain/bin:$(PATH)
 
-.PHONY: benchmark-peers build demo dependencies configure test test-clients test-package package format lint sanitize fuzz model
+.PHONY: benchmark-peers build demo dependencies configure test test-clients test-package package format lint sanitize test-sanitized fuzz model
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
@@ -39,6 +39,22 @@ test-clients: build
 	@command -v chromium >/dev/null || { apt-get update -q && apt-get install -qy chromium; }
 	npm install --prefix tests/clients --silent --no-package-lock --no-audit --ignore-scripts
 	FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin pytest tests/clients
+
+ADDRESS_SANITIZER = BUILD_DIRECTORY=build-asan CMAKE_OPTIONS=-DFENCELINE_SANITIZE=address,undefined
+
+sanitize:
+	@scripts/install-environment environments/reference.yml .deps/reference
+	$(MAKE) test-sanitized $(ADDRESS_SANITIZER)
+	$(MAKE) test-sanitized BUILD_DIRECTORY=build-tsan CMAKE_OPTIONS=-DFENCELINE_SANITIZE=thread
+
+test-sanitized: configure
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
+	JOBS=$(JOBS) scripts/run-sanitized-tests $(BUILD_DIRECTORY)
+
+fuzz:
+	$(MAKE) configure $(ADDRESS_SANITIZER)
+	cmake --build build-asan -j $(JOBS) --target fuzzers
+	scripts/run-fuzzers build-asan $(FUZZ_OPTIONS)
 
 # Needs Spin and a C compiler.
 model:

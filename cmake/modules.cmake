@@ -10,6 +10,7 @@ function(fenceline_add_library name)
   add_library(${target} STATIC ${sources})
   target_link_libraries(${target} PUBLIC fenceline_options ${ARG_PUBLIC} PRIVATE ${ARG_PRIVATE})
   add_dependencies(${target} fenceline_messages_generated)
+  fenceline_use_precompiled_header(${target})
   fenceline_add_test(${name} "${PROJECT_SOURCE_DIR}/tests/unit/${name}" ${target} ${ARG_PRIVATE}
                      ${ARG_TEST})
 endfunction()
@@ -25,6 +26,7 @@ function(fenceline_add_test name directory)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                 "${PROJECT_BINARY_DIR}/tests")
+  fenceline_use_precompiled_header(${name}_test)
   add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1)
 endfunction()
 
@@ -34,4 +36,11 @@ function(fenceline_add_program program)
   target_link_libraries(${program} PRIVATE fenceline_allocator ${ARGN})
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}/bin")
   add_dependencies(programs ${program})
+endfunction()
+
+# Only sanitizer builds have a precompiled header.
+function(fenceline_use_precompiled_header target)
+  if(TARGET fenceline_precompiled_header)
+    target_precompile_headers(${target} REUSE_FROM fenceline_precompiled_header)
+  endif()
 endfunction()

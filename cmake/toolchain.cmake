@@ -3,8 +3,15 @@ file(REAL_PATH "${CMAKE_CURRENT_LIST_DIR}/../.deps" FENCELINE_DEPS)
 file(REAL_PATH "${CMAKE_CURRENT_LIST_DIR}/.." FENCELINE_ROOT)
 set(FENCELINE_TOOLCHAIN "${FENCELINE_DEPS}/toolchain")
 
-set(CMAKE_C_COMPILER "${FENCELINE_TOOLCHAIN}/bin/x86_64-conda-linux-gnu-gcc")
-set(CMAKE_CXX_COMPILER "${FENCELINE_TOOLCHAIN}/bin/x86_64-conda-linux-gnu-g++")
+# Sanitizer builds use Clang, because libFuzzer needs its instrumentation.
+list(APPEND CMAKE_TRY_COMPILE_PLATFORM_VARIABLES FENCELINE_SANITIZE)
+if(FENCELINE_SANITIZE)
+  set(CMAKE_C_COMPILER "${FENCELINE_TOOLCHAIN}/bin/clang-22")
+  set(CMAKE_CXX_COMPILER "${FENCELINE_TOOLCHAIN}/bin/clang++-22")
+else()
+  set(CMAKE_C_COMPILER "${FENCELINE_TOOLCHAIN}/bin/x86_64-conda-linux-gnu-gcc")
+  set(CMAKE_CXX_COMPILER "${FENCELINE_TOOLCHAIN}/bin/x86_64-conda-linux-gnu-g++")
+endif()
 set(CMAKE_CXX_COMPILER_LAUNCHER "${FENCELINE_TOOLCHAIN}/bin/ccache" "base_dir=${FENCELINE_ROOT}"
                                 hash_dir=false max_size=20G)
 set(CMAKE_PREFIX_PATH "${FENCELINE_TOOLCHAIN}")

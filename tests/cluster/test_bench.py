@@ -31,6 +31,7 @@ def loaded_cluster(start_cluster):
     return cluster
 
 
+@pytest.mark.uninstrumented(reason="replicas must keep up, and a takeover must happen in real time")
 def test_answers_are_right_through_a_primary_crash_and_on_reused_data(loaded_cluster):
     primary_pid = loaded_cluster.get_status()["nodes"][0]["pid"]
     fault_option = f"--fault-command=kill -KILL {primary_pid}"

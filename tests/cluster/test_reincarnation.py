@@ -7,6 +7,8 @@ import pytest
 from support.store_emulator import BUCKET, create_s3_client
 from support.waiting import wait_until
 
+pytestmark = pytest.mark.uninstrumented(reason="the primary must renew a lease of 500 ms in time")
+
 
 class Database:
     """A cluster with the table `notes`, and direct access to its bucket."""

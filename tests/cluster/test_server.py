@@ -55,6 +55,7 @@ def test_limits_query_memory(start_cluster):
         assert client.execute("SELECT count(*) FROM generate_series(1, 9)").fetchone() == (9,)
 
 
+@pytest.mark.uninstrumented(reason="shadow memory and quarantined blocks count as resident")
 def test_streams_large_result_in_bounded_memory(start_cluster):
     cluster = start_cluster(replicas=0)
     process_id = cluster.get_status()["nodes"][0]["pid"]

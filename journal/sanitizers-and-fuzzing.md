@@ -1,0 +1,56 @@
+# Sanitizers and fuzzing
+
+## Problem
+
+The server is C++ with coroutines on several threads, and parses bytes from clients, peers and the
+store with its own code. A use after free or a data race rarely fails an ordinary test. DuckDB,
+Arrow, protobuf and absl come as shared libraries without instrumentation.
+
+## Choices
+
+| Choice | Reason | Cost |
+|---|---|---|
+| Clang, while the release uses GCC | libFuzzer needs it, so the fuzzers share `build-asan`: two builds instead of three | A lifetime bug that only GCC's coroutine lowering has is not seen |
+| A precompiled header of Asio, absl and protobuf | Nearly every file includes them | ccache does not serve these builds |
+| absl's sanitizer macros are undefined | They add fields to hash tables, and poison memory that the library then uses | No detection of invalidated iterators |
+| Asio's recycling of frames is off | A recycled frame hides a use after free | |
+| Reports go to a directory that must stay empty | No test examines the exit status of the store emulator or of a killed server | |
+| Stored objects are generated field by field | A mutation of their bytes never passes the checksum | Parquet's own page decoder is not fuzzed |
+
+`make sanitize` leaves out `tests/faults`, and the tests marked `uninstrumented`: they depend on
+real-time leases or measure memory. It also leaves out the 5,000 simulator seeds, which take 115 s
+under ASan.
+
+## False reports of ThreadSanitizer
+
+All come from synchronization inside a library, which it cannot see:
+
+- DuckDB ends a query after atomic counters say that its tasks are done. The destructor of our
+  scan state then seems to race with the last read. The rule for DuckDB therefore has to cover our
+  callbacks, so **races within a scan or a SQL function are not detected**.
+- OpenSSL publishes its algorithm table by read-copy-update.
+- spdlog creates its registry in a function-local static.
+
+There is no rule for libstdc++: it is at the bottom of every thread's stack, and would hide
+everything.
+
+## Reproducible fuzzing
+
+`make fuzz` fixes the seed, the run count and the order of the seed inputs. Addresses must not
+influence the search either, so comparison operands are not used for mutation, and the programs are
+not position-independent, because absl seeds its hashes with an address. Repeated runs then end with
+the same coverage and corpus size. A change to a parser changes the inputs, so it can expose an older bug.
+
+## Bugs found
+
+ASan, UBSan and TSan reported no defect in our code, in the tests or in the fuzzers. Each bug below
+violated a property that a fuzzer asserts, or was seen while writing such a property.
+
+| Property | Bug |
+|---|---|
+| The rows of a COPY do not depend on where its messages end | A binary COPY was refused if its header extension had not arrived whole |
+| The same, seen by reading | A second binary end marker was an error within a chunk, but accepted at the start of the next |
+| Every accepted value is read back from both output formats | A `"char"` kept its whole input text, and was sent in the binary format with a size other than one byte |
+| The same | An array of `timestamptz` was written in UTC or in the zone of its input, not in that of the session |
+| Each quota is within the request limit | One follower's report of a negative or NaN demand spoiled the quotas of all servers |
+

@@ -1,0 +1,77 @@
+// Input: the fields of stored objects. The objects get valid checksums, because a mutation would
+// otherwise never pass the envelope.
+
+#include "block_storage/block_index.h"
+#include "block_storage/manifest.pb.h"
+#include "catalog/table_version.h"
+#include "catalog/table_version.pb.h"
+#include "common/checksum.h"
+#include "fuzzer.h"
+#include "log/log_state.h"
+#include "sql/query/system_definition.h"
+#include "sql/query/system_definition.pb.h"
+
+namespace fenceline {
+namespace {
+
+template <typename Message>
+std::string make_object(FuzzedDataProvider& provider, std::string_view magic) {
+  return encode_envelope({magic, "object"}, make_message<Message>(provider));
+}
+
+/// What `decode` accepts must be accepted again after `encode`.
+void check_round_trip(std::string_view bytes, auto decode, auto encode) {
+  if (const auto decoded = decode(bytes)) FENCELINE_ASSERT(decode(encode(*decoded)));
+}
+
+void check_log(FuzzedDataProvider& provider) {
+  Checkpoint checkpoint{.snapshot = encode_log_object(make_message<proto::LogSnapshot>(provider))};
+  checkpoint.pointer.set_snapshot_checksum(compute_checksum(checkpoint.snapshot.get_view()).value);
+  Result<LogState> state = decode_checkpoint(checkpoint);
+  while (state && provider.remaining_bytes() > 0) {
+    const auto slot = make_message<proto::LogSlot>(provider);
+    if (!state->apply_slot(slot, encode_log_object(slot))) return;
+    const Result<LogState> restored = decode_checkpoint(encode_checkpoint(*state));
+    FENCELINE_ASSERT(restored && restored->tables == state->tables);
+  }
+}
+
+void check_unstructured_bytes(const std::string& bytes) {
+  std::ignore = decode_log_object<proto::Lease>(SharedBytes(bytes));
+  parse_slot_index(bytes);
+  parse_object_key(bytes);
+}
+
+}  // namespace
+
+void check_input(std::string_view input) {
+  FuzzedDataProvider provider = make_provider(input);
+  switch (provider.ConsumeIntegralInRange(0, 6)) {
+    case 0:
+      return check_log(provider);
+    case 1:
+      return check_round_trip(
+          make_object<proto::Manifest>(provider, "FLMA"), decode_manifest,
+          [](const auto& manifest) { return encode_manifest(manifest.blocks); });
+    case 2:
+      return check_round_trip(
+          make_object<proto::TableVersion>(provider, "FLTV"), decode_table_version,
+          [](const auto& stored) { return encode_table_version(stored.version); });
+    case 3:
+      return check_round_trip(make_object<proto::PartitionPage>(provider, "FLPM"),
+                              decode_partition_page, encode_partition_page);
+    case 4:
+      return check_round_trip(make_message<proto::SystemDefinition>(provider).SerializeAsString(),
+                              decode_system_definition, encode_system_definition);
+    case 5:
+      if (const auto page = decode_index_page(make_object<proto::IndexPage>(provider, "FLIX"))) {
+        std::vector<std::size_t> ordinals;
+        find_row_groups(*page, provider.ConsumeRemainingBytesAsString(), ordinals);
+      }
+      return;
+    default:
+      return check_unstructured_bytes(provider.ConsumeRemainingBytesAsString());
+  }
+}
+
+}  // namespace fenceline

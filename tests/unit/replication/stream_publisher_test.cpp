@@ -1,0 +1,31 @@
+#include "replication/stream_publisher.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+namespace fenceline {
+namespace {
+
+class DiscardingChannel final : public Channel {
+ public:
+  void send_message(std::string_view, std::string_view) override {}
+  void close() override {}
+};
+
+double get_primary_quota(double follower_demand) {
+  StreamPublisher publisher;
+  proto::FollowerReport report;
+  report.set_demand(follower_demand);
+  publisher.handle_report(std::make_shared<DiscardingChannel>(), report);
+  RequestLimit limit(1000);
+  return publisher.send_heartbeats(0, limit, {});
+}
+
+TEST(StreamPublisher, treats_an_invalid_demand_as_zero) {
+  EXPECT_EQ(get_primary_quota(std::nan("")), get_primary_quota(0));
+  EXPECT_EQ(get_primary_quota(-1e6), get_primary_quota(0));
+}
+
+}  // namespace
+}  // namespace fenceline
