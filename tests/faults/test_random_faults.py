@@ -1,6 +1,5 @@
 """Checks the history of clients under a random schedule. docs/guarantees.md has the long run."""
 
-import collections
 import os
 
 import pytest
@@ -26,13 +25,10 @@ def test_random_faults_break_no_promise(start_workload, seed):
     workload.check_history()
     wait_for_collection(workload.cluster)
 
-    history = workload.history
     figures = {
         "faults": schedule.fault_counts.total(),
         "takeovers_during_upload": schedule.upload_takeover_count,
         **schedule.fault_counts,
-        "reads": len(history.reads),
-        "increments": len(history.counter.acknowledged_values),
-        **collections.Counter(change.outcome.name.lower() for change in history.changes),
+        **workload.count_operations(),
     }
     print(f"checked: seed={seed}", *(f"{name}={value}" for name, value in figures.items()))

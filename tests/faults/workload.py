@@ -1,5 +1,6 @@
 """Runs clients in the background, and checks their history at the end."""
 
+import collections
 import contextlib
 import random
 import threading
@@ -149,6 +150,14 @@ class Workload:
     def wait_for_final_state(self, reader, group):
         creation_lsn, expected = dict(self.groups)[group], group.state.compute_answers()
         wait_until(lambda: reader.read_state(group, min_lsn=creation_lsn) == expected)
+
+    def count_operations(self):
+        history = self.history
+        return {
+            "reads": len(history.reads),
+            "increments": len(history.counter.acknowledged_values),
+            **collections.Counter(change.outcome.name.lower() for change in history.changes),
+        }
 
     def assert_no_violation(self):
         violations = find_violations(self.history)
