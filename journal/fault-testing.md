@@ -63,3 +63,11 @@ the run in the background exited. The same seed passed in the foreground.
 **Clocks.** A server crashed at start-up under libfaketime 0.9.8. `clock_offset.cpp` replaces it: it
 allocates nothing and calls the kernel directly. Making the monotonic clock jump every 20 ms prevented any
 takeover, presumably because every request timed out, so the test makes one jump.
+
+## Review of tests that their authors changed after a failure
+
+| Test | Change | Finding |
+|---|---|---|
+| Polling by 40 replicas | A higher bound for the cold start | Justified, but too weak. Tightened; see [simulator.md](simulator.md) |
+| Random queries against PostgreSQL | Dropped queries whose constants fail in PostgreSQL's planner | Justified, but 9 of 600 queries were then not checked at all. Each must now give PostgreSQL's error, or PostgreSQL's result for the same query with subqueries in place of its leaves, which prevents constant folding. Eight give the error and one the rows |
+| Admitted lookups | 1,075 became 1,060 when the longest wait went from 250 to 100 ms | As strict as before. The count is 100 requests/s × (10 s + 0.5 s of burst + the wait), and the tolerance is still 2. The property test's limit on the wait fell from 500 to 200 ms with it |

@@ -44,5 +44,10 @@ second run of 1,000,000 seeds had no failure.
 - A snapshot of any size could be written every second.
 
 The first test of the polling limit expected 700 requests/s from 40 replicas within 6 s of a cold start,
-and measured 1,009. That bound was wrong, since replicas start without knowing their number. The test now
-requires the store's limit in the first 3 s, and 700 requests/s over a minute.
+and measured 1,009. That bound was wrong, since replicas start without knowing their number. Its replacement
+required the store's limit in the first 3 s, and 700 requests/s over a minute.
+
+An independent review agreed about the bound, but found the replacement too weak. It averaged over the
+recovery after the fault as well (3 s became 4.3 to 4.7 s), and never checked the documented 650 requests/s.
+The test now counts only during the fault, for each seed: under 3,500 in each of the first three seconds
+(at most 1,302 measured), under 700/s over the minute (512), and under 650/s after the first 10 s (421).

@@ -98,18 +98,16 @@ def test_datetime_queries_match_postgres(connections, time_zone):
 @pytest.mark.parametrize("time_zone", TIME_ZONES)
 def test_random_queries_match_postgres(connections, time_zone):
     first_seed = TIME_ZONES.index(time_zone) * RANDOM_QUERY_COUNT
-    seeds = range(first_seed, first_seed + RANDOM_QUERY_COUNT)
-    # PostgreSQL's planner also evaluates constants in branches that no row reaches. Whether their
-    # errors are raised is not part of the semantics, so those queries have no expected result.
-    queries = [
-        query
-        for query in map(generate_query, seeds)
-        if not execute_simple(connections[1], f"EXPLAIN {query}")
-        .get("sqlstate", b"")
-        .startswith(b"22")
-    ]
-    assert len(queries) > 0.9 * RANDOM_QUERY_COUNT
-    assert_same_results(connections, queries, time_zone)
+    fenceline, reference = connections
+    assert_same_results(connections, [], time_zone)
+    for seed in range(first_seed, first_seed + RANDOM_QUERY_COUNT):
+        sql = generate_query(seed)
+        expected_results = [execute_simple(reference, sql)]
+        # PostgreSQL's planner also evaluates constants in branches that no row reaches. Such an
+        # error is optional. Without it, the result is that of a query that cannot be folded.
+        if execute_simple(reference, f"EXPLAIN {sql}").get("sqlstate", b"").startswith(b"22"):
+            expected_results.append(execute_simple(reference, generate_query(seed, "SELECT {}")))
+        assert execute_simple(fenceline, sql) in expected_results, sql
 
 
 @pytest.mark.parametrize("last_code", ["'ab  '", "'abc'", "1 + 1"])

@@ -34,6 +34,8 @@ class Simulation {
 
     environment_.trace_event("the faults stop");
     environment_.faults = {};
+    environment_.statistics["store_requests_during_faults"] =
+        environment_.statistics["store_requests"];
     const Duration deadline = fault_end + kConvergenceTimeout;
     const Lsn fault_end_lsn = checker.get_lsn();
     const auto has_committed = [&] { return checker.get_acknowledged_lsn() > fault_end_lsn; };

@@ -52,22 +52,23 @@ def choose_alternative(generator, alternatives):
     return generator.choice(alternatives.split(";")).strip()
 
 
-def expand_production(generator, production, depth):
+def expand_production(generator, production, depth, leaf_format):
     def expand_operand(match):
-        return f"({generate_expression(generator, match[1], depth - 1)})"
+        return f"({generate_expression(generator, match[1], depth - 1, leaf_format)})"
 
     return re.sub(r"<([a-z]+)>", expand_operand, production)
 
 
-def generate_expression(generator, kind, depth):
+def generate_expression(generator, kind, depth, leaf_format):
     if depth == 0 or generator.random() < 0.2:
-        return choose_alternative(generator, LEAVES[kind])
+        return leaf_format.format(choose_alternative(generator, LEAVES[kind]))
     alternatives = GENERIC_PRODUCTIONS if generator.random() < 0.2 else PRODUCTIONS[kind]
     production = choose_alternative(generator, alternatives).replace("<same>", f"<{kind}>")
-    return expand_production(generator, production, depth)
+    return expand_production(generator, production, depth, leaf_format)
 
 
-def generate_query(seed):
+def generate_query(seed, leaf_format="{}"):
+    """`leaf_format` wraps each column and constant, and does not affect the random choices."""
     generator = random.Random(seed)
     kind = generator.choice([*PRODUCTIONS, "num", "num"])
     template = generator.choice(
@@ -84,4 +85,4 @@ def generate_query(seed):
             f"SELECT account_id, {choose_alternative(generator, AGGREGATES)} FROM lines GROUP BY 1",
         ]
     )
-    return expand_production(generator, template, depth=4)
+    return expand_production(generator, template, depth=4, leaf_format=leaf_format)

@@ -61,6 +61,7 @@ TEST(AdmissionController, admits_log_and_uploads_during_overload) {
   AdmissionController controller(100);
   const auto counts = count_admissions(
       controller, {RequestClass::kLookup, RequestClass::kLog, RequestClass::kUpload});
+  // 100 requests/s for 10 s, a burst of 500 ms and a wait of 100 ms.
   EXPECT_NEAR(counts[0], 1060, 2);
   EXPECT_EQ(counts[1], 10'000);
   EXPECT_EQ(counts[2], 10'000);

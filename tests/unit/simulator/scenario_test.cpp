@@ -148,16 +148,24 @@ TEST(Scenario, CommitsFinishWhileHalfOfAllRequestsFail) {
 }
 
 TEST(Scenario, FortyReplicasWithoutStreamShareOneRequestLimit) {
-  const auto measure_request_rate = [](Duration duration) {
+  // A shorter run of a seed is a prefix of a longer one, so differences count one interval.
+  const auto count_requests = [](Duration duration, std::uint64_t seed) {
     Scenario scenario{.replica_count = 40, .faults = {.message_loss_rate = 1}};
     scenario.protocol.checkpoint_interval = ProtocolOptions().checkpoint_interval;
     scenario.fault_duration = duration;
-    Statistics totals = run_scenario(scenario, 2);
-    return totals["store_requests"] * 1000 / totals["simulated_ms"];
+    const SimulationResult result = run_simulation(scenario, seed);
+    EXPECT_FALSE(result.violation) << "seed=" << seed << ": " << result.violation->message;
+    return result.statistics.at("store_requests_during_faults");
   };
-  // The replicas start without knowing their number, so the limit is approached from above.
-  EXPECT_LT(measure_request_rate(3s), 3500U);
-  EXPECT_LT(measure_request_rate(60s), 700U);
+  for (const std::uint64_t seed : {1U, 2U}) {
+    // The replicas start without knowing their number, so the limit is approached from above.
+    for (const Duration start : {0s, 1s, 2s}) {
+      EXPECT_LT(count_requests(start + 1s, seed) - count_requests(start, seed), 3500U);
+    }
+    const auto minute_count = count_requests(60s, seed);
+    EXPECT_LT(minute_count, 700U * 60);
+    EXPECT_LT(minute_count - count_requests(10s, seed), 650U * 50);
+  }
 }
 
 TEST(Scenario, ClusterRecoversFromLongStoreOutage) {
