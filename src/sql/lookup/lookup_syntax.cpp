@@ -57,8 +57,9 @@ class SelectParser {
  private:
   template <typename T>
   static bool store(std::optional<T> value, T& target) {
-    if (value) target = *std::move(value);
-    return value.has_value();
+    if (!value) return false;
+    target = *std::move(value);
+    return true;
   }
 
   Token peek_token(std::ptrdiff_t distance = 0) const {

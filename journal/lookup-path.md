@@ -1,0 +1,78 @@
+# The lookup path
+
+## Problem
+
+DuckDB takes 150–300 µs per query before it reads a row, and PostgreSQL answers a cached
+account-month lookup in 85–130 µs. The goal was four times PostgreSQL's lookups per core.
+
+## Decisions
+
+**Recognise from tokens, not from DuckDB's bound plan.** A simple query with literals has a new text
+each time, so it would pay DuckDB's planner on every execution. The recogniser is recursive descent
+without backtracking. It never reports an error: whatever it does not understand, valid or not, goes
+to the general engine, so PostgreSQL's errors are written once.
+
+**Fall back per execution.** The first design chose the path at prepare time, but the size of
+`WHERE id < $1` is known only from the parameter. Streaming and sorting results of any size on an I/O
+thread would have been a second engine. Instead a lookup has fixed bounds, computes its whole result
+before it sends a row, and otherwise starts the general engine's plan of the same text. Inexact
+comparisons, overflow and infinite dates in `date_trunc` take the same exit.
+
+**Return slices.** Consecutive rows of one row group are returned as a range of the cached columns.
+`ORDER BY` needs no sort when it follows the key after the columns that are constant.
+
+## What each change gains
+
+Server CPU time per query in µs, kernel included, with `pgbench` and the workloads of
+`scripts/benchmark-lookups`. One build per change, run in turn five times for 1 s; median and range.
+The machine had a load average near 40 on 32 cores, so a difference within the ranges is not proven.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| `operator new` on mimalloc; the library was linked but unused | lines | 54 (35–60) | 51 (38–54) |
+| One cache entry per row group instead of one per column | lines | 51 (38–54) | 43 (40–43) |
+| | totals | 90 (77–98) | 83 (74–90) |
+| Search key columns without encoding them, and prefetch the result rows | lines | 43 (40–43) | 37 (34–40) |
+| | totals | 83 (74–90) | 52 (43–64) |
+| Filter integer columns without encoding each value | invoice | 76 (71–80) | 41 (40–48) |
+| Search the partition map by page first | lines-2000 | 40 (39–48) | 43 (37–48) |
+| Admit a statement with literals to the session's cache only when it recurs | lines, simple | 53 (45–61) | 52 (43–53) |
+| Summaries for each page of the partition map | invoice-2000 | 119 (115–143) | 43 (36–49) |
+
+The search by page shows no gain; it stays because it is no longer than the code that it replaced.
+The admission rule stays for memory: literals filled 32 MiB in every session. Its first version also
+applied to an empty cache, which planned a repeated report twice.
+
+## What failed
+
+- **Formatting into a stack buffer.** Encoding 20 rows of 11 columns is about 15% of a lookup, and I
+  blamed `std::string::append`. Writing through pointers, with one append per row, went from 3.35 to
+  2.97 µs (the best of three runs each). That is 1% of a lookup for a second set of formatting
+  functions, so I dropped it.
+- **The first benchmark** showed 1,100 queries/s: its one second of warming left most row groups in
+  the store. It now reads every row group and index page first.
+- **Four times PostgreSQL on the prepared account-month lookup with 24 partitions** is not reached:
+  2.9 times, and 3.8 with simple queries. In the profile, half of the time is in the kernel (20–28% is
+  waking the client's thread in a virtual machine), and no function of ours exceeds 5%. Even with no
+  time in user space, the ratio would be about 6. The other workloads are at 7.6 to 12.5 times.
+
+## Decoding
+
+Decoding a row group of 1,024 rows and 11 columns (21 KB) takes 80–90 µs: about 3 µs for a column of
+nearly constant integers, 20 µs for a text column, and Zstandard is the largest part. Copying a page's
+strings in one piece halved the time of a constant text column (14 to 7 µs); the total stayed within
+the noise. With the read from the disk cache and its two thread switches, such a lookup costs 220–290
+µs, six times a decoded one. It is the largest remaining cost. Not tried: smaller row groups, decoding
+only the matching rows, and a cached form with random access.
+
+## Testing
+
+`tests/cluster/test_lookup_path.py` compares random lookups on both paths with PostgreSQL, in text and
+binary, over every column type, NULLs, three partitioning methods and partitions of several blocks,
+between column changes, index builds, exchanges, drops, updates and deletes. Seeds 1 to 16 pass, at
+about 1,000 lookups each (`FENCELINE_TEST_SEED`). It found no wrong row. It did find:
+
+- The general engine holds `sum(bigint)` and numeric aggregates as `numeric(38,s)`, and the lookup path
+  as unconstrained numerics, so a fallback failed. The fallback now converts them. The engine still
+  describes those columns with a type modifier where PostgreSQL has none.
+- A sum that exceeds 38 digits is error 22003 on both paths, where PostgreSQL answers.
