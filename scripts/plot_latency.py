@@ -27,7 +27,7 @@ def plot_report(report_path: Path, output_path: Path) -> None:
     axes.axvspan(
         job_start, job_start + phases["job"]["seconds"], color="0.9", label="partition job"
     )
-    axes.set(xlabel="Time (s)", ylabel="Client wait (ms)", ylim=0)
+    axes.set(xlabel="Time (s)", ylabel="Client wait (ms)", yscale="log")
     axes.legend(loc="upper right")
     figure.savefig(output_path, dpi=110)
 
