@@ -60,12 +60,7 @@ void encode_block(const Block& block, proto::Block& message) {
   for (const auto& [id, pages] : block.indexes) {
     proto::BlockIndex& index = *message.add_indexes();
     index.set_column_id(id.value);
-    for (const Extent& extent : pages) {
-      proto::IndexPageLocation& page = *index.add_pages();
-      page.set_offset(extent.offset);
-      page.set_size(extent.size);
-      page.set_checksum(extent.checksum.value);
-    }
+    for (const Extent& page : pages) encode_page_location(page, *index.add_pages());
   }
 }
 
@@ -96,7 +91,7 @@ Result<Block> decode_block(const proto::Block& message, std::uint64_t& next_row)
     for (const proto::BlockIndex& index : message.indexes()) {
       for (const proto::IndexPageLocation& page : index.pages()) {
         block.indexes[ColumnId{index.column_id()}].push_back(
-            {block.index_object->id, page.offset(), page.size(), Checksum{page.checksum()}});
+            decode_page_location(block.index_object->id, page));
       }
     }
   }
@@ -175,6 +170,16 @@ Result<std::vector<ObjectReference>> list_content_objects(const PartitionContent
   if (content.is_empty()) return std::vector<ObjectReference>();
   if (content.manifest) return std::vector{*content.manifest};
   return decode_manifest(content.inline_manifest).transform(list_block_objects);
+}
+
+void encode_page_location(const Extent& page, proto::IndexPageLocation& message) {
+  message.set_offset(page.offset);
+  message.set_size(page.size);
+  message.set_checksum(page.checksum.value);
+}
+
+Extent decode_page_location(const ObjectId& object, const proto::IndexPageLocation& message) {
+  return {object, message.offset(), message.size(), Checksum{message.checksum()}};
 }
 
 void encode_content(const PartitionContent& content, proto::PartitionContent& message) {

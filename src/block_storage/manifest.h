@@ -15,8 +15,9 @@
 namespace fenceline {
 
 namespace proto {
+class IndexPageLocation;
 class PartitionContent;
-}
+}  // namespace proto
 
 /// Bounds of one column's values, which need not be tight. Both are empty only if every value is
 /// NULL.
@@ -113,6 +114,9 @@ Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ObjectCache& cache,
 /// Returns the objects that `content` references directly.
 [[nodiscard]] Result<std::vector<ObjectReference>> list_content_objects(
     const PartitionContent& content);
+
+void encode_page_location(const Extent& page, proto::IndexPageLocation& message);
+Extent decode_page_location(const ObjectId& object, const proto::IndexPageLocation& message);
 
 void encode_content(const PartitionContent& content, proto::PartitionContent& message);
 [[nodiscard]] Result<PartitionContent> decode_content(const proto::PartitionContent& message);

@@ -1,5 +1,6 @@
 #include "catalog/object_graph.h"
 
+#include "catalog/index_summary.h"
 #include "catalog/table_version.h"
 
 namespace fenceline {
@@ -18,12 +19,17 @@ Result<std::vector<ObjectReference>> list_child_objects(const ObjectReference& o
   if (object.id.kind == ObjectKind::kTableVersion) {
     ASSIGN_OR_RETURN(const StoredTableVersion stored, decode_table_version(bytes));
     children = stored.pages;
+    for (const auto& [column, summary] : stored.version.index_summaries)
+      children.push_back(summary);
     for (const auto& page : stored.version.partitions.get_pages())
       RETURN_IF_ERROR(add_contents(*page));
   } else if (object.id.kind == ObjectKind::kPartitionMapPage) {
     RETURN_IF_ERROR(decode_partition_page(bytes).and_then(add_contents));
   } else if (object.id.kind == ObjectKind::kManifest) {
     return decode_manifest(bytes).transform(list_block_objects);
+  } else if (object.id.kind == ObjectKind::kIndexSummary) {
+    ASSIGN_OR_RETURN(const IndexSummary summary, decode_index_summary(bytes));
+    for (const SummarySegment& segment : summary.segments) children.push_back(segment.object);
   }
   return children;
 }
@@ -31,7 +37,8 @@ Result<std::vector<ObjectReference>> list_child_objects(const ObjectReference& o
 Task<Result<std::vector<ObjectReference>>> read_child_objects(ObjectReader& reader,
                                                               ObjectReference object,
                                                               RequestOptions options) {
-  if (object.id.kind > ObjectKind::kManifest) co_return std::vector<ObjectReference>();
+  if (object.id.kind == ObjectKind::kBlock || object.id.kind == ObjectKind::kIndex)
+    co_return std::vector<ObjectReference>();
   CO_ASSIGN_OR_RETURN(const ObjectContent content,
                       co_await reader.read_object(format_object_key(object.id), options));
   co_return list_child_objects(object, content.bytes.get_view());

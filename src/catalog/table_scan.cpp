@@ -104,6 +104,29 @@ void TableScan::select_partitions() {
   }
 }
 
+const ColumnConstraint* TableScan::find_summarized_constraint() const {
+  if (partitions_.size() <= kMaxProbedPartitionCount) return nullptr;
+  for (const auto& [column, summary] : table_->index_summaries) {
+    const ColumnConstraint* constraint = constraints_.find(column);
+    if (constraint != nullptr && constraint->has_only_points &&
+        constraint->ranges.size() <= std::min(partitions_.size(), kMaxIndexProbeCount)) {
+      return constraint;
+    }
+  }
+  return nullptr;
+}
+
+Task<Status> TableScan::apply_index_summary() {
+  const ColumnConstraint& constraint = *find_summarized_constraint();
+  CO_ASSIGN_OR_RETURN(summary_matches_, co_await find_summary_matches(
+                                            cache_, table_->index_summaries.at(constraint.column),
+                                            constraint.column, constraint.ranges));
+  std::erase_if(partitions_, [&](std::size_t index) {
+    return summary_matches_->excludes_content(table_->partitions[index].content);
+  });
+  co_return Status();
+}
+
 bool TableScan::enforces_constraint(ColumnId column) const {
   return key_ranges_.ranges.size() == 1 &&
          std::ranges::any_of(key_positions_,
@@ -142,6 +165,7 @@ void TableScan::add_candidates(std::size_t partition_index,
     const auto ranges = find_overlapping_ranges(
         key_ranges_.ranges, block.row_groups.front().first_key, block.row_groups.back().last_key);
     if (ranges.empty() || !constraints_.may_match(block.summaries)) continue;
+    if (summary_matches_ && summary_matches_->excludes_block(block)) continue;
     BlockCandidate& candidate =
         candidates.emplace_back(partition_index, std::shared_ptr<const Block>(manifest, &block));
     const bool is_key_selective =
@@ -171,7 +195,7 @@ Task<Status> TableScan::probe_index(BlockCandidate& candidate) const {
   };
   CO_RETURN_IF_ERROR(co_await load_missing(pages, load));
   for (const auto& [page, value] : std::views::zip(pages, values)) {
-    find_row_groups(*page, value.lower, candidate.ordinals);
+    find_ordinals(*page, value.lower, candidate.ordinals);
   }
   remove_duplicates(candidate.ordinals);
   co_return Status();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "block_storage/block_reader.h"
+#include "catalog/index_summary.h"
 #include "catalog/scan_constraint.h"
 #include "catalog/table_version.h"
 
@@ -38,6 +39,11 @@ class TableScan {
   /// Whether every returned row satisfies the constraint on `column`.
   bool enforces_constraint(ColumnId column) const;
 
+  /// Whether many partitions remain, and an index summary can exclude some of them.
+  bool can_apply_index_summary() const { return find_summarized_constraint() != nullptr; }
+  /// Requires `can_apply_index_summary`. Call it before the scan is shared between threads.
+  Task<Status> apply_index_summary();
+
   /// The partitions that their bounds and summaries do not exclude.
   std::span<const std::size_t> get_partitions() const { return partitions_; }
 
@@ -61,6 +67,7 @@ class TableScan {
   };
 
   void select_partitions();
+  const ColumnConstraint* find_summarized_constraint() const;
   void add_candidates(std::size_t partition_index, const std::shared_ptr<const Manifest>& manifest,
                       std::vector<BlockCandidate>& candidates) const;
   Task<Status> probe_index(BlockCandidate& candidate) const;
@@ -77,6 +84,7 @@ class TableScan {
   /// The position in `columns_` of each column of the key ranges.
   std::vector<std::size_t> key_positions_;
   std::vector<std::size_t> partitions_;
+  std::optional<SummaryMatches> summary_matches_;
 };
 
 }  // namespace fenceline

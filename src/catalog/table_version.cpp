@@ -45,6 +45,11 @@ std::size_t TableVersion::get_memory_size() const {
   return size;
 }
 
+std::optional<ObjectReference> TableVersion::find_index_summary(ColumnId column) const {
+  const auto summary = index_summaries.find(column);
+  return summary == index_summaries.end() ? std::nullopt : std::optional(summary->second);
+}
+
 std::string encode_table_version(const TableVersion& version) {
   proto::TableVersion message;
   encode_definition(*version.definition, *message.mutable_definition());
@@ -55,6 +60,11 @@ std::string encode_table_version(const TableVersion& version) {
       encode_page(*page, *message.mutable_only_page());
     }
   }
+  for (const auto& [column, object] : version.index_summaries) {
+    proto::IndexSummaryReference& summary = *message.add_index_summaries();
+    summary.set_column_id(column.value);
+    encode_reference(object, *summary.mutable_object());
+  }
   return encode_envelope(kVersionFormat, message);
 }
 
@@ -62,6 +72,11 @@ std::string encode_partition_page(const PartitionPage& page) {
   proto::PartitionPage message;
   encode_page(page, message);
   return encode_envelope(kPageFormat, message);
+}
+
+bool have_same_content(const TableVersion& left, const TableVersion& right) {
+  return encode_table_version({left.definition, left.partitions}) ==
+         encode_table_version({right.definition, right.partitions});
 }
 
 Result<StoredTableVersion> decode_table_version(std::string_view bytes) {
@@ -74,6 +89,10 @@ Result<StoredTableVersion> decode_table_version(std::string_view bytes) {
   for (const proto::ObjectReference& reference : message.pages()) {
     ASSIGN_OR_RETURN(stored.pages.emplace_back(), decode_reference(reference));
   }
+  for (const proto::IndexSummaryReference& summary : message.index_summaries()) {
+    ASSIGN_OR_RETURN(stored.version.index_summaries[ColumnId{summary.column_id()}],
+                     decode_reference(summary.object()));
+  }
   return stored;
 }
 
@@ -84,10 +103,11 @@ Result<PartitionPage> decode_partition_page(std::string_view bytes) {
 }
 
 Task<Result<std::shared_ptr<const TableVersion>>> load_table_version(ObjectCache& cache,
-                                                                     ObjectReference reference) {
+                                                                     ObjectReference reference,
+                                                                     RequestClass request_class) {
   const Extent extent = reference.get_extent();
   if (auto cached = cache.find_decoded<TableVersion>(extent)) co_return cached;
-  const RequestOptions options{RequestClass::kMetadata};
+  const RequestOptions options{request_class};
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await cache.read_extent(extent, options));
   CO_ASSIGN_OR_RETURN(StoredTableVersion stored, decode_table_version(bytes.get_view()));
   if (!stored.pages.empty()) {

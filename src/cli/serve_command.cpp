@@ -73,6 +73,9 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
   serve.add_option("--cache-dir", options.cache.directory, "Directory of the disk cache");
   add_size_option(serve, "--query-memory", options.query_memory_size,
                   "Memory for sorts, joins and aggregates");
+  add_duration_option(serve, "--index-summary-interval", options.index_summary_interval,
+                      "Time between checks for outdated index summaries",
+                      std::chrono::milliseconds(10));
   const CLI::Range thread_range(1, 1024);
   serve.add_option("--io-threads", options.io_thread_count, "Threads for connections and lookups")
       ->check(thread_range);

@@ -22,6 +22,7 @@ enum class ObjectKind : std::uint8_t {
   kManifest = 3,          ///< `.manifest`
   kBlock = 4,             ///< `.parquet`
   kIndex = 5,             ///< `.index`
+  kIndexSummary = 6,      ///< `.summary`
 };
 
 /// Names one immutable object. Never reused.

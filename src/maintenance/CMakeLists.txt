@@ -1,1 +1,1 @@
-fenceline_add_library(maintenance PUBLIC fenceline_replication)
+fenceline_add_library(maintenance PUBLIC fenceline_transaction)

@@ -9,6 +9,7 @@
 #include "common/concurrency.h"
 #include "common/cryptography.h"
 #include "log/database_identity.h"
+#include "maintenance/summary_maintainer.h"
 #include "object_store/store_checks.h"
 #include "server/http_listener.h"
 #include "server/sql_listener.h"
@@ -149,8 +150,11 @@ class Server {
   }
 
   void create_services() {
-    if (writer_ != nullptr)
+    if (writer_ != nullptr) {
       transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, runtime_);
+      summary_maintainer_.emplace(*catalog_, *cache_, *transactions_, *replication_,
+                                  options_.index_summary_interval);
+    }
     engine_.emplace(EngineServices{*cache_, *replication_},
                     EngineOptions{options_.compute_thread_count, options_.query_memory_size});
     lookup_planner_.emplace(*cache_, *engine_);
@@ -191,6 +195,7 @@ class Server {
   std::optional<ReplicationNode> replication_;
   std::optional<StatusMonitor> monitor_;
   std::optional<TransactionManager> transactions_;
+  std::optional<SummaryMaintainer> summary_maintainer_;
   std::optional<QueryEngine> engine_;
   std::optional<LookupPlanner> lookup_planner_;
   std::optional<SessionServices> services_;

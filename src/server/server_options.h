@@ -33,6 +33,7 @@ struct ServerOptions {
   std::size_t compute_thread_count = get_core_count();
   std::size_t query_memory_size = std::size_t{4} << 30;
   std::size_t max_connection_count = 10'000;
+  Duration index_summary_interval = std::chrono::seconds(10);
   /// Creates the first superuser of an empty database.
   std::string administrator_password;
   /// If set, /metrics and the status page require it.

@@ -118,7 +118,12 @@ Task<Status> Transaction::open_table(const TableEntry& committed_entry) {
   }
   if (pinned_snapshot_) {
     const TableEntry* pinned = pinned_snapshot_->find_table(id);
-    if (pinned == nullptr || pinned->version != state.entry.version) {
+    bool is_unchanged = pinned != nullptr && pinned->definition_version == state.entry.definition_version;
+    if (is_unchanged && pinned->version != state.entry.version) {
+      CO_ASSIGN_OR_RETURN(const auto version, co_await manager_.catalog_.load_table(*pinned));
+      is_unchanged = have_same_content(*version, *state.version);
+    }
+    if (!is_unchanged) {
       co_return make_error(ErrorCode::kSerializationFailure,
                            "could not serialize access due to concurrent update of table \"{}\"",
                            state.entry.name.name);
@@ -200,7 +205,7 @@ Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& wor
       const Extent extent = stored.reference->get_extent();
       pages.back() = manager_.cache_.insert_decoded(extent, std::move(stored));
     }
-    TableVersion stored{version.definition, PartitionMap(pages)};
+    TableVersion stored{version.definition, PartitionMap(pages), version.index_summaries};
     TableEntry& entry = work.current->entry;
     CO_ASSIGN_OR_RETURN(
         entry.version,
@@ -215,6 +220,11 @@ Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& wor
     for (const auto& page : work.base->version->partitions.get_pages()) {
       if (page->reference && !std::ranges::contains(pages, page))
         uploader_->discard_object({*page->reference});
+    }
+    // A summary that is replaced shares segments with its successor, and its builder discards it.
+    for (const auto& [column, summary] : work.base->version->index_summaries) {
+      if (!work.current || !work.current->version->index_summaries.contains(column))
+        uploader_->discard_object({summary, true});
     }
   }
   co_return change;

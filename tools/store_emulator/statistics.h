@@ -22,8 +22,8 @@ class Statistics {
   using MethodCounts = std::array<std::uint64_t, kMethodNames.size()>;
 
   /// A key's class is its suffix, its directory or its name, whichever is in this list.
-  static constexpr std::array<std::string_view, 10> kKeyClasses = {
-      "table", "map",   "manifest",   "parquet",  "index",
+  static constexpr std::array<std::string_view, 11> kKeyClasses = {
+      "table", "map",   "manifest",   "parquet",  "index", "summary",
       "log",   "lease", "checkpoint", "identity", "other"};
 
   struct AccountCounters {

@@ -69,8 +69,10 @@ class SharedScan final : public duckdb::GlobalTableFunctionState {
       if (source.table) columns.push_back(source.table->definition->columns[index].id);
       if (view_rows_) view_rows_->columns.push_back(source.view_rows.columns[index]);
     }
-    if (source.table)
-      remaining_partitions_ = scan_.emplace(binding.create_scan(columns)).get_partitions();
+    if (!source.table) return;
+    TableScan& scan = scan_.emplace(binding.create_scan(columns));
+    if (scan.can_apply_index_summary()) get_or_throw(run_to_completion(scan.apply_index_summary()));
+    remaining_partitions_ = scan.get_partitions();
   }
 
   duckdb::idx_t MaxThreads() const override { return thread_count_; }

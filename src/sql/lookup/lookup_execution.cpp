@@ -186,7 +186,8 @@ Task<Result<std::optional<LookupResult>>> execute_lookup(const LookupQuery& quer
   for (const Predicate& predicate : query.predicates) {
     if (!add_constraint(constraints, predicate, parameters, options)) co_return std::nullopt;
   }
-  const TableScan scan(cache, std::move(table), query.scan_columns, std::move(constraints));
+  TableScan scan(cache, std::move(table), query.scan_columns, std::move(constraints));
+  if (scan.can_apply_index_summary()) CO_RETURN_IF_ERROR(co_await scan.apply_index_summary());
 
   const bool needs_sort = query.scan_order == ScanOrder::kNeedsSort;
   const std::size_t required_count = needs_sort ? kNoLimit : *offset + *limit;
