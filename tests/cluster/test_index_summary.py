@@ -53,15 +53,15 @@ class EventTable:
         self.rows = [row for row in self.rows if row[0] != day]
 
     def count_scanned_partitions(self, column, value):
-        plan = self.execute(f"EXPLAIN ANALYZE SELECT id FROM events WHERE {column} = '{value}'")
+        plan = self.execute(f"EXPLAIN SELECT id FROM events WHERE {column} = '{value}'")
         return int(re.search(r"Partitions: (\d+)", str(plan.fetchall()))[1])
 
-    def wait_for_summaries(self, max_partition_count=MAX_UNCOVERED_COUNT):
+    def wait_for_summaries(self):
         """Waits until lookups of absent values in the middle of the range read few partitions."""
         absent_values = {"code": "8", "token": uuid.UUID(int=1 << 127)}
         wait_until(
             lambda: all(
-                self.count_scanned_partitions(column, value) <= max_partition_count
+                self.count_scanned_partitions(column, value) <= MAX_UNCOVERED_COUNT
                 for column, value in absent_values.items()
             )
         )
@@ -80,7 +80,9 @@ class EventTable:
 
 @pytest.fixture
 def summary_cluster(start_cluster):
-    cluster = start_cluster("--index-summary-interval=50ms", "--retention=0s")
+    cluster = start_cluster(
+        "--index-summary-interval=50ms", "--retention=0s", "--store-request-limit=1000000"
+    )
     cluster.store.set_listing_delay(0)
     return cluster
 
@@ -115,8 +117,12 @@ def count_replica_reads(cluster):
 @pytest.mark.parametrize(("partition_count", "rows_per_partition"), [(120, 1100), (2000, 20)])
 def test_cold_lookup_takes_few_requests(summary_cluster, partition_count, rows_per_partition):
     table = EventTable(summary_cluster, partition_count, rows_per_partition)
-    table.wait_for_summaries(max_partition_count=0)
-    replica = summary_cluster.connect_after(table.connection)
+    (load_lsn,) = table.execute("SELECT fenceline_commit_lsn()").fetchone()
+    replica = summary_cluster.connect("replica-1")
+    # Each of the two summaries is one commit.
+    wait_until(
+        lambda: replica.execute("SELECT fenceline_replay_lsn()").fetchone()[0] == load_lsn + 2
+    )
     for column, position in (("code", 2), ("token", 3)):
         row = table.random.choice(table.rows)
         absent_value = table.generate_values()[position - 2]
