@@ -103,6 +103,10 @@ def wait_for_exact_collection(cluster):
     wait_until(is_collected)
 
 
+def get_replay_lsn(connection):
+    return connection.execute("SELECT fenceline_replay_lsn()").fetchone()[0]
+
+
 def count_replica_reads(cluster):
     counts = cluster.store.get_statistics()["requests_by_class"]
     return sum(
@@ -120,9 +124,7 @@ def test_cold_lookup_takes_few_requests(summary_cluster, partition_count, rows_p
     (load_lsn,) = table.execute("SELECT fenceline_commit_lsn()").fetchone()
     replica = summary_cluster.connect("replica-1")
     # Each of the two summaries is one commit.
-    wait_until(
-        lambda: replica.execute("SELECT fenceline_replay_lsn()").fetchone()[0] == load_lsn + 2
-    )
+    wait_until(lambda: get_replay_lsn(replica) == load_lsn + 2)
     for column, position in (("code", 2), ("token", 3)):
         row = table.random.choice(table.rows)
         absent_value = table.generate_values()[position - 2]
@@ -207,3 +209,22 @@ def test_block_that_returns_with_other_columns_is_not_covered(summary_cluster):
     assert table.execute(count_sql, ["initial"]).fetchone() == (570,)
     assert table.execute(count_sql, ["other"]).fetchone() == (30,)
     table.check_lookups(table.connection, [row for row in table.rows if row[0] == 3])
+
+
+def test_summary_commit_does_not_fail_a_repeatable_read_writer(summary_cluster):
+    table = EventTable(summary_cluster, partition_count=20, rows_per_partition=30)
+    table.wait_for_summaries()
+    with summary_cluster.connect() as writer, summary_cluster.connect() as observer:
+        # Retries until the writer's snapshot precedes the summaries of the new rows.
+        def write_after_summary_commit():
+            table.load_rows("events", range(20), 1)
+            (load_lsn,) = table.execute("SELECT fenceline_commit_lsn()").fetchone()
+            writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            writer.execute("SELECT count(*) FROM events")
+            precedes_summary = get_replay_lsn(observer) < load_lsn + 2
+            wait_until(lambda: get_replay_lsn(observer) == load_lsn + 2)
+            writer.execute("DELETE FROM events WHERE day = 0")
+            writer.execute("ROLLBACK")
+            return precedes_summary
+
+        wait_until(write_after_summary_commit)
