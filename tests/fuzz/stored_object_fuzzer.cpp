@@ -66,7 +66,7 @@ void check_input(std::string_view input) {
     case 5:
       if (const auto page = decode_index_page(make_object<proto::IndexPage>(provider, "FLIX"))) {
         std::vector<std::size_t> ordinals;
-        find_row_groups(*page, provider.ConsumeRemainingBytesAsString(), ordinals);
+        find_ordinals(*page, provider.ConsumeRemainingBytesAsString(), ordinals);
       }
       return;
     default:
