@@ -18,7 +18,7 @@ enum class RequestClass : std::uint8_t {
   kMetadata,    ///< Table versions, map pages and manifests that a statement needs
   kLookup,      ///< Row groups and index pages of a selective statement
   kScan,        ///< Reports and exports
-  kCollection,  ///< Garbage collection and compaction
+  kCollection,  ///< Garbage collection and other background work
 };
 
 struct RequestOptions {

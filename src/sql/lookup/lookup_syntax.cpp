@@ -58,7 +58,7 @@ class SelectParser {
   template <typename T>
   static bool store(std::optional<T> value, T& target) {
     if (!value) return false;
-    target = *std::move(value);
+    target = std::move(*value);
     return true;
   }
 

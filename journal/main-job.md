@@ -1,0 +1,72 @@
+# The main job on 40 replicas
+
+Every run here is `pinebrook` on separate virtual machines; `docs/performance.md` describes them. Each
+step was measured once, on caches that kept warming between steps, so small differences mean little.
+
+## Roofline
+
+A GET is log-normal with p50 30 ms and p99 100 ms. If a share f of the queries waits for one GET, the
+overall p99 is that distribution's quantile 1 − 0.01/f: 49 ms at f = 0.057, and 65 ms at f = 0.15. Two
+GETs in sequence have a median of about 65 ms, so fewer than 1% of the queries may need two. That, and
+not the hit rate, is the tight constraint: 5% of the queries are uniform over 1.08 million partitions,
+and each needs its manifest before its rows.
+
+## First attempt: congestion collapse
+
+From cold caches the cluster answered about 1,500 queries/s and refused the rest, and had not recovered
+after 70 s. There were three causes.
+
+1. **Manifests.** Each query read 2.8 manifests, and nearly all were cold. At 3,000 requests/s,
+   reading all of them takes 6 minutes.
+2. **Slow refusals.** A read waited up to 250 or 500 ms for quota. Those queries held all 2,560 client
+   connections, so cached queries queued behind them.
+3. **Probes.** Each waiting read probed its owner every 60 ms. The extra packets made owners late, and
+   one replica bypassed healthy owners 662 times, which added store reads.
+
+The next three changes were made together, so their separate gains are unknown. With them, and with
+4 cores for each replica, a cold cluster reached the full load in 24 s.
+
+| Change | Alternative rejected |
+|---|---|
+| A manifest of up to 512 bytes lives in the partition map. The load wrote 26,415 manifest objects, not 1.08 million, and took 324 s, not 426 s. | Prefetching all manifests with spare quota. It also helps at full size, where no manifest is that small, and is the next thing to build. It would not have shortened the cold start. |
+| A lookup waits at most 100 ms for quota, and waiting reads share one probe. | |
+| The limit rises while lookups are refused and the store throttles nothing. | A fixed limit never provokes a 503, but makes warming on a faster store as slow as on S3. The cost is one burst of 503s per hold period in true overload. |
+
+## Wrong guess: two cores are enough
+
+450 queries/s on a replica looked like a tenth of a core. On 2-core machines the replicas were
+saturated, and the p99 stayed above 7 s. A query made 3.6 peer reads, each with six thread wake-ups
+across two machines, and the tunnel took as much CPU as the server. Reading disk entries from the page
+cache with `RWF_NOWAIT` removed two of those wake-ups; its gain was not measured apart from the move to
+4 cores.
+
+## Inline manifests made the stream heavy
+
+A table version grew from about 10 KB to 36 KB, and the primary sends each to 41 followers: about
+110 MB/s during the job. Compressing streamed objects, together with keeping metadata longer on disk:
+
+| | Before | After |
+|---|---|---|
+| Lookup p99 during the job | 117 ms | 81 ms |
+| Acknowledgement to visibility, p99 | 180 ms | 96 ms |
+| Lookup p99 without the job | 73 ms | 69 ms |
+
+Smaller map pages would also have shrunk the stream, but make the first read of a table two requests
+in sequence.
+
+## What remains
+
+The p99 fell from 71 to 65 ms over three further runs, as the remaining manifests and index pages
+reached the pool. A miss crosses the tunnel three to five times, at 2 ms or more each.
+
+Not built, in the order of their expected gain:
+
+- Having the owner evaluate the key range. A lookup now moves and decodes a 30 KB row group for 20 rows,
+  which we expect to be what limits the load to 30,000/s. We did not profile that step.
+- A minimum and maximum of indexed columns for each row group, which would save invoice lookups their
+  index page.
+- Warming a partition before it is swapped in. Store requests per query rise from 0.06 to 0.08 during
+  the job.
+
+Hedged GETs were rejected by calculation. A second request after 45 ms adds 21% to the requests, and
+beats 65 ms in only 22% of the cases where the first does not.
