@@ -10,8 +10,8 @@ build: configure
 
 benchmark-peers: build
 	@scripts/install-environment environments/reference.yml .deps/reference
-	scripts/benchmark-peers
-	scripts/benchmark-lookups
+	scripts/benchmark_peers.py
+	scripts/benchmark_lookups.py
 
 demo: build
 	scripts/demo $(BUILD_DIRECTORY)
@@ -54,7 +54,7 @@ test-sanitized: configure
 fuzz:
 	$(MAKE) configure $(ADDRESS_SANITIZER)
 	cmake --build build-asan -j $(JOBS) --target fuzzers
-	scripts/run-fuzzers build-asan $(FUZZ_OPTIONS)
+	scripts/run_fuzzers.py build-asan $(FUZZ_OPTIONS)
 
 # Needs Spin and a C compiler.
 model:

@@ -24,7 +24,7 @@ comparisons, overflow and infinite dates in `date_trunc` take the same exit.
 ## What each change gains
 
 Server CPU time per query in µs, kernel included, with `pgbench` and the workloads of
-`scripts/benchmark-lookups`. One build per change, run in turn five times for 1 s; median and range.
+`scripts/benchmark_lookups.py`. One build per change, run in turn five times for 1 s; median and range.
 The machine had a load average near 40 on 32 cores, so a difference within the ranges is not proven.
 
 | Change | Workload | Before | After |

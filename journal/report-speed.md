@@ -2,7 +2,7 @@
 
 ## Problem
 
-`scripts/benchmark-peers` showed the most common billing report, totals by month, at only 4 times
+`scripts/benchmark_peers.py` showed the most common billing report, totals by month, at only 4 times
 PostgreSQL's speed and slower than DuckDB on Parquet files. In its profile, over half of the time
 was calendar arithmetic: `date_trunc('month', billed_on)::date` converts a date to `timestamptz`,
 truncates it and converts it back, each step through the time zone, for every row.
