@@ -18,7 +18,7 @@ Arrow, protobuf and absl come as shared libraries without instrumentation.
 | Stored objects are generated field by field | A mutation of their bytes never passes the checksum | Parquet's own page decoder is not fuzzed |
 
 `make sanitize` leaves out `tests/faults`, and the tests marked `uninstrumented`: they depend on
-real-time leases or measure memory. It also leaves out the 5,000 simulator seeds, which take 115 s
+real-time leases and timeouts, or on memory size. It also leaves out the 5,000 simulator seeds, which take 115 s
 under ASan.
 
 ## False reports of ThreadSanitizer
@@ -28,6 +28,7 @@ All come from synchronization inside a library, which it cannot see:
 - DuckDB ends a query after atomic counters say that its tasks are done. The destructor of our
   scan state then seems to race with the last read. The rule for DuckDB therefore has to cover our
   callbacks, so **races within a scan or a SQL function are not detected**.
+- Arrow's allocator hands one thread's freed buffer to another. The tests select its `system` pool.
 - OpenSSL publishes its algorithm table by read-copy-update.
 - spdlog creates its registry in a function-local static.
 
@@ -40,6 +41,8 @@ everything.
 influence the search either, so comparison operands are not used for mutation, and the programs are
 not position-independent, because absl seeds its hashes with an address. Repeated runs then end with
 the same coverage and corpus size. A change to a parser changes the inputs, so it can expose an older bug.
+
+One longer search for each fuzzer, of 75 s to 420 s, ran between 0.6 and 7.5 million inputs.
 
 ## Bugs found
 

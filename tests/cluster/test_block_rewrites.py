@@ -76,6 +76,7 @@ def test_small_changes_keep_keys_summaries_and_indexes_exact(own_cluster):
         assert client.execute("SELECT count(*) FROM t").fetchone() == (900000 + 999 - 7001 + 1,)
 
 
+@pytest.mark.uninstrumented(reason="shadow memory multiplies its several GiB of values")
 def test_one_vector_of_values_may_exceed_four_gibibytes(cluster):
     count = 320_000
     with cluster.connect() as client:

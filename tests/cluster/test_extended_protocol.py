@@ -221,6 +221,7 @@ def test_disconnect_rolls_back_and_releases_the_lock(cluster, messages):
         ],
     ],
 )
+@pytest.mark.uninstrumented(reason="the statement must send a row within its timeout of 1 s")
 def test_timeout_releases_the_lock_of_a_stalled_client(cluster, messages):
     with cluster.connect() as other, connect_raw(cluster) as client:
         client.send_messages(messages)

@@ -39,6 +39,7 @@ def minio_endpoint(tmp_path):
             process.kill()
 
 
+@pytest.mark.uninstrumented(reason="replicas must keep up, and a takeover must happen in real time")
 def test_answers_are_right_through_the_job_and_a_primary_crash(minio_endpoint, tmp_path):
     store = [f"--store=s3://{BUCKET}/database", f"--endpoint={minio_endpoint}"]
     with contextlib.ExitStack() as stack:

@@ -48,6 +48,7 @@ def format_replica_dsn(cluster, *names):
     return make_conninfo(cluster.dsns[names[0]], **addresses)
 
 
+@pytest.mark.uninstrumented(reason="replicas must keep up, and a takeover must happen in real time")
 def test_restarts_every_server_under_load(start_cluster):
     # A long lease, so that the primary changes only by stepping down, even on a loaded machine.
     cluster = start_cluster("--lease-period=20s", replicas=2, standbys=1)
