@@ -118,7 +118,8 @@ Task<Status> Transaction::open_table(const TableEntry& committed_entry) {
   }
   if (pinned_snapshot_) {
     const TableEntry* pinned = pinned_snapshot_->find_table(id);
-    bool is_unchanged = pinned != nullptr && pinned->definition_version == state.entry.definition_version;
+    bool is_unchanged =
+        pinned != nullptr && pinned->definition_version == state.entry.definition_version;
     if (is_unchanged && pinned->version != state.entry.version) {
       CO_ASSIGN_OR_RETURN(const auto version, co_await manager_.catalog_.load_table(*pinned));
       is_unchanged = have_same_content(*version, *state.version);
