@@ -64,6 +64,31 @@ the run in the background exited. The same seed passed in the foreground.
 allocates nothing and calls the kernel directly. Making the monotonic clock jump every 20 ms prevented any
 takeover, presumably because every request timed out, so the test makes one jump.
 
+## Separate machines
+
+SIGKILL keeps the page cache and closes sockets, so one machine cannot test the emulator's `fdatasync`, a
+disk cache after a real power loss, or a peer that vanishes silently. `check_cluster.py` ran once, at commit
+72a0cc5, on seven virtual machines. It found no violation; [guarantees.md](../docs/guarantees.md) has the figures.
+
+| Difference from the local run | Consequence |
+|---|---|
+| A machine without power closes no connection | The clients use TCP keepalives. Otherwise one that awaits a reply would wait for ever |
+| A restart resets the emulator's counters | Replica writes are sampled every 200 ms, so one just before a power loss could be missed. The emulator refuses them in any case |
+| A partition could cut a client from a live server | Not injected. The clients' way of resolving an unknown outcome cannot order a statement that is still in the network |
+| The random draw hit a replica's power only once, and its faults never overlap | A fixed schedule followed: all machines at once, servers that start before the store, and power loss during a freeze or partition |
+
+`fenceline verify` listed 81 orphans a few seconds after the load, and none half a minute later. The
+likely cause is the 5 s listing delay, which still shows objects that collection has deleted.
+
+## Growth
+
+The first measurement showed 693 objects after 1,000 changes and 2,001 after 10,000, which looked unbounded.
+It had waited for the collection of data objects, but not for the truncation of the log. With both, there
+are 109, 111 and, after 100,000 changes, 121 objects. Each restart of the candidate leaves one fence slot.
+
+After 10,000 single-row inserts, a cold replica needs 20 requests for the whole table instead of 13.
+Cached lookups are no slower.
+
 ## Review of tests that their authors changed after a failure
 
 | Test | Change | Finding |
