@@ -70,6 +70,9 @@ void add_up_options(CLI::App& up, ClusterArguments& arguments) {
       ->check(CLI::PositiveNumber);
   up.add_option("--store-profile", options.store_profile, "Latency and request limit of the store")
       ->check(CLI::IsMember({"fast", "s3", "slow-map"}));
+  up.add_option("--store-endpoint", options.store_endpoint,
+                "URL of a store with the bucket fenceline, instead of the emulator")
+      ->excludes("--store-profile");
   up.add_flag("--detach", arguments.is_detached, "Return once every server answers");
   for (const std::string name : {"--log-delay", "--memory-cache", "--disk-cache"}) {
     const auto forward = [&options, name](const std::string& value) {

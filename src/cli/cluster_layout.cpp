@@ -16,7 +16,7 @@ namespace fenceline {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeLayout, name, is_candidate, sql_port, peer_port, http_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, host, password, store_profile, store_port,
-                                   server_arguments, nodes)
+                                   server_arguments, nodes, store_endpoint)
 
 namespace {
 
@@ -94,6 +94,7 @@ Result<ClusterLayout> write_cluster_layout(const std::filesystem::path& director
       ClusterLayout{.password = absl::BytesToHexString(generate_random_bytes(12))});
   ClusterLayout layout{options.host, previous.password, options.store_profile, 0,
                        options.server_arguments};
+  layout.store_endpoint = options.store_endpoint;
   PortAllocator ports(address);
   ASSIGN_OR_RETURN(layout.nodes, create_nodes(options, ports));
   layout.store_port = ports.allocate_port(previous.store_port);

@@ -16,6 +16,8 @@ struct ClusterOptions {
   std::string host = "127.0.0.1";
   std::uint16_t base_port = 5433;
   std::string store_profile = "s3";
+  /// If set, the URL of a store that replaces the emulator.
+  std::string store_endpoint;
   /// Passed to each `fenceline serve`.
   std::vector<std::string> server_arguments;
 };
@@ -36,6 +38,8 @@ struct ClusterLayout {
   std::uint16_t store_port = 0;
   std::vector<std::string> server_arguments;
   std::vector<NodeLayout> nodes;
+  /// Empty if the cluster runs the emulator.
+  std::string store_endpoint;
 };
 
 /// Errors: kNotFound if `directory` holds no cluster.

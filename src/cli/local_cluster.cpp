@@ -47,6 +47,10 @@ std::string LocalCluster::get_url(std::uint16_t port) const {
   return fmt::format("http://{}:{}", layout_.host, port);
 }
 
+std::string LocalCluster::get_store_endpoint() const {
+  return has_emulator() ? get_url(layout_.store_port) : layout_.store_endpoint;
+}
+
 std::string LocalCluster::format_dsn(std::span<const NodeLayout> nodes) const {
   return fmt::format("host={} port={} dbname={} user={} password={}",
                      fmt::join(std::vector(nodes.size(), layout_.host), ","),
@@ -69,15 +73,17 @@ ProcessCommand LocalCluster::make_server_command(const NodeLayout& node) const {
   };
   ProcessCommand command{
       {get_program_path("fenceline"), "serve", "--name=" + node.name, "--role=" + role,
-       "--store=s3://fenceline/database", "--endpoint=" + get_url(layout_.store_port),
+       "--store=s3://fenceline/database", "--endpoint=" + get_store_endpoint(),
        "--listen" + format_address(node.sql_port), "--peer-listen" + format_address(node.peer_port),
        "--http-listen" + format_address(node.http_port),
-       "--cache-dir=" + (directory_ / node.name / "cache").string()},
-      // The emulator counts the access key "replica-1" as "replica".
-      {{"AWS_ACCESS_KEY_ID", node.name},
-       {"AWS_SECRET_ACCESS_KEY", role + "-secret"},
-       {"AWS_SESSION_TOKEN", ""},
-       {"AWS_EC2_METADATA_DISABLED", "true"}}};
+       "--cache-dir=" + (directory_ / node.name / "cache").string()}};
+  if (has_emulator()) {
+    // The emulator counts the access key "replica-1" as "replica".
+    command.environment = {{"AWS_ACCESS_KEY_ID", node.name},
+                           {"AWS_SECRET_ACCESS_KEY", role + "-secret"},
+                           {"AWS_SESSION_TOKEN", ""},
+                           {"AWS_EC2_METADATA_DISABLED", "true"}};
+  }
   if (node.is_candidate) command.environment[kAdministratorPasswordVariable] = layout_.password;
   // The servers share this machine. Each replica gets its share of the cores.
   const std::size_t core_share = get_core_count() / layout_.nodes.size();
@@ -104,6 +110,7 @@ Status LocalCluster::wait_for_url(std::string_view name, const std::string& url)
 }
 
 Status LocalCluster::start_store() const {
+  if (!has_emulator()) return {};
   RETURN_IF_ERROR(get_process(kStoreName)
                       .start({{get_program_path("fenceline-store-emulator"), "--dir",
                                directory_ / kStoreName / "data", "--listen",
@@ -218,9 +225,9 @@ nlohmann::json LocalCluster::fetch_status() const {
       {"primary_dsn", format_dsn(candidates) + " target_session_attrs=read-write"},
       {"store",
        {{"url", "s3://fenceline/database"},
-        {"endpoint", get_url(layout_.store_port)},
-        {"admin_url", get_url(layout_.store_port) + "/_admin"},
+        {"endpoint", get_store_endpoint()},
         {"pid", find_process_id(kStoreName)}}}};
+  if (has_emulator()) status["store"]["admin_url"] = get_store_endpoint() + "/_admin";
   for (const NodeLayout& node : layout_.nodes) {
     status["nodes"].push_back({{"name", node.name},
                                {"role", fetch_role(node)},

@@ -33,6 +33,8 @@ class LocalCluster {
 
  private:
   BackgroundProcess get_process(std::string_view name) const;
+  bool has_emulator() const { return layout_.store_endpoint.empty(); }
+  std::string get_store_endpoint() const;
   std::string get_url(std::uint16_t port) const;
   std::string format_dsn(std::span<const NodeLayout> nodes) const;
   ProcessCommand make_server_command(const NodeLayout& node) const;
