@@ -22,7 +22,9 @@ def summarize_result(result, is_ordered):
         return result.error_field(pq.DiagnosticField.SQLSTATE), result.get_error_message()
     columns = range(result.nfields)
     rows = [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
-    description = [(result.fname(index), result.ftype(index)) for index in columns]
+    description = [
+        (result.fname(index), result.ftype(index), result.fmod(index)) for index in columns
+    ]
     return description, rows if is_ordered else sorted(rows, key=repr)
 
 

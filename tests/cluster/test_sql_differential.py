@@ -1,4 +1,4 @@
-"""Compares values, result types, column names and SQLSTATEs with those of PostgreSQL."""
+"""Compares values, types, type modifiers, column names and SQLSTATEs with those of PostgreSQL."""
 
 import re
 from pathlib import Path
@@ -48,7 +48,9 @@ def describe_result(result, sql):
         outer_query = stripped
     return {
         "tag": result.command_status,
-        "columns": [(result.fname(column), result.ftype(column)) for column in columns],
+        "columns": [
+            (result.fname(column), result.ftype(column), result.fmod(column)) for column in columns
+        ],
         "rows": rows if "ORDER BY" in outer_query else sorted(rows, key=repr),
     }
 

@@ -52,7 +52,8 @@ Result<TranslatedStatement> translate_statement(std::string_view sql,
                   "could not determine data type of parameter ${}", result.parameter_types.size());
     }
     for (ScopeColumn& column : query.columns)
-      result.result_columns.push_back({std::move(column.name), column.value.type});
+      result.result_columns.push_back(
+          {std::move(column.name), column.value.type, column.value.has_type_modifier});
     return result;
   });
 }

@@ -52,3 +52,10 @@ SELECT * FROM (SELECT id, amount / quantity AS price FROM lines WHERE quantity <
 SELECT id, CASE WHEN quantity = 0 THEN 0 ELSE amount / quantity END, CASE WHEN quantity <> 0 THEN amount / quantity END, coalesce(nullif(quantity = 0, false)::integer, 7 / quantity), coalesce(nullif(quantity = 0, false)::integer, 7 / quantity + 1) FROM lines;
 SELECT round(a / b, 2), (a / b)::numeric(30,20), round(a / b) FROM (VALUES (1, 8), (-1, 8), (1, -3), (5, 2), (4999999999999999999, 1000000000000000000), (999999999, 200000000)) AS t(a, b);
 SELECT round(0.1249999999999999999999 / 1, 2), round(12499999999999999999999 / 100000000000000000000000, 2);
+-- Type modifiers
+SELECT amount, +amount, amount::numeric, 1.5, 1.5::numeric(4,2), round(amount, 4), nullif(amount, 0) FROM lines
+SELECT coalesce(amount, amount), coalesce(amount, 0), greatest(amount, amount), least(amount, NULL), CASE WHEN id > 1 THEN amount END, CASE WHEN id > 1 THEN amount ELSE amount END FROM lines
+SELECT amount, (SELECT amount FROM lines WHERE id = 1), ARRAY[amount], (ARRAY[amount])[1], min(amount), max(amount), sum(amount), sum(id) FROM lines GROUP BY amount
+WITH t AS (SELECT amount, amount + 1 AS computed FROM lines) SELECT * FROM t a FULL JOIN t b USING (amount, computed)
+SELECT amount, amount, amount FROM lines UNION SELECT amount, amount + 0, NULL FROM lines
+VALUES (1::numeric(4,2), 1::numeric(4,2), 'a'::varchar(3)), (2::numeric(4,2), 2.00, 'b'::varchar(3))

@@ -1,6 +1,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <array>
 
 #include "schema/object_identifier.h"
 #include "sql/dialect/analyzer/translation.h"
@@ -29,7 +30,9 @@ TypedSql translate_array(const Expression& expression, Scope& scope,
                          std::optional<DataType> element_type) {
   if (expression.subquery) {
     const TranslatedQuery query = translate_subquery(expression, scope, 1);
-    return make_sql(get_array_type(query.columns[0].value.type), "ARRAY({})", query.sql);
+    const TypedSql& element = query.columns[0].value;
+    return with_type_modifier(make_sql(get_array_type(element.type), "ARRAY({})", query.sql),
+                              element.has_type_modifier);
   }
   std::vector<TypedSql> elements = translate_expressions(expression.arguments, scope);
   if (element_type) {
@@ -41,8 +44,10 @@ TypedSql translate_array(const Expression& expression, Scope& scope,
   } else {
     element_type = unify_types(elements, "ARRAY");
   }
-  return make_duckdb_cast(fmt::format("[{}]", fmt::join(get_sql_list(elements), ", ")),
-                          get_array_type(*element_type));
+  return with_type_modifier(
+      make_duckdb_cast(fmt::format("[{}]", fmt::join(get_sql_list(elements), ", ")),
+                       get_array_type(*element_type)),
+      have_same_type_modifier(elements));
 }
 
 TypedSql translate_subscript(const Expression& expression, Scope& scope) {
@@ -57,9 +62,10 @@ TypedSql translate_subscript(const Expression& expression, Scope& scope) {
                    operands[0].type);
   }
   const TypedSql index = coerce_argument(operands[1], kIntegerType, "a subscript");
-  return make_duckdb_cast(
-      fmt::format("list_extract({}, greatest({}, 0))", operands[0].sql, index.sql),
-      get_element_type(operands[0].type));
+  return with_type_modifier(
+      make_duckdb_cast(fmt::format("list_extract({}, greatest({}, 0))", operands[0].sql, index.sql),
+                       get_element_type(operands[0].type)),
+      operands[0].has_type_modifier);
 }
 
 TypedSql translate_cast(const Expression& expression, Scope& scope) {
@@ -123,7 +129,8 @@ TypedSql translate_by_kind(const Expression& expression, Scope& scope) {
                       translate_query(*expression.subquery, scope).sql);
     case kScalarSubquery: {
       const TranslatedQuery query = translate_subquery(expression, scope, 1);
-      return make_sql(query.columns[0].value.type, "({})", query.sql);
+      const TypedSql& output = query.columns[0].value;
+      return with_type_modifier(make_sql(output.type, "({})", query.sql), output.has_type_modifier);
     }
     case kArray:
       return translate_array(expression, scope, std::nullopt);
@@ -133,12 +140,21 @@ TypedSql translate_by_kind(const Expression& expression, Scope& scope) {
     case kSimpleCase:
       return translate_case(expression, scope);
     case kCast:
-      return translate_cast(expression, scope);
+      return with_type_modifier(translate_cast(expression, scope),
+                                !expression.type.modifiers.empty());
     case kFunction:
       return translate_call(expression, scope);
     default:
       return translate_predicate(expression, scope);
   }
+}
+
+/// Whether `expression` computes a new value, although its translation may be that of an operand.
+bool drops_type_modifier(const Expression& expression) {
+  constexpr auto kConditionals =
+      std::to_array<std::string_view>({"coalesce", "nullif", "greatest", "least"});
+  return expression.kind == kOperator ||
+         (expression.kind == kFunction && !std::ranges::contains(kConditionals, expression.text));
 }
 
 }  // namespace
@@ -148,6 +164,7 @@ TypedSql translate_expression(const Expression& expression, Scope& scope) {
   const std::size_t variable_count = state.variable_count;
   const bool had_grouping_error = scope.grouping_error.has_value();
   TypedSql value = translate_by_kind(expression, scope);
+  if (drops_type_modifier(expression)) value.has_type_modifier = false;
   value.is_constant = state.variable_count == variable_count;
   if (scope.clause <= Clause::kWindow && !value.is_constant &&
       scope.match_grouped_expression(value) && !had_grouping_error) {

@@ -49,7 +49,8 @@ TranslatedFrom translate_table(const FromItem& item, Scope& outer) {
   ++query->reference_count;
   std::vector<ScopeColumn> columns;
   for (const ResultColumn& column : query->columns)
-    columns.push_back({column.name, {"", column.type}});
+    columns.push_back(
+        {column.name, with_type_modifier({"", column.type}, column.has_type_modifier)});
   return apply_alias(bind_source(query->duckdb_name, std::move(columns), outer.state), item,
                      item.name);
 }
@@ -142,7 +143,9 @@ std::vector<ScopeColumn> merge_columns(const FromItem& join, std::vector<ScopeCo
     const DataType type = unify_types(values, "JOIN/USING");
     condition += " AND " + make_comparison("=", inputs[0], inputs[1]).sql;
     columns.push_back({name, join.join_kind == JoinKind::kFull
-                                 ? make_sql(type, "coalesce({}, {})", values[0].sql, values[1].sql)
+                                 ? with_type_modifier(make_sql(type, "coalesce({}, {})",
+                                                               values[0].sql, values[1].sql),
+                                                      values[0].has_type_modifier)
                                  : values[join.join_kind == JoinKind::kRight ? 1 : 0]});
   }
   columns.insert(columns.end(), left.begin(), left.end());
@@ -199,7 +202,9 @@ TranslatedFrom bind_source(std::string_view source, std::vector<ScopeColumn> col
   for (std::size_t index = 0; index < columns.size(); ++index) {
     names += fmt::format("{}c{}", index == 0 ? "" : ", ", index);
     TypedSql& value = columns[index].value;
-    if (!is_unknown(value.type)) value = make_sql(value.type, "{}.c{}", alias, index);
+    if (!is_unknown(value.type))
+      value =
+          with_type_modifier(make_sql(value.type, "{}.c{}", alias, index), value.has_type_modifier);
   }
   state.count_generated_bytes(source.size() + columns.size() * sizeof(ScopeColumn));
   return {fmt::format("{} AS {}({})", source, alias, names.empty() ? "c0" : names),
@@ -214,7 +219,8 @@ TranslatedFrom bind_relation(const Relation& relation, const FromItem& item,
                              StatementState& state) {
   std::vector<ScopeColumn> columns;
   for (const RelationColumn& column : relation.columns) {
-    columns.push_back({column.name, {"", column.type}, column.is_in_primary_key});
+    columns.push_back(
+        {column.name, with_type_modifier({"", column.type}, true), column.is_in_primary_key});
   }
   return apply_alias(bind_source(relation.duckdb_sql, std::move(columns), state), item, item.name);
 }

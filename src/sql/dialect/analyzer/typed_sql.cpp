@@ -118,6 +118,12 @@ DataType make_decimal_type(int precision, int scale) {
   return {kNumeric, static_cast<std::uint8_t>(precision), static_cast<std::uint8_t>(scale)};
 }
 
+bool have_same_type_modifier(std::span<const TypedSql> values) {
+  return std::ranges::all_of(values, [&](const TypedSql& value) {
+    return value.has_type_modifier && value.type == values[0].type;
+  });
+}
+
 bool is_integer(const DataType& type) {
   return has_id(type, kSmallint) || has_id(type, kInteger) || has_id(type, kBigint);
 }

@@ -38,6 +38,8 @@ struct TypedSql {
   std::uint32_t position = 0;
   /// Whether the expression has the same value for every row. Only selects among equivalent plans.
   bool is_constant = false;
+  /// Whether the precision or length of `type` is that of a table's column or of a cast.
+  bool has_type_modifier = false;
   /// The text of a string or number literal.
   std::optional<std::string> literal;
   /// For some constants, the text that the input function of `type` reads as this value.
@@ -73,6 +75,11 @@ TypedSql make_sql(const DataType& type, fmt::format_string<Arguments...> format,
   TypedSql result{fmt::format(format, std::forward<Arguments>(arguments)...), type};
   check_sql_length(result.sql.size());
   return result;
+}
+
+inline TypedSql with_type_modifier(TypedSql value, bool has_type_modifier) {
+  value.has_type_modifier = has_type_modifier;
+  return value;
 }
 
 /// Replaces {0}, {1}, ... in `sql_template`.
@@ -123,6 +130,8 @@ inline bool is_decimal(const DataType& type) { return type.precision != 0 && !ty
 inline bool is_vector(const DataType& type) {
   return has_id(type, TypeId::kInt2Vector) || has_id(type, TypeId::kOidVector);
 }
+/// Whether all `values` have one type with one modifier, which a choice among them then keeps.
+bool have_same_type_modifier(std::span<const TypedSql> values);
 bool is_integer(const DataType& type);
 bool is_string(const DataType& type);
 
