@@ -11,6 +11,7 @@
 #include "sql/dialect/duckdb_conversion.h"
 #include "sql/dialect/duckdb_errors.h"
 #include "sql/dialect/duckdb_setup.h"
+#include "sql/engine/query_memory.h"
 #include "sql/engine/scan_function.h"
 #include "sql/engine/session_functions.h"
 
@@ -32,7 +33,7 @@ std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   FENCELINE_ASSERT(duckdb::DuckDB::LibraryVersion() == kDuckDbVersion);
   duckdb::DBConfig config;
   config.options.maximum_threads = options.thread_count;
-  config.options.maximum_memory = options.memory_limit;
+  limit_query_memory(config, options.memory_limit);
   config.options.use_temporary_directory = false;
   config.options.enable_external_access = false;
   config.options.autoinstall_known_extensions = false;
@@ -116,7 +117,10 @@ class DuckDbStream::Query {
       values.emplace(name,
                      duckdb::BoundParameterData(request_.parameters.at(std::stoul(name) - 1)));
     }
-    const auto pending = connection_.PendingQuery(std::move(statements[0]), values, true);
+    const auto pending = [&] {
+      const PlanningMemoryGuard guard;
+      return connection_.PendingQuery(std::move(statements[0]), values, true);
+    }();
     if (pending->HasError()) pending->ThrowError();
     result_ = pending->Execute();
   }

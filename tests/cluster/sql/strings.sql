@@ -13,3 +13,5 @@ SELECT 'abcdef'::varchar(3), 12345::varchar(2), 'it''s', E'a\tb\u00e9', $$a'b$$,
 SELECT name FROM accounts ORDER BY name;
 SELECT id, payload, length(payload), encode(payload, 'base64'), payload || '\x00ff', payload::text, sha256(payload), convert_to(note, 'UTF8') FROM lines WHERE id < 4;
 SELECT score::text, weight::text, created_at::text, paid_at::text, (id > 1)::text, 'yes'::boolean FROM lines WHERE id < 4;
+SELECT t, p, t LIKE p FROM unnest(ARRAY['', 'a', 'é', 'ab', 'aab', 'abab', 'aéb', 'a%b', 'ba_', 'a\']) t, unnest(ARRAY['', '%', '%%', '_', '%_', '_%_', '%b', 'a%', '%a_', '%ab', '%a%b', 'a%%b', '%_b%', '%é_', '%\%_', '%\_', '%\\', '%ab%ab']) p
+SELECT 'ab' LIKE 'a\'

@@ -49,6 +49,7 @@ void FunctionRegistry::add_sql(std::string_view declaration, std::string duckdb_
 void FunctionRegistry::add_internal_scalar(duckdb::ScalarFunction function) {
   function.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
   function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+  function.function = make_interruptible(std::move(function.function));
   scalar_functions.push_back(std::move(function));
 }
 

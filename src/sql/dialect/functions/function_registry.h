@@ -12,6 +12,7 @@
 #include "sql/dialect/duckdb_conversion.h"
 #include "sql/dialect/duckdb_setup.h"
 #include "sql/dialect/functions/function_catalog.h"
+#include "sql/dialect/functions/interruption.h"
 #include "sql/dialect/functions/sql_values.h"
 
 namespace fenceline::dialect {
@@ -28,6 +29,7 @@ void apply_to_rows(duckdb::DataChunk& input, duckdb::Vector& output, const auto&
     [[maybe_unused]] std::tuple readers{
         std::make_unique<VectorReader<Arguments>>(input.data[Index], row_count)...};
     for (std::size_t row = 0; row < row_count; ++row) {
+      if constexpr (!(std::is_arithmetic_v<Arguments> && ...)) check_interruption();
       if ((std::get<Index>(readers)->can_read(row) && ...)) [[likely]] {
         write_value(output, row, function(std::get<Index>(readers)->read(row)...));
       } else {

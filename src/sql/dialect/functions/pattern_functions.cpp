@@ -87,6 +87,7 @@ void for_each_match(Text text, const RE2& regex, auto visit) {
        offset <= text.size() && regex.Match(text, offset, text.size(), RE2::UNANCHORED,
                                             match.data(), static_cast<int>(match.size()));) {
     if (!visit(match)) return;
+    check_interruption();
     offset = match[0].end() - text.begin();
     if (match[0].empty())
       offset += std::max<std::size_t>(get_prefix(text.substr(offset), 1).size(), 1);
@@ -138,6 +139,7 @@ Array<Text> split_at_matches(Text text, Text pattern, Text flags) {
   for_each_match(text, compile_regex(pattern, flags), [&](const Match& match) {
     if (match[0].end() > position && match[0].begin() < text.end()) {
       parts.emplace_back(Text(std::exchange(position, match[0].end()), match[0].begin()));
+      check_element_count(parts.size());
     }
     return true;
   });
@@ -191,14 +193,54 @@ std::string convert_similar_pattern(Text pattern, Text escape) {
   return output + ")$";
 }
 
+/// Removes from both arguments what `pattern` matches at the start of `text`, up to its next %.
+/// Returns false on a mismatch.
+bool consume_like_segment(Text& text, Text& pattern) {
+  for (; !pattern.empty() && pattern[0] != '%'; pattern.remove_prefix(1)) {
+    if (text.empty()) return false;
+    if (pattern[0] == '_') {
+      take_character(text);
+      continue;
+    }
+    if (absl::ConsumePrefix(&pattern, "\\") && pattern.empty()) {
+      throw_error(ErrorCode::kInvalidEscapeSequence,
+                  "LIKE pattern must not end with escape character");
+    }
+    if (text[0] != pattern[0]) return false;
+    text.remove_prefix(1);
+  }
+  return true;
+}
+
+/// The first occurrence of each segment is the best, so that nothing before a % is matched again.
+/// DuckDB's LIKE recurses at each %, and takes exponential time.
+bool matches_like_pattern(Text text, Text pattern) {
+  if (!consume_like_segment(text, pattern)) return false;
+  while (absl::ConsumePrefix(&pattern, "%")) {
+    if (pattern.empty()) return true;
+    const Text segment = pattern;
+    const bool starts_with_literal = !Text("%_\\").contains(segment[0]);
+    for (Text start = text;; take_character(start)) {
+      check_interruption();
+      if (starts_with_literal) start.remove_prefix(std::min(start.find(segment[0]), start.size()));
+      text = start;
+      pattern = segment;
+      if (consume_like_segment(text, pattern) && (!pattern.empty() || text.empty())) break;
+      if (text.empty()) return false;
+    }
+  }
+  return text.empty();
+}
+
 void add_like_operators(FunctionRegistry& registry) {
   registry.add_internal("pg_fold_case", [](Text text) { return absl::AsciiStrToLower(text); });
+  registry.add_internal("pg_like", matches_like_pattern);
   for (const auto& [prefix, negation] : {std::pair("", ""), std::pair("!", "NOT ")}) {
     registry.add_sql(fmt::format("{}~~(text, text) bool", prefix),
-                     fmt::format("({}like_escape({{0}}, {{1}}, '\\'))", negation));
+                     fmt::format("({}pg_like({{0}}, {{1}}))", negation));
     registry.add_sql(
         fmt::format("{}~~*(text, text) bool", prefix),
-        fmt::format("({}like_escape(pg_fold_case({{0}}), pg_fold_case({{1}}), '\\'))", negation));
+        fmt::format("({}pg_like(pg_fold_case({{0}}), pg_fold_case({{1}})))", negation));
   }
   registry.add("like_escape", normalize_like_escape);
   registry.add("similar_to_escape", convert_similar_pattern);

@@ -32,6 +32,10 @@ struct Bytea {
 template <typename T>
 using Array = std::vector<std::optional<T>>;
 
+inline void check_element_count(std::size_t count) {
+  check_result_length(count * sizeof(std::int64_t));
+}
+
 /// Has the SQL type `kType`, and converts between T and its `Storage` in a vector with `load` and
 /// `store`.
 template <typename T>
@@ -185,7 +189,7 @@ void write_value(duckdb::Vector& output, std::size_t row, const std::optional<T>
 template <typename T>
 void write_value(duckdb::Vector& output, std::size_t row, const Array<T>& array) {
   const std::size_t offset = duckdb::ListVector::GetListSize(output);
-  check_result_length((offset + array.size()) * sizeof(std::int64_t));
+  check_element_count(offset + array.size());
   duckdb::ListVector::Reserve(output, offset + array.size());
   for (std::size_t index = 0; index < array.size(); ++index) {
     write_value(duckdb::ListVector::GetEntry(output), offset + index, array[index]);

@@ -2,11 +2,11 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 
 #include "sql/dialect/functions/function_registry.h"
 #include "sql/dialect/utf8.h"
@@ -17,6 +17,14 @@ namespace {
 
 using Text = std::string_view;
 using Integer = std::int32_t;
+
+/// Takes linear time, unlike `Text::find`.
+std::size_t find_substring(Text text, Text substring) {
+  if (substring.empty()) return 0;
+  const auto* match = static_cast<const char*>(
+      memmem(text.data(), text.size(), substring.data(), substring.size()));
+  return match == nullptr ? Text::npos : static_cast<std::size_t>(match - text.data());
+}
 
 Text remove_characters(Text text, std::int64_t character_count) {
   return text.substr(get_prefix(text, character_count).size());
@@ -37,18 +45,22 @@ std::string overlay_text(Text text, Text replacement, Integer start, Integer len
 }
 
 Integer find_position(Text text, Text substring) {
-  const std::size_t offset = text.find(substring);
+  const std::size_t offset = find_substring(text, substring);
   return offset == Text::npos ? 0
                               : static_cast<Integer>(count_characters(text.substr(0, offset))) + 1;
 }
 
 Text trim_left(Text text, Text characters) {
-  while (!text.empty() && characters.contains(get_prefix(text, 1))) take_character(text);
+  while (!text.empty() && characters.contains(get_prefix(text, 1))) {
+    check_interruption();
+    take_character(text);
+  }
   return text;
 }
 
 Text trim_right(Text text, Text characters) {
   while (!text.empty()) {
+    check_interruption();
     std::size_t start = text.size() - 1;
     while (is_continuation_byte(text[start])) --start;
     if (!characters.contains(text.substr(start))) break;
@@ -80,7 +92,7 @@ std::string pad_text(Text text, Integer length, Text filler) {
 std::string replace_text(Text text, Text pattern, Text replacement) {
   if (pattern.empty()) return std::string(text);
   std::string output;
-  for (std::size_t offset; (offset = text.find(pattern)) != Text::npos;) {
+  for (std::size_t offset; (offset = find_substring(text, pattern)) != Text::npos;) {
     check_result_length(output.append(text.substr(0, offset)).append(replacement).size());
     text.remove_prefix(offset + pattern.size());
   }
@@ -91,6 +103,7 @@ std::string translate_characters(Text text, Text from, Text to) {
   std::string output;
   while (!text.empty()) {
     const Text character = take_character(text);
+    check_interruption();
     const Integer position = find_position(from, character);
     output += position == 0 ? character : get_substring(to, position, 1);
   }
@@ -118,11 +131,17 @@ std::string capitalize_words(Text text) {
 Array<Text> split_text(Text text, std::optional<Text> delimiter) {
   Array<Text> parts;
   if (!delimiter) {
+    check_element_count(count_characters(text));
     while (!text.empty()) parts.emplace_back(take_character(text));
   } else if (delimiter->empty() && !text.empty()) {
     parts.emplace_back(text);
   } else if (!text.empty()) {
-    for (const Text part : absl::StrSplit(text, *delimiter)) parts.emplace_back(part);
+    for (std::size_t offset; (offset = find_substring(text, *delimiter)) != Text::npos;) {
+      parts.emplace_back(text.substr(0, offset));
+      check_element_count(parts.size());
+      text.remove_prefix(offset + delimiter->size());
+    }
+    parts.emplace_back(text);
   }
   return parts;
 }
