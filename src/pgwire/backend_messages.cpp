@@ -125,7 +125,7 @@ void append_row_description(std::string& output, std::span<const ResultColumn> c
     writer.write_int16(0);  // and no source column.
     writer.write_int32(get_type_oid(type));
     writer.write_int16(type.is_array ? -1 : describe_type(type.id).size);
-    writer.write_int32(columns[index].has_type_modifier ? get_type_modifier(type) : -1);
+    writer.write_int32(columns[index].type_modifier);
     writer.write_int16(formats.is_binary(index) ? 1 : 0);
   }
 }

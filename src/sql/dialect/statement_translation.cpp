@@ -53,7 +53,7 @@ Result<TranslatedStatement> translate_statement(std::string_view sql,
     }
     for (ScopeColumn& column : query.columns)
       result.result_columns.push_back(
-          {std::move(column.name), column.value.type, column.value.has_type_modifier});
+          {std::move(column.name), column.value.type, column.value.type_modifier});
     return result;
   });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "schema/data_type.h"
@@ -9,8 +10,8 @@ namespace fenceline {
 struct ResultColumn {
   std::string name;
   DataType type;
-  /// False if the precision or length of `type` was derived, and is not described to the client.
-  bool has_type_modifier = true;
+  /// What the client is told, or -1. The precision of a computed numeric is not part of its type.
+  std::int32_t type_modifier = get_type_modifier(type);
 
   friend bool operator==(const ResultColumn&, const ResultColumn&) = default;
 };

@@ -178,10 +178,10 @@ DataType choose_common_type(std::span<TypedSql> values, std::string_view constru
 }
 
 DataType unify_types(std::span<TypedSql> values, std::string_view construct) {
-  const bool has_type_modifier = have_same_type_modifier(values);
+  const std::int32_t type_modifier = find_common_type_modifier(values);
   const DataType type = choose_common_type(values, construct);
   for (TypedSql& value : values)
-    value = with_type_modifier(coerce(std::move(value), type), has_type_modifier);
+    value = with_type_modifier(coerce(std::move(value), type), type_modifier);
   return type;
 }
 

@@ -11,7 +11,7 @@ using SqlList = std::vector<std::string>;
 
 /// Builds an expression that yields one of `branches`. `format` receives their SQL.
 TypedSql select_branch(std::vector<TypedSql> branches, const DataType& type, auto format) {
-  const bool has_type_modifier = have_same_type_modifier(branches);
+  const std::int32_t type_modifier = find_common_type_modifier(branches);
   std::vector<DataType> decimal_types;
   for (const TypedSql& branch : branches) {
     if (!is_null_literal(branch)) decimal_types.push_back(get_fastest_form(branch).type);
@@ -23,7 +23,7 @@ TypedSql select_branch(std::vector<TypedSql> branches, const DataType& type, aut
     for (const TypedSql& branch : branches) {
       values.push_back(coerce(is_decimal(target) ? get_fastest_form(branch) : branch, target).sql);
     }
-    return with_type_modifier(make_sql(target, "{}", format(values)), has_type_modifier);
+    return with_type_modifier(make_sql(target, "{}", format(values)), type_modifier);
   };
   TypedSql result = format_as_type(decimal_type.value_or(type));
   if (!decimal_type) return result;
@@ -65,12 +65,12 @@ TypedSql translate_extremum(std::string_view name, std::vector<TypedSql>& argume
     unify_types(arguments, name);
     return with_type_modifier(
         make_sql(type, "{}({})", name, fmt::join(get_sql_list(arguments), ", ")),
-        arguments[0].has_type_modifier);
+        arguments[0].type_modifier);
   }
   for (TypedSql& argument : arguments) {
     if (type != kNumericType) argument = coerce(std::move(argument), type);
   }
-  const bool has_type_modifier = have_same_type_modifier(arguments);
+  const std::int32_t type_modifier = find_common_type_modifier(arguments);
   std::erase_if(arguments, is_null_literal);
   // A tournament, since each comparison repeats its operands. The first of equal values wins.
   while (arguments.size() > 1) {
@@ -81,7 +81,7 @@ TypedSql translate_extremum(std::string_view name, std::vector<TypedSql>& argume
       arguments.erase(arguments.begin() + static_cast<std::ptrdiff_t>(index) + 1);
     }
   }
-  return with_type_modifier(arguments[0], has_type_modifier);
+  return with_type_modifier(arguments[0], type_modifier);
 }
 
 TypedSql translate_nullif(TypedSql value, const TypedSql& other) {
@@ -99,7 +99,7 @@ TypedSql translate_nullif(TypedSql value, const TypedSql& other) {
     value = coerce(std::move(value), kDoubleType);
   }
   return with_type_modifier(make_case({is_equal.sql}, {value, TypedSql{"NULL"}}),
-                            value.has_type_modifier);
+                            value.type_modifier);
 }
 
 TypedSql translate_branches(const std::optional<TypedSql>& operand,
@@ -147,7 +147,7 @@ TypedSql translate_case(const Expression& expression, Scope& scope) {
 
 TypedSql make_null_unless(const TypedSql& condition, TypedSql value) {
   return with_type_modifier(make_case({condition.sql}, {TypedSql{"NULL"}, value}),
-                            value.has_type_modifier);
+                            value.type_modifier);
 }
 
 std::optional<TypedSql> translate_conditional(std::string_view name,

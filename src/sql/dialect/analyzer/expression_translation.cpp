@@ -12,6 +12,7 @@ namespace {
 using enum ExpressionKind;
 
 constexpr std::size_t kMaxParameterCount = 65535;
+constexpr std::int64_t kMaxFractionDigits = 6;
 
 TypedSql translate_parameter(const Expression& expression, StatementState& state) {
   std::size_t number = 0;
@@ -32,7 +33,7 @@ TypedSql translate_array(const Expression& expression, Scope& scope,
     const TranslatedQuery query = translate_subquery(expression, scope, 1);
     const TypedSql& element = query.columns[0].value;
     return with_type_modifier(make_sql(get_array_type(element.type), "ARRAY({})", query.sql),
-                              element.has_type_modifier);
+                              element.type_modifier);
   }
   std::vector<TypedSql> elements = translate_expressions(expression.arguments, scope);
   if (element_type) {
@@ -47,7 +48,7 @@ TypedSql translate_array(const Expression& expression, Scope& scope,
   return with_type_modifier(
       make_duckdb_cast(fmt::format("[{}]", fmt::join(get_sql_list(elements), ", ")),
                        get_array_type(*element_type)),
-      have_same_type_modifier(elements));
+      find_common_type_modifier(elements));
 }
 
 TypedSql translate_subscript(const Expression& expression, Scope& scope) {
@@ -65,7 +66,7 @@ TypedSql translate_subscript(const Expression& expression, Scope& scope) {
   return with_type_modifier(
       make_duckdb_cast(fmt::format("list_extract({}, greatest({}, 0))", operands[0].sql, index.sql),
                        get_element_type(operands[0].type)),
-      operands[0].has_type_modifier);
+      operands[0].type_modifier);
 }
 
 TypedSql translate_cast(const Expression& expression, Scope& scope) {
@@ -89,12 +90,15 @@ TypedSql translate_cast(const Expression& expression, Scope& scope) {
   TypedSql value = operand.kind == kArray && type->is_array
                        ? translate_array(operand, scope, get_element_type(*type))
                        : translate_expression(operand, scope);
-  if (*type == kNumericType) return coerce_to_numeric(std::move(value), CastContext::kExplicit);
+  if (*type == kNumericType)
+    return with_type_modifier(coerce_to_numeric(std::move(value), CastContext::kExplicit), -1);
   value = coerce(std::move(value), *type, CastContext::kExplicit);
   // The result is no longer a literal, whose type would depend on its value.
   value.literal.reset();
-  if (!fraction_digits) return value;
-  return make_sql(*type, "pg_round_fraction({}, {})", value.sql, *fraction_digits);
+  if (!fraction_digits) return with_type_modifier(std::move(value), get_type_modifier(*type));
+  return with_type_modifier(
+      make_sql(*type, "pg_round_fraction({}, {})", value.sql, *fraction_digits),
+      static_cast<std::int32_t>(std::min(*fraction_digits, kMaxFractionDigits)));
 }
 
 TypedSql translate_by_kind(const Expression& expression, Scope& scope) {
@@ -130,7 +134,7 @@ TypedSql translate_by_kind(const Expression& expression, Scope& scope) {
     case kScalarSubquery: {
       const TranslatedQuery query = translate_subquery(expression, scope, 1);
       const TypedSql& output = query.columns[0].value;
-      return with_type_modifier(make_sql(output.type, "({})", query.sql), output.has_type_modifier);
+      return with_type_modifier(make_sql(output.type, "({})", query.sql), output.type_modifier);
     }
     case kArray:
       return translate_array(expression, scope, std::nullopt);
@@ -140,8 +144,7 @@ TypedSql translate_by_kind(const Expression& expression, Scope& scope) {
     case kSimpleCase:
       return translate_case(expression, scope);
     case kCast:
-      return with_type_modifier(translate_cast(expression, scope),
-                                !expression.type.modifiers.empty());
+      return translate_cast(expression, scope);
     case kFunction:
       return translate_call(expression, scope);
     default:
@@ -164,7 +167,7 @@ TypedSql translate_expression(const Expression& expression, Scope& scope) {
   const std::size_t variable_count = state.variable_count;
   const bool had_grouping_error = scope.grouping_error.has_value();
   TypedSql value = translate_by_kind(expression, scope);
-  if (drops_type_modifier(expression)) value.has_type_modifier = false;
+  if (drops_type_modifier(expression)) value.type_modifier = -1;
   value.is_constant = state.variable_count == variable_count;
   if (scope.clause <= Clause::kWindow && !value.is_constant &&
       scope.match_grouped_expression(value) && !had_grouping_error) {

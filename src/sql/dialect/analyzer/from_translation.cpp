@@ -49,8 +49,7 @@ TranslatedFrom translate_table(const FromItem& item, Scope& outer) {
   ++query->reference_count;
   std::vector<ScopeColumn> columns;
   for (const ResultColumn& column : query->columns)
-    columns.push_back(
-        {column.name, with_type_modifier({"", column.type}, column.has_type_modifier)});
+    columns.push_back({column.name, with_type_modifier({"", column.type}, column.type_modifier)});
   return apply_alias(bind_source(query->duckdb_name, std::move(columns), outer.state), item,
                      item.name);
 }
@@ -145,7 +144,7 @@ std::vector<ScopeColumn> merge_columns(const FromItem& join, std::vector<ScopeCo
     columns.push_back({name, join.join_kind == JoinKind::kFull
                                  ? with_type_modifier(make_sql(type, "coalesce({}, {})",
                                                                values[0].sql, values[1].sql),
-                                                      values[0].has_type_modifier)
+                                                      values[0].type_modifier)
                                  : values[join.join_kind == JoinKind::kRight ? 1 : 0]});
   }
   columns.insert(columns.end(), left.begin(), left.end());
@@ -203,8 +202,7 @@ TranslatedFrom bind_source(std::string_view source, std::vector<ScopeColumn> col
     names += fmt::format("{}c{}", index == 0 ? "" : ", ", index);
     TypedSql& value = columns[index].value;
     if (!is_unknown(value.type))
-      value =
-          with_type_modifier(make_sql(value.type, "{}.c{}", alias, index), value.has_type_modifier);
+      value = with_type_modifier(make_sql(value.type, "{}.c{}", alias, index), value.type_modifier);
   }
   state.count_generated_bytes(source.size() + columns.size() * sizeof(ScopeColumn));
   return {fmt::format("{} AS {}({})", source, alias, names.empty() ? "c0" : names),
@@ -219,8 +217,9 @@ TranslatedFrom bind_relation(const Relation& relation, const FromItem& item,
                              StatementState& state) {
   std::vector<ScopeColumn> columns;
   for (const RelationColumn& column : relation.columns) {
-    columns.push_back(
-        {column.name, with_type_modifier({"", column.type}, true), column.is_in_primary_key});
+    columns.push_back({column.name,
+                       with_type_modifier({"", column.type}, get_type_modifier(column.type)),
+                       column.is_in_primary_key});
   }
   return apply_alias(bind_source(relation.duckdb_sql, std::move(columns), state), item, item.name);
 }

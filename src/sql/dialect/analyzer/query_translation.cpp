@@ -63,7 +63,7 @@ void define_columns(NamedQuery& named, std::vector<ScopeColumn> columns, const C
   rename_columns(columns, table.column_aliases, table.name);
   named.columns.clear();
   for (const ScopeColumn& column : columns)
-    named.columns.push_back({column.name, column.value.type, column.value.has_type_modifier});
+    named.columns.push_back({column.name, column.value.type, column.value.type_modifier});
   named.is_defined = true;
 }
 
@@ -175,7 +175,7 @@ TranslatedQuery make_values_query(const std::vector<std::vector<TypedSql>>& rows
   const bool is_columnar = is_constant && rows.size() >= kMinColumnarRowCount;
   for (std::size_t index = 0; is_columnar && index < rows[0].size(); ++index) {
     query.columns[index].value =
-        with_type_modifier(unnest_column(rows, index), rows[0][index].has_type_modifier);
+        with_type_modifier(unnest_column(rows, index), rows[0][index].type_modifier);
   }
   if (rows.size() == 1 || is_columnar) {
     query.sql = "SELECT " + format_select_list(query.columns);

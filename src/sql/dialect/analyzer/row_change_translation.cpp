@@ -269,6 +269,8 @@ TranslatedQuery select_changes(const Statement& statement, const ChangedRows& ro
   for (const auto& table : rows.tables) {
     for (ScopeColumn& column : table->columns) column = columns[index++];
   }
+  for (ScopeColumn& column : rows.tables[0]->columns)
+    column.value.type_modifier = get_type_modifier(column.value.type);
   Scope scope = outer.make_child(rows.tables);
   std::vector<ScopeColumn> returned = translate_returning(statement.returning, scope);
   columns.resize(output_count);

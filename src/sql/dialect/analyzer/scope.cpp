@@ -108,7 +108,7 @@ TypedSql Scope::use_column(const ScopeColumn& column, std::uint32_t position) {
 bool Scope::match_grouped_expression(TypedSql& value) const {
   const auto match = std::ranges::find(grouped_expressions, value.sql, &GroupedExpression::sql);
   if (match == grouped_expressions.end()) return false;
-  value = with_type_modifier({match->grouped_sql, value.type}, value.has_type_modifier);
+  value = with_type_modifier({match->grouped_sql, value.type}, value.type_modifier);
   return true;
 }
 

@@ -71,8 +71,8 @@ TranslatedQuery combine_queries(const Query& operation, const TranslatedQuery& l
   TranslatedQuery result = coerce_outputs(left, types, state);
   const TranslatedQuery second = coerce_outputs(right, types, state);
   for (std::size_t index = 0; index < types.size(); ++index) {
-    result.columns[index].value.has_type_modifier =
-        have_same_type_modifier(std::array{left.columns[index].value, right.columns[index].value});
+    result.columns[index].value.type_modifier = find_common_type_modifier(
+        std::array{left.columns[index].value, right.columns[index].value});
   }
   const bool needs_keys = std::ranges::any_of(types, needs_sort_key);
   if (needs_keys && operation.kind != QueryKind::kUnion) {

@@ -118,10 +118,11 @@ DataType make_decimal_type(int precision, int scale) {
   return {kNumeric, static_cast<std::uint8_t>(precision), static_cast<std::uint8_t>(scale)};
 }
 
-bool have_same_type_modifier(std::span<const TypedSql> values) {
-  return std::ranges::all_of(values, [&](const TypedSql& value) {
-    return value.has_type_modifier && value.type == values[0].type;
+std::int32_t find_common_type_modifier(std::span<const TypedSql> values) {
+  const bool is_common = !values.empty() && std::ranges::all_of(values, [&](const TypedSql& value) {
+    return value.type_modifier == values[0].type_modifier && value.type.id == values[0].type.id;
   });
+  return is_common ? values[0].type_modifier : -1;
 }
 
 bool is_integer(const DataType& type) {

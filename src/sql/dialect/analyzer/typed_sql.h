@@ -38,8 +38,8 @@ struct TypedSql {
   std::uint32_t position = 0;
   /// Whether the expression has the same value for every row. Only selects among equivalent plans.
   bool is_constant = false;
-  /// Whether the precision or length of `type` is that of a table's column or of a cast.
-  bool has_type_modifier = false;
+  /// PostgreSQL's modifier of the expression, which comes from a table's column or a cast.
+  std::int32_t type_modifier = -1;
   /// The text of a string or number literal.
   std::optional<std::string> literal;
   /// For some constants, the text that the input function of `type` reads as this value.
@@ -77,8 +77,8 @@ TypedSql make_sql(const DataType& type, fmt::format_string<Arguments...> format,
   return result;
 }
 
-inline TypedSql with_type_modifier(TypedSql value, bool has_type_modifier) {
-  value.has_type_modifier = has_type_modifier;
+inline TypedSql with_type_modifier(TypedSql value, std::int32_t type_modifier) {
+  value.type_modifier = type_modifier;
   return value;
 }
 
@@ -130,8 +130,8 @@ inline bool is_decimal(const DataType& type) { return type.precision != 0 && !ty
 inline bool is_vector(const DataType& type) {
   return has_id(type, TypeId::kInt2Vector) || has_id(type, TypeId::kOidVector);
 }
-/// Whether all `values` have one type with one modifier, which a choice among them then keeps.
-bool have_same_type_modifier(std::span<const TypedSql> values);
+/// Returns the modifier that all `values` share, which a choice among them keeps, or else -1.
+std::int32_t find_common_type_modifier(std::span<const TypedSql> values);
 bool is_integer(const DataType& type);
 bool is_string(const DataType& type);
 
