@@ -1,9 +1,6 @@
 """Authentication, TLS, limits and life cycle of the server."""
 
 import json
-import os
-import socket
-import struct
 import subprocess
 
 import psycopg
@@ -30,15 +27,6 @@ def test_applies_startup_options(cluster):
     with cluster.connect(options=r"-c TimeZone=Europe/Berlin --application-name=a\ b") as client:
         assert client.execute("SHOW TimeZone").fetchone() == ("Europe/Berlin",)
         assert client.execute("SHOW application_name").fetchone() == ("a b",)
-
-
-def test_refuses_oversized_message_and_keeps_serving(cluster):
-    with cluster.connect() as client, socket.socket(fileno=os.dup(client.fileno())) as raw:
-        raw.settimeout(60)
-        raw.sendall(b"Q" + struct.pack(">I", 1 << 30))
-        assert b"C54000\0" in raw.makefile("rb").read()
-    with cluster.connect() as client:
-        assert client.execute("SELECT 1").fetchone() == (1,)
 
 
 def test_limits_connections(start_cluster):

@@ -1,0 +1,207 @@
+"""A server under a memory cap refuses what exceeds a limit, and keeps serving other clients."""
+
+import contextlib
+import os
+import resource
+import signal
+import socket
+import struct
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+from psycopg.pq import DiagnosticField
+from support.cluster import Cluster
+from support.raw_client import exchange_messages, open_session
+
+pytestmark = pytest.mark.uninstrumented(reason="sanitizers multiply the resident memory")
+
+MEMORY_CAP = 2 << 30
+SERIES = "FROM generate_series(1, 100000) g"
+
+
+def join_items(template, count, separator=", "):
+    return separator.join(template.format(index) for index in range(count))
+
+
+# Each entry has the expected SQLSTATE and the statement.
+REFUSED_STATEMENTS = {
+    "statement_length": ("54000", f"SELECT '{'x' * (16 << 20)}'"),
+    "token_count": ("54000", f"SELECT 1 IN ({'1,' * 1_000_000}1)"),
+    "parentheses": ("54001", f"SELECT {'(' * 100_000}1{')' * 100_000}"),
+    "operators": ("54001", f"SELECT {'1 + ' * 100_000}1"),
+    "negations": ("54001", f"SELECT {'NOT ' * 100_000}true"),
+    "set_operations": ("54001", join_items("SELECT {}", 5000, " UNION ")),
+    "subqueries": ("54001", f"SELECT {'(SELECT ' * 11}1{')' * 11}"),
+    "conditions": ("54001", f"SELECT {join_items('{} = 0', 10_001, ' OR ')}"),
+    "from_items": ("54001", f"SELECT 1 FROM {join_items('items t{}', 129)}"),
+    "result_columns": ("54011", f"SELECT {join_items('{}', 1665)}"),
+    "table_columns": ("54011", f"CREATE TABLE wide ({join_items('c{} integer', 1601)})"),
+    "key_size": ("54000", "INSERT INTO items VALUES (repeat('x', 9000))"),
+    "repeat": ("54000", "SELECT repeat('xy', 2000000000)"),
+    "lpad": ("54000", "SELECT lpad('x', 2000000000)"),
+    "replace": ("54000", "SELECT replace(repeat('a', 1000000), 'a', repeat('b', 1000000))"),
+    "array_size": ("54000", "SELECT string_to_array(repeat(',', 60000000), ',')"),
+    "series_in_select_list": ("54000", "SELECT generate_series(1, 4000000000)"),
+    "numeric_power": ("22003", "SELECT 9::numeric ^ 9999999999"),
+    "long_values": ("53200", f"SELECT lpad(g::text, 30000000) {SERIES}"),
+    "concatenation": ("53200", f"SELECT max(repeat('x', 10000000) || g) {SERIES}"),
+    "string_agg": ("53200", f"SELECT string_agg(repeat('x', 100000) || g, ',') {SERIES}"),
+    "array_agg": ("53200", f"SELECT array_agg(repeat('x', 100000) || g) {SERIES}"),
+    "group_states": ("53200", f"SELECT max(repeat('x', 100000) || g) {SERIES} GROUP BY g"),
+    "constants": ("53200", "SELECT " + join_items("repeat(repeat('x', 1000), 20000) || {}", 120)),
+    "recursion": (
+        "53200",
+        "WITH RECURSIVE r(a) AS (SELECT ARRAY[1] UNION ALL SELECT a || a FROM r) "
+        "SELECT max(cardinality(a)) FROM r",
+    ),
+}
+
+# Each needs hours.
+SLOW_STATEMENTS = {
+    "join": f"SELECT count(*) {SERIES}, generate_series(1, 1e9::int) h WHERE g % h = -1",
+    "like": "SELECT repeat('a', 20000000) LIKE '%' || repeat('a', 1000000) || 'b'",
+    "regexp_replace": "SELECT regexp_replace(repeat('a', 10000000), 'a*b|a', 'x', 'g')",
+    "trim": "SELECT ltrim(repeat('a', 20000000), repeat('b', 20000000) || 'a')",
+    "numeric_power": "SELECT max((g % 9 + 9)::numeric ^ 99999) FROM generate_series(1, 1e9::int) g",
+}
+
+
+def read_peak_memory(process_id):
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) << 10
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    """Is killed when its resident memory exceeds MEMORY_CAP, as in a control group.
+
+    A resource limit would count the address space that the allocators reserve instead.
+    """
+    with Cluster(tmp_path_factory.mktemp("cluster"), "--query-memory=256MiB", replicas=0) as server:
+        process_id = server.get_status()["nodes"][0]["pid"]
+        is_stopped = threading.Event()
+
+        def enforce_cap():
+            while not is_stopped.wait(0.01):
+                if read_peak_memory(process_id) > MEMORY_CAP:
+                    os.kill(process_id, signal.SIGKILL)
+                    raise MemoryError(f"the server exceeded MEMORY_CAP={MEMORY_CAP}")
+
+        with server.connect() as client:
+            client.execute("CREATE TABLE items (name text PRIMARY KEY)")
+            client.execute(f"INSERT INTO items SELECT g::text {SERIES}")
+        with ThreadPoolExecutor() as executor:
+            enforcement = executor.submit(enforce_cap)
+            yield server
+            is_stopped.set()
+            enforcement.result()
+
+
+def assert_serves_queries(server):
+    with server.connect() as client:
+        assert client.execute("SELECT count(DISTINCT name) FROM items").fetchone() == (100_000,)
+
+
+@pytest.fixture
+def client(server):
+    with server.connect() as connection:
+        yield connection
+    assert_serves_queries(server)
+
+
+def get_sqlstate(client, sql):
+    result = client.pgconn.exec_(sql.encode())
+    return (result.error_field(DiagnosticField.SQLSTATE) or b"00000").decode()
+
+
+def open_socket(client):
+    raw = socket.socket(fileno=os.dup(client.fileno()))
+    raw.settimeout(120)
+    return raw
+
+
+@pytest.mark.parametrize("name", REFUSED_STATEMENTS)
+def test_refuses_statement_beyond_limit(client, name):
+    expected, sql = REFUSED_STATEMENTS[name]
+    assert get_sqlstate(client, sql) == expected
+    assert get_sqlstate(client, "SELECT 1") == "00000"
+
+
+@pytest.mark.parametrize("name", SLOW_STATEMENTS)
+def test_cancels_slow_statement(client, name):
+    client.execute("SET statement_timeout = '500ms'")
+    assert get_sqlstate(client, SLOW_STATEMENTS[name]) == "57014"
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "repeat('a', 1000) NOT LIKE repeat('%a_', 50) || 'b'",
+        "repeat('a', 1000000) LIKE repeat('%a', 500000)",
+        "repeat('a', 100000) !~ '(a*)*b'",
+        "strpos(repeat('a', 20000000), repeat('a', 5000000) || 'b') = 0",
+    ],
+)
+def test_matches_patterns_without_exponential_backtracking(client, condition):
+    assert client.pgconn.exec_(f"SELECT {condition}".encode()).get_value(0, 0) == b"t"
+
+
+@pytest.mark.parametrize(
+    ("template", "limit"),
+    [
+        ("PREPARE s{} AS SELECT name FROM items WHERE name = $1", 100_000),
+        ("DECLARE c{} CURSOR FOR SELECT upper(name) FROM items", 1000),
+        ("SAVEPOINT s{}", 10_000),
+    ],
+)
+def test_limits_objects_of_session(client, template, limit):
+    assert get_sqlstate(client, "BEGIN; " + join_items(template, limit, "; ")) == "00000"
+    assert get_sqlstate(client, template.format(limit)) == "54000"
+
+
+def test_limits_partitions(client):
+    client.execute("CREATE TABLE parts (id integer) PARTITION BY LIST (id)")
+    additions = join_items("ADD PARTITION p{0} FOR VALUES IN ({0})", 100_001)
+    assert get_sqlstate(client, f"ALTER TABLE parts {additions}") == "54000"
+
+
+def test_counts_started_cursors_as_query_memory(client):
+    template = "DECLARE c{0} CURSOR FOR SELECT name FROM items ORDER BY md5(name); MOVE 1 c{0}"
+    assert get_sqlstate(client, "BEGIN; " + join_items(template, 1000, "; ")) == "53200"
+
+
+def test_refuses_oversized_message(client):
+    with open_socket(client) as raw:
+        raw.sendall(b"Q" + struct.pack(">I", 1 << 30))
+        assert b"C54000\0" in raw.makefile("rb").read()
+
+
+def test_refuses_copy_row_without_end(client):
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        with client.cursor().copy("COPY items FROM STDIN") as copy:
+            for _ in range(100):
+                copy.write(b"x" * (1 << 20))
+
+
+def test_serves_others_while_clients_do_not_read(server):
+    with contextlib.ExitStack() as stack:
+        for _ in range(20):
+            client = stack.enter_context(contextlib.closing(server.connect()))
+            client.pgconn.send_query(b"SELECT g, md5(g::text) FROM generate_series(1, 1e9::int) g")
+            with open_socket(client) as raw:
+                assert raw.recv(1)
+        assert_serves_queries(server)
+
+
+def test_serves_others_beside_thousands_of_open_transactions(server):
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    query = b"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM items WHERE name = '1'\0"
+    with contextlib.ExitStack() as stack:
+        for _ in range(min(5000, file_limit // 2)):
+            stream = stack.enter_context(open_session(server.get_dsn("candidate-1")))
+            assert exchange_messages(stream, b"Q", query, b"Z") == b"T"
+        assert_serves_queries(server)
