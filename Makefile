@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CMAKE_OPTIONS ?=
 export PATH := $(CURDIR)/.deps/toolchain/bin:$(PATH)
 
-.PHONY: benchmark-peers build demo dependencies configure test test-clients test-package package format lint sanitize test-sanitized fuzz model
+.PHONY: benchmark-peers build demo dependencies configure test test-clients test-minio test-package package format lint sanitize test-sanitized fuzz model
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
@@ -66,6 +66,11 @@ format: dependencies
 
 package: build
 	scripts/package $(BUILD_DIRECTORY)
+
+test-minio: build
+	@scripts/install-environment environments/reference.yml .deps/reference
+	FENCELINE_TEST_STORE=minio FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin \
+	  pytest -n $$(( ($(JOBS) + 3) / 4 )) -m 'not emulator' tests/cluster
 
 test-package: package
 	scripts/test-package $(BUILD_DIRECTORY)

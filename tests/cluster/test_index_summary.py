@@ -7,6 +7,7 @@ from random import Random
 import pytest
 from support.waiting import wait_until
 
+pytestmark = pytest.mark.emulator
 COLUMNS = "day integer, id integer, code text, token uuid, PRIMARY KEY (day, id)"
 #: A lookup probes this many partitions individually before the summary is renewed.
 MAX_UNCOVERED_COUNT = 4

@@ -2,41 +2,19 @@
 
 import contextlib
 import json
-import shutil
 import subprocess
 
-import botocore.exceptions
 import pytest
-from support.programs import BIN_DIRECTORY, choose_loopback_host
+from support.minio import KEYS, run_minio
+from support.programs import BIN_DIRECTORY
 from support.server import Server
-from support.store_emulator import BUCKET, create_s3_client
-from support.waiting import wait_until
-
-KEYS = {"AWS_ACCESS_KEY_ID": "candidate", "AWS_SECRET_ACCESS_KEY": "candidate-secret"}
-
-
-def create_bucket(endpoint):
-    with contextlib.suppress(botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError):
-        return create_s3_client(endpoint).create_bucket(Bucket=BUCKET)
-    return None
+from support.store_emulator import BUCKET
 
 
 @pytest.fixture
 def minio_endpoint(tmp_path):
-    address = f"{choose_loopback_host()}:15900"
-    environment = {
-        "HOME": tmp_path,
-        "MINIO_ROOT_USER": KEYS["AWS_ACCESS_KEY_ID"],
-        "MINIO_ROOT_PASSWORD": KEYS["AWS_SECRET_ACCESS_KEY"],
-        **dict.fromkeys(["MINIO_UPDATE", "MINIO_CALLHOME_ENABLE", "MINIO_BROWSER"], "off"),
-    }
-    command = [shutil.which("minio"), "server", tmp_path / "minio", "--address", address]
-    with subprocess.Popen(command, env=environment) as process:
-        try:
-            wait_until(lambda: create_bucket(f"http://{address}"))
-            yield f"http://{address}"
-        finally:
-            process.kill()
+    with run_minio(tmp_path) as endpoint:
+        yield endpoint
 
 
 @pytest.mark.uninstrumented(reason="replicas must keep up, and a takeover must happen in real time")

@@ -9,6 +9,8 @@ import pytest
 from support.server import REPLICA_KEYS, Server, fetch_url, get_store_arguments
 from support.waiting import wait_until
 
+pytestmark = pytest.mark.emulator
+
 
 def fetch_metrics(http_url):
     lines = fetch_url(http_url + "/metrics").splitlines()

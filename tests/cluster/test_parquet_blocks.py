@@ -2,8 +2,11 @@
 
 import subprocess
 
+import pytest
 from support.programs import REFERENCE_BIN_DIRECTORY
 from support.store_emulator import BUCKET, create_s3_client
+
+pytestmark = pytest.mark.emulator
 
 
 def download_new_blocks(cluster, old_keys, directory):

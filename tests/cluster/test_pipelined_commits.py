@@ -9,6 +9,8 @@ import pytest
 from support.statements import copy_in, expect_error
 from support.waiting import wait_until
 
+pytestmark = pytest.mark.emulator
+
 
 @pytest.fixture
 def connection(cluster):

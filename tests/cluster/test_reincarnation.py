@@ -7,7 +7,10 @@ import pytest
 from support.store_emulator import BUCKET, create_s3_client
 from support.waiting import wait_until
 
-pytestmark = pytest.mark.uninstrumented(reason="the primary must renew a lease of 500 ms in time")
+pytestmark = [
+    pytest.mark.emulator,
+    pytest.mark.uninstrumented(reason="the primary must renew a lease of 500 ms in time"),
+]
 
 
 class Database:

@@ -6,10 +6,12 @@ from collections import Counter
 from random import Random
 
 import psycopg
+import pytest
 from support.statements import copy_in
 from support.storage_model import Model, StatementGenerator
 from support.waiting import wait_until
 
+pytestmark = pytest.mark.emulator
 SEED = int(os.environ.get("FENCELINE_MODEL_SEED", "1"))
 TRANSACTION_COUNT = 25
 

@@ -5,8 +5,11 @@ import http.server
 import json
 import threading
 
+import pytest
 from support.server import Server, fetch_url, get_store_arguments
 from support.waiting import wait_until
+
+pytestmark = pytest.mark.emulator
 
 
 def format_credentials(access_key, **members):

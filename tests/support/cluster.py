@@ -1,5 +1,6 @@
 """Runs a real cluster through `fenceline cluster`."""
 
+import contextlib
 import json
 import os
 import signal
@@ -7,9 +8,13 @@ import subprocess
 import sys
 
 import psycopg
+from support.minio import KEYS, run_minio
 from support.programs import BIN_DIRECTORY, REFERENCE_BIN_DIRECTORY, choose_loopback_host
 from support.store_emulator import StoreAdmin
 from support.waiting import wait_until
+
+USES_MINIO = os.environ.get("FENCELINE_TEST_STORE") == "minio"
+ENVIRONMENT = {**os.environ, **KEYS, "AWS_SESSION_TOKEN": ""}
 
 
 class Cluster:
@@ -26,8 +31,9 @@ class Cluster:
         compute_thread_count=2,
     ):
         self.directory = directory
+        self.store_arguments = ["--store-profile", store_profile]
         self.up_arguments = [
-            *("--detach", "--host", choose_loopback_host(), "--store-profile", store_profile),
+            *("--detach", "--host", choose_loopback_host()),
             *("--replicas", str(replicas), "--standbys", str(standbys)),
             *(
                 "--",
@@ -38,11 +44,17 @@ class Cluster:
         ]
 
     def __enter__(self):
-        self.start()
+        with contextlib.ExitStack() as stack:
+            if USES_MINIO:
+                endpoint = stack.enter_context(run_minio(self.directory))
+                self.store_arguments = ["--store-endpoint", endpoint]
+            self.start()
+            stack.callback(self.stop)
+            self.processes = stack.pop_all()
         return self
 
     def __exit__(self, *exception):
-        self.stop()
+        self.processes.close()
         for path in sorted(self.directory.glob("*/output.log")):
             log = path.read_text(errors="replace")
             print(f"--- {path.parent.name}\n{log[-4000:]}", file=sys.stderr)
@@ -51,18 +63,20 @@ class Cluster:
 
     def run_command(self, name, *arguments):
         command = [BIN_DIRECTORY / "fenceline", "cluster", name, "--dir", self.directory]
-        result = subprocess.run([*command, *arguments], capture_output=True, text=True)
+        result = subprocess.run(
+            [*command, *arguments], env=ENVIRONMENT, capture_output=True, text=True
+        )
         assert result.returncode == 0, result.stderr
         return result.stdout
 
     def start(self):
-        self.run_command("up", *self.up_arguments)
+        self.run_command("up", *self.store_arguments, *self.up_arguments)
         status = self.get_status()
         self.primary_dsn = status["primary_dsn"]
         self.dsns = {node["name"]: node["dsn"] for node in status["nodes"]}
         self.http_urls = {node["name"]: node["http_url"] for node in status["nodes"]}
         self.store_status = status["store"]
-        self.store = StoreAdmin(status["store"]["admin_url"])
+        self.store = None if USES_MINIO else StoreAdmin(status["store"]["admin_url"])
 
     def stop(self):
         self.run_command("down")
@@ -102,13 +116,9 @@ class Cluster:
     def run_offline_command(self, name, *arguments):
         """Runs `fenceline NAME` on this cluster's bucket, and returns the completed process."""
         store = ["--store", self.store_status["url"], "--endpoint", self.store_status["endpoint"]]
-        credentials = {
-            "AWS_ACCESS_KEY_ID": "candidate",
-            "AWS_SECRET_ACCESS_KEY": "candidate-secret",
-        }
         return subprocess.run(
             [BIN_DIRECTORY / "fenceline", name, *store, *arguments],
-            env={**os.environ, **credentials},
+            env=ENVIRONMENT,
             capture_output=True,
             text=True,
         )
