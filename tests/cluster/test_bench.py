@@ -6,6 +6,7 @@ import subprocess
 import pytest
 from support.programs import BIN_DIRECTORY
 
+pytestmark = pytest.mark.emulator
 DATA_OPTIONS = ["--tables=6", "--months=12", "--rows=60000", "--days=100"]
 RUN_OPTIONS = [
     *("--rate=300", "--mix=40,20,20,10,10", "--connections=8", "--store-profile=fast"),

@@ -77,9 +77,9 @@ def test_small_changes_keep_keys_summaries_and_indexes_exact(own_cluster):
 
 
 @pytest.mark.uninstrumented(reason="shadow memory multiplies its several GiB of values")
-def test_one_vector_of_values_may_exceed_four_gibibytes(cluster):
+def test_one_vector_of_values_may_exceed_four_gibibytes(start_cluster):
     count = 320_000
-    with cluster.connect() as client:
+    with start_cluster("--query-memory=16GiB", replicas=0).connect() as client:
         client.execute("CREATE TABLE long_values (id int PRIMARY KEY, note text)")
         client.execute(
             f"INSERT INTO long_values SELECT g, repeat('abcdefg', {count})"

@@ -5,6 +5,8 @@ import json
 import pytest
 from support.server import REPLICA_KEYS, Server, fetch_url, get_store_arguments
 
+pytestmark = pytest.mark.emulator
+
 
 @pytest.mark.parametrize(
     ("arguments", "variables", "expected_name"),

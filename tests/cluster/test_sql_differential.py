@@ -9,6 +9,7 @@ from support.random_sql import generate_query
 
 SQL_DIRECTORY = Path(__file__).parent / "sql"
 RANDOM_QUERY_COUNT = 300
+INTERVAL_OID = 1186
 TIME_ZONES = ["UTC", "America/New_York"]
 
 PARAMETERIZED_QUERIES = [
@@ -38,6 +39,12 @@ def read_statements(topic):
     return [line for line in lines if line and not line.startswith("--")]
 
 
+def describe_column(result, column):
+    """The fields of an interval, as in INTERVAL '3' DAY, are documented as not described."""
+    type_oid = result.ftype(column)
+    return result.fname(column), type_oid, -1 if type_oid == INTERVAL_OID else result.fmod(column)
+
+
 def describe_result(result, sql):
     if result.status == ExecStatus.FATAL_ERROR:
         return {"sqlstate": result.error_field(DiagnosticField.SQLSTATE)}
@@ -48,9 +55,7 @@ def describe_result(result, sql):
         outer_query = stripped
     return {
         "tag": result.command_status,
-        "columns": [
-            (result.fname(column), result.ftype(column), result.fmod(column)) for column in columns
-        ],
+        "columns": [describe_column(result, column) for column in columns],
         "rows": rows if "ORDER BY" in outer_query else sorted(rows, key=repr),
     }
 
