@@ -15,11 +15,13 @@ import pytest
 from psycopg.pq import DiagnosticField
 from support.cluster import Cluster
 from support.raw_client import exchange_messages, open_session
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.uninstrumented(reason="sanitizers multiply the resident memory")
 
 MEMORY_CAP = 2 << 30
 SERIES = "FROM generate_series(1, 100000) g"
+LARGE_QUERY = "SELECT length(repeat(repeat('x', 1000), 60000 + g)) FROM generate_series(1, 2) g"
 
 
 def join_items(template, count, separator=", "):
@@ -102,6 +104,8 @@ def server(tmp_path_factory):
 
 def assert_serves_queries(server):
     with server.connect() as client:
+        # The memory of an ended statement is released in the background.
+        wait_until(lambda: get_sqlstate(client, LARGE_QUERY) == "00000")
         assert client.execute("SELECT count(DISTINCT name) FROM items").fetchone() == (100_000,)
 
 
