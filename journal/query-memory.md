@@ -29,3 +29,6 @@ memory, presumably because the allocators reserve address space. The tests watch
 
 DuckDB's planner cannot be interrupted, and its memory is not counted. An `IN` list of 900,000 values
 takes 8.4 s and 990 MB; a join of 100 tables on 4,950 conditions takes 7.6 s.
+
+Freed memory stays resident. One server that ran all the limit tests in turn levelled off at 2.3 GB
+with `--query-memory=256MiB`, and exceeded the tests' cap of 2 GiB. Each test now has its own server.

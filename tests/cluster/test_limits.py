@@ -76,13 +76,14 @@ def read_peak_memory(process_id):
     return int(status.partition("VmHWM:")[2].split()[0]) << 10
 
 
-@pytest.fixture(scope="module")
-def server(tmp_path_factory):
+@pytest.fixture
+def server(tmp_path):
     """Is killed when its resident memory exceeds MEMORY_CAP, as in a control group.
 
-    A resource limit would count the address space that the allocators reserve instead.
+    A resource limit would count the address space that the allocators reserve instead. Each test
+    has its own server, since the allocators retain memory that earlier statements have freed.
     """
-    with Cluster(tmp_path_factory.mktemp("cluster"), "--query-memory=256MiB", replicas=0) as server:
+    with Cluster(tmp_path / "cluster", "--query-memory=256MiB", replicas=0) as server:
         process_id = server.get_status()["nodes"][0]["pid"]
         is_stopped = threading.Event()
 
