@@ -30,6 +30,8 @@ the replica stays frozen, until the queries or changes have finished.
 | `read_consistency = 'latest'` on a primary trusted the lease. After a standby's monotonic clock jumped 10 s, the standby took over early and committed, and the old primary answered without that row | Comparing the documented assumption ("needs no clock") with the session code, then a test that shifts one server's clock | `latest` reads the log on every server |
 
 The random schedule found no violation. It first ran after the simulator's findings were fixed.
+The long run was repeated with the same seeds at commit 36ff1cb, after later changes to storage and the
+cache, and again found none.
 
 ## Weaknesses in the tests
 
