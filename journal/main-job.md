@@ -70,3 +70,18 @@ Not built, in the order of their expected gain:
 
 Hedged GETs were rejected by calculation. A second request after 45 ms adds 21% to the requests, and
 beats 65 ms in only 22% of the cases where the first does not.
+
+## One machine is not enough
+
+We timed `848bf08` (the baseline) against `e520414`, alternately and three times each, with all 44
+processes on one 32-core virtual machine whose host was busy. Both were overloaded at 18,000 queries/s,
+so the comparison shows no gain.
+
+| | Baseline | `e520414` |
+|---|---|---|
+| Lookup p99, job and after (s) | timed out, 12.8, 12.6 | 12.5, timed out, 11.3 |
+| Refused | unknown, 71%, 70% | 71%, unknown, 25% |
+
+The store throttled nothing, so the likely cause is CPU: 1.2 ms for each query on a replica is 22 cores,
+before the client and the emulator. We did not profile it. Having the owner evaluate the key range would
+address this too.
