@@ -56,7 +56,7 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
   /// Nothing if the peer gave no usable answer.
   using Reply = std::optional<Result<SharedBytes>>;
 
-  Peer(PeerNetwork& network, NetworkAddress address, const CachePoolOptions& options)
+  Peer(ChannelNetwork& network, NetworkAddress address, const CachePoolOptions& options)
       : network_(network), address_(std::move(address)), options_(options) {}
   ~Peer() {
     if (channel_) channel_->close();
@@ -174,7 +174,7 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
     for (const auto& [request_id, reply] : std::exchange(pending_, {})) reply.set(std::nullopt);
   }
 
-  PeerNetwork& network_;
+  ChannelNetwork& network_;
   NetworkAddress address_;
   CachePoolOptions options_;
   std::atomic<bool> is_bypassed_ = false;

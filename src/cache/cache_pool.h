@@ -25,7 +25,7 @@ class CachePool {
  public:
   using ReadLocally = std::function<Task<Result<SharedBytes>>(Extent, RequestOptions)>;
 
-  explicit CachePool(PeerNetwork& network, const CachePoolOptions& options = {})
+  explicit CachePool(ChannelNetwork& network, const CachePoolOptions& options = {})
       : network_(network), options_(options) {}
 
   /// Answers peers with `read_locally`, on `executor`.
@@ -50,7 +50,7 @@ class CachePool {
     std::shared_ptr<Peer> peer;
   };
 
-  PeerNetwork& network_;
+  ChannelNetwork& network_;
   CachePoolOptions options_;
   mutable std::mutex mutex_;
   std::vector<Member> members_;

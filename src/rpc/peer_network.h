@@ -37,25 +37,36 @@ struct ChannelHandlers {
 /// The first byte on a connection.
 enum class PeerService : char { kCache = 'C', kLogStream = 'L' };
 
-/// Connects the servers of one database over TLS 1.3. A pre-shared key authenticates both sides, so
-/// a server of another database or incarnation cannot connect.
-class PeerNetwork {
+/// Opens and accepts channels. The simulator has an implementation without sockets.
+class ChannelNetwork {
  public:
   using AcceptHandler = std::function<ChannelHandlers(std::shared_ptr<Channel>)>;
 
-  /// `executor` has one thread. `secret` has 32 bytes. Stop `executor` before destroying this.
-  PeerNetwork(Executor executor, std::string secret);
-  ~PeerNetwork();
+  virtual ~ChannelNetwork() = default;
 
   /// Until then, connections to `service` are closed.
-  void add_service(PeerService service, AcceptHandler handler);
+  virtual void add_service(PeerService service, AcceptHandler handler) = 0;
+
+  /// Messages may be sent at once; they wait for the connection. Thread-safe.
+  virtual std::shared_ptr<Channel> connect(const NetworkAddress& address, PeerService service,
+                                           ChannelHandlers handlers) = 0;
+};
+
+/// Connects the servers of one database over TLS 1.3. A pre-shared key authenticates both sides, so
+/// a server of another database or incarnation cannot connect.
+class PeerNetwork final : public ChannelNetwork {
+ public:
+  /// `executor` has one thread. `secret` has 32 bytes. Stop `executor` before destroying this.
+  PeerNetwork(Executor executor, std::string secret);
+  ~PeerNetwork() override;
+
+  void add_service(PeerService service, AcceptHandler handler) override;
 
   /// Returns the bound port.
   [[nodiscard]] Result<std::uint16_t> listen(const NetworkAddress& address);
 
-  /// Messages may be sent at once; they wait for the connection. Thread-safe.
   std::shared_ptr<Channel> connect(const NetworkAddress& address, PeerService service,
-                                   ChannelHandlers handlers);
+                                   ChannelHandlers handlers) override;
 
  private:
   Executor executor_;
