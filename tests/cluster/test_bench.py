@@ -1,5 +1,6 @@
 """Runs fenceline-bench, at a reduced size, against a real cluster."""
 
+import concurrent.futures
 import json
 import subprocess
 
@@ -66,3 +67,29 @@ def test_takes_explicit_addresses_and_prints_a_summary(cluster):
     result = run_bench(*addresses, "--profile=pinebrook", "--seed=4", *DATA_OPTIONS, *RUN_OPTIONS)
     assert result.returncode == 0, result.stderr + result.stdout
     assert "PASSED" in result.stdout
+
+
+@pytest.mark.parametrize("key_type", ["uuid", "text"])
+def test_answers_are_right_with_other_keys_and_large_accounts(cluster, key_type):
+    options = [f"--key-type={key_type}", "--large-account-factor=100", "--random-invoice-numbers"]
+    data_options = ["--tables=1", "--months=12", "--rows=130000", "--days=12"]
+    get_report(cluster, "load", *options, *data_options)
+    with cluster.connect() as primary:
+        query = "SELECT max(n) FROM (SELECT count(*) AS n FROM lines_1 GROUP BY account_id) counts"
+        assert primary.execute(query).fetchone()[0] >= 12 * 1000
+    report = get_report(cluster, "run", *RUN_OPTIONS)
+    assert report["dataset"]["key_type"] == key_type
+
+
+@pytest.mark.uninstrumented(reason="the second client must start during the first one's warm-up")
+def test_two_clients_share_one_run(loaded_cluster):
+    options = ["run", "--seed=2", "--clients=2", "--warm-up=8"]
+    options += [option for option in RUN_OPTIONS if option != "--warm-up=0"]
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        first, second = pool.map(
+            lambda index: get_report(loaded_cluster, *options, f"--client-index={index}"), (0, 1)
+        )
+    assert first["job"]["transactions"]["count"] == 60
+    assert "job" not in second
+    assert second["job_and_after"]["queries"] > 0
+    assert second["job_and_after"]["store_requests"] == first["job_and_after"]["store_requests"]

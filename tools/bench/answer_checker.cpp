@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 namespace fenceline::bench {
 namespace {
@@ -45,6 +46,11 @@ void AnswerChecker::record_submission(std::uint32_t table) { ++tables_[table].su
 void AnswerChecker::record_commit(std::uint32_t table, LsnBounds lsn) {
   const std::lock_guard lock(mutex_);
   tables_[table].commits.push_back(lsn);
+}
+
+std::vector<std::vector<LsnBounds>> AnswerChecker::get_commits() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::to<std::vector>(tables_ | std::views::transform(&TableHistory::commits));
 }
 
 std::string AnswerChecker::compute_version_answer(const Query& query, std::uint32_t version) const {

@@ -47,6 +47,9 @@ class AnswerChecker {
   /// Call when the oldest uncommitted change of `table` is known to be committed.
   void record_commit(std::uint32_t table, LsnBounds lsn);
 
+  /// Returns the arguments of `record_commit`, by table.
+  std::vector<std::vector<LsnBounds>> get_commits() const;
+
   /// Records a violation unless `rows` is the complete answer for one submitted version.
   void check_answer(const Execution& execution, std::string_view rows);
 

@@ -6,10 +6,13 @@
 #include "bench/loader.h"
 #include "bench/primary_client.h"
 #include "bench/progress_display.h"
+#include "bench/run_outcome.h"
 #include "bench/stored_state.h"
 
 namespace fenceline::bench {
 namespace {
+
+using namespace std::chrono_literals;
 
 /// Every change of a run.
 struct ChangePlan {
@@ -49,12 +52,9 @@ class BenchmarkRun {
         read_load_(dataset, traffic_, options.reads, checker_, samples_) {}
 
   Result<RunRecord> execute_run() {
-    RETURN_IF_ERROR(store_changed_partitions(cluster_.primary_dsn, plan_.sequences));
-    ASSIGN_OR_RETURN(initial_lsn_, fetch_primary_lsn(cluster_.primary_dsn));
-    RETURN_IF_ERROR(set_store_profile(cluster_, options_.warm_up_store_profile));
-    RETURN_IF_ERROR(
-        read_load_.start_arrivals(cluster_.replica_dsns, initial_lsn_, rate_, options_.seed));
-    RETURN_IF_ERROR(execute_phases());
+    record_.client_count = options_.client_count;
+    record_.has_job = options_.client_index == 0;
+    RETURN_IF_ERROR(record_.has_job ? lead_run() : follow_run());
     read_load_.stop_arrivals();
 
     checker_.check_order();
@@ -69,6 +69,57 @@ class BenchmarkRun {
   }
 
  private:
+  Status start_traffic() {
+    ASSIGN_OR_RETURN(initial_lsn_, fetch_primary_lsn(cluster_.primary_dsn));
+    return read_load_.start_arrivals(cluster_.replica_dsns, initial_lsn_,
+                                     rate_ / options_.client_count,
+                                     combine_hash(options_.seed, options_.client_index));
+  }
+
+  Status lead_run() {
+    RETURN_IF_ERROR(store_changed_partitions(cluster_.primary_dsn, plan_.sequences));
+    RETURN_IF_ERROR(set_store_profile(cluster_, options_.warm_up_store_profile));
+    RETURN_IF_ERROR(start_traffic());
+    RETURN_IF_ERROR(execute_phases());
+    if (options_.client_count == 1) return {};
+    return store_run_outcome(cluster_.primary_dsn,
+                             {options_.seed, record_.phases, checker_.get_commits()});
+  }
+
+  /// Sends traffic until the first client has stored the run's outcome.
+  Status follow_run() {
+    // Only `check_order` can then reject a version that was not yet committed.
+    for (const Change& change : std::views::join(plan_.sequences)) {
+      checker_.record_submission(change.content.table);
+    }
+    RETURN_IF_ERROR(start_traffic());
+    const TimePoint start_time = Clock::now();
+    phase_name_ = "traffic";
+    const ProgressDisplay display([this] { return format_progress(); });
+    std::optional<RunOutcome> outcome;
+    while (!outcome || outcome->seed != options_.seed ||
+           outcome->phases.back().end.time < start_time) {
+      RETURN_IF_ERROR(run_on_connections(cluster_.primary_dsn, 1, 1, [&](auto& connection, auto) {
+        return follow_primary_lsn(connection, make_deadline(1s));
+      }));
+      ASSIGN_OR_RETURN(outcome, fetch_run_outcome(cluster_.primary_dsn));
+    }
+    record_.phases = std::move(outcome->phases);
+    for (const auto& [table, commits] : std::views::enumerate(outcome->commits)) {
+      for (const LsnBounds& bounds : commits) checker_.record_commit(table, bounds);
+    }
+    return {};
+  }
+
+  Task<Status> follow_primary_lsn(Connection& connection, Deadline deadline) {
+    while (Clock::now() < deadline) {
+      // During a takeover, the last known position stays.
+      if (const auto lsn = co_await fetch_replay_lsn(connection)) read_load_.announce_lsn(*lsn);
+      co_await sleep_for(10ms);
+    }
+    co_return Status();
+  }
+
   Status execute_phases() {
     const ProgressDisplay display([this] { return format_progress(); });
     RETURN_IF_ERROR(hold_load(kWarmUpPhase, options_.warm_up_seconds));
@@ -243,6 +294,11 @@ Result<RunRecord> run_benchmark(const ClusterAddresses& cluster, const Benchmark
   if (cluster.replica_dsns.empty()) {
     return make_error(ErrorCode::kInvalidParameterValue,
                       "a run needs at least one running replica");
+  }
+  if (options.client_index >= options.client_count) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "--client-index={} must be below --clients={}", options.client_index,
+                      options.client_count);
   }
   const Dataset dataset(options.dataset);
   ASSIGN_OR_RETURN(const DatabaseState state, fetch_database_state(cluster.primary_dsn, dataset));

@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 constexpr std::chrono::year_month_day kFirstDate = 2016y / 1 / 1;
 constexpr std::uint32_t kMeanLinesPerInvoice = 10;
 constexpr std::uint32_t kMeanLinesPerAccount = kMeanLinesPerInvoice * kInvoicesPerAccount;
+constexpr std::uint32_t kAccountsPerLargeAccount = 500;
 /// Invoice `n` of a month is billed in its `n`th period of this length.
 constexpr std::uint32_t kDaysPerInvoice = 28 / kInvoicesPerAccount;
 /// Money is computed in ten-thousandths, the scale of its columns.
@@ -49,14 +50,6 @@ struct Line {
   std::uint64_t unit_price;
   std::uint64_t amount;
 };
-
-template <typename Visitor>
-void visit_lines(std::uint64_t invoice_hash, Visitor visit) {
-  const auto line_count = kMeanLinesPerInvoice / 2 + invoice_hash % (kMeanLinesPerInvoice + 1);
-  for (std::uint32_t line_number = 1; line_number <= line_count; ++line_number) {
-    visit(line_number, Line(invoice_hash, line_number));
-  }
-}
 
 std::string format_date(std::chrono::year_month_day date) {
   return fmt::format(FMT_COMPILE("{}-{:02}-{:02}"), static_cast<int>(date.year()),
@@ -134,15 +127,23 @@ std::uint64_t Dataset::get_invoice_id(std::uint32_t table, std::uint32_t partiti
   return number * kInvoicesPerAccount + invoice;
 }
 
+std::string Dataset::format_key(std::uint64_t id) const {
+  if (parameters_.key_type == "bigint") return fmt::to_string(id);
+  const std::uint64_t suffix = combine_hash(parameters_.seed, id);
+  if (parameters_.key_type == "text") return fmt::format("ref-{:015}-{:06x}", id, suffix >> 40);
+  return fmt::format("{:08x}-{:04x}-{:04x}-{:04x}-{:012x}", id >> 32, (id >> 16) & 0xffff,
+                     id & 0xffff, suffix & 0xffff, suffix >> 16);
+}
+
 std::string Dataset::format_create_table(std::uint32_t table) const {
   return fmt::format(
-      "CREATE TABLE {0} (account_id bigint, billed_on date, invoice_id bigint, line_no integer, "
+      "CREATE TABLE {0} (account_id {1}, billed_on date, invoice_id {1}, line_no integer, "
       "product_code text NOT NULL, description text NOT NULL, quantity integer NOT NULL, "
       "unit_price numeric(18,4) NOT NULL, amount numeric(18,4) NOT NULL, "
       "rated_at timestamp NOT NULL, generation integer NOT NULL, "
       "PRIMARY KEY (account_id, billed_on, invoice_id, line_no)) PARTITION BY RANGE (billed_on); "
       "CREATE INDEX {0}_invoice ON {0} (invoice_id);",
-      get_table_name(table));
+      get_table_name(table), parameters_.key_type);
 }
 
 std::string Dataset::format_add_partition(std::uint32_t table, std::uint32_t partition) const {
@@ -158,6 +159,15 @@ std::uint64_t Dataset::hash_invoice(const PartitionContent& content, std::uint32
   return combine_hash(hash, std::uint64_t{account} * kInvoicesPerAccount + invoice);
 }
 
+template <typename Visitor>
+void Dataset::visit_lines(std::uint32_t account, std::uint64_t invoice_hash, Visitor visit) const {
+  auto line_count = kMeanLinesPerInvoice / 2 + invoice_hash % (kMeanLinesPerInvoice + 1);
+  if ((account + 1) % kAccountsPerLargeAccount == 0) line_count *= parameters_.large_account_factor;
+  for (std::uint32_t line_number = 1; line_number <= line_count; ++line_number) {
+    visit(line_number, Line(invoice_hash, line_number));
+  }
+}
+
 void Dataset::append_invoice_lines(const PartitionContent& content, std::uint32_t account,
                                    std::uint32_t invoice, std::string& output) const {
   const std::uint64_t invoice_hash = hash_invoice(content, account, invoice);
@@ -167,9 +177,9 @@ void Dataset::append_invoice_lines(const PartitionContent& content, std::uint32_
   }
   const std::string date = format_date(billed_on);
   const std::string key_prefix =
-      fmt::format(FMT_COMPILE("{}\t{}\t{}"), get_account_id(account), date,
-                  get_invoice_id(content.table, content.partition, account, invoice));
-  visit_lines(invoice_hash, [&](std::uint32_t line_number, const Line& line) {
+      fmt::format(FMT_COMPILE("{}\t{}\t{}"), format_key(get_account_id(account)), date,
+                  format_key(get_invoice_id(content.table, content.partition, account, invoice)));
+  visit_lines(account, invoice_hash, [&](std::uint32_t line_number, const Line& line) {
     const Product& product = kProducts[line.product];
     const std::uint64_t reference = combine_hash(line.hash, 0);
     std::array<char, 256> row;
@@ -194,10 +204,11 @@ void Dataset::append_account_total(const PartitionContent& content, std::uint32_
   std::uint64_t line_count = 0;
   std::uint64_t amount = 0;
   for (std::uint32_t invoice = 0; invoice < kInvoicesPerAccount; ++invoice) {
-    visit_lines(hash_invoice(content, account, invoice), [&](std::uint32_t, const Line& line) {
-      ++line_count;
-      amount += line.amount;
-    });
+    visit_lines(account, hash_invoice(content, account, invoice),
+                [&](std::uint32_t, const Line& line) {
+                  ++line_count;
+                  amount += line.amount;
+                });
   }
   output += fmt::format(FMT_COMPILE("{} 00:00:00+00\t{}\t{}\n"),
                         format_start_date(content.table, content.partition), line_count,
@@ -213,12 +224,13 @@ void Dataset::append_product_totals(const PartitionContent& content, std::string
   std::array<Total, kProducts.size()> totals;
   for (std::uint32_t account = 0; account < get_account_count(content.table); ++account) {
     for (std::uint32_t invoice = 0; invoice < kInvoicesPerAccount; ++invoice) {
-      visit_lines(hash_invoice(content, account, invoice), [&](std::uint32_t, const Line& line) {
-        Total& total = totals[line.product];
-        ++total.line_count;
-        total.quantity += line.quantity;
-        total.amount += line.amount;
-      });
+      visit_lines(account, hash_invoice(content, account, invoice),
+                  [&](std::uint32_t, const Line& line) {
+                    Total& total = totals[line.product];
+                    ++total.line_count;
+                    total.quantity += line.quantity;
+                    total.amount += line.amount;
+                  });
     }
   }
   for (std::size_t product = 0; product < totals.size(); ++product) {

@@ -20,9 +20,14 @@ struct DatasetParameters {
   std::uint32_t daily_account_count = 5;
   /// If true, an invoice number says nothing about its month or its account.
   bool has_random_invoice_numbers = false;
+  /// Of the account and the invoice: bigint, uuid or text.
+  std::string key_type = "bigint";
+  /// One account in 500 has this many times the lines of the others, beyond `row_count`.
+  std::uint32_t large_account_factor = 1;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetParameters, seed, table_count, month_count, row_count,
-                                   day_count, daily_account_count, has_random_invoice_numbers)
+                                   day_count, daily_account_count, has_random_invoice_numbers,
+                                   key_type, large_account_factor)
 
 /// Identifies the rows of a partition. The initial load has generation 0.
 using Generation = std::int32_t;
@@ -60,6 +65,9 @@ class Dataset {
   std::uint64_t get_invoice_id(std::uint32_t table, std::uint32_t partition, std::uint32_t account,
                                std::uint32_t invoice) const;
 
+  /// Returns an account's or an invoice's ID as a value of `key_type`, preserving their order.
+  std::string format_key(std::uint64_t id) const;
+
   /// Returns the statements that create `table` and its index, without partitions.
   std::string format_create_table(std::uint32_t table) const;
   /// Returns the clause of ALTER TABLE that adds `partition`.
@@ -79,6 +87,10 @@ class Dataset {
   std::chrono::sys_days get_start_date(std::uint32_t table, std::uint32_t partition) const;
   std::uint64_t hash_invoice(const PartitionContent& content, std::uint32_t account,
                              std::uint32_t invoice) const;
+
+  /// Calls `visit(line_number, line)` for each line of an invoice.
+  template <typename Visitor>
+  void visit_lines(std::uint32_t account, std::uint64_t invoice_hash, Visitor visit) const;
 
   DatasetParameters parameters_;
   std::vector<std::uint32_t> account_counts_;

@@ -60,6 +60,12 @@ void add_dataset_options(CLI::App& group, BenchmarkOptions& options) {
       ->check(CLI::Range(1, 10'000'000));
   group.add_flag("--random-invoice-numbers", dataset.has_random_invoice_numbers,
                  "Make invoice numbers unrelated to the month");
+  group.add_option("--key-type", dataset.key_type, "SQL type of account_id and invoice_id")
+      ->check(CLI::IsMember({"bigint", "uuid", "text"}));
+  group
+      .add_option("--large-account-factor", dataset.large_account_factor,
+                  "One account in 500 has this many times the lines")
+      ->check(CLI::Range(1, 100'000));
   group.add_option("--load-connections", options.load_connection_count, "Parallel COPY streams")
       ->check(kConnectionCount);
 }
@@ -89,6 +95,10 @@ void add_traffic_options(CLI::App& group, BenchmarkOptions& options) {
       ->check(kConnectionCount);
   group.add_option("--prepared-tables", reads.prepared_table_count,
                    "Most popular tables whose statements are prepared under a name");
+  group
+      .add_option("--silence-timeout", reads.silence_timeout_seconds,
+                  "Seconds without any answer until a replica gets no further queries")
+      ->check(kSeconds);
   group.add_option("--attempt-timeout", reads.attempt_timeout_seconds, "Seconds until a retry")
       ->check(kSeconds);
   group
@@ -144,6 +154,12 @@ void add_options(CLI::App& program, Arguments& arguments) {
   add_dataset_options(*program.add_option_group("Data (for load)"), arguments.options);
   add_traffic_options(*program.add_option_group("Traffic"), arguments.options);
   add_phase_options(*program.add_option_group("Phases"), arguments.options);
+  program.add_option("--clients", arguments.options.client_count, "Processes that share --rate")
+      ->check(CLI::Range(1, 1000))
+      ->needs("--seed")
+      ->excludes("--step-rates");
+  program.add_option("--client-index", arguments.options.client_index,
+                     "Of this process; 0 also runs the job");
 }
 
 /// Returns whether the run passed.

@@ -16,7 +16,7 @@ BenchmarkOptions make_profile_options(std::string_view name) {
   options.reads.thread_count = 4;
   if (name == "scale-out") {
     options.rate = 180'000;
-    options.reads.thread_count = 8;
+    options.reads.connection_count = 16;
   }
   return options;
 }

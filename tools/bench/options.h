@@ -15,8 +15,11 @@ struct BenchmarkOptions {
   ReadOptions reads;
   /// Of the traffic and the job.
   std::uint64_t seed = 0;
-  /// Queries per second.
+  /// Queries per second, from all clients together.
   double rate = 1000;
+  /// Clients with the same seed share one run. The one with index 0 also runs the job.
+  std::uint32_t client_count = 1;
+  std::uint32_t client_index = 0;
   /// After the job, each of these rates is held for `step_seconds`.
   std::vector<double> step_rates;
   std::string store_profile = "s3";

@@ -93,9 +93,10 @@ Task<Result<std::uint64_t>> fetch_replay_lsn(Connection& connection) {
 Task<Result<Generation>> fetch_generation(Connection& connection, const Dataset& dataset,
                                           std::uint32_t table, std::uint32_t partition) {
   const std::string script = fmt::format(
-      "SELECT generation FROM {} WHERE account_id = {} AND billed_on >= '{}' AND billed_on < '{}' "
+      "SELECT generation FROM {} WHERE account_id = '{}' AND billed_on >= '{}' AND billed_on < "
+      "'{}' "
       "LIMIT 1",
-      dataset.get_table_name(table), Dataset::get_account_id(0),
+      dataset.get_table_name(table), dataset.format_key(Dataset::get_account_id(0)),
       dataset.format_start_date(table, partition), dataset.format_start_date(table, partition + 1));
   std::string rows;
   CO_RETURN_IF_ERROR(co_await store_rows(connection, script, rows));

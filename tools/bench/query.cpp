@@ -57,13 +57,13 @@ std::string format_statement(const Dataset& dataset, const Query& query) {
 std::vector<std::string> format_parameters(const Dataset& dataset, const Query& query) {
   if (query.kind == QueryKind::kPosition) return {};
   if (query.kind == QueryKind::kInvoice) {
-    return {fmt::to_string(
+    return {dataset.format_key(
         dataset.get_invoice_id(query.table, query.first_partition, query.account, query.invoice))};
   }
   std::string start_date = dataset.format_start_date(query.table, query.first_partition);
   std::string end_date = dataset.format_start_date(query.table, query.end_partition);
   if (query.kind == QueryKind::kReport) return {std::move(start_date), std::move(end_date)};
-  return {fmt::to_string(Dataset::get_account_id(query.account)), std::move(start_date),
+  return {dataset.format_key(Dataset::get_account_id(query.account)), std::move(start_date),
           std::move(end_date)};
 }
 

@@ -73,7 +73,8 @@ Status ReadLoad::start_arrivals(std::span<const std::string> replica_dsns, std::
         std::mt19937_64(combine_hash(~seed, index))));
     for (const std::string& dsn : replica_dsns) {
       worker.replicas.emplace_back(worker.executor, dsn,
-                                   (options_.connection_count + thread_count - 1) / thread_count);
+                                   (options_.connection_count + thread_count - 1) / thread_count,
+                                   convert_from_seconds(options_.silence_timeout_seconds));
     }
     openings.push_back(
         asio::co_spawn(worker.executor, worker.open_connections(lsn), asio::use_future));
@@ -108,11 +109,15 @@ Task<> ReadLoad::generate_arrivals(Worker& worker) {
   --task_count_;
 }
 
-void ReadLoad::announce_change(const PartitionContent& content, std::uint64_t lsn) {
-  const TimePoint now = Clock::now();
+void ReadLoad::announce_lsn(std::uint64_t lsn) {
   for (std::uint64_t newest = newest_lsn_; newest < lsn;) {
     if (newest_lsn_.compare_exchange_weak(newest, lsn)) break;
   }
+}
+
+void ReadLoad::announce_change(const PartitionContent& content, std::uint64_t lsn) {
+  const TimePoint now = Clock::now();
+  announce_lsn(lsn);
   const std::uint64_t hash = combine_hash(lsn, content.table);
   Worker& worker = *workers_[hash % workers_.size()];
   const auto account = static_cast<std::uint32_t>(hash % dataset_.get_account_count(content.table));

@@ -22,6 +22,9 @@ struct ReadOptions {
   /// Statements on this many of the most popular tables are prepared under a name, as in a driver's
   /// bounded statement cache. The others are unnamed and are parsed on each execution.
   std::uint32_t prepared_table_count = 256;
+  /// A replica that has queries and answers none for this long gets no further ones until it
+  /// answers, as behind a load balancer with passive health checks.
+  double silence_timeout_seconds = 0.5;
   /// After this time without an answer, the query is retried on another connection.
   double attempt_timeout_seconds = 10;
   /// After this time since its arrival, a query is not retried and counts as refused.
@@ -44,7 +47,9 @@ class ReadLoad {
   /// Blocks until every query has its outcome.
   void stop_arrivals();
 
-  /// Makes `lsn` the newest acknowledged position. Then measures on a random replica when it
+  /// Makes `lsn` the newest acknowledged position, unless a later one is known.
+  void announce_lsn(std::uint64_t lsn);
+  /// Announces `lsn`. Then measures on a random replica when it
   /// becomes visible, and reads the changed partition there or on another one.
   void announce_change(const PartitionContent& content, std::uint64_t lsn);
 

@@ -13,11 +13,17 @@ constexpr Duration kReconnectDelay = 250ms;
 }  // namespace
 
 ReplicaClient::ReplicaClient(const Executor& executor, const std::string& dsn,
-                             std::size_t connection_count)
-    : busy_tokens_(executor, connection_count) {
+                             std::size_t connection_count, Duration silence_timeout)
+    : busy_tokens_(executor, connection_count), silence_timeout_(silence_timeout) {
   while (connections_.size() < connection_count) {
     idle_connections_.push_back(&connections_.emplace_back(executor, dsn));
   }
+}
+
+bool ReplicaClient::is_available() const {
+  const TimePoint now = Clock::now();
+  const bool has_queries = idle_connections_.size() < connections_.size();
+  return now >= available_time_ && !(has_queries && now - silence_start_time_ > silence_timeout_);
 }
 
 Task<Status> ReplicaClient::open_connections(std::uint64_t lsn) {
@@ -49,12 +55,15 @@ Task<Result<std::string>> ReplicaClient::execute_statement(const Statement& stat
     rows =
         make_error(ErrorCode::kConnectionFailure, "no connection became idle before the timeout");
   } else {
+    if (idle_connections_.size() == connections_.size()) silence_start_time_ = execution.send_time;
     Connection* connection = idle_connections_.back();
     idle_connections_.pop_back();
     rows = co_await connection->execute_statement(statement, deadline);
     idle_connections_.push_back(connection);
     if (!rows && rows.error().code == ErrorCode::kConnectionFailure) {
       available_time_ = make_deadline(kReconnectDelay);
+    } else {
+      silence_start_time_ = Clock::now();
     }
   }
   execution.receive_time = Clock::now();

@@ -14,7 +14,8 @@ namespace fenceline::bench {
 /// that waits for the store delays no other. Not thread-safe.
 class ReplicaClient {
  public:
-  ReplicaClient(const Executor& executor, const std::string& dsn, std::size_t connection_count);
+  ReplicaClient(const Executor& executor, const std::string& dsn, std::size_t connection_count,
+                Duration silence_timeout);
 
   /// Opens every connection, and waits until the replica has replayed `lsn`.
   Task<Status> open_connections(std::uint64_t lsn);
@@ -24,8 +25,9 @@ class ReplicaClient {
   Task<Result<std::string>> execute_statement(const Statement& statement, Deadline deadline,
                                               Execution& execution);
 
-  /// False for a short time after a connection has failed.
-  bool is_available() const { return Clock::now() >= available_time_; }
+  /// False for a short time after a connection has failed, and while the replica has queries but
+  /// has answered none for `silence_timeout`.
+  bool is_available() const;
 
  private:
   std::deque<Connection> connections_;
@@ -33,7 +35,10 @@ class ReplicaClient {
   std::vector<Connection*> idle_connections_;
   /// A semaphore: it holds one element for each connection in use.
   asio::experimental::channel<void(boost::system::error_code)> busy_tokens_;
+  Duration silence_timeout_;
   TimePoint available_time_;
+  /// The last answer, or the first query after a time without any.
+  TimePoint silence_start_time_;
 };
 
 }  // namespace fenceline::bench

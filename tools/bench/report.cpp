@@ -58,7 +58,8 @@ Json summarize_phase(const RunRecord& record, const Phase& phase) {
       {"rate", phase.rate}};
   summary.update(count_outcomes(samples));
   summary["store_requests"] = request_count;
-  summary["store_requests_per_query"] = compute_ratio(request_count, samples.size());
+  summary["store_requests_per_query"] =
+      compute_ratio(request_count, samples.size() * record.client_count);
   summary["throttled"] = phase.end.store.throttled_count - phase.start.store.throttled_count;
   summary["lookups"] = summarize_lookups(samples);
   for (const auto kind_index : std::views::iota(0UZ, kMixKindCount)) {
@@ -158,11 +159,12 @@ Json build_report(RunRecord record) {
 
   Json report = {{"answers", answers},
                  {"job_and_after", headline},
-                 {"highest_sustained_rate", find_highest_sustained_rate(phases)},
-                 {"job", summarize_job(record)},
-                 {"isolated_changes",
-                  {{"daily", summarize_isolated_changes(record, true)},
-                   {"monthly", summarize_isolated_changes(record, false)}}}};
+                 {"highest_sustained_rate", find_highest_sustained_rate(phases)}};
+  if (record.has_job) {
+    report["job"] = summarize_job(record);
+    report["isolated_changes"] = {{"daily", summarize_isolated_changes(record, true)},
+                                  {"monthly", summarize_isolated_changes(record, false)}};
+  }
   if (const std::optional<TimePoint> time = record.fault_time) {
     report["fault"] = {
         {"start_seconds", convert_to_seconds(*time - record.phases.front().start.time)},

@@ -2,7 +2,6 @@
 
 #include <optional>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "bench/cluster.h"
@@ -27,7 +26,7 @@ struct Mark {
 };
 
 struct Phase {
-  std::string_view name;
+  std::string name;
   /// The offered load in queries per second.
   double rate = 0;
   Mark start;
@@ -42,6 +41,10 @@ struct IsolatedChange {
 
 /// The raw measurements of one run.
 struct RunRecord {
+  /// The samples are those of one of this many clients, which sent equal shares of the traffic.
+  std::uint32_t client_count = 1;
+  /// False for the clients after the first, which have no commits and no isolated changes.
+  bool has_job = true;
   std::vector<Phase> phases;
   std::vector<Sample> samples;
   /// The transactions of the job, in the order in which they ended.

@@ -38,7 +38,7 @@ Task<Status> update_generation(Connection& connection, const Dataset& dataset,
 
 Status delete_dataset_parameters(const std::string& dsn) {
   RETURN_IF_ERROR(execute_script(
-      dsn, "DROP TABLE IF EXISTS bench_dataset; DROP TABLE IF EXISTS bench_changed_partitions"));
+      dsn, "DROP TABLE IF EXISTS bench_dataset, bench_changed_partitions, bench_outcome"));
   return {};
 }
 
@@ -48,6 +48,7 @@ Status store_dataset_parameters(const std::string& dsn, const DatasetParameters&
       dsn,
       fmt::format("CREATE TABLE bench_changed_partitions (table_index integer, partition_index "
                   "integer, PRIMARY KEY (table_index, partition_index)); "
+                  "CREATE TABLE bench_outcome (id integer PRIMARY KEY, outcome text); "
                   "CREATE TABLE bench_dataset (id integer PRIMARY KEY, parameters text); "
                   "INSERT INTO bench_dataset VALUES (1, '{}')",
                   document.dump())));

@@ -29,6 +29,27 @@ void print_figure(std::string_view label, fmt::format_string<Arguments...> forma
   fmt::println("{:<34}{}", label, fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
+void print_job_figures(const Json& report) {
+  const auto get = [&](const std::string& pointer) { return get_number(report, pointer.c_str()); };
+  print_figure("Partition job",
+               "{:.0f} transactions in {:.1f} s; {:.0f} retries, {:.0f} lost replies",
+               get("/job/transactions/count"), get("/job/seconds"), get("/job/retries"),
+               get("/job/resolved_by_query"));
+  for (const std::string table : {"daily", "monthly"}) {
+    print_figure("One change on a " + table + " table", "p50 {:.0f} ms, {:.0f} store requests",
+                 get("/isolated_changes/" + table + "/p50_ms"),
+                 get("/isolated_changes/" + table + "/median_store_requests"));
+  }
+  print_figure("Acknowledgement to visibility",
+               "p99 {:.1f} ms; {:.0f} replica requests for definitions",
+               get("/job/visibility/p99_ms"), get("/job/replica_definition_requests"));
+  if (report.contains("fault")) {
+    print_figure("After the fault",
+                 "lookup p99 {:.1f} ms for 10 s; at most {:.1f} s between commits",
+                 get("/fault/lookups/p99_ms"), get("/job/longest_gap_seconds"));
+  }
+}
+
 }  // namespace
 
 void print_load_summary(const Json& load) {
@@ -48,23 +69,7 @@ void print_run_summary(const Json& report) {
                get("/job_and_after/store_requests_per_query"));
   print_figure("Highest rate with p99 <= 100 ms", "{:.0f}/s of those tried",
                get("/highest_sustained_rate"));
-  print_figure("Partition job",
-               "{:.0f} transactions in {:.1f} s; {:.0f} retries, {:.0f} lost replies",
-               get("/job/transactions/count"), get("/job/seconds"), get("/job/retries"),
-               get("/job/resolved_by_query"));
-  for (const std::string table : {"daily", "monthly"}) {
-    print_figure("One change on a " + table + " table", "p50 {:.0f} ms, {:.0f} store requests",
-                 get("/isolated_changes/" + table + "/p50_ms"),
-                 get("/isolated_changes/" + table + "/median_store_requests"));
-  }
-  print_figure("Acknowledgement to visibility",
-               "p99 {:.1f} ms; {:.0f} replica requests for definitions",
-               get("/job/visibility/p99_ms"), get("/job/replica_definition_requests"));
-  if (report.contains("fault")) {
-    print_figure("After the fault",
-                 "lookup p99 {:.1f} ms for 10 s; at most {:.1f} s between commits",
-                 get("/fault/lookups/p99_ms"), get("/job/longest_gap_seconds"));
-  }
+  if (report.contains("job")) print_job_figures(report);
   fmt::println("\n{}: {:.0f} queries, {:.0f} wrong, {:.0f} failed, {:.0f} refused (seed {})",
                report["answers"]["passed"] ? "PASSED" : "FAILED", get("/answers/queries"),
                get("/answers/wrong"), get("/answers/failed"), get("/answers/refused"),

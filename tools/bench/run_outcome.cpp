@@ -1,0 +1,47 @@
+#include "bench/run_outcome.h"
+
+#include "bench/primary_client.h"
+
+namespace fenceline::bench {
+namespace {
+
+Duration get_wall_clock_offset() {
+  return std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
+}
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreCounters, request_count, change_request_count,
+                                   replica_definition_request_count, throttled_count)
+
+// nlohmann::json finds these two by their names.
+static void to_json(nlohmann::json& document, const Mark& mark) {
+  document = {{"time", (mark.time.time_since_epoch() + get_wall_clock_offset()).count()},
+              {"store", mark.store}};
+}
+
+static void from_json(const nlohmann::json& document, Mark& mark) {
+  mark.time =
+      TimePoint(Duration(document.at("time").get<Duration::rep>()) - get_wall_clock_offset());
+  mark.store = document.at("store");
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, rate, start, end)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LsnBounds, lowest, highest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunOutcome, seed, phases, commits)
+
+Status store_run_outcome(const std::string& dsn, const RunOutcome& outcome) {
+  RETURN_IF_ERROR(execute_script(
+      dsn, fmt::format("DELETE FROM bench_outcome; INSERT INTO bench_outcome VALUES (1, '{}')",
+                       nlohmann::json(outcome).dump())));
+  return {};
+}
+
+Result<std::optional<RunOutcome>> fetch_run_outcome(const std::string& dsn) {
+  ASSIGN_OR_RETURN(const std::string rows,
+                   execute_script(dsn, "SELECT outcome FROM bench_outcome WHERE id = 1"));
+  if (rows.empty()) return std::nullopt;
+  return nlohmann::json::parse(rows).get<RunOutcome>();
+}
+
+}  // namespace fenceline::bench
