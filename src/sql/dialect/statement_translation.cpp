@@ -29,9 +29,10 @@ auto catch_errors(std::string_view sql, auto translate) -> Result<decltype(trans
 
 Result<TranslatedStatement> translate_statement(std::string_view sql,
                                                 const TranslationContext& context) {
+  ASSIGN_OR_RETURN(const std::vector<Token> tokens, read_tokens(sql));
   return catch_errors(sql, [&] {
-    TokenStream tokens(sql);
-    const Statement statement = parse_statement(tokens);
+    QueryCursor cursor(sql, tokens);
+    const Statement statement = parse_statement(cursor);
     StatementState state{context,
                          {context.parameter_types.begin(), context.parameter_types.end()},
                          kBaseSqlLength + kMaxExpansionFactor * sql.size()};

@@ -31,26 +31,26 @@ class SelectParser {
   SelectParser(std::string_view sql, std::span<const Token> tokens) : cursor_(sql, tokens) {}
 
   bool parse_statement(SelectSyntax& select) {
-    select.is_explain = accept_keyword("explain");
-    if (!accept_keyword("select") || !parse_list(select.items, &SelectParser::parse_select_item) ||
-        !accept_keyword("from") || !store(cursor_.consume_table_name(), select.table)) {
+    select.is_explain = cursor_.accept("explain");
+    if (!cursor_.accept("select") || !parse_list(select.items, &SelectParser::parse_select_item) ||
+        !cursor_.accept("from") || !store(cursor_.consume_table_name(), select.table)) {
       return false;
     }
-    if (accept_keyword("as") || peek_identifier()) {
+    if (cursor_.accept("as") || cursor_.has_identifier()) {
       if (!store(cursor_.consume_identifier(), select.table_alias)) return false;
     }
-    if (accept_keyword("where") && !parse_conjunction(select.predicates, 0)) return false;
-    if (accept_keyword("group") &&
-        !(accept_keyword("by") && parse_list(select.group_by, &SelectParser::parse_key))) {
+    if (cursor_.accept("where") && !parse_conjunction(select.predicates, 0)) return false;
+    if (cursor_.accept("group") &&
+        !(cursor_.accept("by") && parse_list(select.group_by, &SelectParser::parse_key))) {
       return false;
     }
-    if (accept_keyword("order") &&
-        !(accept_keyword("by") && parse_list(select.order_by, &SelectParser::parse_order_item))) {
+    if (cursor_.accept("order") &&
+        !(cursor_.accept("by") && parse_list(select.order_by, &SelectParser::parse_order_item))) {
       return false;
     }
-    if (accept_keyword("limit") && !parse_operand(select.limit.emplace())) return false;
-    if (accept_keyword("offset") && !parse_operand(select.offset.emplace())) return false;
-    accept_symbol(";");
+    if (cursor_.accept("limit") && !parse_operand(select.limit.emplace())) return false;
+    if (cursor_.accept("offset") && !parse_operand(select.offset.emplace())) return false;
+    cursor_.accept(";");
     return cursor_.position == cursor_.end && !cursor_.has_failed();
   }
 
@@ -62,79 +62,64 @@ class SelectParser {
     return true;
   }
 
-  Token peek_token(std::ptrdiff_t distance = 0) const {
-    return distance < cursor_.end - cursor_.position ? cursor_.position[distance] : Token();
-  }
-  bool peek_identifier() const {
-    const Token token = peek_token();
-    return token.kind == TokenKind::kQuotedIdentifier ||
-           (token.kind == TokenKind::kWord && !is_reserved_word(token));
-  }
-  bool advance_if(bool is_match) {
-    if (is_match) ++cursor_.position;
-    return is_match;
-  }
-  bool accept_keyword(std::string_view word) { return advance_if(peek_token().is_keyword(word)); }
-  bool accept_symbol(std::string_view text) { return advance_if(peek_token().is_symbol(text)); }
-
   template <typename T>
   bool parse_list(std::vector<T>& items, bool (SelectParser::*parse_item)(T&)) {
     while ((this->*parse_item)(items.emplace_back())) {
-      if (!accept_symbol(",")) return true;
+      if (!cursor_.accept(",")) return true;
     }
     return false;
   }
 
   bool parse_column(ColumnName& column) {
     if (!store(cursor_.consume_identifier(), column.name)) return false;
-    if (!accept_symbol(".")) return true;
+    if (!cursor_.accept(".")) return true;
     column.qualifier = std::move(column.name);
     return store(cursor_.consume_label(), column.name);
   }
 
   bool parse_month_arguments(ExpressionSyntax& expression) {
     const std::optional<std::string> unit = cursor_.consume_string();
-    if (!unit || !absl::EqualsIgnoreCase(*unit, "month") || !accept_symbol(",") ||
-        !parse_column(expression.column) || !accept_symbol(")")) {
+    if (!unit || !absl::EqualsIgnoreCase(*unit, "month") || !cursor_.accept(",") ||
+        !parse_column(expression.column) || !cursor_.accept(")")) {
       return false;
     }
-    if (!accept_symbol("::")) return true;
+    if (!cursor_.accept("::")) return true;
     expression.function = Function::kMonthDate;
-    return accept_keyword("date");
+    return cursor_.accept("date");
   }
 
   bool parse_expression(ExpressionSyntax& expression) {
     using enum Function;
-    if (!peek_token(1).is_symbol("(")) return parse_column(expression.column);
+    if (!cursor_.matches("(", 1)) return parse_column(expression.column);
     for (const Function function : {kCount, kSum, kMinimum, kMaximum, kMonth}) {
-      if (!accept_keyword(get_function_name(function))) continue;
-      accept_symbol("(");
-      expression.function = function == kCount && accept_symbol("*") ? kCountRows : function;
+      if (!cursor_.accept(get_function_name(function))) continue;
+      cursor_.accept("(");
+      expression.function = function == kCount && cursor_.accept("*") ? kCountRows : function;
       if (function == kMonth) return parse_month_arguments(expression);
       return (expression.function == kCountRows || parse_column(expression.column)) &&
-             accept_symbol(")");
+             cursor_.accept(")");
     }
     return false;
   }
 
   bool parse_select_item(SelectItem& item) {
-    return accept_symbol("*") ||
+    return cursor_.accept("*") ||
            (parse_expression(item.expression.emplace()) &&
-            (!accept_keyword("as") || store(cursor_.consume_label(), item.alias)));
+            (!cursor_.accept("as") || store(cursor_.consume_label(), item.alias)));
   }
 
   bool parse_key(ExpressionSyntax& key) {
-    if (peek_token().kind != TokenKind::kNumber) return parse_expression(key);
+    if (cursor_.peek().kind != TokenKind::kNumber) return parse_expression(key);
     return store(cursor_.consume_integer(), key.position.emplace());
   }
 
   bool parse_order_item(OrderItem& item) {
     if (!parse_key(item.expression)) return false;
-    const bool is_descending = !accept_keyword("asc") && accept_keyword("desc");
+    const bool is_descending = !cursor_.accept("asc") && cursor_.accept("desc");
     item.direction = {is_descending, is_descending};
-    if (!accept_keyword("nulls")) return true;
-    item.direction.has_nulls_first = accept_keyword("first");
-    return item.direction.has_nulls_first || accept_keyword("last");
+    if (!cursor_.accept("nulls")) return true;
+    item.direction.has_nulls_first = cursor_.accept("first");
+    return item.direction.has_nulls_first || cursor_.accept("last");
   }
 
   bool parse_type(DataType& type) {
@@ -143,8 +128,8 @@ class SelectParser {
   }
 
   bool parse_operand(OperandSyntax& operand) {
-    const Token token = peek_token();
-    if (advance_if(token.kind == TokenKind::kParameter)) {
+    const Token& token = cursor_.peek();
+    if (cursor_.accept_kind(TokenKind::kParameter)) {
       operand.kind = OperandSyntax::Kind::kParameter;
       if (!absl::SimpleAtoi(token.text.substr(1), &operand.parameter_index) ||
           --operand.parameter_index >= kMaxParameterCount) {
@@ -152,7 +137,7 @@ class SelectParser {
       }
     } else if (token.kind == TokenKind::kString) {
       if (!store(cursor_.consume_string(), operand.text)) return false;
-    } else if (accept_keyword("true") || accept_keyword("false")) {
+    } else if (cursor_.accept("true") || cursor_.accept("false")) {
       operand = make_boolean(token.is_keyword("true"));
       return true;
     } else if (token.kind == TokenKind::kWord) {
@@ -162,7 +147,7 @@ class SelectParser {
       operand.kind = OperandSyntax::Kind::kNumber;
       return store(cursor_.consume_number(), operand.text);
     }
-    return !accept_symbol("::") || parse_type(operand.type);
+    return !cursor_.accept("::") || parse_type(operand.type);
   }
 
   static OperandSyntax make_boolean(bool value) {
@@ -173,7 +158,7 @@ class SelectParser {
     PredicateSyntax& lower = predicates.back();
     PredicateSyntax upper{.column = lower.column, .comparison = Comparison::kLessOrEqual};
     lower.comparison = Comparison::kGreaterOrEqual;
-    if (!parse_operand(lower.operands.emplace_back()) || !accept_keyword("and") ||
+    if (!parse_operand(lower.operands.emplace_back()) || !cursor_.accept("and") ||
         !parse_operand(upper.operands.emplace_back())) {
       return false;
     }
@@ -185,34 +170,34 @@ class SelectParser {
     using enum PredicateKind;
     PredicateSyntax& predicate = predicates.emplace_back();
     std::vector<OperandSyntax>& operands = predicate.operands;
-    const bool is_negated = accept_keyword("not");
+    const bool is_negated = cursor_.accept("not");
     if (!parse_column(predicate.column)) return false;
     if (is_negated) {
       operands.push_back(make_boolean(false));
       return true;
     }
     for (const auto& [symbol, comparison] : kComparisons) {
-      if (!accept_symbol(symbol)) continue;
+      if (!cursor_.accept(symbol)) continue;
       predicate.comparison = comparison;
-      if (comparison != Comparison::kEqual || !accept_keyword("any")) {
+      if (comparison != Comparison::kEqual || !cursor_.accept("any")) {
         return parse_operand(operands.emplace_back());
       }
       predicate.kind = kInArray;
-      return accept_symbol("(") && parse_operand(operands.emplace_back()) && accept_symbol(")");
+      return cursor_.accept("(") && parse_operand(operands.emplace_back()) && cursor_.accept(")");
     }
-    if (accept_symbol("<>") || accept_symbol("!=")) {
+    if (cursor_.accept("<>") || cursor_.accept("!=")) {
       predicate.kind = kNotEqual;
       return parse_operand(operands.emplace_back());
     }
-    if (accept_keyword("between")) return parse_between(predicates);
-    if (accept_keyword("in")) {
+    if (cursor_.accept("between")) return parse_between(predicates);
+    if (cursor_.accept("in")) {
       predicate.kind = kInList;
-      return accept_symbol("(") && parse_list(operands, &SelectParser::parse_operand) &&
-             accept_symbol(")");
+      return cursor_.accept("(") && parse_list(operands, &SelectParser::parse_operand) &&
+             cursor_.accept(")");
     }
-    if (accept_keyword("is")) {
-      predicate.kind = accept_keyword("not") ? kIsNotNull : kIsNull;
-      return accept_keyword("null");
+    if (cursor_.accept("is")) {
+      predicate.kind = cursor_.accept("not") ? kIsNotNull : kIsNull;
+      return cursor_.accept("null");
     }
     operands.push_back(make_boolean(true));
     return true;
@@ -220,10 +205,10 @@ class SelectParser {
 
   bool parse_conjunction(std::vector<PredicateSyntax>& predicates, int depth) {
     predicates.reserve(4);
-    while (accept_symbol("(") ? depth < kMaxParenthesisDepth &&
-                                    parse_conjunction(predicates, depth + 1) && accept_symbol(")")
-                              : parse_predicate(predicates)) {
-      if (!accept_keyword("and")) return true;
+    while (cursor_.accept("(") ? depth < kMaxParenthesisDepth &&
+                                     parse_conjunction(predicates, depth + 1) && cursor_.accept(")")
+                               : parse_predicate(predicates)) {
+      if (!cursor_.accept("and")) return true;
     }
     return false;
   }

@@ -185,12 +185,6 @@ Result<std::string> decode_escape_string(std::string_view content) {
 
 }  // namespace
 
-bool Token::is_keyword(std::string_view keyword) const {
-  return kind == TokenKind::kWord && text.size() == keyword.size() &&
-         std::ranges::equal(text, keyword, {},
-                            [](char character) { return absl::ascii_tolower(character); });
-}
-
 Token Lexer::read_token() {
   Token token;
   while (true) {
@@ -221,6 +215,10 @@ Result<std::vector<Token>> read_tokens(std::string_view sql) {
   for (Token token = lexer.read_token(); token.kind != TokenKind::kEnd;
        token = lexer.read_token()) {
     if (token.kind == TokenKind::kInvalid) return make_syntax_error(sql, token);
+    if (tokens.size() == kMaxTokenCount) {
+      return make_error(ErrorCode::kProgramLimitExceeded, "statement has more than {} tokens",
+                        kMaxTokenCount);
+    }
     tokens.push_back(token);
   }
   return tokens;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <string>
@@ -13,6 +16,7 @@ namespace fenceline {
 
 inline constexpr std::size_t kMaxIdentifierLength = 63;
 inline constexpr std::size_t kMaxStatementLength = std::size_t{16} << 20;
+inline constexpr std::size_t kMaxTokenCount = 2'000'000;
 inline constexpr int kMaxNestingDepth = 500;
 
 enum class TokenKind : std::uint8_t {
@@ -33,7 +37,11 @@ struct Token {
   std::string_view text;
 
   /// `keyword` is in lower case.
-  bool is_keyword(std::string_view keyword) const;
+  bool is_keyword(std::string_view keyword) const {
+    return kind == TokenKind::kWord && std::ranges::equal(text, keyword, {}, [](char character) {
+             return absl::ascii_tolower(character);
+           });
+  }
   bool is_symbol(std::string_view symbol) const {
     return kind == TokenKind::kSymbol && text == symbol;
   }
@@ -52,12 +60,13 @@ class Lexer {
   std::size_t offset_ = 0;
 };
 
-/// Returns the tokens of `sql`, without kEnd. Errors: kSyntaxError for an invalid token.
+/// Returns the tokens of `sql`, without kEnd. Errors: kSyntaxError for an invalid token;
+/// kProgramLimitExceeded beyond kMaxTokenCount.
 [[nodiscard]] Result<std::vector<Token>> read_tokens(std::string_view sql);
 
 /// Splits `sql` at semicolons and omits empty statements. Each result runs from the first token of
 /// a statement to its last. Errors: kSyntaxError for an invalid token; kCharacterNotInRepertoire;
-/// kProgramLimitExceeded and kStatementTooComplex beyond the limits above.
+/// kProgramLimitExceeded and kStatementTooComplex beyond kMaxStatementLength and kMaxNestingDepth.
 [[nodiscard]] Result<std::vector<std::string_view>> split_statements(std::string_view sql);
 
 /// Folds a kWord to lower case or unquotes a kQuotedIdentifier, and truncates it as PostgreSQL

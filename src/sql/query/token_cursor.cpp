@@ -19,6 +19,12 @@ bool is_label(const Token& token) {
   return token.kind == TokenKind::kWord || token.kind == TokenKind::kQuotedIdentifier;
 }
 
+/// A string in plain quotes continues after a line break.
+bool continues_string(const Token& previous, const Token& token) {
+  return previous.text.starts_with('\'') && token.text.starts_with('\'') &&
+         std::string_view(previous.text.end(), token.text.begin()).contains('\n');
+}
+
 bool starts_column_constraint(const Token& token, const Token& previous) {
   constexpr std::array kKeywords{"check", "collate", "constraint", "default",    "generated",
                                  "not",   "null",    "primary",    "references", "unique"};
@@ -31,22 +37,33 @@ bool starts_column_constraint(const Token& token, const Token& previous) {
 
 }  // namespace
 
-const Token* TokenCursor::consume_token(auto accept) {
-  if (position != end && !error_ && accept(*position)) return position++;
-  furthest_mismatch_ = std::max(furthest_mismatch_, position);
+bool TokenCursor::matches_any(std::initializer_list<std::string_view> texts,
+                              std::size_t distance) const {
+  return std::ranges::any_of(texts, [&](std::string_view text) { return matches(text, distance); });
+}
+
+bool TokenCursor::has_identifier() const { return is_label(peek()) && !is_reserved_word(peek()); }
+
+const Token* TokenCursor::consume_token_if(bool is_match) {
+  if (is_match && position != end && !error_) return position++;
+  record_mismatch();
   return nullptr;
+}
+
+const Token* TokenCursor::accept_kind(TokenKind kind) {
+  return consume_token_if(peek().kind == kind);
 }
 
 std::optional<std::string> TokenCursor::consume_text_until(auto is_terminator) {
   const Token* const start = position;
   int depth = 0;
-  const auto accept = [&](const Token& token) {
+  const auto is_inside = [&](const Token& token) {
     if (token.is_symbol(";") || (depth == 0 && is_terminator(token))) return false;
     if (token.is_symbol("(") || token.is_symbol("[")) ++depth;
     if (token.is_symbol(")") || token.is_symbol("]")) --depth;
     return depth >= 0;
   };
-  while (consume_token(accept)) {
+  while (consume_token_if(is_inside(peek()))) {
   }
   if (position == start || depth > 0) return std::nullopt;
   return std::string(start->text.begin(), position[-1].text.end());
@@ -54,11 +71,7 @@ std::optional<std::string> TokenCursor::consume_text_until(auto is_terminator) {
 
 bool TokenCursor::consume_phrase(std::string_view phrase) {
   while (!phrase.empty()) {
-    const std::string_view word = consume_part(phrase, ' ');
-    const auto accept = [&](const Token& token) {
-      return token.is_keyword(word) || token.is_symbol(word);
-    };
-    if (!consume_token(accept)) return false;
+    if (!consume_token_if(matches(consume_part(phrase, ' ')))) return false;
   }
   return true;
 }
@@ -72,31 +85,29 @@ std::optional<std::string_view> TokenCursor::consume_any_phrase(std::string_view
 }
 
 std::optional<std::string> TokenCursor::consume_identifier() {
-  const Token* token = consume_token(
-      [](const Token& candidate) { return is_label(candidate) && !is_reserved_word(candidate); });
+  const Token* token = consume_token_if(has_identifier());
   if (!token) return std::nullopt;
   return decode_identifier(*token);
 }
 
 std::optional<std::string> TokenCursor::consume_label() {
-  const Token* token = consume_token(is_label);
+  const Token* token = consume_token_if(is_label(peek()));
   if (!token) return std::nullopt;
   return decode_identifier(*token);
 }
 
 std::optional<std::string> TokenCursor::consume_string() {
-  const Token* token =
-      consume_token([](const Token& candidate) { return candidate.kind == TokenKind::kString; });
+  const Token* token = accept_kind(TokenKind::kString);
   if (!token) return std::nullopt;
   Result<std::string> value = decode_string(*token);
-  if (!value) return fail(std::move(value).error());
+  if (!value) return fail(std::move(value).error(), *token);
+  for (; continues_string(position[-1], peek()); ++position) *value += *decode_string(peek());
   return *std::move(value);
 }
 
 std::optional<std::string> TokenCursor::consume_number() {
-  const bool is_negative = consume_any_phrase("+|-") == "-";
-  const Token* token =
-      consume_token([](const Token& candidate) { return candidate.kind == TokenKind::kNumber; });
+  const bool is_negative = !accept("+") && accept("-");
+  const Token* token = accept_kind(TokenKind::kNumber);
   if (!token) return std::nullopt;
   return std::string(is_negative ? "-" : "").append(token->text);
 }
@@ -110,10 +121,10 @@ std::optional<std::int64_t> TokenCursor::consume_integer() {
 std::optional<TableName> TokenCursor::consume_table_name() {
   std::optional<std::string> first = consume_identifier();
   if (!first) return std::nullopt;
-  if (!consume_phrase(".")) return TableName{"", *std::move(first)};
+  if (!accept(".")) return TableName{"", *std::move(first)};
   std::optional<std::string> second = consume_label();
   if (!second) return std::nullopt;
-  if (consume_phrase(".")) return fail_as_unsupported("a database name in a table name");
+  if (accept(".")) return fail_as_unsupported("a database name in a table name");
   return TableName{*std::move(first), *std::move(second)};
 }
 
@@ -132,23 +143,31 @@ std::optional<std::string> TokenCursor::consume_query() {
   return consume_text_until([](const Token&) { return false; });
 }
 
-std::nullopt_t TokenCursor::fail(Error error) {
-  if (!error_) error_ = std::move(error);
+std::nullopt_t TokenCursor::fail(Error error, const Token& token) {
+  if (error_) return std::nullopt;
+  error_ = std::move(error);
+  error_token_ = token;
   return std::nullopt;
 }
 
 std::nullopt_t TokenCursor::fail_as_unsupported(std::string_view feature) {
-  return fail({.code = ErrorCode::kFeatureNotSupported,
-               .message = fmt::format("{} is not supported", feature),
-               .position = get_position(sql_, position[-1].text)});
+  return fail({ErrorCode::kFeatureNotSupported, fmt::format("{} is not supported", feature)},
+              position[-1]);
+}
+
+const Token& TokenCursor::get_error_token() const {
+  if (error_) return error_token_;
+  return furthest_mismatch_ == end ? end_token_ : *furthest_mismatch_;
 }
 
 Status TokenCursor::finish(bool is_match) {
-  if (error_) return std::unexpected(*error_);
+  if (error_) {
+    error_->position = get_position(sql_, error_token_.text);
+    return std::unexpected(*error_);
+  }
   if (is_match && position == end) return {};
-  const Token* token = is_match ? std::max(position, furthest_mismatch_) : furthest_mismatch_;
-  return make_syntax_error(
-      sql_, token == end ? Token{TokenKind::kEnd, sql_.substr(sql_.size())} : *token);
+  if (is_match) record_mismatch();
+  return make_syntax_error(sql_, get_error_token());
 }
 
 }  // namespace fenceline

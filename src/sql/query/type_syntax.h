@@ -9,11 +9,11 @@
 
 namespace fenceline {
 
-/// A type name as written.
+/// A parsed type, which may not exist.
 struct TypeSyntax {
+  /// PostgreSQL's internal name, such as "int4" for INTEGER.
   std::string name;
   std::vector<std::int64_t> modifiers;
-  bool has_time_zone = false;
   bool is_array = false;
 };
 

@@ -76,10 +76,7 @@ TypedSql translate_cast(const Expression& expression, Scope& scope) {
   if (syntax.name.starts_with("time") && syntax.modifiers.size() == 1 && !syntax.is_array) {
     fraction_digits = std::exchange(syntax.modifiers, {})[0];
   }
-  // The parser has turned the keyword CHAR into bpchar.
-  const Result<DataType> type = syntax.name == "char"
-                                    ? DataType{.id = TypeId::kChar, .is_array = syntax.is_array}
-                                    : resolve_type(syntax);
+  const Result<DataType> type = resolve_type(syntax);
   if (!type) throw_error(type.error());
   if (is_oid_alias(*type)) {
     return call_function(syntax.name, {translate_expression(operand, scope)}, scope.state);

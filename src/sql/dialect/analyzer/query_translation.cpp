@@ -3,7 +3,7 @@
 
 #include "sql/dialect/analyzer/comparison.h"
 #include "sql/dialect/analyzer/translation.h"
-#include "sql/dialect/parser/token_stream.h"
+#include "sql/dialect/parser/query_cursor.h"
 
 namespace fenceline::dialect {
 namespace {

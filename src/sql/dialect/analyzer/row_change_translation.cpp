@@ -38,9 +38,10 @@ TypedSql coerce_to_column(TypedSql value, const RelationColumn& column) {
 
 TypedSql translate_default(const RelationColumn& column, StatementState& state) {
   if (column.default_expression.empty()) return make_constant(column.type, Null());
-  TokenStream tokens(column.default_expression);
+  const std::vector<Token> tokens = get_or_throw(read_tokens(column.default_expression));
+  QueryCursor cursor(column.default_expression, tokens);
   Scope scope{state};
-  return coerce_to_column(translate_expression(parse_expression(tokens), scope), column);
+  return coerce_to_column(translate_expression(parse_expression(cursor), scope), column);
 }
 
 TypedSql translate_new_value(const Expression& expression, const RelationColumn& column,

@@ -12,30 +12,31 @@ constexpr std::array<std::string_view, 7> kIntervalParameters = {"years", "month
 
 Expression make_number(std::string text) { return {ExpressionKind::kNumber, 0, std::move(text)}; }
 
-std::vector<Expression> parse_extract_arguments(TokenStream& tokens) {
-  Expression field{ExpressionKind::kString, tokens.get_position()};
-  field.text = tokens.peek().kind == TokenKind::kString ? tokens.take().text : tokens.take_name();
-  tokens.expect("from");
-  return make_arguments(std::move(field), parse_expression(tokens));
+std::vector<Expression> parse_extract_arguments(QueryCursor& cursor) {
+  Expression field{ExpressionKind::kString, cursor.get_byte_position()};
+  field.text =
+      cursor.peek().kind == TokenKind::kString ? cursor.take_text() : cursor.take_identifier();
+  cursor.expect("from");
+  return make_arguments(std::move(field), parse_expression(cursor));
 }
 
-std::vector<Expression> parse_position_arguments(TokenStream& tokens) {
-  Expression substring = parse_operand(tokens);
-  if (tokens.accept(",")) return make_arguments(std::move(substring), parse_expression(tokens));
-  tokens.expect("in");
-  return make_arguments(parse_operand(tokens), std::move(substring));
+std::vector<Expression> parse_position_arguments(QueryCursor& cursor) {
+  Expression substring = parse_operand(cursor);
+  if (cursor.accept(",")) return make_arguments(std::move(substring), parse_expression(cursor));
+  cursor.expect("in");
+  return make_arguments(parse_operand(cursor), std::move(substring));
 }
 
 /// Serves SUBSTRING and OVERLAY.
-std::vector<Expression> parse_substring_arguments(TokenStream& tokens) {
-  std::vector<Expression> arguments = parse_expression_list(tokens);
-  tokens.reject_keywords({"similar"});
-  if (tokens.accept("placing")) arguments.push_back(parse_expression(tokens));
+std::vector<Expression> parse_substring_arguments(QueryCursor& cursor) {
+  std::vector<Expression> arguments = parse_expression_list(cursor);
+  cursor.reject_keywords({"similar"});
+  if (cursor.accept("placing")) arguments.push_back(parse_expression(cursor));
   std::optional<Expression> length;
-  if (tokens.accept("for")) length = parse_expression(tokens);
-  if (tokens.accept("from")) {
-    arguments.push_back(parse_expression(tokens));
-    if (!length && tokens.accept("for")) length = parse_expression(tokens);
+  if (cursor.accept("for")) length = parse_expression(cursor);
+  if (cursor.accept("from")) {
+    arguments.push_back(parse_expression(cursor));
+    if (!length && cursor.accept("for")) length = parse_expression(cursor);
   } else if (length) {
     arguments.push_back(make_number("1"));
     length = make_cast(*std::move(length), {"int4"}, 0);
@@ -44,80 +45,80 @@ std::vector<Expression> parse_substring_arguments(TokenStream& tokens) {
   return arguments;
 }
 
-std::vector<Expression> parse_trim_arguments(TokenStream& tokens, std::string& name) {
-  name = tokens.matches("leading") ? "ltrim" : tokens.matches("trailing") ? "rtrim" : "btrim";
-  if (tokens.matches_any({"leading", "trailing", "both"})) tokens.take();
+std::vector<Expression> parse_trim_arguments(QueryCursor& cursor, std::string& name) {
+  name = cursor.matches("leading") ? "ltrim" : cursor.matches("trailing") ? "rtrim" : "btrim";
+  if (cursor.matches_any({"leading", "trailing", "both"})) cursor.take_text();
   std::vector<Expression> arguments;
-  if (!tokens.matches("from")) arguments = parse_expression_list(tokens);
-  if (arguments.size() <= 1 && tokens.accept("from")) {
-    arguments.insert(arguments.begin(), parse_expression(tokens));
+  if (!cursor.matches("from")) arguments = parse_expression_list(cursor);
+  if (arguments.size() <= 1 && cursor.accept("from")) {
+    arguments.insert(arguments.begin(), parse_expression(cursor));
   }
   return arguments;
 }
 
 /// Every parameter of make_interval has a name and the default 0.
-std::vector<Expression> parse_make_interval_arguments(TokenStream& tokens) {
+std::vector<Expression> parse_make_interval_arguments(QueryCursor& cursor) {
   std::vector<Expression> arguments(kIntervalParameters.size(), make_number("0"));
-  if (tokens.matches(")")) return arguments;
+  if (cursor.matches(")")) return arguments;
   std::size_t index = 0;
   do {
-    if (tokens.matches("=>", 1) || tokens.matches(":", 1)) {
-      index =
-          std::ranges::find(kIntervalParameters, tokens.take_name()) - kIntervalParameters.begin();
-      if (!tokens.accept("=>")) tokens.expect(":", "=");
+    if (cursor.matches("=>", 1) || cursor.matches(":", 1)) {
+      index = std::ranges::find(kIntervalParameters, cursor.take_identifier()) -
+              kIntervalParameters.begin();
+      if (!cursor.accept("=>")) cursor.expect(":", "=");
     }
     if (index >= arguments.size()) {
-      throw_error_at(tokens.get_position(), ErrorCode::kUndefinedFunction,
+      throw_error_at(cursor.get_byte_position(), ErrorCode::kUndefinedFunction,
                      "function make_interval has no such parameter");
     }
-    arguments[index++] = parse_expression(tokens);
-  } while (tokens.accept(","));
+    arguments[index++] = parse_expression(cursor);
+  } while (cursor.accept(","));
   return arguments;
 }
 
-std::vector<Expression> parse_arguments(TokenStream& tokens, std::string& name,
+std::vector<Expression> parse_arguments(QueryCursor& cursor, std::string& name,
                                         CallClauses& clauses) {
-  if (name == "extract" && tokens.matches("from", 1)) return parse_extract_arguments(tokens);
-  if (name == "position") return parse_position_arguments(tokens);
-  if (name == "substring" || name == "overlay") return parse_substring_arguments(tokens);
-  if (name == "trim") return parse_trim_arguments(tokens, name);
-  if (name == "make_interval") return parse_make_interval_arguments(tokens);
-  clauses.has_star = tokens.accept("*");
-  if (clauses.has_star || tokens.matches(")")) return {};
-  clauses.is_distinct = !tokens.accept("all") && tokens.accept("distinct");
-  std::vector<Expression> arguments = tokens.parse_list([](TokenStream& stream) {
-    stream.reject_keywords({"variadic"});
-    if (stream.matches("=>", 1)) throw_unsupported("a named argument", stream.get_position());
-    return parse_expression(stream);
+  if (name == "extract" && cursor.matches("from", 1)) return parse_extract_arguments(cursor);
+  if (name == "position") return parse_position_arguments(cursor);
+  if (name == "substring" || name == "overlay") return parse_substring_arguments(cursor);
+  if (name == "trim") return parse_trim_arguments(cursor, name);
+  if (name == "make_interval") return parse_make_interval_arguments(cursor);
+  clauses.has_star = cursor.accept("*");
+  if (clauses.has_star || cursor.matches(")")) return {};
+  clauses.is_distinct = !cursor.accept("all") && cursor.accept("distinct");
+  std::vector<Expression> arguments = cursor.parse_list([](QueryCursor& inner) {
+    inner.reject_keywords({"variadic"});
+    if (inner.matches("=>", 1)) throw_unsupported("a named argument", inner.get_byte_position());
+    return parse_expression(inner);
   });
-  clauses.order_by = parse_order_by(tokens);
+  clauses.order_by = parse_order_by(cursor);
   return arguments;
 }
 
-void parse_trailing_clauses(TokenStream& tokens, CallClauses& clauses) {
-  if (clauses.order_by.empty() && tokens.accept("within", "group")) {
+void parse_trailing_clauses(QueryCursor& cursor, CallClauses& clauses) {
+  if (clauses.order_by.empty() && cursor.accept("within", "group")) {
     clauses.is_within_group = true;
-    clauses.order_by = tokens.parse_in_parentheses(parse_order_by);
+    clauses.order_by = cursor.parse_in_parentheses(parse_order_by);
   }
-  if (tokens.accept("filter", "(")) {
-    tokens.expect("where");
-    clauses.filter = parse_expression(tokens);
-    tokens.expect(")");
+  if (cursor.accept("filter", "(")) {
+    cursor.expect("where");
+    clauses.filter = parse_expression(cursor);
+    cursor.expect(")");
   }
-  if (tokens.accept("over")) {
-    clauses.window = tokens.matches("(") ? tokens.parse_in_parentheses(parse_window)
-                                         : Window{.base_name = tokens.take_name()};
+  if (cursor.accept("over")) {
+    clauses.window = cursor.matches("(") ? cursor.parse_in_parentheses(parse_window)
+                                         : Window{.base_name = cursor.take_identifier()};
   }
 }
 
 }  // namespace
 
-Expression parse_function_call(TokenStream& tokens, std::string name, std::uint32_t position) {
+Expression parse_function_call(QueryCursor& cursor, std::string name, std::uint32_t position) {
   CallClauses clauses;
-  tokens.expect("(");
-  std::vector<Expression> arguments = parse_arguments(tokens, name, clauses);
-  tokens.expect(")");
-  parse_trailing_clauses(tokens, clauses);
+  cursor.expect("(");
+  std::vector<Expression> arguments = parse_arguments(cursor, name, clauses);
+  cursor.expect(")");
+  parse_trailing_clauses(cursor, clauses);
   Expression call =
       make_expression(ExpressionKind::kFunction, position, std::move(name), std::move(arguments));
   if (clauses.has_star || clauses.is_distinct || !clauses.order_by.empty() || clauses.filter ||

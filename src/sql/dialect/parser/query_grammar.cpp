@@ -4,156 +4,156 @@
 namespace fenceline::dialect {
 namespace {
 
-SortItem parse_sort_item(TokenStream& tokens) {
-  SortItem item{parse_expression(tokens)};
-  item.is_descending = tokens.accept("desc") || tokens.accept("using", ">");
-  if (!item.is_descending && !tokens.accept("asc")) tokens.accept("using", "<");
+SortItem parse_sort_item(QueryCursor& cursor) {
+  SortItem item{parse_expression(cursor)};
+  item.is_descending = cursor.accept("desc") || cursor.accept("using", ">");
+  if (!item.is_descending && !cursor.accept("asc")) cursor.accept("using", "<");
   item.has_nulls_first =
-      tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && item.is_descending);
+      cursor.accept("nulls", "first") || (!cursor.accept("nulls", "last") && item.is_descending);
   return item;
 }
 
-FrameBound parse_frame_bound(TokenStream& tokens) {
-  if (tokens.accept("unbounded", "preceding")) return {FrameBoundKind::kStart};
-  if (tokens.accept("unbounded", "following")) return {FrameBoundKind::kEnd};
-  if (tokens.accept("current", "row")) return {FrameBoundKind::kCurrentRow};
-  Expression offset = parse_expression(tokens);
-  if (tokens.accept("preceding")) return {FrameBoundKind::kPreceding, std::move(offset)};
-  tokens.expect("following");
+FrameBound parse_frame_bound(QueryCursor& cursor) {
+  if (cursor.accept("unbounded", "preceding")) return {FrameBoundKind::kStart};
+  if (cursor.accept("unbounded", "following")) return {FrameBoundKind::kEnd};
+  if (cursor.accept("current", "row")) return {FrameBoundKind::kCurrentRow};
+  Expression offset = parse_expression(cursor);
+  if (cursor.accept("preceding")) return {FrameBoundKind::kPreceding, std::move(offset)};
+  cursor.expect("following");
   return {FrameBoundKind::kFollowing, std::move(offset)};
 }
 
-WindowFrame parse_frame(TokenStream& tokens) {
-  const std::uint32_t position = tokens.get_position();
-  WindowFrame frame{tokens.take().text};
-  const bool has_end = tokens.accept("between");
-  frame.start = parse_frame_bound(tokens);
+WindowFrame parse_frame(QueryCursor& cursor) {
+  const std::uint32_t position = cursor.get_byte_position();
+  WindowFrame frame{cursor.take_text()};
+  const bool has_end = cursor.accept("between");
+  frame.start = parse_frame_bound(cursor);
   if (has_end) {
-    tokens.expect("and");
-    frame.end = parse_frame_bound(tokens);
+    cursor.expect("and");
+    frame.end = parse_frame_bound(cursor);
   }
   if (frame.start.kind == FrameBoundKind::kEnd || frame.end.kind == FrameBoundKind::kStart ||
       frame.start.kind > frame.end.kind) {
     throw_error_at(position, ErrorCode::kWindowingError,
                    "window frame cannot end before it starts");
   }
-  if (!tokens.accept("exclude") || tokens.accept("no", "others")) return frame;
-  if (tokens.matches_any({"group", "ties"})) {
-    frame.exclusion = tokens.take().text;
+  if (!cursor.accept("exclude") || cursor.accept("no", "others")) return frame;
+  if (cursor.matches_any({"group", "ties"})) {
+    frame.exclusion = cursor.take_text();
   } else {
-    tokens.expect("current", "row");
+    cursor.expect("current", "row");
     frame.exclusion = "current row";
   }
   return frame;
 }
 
-Window parse_named_window(TokenStream& tokens) {
-  std::string name = tokens.take_name();
-  tokens.expect("as");
-  Window window = tokens.parse_in_parentheses(parse_window);
+Window parse_named_window(QueryCursor& cursor) {
+  std::string name = cursor.take_identifier();
+  cursor.expect("as");
+  Window window = cursor.parse_in_parentheses(parse_window);
   window.name = std::move(name);
   return window;
 }
 
-void parse_alias(TokenStream& tokens, FromItem& item) {
-  if (!tokens.accept("as") && !tokens.has_name()) return;
-  item.alias = tokens.take_name();
-  if (tokens.matches("(")) item.column_aliases = parse_name_list(tokens);
+void parse_alias(QueryCursor& cursor, FromItem& item) {
+  if (!cursor.accept("as") && !cursor.has_identifier()) return;
+  item.alias = cursor.take_identifier();
+  if (cursor.matches("(")) item.column_aliases = parse_name_list(cursor);
 }
 
-FromItem parse_from_primary(TokenStream& tokens) {
-  FromItem item{.position = tokens.get_position(), .is_lateral = tokens.accept("lateral")};
-  if (tokens.accept("(")) {
-    if (tokens.has_query()) {
+FromItem parse_from_primary(QueryCursor& cursor) {
+  FromItem item{.position = cursor.get_byte_position(), .is_lateral = cursor.accept("lateral")};
+  if (cursor.accept("(")) {
+    if (cursor.has_query()) {
       item.kind = FromKind::kSubquery;
-      item.subquery = std::make_shared<Query>(parse_query(tokens));
+      item.subquery = std::make_shared<Query>(parse_query(cursor));
     } else {
-      item = parse_from_item(tokens);
-      if (item.kind != FromKind::kJoin) tokens.throw_syntax_error();
+      item = parse_from_item(cursor);
+      if (item.kind != FromKind::kJoin) cursor.throw_syntax_error();
     }
-    tokens.expect(")");
-  } else if (tokens.matches("(", tokens.matches(".", 1) ? 3 : 1)) {
+    cursor.expect(")");
+  } else if (cursor.matches("(", cursor.matches(".", 1) ? 3 : 1)) {
     item.kind = FromKind::kFunction;
-    item.function = parse_primary(tokens);
-    item.has_ordinality = tokens.accept("with", "ordinality");
+    item.function = parse_primary(cursor);
+    item.has_ordinality = cursor.accept("with", "ordinality");
   } else {
-    if (tokens.matches("rows") && tokens.matches("from", 1)) tokens.reject_keywords({"rows"});
-    item = parse_table_name(tokens);
+    if (cursor.matches("rows") && cursor.matches("from", 1)) cursor.reject_keywords({"rows"});
+    item = parse_table_name(cursor);
   }
-  parse_alias(tokens, item);
-  tokens.reject_keywords({"tablesample"});
+  parse_alias(cursor, item);
+  cursor.reject_keywords({"tablesample"});
   return item;
 }
 
-bool has_join(const TokenStream& tokens) {
-  return tokens.matches_any({"join", "inner", "left", "right", "full", "cross", "natural"});
+bool has_join(const QueryCursor& cursor) {
+  return cursor.matches_any({"join", "inner", "left", "right", "full", "cross", "natural"});
 }
 
-FromItem parse_join(TokenStream& tokens, FromItem left) {
-  FromItem join{.kind = FromKind::kJoin, .position = tokens.get_position()};
-  const bool is_cross = tokens.accept("cross");
-  join.is_natural = !is_cross && tokens.accept("natural");
-  if (!is_cross && !tokens.accept("inner")) {
-    join.join_kind = tokens.accept("left")    ? JoinKind::kLeft
-                     : tokens.accept("right") ? JoinKind::kRight
-                     : tokens.accept("full")  ? JoinKind::kFull
+FromItem parse_join(QueryCursor& cursor, FromItem left) {
+  FromItem join{.kind = FromKind::kJoin, .position = cursor.get_byte_position()};
+  const bool is_cross = cursor.accept("cross");
+  join.is_natural = !is_cross && cursor.accept("natural");
+  if (!is_cross && !cursor.accept("inner")) {
+    join.join_kind = cursor.accept("left")    ? JoinKind::kLeft
+                     : cursor.accept("right") ? JoinKind::kRight
+                     : cursor.accept("full")  ? JoinKind::kFull
                                               : JoinKind::kInner;
-    if (join.join_kind != JoinKind::kInner) tokens.accept("outer");
+    if (join.join_kind != JoinKind::kInner) cursor.accept("outer");
   }
-  tokens.expect("join");
+  cursor.expect("join");
   const bool has_condition = !is_cross && !join.is_natural;
   join.join_inputs.push_back(std::move(left));
-  join.join_inputs.push_back(has_condition ? parse_from_item(tokens) : parse_from_primary(tokens));
+  join.join_inputs.push_back(has_condition ? parse_from_item(cursor) : parse_from_primary(cursor));
   if (!has_condition) return join;
-  if (tokens.accept("using")) {
-    join.using_columns = parse_name_list(tokens);
-    tokens.reject_keywords({"as"});
+  if (cursor.accept("using")) {
+    join.using_columns = parse_name_list(cursor);
+    cursor.reject_keywords({"as"});
   } else {
-    tokens.expect("on");
-    join.join_condition = parse_expression(tokens);
+    cursor.expect("on");
+    join.join_condition = parse_expression(cursor);
   }
   return join;
 }
 
-GroupingItem parse_grouping_item(TokenStream& tokens) {
-  const TokenStream::NestingGuard guard(tokens);
+GroupingItem parse_grouping_item(QueryCursor& cursor) {
+  const QueryCursor::NestingGuard guard(cursor);
   GroupingItem item;
-  if (tokens.accept("(", ")")) return item;
-  item.kind = tokens.accept("rollup", "(")             ? GroupingKind::kRollup
-              : tokens.accept("cube", "(")             ? GroupingKind::kCube
-              : tokens.accept("grouping", "sets", "(") ? GroupingKind::kSets
+  if (cursor.accept("(", ")")) return item;
+  item.kind = cursor.accept("rollup", "(")             ? GroupingKind::kRollup
+              : cursor.accept("cube", "(")             ? GroupingKind::kCube
+              : cursor.accept("grouping", "sets", "(") ? GroupingKind::kSets
                                                        : GroupingKind::kExpressions;
   if (item.kind != GroupingKind::kExpressions) {
-    item.items = tokens.parse_list(parse_grouping_item);
-    tokens.expect(")");
+    item.items = cursor.parse_list(parse_grouping_item);
+    cursor.expect(")");
     return item;
   }
-  Expression expression = parse_expression(tokens);
+  Expression expression = parse_expression(cursor);
   item.expressions = expression.kind == ExpressionKind::kRow
                          ? std::move(expression.arguments)
                          : make_arguments(std::move(expression));
   return item;
 }
 
-Query parse_select(TokenStream& tokens) {
+Query parse_select(QueryCursor& cursor) {
   Query query;
-  query.is_distinct = !tokens.accept("all") && tokens.accept("distinct");
-  if (query.is_distinct && tokens.accept("on")) {
-    query.distinct_on = tokens.parse_in_parentheses(parse_expression_list);
+  query.is_distinct = !cursor.accept("all") && cursor.accept("distinct");
+  if (query.is_distinct && cursor.accept("on")) {
+    query.distinct_on = cursor.parse_in_parentheses(parse_expression_list);
   }
-  const bool has_no_columns = tokens.peek().kind == TokenKind::kEnd ||
-                              tokens.matches_any({"from", "where", ")", ";", "union"});
-  if (!has_no_columns) query.select_list = tokens.parse_list(parse_select_item);
-  tokens.reject_keywords({"into"});
-  if (tokens.accept("from")) query.from = tokens.parse_list(parse_from_item);
-  if (tokens.accept("where")) query.where = parse_expression(tokens);
-  if (tokens.accept("group", "by")) {
-    tokens.reject_keywords({"distinct"});
-    tokens.accept("all");
-    query.group_by = tokens.parse_list(parse_grouping_item);
+  const bool has_no_columns = cursor.peek().kind == TokenKind::kEnd ||
+                              cursor.matches_any({"from", "where", ")", ";", "union"});
+  if (!has_no_columns) query.select_list = cursor.parse_list(parse_select_item);
+  cursor.reject_keywords({"into"});
+  if (cursor.accept("from")) query.from = cursor.parse_list(parse_from_item);
+  if (cursor.accept("where")) query.where = parse_expression(cursor);
+  if (cursor.accept("group", "by")) {
+    cursor.reject_keywords({"distinct"});
+    cursor.accept("all");
+    query.group_by = cursor.parse_list(parse_grouping_item);
   }
-  if (tokens.accept("having")) query.having = parse_expression(tokens);
-  if (tokens.accept("window")) query.windows = tokens.parse_list(parse_named_window);
+  if (cursor.accept("having")) query.having = parse_expression(cursor);
+  if (cursor.accept("window")) query.windows = cursor.parse_list(parse_named_window);
   return query;
 }
 
@@ -164,28 +164,28 @@ Query select_all_from(FromItem item) {
   return query;
 }
 
-Query parse_query_primary(TokenStream& tokens) {
-  if (tokens.accept("select")) return parse_select(tokens);
-  if (tokens.accept("table")) return select_all_from(parse_table_name(tokens));
-  if (!tokens.accept("values")) return tokens.parse_in_parentheses(parse_query);
-  return {.kind = QueryKind::kValues, .rows = tokens.parse_list([](TokenStream& stream) {
-            return stream.parse_in_parentheses(parse_expression_list);
+Query parse_query_primary(QueryCursor& cursor) {
+  if (cursor.accept("select")) return parse_select(cursor);
+  if (cursor.accept("table")) return select_all_from(parse_table_name(cursor));
+  if (!cursor.accept("values")) return cursor.parse_in_parentheses(parse_query);
+  return {.kind = QueryKind::kValues, .rows = cursor.parse_list([](QueryCursor& inner) {
+            return inner.parse_in_parentheses(parse_expression_list);
           })};
 }
 
 /// INTERSECT binds more strongly than UNION and EXCEPT.
-Query parse_set_operations(TokenStream& tokens, bool is_intersection) {
+Query parse_set_operations(QueryCursor& cursor, bool is_intersection) {
   const auto parse_input = [&] {
-    return is_intersection ? parse_query_primary(tokens) : parse_set_operations(tokens, true);
+    return is_intersection ? parse_query_primary(cursor) : parse_set_operations(cursor, true);
   };
   Query query = parse_input();
-  while (is_intersection ? tokens.matches("intersect") : tokens.matches_any({"union", "except"})) {
-    tokens.add_tree_level();
-    const bool is_union = tokens.take().text == "union";
+  while (is_intersection ? cursor.matches("intersect") : cursor.matches_any({"union", "except"})) {
+    cursor.add_tree_level();
+    const bool is_union = cursor.take_text() == "union";
     Query operation{is_intersection ? QueryKind::kIntersect
                     : is_union      ? QueryKind::kUnion
                                     : QueryKind::kExcept};
-    operation.is_distinct = tokens.accept("distinct") || !tokens.accept("all");
+    operation.is_distinct = cursor.accept("distinct") || !cursor.accept("all");
     operation.inputs.push_back(std::move(query));
     operation.inputs.push_back(parse_input());
     query = std::move(operation);
@@ -193,20 +193,20 @@ Query parse_set_operations(TokenStream& tokens, bool is_intersection) {
   return query;
 }
 
-void parse_row_limits(TokenStream& tokens, Query& query) {
-  const auto accept_rows = [&] { return tokens.accept("rows") || tokens.accept("row"); };
+void parse_row_limits(QueryCursor& cursor, Query& query) {
+  const auto accept_rows = [&] { return cursor.accept("rows") || cursor.accept("row"); };
   while (true) {
-    if (!query.limit && tokens.accept("limit")) {
-      query.limit = tokens.accept("all") ? Expression{} : parse_expression(tokens);
+    if (!query.limit && cursor.accept("limit")) {
+      query.limit = cursor.accept("all") ? Expression{} : parse_expression(cursor);
     } else if (!query.limit &&
-               (tokens.accept("fetch", "first") || tokens.accept("fetch", "next"))) {
+               (cursor.accept("fetch", "first") || cursor.accept("fetch", "next"))) {
       query.limit = Expression{ExpressionKind::kNumber, 0, "1"};
-      if (!tokens.matches_any({"row", "rows"})) query.limit = parse_operand(tokens);
-      if (!accept_rows()) tokens.throw_syntax_error();
-      if (tokens.matches("with")) throw_unsupported("WITH TIES", tokens.get_position());
-      tokens.expect("only");
-    } else if (!query.offset && tokens.accept("offset")) {
-      query.offset = parse_expression(tokens);
+      if (!cursor.matches_any({"row", "rows"})) query.limit = parse_operand(cursor);
+      if (!accept_rows()) cursor.throw_syntax_error();
+      if (cursor.matches("with")) throw_unsupported("WITH TIES", cursor.get_byte_position());
+      cursor.expect("only");
+    } else if (!query.offset && cursor.accept("offset")) {
+      query.offset = parse_expression(cursor);
       accept_rows();
     } else {
       return;
@@ -214,31 +214,31 @@ void parse_row_limits(TokenStream& tokens, Query& query) {
   }
 }
 
-CommonTable parse_common_table(TokenStream& tokens) {
-  CommonTable table{tokens.take_name()};
-  if (tokens.matches("(")) table.column_aliases = parse_name_list(tokens);
-  tokens.expect("as");
-  if (!tokens.accept("materialized")) tokens.accept("not", "materialized");
-  tokens.expect("(");
-  tokens.reject_keywords({"insert", "update", "delete", "merge"});
-  table.query = std::make_shared<Query>(parse_query(tokens));
-  tokens.expect(")");
-  tokens.reject_keywords({"search", "cycle"});
+CommonTable parse_common_table(QueryCursor& cursor) {
+  CommonTable table{cursor.take_identifier()};
+  if (cursor.matches("(")) table.column_aliases = parse_name_list(cursor);
+  cursor.expect("as");
+  if (!cursor.accept("materialized")) cursor.accept("not", "materialized");
+  cursor.expect("(");
+  cursor.reject_keywords({"insert", "update", "delete", "merge"});
+  table.query = std::make_shared<Query>(parse_query(cursor));
+  cursor.expect(")");
+  cursor.reject_keywords({"search", "cycle"});
   return table;
 }
 
 }  // namespace
 
-Query parse_query(TokenStream& tokens) {
-  const TokenStream::NestingGuard guard(tokens);
-  return parse_query_after(tokens, parse_with_clause(tokens));
+Query parse_query(QueryCursor& cursor) {
+  const QueryCursor::NestingGuard guard(cursor);
+  return parse_query_after(cursor, parse_with_clause(cursor));
 }
 
-Query parse_query_after(TokenStream& tokens, WithClause with) {
-  Query query = parse_set_operations(tokens, false);
-  if (query.order_by.empty()) query.order_by = parse_order_by(tokens);
-  parse_row_limits(tokens, query);
-  if (tokens.matches("for")) throw_unsupported("a row locking clause", tokens.get_position());
+Query parse_query_after(QueryCursor& cursor, WithClause with) {
+  Query query = parse_set_operations(cursor, false);
+  if (query.order_by.empty()) query.order_by = parse_order_by(cursor);
+  parse_row_limits(cursor, query);
+  if (cursor.matches("for")) throw_unsupported("a row locking clause", cursor.get_byte_position());
   if (with.tables.empty()) return query;
   if (!query.with.tables.empty()) {
     throw_error(ErrorCode::kSyntaxError, "multiple WITH clauses not allowed");
@@ -247,57 +247,56 @@ Query parse_query_after(TokenStream& tokens, WithClause with) {
   return query;
 }
 
-WithClause parse_with_clause(TokenStream& tokens) {
-  if (!tokens.accept("with")) return {};
-  return {tokens.accept("recursive"), tokens.parse_list(parse_common_table)};
+WithClause parse_with_clause(QueryCursor& cursor) {
+  if (!cursor.accept("with")) return {};
+  return {cursor.accept("recursive"), cursor.parse_list(parse_common_table)};
 }
 
-SelectItem parse_select_item(TokenStream& tokens) {
-  const std::uint32_t position = tokens.get_position();
-  if (tokens.accept("*")) return {{ExpressionKind::kStar, position}};
-  SelectItem item{parse_expression(tokens)};
-  if (tokens.accept("as") || tokens.has_name()) item.alias = tokens.take_label();
+SelectItem parse_select_item(QueryCursor& cursor) {
+  const std::uint32_t position = cursor.get_byte_position();
+  if (cursor.accept("*")) return {{ExpressionKind::kStar, position}};
+  SelectItem item{parse_expression(cursor)};
+  if (cursor.accept("as") || cursor.has_identifier()) item.alias = cursor.take_label();
   return item;
 }
 
-FromItem parse_from_item(TokenStream& tokens) {
-  const TokenStream::NestingGuard guard(tokens);
-  FromItem item = parse_from_primary(tokens);
-  while (has_join(tokens)) {
-    tokens.add_tree_level();
-    item = parse_join(tokens, std::move(item));
+FromItem parse_from_item(QueryCursor& cursor) {
+  const QueryCursor::NestingGuard guard(cursor);
+  FromItem item = parse_from_primary(cursor);
+  while (has_join(cursor)) {
+    cursor.add_tree_level();
+    item = parse_join(cursor, std::move(item));
   }
   return item;
 }
 
-FromItem parse_table_name(TokenStream& tokens) {
-  tokens.reject_keywords({"only"});
-  FromItem item{.position = tokens.get_position(), .name = tokens.take_name()};
-  if (tokens.accept(".")) item.schema = std::exchange(item.name, tokens.take_label());
-  if (tokens.matches(".")) throw_unsupported("a cross-database reference", item.position);
-  return item;
+FromItem parse_table_name(QueryCursor& cursor) {
+  cursor.reject_keywords({"only"});
+  const std::uint32_t position = cursor.get_byte_position();
+  TableName table = cursor.take_table_name();
+  return {.position = position, .schema = std::move(table.schema), .name = std::move(table.name)};
 }
 
-std::vector<std::string> parse_name_list(TokenStream& tokens) {
-  return tokens.parse_in_parentheses([](TokenStream& stream) {
-    return stream.parse_list([](TokenStream& names) { return names.take_name(); });
+std::vector<std::string> parse_name_list(QueryCursor& cursor) {
+  return cursor.parse_in_parentheses([](QueryCursor& inner) {
+    return inner.parse_list([](QueryCursor& names) { return names.take_identifier(); });
   });
 }
 
-std::vector<SortItem> parse_order_by(TokenStream& tokens) {
-  if (!tokens.accept("order", "by")) return {};
-  return tokens.parse_list(parse_sort_item);
+std::vector<SortItem> parse_order_by(QueryCursor& cursor) {
+  if (!cursor.accept("order", "by")) return {};
+  return cursor.parse_list(parse_sort_item);
 }
 
-Window parse_window(TokenStream& tokens) {
+Window parse_window(QueryCursor& cursor) {
   Window window;
-  const auto has_frame = [&] { return tokens.matches_any({"rows", "range", "groups"}); };
-  if (tokens.has_name() && !tokens.matches("partition") && !has_frame()) {
-    window.base_name = tokens.take_name();
+  const auto has_frame = [&] { return cursor.matches_any({"rows", "range", "groups"}); };
+  if (cursor.has_identifier() && !cursor.matches("partition") && !has_frame()) {
+    window.base_name = cursor.take_identifier();
   }
-  if (tokens.accept("partition", "by")) window.partition_by = parse_expression_list(tokens);
-  window.order_by = parse_order_by(tokens);
-  if (has_frame()) window.frame = parse_frame(tokens);
+  if (cursor.accept("partition", "by")) window.partition_by = parse_expression_list(cursor);
+  window.order_by = parse_order_by(cursor);
+  if (has_frame()) window.frame = parse_frame(cursor);
   return window;
 }
 

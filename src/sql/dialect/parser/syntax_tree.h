@@ -54,7 +54,6 @@ struct Expression {
   std::string qualifier;
   /// IS NOT, for kIs.
   bool is_negated = false;
-  /// Has PostgreSQL's internal name, such as "int4" for INTEGER.
   TypeSyntax type;
   std::shared_ptr<const Query> subquery;
   /// Null for a call without any of them.

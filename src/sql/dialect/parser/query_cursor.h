@@ -8,53 +8,35 @@
 #include <utility>
 #include <vector>
 
-#include "sql/query/lexer.h"
+#include "sql/query/token_cursor.h"
 
 namespace fenceline::dialect {
 
 /// Throws kStatementTooComplex if `depth` exceeds kMaxNestingDepth.
 void check_nesting_depth(std::size_t depth);
 
-struct DecodedToken {
-  TokenKind kind = TokenKind::kEnd;
-  /// A word in lower case; otherwise the value without quotes and escapes.
-  std::string text;
-  /// The token as written.
-  std::string_view source;
-};
-
-/// The cursor of a recursive descent parser. Every failure throws.
-class TokenStream {
+/// Adds to TokenCursor what the recursive descent parser of queries needs: terminals that throw
+/// if they fail, and limits of nesting.
+class QueryCursor : public TokenCursor {
  public:
-  explicit TokenStream(std::string_view sql);
+  /// Throws kStatementTooComplex, or kFeatureNotSupported for a kOtherLiteral.
+  QueryCursor(std::string_view sql, std::span<const Token> tokens);
 
-  const DecodedToken& peek(std::size_t distance = 0) const;
-  const DecodedToken& take();
-  std::uint32_t get_position() const {
-    return static_cast<std::uint32_t>(peek().source.data() - sql_.data()) + 1;
-  }
+  /// The one-based byte index of the next token.
+  std::uint32_t get_byte_position() const { return get_byte_position(peek()); }
 
-  /// Whether a token is the keyword, operator or punctuation `text`.
-  bool matches(std::string_view text, std::size_t distance = 0) const;
-  bool matches_any(std::initializer_list<std::string_view> texts, std::size_t distance = 0) const;
-  /// Consumes the tokens `texts` if they all follow.
-  bool accept(std::convertible_to<std::string_view> auto... texts) {
-    std::size_t distance = 0;
-    if (!(matches(texts, distance++) && ...)) return false;
-    index_ += sizeof...(texts);
-    return true;
-  }
   void expect(std::convertible_to<std::string_view> auto... texts) {
     ((accept(texts) ? void() : throw_syntax_error()), ...);
   }
+  std::string take_identifier() { return require_match(consume_identifier()); }
+  std::string take_label() { return require_match(consume_label()); }
+  TableName take_table_name() { return require_match(consume_table_name()); }
+  TypeSyntax take_type() { return require_match(consume_type_syntax()); }
+  /// Takes any token. Returns a word in lower case, an identifier or a string without quotes and
+  /// escapes, the number of a parameter, "<>" for "!=", and otherwise the token as written.
+  std::string take_text();
 
   bool has_operator() const;
-  /// Whether the next token can be a column or table name.
-  bool has_name() const;
-  std::string take_name();
-  /// Takes an identifier in a position where every keyword is allowed.
-  std::string take_label();
-
   /// Whether a query follows, possibly in parentheses, and extends to the closing parenthesis.
   bool has_query() const;
 
@@ -76,25 +58,25 @@ class TokenStream {
     return content;
   }
 
-  [[noreturn]] void throw_syntax_error() const;
+  [[noreturn]] void throw_syntax_error();
   /// Throws kFeatureNotSupported if the next token is one of `keywords`.
   void reject_keywords(std::initializer_list<std::string_view> keywords) const;
 
   /// Bounds the recursion of the parser and the height of its tree, for the lifetime of one rule.
   class NestingGuard {
    public:
-    explicit NestingGuard(TokenStream& tokens)
-        : tokens_(tokens), sibling_height_(std::exchange(tokens.height_, 0)) {
-      check_nesting_depth(++tokens.depth_);
+    explicit NestingGuard(QueryCursor& cursor)
+        : cursor_(cursor), sibling_height_(std::exchange(cursor.height_, 0)) {
+      check_nesting_depth(++cursor.depth_);
     }
     NestingGuard(const NestingGuard&) = delete;
     ~NestingGuard() {
-      --tokens_.depth_;
-      tokens_.height_ = std::max(tokens_.height_, sibling_height_);
+      --cursor_.depth_;
+      cursor_.height_ = std::max(cursor_.height_, sibling_height_);
     }
 
    private:
-    TokenStream& tokens_;
+    QueryCursor& cursor_;
     std::size_t sibling_height_;
   };
 
@@ -102,11 +84,19 @@ class TokenStream {
   void add_tree_level() { check_nesting_depth(++height_); }
 
  private:
-  std::string_view sql_;
-  std::vector<DecodedToken> tokens_;
+  std::uint32_t get_byte_position(const Token& token) const;
+  /// Throws the error that `finish` reports.
+  [[noreturn]] void throw_parse_error();
+
+  template <typename T>
+  T require_match(std::optional<T> value) {
+    if (!value) throw_parse_error();
+    return *std::move(value);
+  }
+
+  const Token* const first_token_;
   /// For each opening parenthesis, the index of the token after its closing parenthesis.
   std::vector<std::uint32_t> group_ends_;
-  std::size_t index_ = 0;
   std::size_t depth_ = 0;
   std::size_t height_ = 0;
 };
