@@ -9,6 +9,7 @@
 #include <array>
 #include <cstring>
 
+#include "common/utf8.h"
 #include "schema/number_text.h"
 #include "schema/text_format.h"
 
@@ -16,15 +17,6 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kUuidSize = 16;
-
-/// Returns the size in bytes of the first `character_count` characters of UTF-8 `text`.
-std::size_t get_prefix_size(std::string_view text, std::size_t character_count) {
-  for (std::size_t index = 0; index < text.size(); ++index) {
-    const bool starts_character = (text[index] & 0xc0) != 0x80;
-    if (starts_character && character_count-- == 0) return index;
-  }
-  return text.size();
-}
 
 Result<std::string> parse_escaped_bytea(std::string_view text) {
   const auto is_octal = [](char digit) { return digit >= '0' && digit <= '7'; };
@@ -72,7 +64,7 @@ Result<std::string_view> parse_string(const DataType& type, std::string_view tex
   RETURN_IF_ERROR(validate_text(text));
   if (type.id == TypeId::kChar) return parse_single_byte(text);
   if (type.max_length == 0 || text.size() <= type.max_length) return text;
-  const std::size_t size = get_prefix_size(text, type.max_length);
+  const std::size_t size = get_prefix(text, type.max_length).size();
   if (text.find_first_not_of(' ', size) != text.npos) {
     return make_error(ErrorCode::kStringDataRightTruncation, "value too long for type {}", type);
   }

@@ -64,11 +64,6 @@ Result<ColumnDefinition> decode_column(const proto::ColumnDefinition& message) {
 
 }  // namespace
 
-std::string_view truncate_name(std::string_view name, std::size_t max_size) {
-  while (max_size > 0 && max_size < name.size() && (name[max_size] & 0xc0) == 0x80) --max_size;
-  return name.substr(0, max_size);
-}
-
 std::optional<std::size_t> TableDefinition::find_column_index(std::string_view name) const {
   const auto column = std::ranges::find(columns, name, &ColumnDefinition::name);
   if (column == columns.end()) return std::nullopt;

@@ -25,9 +25,6 @@ inline constexpr std::string_view kDefaultSchema = "public";
 /// In bytes. As in PostgreSQL, a longer name is truncated.
 inline constexpr std::size_t kMaxNameSize = 63;
 
-/// Returns at most `max_size` bytes of `name`, and never splits a character.
-std::string_view truncate_name(std::string_view name, std::size_t max_size = kMaxNameSize);
-
 struct QualifiedName {
   std::string schema;
   std::string name;

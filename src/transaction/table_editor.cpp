@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/concurrency.h"
+#include "common/utf8.h"
 #include "transaction/exchange_validation.h"
 
 namespace fenceline {
@@ -124,7 +125,7 @@ Task<Result<std::string>> TableEditor::claim_name(std::string name, std::string 
       const std::string ending =
           fmt::format("_{}{}", suffix, attempt == 0 ? "" : std::to_string(attempt));
       candidate.name =
-          std::string(truncate_name(entry_.name.name,
+          std::string(truncate_text(entry_.name.name,
                                     kMaxNameSize - std::min(ending.size(), kMaxNameSize / 2))) +
           (ending.size() > kMaxNameSize / 2 ? fmt::format("_idx{}", attempt) : ending);
     }

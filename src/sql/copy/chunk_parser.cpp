@@ -3,9 +3,9 @@
 #include <cstdint>
 
 #include "common/byte_order.h"
+#include "common/utf8.h"
 #include "schema/binary_format.h"
 #include "sql/copy/field_reader.h"
-#include "sql/query/lexer.h"
 
 namespace fenceline {
 namespace {

@@ -1,11 +1,12 @@
 #include "sql/query/escape_sequence.h"
 
 #include <unicode/utf16.h>
-#include <unicode/utf8.h>
 
 #include <charconv>
 #include <cstdint>
 #include <optional>
+
+#include "common/utf8.h"
 
 namespace fenceline {
 namespace {
@@ -40,13 +41,9 @@ Status consume_unicode_escape(std::string_view& text, std::string& output) {
     const auto trail = consume_number(text, "\\u", 16, 4, 4);
     if (trail && U16_IS_TRAIL(*trail)) code_point = U16_GET_SUPPLEMENTARY(*code_point, *trail);
   }
-  if (!code_point || *code_point > 0x10FFFF || U_IS_SURROGATE(*code_point)) {
+  if (!code_point || !append_code_point(output, *code_point)) {
     return make_error(ErrorCode::kInvalidEscapeSequence, "invalid Unicode escape");
   }
-  char bytes[U8_MAX_LENGTH];
-  int size = 0;
-  U8_APPEND_UNSAFE(bytes, size, *code_point);
-  output.append(bytes, size);
   return {};
 }
 

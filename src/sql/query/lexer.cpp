@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "common/utf8.h"
 #include "schema/text_format.h"
 #include "sql/query/escape_sequence.h"
 
@@ -41,8 +42,6 @@ bool is_word_start(char character) {
 bool is_word_part(char character) {
   return is_word_start(character) || is_digit(character) || character == '$';
 }
-
-bool is_continuation_byte(char character) { return (character & 0xC0) == 0x80; }
 
 /// Each of the skip functions returns the index after what it skips in `text`.
 template <typename Predicate>
@@ -287,15 +286,8 @@ bool is_reserved_word(const Token& token) {
   return token.kind == TokenKind::kWord && words.contains(absl::AsciiStrToLower(token.text));
 }
 
-std::string_view truncate_text(std::string_view text, std::size_t max_size) {
-  while (max_size > 0 && is_continuation_byte(get_character(text, max_size))) --max_size;
-  return text.substr(0, max_size);
-}
-
 std::uint32_t get_position(std::string_view sql, std::string_view part) {
-  const std::string_view prefix(sql.begin(), part.begin());
-  return static_cast<std::uint32_t>(1 + prefix.size() -
-                                    std::ranges::count_if(prefix, is_continuation_byte));
+  return static_cast<std::uint32_t>(1 + count_characters({sql.begin(), part.begin()}));
 }
 
 std::unexpected<Error> make_syntax_error(std::string_view sql, const Token& token) {

@@ -80,9 +80,6 @@ std::string quote_identifier(std::string_view name);
 /// True if `token` is a keyword that cannot name a table or a column.
 bool is_reserved_word(const Token& token);
 
-/// Returns the longest prefix of whole UTF-8 characters that has at most `max_size` bytes.
-std::string_view truncate_text(std::string_view text, std::size_t max_size);
-
 /// Returns the value for `Error::position` of `part`, which points into `sql`.
 std::uint32_t get_position(std::string_view sql, std::string_view part);
 /// The 42601 error at `token` of `sql`.

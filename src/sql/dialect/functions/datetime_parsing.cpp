@@ -7,11 +7,11 @@
 #include <charconv>
 #include <map>
 
+#include "common/utf8.h"
 #include "schema/number_text.h"
 #include "sql/dialect/functions/datetime_pattern.h"
 #include "sql/dialect/functions/function_registry.h"
 #include "sql/dialect/statement_error.h"
-#include "sql/dialect/utf8.h"
 
 namespace fenceline::dialect {
 namespace {

@@ -4,7 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
-#include "sql/dialect/utf8.h"
+#include "common/utf8.h"
 
 namespace fenceline::dialect {
 namespace {

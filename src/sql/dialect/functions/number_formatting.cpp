@@ -7,10 +7,10 @@
 #include <cmath>
 #include <limits>
 
+#include "common/utf8.h"
 #include "sql/dialect/functions/function_registry.h"
 #include "sql/dialect/functions/numeric_traits.h"
 #include "sql/dialect/statement_error.h"
-#include "sql/dialect/utf8.h"
 
 namespace fenceline::dialect {
 namespace {

@@ -6,9 +6,9 @@
 
 #include <memory>
 
+#include "common/utf8.h"
 #include "sql/dialect/functions/function_registry.h"
 #include "sql/dialect/statement_error.h"
-#include "sql/dialect/utf8.h"
 
 namespace fenceline::dialect {
 namespace {

@@ -8,8 +8,8 @@
 #include <charconv>
 #include <cstring>
 
+#include "common/utf8.h"
 #include "sql/dialect/functions/function_registry.h"
-#include "sql/dialect/utf8.h"
 #include "sql/query/lexer.h"
 
 namespace fenceline::dialect {

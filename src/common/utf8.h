@@ -8,7 +8,7 @@
 #include <string_view>
 
 /// Character arithmetic on valid UTF-8.
-namespace fenceline::dialect {
+namespace fenceline {
 
 inline bool is_continuation_byte(char byte) { return U8_IS_TRAIL(byte); }
 
@@ -23,6 +23,12 @@ inline std::string_view get_prefix(std::string_view text, std::int64_t character
     ++length;
   }
   return text.substr(0, length);
+}
+
+/// Returns the longest prefix of whole characters that has at most `max_size` bytes.
+inline std::string_view truncate_text(std::string_view text, std::size_t max_size) {
+  while (max_size > 0 && max_size < text.size() && is_continuation_byte(text[max_size])) --max_size;
+  return text.substr(0, max_size);
 }
 
 /// Removes and returns the first character.
@@ -41,4 +47,4 @@ inline bool append_code_point(std::string& output, char32_t code_point) {
   return true;
 }
 
-}  // namespace fenceline::dialect
+}  // namespace fenceline
