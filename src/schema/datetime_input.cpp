@@ -8,16 +8,13 @@
 #include <cmath>
 #include <optional>
 
+#include "schema/civil_date.h"
 #include "schema/datetime_text.h"
 #include "schema/time_zone.h"
 #include "schema/value.h"
 
 namespace fenceline {
 namespace {
-
-constexpr std::array<std::string_view, 12> kMonthNames = {
-    "january", "february", "march",     "april",   "may",      "june",
-    "july",    "august",   "september", "october", "november", "december"};
 
 /// A number, or a month name if `digit_count` is 0.
 struct DateField {
@@ -198,15 +195,9 @@ class DateTimeParser {
 };
 
 std::optional<std::int64_t> get_days_since_epoch(const DateTimeFields& fields) {
-  if (fields.year == 0 || fields.month > 12 || fields.day > 31) return std::nullopt;
-  // See `get_civil_date` for the 400-year cycle.
   const std::int64_t year = fields.is_before_common_era ? 1 - fields.year : fields.year;
-  const std::chrono::year_month_day date{std::chrono::year(static_cast<int>(year % 400)),
-                                         std::chrono::month(static_cast<unsigned>(fields.month)),
-                                         std::chrono::day(static_cast<unsigned>(fields.day))};
-  if (!date.ok()) return std::nullopt;
-  const std::int64_t days =
-      std::chrono::sys_days(date).time_since_epoch().count() + year / 400 * 146'097;
+  if (fields.year == 0 || !is_valid_date(year, fields.month, fields.day)) return std::nullopt;
+  const std::int64_t days = count_days(year, fields.month, fields.day);
   if (days < kMinimumDate || days >= kDateLimit) return std::nullopt;
   return days;
 }

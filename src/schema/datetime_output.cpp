@@ -1,6 +1,7 @@
 #include <array>
 #include <cstdlib>
 
+#include "schema/civil_date.h"
 #include "schema/datetime_text.h"
 #include "schema/number_text.h"
 
@@ -16,22 +17,6 @@ void append_two_digits(std::string& output, std::uint64_t value) {
   std::array<char, 2> text;
   store_two_digits(text.data(), value);
   output.append(text.data(), text.size());
-}
-
-struct CivilDate {
-  std::int64_t year;
-  std::uint64_t month;
-  std::uint64_t day;
-};
-
-CivilDate get_civil_date(std::int64_t days) {
-  // std::chrono converts in constant time, but only within its range of years. The Gregorian
-  // calendar repeats every 400 years.
-  constexpr std::int64_t kDaysPerCycle = 146'097;
-  const std::chrono::year_month_day date{
-      std::chrono::sys_days(std::chrono::days(days % kDaysPerCycle))};
-  return {static_cast<int>(date.year()) + days / kDaysPerCycle * 400,
-          static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day())};
 }
 
 /// Appends YYYY-MM-DD, and returns the era suffix.

@@ -16,11 +16,6 @@
 namespace fenceline::dialect {
 namespace {
 
-/// std::chrono converts in constant time, but only within its range of years. The calendar repeats
-/// after this cycle.
-constexpr std::int64_t kYearsPerCycle = 400;
-constexpr std::int64_t kDaysPerCycle = 146'097;
-
 /// The spellings of each DateUnit.
 constexpr auto kUnitNames = std::to_array<std::string_view>(
     {"microseconds microsecond microsecon us usec usecs usecond useconds",
@@ -102,11 +97,10 @@ absl::TimeZone parse_time_zone(std::string_view name) {
 }
 
 CivilTime::CivilTime(Date date, std::int64_t time) : days(date.days), time_of_day(time) {
-  const std::chrono::year_month_day fields{
-      std::chrono::sys_days(std::chrono::days(days % kDaysPerCycle))};
-  year = static_cast<int>(fields.year()) + days / kDaysPerCycle * kYearsPerCycle;
-  month = static_cast<unsigned>(fields.month());
-  day = static_cast<unsigned>(fields.day());
+  const CivilDate fields = get_civil_date(days);
+  year = fields.year;
+  month = fields.month;
+  day = fields.day;
 }
 
 CivilTime::CivilTime(Timestamp timestamp) : CivilTime(to_date(timestamp)) {
@@ -131,18 +125,6 @@ std::int64_t divide_flooring(std::int64_t dividend, std::int64_t divisor) {
   return divide_rounding(dividend, divisor, RoundingMode::kFloor);
 }
 
-std::int64_t count_days(std::int64_t year, std::int64_t month, std::int64_t day) {
-  const std::chrono::sys_days first_day =
-      std::chrono::year(static_cast<int>(year % kYearsPerCycle)) / static_cast<int>(month) / 1;
-  return first_day.time_since_epoch().count() + year / kYearsPerCycle * kDaysPerCycle + day - 1;
-}
-
-std::int64_t get_days_in_month(std::int64_t year, std::int64_t month) {
-  return static_cast<unsigned>((std::chrono::year(static_cast<int>(year % kYearsPerCycle)) /
-                                static_cast<int>(month) / std::chrono::last)
-                                   .day());
-}
-
 Date make_date(std::int64_t days) {
   if (days < kMinimumDate || days >= kDateLimit) throw_out_of_range("date");
   return {static_cast<std::int32_t>(days)};
@@ -150,8 +132,7 @@ Date make_date(std::int64_t days) {
 
 Date make_date_from_fields(std::int32_t year, std::int32_t month, std::int32_t day) {
   const std::int64_t astronomical_year = year < 0 ? year + 1 : year;
-  if (year == 0 || month < 1 || month > kMonthsPerYear || day < 1 ||
-      day > get_days_in_month(astronomical_year, month)) {
+  if (year == 0 || !is_valid_date(astronomical_year, month, day)) {
     throw_error(ErrorCode::kDatetimeFieldOverflow, "date field value out of range: {}-{:02}-{:02}",
                 year, month, day);
   }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "schema/civil_date.h"
 #include "schema/datetime_text.h"
 #include "schema/value.h"
 
@@ -75,9 +76,6 @@ struct CivilTime {
 };
 
 std::int64_t divide_flooring(std::int64_t dividend, std::int64_t divisor);
-/// Returns the days since 1970-01-01. `day` may exceed the month.
-std::int64_t count_days(std::int64_t year, std::int64_t month, std::int64_t day);
-std::int64_t get_days_in_month(std::int64_t year, std::int64_t month);
 
 Date make_date(std::int64_t days);
 /// Validates the fields. Year -1 is 1 BC.

@@ -11,9 +11,6 @@
 /// The templates of to_char, to_date and to_timestamp.
 namespace fenceline::dialect {
 
-inline constexpr std::array<std::string_view, 12> kMonthNames = {
-    "January", "February", "March",     "April",   "May",      "June",
-    "July",    "August",   "September", "October", "November", "December"};
 inline constexpr std::array<std::string_view, 7> kDayNames = {
     "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"};
 
