@@ -74,8 +74,7 @@ void append_array(std::string& output, DataType type, std::string_view text,
 }
 
 Result<Value> parse_array(const DataType& type, std::string_view bytes) {
-  DataType element_type = type;
-  element_type.is_array = false;
+  const DataType element_type = get_element_type(type);
   std::string_view rest = bytes;
   bool is_truncated = false;
   const auto consume_word = [&]() -> std::int32_t {

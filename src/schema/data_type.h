@@ -84,6 +84,15 @@ std::int32_t get_type_modifier(const DataType& type);
 std::optional<DataType> find_type_by_oid(std::uint32_t oid);
 /// The inverse of `get_type_modifier`.
 DataType apply_type_modifier(DataType type, std::int32_t modifier);
+inline DataType get_element_type(DataType type) {
+  type.is_array = false;
+  return type;
+}
+
+/// Whether `id` is smallint, integer or bigint.
+inline bool is_integer_type(TypeId id) {
+  return id == TypeId::kSmallint || id == TypeId::kInteger || id == TypeId::kBigint;
+}
 bool is_column_type(const DataType& type);
 /// Whether `type`, or its element type, exists only for the system catalogs.
 bool is_catalog_type(const DataType& type);

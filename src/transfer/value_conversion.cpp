@@ -4,8 +4,6 @@ namespace fenceline::transfer {
 
 using enum TypeId;
 
-bool is_integer_type(TypeId id) { return id == kSmallint || id == kInteger || id == kBigint; }
-
 bool is_number_type(TypeId id) {
   return is_integer_type(id) || id == kNumeric || id == kReal || id == kDouble;
 }

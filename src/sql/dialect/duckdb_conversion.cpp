@@ -25,11 +25,6 @@ struct ColumnReference final : duckdb::VectorBuffer {
 /// DuckDB holds a uuid as a signed integer with the top bit inverted, so that it sorts bytewise.
 constexpr UInt128 kUuidSignBit = UInt128{1} << 127;
 
-DataType get_element_type(DataType type) {
-  type.is_array = false;
-  return type;
-}
-
 duckdb::Value parse_list(const DataType& element_type, std::string_view text) {
   duckdb::vector<duckdb::Value> values;
   for (const ArrayElement& element : get_or_throw(split_array_text(text))) {

@@ -72,10 +72,6 @@ const Value& get_value(const Operand& operand, std::span<const Value> parameters
 
 }  // namespace
 
-bool is_integer_type(TypeId type) {
-  return type == TypeId::kSmallint || type == TypeId::kInteger || type == TypeId::kBigint;
-}
-
 std::optional<Operand> bind_operand(const OperandSyntax& syntax, const DataType& inferred_type,
                                     std::vector<DataType>& parameter_types,
                                     const FormatOptions& options) {

@@ -36,6 +36,4 @@ std::optional<std::vector<Value>> evaluate_array(const Operand& operand,
                                                  std::span<const Value> parameters,
                                                  const FormatOptions& options);
 
-bool is_integer_type(TypeId type);
-
 }  // namespace fenceline::lookup

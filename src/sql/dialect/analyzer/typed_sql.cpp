@@ -104,11 +104,6 @@ std::string make_minimum_check(const TypedSql& value, int minimum, const Error& 
 
 DataType get_base_type(const DataType& type) { return {.id = type.id, .is_array = type.is_array}; }
 
-DataType get_element_type(DataType type) {
-  type.is_array = false;
-  return type;
-}
-
 DataType get_array_type(DataType type) {
   if (std::exchange(type.is_array, true)) throw_unsupported("a multidimensional array");
   return type;
@@ -125,9 +120,7 @@ std::int32_t find_common_type_modifier(std::span<const TypedSql> values) {
   return is_common ? values[0].type_modifier : -1;
 }
 
-bool is_integer(const DataType& type) {
-  return has_id(type, kSmallint) || has_id(type, kInteger) || has_id(type, kBigint);
-}
+bool is_integer(const DataType& type) { return !type.is_array && is_integer_type(type.id); }
 
 bool is_string(const DataType& type) {
   return has_id(type, kText) || has_id(type, kVarchar) || has_id(type, kName) ||

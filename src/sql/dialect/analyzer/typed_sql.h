@@ -120,7 +120,6 @@ TypedSql evaluate_once(TypedSql value, Build build) {
 
 /// Removes the precision, scale and length.
 DataType get_base_type(const DataType& type);
-DataType get_element_type(DataType type);
 DataType get_array_type(DataType type);
 DataType make_decimal_type(int precision, int scale);
 
