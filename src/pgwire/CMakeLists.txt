@@ -1,1 +1,1 @@
-fenceline_add_library(pgwire PUBLIC fenceline_schema fenceline_sql_query)
+fenceline_add_library(pgwire PUBLIC fenceline_schema)

@@ -9,8 +9,8 @@
 #include "common/result.h"
 #include "pgwire/frontend_messages.h"
 #include "schema/column_vector.h"
+#include "schema/result_column.h"
 #include "schema/text_format.h"
-#include "sql/query/result_column.h"
 
 /// Each function appends one message that a server sends, unless it says otherwise.
 namespace fenceline::pgwire {

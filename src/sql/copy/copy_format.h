@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "common/result.h"
+#include "schema/result_column.h"
 #include "schema/table_definition.h"
 #include "schema/text_format.h"
 #include "sql/copy/copy_statement.h"
-#include "sql/query/result_column.h"
 
 namespace fenceline {
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "common/result.h"
-#include "sql/query/result_column.h"
+#include "schema/result_column.h"
 
 /// Translates a PostgreSQL statement into one DuckDB SELECT that gives PostgreSQL's answer.
 ///

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "schema/result_column.h"
 #include "sql/lookup/operand.h"
-#include "sql/query/result_column.h"
 
 namespace fenceline::lookup {
 

@@ -11,8 +11,8 @@
 #include "common/result.h"
 #include "common/task.h"
 #include "schema/column_vector.h"
+#include "schema/result_column.h"
 #include "schema/table_definition.h"
-#include "sql/query/result_column.h"
 #include "sql/query/statement_context.h"
 #include "sql/query/table_name.h"
 

@@ -11,7 +11,7 @@
 #include "common/result.h"
 #include "common/task.h"
 #include "schema/column_vector.h"
-#include "sql/query/result_column.h"
+#include "schema/result_column.h"
 
 namespace fenceline {
 

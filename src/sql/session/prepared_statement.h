@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "sql/query/result_column.h"
+#include "schema/result_column.h"
 
 namespace fenceline {
 
