@@ -6,6 +6,9 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
+#include <functional>
+
+#include "common/tcp_listener.h"
 
 namespace fenceline::emulator {
 namespace {
@@ -35,7 +38,6 @@ Task<> serve_connection(tcp::socket socket, HttpHandler handler) {
   boost::beast::flat_buffer buffer;
   buffer.reserve(kHeaderBufferSize);
   try {
-    socket.set_option(tcp::no_delay(true));
     while (true) {
       HttpRequest request = co_await read_request(socket, buffer);
       HttpReply reply = co_await handler(request);
@@ -52,21 +54,6 @@ Task<> serve_connection(tcp::socket socket, HttpHandler handler) {
   }
 }
 
-Task<> accept_connections(Runtime& runtime, tcp::acceptor acceptor, HttpHandler handler) {
-  while (true) {
-    const Executor executor = runtime.get_io_executor();
-    tcp::socket socket(executor);
-    try {
-      co_await acceptor.async_accept(socket);
-      spawn_task(executor, serve_connection(std::move(socket), handler));
-      continue;
-    } catch (const boost::system::system_error& error) {
-      spdlog::warn("cannot accept a connection: {}", error.what());
-    }
-    co_await sleep_for(std::chrono::milliseconds(100));
-  }
-}
-
 }  // namespace
 
 HttpResponse make_response(http::status status, std::string body, std::string_view content_type) {
@@ -76,15 +63,13 @@ HttpResponse make_response(http::status status, std::string body, std::string_vi
   return response;
 }
 
-NetworkAddress start_http_server(Runtime& runtime, const NetworkAddress& address,
-                                 HttpHandler handler) {
-  const Executor executor = runtime.get_io_executor();
-  const auto endpoints =
-      tcp::resolver(executor).resolve(address.host, std::to_string(address.port));
-  tcp::acceptor acceptor(executor, endpoints.begin()->endpoint());
-  NetworkAddress bound_address{address.host, acceptor.local_endpoint().port()};
-  spawn_task(executor, accept_connections(runtime, std::move(acceptor), std::move(handler)));
-  return bound_address;
+Result<NetworkAddress> start_http_server(Runtime& runtime, const NetworkAddress& address,
+                                         HttpHandler handler) {
+  const auto choose_executor = [&runtime] { return runtime.get_io_executor(); };
+  ASSIGN_OR_RETURN(const tcp::endpoint endpoint,
+                   start_tcp_listener(choose_executor(), address, choose_executor,
+                                      std::bind_back(serve_connection, std::move(handler))));
+  return NetworkAddress{address.host, endpoint.port()};
 }
 
 }  // namespace fenceline::emulator

@@ -34,8 +34,9 @@ HttpResponse make_response(http::status status, std::string body = {},
                            std::string_view content_type = {});
 
 /// Serves HTTP/1.1 on the I/O loops of `runtime` until it stops. Returns the bound address.
-/// Throws boost::system::system_error if it cannot listen.
-NetworkAddress start_http_server(Runtime& runtime, const NetworkAddress& address,
-                                 HttpHandler handler);
+/// Errors: kIoError.
+[[nodiscard]] Result<NetworkAddress> start_http_server(Runtime& runtime,
+                                                       const NetworkAddress& address,
+                                                       HttpHandler handler);
 
 }  // namespace fenceline::emulator

@@ -58,9 +58,10 @@ void run_emulator(const Options& options) {
                    load_account("replica", "FENCELINE_EMULATOR_REPLICA_SECRET", false)},
       .store = SegmentStore(options.directory),
       .performance = PerformanceModel(*find_profile(options.profile_name))};
-  const NetworkAddress bound_address =
+  const Result<NetworkAddress> bound_address =
       start_http_server(runtime, *address, std::bind_front(handle_request, std::ref(state)));
-  std::cout << "listening on " << format_as(bound_address) << std::endl;
+  if (!bound_address) throw std::runtime_error(bound_address.error().message);
+  std::cout << "listening on " << format_as(*bound_address) << std::endl;
 
   int signal_number = 0;
   sigwait(&stop_signals, &signal_number);
