@@ -79,6 +79,7 @@ lint: configure
 	git ls-files '*.cpp' '*.h' '*.proto' | xargs clang-format --dry-run --Werror
 	ruff format --check --quiet .
 	ruff check --quiet .
+	scripts/check_modules.py
 	git ls-files '*.py' ':!tests' | xargs --no-run-if-empty mypy
 	cmake --build $(BUILD_DIRECTORY) --target fenceline_messages_generated
 	JOBS=$(JOBS) BUILD_DIRECTORY=$(BUILD_DIRECTORY) scripts/run-clang-tidy

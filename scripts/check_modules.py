@@ -1,0 +1,66 @@
+#!/usr/bin/env python3
+"""Checks that module dependencies point one way.
+
+A module links only modules above it in the table of docs/architecture.md, and includes only
+headers of the modules that it links, directly or through their PUBLIC dependencies.
+"""
+
+import re
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+INCLUDE_PATTERN = re.compile(r'^(?:#include|import) "([^"]+)"', re.MULTILINE)
+
+
+def read_module_order(root: Path) -> list[str]:
+    section = (root / "docs/architecture.md").read_text().split("## Modules")[1].split("\n## ")[0]
+    cells = [line.split("|")[1] for line in section.splitlines() if line.startswith("| `")]
+    return [module for cell in cells for module in re.findall(r"`(.+?)`", cell)]
+
+
+def read_link_dependencies(root: Path) -> dict[str, dict[str, str]]:
+    """Maps each module to the modules that it links, each with PUBLIC or PRIVATE."""
+    modules = {}
+    arguments = {}
+    for path in (root / "src").rglob("CMakeLists.txt"):
+        if call := re.search(r"fenceline_add_library\((\w+)([^)]*)", path.read_text()):
+            module = modules[f"fenceline_{call[1]}"] = str(path.parent.relative_to(root / "src"))
+            arguments[module] = call[2].split()
+    dependencies: dict[str, dict[str, str]] = {module: {} for module in arguments}
+    for module, words in arguments.items():
+        scope = ""
+        for word in words:
+            if word in ("PUBLIC", "PRIVATE", "TEST"):
+                scope = word
+            elif word in modules and scope != "TEST":
+                dependencies[module][modules[word]] = scope
+    return dependencies
+
+
+def find_violations(root: Path) -> Iterator[str]:
+    order = read_module_order(root)
+    dependencies = read_link_dependencies(root)
+    if unmatched := dependencies.keys() ^ set(order):
+        yield f"docs/architecture.md and src/ disagree on the modules {sorted(unmatched)}"
+        return
+    exported: dict[str, set[str]] = {}
+    for module in order:
+        visible = {module}
+        public = {module}
+        for dependency, scope in dependencies[module].items():
+            if dependency not in exported:
+                yield f"{module} links {dependency}, which is below it in docs/architecture.md"
+            visible |= exported.get(dependency, set())
+            if scope == "PUBLIC":
+                public |= exported.get(dependency, set())
+        exported[module] = public
+        prefixes = tuple(f"{name}/" for name in visible)
+        for path in sorted((root / "src" / module).rglob("*.*")):
+            for header in INCLUDE_PATTERN.findall(path.read_text()):
+                if not header.startswith(prefixes):
+                    yield f"{path.relative_to(root)}: {module} does not link the module of {header}"
+
+
+if __name__ == "__main__":
+    sys.exit("\n".join(find_violations(Path(__file__).resolve().parent.parent)) or None)
