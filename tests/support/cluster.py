@@ -10,6 +10,7 @@ import sys
 import psycopg
 from support.minio import KEYS, run_minio
 from support.programs import BIN_DIRECTORY, REFERENCE_BIN_DIRECTORY, choose_loopback_host
+from support.server import get_store_arguments
 from support.store_emulator import StoreAdmin
 from support.waiting import wait_until
 
@@ -115,9 +116,8 @@ class Cluster:
 
     def run_offline_command(self, name, *arguments):
         """Runs `fenceline NAME` on this cluster's bucket, and returns the completed process."""
-        store = ["--store", self.store_status["url"], "--endpoint", self.store_status["endpoint"]]
         return subprocess.run(
-            [BIN_DIRECTORY / "fenceline", name, *store, *arguments],
+            [BIN_DIRECTORY / "fenceline", name, *get_store_arguments(self), *arguments],
             env=ENVIRONMENT,
             capture_output=True,
             text=True,
