@@ -84,8 +84,7 @@ void LeaseKeeper::write_lease() {
     }
     if (state_ == State::kReleasing) return write_lease();
     state_ = State::kHolding;
-    // The margin covers clocks that run at slightly different rates.
-    expiry_ = send_time + options_.lease_period * 9 / 10;
+    expiry_ = send_time + options_.get_lease_validity();
     const TimePoint renewal_time = send_time + options_.lease_period / kRenewalsPerPeriod;
     schedule_write(std::max(renewal_time - effects_.get_time(), Duration::zero()));
   });

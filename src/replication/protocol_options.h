@@ -24,6 +24,10 @@ struct ProtocolOptions {
   Duration listing_delay = std::chrono::seconds(10);
   /// The number of slots between checkpoints.
   std::uint64_t checkpoint_interval = 64;
+
+  /// How long after sending a renewal the holder relies on it. The margin covers clocks that run at
+  /// slightly different rates.
+  Duration get_lease_validity() const { return lease_period * 9 / 10; }
 };
 
 }  // namespace fenceline

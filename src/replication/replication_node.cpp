@@ -58,9 +58,14 @@ void ReplicationNode::post_to_pipeline(Epoch epoch, std::function<void(CommitPip
 Task<> ReplicationNode::run_effect(EffectId id, Effect effect) {
   const bool is_deletion = std::holds_alternative<DeleteEffect>(effect) ||
                            std::holds_alternative<DeleteTreeEffect>(effect);
+  const auto* write = std::get_if<WriteEffect>(&effect);
+  const bool is_lease_write = write != nullptr && write->key == kLeaseKey;
+  const SuspensionGuard::ClockReadings send_time = SuspensionGuard::read_clocks();
   const EffectResult result = co_await perform_effect(
       std::move(effect), services_.reader, services_.writer, options_.protocol.lease_period);
   if (is_deletion && !result) spdlog::warn("cannot delete garbage: {}", result.error().message);
+  if (is_lease_write && result)
+    suspension_guard_.record_renewal(send_time, options_.protocol.get_lease_validity());
   apply_event([&] { queue_.complete_effect(id, result); });
 }
 
@@ -288,7 +293,8 @@ void ReplicationNode::finish_uploads(TransactionId id, Status status) {
 
 ServerRole ReplicationNode::get_role() const {
   if (!options_.protocol.is_candidate) return ServerRole::kReplica;
-  return Clock::now() < primary_expiry_.load() ? ServerRole::kPrimary : ServerRole::kStandby;
+  const bool has_lease = Clock::now() < primary_expiry_.load() && !suspension_guard_.has_expired();
+  return has_lease ? ServerRole::kPrimary : ServerRole::kStandby;
 }
 
 Task<Result<Lsn>> ReplicationNode::fetch_latest_lsn(Deadline deadline) {

@@ -13,6 +13,7 @@
 #include "replication/protocol_node.h"
 #include "replication/replication_status.h"
 #include "replication/stream_publisher.h"
+#include "replication/suspension_guard.h"
 
 namespace fenceline {
 
@@ -95,6 +96,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
 
   Event caught_up_;
   std::atomic<TimePoint> primary_expiry_;
+  SuspensionGuard suspension_guard_;
   std::atomic<bool> is_stepping_down_ = false;
 
   mutable std::mutex mutex_;

@@ -1,5 +1,6 @@
-/// Shifts the clocks of a process through LD_PRELOAD. WALL_CLOCK_OFFSET and MONOTONIC_CLOCK_OFFSET
-/// each name a symbolic link whose target is an offset in seconds, so reading allocates no memory.
+/// Shifts the clocks of a process through LD_PRELOAD. WALL_CLOCK_OFFSET, BOOT_CLOCK_OFFSET and
+/// MONOTONIC_CLOCK_OFFSET each name a symbolic link whose target is an offset in seconds, so
+/// reading allocates no memory.
 
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -26,6 +27,7 @@ extern "C" int clock_gettime(clockid_t clock, timespec* result) noexcept {
   const auto status = static_cast<int>(syscall(SYS_clock_gettime, clock, result));
   if (clock == CLOCK_REALTIME) result->tv_sec += read_offset("WALL_CLOCK_OFFSET");
   if (clock == CLOCK_MONOTONIC) result->tv_sec += read_offset("MONOTONIC_CLOCK_OFFSET");
+  if (clock == CLOCK_BOOTTIME) result->tv_sec += read_offset("BOOT_CLOCK_OFFSET");
   return status;
 }
 

@@ -111,7 +111,7 @@ class Server(Process):
         self.wait_until_ready()
 
     def set_clock_offset(self, clock, seconds):
-        """`clock` is "wall" or "monotonic". The first call must precede the process's start."""
+        """`clock` is "wall", "boot" or "monotonic". The first call must precede the start."""
         link = self.log_path.with_name(f"{clock}-clock-offset")
         link.with_suffix(".new").symlink_to(str(seconds))
         link.with_suffix(".new").replace(link)
@@ -150,8 +150,8 @@ class Deployment:
         self.candidates = [self.add_server("candidate") for _ in range(candidates)]
         self.replicas = [self.add_server("replica") for _ in range(replicas)]
         for server in self.servers.values() if has_adjustable_clocks else ():
-            server.set_clock_offset("wall", 0)
-            server.set_clock_offset("monotonic", 0)
+            for clock in ("wall", "boot", "monotonic"):
+                server.set_clock_offset(clock, 0)
 
     def add_server(self, role):
         """Returns a server that is not started."""

@@ -1,5 +1,6 @@
 """Steps that several scenarios share."""
 
+import random
 import re
 import time
 
@@ -45,6 +46,19 @@ def wait_for_truncation(store):
         return max(indexes, default=0) > end_index + 2 and end_index + 2 not in indexes
 
     wait_until(is_truncated)
+
+
+def list_cache_files(server):
+    return [path for path in server.cache_directory.rglob("*") if path.is_file()]
+
+
+def corrupt_bytes(paths):
+    generator = random.Random(0)
+    for path in paths:
+        content = bytearray(path.read_bytes())
+        for offset in range(20, len(content), 50):
+            content[offset] ^= 1 << generator.randrange(8)
+        path.write_bytes(content)
 
 
 def count_takeovers(deployment):

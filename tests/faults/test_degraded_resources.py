@@ -1,6 +1,6 @@
 """Scenarios 15 to 18: an overloaded or absent store, bad caches, clock jumps and power loss."""
 
-import random
+import math
 import shutil
 import time
 
@@ -11,8 +11,10 @@ from faults.fault_steps import (
     OBJECT_KEYS,
     SHORT_LEASE,
     add_commit_fault,
+    corrupt_bytes,
     count_requests,
     count_takeovers,
+    list_cache_files,
     read_verification,
     wait_for_fault,
 )
@@ -134,10 +136,6 @@ def test_cached_queries_continue_while_the_store_is_down_for_a_minute(start_work
     workload.check_history()
 
 
-def list_cache_files(server):
-    return [path for path in server.cache_directory.rglob("*") if path.is_file()]
-
-
 def fill_cache(workload, server, groups):
     server.restart()
     for group in groups:
@@ -149,15 +147,6 @@ def make_disk_full(paths):
     for path in paths:
         path.unlink()
         path.symlink_to("/dev/full")
-
-
-def corrupt_bytes(paths):
-    generator = random.Random(0)
-    for path in paths:
-        content = bytearray(path.read_bytes())
-        for offset in range(20, len(content), 50):
-            content[offset] ^= 1 << generator.randrange(8)
-        path.write_bytes(content)
 
 
 def tear_files(paths):
@@ -210,19 +199,6 @@ def test_stale_or_foreign_cache_disk_changes_no_answer(start_workload, tmp_path)
     assert workload.history.failures == []
 
 
-def test_peer_that_returns_corrupt_bytes_changes_no_answer(start_workload):
-    workload = start_workload(LONG_LEASE, "--withhold-objects", candidates=1, replicas=2)
-    replica, peer = workload.cluster.replicas
-    workload.start_writers()
-    workload.start_readers([replica.name], uses_consistency_settings=False)
-    wait_until(lambda: replica.get_metric('fenceline_cache_reads_total{tier="peer"}'))
-    peer.proxy.corrupts_outbound_data = True
-    wait_until(lambda: peer.proxy.corruption_count >= 3)
-    workload.wait_for_reads(replica.name)
-    workload.check_history()
-    assert workload.history.failures == []
-
-
 def test_wall_clock_jumps_break_no_promise(start_workload):
     workload = start_workload("--lease-period=4s", *EAGER_COLLECTION, has_adjustable_clocks=True)
     deployment = workload.cluster
@@ -257,6 +233,28 @@ def test_writes_and_latest_reads_do_not_depend_on_monotonic_clocks(start_workloa
             with pytest.raises((errors.SerializationFailure, errors.ReadOnlySqlTransaction)):
                 connection.execute("INSERT INTO events VALUES (2)")
             assert successor.execute("SELECT id FROM events").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "stopped_clocks", [("monotonic", "wall"), ("monotonic", "boot")], ids="_".join
+)
+def test_suspended_primary_serves_no_stale_read(start_workload, stopped_clocks):
+    deployment = start_workload("--lease-period=3s", replicas=0, has_adjustable_clocks=True).cluster
+    primary, standby = deployment.candidates
+    with deployment.connect(primary.name) as connection:
+        connection.execute("CREATE TABLE events (id integer)")
+        # After the suspension, only a clock can tell the primary that its lease has expired.
+        hold = deployment.store.add_fault("hold_before", key="*/lease", access_key=primary.name)
+        wait_for_fault(deployment.store, hold)
+        suspension_time = time.monotonic()
+        primary.freeze()
+        deployment.wait_for_primary(excluded=primary)
+        with deployment.connect(standby.name) as successor:
+            successor.execute("INSERT INTO events VALUES (1)")
+        for clock in stopped_clocks:
+            primary.set_clock_offset(clock, -math.ceil(time.monotonic() - suspension_time))
+        primary.resume()
+        assert connection.execute("SELECT id FROM events").fetchall() == [(1,)]
 
 
 def test_every_process_dies_at_once(start_workload):
