@@ -114,7 +114,7 @@ void CommitPipeline::poll() {
 }
 
 void CommitPipeline::write_next_slot() {
-  if (is_writing_ || effects_.get_time() >= get_expiry()) return;
+  if (is_writing() || effects_.get_time() >= get_expiry()) return;
   proto::LogSlot slot = log_.get_state().start_slot(epoch_, options_.writer_id);
   add_transaction_records(slot);
   for (const std::uint64_t sequence : std::exchange(abandoned_sequences_, {})) {
@@ -129,7 +129,7 @@ void CommitPipeline::write_next_slot() {
   if (slot.records_size() == 0) return;
   slot.set_lowest_open_sequence(open_transactions_.empty() ? next_sequence_
                                                            : open_transactions_.begin()->first);
-  is_writing_ = true;
+  write_time_ = effects_.get_time();
   const SharedBytes bytes = encode_log_object(slot);
   write_slot(effects_, slot, bytes, std::bind_front(&CommitPipeline::handle_outcome, this, bytes));
 }
@@ -187,7 +187,7 @@ void CommitPipeline::add_abort_record(proto::LogSlot& slot, CommitProposal& prop
 }
 
 void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcome) {
-  is_writing_ = false;
+  write_time_.reset();
   if (outcome != SlotOutcome::kWritten) {
     is_fenced_ = true;
     return fail_transactions(outcome == SlotOutcome::kRejected);

@@ -42,8 +42,10 @@ class CommitPipeline {
   bool is_superseded() const;
   /// The term may append and answer as the primary before this time.
   TimePoint get_expiry() const { return is_superseded() ? TimePoint() : lease_.get_expiry(); }
-  bool is_writing() const { return is_writing_; }
-  bool is_idle() const { return pending_.empty() && !is_writing_; }
+  /// When the slot in flight was first sent.
+  std::optional<TimePoint> get_write_time() const { return write_time_; }
+  bool is_writing() const { return write_time_.has_value(); }
+  bool is_idle() const { return pending_.empty() && !is_writing(); }
 
   /// Each call is for a higher sequence than the one before.
   void open_transaction(std::uint64_t sequence);
@@ -90,7 +92,7 @@ class CommitPipeline {
   Publish publish_;
   Epoch epoch_;
   bool is_fenced_ = false;
-  bool is_writing_ = false;
+  std::optional<TimePoint> write_time_;
   std::uint64_t next_sequence_ = 0;
   /// A client that gets an unknown outcome releases its locks, although its commit may still
   /// appear. Whatever was begun before that commit is settled may have missed it, and must not

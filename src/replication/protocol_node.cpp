@@ -41,8 +41,17 @@ TimePoint ProtocolNode::get_primary_expiry() const {
   return term_ && !is_stepping_down_ ? term_->pipeline.get_expiry() : TimePoint();
 }
 
+bool ProtocolNode::is_slot_write_overdue() const {
+  const auto write_time = term_ ? term_->pipeline.get_write_time() : takeover_write_time_;
+  // A stalled request ends after two lease periods, which leaves one period for further attempts.
+  const Duration timeout = std::max(kTakeoverTimeout, 3 * options_.lease_period);
+  return write_time && effects_.get_time() >= *write_time + timeout;
+}
+
 void ProtocolNode::finish_event() {
   if (!lease_) return;
+  // The write continues, and either lands or meets the successor's TAKEOVER.
+  if (lease_->get_epoch() && is_slot_write_overdue()) lease_->release_lease();
   if (term_) {
     const CommitPipeline& pipeline = term_->pipeline;
     // A slot in flight is left to reach its outcome, so that its clients get a definite answer.
@@ -74,7 +83,9 @@ void ProtocolNode::take_over(Epoch epoch) {
     const proto::LogSlot slot =
         log_.get_state().make_takeover_slot(epoch, options_.writer_id, options_.peer_address);
     const SharedBytes bytes = encode_log_object(slot);
+    takeover_write_time_ = effects_.get_time();
     write_slot(effects_, slot, bytes, [=, this](SlotOutcome outcome) {
+      takeover_write_time_.reset();
       is_taking_over_ = false;
       if (outcome != SlotOutcome::kWritten) return;
       log_.add_durable_slot(bytes);

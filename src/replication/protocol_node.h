@@ -62,6 +62,7 @@ class ProtocolNode {
  private:
   void poll_store();
   void take_over(Epoch epoch);
+  bool is_slot_write_overdue() const;
 
   EffectQueue& queue_;
   Effects effects_;
@@ -73,6 +74,8 @@ class ProtocolNode {
   bool is_caught_up_ = false;
   Status read_status_;
   bool is_taking_over_ = false;
+  /// When the TAKEOVER slot in flight was first sent.
+  std::optional<TimePoint> takeover_write_time_;
   bool is_stepping_down_ = false;
   std::optional<TimePoint> heartbeat_time_;
   std::size_t server_count_ = 0;

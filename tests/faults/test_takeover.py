@@ -136,6 +136,34 @@ def test_primary_that_loses_only_the_store_is_replaced_once(start_workload, acti
     assert count_takeovers(deployment) == 2
 
 
+def reject_slot_writes(store, server):
+    return store.add_fault("error", status=403, method="PUT", key=LOG_KEYS, access_key=server.name)
+
+
+def test_primary_that_cannot_write_slots_releases_the_lease(start_workload):
+    workload = start_workload(SHORT_LEASE, replicas=1)
+    deployment = workload.cluster
+    workload.start_all()
+    primary = deployment.wait_for_primary()
+    reject_slot_writes(deployment.store, primary)
+    deployment.wait_for_primary(excluded=primary)
+    check_after_resumption(workload, primary)
+
+
+def test_candidate_that_cannot_write_its_takeover_releases_the_lease(start_workload):
+    workload = start_workload(SHORT_LEASE, replicas=0)
+    deployment = workload.cluster
+    workload.start_all()
+    primary = deployment.wait_for_primary()
+    (candidate,) = set(deployment.candidates) - {primary}
+    rejection = reject_slot_writes(deployment.store, candidate)
+    primary.kill()
+    wait_for_fault(deployment.store, rejection, "injected")
+    primary.restart()
+    assert deployment.wait_for_primary() is primary
+    check_after_resumption(workload, candidate)
+
+
 @pytest.mark.parametrize(
     "fault",
     [{"action": "ignore_preconditions"}, {"action": "non_atomic_preconditions", "delay_ms": 1000}],
