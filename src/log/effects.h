@@ -33,8 +33,11 @@ struct DeleteEffect {
   std::vector<std::string> keys;
 };
 /// Deletes `object` and everything reachable from it, children first.
+/// Errors: kCorruptData if the children of an object cannot be determined.
 struct DeleteTreeEffect {
   ObjectReference object;
+  /// Deletes a corrupt object instead of failing. Its descendants remain as orphans.
+  bool deletes_corrupt_objects = false;
 };
 struct TimerEffect {
   Duration delay;

@@ -77,7 +77,10 @@ class Verifier {
     garbage_.insert(object.id);
     if (!is_recursive) co_return Status();
     const auto children = co_await read_child_objects(reader_, object, make_options());
-    if (!children && children.error().code == ErrorCode::kNotFound) co_return Status();
+    // No table needs garbage, and the children of a lost object are reported as orphans.
+    if (!children && (children.error().code == ErrorCode::kNotFound ||
+                      children.error().code == ErrorCode::kCorruptData))
+      co_return Status();
     if (!children) co_return std::unexpected(children.error());
     for (const ObjectReference& child : *children)
       CO_RETURN_IF_ERROR(co_await add_garbage(child, true));

@@ -1,5 +1,7 @@
 #include "replication/effect_executor.h"
 
+#include <spdlog/spdlog.h>
+
 #include "catalog/object_graph.h"
 #include "common/concurrency.h"
 #include "log/log_format.h"
@@ -54,7 +56,8 @@ struct EffectExecutor {
   }
 
   Task<EffectResult> operator()(const DeleteTreeEffect& deletion) const {
-    CO_RETURN_IF_ERROR(co_await delete_descendants(deletion.object));
+    CO_RETURN_IF_ERROR(
+        co_await delete_descendants(deletion.object, deletion.deletes_corrupt_objects));
     DeleteEffect root;
     root.keys.push_back(format_object_key(deletion.object.id));
     co_return co_await (*this)(root);
@@ -65,12 +68,22 @@ struct EffectExecutor {
     co_return EffectOutput();
   }
 
-  Task<Status> delete_descendants(const ObjectReference& object) const {
+  Task<Status> delete_descendants(const ObjectReference& object,
+                                  bool deletes_corrupt_objects) const {
     const auto children = co_await read_child_objects(reader, object, make_collection_options());
     // Children go first, so an absent object has none left.
     if (!children && children.error().code == ErrorCode::kNotFound) co_return Status();
+    if (!children && children.error().code == ErrorCode::kCorruptData && deletes_corrupt_objects) {
+      spdlog::error(
+          "deleting corrupt garbage: {}; `fenceline verify` lists the objects that it referenced "
+          "as orphans",
+          children.error().message);
+      co_return Status();
+    }
     if (!children) co_return std::unexpected(children.error());
-    const auto descend = [&](std::size_t index) { return delete_descendants((*children)[index]); };
+    const auto descend = [&](std::size_t index) {
+      return delete_descendants((*children)[index], deletes_corrupt_objects);
+    };
     CO_RETURN_IF_ERROR(
         co_await run_concurrently(children->size(), kMaxConcurrentSubtrees, descend));
     DeleteEffect deletion;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMaxBatchesPerRound = 1000;
 constexpr std::size_t kMaxRunningSteps = 8;
+constexpr Duration kMinCorruptionPeriod = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -71,7 +72,7 @@ void GarbageCollector::add_batch_steps(std::size_t batch_count) {
       const Result<ObjectReference> object = decode_reference(garbage.object());
       if (!object) continue;
       if (garbage.is_recursive()) {
-        steps_.push_back(make_effect_step(DeleteTreeEffect{*object}));
+        steps_.push_back(make_tree_step(*object));
       } else {
         deletion.keys.push_back(format_object_key(object->id));
       }
@@ -99,6 +100,25 @@ GarbageCollector::Step GarbageCollector::make_effect_step(Effect effect) {
   return [this, effect = std::move(effect)](const std::function<void(bool)>& finish) {
     effects_.request_effect(effect,
                             [=](const EffectResult& result) { finish(result.has_value()); });
+  };
+}
+
+/// Corruption in transit ends, so an object counts as damaged only if its tree keeps failing.
+GarbageCollector::Step GarbageCollector::make_tree_step(const ObjectReference& root) {
+  const auto corruption = corruption_times_.find(root.id);
+  const bool is_damaged =
+      corruption != corruption_times_.end() &&
+      waited_time_ - corruption->second >= std::max(options_.retention, kMinCorruptionPeriod);
+  return [=, this](const std::function<void(bool)>& finish) {
+    effects_.request_effect(DeleteTreeEffect{root, is_damaged},
+                            [=, this](const EffectResult& result) {
+                              if (result) {
+                                corruption_times_.erase(root.id);
+                              } else if (result.error().code == ErrorCode::kCorruptData) {
+                                corruption_times_.try_emplace(root.id, waited_time_);
+                              }
+                              finish(result.has_value());
+                            });
   };
 }
 

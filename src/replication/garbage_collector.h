@@ -29,6 +29,7 @@ class GarbageCollector {
   void add_batch_steps(std::size_t batch_count);
   void add_epoch_steps();
   Step make_effect_step(Effect effect);
+  Step make_tree_step(const ObjectReference& root);
   Step make_sweep_step(ListEffect listing, std::function<bool(const ObjectId&)> is_garbage);
   void run_steps();
 
@@ -43,6 +44,8 @@ class GarbageCollector {
   Duration waited_time_{};
   /// The `waited_time_` at which this primary first saw each garbage batch of the log state.
   std::deque<Duration> batch_times_;
+  /// The `waited_time_` at which the deletion of each remaining tree first met a corrupt object.
+  std::map<ObjectId, Duration> corruption_times_;
   std::map<Epoch, SweepSchedule> epoch_sweeps_;
 
   std::deque<Step> steps_;

@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from faults.deployment import KEY_PREFIX
 from faults.fault_steps import (
     EAGER_COLLECTION,
@@ -108,6 +109,43 @@ def test_bucket_and_start_up_stay_bounded_after_many_changes(start_workload):
     with deployment.connect(replica.name) as connection:
         assert connection.execute("SELECT count(note) FROM events").fetchone() == (row_count,)
     assert deployment.store.get_fault(requests)["matched"] <= 20
+
+
+def corrupt_object(client, key):
+    client.put_object(Bucket=BUCKET, Key=key, Body=b"corrupt")
+
+
+def delete_object(client, key):
+    client.delete_object(Bucket=BUCKET, Key=key)
+
+
+@pytest.mark.parametrize("damage_object", [corrupt_object, delete_object])
+def test_collection_continues_past_a_damaged_manifest(start_workload, damage_object):
+    deployment = start_workload(SHORT_LEASE, "--retention=0s", candidates=1, replicas=0).cluster
+    deployment.store.set_listing_delay(0)
+    wait_for_collection(deployment)
+    system_keys = deployment.list_keys("objects/")
+    with deployment.connect() as connection:
+
+        def create_table(name):
+            """Returns the keys of the table's objects."""
+            earlier_keys = deployment.list_keys("objects/")
+            connection.execute(f"CREATE TABLE {name} (id bigint PRIMARY KEY)")
+            connection.execute(f"INSERT INTO {name} SELECT generate_series(1, 20000)")
+            wait_for_collection(deployment)
+            return deployment.list_keys("objects/") - earlier_keys
+
+        damaged_keys, intact_keys = create_table("damaged"), create_table("intact")
+        (manifest,) = (key for key in damaged_keys if key.endswith(".manifest"))
+        damage_object(create_s3_client(deployment.endpoint), KEY_PREFIX + manifest)
+        connection.execute("DROP TABLE damaged")
+        assert deployment.run_verify().returncode == 0
+        wait_until(lambda: read_verification(deployment)["awaiting_collection"] == 0)
+        connection.execute("DROP TABLE intact")
+    wait_until(lambda: not deployment.list_keys("objects/") & {manifest, *intact_keys})
+    blocks = {key for key in damaged_keys if key.endswith(".parquet")}
+    assert deployment.list_keys("objects/") == system_keys | blocks
+    assert read_verification(deployment)["orphans"] == len(blocks)
 
 
 def test_verify_reports_each_missing_or_damaged_object_and_orphans(start_workload):
