@@ -52,7 +52,7 @@ foreach(directory
     src/replication src/transaction src/maintenance src/sql src/pgwire src/server src/transfer
     src/cli
     tools/store_emulator tools/bench tests/store_contract tests/benchmarks tests/simulator tests/faults
-    tests/fuzz)
+    tests/pool_simulator tests/fuzz)
   file(GLOB module CONFIGURE_DEPENDS "${directory}/CMakeLists.txt")
   if(module)
     add_subdirectory(${directory})

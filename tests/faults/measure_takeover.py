@@ -12,25 +12,32 @@ from pathlib import Path
 
 from faults.deployment import Deployment
 from faults.history import Outcome
-from faults.workload import Workload
+from faults.workload import Workload, run_in_background
 from support.waiting import wait_until
 
 TRIAL_COUNT = 12
 
 
 def measure_takeover(workload, writer, fault):
+    """Returns the seconds until a standby is the primary, and until a change is acknowledged."""
     primary = workload.cluster.wait_for_primary()
     # The time since the last renewal of the lease affects the result.
     time.sleep(random.uniform(0.5, 1))
     writer.close()
     start_time = time.monotonic()
     getattr(primary, fault)()
+
+    def measure_promotion():
+        workload.cluster.wait_for_primary(excluded=primary)
+        return time.monotonic() - start_time
+
+    promotion = run_in_background(measure_promotion)
     group = writer.group
     plan = group.plan_drop_partition(3) if 3 in group.state.months else group.plan_add_partition(3)
     wait_until(lambda: writer.try_change(plan).outcome is Outcome.ACKNOWLEDGED)
     duration = time.monotonic() - start_time
     primary.restart()
-    return duration
+    return promotion.result(), duration
 
 
 def print_figures(deployment):
@@ -41,11 +48,14 @@ def print_figures(deployment):
     deployment.store.set_profile("s3")
     workload.start_readers(replicas, uses_consistency_settings=False)
     for fault in ("kill", "freeze"):
-        durations = [measure_takeover(workload, writer, fault) for _ in range(TRIAL_COUNT)]
-        print(
-            f"{fault}: min={min(durations):.2f} s median={statistics.median(durations):.2f} s "
-            f"max={max(durations):.2f} s"
-        )
+        trials = [measure_takeover(workload, writer, fault) for _ in range(TRIAL_COUNT)]
+        for event, durations in zip(
+            ("promotion", "change"), zip(*trials, strict=True), strict=True
+        ):
+            print(
+                f"{fault} to {event}: min={min(durations):.2f} s "
+                f"median={statistics.median(durations):.2f} s max={max(durations):.2f} s"
+            )
     workload.stop()
     waits = [read.end_time - read.start_time for read in workload.history.reads]
     failure_count = sum(failure.server in replicas for failure in workload.history.failures)

@@ -5,11 +5,9 @@
 #include <string_view>
 
 #include "simulator/checker.h"
+#include "simulator/seed_runner.h"
 
 namespace fenceline::simulator {
-
-/// How often each notable event occurred. Shows that a simulation reached what it is meant to test.
-using Statistics = std::map<std::string_view, std::uint64_t>;
 
 /// The state that all parts of one simulation share.
 struct Environment {

@@ -1,0 +1,101 @@
+#include "pool_simulator/store.h"
+
+namespace fenceline::pool_simulator {
+namespace {
+
+constexpr double kInitialQuota = kRequestLimit * 0.02;
+constexpr Duration kMinLatency = 10ms;
+constexpr Duration kMaxExtraLatency = 80ms;
+constexpr Duration kStallDuration = 40s;
+/// The seconds of quota in one window: itself, a saved burst, and requests admitted before it.
+constexpr double kQuotaSecondsPerWindow = 1 + 0.5 + 0.2;
+
+std::string make_content(const std::string& key) { return "content of " + key; }
+
+}  // namespace
+
+StoredObject make_block(std::uint32_t index) {
+  const ObjectId id{{Epoch{1}, 1}, index, ObjectKind::kBlock};
+  return make_stored_object(id, make_content(format_object_key(id)));
+}
+
+class StoreClient::Transport final : public HttpTransport {
+ public:
+  explicit Transport(StoreClient& client) : client_(client) {}
+
+  Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
+    Environment& environment = client_.environment_;
+    simulator::Scheduler& scheduler = environment.scheduler;
+    const Faults faults = environment.faults;
+    client_.count_request();
+    const Duration latency = scheduler.draw_chance(faults.store_stall_rate)
+                                 ? scheduler.draw_duration(kStallDuration)
+                                 : kMinLatency + scheduler.draw_duration(kMaxExtraLatency);
+    if (make_deadline(latency) > request.options.deadline &&
+        environment.scenario.defect != Defect::kIgnoresStoreDeadline) {
+      co_await sleep_for(request.options.deadline - Clock::now());
+      co_return make_error(ErrorCode::kTimeout, "the request for {} timed out", request.url);
+    }
+    co_await sleep_for(latency);
+    if (Clock::now() < client_.isolation_end_time_)
+      co_return make_error(ErrorCode::kUnavailable, "the store is unreachable");
+    if (scheduler.draw_chance(faults.store_error_rate))
+      co_return HttpResponse{scheduler.draw_chance(0.5) ? 500 : 503};
+    std::string content = make_content(request.url);
+    if (scheduler.draw_chance(faults.store_corruption_rate)) content.front() ^= 1;
+    co_return HttpResponse{200, SharedBytes(std::move(content))};
+  }
+
+ private:
+  StoreClient& client_;
+};
+
+StoreClient::StoreClient(Environment& environment)
+    : environment_(environment),
+      quota_(kInitialQuota),
+      transport_(std::make_unique<Transport>(*this)) {
+  if (environment.scenario.defect != Defect::kSkipsAdmission)
+    transport_ = create_admitting_transport(std::move(transport_), admission_);
+  transport_ = create_retrying_transport(std::move(transport_));
+}
+
+void StoreClient::set_quota(double quota) {
+  advance_window();
+  quota_ = quota;
+  window_max_quota_ = std::max(window_max_quota_, quota);
+  admission_.set_quota(quota);
+}
+
+void StoreClient::advance_window() {
+  if (Clock::now() < window_end_time_) return;
+  window_end_time_ = make_deadline(1s);
+  window_request_count_ = 0;
+  previous_max_quota_ = std::exchange(window_max_quota_, quota_);
+}
+
+void StoreClient::count_request() {
+  advance_window();
+  ++request_count_;
+  ++environment_.statistics["store_requests"];
+  const double quota = std::max({window_max_quota_, previous_max_quota_, 1.0});
+  if (static_cast<double>(++window_request_count_) > quota * kQuotaSecondsPerWindow + 2) {
+    environment_.report_violation(fmt::format(
+        "quota exceeded: request_count={} in 1 s with quota={:.1f}", window_request_count_, quota));
+  }
+}
+
+Task<Result<ObjectContent>> StoreClient::read_object(std::string key, RequestOptions options) {
+  const HttpRequest request{.method = "GET", .url = key, .options = options};
+  CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await transport_->send_request(request));
+  if (response.status == 200) co_return ObjectContent{response.body};
+  co_return make_error(response.status == 503 ? ErrorCode::kThrottled : ErrorCode::kUnavailable,
+                       "GET {} failed: status={}", key, response.status);
+}
+
+Task<Result<SharedBytes>> StoreClient::read_range(std::string key, ByteRange range,
+                                                  RequestOptions options) {
+  CO_ASSIGN_OR_RETURN(const ObjectContent content, co_await read_object(key, options));
+  co_return content.bytes.slice(range.offset, range.length);
+}
+
+}  // namespace fenceline::pool_simulator

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "common/object_reference.h"
+#include "object_store/admission_control.h"
+#include "pool_simulator/environment.h"
+
+namespace fenceline::pool_simulator {
+
+/// Every `index` names a block whose content follows from its key.
+StoredObject make_block(std::uint32_t index);
+
+/// One server's access to a faulty store, through the production retries and admission control.
+/// It reports a violation if more requests reach the store than the server's quota allows.
+class StoreClient final : public ObjectReader {
+ public:
+  explicit StoreClient(Environment& environment);
+
+  void set_quota(double quota);
+  StoreUsage measure_usage() { return admission_.measure_usage(Clock::now()); }
+  /// Fails every request for `duration`.
+  void isolate_client(Duration duration) { isolation_end_time_ = make_deadline(duration); }
+  std::uint64_t get_request_count() const { return request_count_; }
+
+  Task<Result<ObjectContent>> read_object(std::string key, RequestOptions options) override;
+  Task<Result<SharedBytes>> read_range(std::string key, ByteRange range,
+                                       RequestOptions options) override;
+
+ private:
+  class Transport;
+
+  void advance_window();
+  void count_request();
+
+  Environment& environment_;
+  double quota_;
+  AdmissionController admission_{quota_};
+  std::unique_ptr<HttpTransport> transport_;
+  TimePoint isolation_end_time_;
+  std::uint64_t request_count_ = 0;
+
+  // Requests are counted in windows of one second.
+  TimePoint window_end_time_;
+  std::uint64_t window_request_count_ = 0;
+  double window_max_quota_ = quota_;
+  double previous_max_quota_ = 0;
+};
+
+}  // namespace fenceline::pool_simulator

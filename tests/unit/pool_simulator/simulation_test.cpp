@@ -1,0 +1,54 @@
+#include "pool_simulator/simulation.h"
+
+#include <gmock/gmock.h>
+
+namespace fenceline::pool_simulator {
+namespace {
+
+/// Requires that `faults` are harmless without `defect`, and that a check detects it.
+void expect_detection(Defect defect, const Faults& faults, const std::string& expected_prefix) {
+  Scenario scenario{.read_interval = 10ms, .faults = faults};
+  EXPECT_EQ(run_simulation(scenario, 1).violation, std::nullopt);
+  scenario.defect = defect;
+  EXPECT_THAT(run_simulation(scenario, 1).violation,
+              testing::Optional(testing::StartsWith(expected_prefix)));
+}
+
+TEST(pool_simulation, repeats_a_seed_exactly) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    const Scenario scenario = generate_scenario(seed);
+    EXPECT_EQ(run_simulation(scenario, seed).statistics, run_simulation(scenario, seed).statistics)
+        << "seed=" << seed;
+  }
+}
+
+TEST(pool_simulation, detects_a_read_without_verification) {
+  expect_detection(Defect::kSkipsVerification, {.store_corruption_rate = 0.1}, "wrong bytes");
+}
+
+TEST(pool_simulation, detects_owners_that_wait_for_each_other) {
+  expect_detection(Defect::kForwardsPeerRequests, {.disagreement_rate = 1}, "read timeout");
+}
+
+TEST(pool_simulation, detects_a_store_request_without_a_deadline) {
+  expect_detection(Defect::kIgnoresStoreDeadline, {.store_stall_rate = 0.1}, "read timeout");
+}
+
+TEST(pool_simulation, detects_a_server_without_admission_control) {
+  expect_detection(Defect::kSkipsAdmission, {}, "quota exceeded");
+}
+
+TEST(pool_simulation, detects_quotas_that_exceed_the_limit) {
+  expect_detection(Defect::kTakesWholeLimit, {}, "request limit missed");
+}
+
+TEST(pool_simulation, detects_a_membership_that_is_never_updated) {
+  expect_detection(Defect::kKeepsFirstMembership, {.join_rate = 0.05}, "no convergence");
+}
+
+TEST(pool_simulation, detects_an_owner_that_stays_bypassed) {
+  expect_detection(Defect::kIgnoresProbes, {.reset_rate = 0.01}, "no convergence");
+}
+
+}  // namespace
+}  // namespace fenceline::pool_simulator
