@@ -187,7 +187,7 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
   absl::flat_hash_map<std::uint64_t, AsyncValue<Reply>> pending_;
 };
 
-void CachePool::serve_peers(const Executor& executor, ReadLocally read_locally) {
+void CachePool::serve_peers(ReadLocally read_locally) {
   const auto handle_request = [=, this](const std::shared_ptr<Channel>& channel,
                                         std::string_view message) {
     proto::ExtentRequest request;
@@ -201,7 +201,7 @@ void CachePool::serve_peers(const Executor& executor, ReadLocally read_locally) 
     const RequestOptions options{std::clamp(static_cast<RequestClass>(request.request_class()),
                                             RequestClass::kMetadata, RequestClass::kCollection),
                                  make_deadline(options_.owner_timeout)};
-    spawn_task(executor,
+    spawn_task(channel->get_executor(),
                answer_request(channel, request.request_id(), read_locally(extent, options)));
   };
   network_.add_service(PeerService::kCache, [=](const std::shared_ptr<Channel>& channel) {

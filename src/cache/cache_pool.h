@@ -28,8 +28,8 @@ class CachePool {
   explicit CachePool(ChannelNetwork& network, const CachePoolOptions& options = {})
       : network_(network), options_(options) {}
 
-  /// Answers peers with `read_locally`, on `executor`.
-  void serve_peers(const Executor& executor, ReadLocally read_locally);
+  /// Answers peers with `read_locally`, on the executor of each peer's channel.
+  void serve_peers(ReadLocally read_locally);
 
   void set_members(const std::vector<NetworkAddress>& members, const NetworkAddress& own_address);
 

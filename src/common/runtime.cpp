@@ -47,6 +47,13 @@ Runtime::~Runtime() { stop(); }
 
 Executor Runtime::get_io_executor() { return get_io_executor(next_io_index_++ % io_loops_.size()); }
 
+std::vector<Executor> Runtime::get_io_executors() const {
+  std::vector<Executor> executors;
+  executors.reserve(io_loops_.size());
+  for (const auto& loop : io_loops_) executors.push_back(loop->get_executor());
+  return executors;
+}
+
 void Runtime::stop() {
   for (const auto& loop : io_loops_) loop->stop();
   compute_loop_.stop();

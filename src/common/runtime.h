@@ -43,6 +43,7 @@ class Runtime {
   /// Returns the single-threaded I/O loops in rotation. Their tasks must not block.
   Executor get_io_executor();
   Executor get_io_executor(std::size_t index) const { return io_loops_[index]->get_executor(); }
+  std::vector<Executor> get_io_executors() const;
 
   /// A low-priority pool for long computations, such as sorting and encoding blocks.
   Executor get_compute_executor() const { return compute_loop_.get_executor(); }

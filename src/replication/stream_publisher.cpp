@@ -21,7 +21,7 @@ void StreamPublisher::handle_report(const std::shared_ptr<Channel>& channel,
                                     proto::FollowerReport report) {
   if (!followers_.contains(channel)) {
     for (const auto& [index, message] : recent_messages_) {
-      if (index >= report.next_slot()) channel->send_message(message);
+      if (index >= report.next_slot()) channel->send_shared_message(message);
     }
   }
   reported_usage_.has_refusals |= report.has_refusals();
@@ -47,9 +47,9 @@ void StreamPublisher::publish_slot(SlotIndex index, const SharedBytes& slot,
     encode_reference(object.reference, *streamed.mutable_reference());
     streamed.set_compressed_content(compress_bytes(object.bytes.get_view()));
   }
-  const std::string& bytes =
+  const SharedBytes& bytes =
       recent_messages_.emplace_back(index, message.SerializeAsString()).second;
-  for (const auto& [channel, follower] : followers_) channel->send_message(bytes);
+  for (const auto& [channel, follower] : followers_) channel->send_shared_message(bytes);
   for (recent_size_ += bytes.size(); recent_size_ > kMaxRecentSize; recent_messages_.pop_front()) {
     recent_size_ -= recent_messages_.front().second.size();
   }
@@ -96,7 +96,7 @@ double StreamPublisher::send_heartbeats(SlotIndex next_slot, RequestLimit& reque
       heartbeat.mutable_membership()->mutable_replica_addresses()->Add(replica_addresses_.begin(),
                                                                        replica_addresses_.end());
     }
-    entry.first->send_message(message.SerializeAsString());
+    entry.first->send_shared_message(SharedBytes(message.SerializeAsString()));
   }
   return quotas.back();
 }

@@ -47,7 +47,7 @@ class StreamPublisher {
 
   std::map<std::shared_ptr<Channel>, Follower> followers_;
   /// Lets a follower that reconnects continue without the store.
-  std::deque<std::pair<SlotIndex, std::string>> recent_messages_;
+  std::deque<std::pair<SlotIndex, SharedBytes>> recent_messages_;
   std::size_t recent_size_ = 0;
   /// What the followers have reported since the last heartbeat.
   StoreUsage reported_usage_;

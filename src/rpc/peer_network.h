@@ -1,38 +1,20 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
 #include <string>
-#include <string_view>
+#include <vector>
 
 #include "common/network_address.h"
-#include "common/task.h"
-
-namespace boost::asio::ssl {
-class context;
-}
+#include "rpc/channel.h"
+#include "rpc/tls_session.h"
 
 namespace fenceline {
 
-/// An ordered stream of messages between two servers. Thread-safe.
-class Channel {
- public:
-  virtual ~Channel() = default;
-
-  /// Never blocks. Closes the channel instead of queueing without bound for a slow peer, so
-  /// the peer receives a prefix of the messages, without a gap.
-  virtual void send_message(std::string_view header, std::string_view payload = {}) = 0;
-  /// Discards the messages that are still queued in either direction.
-  virtual void close() = 0;
-};
-
-/// Called on the network's executor. `on_close` is called once, also if the connection fails.
-struct ChannelHandlers {
-  std::function<void(std::string_view)> on_message;
-  std::function<void()> on_close;
-};
+class TlsChannel;
 
 /// The first byte on a connection.
 enum class PeerService : char { kCache = 'C', kLogStream = 'L' };
@@ -40,6 +22,7 @@ enum class PeerService : char { kCache = 'C', kLogStream = 'L' };
 /// Opens and accepts channels. The simulator has an implementation without sockets.
 class ChannelNetwork {
  public:
+  /// Called on the channel's executor, so calls may be concurrent.
   using AcceptHandler = std::function<ChannelHandlers(std::shared_ptr<Channel>)>;
 
   virtual ~ChannelNetwork() = default;
@@ -56,9 +39,15 @@ class ChannelNetwork {
 /// a server of another database or incarnation cannot connect.
 class PeerNetwork final : public ChannelNetwork {
  public:
-  /// `executor` has one thread. `secret` has 32 bytes. Stop `executor` before destroying this.
-  PeerNetwork(Executor executor, std::string secret);
-  ~PeerNetwork() override;
+  using ServiceExecutors = std::map<PeerService, std::vector<Executor>>;
+
+  /// `executor` accepts connections. A service's channels use its `service_executors` in rotation,
+  /// or `executor` if it has none. Each executor has one thread; stop them all before destroying
+  /// this. `secret` has 32 bytes.
+  PeerNetwork(Executor executor, std::string secret, ServiceExecutors service_executors = {})
+      : executor_(std::move(executor)),
+        tls_context_(std::move(secret)),
+        service_executors_(std::move(service_executors)) {}
 
   void add_service(PeerService service, AcceptHandler handler) override;
 
@@ -69,9 +58,13 @@ class PeerNetwork final : public ChannelNetwork {
                                    ChannelHandlers handlers) override;
 
  private:
+  const Executor& choose_executor(PeerService service);
+  Task<> accept_channel(std::shared_ptr<TlsChannel> channel);
+
   Executor executor_;
-  std::string secret_;
-  std::unique_ptr<asio::ssl::context> tls_context_;
+  TlsContext tls_context_;
+  const ServiceExecutors service_executors_;
+  std::atomic<std::size_t> channel_count_ = 0;
   std::map<PeerService, AcceptHandler> services_;
 };
 

@@ -28,6 +28,8 @@ constexpr Duration kStepDownTimeout = 10s;
 constexpr Duration kDrainTimeout = 5s;
 /// The share of the store's limit that a server uses before the primary grants it a quota.
 constexpr double kInitialQuotaShare = 0.02;
+/// The threads among which a primary divides its followers.
+constexpr std::size_t kStreamThreadCount = 4;
 
 sigset_t get_control_signals() {
   sigset_t signals;
@@ -124,7 +126,10 @@ class Server {
   }
 
   Status join_cluster(const DatabaseIdentity& identity) {
-    network_.emplace(peer_loop_.get_executor(), identity.peer_secret);
+    network_.emplace(
+        stream_loops_.get_io_executor(), identity.peer_secret,
+        PeerNetwork::ServiceExecutors{{PeerService::kCache, runtime_.get_io_executors()},
+                                      {PeerService::kLogStream, stream_loops_.get_io_executors()}});
     ASSIGN_OR_RETURN(const std::uint16_t port, network_->listen(options_.peer_address));
     ReplicationOptions options = options_.replication;
     options.protocol.writer_id = load_big_endian<std::uint64_t>(generate_random_bytes(8).data());
@@ -135,8 +140,7 @@ class Server {
 
     pool_.emplace(*network_);
     cache_.emplace(*store_, &*pool_, options_.cache);
-    pool_->serve_peers(peer_loop_.get_executor(),
-                       std::bind_front(&ObjectCache::read_locally, &*cache_));
+    pool_->serve_peers(std::bind_front(&ObjectCache::read_locally, &*cache_));
     catalog_.emplace(*cache_);
     const auto set_members = [this, own_address](const auto& members) {
       pool_->set_members(members, own_address);
@@ -181,7 +185,8 @@ class Server {
   const ServerOptions options_;
   Runtime runtime_{options_.io_thread_count, options_.compute_thread_count};
   EventLoop control_loop_{"control"};
-  EventLoop peer_loop_{"peer"};
+  /// Separate, so that queries and cache traffic never delay the log stream.
+  Runtime stream_loops_{options_.replication.protocol.is_candidate ? kStreamThreadCount : 1, 0};
   AdmissionController admission_{options_.replication.request_limit * kInitialQuotaShare};
   std::unique_ptr<TlsIdentity> tls_;
   std::optional<SqlListener> sql_listener_;

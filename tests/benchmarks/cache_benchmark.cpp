@@ -38,7 +38,7 @@ class GeneratedStore final : public ObjectReader {
 struct Node {
   Node(GeneratedStore& store, std::size_t memory_size)
       : cache(store, &pool, {.memory_size = memory_size}) {
-    pool.serve_peers(loop.get_executor(), std::bind_front(&ObjectCache::read_locally, &cache));
+    pool.serve_peers(std::bind_front(&ObjectCache::read_locally, &cache));
     address.port = network.listen(address).value();
   }
   ~Node() { loop.stop(); }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/time/time.h>
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <future>
 
@@ -30,7 +33,21 @@ inline Task<Status> time_operation(Task<Status> operation, Duration& latency) {
   co_return status;
 }
 
-/// Runs the operations in a closed loop, and prints their rate and latency. Throws if one fails.
+struct ProcessUsage {
+  double cpu_time_us = 0;
+  double wakeup_count = 0;
+};
+
+inline ProcessUsage measure_process_usage() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return {absl::ToDoubleMicroseconds(absl::DurationFromTimeval(usage.ru_utime) +
+                                     absl::DurationFromTimeval(usage.ru_stime)),
+          static_cast<double>(usage.ru_nvcsw)};
+}
+
+/// Runs the operations in a closed loop, and prints their rate, their latency, and the process's
+/// CPU time and thread wake-ups for each. Throws if one fails.
 inline void measure_throughput(Runtime& runtime, const Workload& workload,
                                const StartOperation& start_operation) {
   const std::size_t count_per_thread = workload.operation_count / workload.thread_count;
@@ -45,6 +62,7 @@ inline void measure_throughput(Runtime& runtime, const Workload& workload,
                  run_concurrently(count_per_thread, workload.concurrency_per_thread, start_timed));
     if (!status) throw std::runtime_error(status.error().message);
   };
+  const ProcessUsage start_usage = measure_process_usage();
   const TimePoint start_time = Clock::now();
   std::vector<std::future<void>> threads;
   for (std::size_t index = 0; index < workload.thread_count; ++index) {
@@ -52,13 +70,16 @@ inline void measure_throughput(Runtime& runtime, const Workload& workload,
   }
   for (auto& thread : threads) thread.get();
   const std::chrono::duration<double> elapsed = Clock::now() - start_time;
+  const ProcessUsage usage = measure_process_usage();
   std::ranges::sort(latencies);
   const auto get_percentile_us = [&](std::size_t percent) {
     return latencies[latencies.size() * percent / 100] / std::chrono::microseconds(1);
   };
-  fmt::println("{}: {:.0f}/s, p50={} us, p99={} us", workload.name,
-               static_cast<double>(latencies.size()) / elapsed.count(), get_percentile_us(50),
-               get_percentile_us(99));
+  const auto count = static_cast<double>(latencies.size());
+  fmt::println("{}: {:.0f}/s, p50={} us, p99={} us, cpu={:.1f} us, wakeups={:.2f}", workload.name,
+               count / elapsed.count(), get_percentile_us(50), get_percentile_us(99),
+               (usage.cpu_time_us - start_usage.cpu_time_us) / count,
+               (usage.wakeup_count - start_usage.wakeup_count) / count);
 }
 
 }  // namespace fenceline

@@ -15,12 +15,16 @@ void check_quota(double quota) { FENCELINE_ASSERT(quota >= 0 && quota <= 2 * kRe
 /// Checks the heartbeats that the primary sends.
 class FollowerChannel final : public Channel {
  public:
-  void send_message(std::string_view header, std::string_view) override {
+  void send_message(std::string_view, std::string_view) override {
+    fail_assertion("the primary wrote on its protocol thread");
+  }
+  void send_shared_message(SharedBytes bytes) override {
     proto::StreamMessage message;
-    FENCELINE_ASSERT(message.ParseFromString(header));
+    FENCELINE_ASSERT(message.ParseFromString(bytes.get_view()));
     check_quota(message.heartbeat().quota());
   }
   void close() override {}
+  Executor get_executor() const override { return {}; }
 };
 
 class OrderChecker final : public LogObserver {

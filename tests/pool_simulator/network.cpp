@@ -45,7 +45,9 @@ class Network::Endpoint final : public Channel {
     });
   }
 
+  void send_shared_message(SharedBytes message) override { send_message(message.get_view(), {}); }
   void close() override { close_with_delay({}); }
+  Executor get_executor() const override { return host.executor_; }
 
   void close_with_delay(Duration notice_delay) {
     if (std::exchange(is_closed_, true)) return;

@@ -32,10 +32,8 @@ Server::Server(Environment& environment, Network& network, std::size_t index)
       store_(environment),
       cache_(store_, &pool_, make_cache_options(environment.scenario)) {
   const bool forwards_requests = environment.scenario.defect == Defect::kForwardsPeerRequests;
-  pool_.serve_peers(
-      context_.get_executor(),
-      std::bind_front(forwards_requests ? &ObjectCache::read_extent : &ObjectCache::read_locally,
-                      &cache_));
+  pool_.serve_peers(std::bind_front(
+      forwards_requests ? &ObjectCache::read_extent : &ObjectCache::read_locally, &cache_));
   host_.add_service(PeerService::kLogStream, std::bind_front(&Server::accept_follower, this));
   spawn_task(context_.get_executor(), index == 0 ? lead_followers() : follow_primary());
 }

@@ -30,7 +30,7 @@ struct Node {
     for (std::uint32_t index = 0; index < kObjectCount; ++index) {
       store.put_object(make_test_object(index));
     }
-    pool.serve_peers(loop.get_executor(), [this](const Extent& extent, RequestOptions options) {
+    pool.serve_peers([this](const Extent& extent, RequestOptions options) {
       ++served_count;
       return forced_reply ? return_result(*forced_reply) : cache.read_locally(extent, options);
     });

@@ -10,6 +10,8 @@ namespace {
 class DiscardingChannel final : public Channel {
  public:
   void send_message(std::string_view, std::string_view) override {}
+  void send_shared_message(SharedBytes) override {}
+  Executor get_executor() const override { return {}; }
   void close() override {}
 };
 

@@ -7,6 +7,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
+#include <future>
 #include <mutex>
 
 #include "common/cryptography.h"
@@ -71,6 +72,7 @@ class PeerNetworkTest : public testing::Test {
   }
   ~PeerNetworkTest() override {
     server_loop_.stop();
+    service_loops_.stop();
     client_loop_.stop();
   }
 
@@ -82,9 +84,12 @@ class PeerNetworkTest : public testing::Test {
   Receiver client_receiver_;
   std::atomic<int> accept_count_ = 0;
   EventLoop server_loop_{"server"};
+  Runtime service_loops_{2, 0};
   EventLoop client_loop_{"client"};
   const std::string secret_ = generate_random_bytes(32);
-  PeerNetwork server_{server_loop_.get_executor(), secret_};
+  PeerNetwork server_{server_loop_.get_executor(),
+                      secret_,
+                      {{PeerService::kCache, service_loops_.get_io_executors()}}};
   PeerNetwork client_{client_loop_.get_executor(), secret_};
   PeerNetwork foreign_client_{client_loop_.get_executor(), generate_random_bytes(32)};
   NetworkAddress address_{"127.0.0.1", 0};
@@ -97,7 +102,11 @@ RC_GTEST_FIXTURE_PROP(PeerNetworkTest, preserves_message_boundaries_and_order, (
   Messages messages;
   for (const std::size_t size : sizes) {
     const std::string_view message = messages.emplace_back(generate_random_bytes(size));
-    channel->send_message(message.substr(0, size / 3), message.substr(size / 3));
+    if (*rc::gen::arbitrary<bool>()) {
+      channel->send_shared_message(SharedBytes(std::string(message)));
+    } else {
+      channel->send_message(message.substr(0, size / 3), message.substr(size / 3));
+    }
   }
   RC_ASSERT(client_receiver_.wait_for_messages(sizes.size()) == messages);
 }
@@ -115,6 +124,26 @@ TEST_F(PeerNetworkTest, keeps_order_of_each_sending_thread) {
   for (const std::string& message : client_receiver_.wait_for_messages(20'000)) {
     ASSERT_EQ(message.substr(1), std::to_string(next_indexes[message[0]]++));
   }
+}
+
+TEST_F(PeerNetworkTest, serves_other_channels_while_one_service_thread_is_blocked) {
+  std::promise<void> release;
+  asio::post(service_loops_.get_io_executor(0), [done = release.get_future()] { done.wait(); });
+  const std::string large_message = generate_random_bytes(16 << 20);
+  connect()->send_message(large_message);
+  connect()->send_message(large_message);
+  EXPECT_EQ(client_receiver_.wait_for_messages(1).size(), 1);
+  release.set_value();
+  EXPECT_TRUE(client_receiver_.wait_for_messages(2) == Messages(2, large_message));
+}
+
+TEST_F(PeerNetworkTest, sends_from_calling_thread) {
+  const auto channel = connect();
+  channel->send_message("first");
+  client_receiver_.wait_for_messages(1);
+  client_loop_.stop();
+  channel->send_message("second");
+  EXPECT_EQ(server_receiver_.wait_for_messages(2), (Messages{"first", "second"}));
 }
 
 TEST_F(PeerNetworkTest, notifies_both_ends_of_close_once) {

@@ -1,0 +1,220 @@
+#include "rpc/tls_channel.h"
+
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/write.hpp>
+
+#include "common/byte_order.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxQueuedSize = std::size_t{128} << 20;
+constexpr Duration kHandshakeTimeout = 3s;
+/// Ends a connection whose data stays unacknowledged. Otherwise, after a network partition, it
+/// would stay silent until the next retransmission, which may be two minutes away.
+constexpr unsigned int kDeliveryTimeoutMs = 10'000;
+
+void configure_socket(TcpSocket& socket) {
+  socket.set_option(asio::ip::tcp::no_delay(true));
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kDeliveryTimeoutMs,
+             sizeof(kDeliveryTimeoutMs));
+}
+
+}  // namespace
+
+void TlsChannel::send_message(std::string_view header, std::string_view payload) {
+  const std::scoped_lock lock(mutex_);
+  if (!begin_message(header.size() + payload.size())) return;
+  tail_.append(header).append(payload);
+  if (tail_.size() > kChunkSize) move_tail_to_backlog();
+  if (!is_dispatching_) flush_queue();
+}
+
+void TlsChannel::send_shared_message(SharedBytes message) {
+  const std::scoped_lock lock(mutex_);
+  if (!begin_message(message.size())) return;
+  move_tail_to_backlog();
+  backlog_size_ += message.size();
+  backlog_.push_back(std::move(message));
+  if (!has_writer_) start_writer();
+}
+
+void TlsChannel::close() {
+  if (is_closed_.exchange(true)) return;
+  asio::post(executor_, [self = shared_from_this()] {
+    const std::scoped_lock lock(self->mutex_);
+    boost::system::error_code ignored;
+    self->socket_.close(ignored);
+    self->backlog_.clear();
+  });
+}
+
+bool TlsChannel::begin_message(std::size_t size) {
+  if (backlog_size_ + tail_.size() + size > kMaxQueuedSize) close();
+  if (is_closed_) return false;
+  append_big_endian(tail_, static_cast<std::uint32_t>(size));
+  return true;
+}
+
+void TlsChannel::move_tail_to_backlog() {
+  backlog_size_ += tail_.size();
+  backlog_.emplace_back(std::exchange(tail_, {}));
+}
+
+void TlsChannel::flush_queue() {
+  if (!has_writer_ && write_chunk()) start_writer();
+}
+
+void TlsChannel::start_writer() {
+  has_writer_ = true;
+  // Posted, because the task would otherwise start on this thread, which holds `mutex_`.
+  asio::post(executor_,
+             [self = shared_from_this()] { spawn_task(self->executor_, write_backlog(self)); });
+}
+
+bool TlsChannel::write_chunk() {
+  if (is_closed_) return false;
+  std::string& output = session_.get_output();
+  bool has_failed = false;
+  while (!has_failed && !backlog_.empty() && output.size() < kChunkSize) {
+    SharedBytes& bytes = backlog_.front();
+    const std::size_t size = std::min(bytes.size(), kChunkSize);
+    has_failed = !session_.encrypt_bytes(bytes.get_view().substr(0, size));
+    backlog_size_ -= size;
+    bytes = bytes.slice(size, bytes.size() - size);
+    if (bytes.size() == 0) backlog_.pop_front();
+  }
+  if (!has_failed && !tail_.empty() && output.size() < kChunkSize) {
+    has_failed = !session_.encrypt_bytes(tail_);
+    tail_.clear();
+  }
+  if (!has_failed && !output.empty()) {
+    const ssize_t sent_size =
+        ::send(socket_.native_handle(), output.data(), output.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    has_failed = sent_size < 0 && errno != EAGAIN && errno != EINTR;
+    if (sent_size > 0) output.erase(0, static_cast<std::size_t>(sent_size));
+  }
+  if (has_failed) close();
+  return !has_failed && !(output.empty() && backlog_.empty() && tail_.empty());
+}
+
+Task<> TlsChannel::write_backlog(std::shared_ptr<TlsChannel> self) {
+  for (boost::system::error_code error; !error;) {
+    {
+      const std::scoped_lock lock(self->mutex_);
+      self->has_writer_ = self->write_chunk();
+      if (!self->has_writer_) co_return;
+    }
+    co_await self->socket_.async_wait(TcpSocket::wait_write, asio::redirect_error(error));
+  }
+  self->close();
+}
+
+asio::steady_timer TlsChannel::start_handshake_timer() {
+  asio::steady_timer timer(executor_, kHandshakeTimeout);
+  timer.async_wait([self = shared_from_this()](boost::system::error_code error) {
+    if (!error) self->close();
+  });
+  return timer;
+}
+
+/// No other thread uses `session_` yet, because `has_writer_` is true.
+Task<> TlsChannel::run_handshake(std::size_t plaintext_size) {
+  configure_socket(socket_);
+  while (!session_.is_established() || input_.size() < plaintext_size) {
+    const std::string output = std::exchange(session_.get_output(), {});
+    co_await asio::async_write(socket_, asio::buffer(output));
+    const std::size_t size =
+        co_await socket_.async_read_some(asio::buffer(read_buffer_.get(), kChunkSize));
+    if (!decrypt_input(size)) throw boost::system::system_error(asio::error::access_denied);
+  }
+}
+
+Task<> TlsChannel::connect(NetworkAddress address, char preamble) {
+  try {
+    const asio::steady_timer timer = start_handshake_timer();
+    asio::ip::tcp::resolver resolver(executor_);
+    const auto endpoints =
+        co_await resolver.async_resolve(address.host, std::to_string(address.port));
+    // Connecting would reopen the socket.
+    if (is_closed_) co_return;
+    co_await asio::async_connect(socket_, endpoints);
+    co_await run_handshake(0);
+    if (!session_.encrypt_bytes({&preamble, 1})) close();
+  } catch (const boost::system::system_error& error) {
+    spdlog::debug("cannot connect to peer {}: {}", address, error.code().message());
+    close();
+  }
+}
+
+Task<std::optional<char>> TlsChannel::accept() {
+  try {
+    const asio::steady_timer timer = start_handshake_timer();
+    co_await run_handshake(1);
+  } catch (const boost::system::system_error& error) {
+    spdlog::debug("cannot accept a peer: {}", error.code().message());
+    close();
+  }
+  if (is_closed_) co_return std::nullopt;
+  const char preamble = input_.front();
+  input_.erase(0, 1);
+  co_return preamble;
+}
+
+void TlsChannel::move_to_executor(const Executor& executor) {
+  boost::system::error_code error;
+  const asio::ip::tcp protocol = socket_.local_endpoint(error).protocol();
+  const int descriptor = socket_.release(error);
+  executor_ = executor;
+  socket_ = TcpSocket(executor);
+  // The first read then fails.
+  if (socket_.assign(protocol, descriptor, error)) ::close(descriptor);
+}
+
+bool TlsChannel::decrypt_input(std::size_t ciphertext_size) {
+  const std::scoped_lock lock(mutex_);
+  return session_.decrypt_bytes({read_buffer_.get(), ciphertext_size}, input_);
+}
+
+Task<> TlsChannel::read_messages(const std::function<void(std::string_view)>& on_message) {
+  {
+    const std::scoped_lock lock(mutex_);
+    has_writer_ = false;
+  }
+  while (!is_closed_ && input_.size() <= kMaxQueuedSize) {
+    dispatch_messages(on_message);
+    boost::system::error_code error;
+    const std::size_t size = co_await socket_.async_read_some(
+        asio::buffer(read_buffer_.get(), kChunkSize), asio::redirect_error(error));
+    if (error || !decrypt_input(size)) break;
+  }
+  close();
+}
+
+void TlsChannel::dispatch_messages(const std::function<void(std::string_view)>& on_message) {
+  std::unique_lock lock(mutex_);
+  is_dispatching_ = true;
+  lock.unlock();
+  std::string_view rest = input_;
+  while (!is_closed_ && rest.size() >= sizeof(std::uint32_t)) {
+    const std::size_t size = load_big_endian<std::uint32_t>(rest.data());
+    if (rest.size() - sizeof(std::uint32_t) < size) break;
+    on_message(rest.substr(sizeof(std::uint32_t), size));
+    rest.remove_prefix(sizeof(std::uint32_t) + size);
+  }
+  const std::size_t dispatched_size = input_.size() - rest.size();
+  input_.erase(0, dispatched_size);
+  if (dispatched_size > 2 * kChunkSize) input_.shrink_to_fit();
+  lock.lock();
+  is_dispatching_ = false;
+  flush_queue();
+}
+
+}  // namespace fenceline
