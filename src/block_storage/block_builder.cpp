@@ -71,15 +71,8 @@ std::size_t estimate_stored_size(const TableDefinition& definition, const Sorted
   return file.row_groups[0].extent.size * decoded_size / get_decoded_size(rows.columns, sample);
 }
 
-std::set<ColumnId> list_summarized_columns(const TableDefinition& definition) {
-  std::set<ColumnId> columns = definition.get_indexed_columns();
-  // Any key column of a staging table can be the partition column of the table that it is swapped
-  // into.
-  columns.insert(definition.primary_key.begin(), definition.primary_key.end());
-  return columns;
-}
-
-void add_summary(Block& block, ColumnId id, const ColumnVector& column, RowList rows) {
+void add_summary(std::vector<ColumnSummary>& summaries, ColumnId id, const ColumnVector& column,
+                 RowList rows) {
   ColumnSummary summary{id};
   EncodedKey key;
   for (const std::uint32_t row : rows) {
@@ -91,12 +84,18 @@ void add_summary(Block& block, ColumnId id, const ColumnVector& column, RowList 
     if (key > summary.maximum) summary.maximum = key;
   }
   if (std::max(summary.minimum.size(), summary.maximum.size()) <= kMaxSummaryValueSize)
-    block.summaries.push_back(std::move(summary));
+    summaries.push_back(std::move(summary));
 }
 
 void add_index(EncodedBlock& encoded, ColumnId id, const ColumnVector& column, RowList rows) {
   if (encoded.block.row_groups.size() == 1) return;
-  for (const std::string& page : build_index_pages(column, list_group_rows(encoded.block, rows))) {
+  const std::vector<RowList> group_rows = list_group_rows(encoded.block, rows);
+  for (const auto& [group, own_rows] : std::views::zip(encoded.block.row_groups, group_rows)) {
+    std::vector<ColumnSummary> summaries;
+    add_summary(summaries, id, column, own_rows);
+    group.summaries += pack_summaries(summaries);
+  }
+  for (const std::string& page : build_index_pages(column, group_rows)) {
     encoded.block.indexes[id].push_back(
         {{}, encoded.index_bytes.size(), page.size(), compute_checksum(page)});
     encoded.index_bytes += page;
@@ -104,6 +103,14 @@ void add_index(EncodedBlock& encoded, ColumnId id, const ColumnVector& column, R
 }
 
 }  // namespace
+
+std::set<ColumnId> list_summarized_columns(const TableDefinition& definition) {
+  std::set<ColumnId> columns = definition.get_indexed_columns();
+  // Any key column of a staging table can be the partition column of the table that it is swapped
+  // into.
+  columns.insert(definition.primary_key.begin(), definition.primary_key.end());
+  return columns;
+}
 
 std::size_t get_decoded_size(std::span<const ColumnVector> columns) {
   std::size_t size = 0;
@@ -154,7 +161,7 @@ EncodedBlock encode_rows(const TableDefinition& definition, const SortedRows& ro
     row_group.last_key = rows.keys.get_bytes(group_rows.back());
   }
   for (const ColumnId id : list_summarized_columns(definition))
-    add_summary(block, id, rows.columns[definition.get_column_index(id)], block_rows);
+    add_summary(block.summaries, id, rows.columns[definition.get_column_index(id)], block_rows);
   return {std::move(block), std::move(file.bytes)};
 }
 
@@ -170,12 +177,13 @@ Status rebuild_indexes(const BlockReader& reader, std::string_view bytes, Encode
   Block& block = encoded.block;
   block.indexes.clear();
   block.index_object.reset();
+  for (RowGroup& group : block.row_groups) group.summaries.clear();
   std::vector<std::uint32_t> rows(block.get_row_count());
   std::iota(rows.begin(), rows.end(), 0);
   for (const ColumnId id : reader.get_definition().get_indexed_columns()) {
     ASSIGN_OR_RETURN(const ColumnVector column,
                      reader.decode_column(block, block.row_groups, id, bytes));
-    if (find_summary(block.summaries, id) == nullptr) add_summary(block, id, column, rows);
+    if (!find_summary(block.summaries, id)) add_summary(block.summaries, id, column, rows);
     add_index(encoded, id, column, rows);
   }
   return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ struct EncodedBlock {
   /// Empty if the block needs no index.
   std::string index_bytes;
 };
+
+std::set<ColumnId> list_summarized_columns(const TableDefinition& definition);
 
 /// The approximate memory size of all rows of `columns`, or of `rows`.
 std::size_t get_decoded_size(std::span<const ColumnVector> columns);

@@ -75,7 +75,7 @@ class BlockPatch {
     block.decoded_size += part.block.decoded_size;
     // The bounds of deleted values remain, which only weakens pruning.
     std::erase_if(block.summaries, [&](const ColumnSummary& summary) {
-      return find_summary(part.block.summaries, summary.column) == nullptr;
+      return !find_summary(part.block.summaries, summary.column);
     });
     for (ColumnSummary& summary : block.summaries)
       summary.include(*find_summary(part.block.summaries, summary.column));

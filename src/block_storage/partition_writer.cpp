@@ -12,11 +12,26 @@ namespace {
 
 constexpr std::size_t kMaxConcurrentRewrites = 4;
 
+std::vector<ColumnSummary> rebind_summaries(std::span<const ColumnSummary> summaries,
+                                            const TableDefinition& source,
+                                            const TableDefinition& target) {
+  std::vector<ColumnSummary> rebound;
+  for (const auto& [from, to] : std::views::zip(source.columns, target.columns)) {
+    if (const auto summary = find_summary(summaries, from.id))
+      rebound.emplace_back(to.id).include(*summary);
+  }
+  return rebound;
+}
+
 void rebind_columns(Block& block, const TableDefinition& source, const TableDefinition& target) {
   const Block old_block = block;
   std::ranges::fill(block.column_ids, ColumnId());
   block.constants.clear();
-  block.summaries.clear();
+  block.summaries = rebind_summaries(block.summaries, source, target);
+  for (RowGroup& group : block.row_groups) {
+    group.summaries =
+        pack_summaries(rebind_summaries(unpack_summaries(group.summaries), source, target));
+  }
   block.indexes.clear();
   for (const auto& [from, to] : std::views::zip(source.columns, target.columns)) {
     const auto position = std::ranges::find(old_block.column_ids, from.id);
@@ -26,9 +41,6 @@ void rebind_columns(Block& block, const TableDefinition& source, const TableDefi
       const auto constant = old_block.constants.find(from.id);
       block.constants[to.id] =
           constant == old_block.constants.end() ? from.initial_value : constant->second;
-    }
-    if (const ColumnSummary* summary = find_summary(old_block.summaries, from.id)) {
-      block.summaries.emplace_back(*summary).column = to.id;
     }
     if (old_block.indexes.contains(from.id)) block.indexes[to.id] = old_block.indexes.at(from.id);
   }
@@ -43,13 +55,6 @@ bool have_same_column_history(const TableDefinition& left, const TableDefinition
 }
 
 }  // namespace
-
-Task<Result<std::vector<Block>>> PartitionWriter::load_blocks(
-    const PartitionContent& content) const {
-  if (content.is_empty()) co_return std::vector<Block>();
-  CO_ASSIGN_OR_RETURN(const auto manifest, co_await load_manifest(services_.cache, content));
-  co_return manifest->blocks;
-}
 
 Task<Result<SharedBytes>> PartitionWriter::read_block(const Block& block) const {
   return services_.cache.read_uncached(block.object, {RequestClass::kUpload});
@@ -66,9 +71,11 @@ Task<Result<PartitionContent>> PartitionWriter::change_rows(
   const auto sort = [&] { return sort_rows(definition_, std::move(inserted)); };
   CO_ASSIGN_OR_RETURN(const SortedRows rows,
                       co_await run_on(services_.runtime.get_compute_executor(), sort));
-  CO_ASSIGN_OR_RETURN(const std::vector<Block> old_blocks, co_await load_blocks(content));
-  const std::vector<BlockRewrite> rewrites =
-      plan_rewrites(old_blocks, {&rows, rows.order, deleted_rows});
+  const RowDelta delta{&rows, rows.order, deleted_rows};
+  ManifestWriter manifests = edit_manifests(content);
+  manifests.narrow_selection(delta);
+  CO_ASSIGN_OR_RETURN(const std::vector<Block> old_blocks, co_await manifests.load_blocks());
+  const std::vector<BlockRewrite> rewrites = plan_rewrites(old_blocks, delta);
   std::set<const Block*> kept_blocks;
   std::vector<Task<Result<std::vector<Block>>>> tasks;
   for (const BlockRewrite& rewrite : rewrites) {
@@ -81,7 +88,7 @@ Task<Result<PartitionContent>> PartitionWriter::change_rows(
   }
   std::vector<Block> blocks;
   std::ranges::move(results | std::views::join, std::back_inserter(blocks));
-  co_return co_await replace_manifest(content, std::move(blocks));
+  co_return co_await manifests.replace_blocks(std::move(blocks));
 }
 
 Task<Result<std::vector<Block>>> PartitionWriter::rewrite_blocks(
@@ -161,10 +168,11 @@ Task<Result<Block>> PartitionWriter::store_block(EncodedBlock encoded) const {
 }
 
 Task<Result<PartitionContent>> PartitionWriter::build_indexes(PartitionContent content) const {
-  CO_ASSIGN_OR_RETURN(std::vector<Block> blocks, co_await load_blocks(content));
+  const ManifestWriter manifests = edit_manifests(content);
+  CO_ASSIGN_OR_RETURN(std::vector<Block> blocks, co_await manifests.load_blocks());
   const auto start_block = [&](std::size_t index) { return reindex_block(blocks[index]); };
   CO_RETURN_IF_ERROR(co_await run_concurrently(blocks.size(), kMaxConcurrentRewrites, start_block));
-  co_return co_await replace_manifest(content, std::move(blocks));
+  co_return co_await manifests.replace_blocks(std::move(blocks));
 }
 
 Task<Status> PartitionWriter::reindex_block(Block& block) const {
@@ -179,41 +187,18 @@ Task<Status> PartitionWriter::reindex_block(Block& block) const {
 
 Task<Result<PartitionContent>> PartitionWriter::remove_unused_indexes(
     PartitionContent content) const {
-  CO_ASSIGN_OR_RETURN(std::vector<Block> blocks, co_await load_blocks(content));
-  co_return co_await replace_manifest(content, std::move(blocks));
+  const ManifestWriter manifests = edit_manifests(content);
+  CO_ASSIGN_OR_RETURN(std::vector<Block> blocks, co_await manifests.load_blocks());
+  co_return co_await manifests.replace_blocks(std::move(blocks));
 }
 
 Task<Result<PartitionContent>> PartitionWriter::adopt_content(PartitionContent content,
                                                               const TableDefinition& source) const {
   if (have_same_column_history(source, definition_)) co_return content;
-  CO_ASSIGN_OR_RETURN(std::vector<Block> blocks, co_await load_blocks(content));
+  const ManifestWriter manifests = edit_manifests(content);
+  CO_ASSIGN_OR_RETURN(std::vector<Block> blocks, co_await manifests.load_blocks());
   for (Block& block : blocks) rebind_columns(block, source, definition_);
-  co_return co_await replace_manifest(content, std::move(blocks));
-}
-
-Task<Result<PartitionContent>> PartitionWriter::replace_manifest(const PartitionContent& content,
-                                                                 std::vector<Block> blocks) const {
-  if (content.manifest) services_.sink.discard_object({*content.manifest});
-  PartitionContent result;
-  if (blocks.empty()) co_return result;
-  for (Block& block : blocks) {
-    if (const auto unused = prune_indexes(definition_, block))
-      services_.sink.discard_object({*unused});
-    result.row_count += block.get_row_count();
-    result.byte_count += block.object.size;
-  }
-  for (const ColumnId column : definition_.get_indexed_columns()) {
-    if (auto summary = merge_summaries(blocks | std::views::transform(&Block::summaries), column))
-      result.summaries.push_back(*std::move(summary));
-  }
-  std::string manifest = encode_manifest(blocks);
-  if (manifest.size() <= kMaxInlineManifestSize) {
-    result.inline_manifest = std::move(manifest);
-  } else {
-    CO_ASSIGN_OR_RETURN(result.manifest, co_await services_.sink.add_object(ObjectKind::kManifest,
-                                                                            std::move(manifest)));
-  }
-  co_return result;
+  co_return co_await manifests.replace_blocks(std::move(blocks));
 }
 
 }  // namespace fenceline

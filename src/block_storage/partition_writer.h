@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "block_storage/block_builder.h"
-#include "block_storage/object_sink.h"
+#include "block_storage/manifest_writer.h"
 #include "block_storage/rewrite_plan.h"
 
 namespace fenceline {
@@ -33,16 +33,15 @@ class PartitionWriter {
   /// Builds the indexes of the definition.
   Task<Result<PartitionContent>> build_indexes(PartitionContent content) const;
 
-  /// Releases the indexes that the definition no longer has. Writes at most a manifest.
+  /// Releases the indexes that the definition no longer has. Writes at most manifests.
   Task<Result<PartitionContent>> remove_unused_indexes(PartitionContent content) const;
 
   /// Takes over `content` from a table whose columns match by position, but whose column IDs and
-  /// initial values may differ. Writes at most a manifest.
+  /// initial values may differ. Writes at most manifests.
   Task<Result<PartitionContent>> adopt_content(PartitionContent content,
                                                const TableDefinition& source) const;
 
  private:
-  Task<Result<std::vector<Block>>> load_blocks(const PartitionContent& content) const;
   Task<Result<SharedBytes>> read_block(const Block& block) const;
   void discard_block(const Block& block) const;
   Task<Result<std::vector<Block>>> rewrite_blocks(const BlockRewrite& rewrite) const;
@@ -51,8 +50,9 @@ class PartitionWriter {
   Task<Status> write_block(const SortedRows& rows, RowList block_rows, Block& block) const;
   Task<Status> reindex_block(Block& block) const;
   Task<Result<Block>> store_block(EncodedBlock encoded) const;
-  Task<Result<PartitionContent>> replace_manifest(const PartitionContent& content,
-                                                  std::vector<Block> blocks) const;
+  ManifestWriter edit_manifests(const PartitionContent& content) const {
+    return {services_.cache, services_.sink, definition_, content.get_view()};
+  }
 
   WriterServices services_;
   const TableDefinition& definition_;

@@ -4,7 +4,6 @@
 
 #include "block_storage/block_index.h"
 #include "catalog/index_summary.pb.h"
-#include "common/checksum.h"
 #include "common/concurrency.h"
 #include "common/envelope.h"
 
@@ -13,12 +12,6 @@ namespace {
 
 constexpr StoredFormat kSummaryFormat{"FLIS", "index summary"};
 constexpr std::size_t kMaxConcurrentPageReads = 32;
-
-/// The manifest names the blocks and maps their columns, so it determines a column's values.
-std::uint64_t get_manifest_checksum(const PartitionContent& content) {
-  return (content.manifest ? content.manifest->checksum : compute_checksum(content.inline_manifest))
-      .value;
-}
 
 void encode_segment(const SummarySegment& segment, proto::SummarySegment& message) {
   encode_reference(segment.object, *message.mutable_object());
@@ -67,13 +60,13 @@ std::size_t IndexSummary::get_memory_size() const {
   return size;
 }
 
-const CoveredContent* IndexSummary::find_content(const PartitionContent& content) const {
-  const auto covered = contents.find(get_manifest_checksum(content));
+const CoveredContent* IndexSummary::find_content(const ContentView& content) const {
+  const auto covered = contents.find(content.compute_identity().value);
   return covered == contents.end() ? nullptr : &covered->second;
 }
 
-void IndexSummary::add_content(const PartitionContent& content, CoveredContent covered) {
-  contents[get_manifest_checksum(content)] = std::move(covered);
+void IndexSummary::add_content(const ContentView& content, CoveredContent covered) {
+  contents[content.compute_identity().value] = std::move(covered);
 }
 
 void IndexSummary::add_segment(SummarySegment segment) {
@@ -119,7 +112,7 @@ Result<IndexSummary> decode_index_summary(std::string_view bytes) {
   return make_error(ErrorCode::kCorruptData, "index summary has malformed block ordinals");
 }
 
-bool SummaryMatches::excludes_content(const PartitionContent& content) const {
+bool SummaryMatches::excludes_content(const ContentView& content) const {
   const CoveredContent* covered = summary->find_content(content);
   return covered != nullptr && !covered->has_constant_block &&
          std::ranges::none_of(covered->block_ordinals, [&](std::size_t ordinal) {

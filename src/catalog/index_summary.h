@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "block_storage/manifest.h"
+#include "block_storage/partition_content.h"
 
 /// An index summary maps the values of one column to the blocks that may hold them, across all
 /// partitions of a table. It states only facts about immutable objects, so a change of the table
@@ -36,7 +36,7 @@ struct SummarySegment {
   bool is_full = false;
 };
 
-/// The blocks of one manifest, so that a lookup can exclude a partition without reading it.
+/// The blocks of one partition, so that a lookup can exclude it without reading a manifest.
 struct CoveredContent {
   absl::InlinedVector<std::uint32_t, 4> block_ordinals;
   /// A further block does not store the column, so the partition is never excluded as a whole.
@@ -47,15 +47,16 @@ struct IndexSummary {
   std::size_t get_memory_size() const;
 
   /// Returns null if the summary does not cover `content`, which must not be empty.
-  const CoveredContent* find_content(const PartitionContent& content) const;
-  void add_content(const PartitionContent& content, CoveredContent covered);
+  const CoveredContent* find_content(const ContentView& content) const;
+  void add_content(const ContentView& content, CoveredContent covered);
   /// Its blocks take the next ordinals.
   void add_segment(SummarySegment segment);
 
   std::vector<SummarySegment> segments;
   /// Counted through the blocks of all segments.
   absl::flat_hash_map<BlockColumn, std::uint32_t> block_ordinals;
-  /// By the checksum of the manifest.
+  /// By `ContentView::compute_identity`. The manifests name the blocks and map their columns, so
+  /// they determine a column's values.
   absl::flat_hash_map<std::uint64_t, CoveredContent> contents;
 };
 
@@ -64,7 +65,7 @@ std::string encode_index_summary(const IndexSummary& summary);
 
 /// What a summary states about some values of its column.
 struct SummaryMatches {
-  bool excludes_content(const PartitionContent& content) const;
+  bool excludes_content(const ContentView& content) const;
   bool excludes_block(const Block& block) const;
 
   std::shared_ptr<const IndexSummary> summary;

@@ -10,7 +10,7 @@ Result<std::vector<ObjectReference>> list_child_objects(const ObjectReference& o
   RETURN_IF_ERROR(verify_extent(object.get_extent(), bytes));
   std::vector<ObjectReference> children;
   const auto add_contents = [&](const PartitionPage& page) -> Status {
-    for (const Partition& partition : page.partitions) {
+    for (const PartitionView& partition : page.list_views()) {
       ASSIGN_OR_RETURN(const auto objects, list_content_objects(partition.content));
       children.insert(children.end(), objects.begin(), objects.end());
     }
@@ -26,7 +26,7 @@ Result<std::vector<ObjectReference>> list_child_objects(const ObjectReference& o
   } else if (object.id.kind == ObjectKind::kPartitionMapPage) {
     RETURN_IF_ERROR(decode_partition_page(bytes).and_then(add_contents));
   } else if (object.id.kind == ObjectKind::kManifest) {
-    return decode_manifest(bytes).transform(list_block_objects);
+    return decode_manifest(object, bytes).transform(list_block_objects);
   } else if (object.id.kind == ObjectKind::kIndexSummary) {
     ASSIGN_OR_RETURN(const IndexSummary summary, decode_index_summary(bytes));
     for (const SummarySegment& segment : summary.segments) children.push_back(segment.object);

@@ -1,38 +1,11 @@
 #include "catalog/partition_map.h"
 
+#include <absl/strings/str_cat.h>
+
 #include <algorithm>
 #include <ranges>
 
 namespace fenceline {
-
-bool Partition::contains(std::string_view value) const {
-  return list_values.empty() ? bounds.contains(value)
-                             : std::ranges::binary_search(list_values, value);
-}
-
-std::size_t PartitionPage::get_memory_size() const {
-  std::size_t size = sizeof(*this);
-  for (const Partition& partition : partitions) {
-    size += sizeof(Partition) + partition.content.inline_manifest.size() +
-            partition.content.summaries.size() * sizeof(ColumnSummary) +
-            partition.list_values.size() * sizeof(EncodedKey);
-  }
-  return size;
-}
-
-void PartitionPage::summarize_partitions() {
-  auto summary_lists =
-      partitions | std::views::transform(&Partition::content) |
-      std::views::filter([](const PartitionContent& content) { return !content.is_empty(); }) |
-      std::views::transform(&PartitionContent::summaries);
-  summaries.clear();
-  if (summary_lists.empty()) return;
-  for (const ColumnSummary& summary : summary_lists.front()) {
-    if (auto merged = merge_summaries(summary_lists, summary.column)) {
-      summaries.push_back(*std::move(merged));
-    }
-  }
-}
 
 PartitionMap::PartitionMap(std::vector<std::shared_ptr<const PartitionPage>> pages)
     : pages_(std::move(pages)) {
@@ -40,24 +13,24 @@ PartitionMap::PartitionMap(std::vector<std::shared_ptr<const PartitionPage>> pag
 }
 
 void PartitionMap::count_partitions() {
-  std::erase_if(pages_, [](const auto& page) { return page->partitions.empty(); });
+  std::erase_if(pages_, [](const auto& page) { return page->size() == 0; });
   page_ends_.clear();
-  for (const auto& page : pages_) page_ends_.push_back(size() + page->partitions.size());
+  for (const auto& page : pages_) page_ends_.push_back(size() + page->size());
 }
 
 std::size_t PartitionMap::find_page(std::size_t index) const {
   return static_cast<std::size_t>(std::ranges::upper_bound(page_ends_, index) - page_ends_.begin());
 }
 
-const Partition& PartitionMap::operator[](std::size_t index) const {
+PartitionView PartitionMap::get_view(std::size_t index) const {
   const std::size_t page = find_page(index);
-  return pages_[page]->partitions[index - (page == 0 ? 0 : page_ends_[page - 1])];
+  return pages_[page]->get_view(index - get_page_start(page));
 }
 
 std::optional<std::size_t> PartitionMap::find_by_name(std::string_view name) const {
   std::size_t index = 0;
   for (const auto& page : pages_) {
-    for (const Partition& partition : page->partitions) {
+    for (const PartitionView& partition : page->list_views()) {
       if (partition.name == name) return index;
       ++index;
     }
@@ -66,23 +39,23 @@ std::optional<std::size_t> PartitionMap::find_by_name(std::string_view name) con
 }
 
 std::size_t PartitionMap::count_starting_by(std::string_view value) const {
-  const auto starts_by = [&](const Partition& partition) {
-    return partition.bounds.lower <= value;
-  };
   const auto next_page = std::ranges::partition_point(
-      pages_, [&](const auto& page) { return starts_by(page->partitions.front()); });
+      pages_, [&](const auto& page) { return page->get_lower_bound(0) <= value; });
   if (next_page == pages_.begin()) return 0;
   const auto page = static_cast<std::size_t>(next_page - pages_.begin()) - 1;
-  const std::vector<Partition>& partitions = pages_[page]->partitions;
-  const auto later_count = partitions.end() - std::ranges::partition_point(partitions, starts_by);
-  return page_ends_[page] - static_cast<std::size_t>(later_count);
+  const auto indexes = std::views::iota(std::size_t{0}, pages_[page]->size());
+  const auto next = std::ranges::partition_point(
+      indexes, [&](std::size_t index) { return pages_[page]->get_lower_bound(index) <= value; });
+  return get_page_start(page) + static_cast<std::size_t>(next - indexes.begin());
 }
 
 std::optional<std::size_t> PartitionMap::find_by_value(std::string_view value) const {
+  const KeyRange point{EncodedKey(value), EncodedKey(value) + '\0'};
   // Ranges do not overlap, so only the nearest can match. The values of lists can interleave.
   for (std::size_t index = count_starting_by(value); index-- > 0;) {
-    if ((*this)[index].contains(value)) return index;
-    if ((*this)[index].list_values.empty()) break;
+    const PartitionView partition = get_view(index);
+    if (partition.overlaps(point)) return index;
+    if (!partition.is_list()) break;
   }
   return std::nullopt;
 }
@@ -90,51 +63,50 @@ std::optional<std::size_t> PartitionMap::find_by_value(std::string_view value) c
 void PartitionMap::find_overlapping(const KeyRange& range,
                                     std::vector<std::size_t>& indexes) const {
   if (size() == 0) return;
-  const bool has_lists = !(*this)[0].list_values.empty();
   const std::size_t first =
-      has_lists ? 0 : std::max<std::size_t>(count_starting_by(range.lower), 1) - 1;
+      get_view(0).is_list() ? 0 : std::max<std::size_t>(count_starting_by(range.lower), 1) - 1;
   for (std::size_t index = first; index < size(); ++index) {
-    const Partition& partition = (*this)[index];
-    if (range.upper && partition.bounds.lower >= *range.upper) break;
-    const auto value = std::ranges::lower_bound(partition.list_values, range.lower);
-    const bool overlaps = has_lists
-                              ? value != partition.list_values.end() && range.contains(*value)
-                              : !partition.bounds.upper || *partition.bounds.upper > range.lower;
-    if (overlaps) indexes.push_back(index);
+    const PartitionView partition = get_view(index);
+    if (range.upper && partition.lower_bound >= *range.upper) break;
+    if (partition.overlaps(range)) indexes.push_back(index);
   }
 }
 
-std::vector<Partition>& PartitionMap::edit_page(std::size_t page, std::size_t& index) {
-  if (page > 0) index -= page_ends_[page - 1];
-  const auto copy = std::make_shared<PartitionPage>(pages_[page]->partitions);
-  pages_[page] = copy;
-  return copy->partitions;
+void PartitionMap::insert_page(std::size_t position, PartitionPage page) {
+  if (page.size() > kMaxPagePartitionCount ||
+      (page.size() > 1 && page.get_records().size() > kMaxPageSize)) {
+    const std::size_t middle = page.size() / 2;
+    insert_page(position, PartitionPage(std::string(page.get_records(middle, page.size()))));
+    insert_page(position, PartitionPage(std::string(page.get_records(0, middle))));
+    return;
+  }
+  pages_.insert(pages_.begin() + static_cast<std::ptrdiff_t>(position),
+                std::make_shared<PartitionPage>(std::move(page)));
 }
 
-void PartitionMap::add_partition(Partition partition) {
-  std::size_t index = count_starting_by(partition.bounds.lower);
+void PartitionMap::replace_partitions(std::size_t index, std::size_t removed_count,
+                                      std::string_view record) {
   if (pages_.empty()) pages_.push_back(std::make_shared<PartitionPage>());
-  const std::size_t page = std::min(find_page(index), pages_.size() - 1);
-  std::vector<Partition>& partitions = edit_page(page, index);
-  partitions.insert(partitions.begin() + static_cast<std::ptrdiff_t>(index), std::move(partition));
-  if (partitions.size() > kMaxPageSize) {
-    const auto middle = partitions.begin() + kMaxPageSize / 2;
-    pages_.insert(pages_.begin() + static_cast<std::ptrdiff_t>(page + 1),
-                  std::make_shared<PartitionPage>(std::vector(middle, partitions.end())));
-    partitions.erase(middle, partitions.end());
-  }
+  const std::size_t position = std::min(find_page(index), pages_.size() - 1);
+  index -= get_page_start(position);
+  const PartitionPage& page = *pages_[position];
+  PartitionPage edited(absl::StrCat(page.get_records(0, index), record,
+                                    page.get_records(index + removed_count, page.size())));
+  pages_.erase(pages_.begin() + static_cast<std::ptrdiff_t>(position));
+  insert_page(position, std::move(edited));
   count_partitions();
 }
 
-void PartitionMap::remove_partition(std::size_t index) {
-  std::vector<Partition>& partitions = edit_page(find_page(index), index);
-  partitions.erase(partitions.begin() + static_cast<std::ptrdiff_t>(index));
-  count_partitions();
+void PartitionMap::add_partition(const Partition& partition) {
+  replace_partitions(count_starting_by(partition.bounds.lower), 0, encode_partition(partition));
 }
+
+void PartitionMap::remove_partition(std::size_t index) { replace_partitions(index, 1, {}); }
 
 void PartitionMap::set_content(std::size_t index, PartitionContent content) {
-  std::vector<Partition>& partitions = edit_page(find_page(index), index);
-  partitions[index].content = std::move(content);
+  Partition partition = (*this)[index];
+  partition.content = std::move(content);
+  replace_partitions(index, 1, encode_partition(partition));
 }
 
 }  // namespace fenceline

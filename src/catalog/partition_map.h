@@ -6,45 +6,25 @@
 #include <string>
 #include <vector>
 
-#include "block_storage/manifest.h"
+#include "catalog/partition_page.h"
 
 namespace fenceline {
-
-struct Partition {
-  bool contains(std::string_view value) const;
-
-  /// Empty for the only partition of an unpartitioned table.
-  std::string name;
-  /// Encoded values of the partition column. A list partition has the bounds of its values.
-  KeyRange bounds;
-  /// Sorted. Empty unless this is a list partition.
-  std::vector<EncodedKey> list_values;
-  PartitionContent content;
-};
-
-struct PartitionPage {
-  std::size_t get_memory_size() const;
-  /// Derives `summaries` from `partitions`.
-  void summarize_partitions();
-
-  std::vector<Partition> partitions;
-  /// Absent until the page is stored as an object of its own.
-  std::optional<ObjectReference> reference;
-  /// Lets a lookup by index skip the whole page. Not stored, and empty in a page being edited.
-  std::vector<ColumnSummary> summaries;
-};
 
 /// A table's partitions in the order of their lower bounds, in copy-on-write pages. Copies share
 /// pages, and a change replaces one, so it costs the same in a table of any size.
 class PartitionMap {
  public:
-  static constexpr std::size_t kMaxPageSize = 160;
+  static constexpr std::size_t kMaxPagePartitionCount = 160;
+  /// Only a page of one partition is larger.
+  static constexpr std::size_t kMaxPageSize = 128 << 10;
 
   PartitionMap() = default;
   explicit PartitionMap(std::vector<std::shared_ptr<const PartitionPage>> pages);
 
   std::size_t size() const { return page_ends_.empty() ? 0 : page_ends_.back(); }
-  const Partition& operator[](std::size_t index) const;
+  /// The view is valid until the map changes.
+  PartitionView get_view(std::size_t index) const;
+  Partition operator[](std::size_t index) const { return get_view(index).copy_partition(); }
   std::span<const std::shared_ptr<const PartitionPage>> get_pages() const { return pages_; }
 
   std::optional<std::size_t> find_by_name(std::string_view name) const;
@@ -53,16 +33,21 @@ class PartitionMap {
   void find_overlapping(const KeyRange& range, std::vector<std::size_t>& indexes) const;
 
   /// `partition` must overlap no other.
-  void add_partition(Partition partition);
+  void add_partition(const Partition& partition);
   void remove_partition(std::size_t index);
   void set_content(std::size_t index, PartitionContent content);
 
  private:
   std::size_t find_page(std::size_t index) const;
+  std::size_t get_page_start(std::size_t page) const {
+    return page == 0 ? 0 : page_ends_[page - 1];
+  }
   /// Returns the number of partitions whose lower bound is at most `value`.
   std::size_t count_starting_by(std::string_view value) const;
-  /// Returns the partitions of a private copy of the page, and makes `index` relative to them.
-  std::vector<Partition>& edit_page(std::size_t page, std::size_t& index);
+  /// Replaces `removed_count` partitions from `index` on, which are in one page, with `record`.
+  void replace_partitions(std::size_t index, std::size_t removed_count, std::string_view record);
+  /// Inserts `page` before the page `position`, in several parts if it is too large.
+  void insert_page(std::size_t position, PartitionPage page);
   void count_partitions();
 
   std::vector<std::shared_ptr<const PartitionPage>> pages_;

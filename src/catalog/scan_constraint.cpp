@@ -50,7 +50,7 @@ bool ColumnConstraint::contains(const ColumnVector& values, std::size_t row) con
   return contains(key);
 }
 
-bool ColumnConstraint::overlaps(const ColumnSummary& summary) const {
+bool ColumnConstraint::overlaps(const SummaryView& summary) const {
   return !summary.minimum.empty() &&
          !find_overlapping_ranges(ranges, summary.minimum, summary.maximum).empty();
 }
@@ -114,13 +114,6 @@ void ScanConstraints::intersect(ColumnConstraint constraint) {
 const ColumnConstraint* ScanConstraints::find(ColumnId column) const {
   const auto constraint = std::ranges::find(constraints_, column, &ColumnConstraint::column);
   return constraint == constraints_.end() ? nullptr : &*constraint;
-}
-
-bool ScanConstraints::may_match(std::span<const ColumnSummary> summaries) const {
-  return std::ranges::all_of(constraints_, [&](const ColumnConstraint& constraint) {
-    const ColumnSummary* summary = find_summary(summaries, constraint.column);
-    return summary == nullptr ? !constraint.ranges.empty() : constraint.overlaps(*summary);
-  });
 }
 
 PrimaryKeyRanges derive_key_ranges(const ScanConstraints& constraints,

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
-#include "block_storage/manifest.h"
+#include "block_storage/column_summary.h"
 #include "schema/table_definition.h"
 
 namespace fenceline {
@@ -17,7 +18,7 @@ Comparison mirror_comparison(Comparison comparison);
 struct ColumnConstraint {
   bool contains(std::string_view value) const;
   bool contains(const ColumnVector& values, std::size_t row) const;
-  bool overlaps(const ColumnSummary& summary) const;
+  bool overlaps(const SummaryView& summary) const;
 
   ColumnId column;
   /// Sorted and disjoint.
@@ -38,8 +39,13 @@ class ScanConstraints {
   std::span<const ColumnConstraint> get_all() const { return constraints_; }
   const ColumnConstraint* find(ColumnId column) const;
 
-  /// Whether rows with these summaries may match.
-  bool may_match(std::span<const ColumnSummary> summaries) const;
+  /// Whether rows with these summaries, which may be packed, may match.
+  bool may_match(const auto& summaries) const {
+    return std::ranges::all_of(constraints_, [&](const ColumnConstraint& constraint) {
+      const std::optional<SummaryView> summary = find_summary(summaries, constraint.column);
+      return summary ? constraint.overlaps(*summary) : !constraint.ranges.empty();
+    });
+  }
 
  private:
   void intersect(ColumnConstraint constraint);

@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kMaxConcurrentReads = 32;
 /// With more values, reading the index costs as much as reading the block.
 constexpr std::size_t kMaxIndexProbeCount = 64;
+/// Reading this many row groups at once is faster than an index page and then a row group.
+constexpr std::size_t kMaxUnindexedRowGroupCount = 2;
 
 /// Fills the slots that the cache left empty with the results of `load(index)`.
 template <typename Slot, typename Load>
@@ -83,24 +85,26 @@ TableScan::TableScan(ObjectCache& cache, std::shared_ptr<const TableVersion> tab
 
 void TableScan::select_partitions() {
   const PartitionMap& map = table_->partitions;
-  const auto may_match = [&](const Partition& partition) {
-    return !partition.content.is_empty() && constraints_.may_match(partition.content.summaries);
-  };
   if (const ColumnConstraint* constraint =
           constraints_.find(table_->definition->partition_column)) {
     for (const KeyRange& range : constraint->ranges) map.find_overlapping(range, partitions_);
     remove_duplicates(partitions_);
-    std::erase_if(partitions_, [&](std::size_t index) { return !may_match(map[index]); });
+    std::erase_if(partitions_, [&](std::size_t index) {
+      const ContentView content = map.get_view(index).content;
+      return content.is_empty() || !constraints_.may_match(content.summaries);
+    });
     return;
   }
   std::size_t page_start = 0;
   for (const auto& page : map.get_pages()) {
-    if (constraints_.may_match(page->summaries)) {
-      for (std::size_t index = 0; index < page->partitions.size(); ++index) {
-        if (may_match(page->partitions[index])) partitions_.push_back(page_start + index);
+    if (constraints_.may_match(page->get_summaries())) {
+      for (std::size_t index = 0; index < page->size(); ++index) {
+        const std::optional<std::string_view> summaries = page->find_summaries(index);
+        if (summaries && constraints_.may_match(*summaries))
+          partitions_.push_back(page_start + index);
       }
     }
-    page_start += page->partitions.size();
+    page_start += page->size();
   }
 }
 
@@ -122,7 +126,7 @@ Task<Status> TableScan::apply_index_summary() {
                                             cache_, table_->index_summaries.at(constraint.column),
                                             constraint.column, constraint.ranges));
   std::erase_if(partitions_, [&](std::size_t index) {
-    return summary_matches_->excludes_content(table_->partitions[index].content);
+    return summary_matches_->excludes_content(table_->partitions.get_view(index).content);
   });
   co_return Status();
 }
@@ -135,19 +139,17 @@ bool TableScan::enforces_constraint(ColumnId column) const {
 
 Task<Result<std::vector<RowGroupLocation>>> TableScan::select_row_groups(
     std::span<const std::size_t> partitions) const {
-  const auto get_content = [&](std::size_t index) -> const PartitionContent& {
-    return table_->partitions[partitions[index]].content;
-  };
-  std::vector<std::shared_ptr<const Manifest>> manifests(partitions.size());
-  for (std::size_t index = 0; index < partitions.size(); ++index) {
-    manifests[index] = find_manifest(cache_, get_content(index));
-  }
-  const auto load = [&](std::size_t index) { return load_manifest(cache_, get_content(index)); };
+  const std::vector<ManifestCandidate> sources = select_manifests(partitions);
+  std::vector<std::shared_ptr<const Manifest>> manifests;
+  manifests.reserve(sources.size());
+  for (const ManifestCandidate& source : sources)
+    manifests.push_back(find_manifest(cache_, source.entry));
+  const auto load = [&](std::size_t index) { return load_manifest(cache_, sources[index].entry); };
   CO_RETURN_IF_ERROR(co_await load_missing(manifests, load));
 
   std::vector<BlockCandidate> candidates;
-  for (std::size_t index = 0; index < partitions.size(); ++index) {
-    add_candidates(partitions[index], manifests[index], candidates);
+  for (const auto& [source, manifest] : std::views::zip(sources, manifests)) {
+    CO_RETURN_IF_ERROR(add_candidates(source, manifest, candidates));
   }
   if (std::ranges::any_of(candidates, &BlockCandidate::indexed_constraint)) {
     const auto probe = [&](std::size_t index) { return probe_index(candidates[index]); };
@@ -158,26 +160,58 @@ Task<Result<std::vector<RowGroupLocation>>> TableScan::select_row_groups(
   co_return locations;
 }
 
-void TableScan::add_candidates(std::size_t partition_index,
-                               const std::shared_ptr<const Manifest>& manifest,
-                               std::vector<BlockCandidate>& candidates) const {
-  for (const Block& block : manifest->blocks) {
-    const auto ranges = find_overlapping_ranges(
-        key_ranges_.ranges, block.row_groups.front().first_key, block.row_groups.back().last_key);
-    if (ranges.empty() || !constraints_.may_match(block.summaries)) continue;
-    if (summary_matches_ && summary_matches_->excludes_block(block)) continue;
-    BlockCandidate& candidate =
-        candidates.emplace_back(partition_index, std::shared_ptr<const Block>(manifest, &block));
-    const bool is_key_selective =
-        !key_positions_.empty() && constraints_.find(columns_[key_positions_[0]])->has_only_points;
-    for (const ColumnConstraint& constraint : constraints_.get_all()) {
-      if (!is_key_selective && constraint.has_only_points &&
-          constraint.ranges.size() <= kMaxIndexProbeCount &&
-          block.indexes.contains(constraint.column)) {
-        candidate.indexed_constraint = &constraint;
-      }
+std::vector<TableScan::ManifestCandidate> TableScan::select_manifests(
+    std::span<const std::size_t> partitions) const {
+  std::vector<ManifestCandidate> candidates;
+  candidates.reserve(partitions.size());
+  for (const std::size_t index : partitions) {
+    std::string_view previous_key;
+    for (const ManifestEntry& entry : table_->partitions.get_view(index).content.list_manifests()) {
+      const bool has_key =
+          entry.last_key.empty() ||
+          !find_overlapping_ranges(key_ranges_.ranges, previous_key, entry.last_key).empty();
+      if (has_key && constraints_.may_match(entry.summaries)) candidates.push_back({index, entry});
+      previous_key = entry.last_key;
     }
   }
+  return candidates;
+}
+
+Status TableScan::add_candidates(const ManifestCandidate& source,
+                                 const std::shared_ptr<const Manifest>& manifest,
+                                 std::vector<BlockCandidate>& candidates) const {
+  for (std::size_t index = 0; index < manifest->blocks.size(); ++index) {
+    const ManifestBlock& stored = manifest->blocks[index];
+    if (find_overlapping_ranges(key_ranges_.ranges, stored.first_key, stored.last_key).empty() ||
+        !constraints_.may_match(stored.block.summaries) ||
+        (summary_matches_ && summary_matches_->excludes_block(stored.block))) {
+      continue;
+    }
+    ASSIGN_OR_RETURN(std::shared_ptr<const Block> block, open_block(cache_, manifest, index));
+    const ColumnConstraint* indexed_constraint = select_index(*block);
+    candidates.emplace_back(source.partition_index, std::move(block), source.entry.first_row,
+                            indexed_constraint);
+  }
+  return {};
+}
+
+/// Returns null if no index applies, or if keys and summaries already exclude most row groups.
+const ColumnConstraint* TableScan::select_index(const Block& block) const {
+  if (!key_positions_.empty() && constraints_.find(columns_[key_positions_[0]])->has_only_points)
+    return nullptr;
+  for (const ColumnConstraint& constraint : constraints_.get_all()) {
+    if (!constraint.has_only_points || constraint.ranges.size() > kMaxIndexProbeCount ||
+        !block.indexes.contains(constraint.column)) {
+      continue;
+    }
+    const auto match_count = static_cast<std::size_t>(std::ranges::count_if(
+        block.row_groups,
+        [&](const RowGroup& group) { return constraints_.may_match(group.summaries); }));
+    const bool is_selective =
+        match_count <= kMaxUnindexedRowGroupCount && match_count < block.row_groups.size();
+    return is_selective ? nullptr : &constraint;
+  }
+  return nullptr;
 }
 
 Task<Status> TableScan::probe_index(BlockCandidate& candidate) const {
@@ -210,9 +244,11 @@ void TableScan::add_locations(const BlockCandidate& candidate,
        ++group) {
     const auto ordinal = static_cast<std::size_t>(group - groups.begin());
     if (!find_overlapping_ranges(ranges, group->first_key, group->last_key).empty() &&
+        constraints_.may_match(group->summaries) &&
         (candidate.indexed_constraint == nullptr ||
          std::ranges::binary_search(candidate.ordinals, ordinal))) {
-      locations.push_back({candidate.partition_index, candidate.block, &*group});
+      locations.push_back(
+          {candidate.partition_index, candidate.block, &*group, candidate.manifest_first_row});
     }
   }
 }

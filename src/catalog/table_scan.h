@@ -17,13 +17,14 @@ inline constexpr int kRowOrdinalBitCount = 44;
 
 struct RowGroupLocation {
   std::size_t partition_index = 0;
-  /// Keeps its manifest alive.
   std::shared_ptr<const Block> block;
   const RowGroup* row_group = nullptr;
+  /// The ordinal in the partition of the first row of the block's manifest.
+  std::uint64_t manifest_first_row = 0;
 
   RowId get_row_id(std::size_t row) const {
     return static_cast<RowId>(partition_index << kRowOrdinalBitCount |
-                              (row_group->first_row + row));
+                              (manifest_first_row + row_group->first_row + row));
   }
 };
 
@@ -58,18 +59,27 @@ class TableScan {
                                                       RequestClass request_class) const;
 
  private:
+  struct ManifestCandidate {
+    std::size_t partition_index = 0;
+    ManifestEntry entry;
+  };
+
   /// A block that may hold matches, and the row groups that its index admits.
   struct BlockCandidate {
     std::size_t partition_index = 0;
     std::shared_ptr<const Block> block;
+    std::uint64_t manifest_first_row = 0;
     const ColumnConstraint* indexed_constraint = nullptr;
     std::vector<std::size_t> ordinals;
   };
 
   void select_partitions();
   const ColumnConstraint* find_summarized_constraint() const;
-  void add_candidates(std::size_t partition_index, const std::shared_ptr<const Manifest>& manifest,
-                      std::vector<BlockCandidate>& candidates) const;
+  std::vector<ManifestCandidate> select_manifests(std::span<const std::size_t> partitions) const;
+  Status add_candidates(const ManifestCandidate& source,
+                        const std::shared_ptr<const Manifest>& manifest,
+                        std::vector<BlockCandidate>& candidates) const;
+  const ColumnConstraint* select_index(const Block& block) const;
   Task<Status> probe_index(BlockCandidate& candidate) const;
   void add_locations(const BlockCandidate& candidate,
                      std::vector<RowGroupLocation>& locations) const;

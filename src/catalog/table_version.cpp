@@ -11,31 +11,6 @@ constexpr StoredFormat kVersionFormat{"FLTV", "table version"};
 constexpr StoredFormat kPageFormat{"FLPM", "partition map page"};
 constexpr std::size_t kMaxConcurrentPageReads = 32;
 
-void encode_page(const PartitionPage& page, proto::PartitionPage& message) {
-  for (const Partition& partition : page.partitions) {
-    proto::Partition& entry = *message.add_partitions();
-    entry.set_name(partition.name);
-    entry.set_lower_bound(partition.bounds.lower);
-    if (partition.bounds.upper) entry.set_upper_bound(*partition.bounds.upper);
-    entry.mutable_list_values()->Add(partition.list_values.begin(), partition.list_values.end());
-    encode_content(partition.content, *entry.mutable_content());
-  }
-}
-
-Result<PartitionPage> decode_page(const proto::PartitionPage& message) {
-  PartitionPage page;
-  page.partitions.reserve(static_cast<std::size_t>(message.partitions_size()));
-  for (const proto::Partition& entry : message.partitions()) {
-    Partition& partition =
-        page.partitions.emplace_back(entry.name(), KeyRange{entry.lower_bound()});
-    if (entry.has_upper_bound()) partition.bounds.upper = entry.upper_bound();
-    partition.list_values.assign(entry.list_values().begin(), entry.list_values().end());
-    ASSIGN_OR_RETURN(partition.content, decode_content(entry.content()));
-  }
-  page.summarize_partitions();
-  return page;
-}
-
 }  // namespace
 
 std::size_t TableVersion::get_memory_size() const {
@@ -57,7 +32,7 @@ std::string encode_table_version(const TableVersion& version) {
     if (page->reference) {
       encode_reference(*page->reference, *message.add_pages());
     } else {
-      encode_page(*page, *message.mutable_only_page());
+      message.mutable_only_page()->set_records(page->get_records());
     }
   }
   for (const auto& [column, object] : version.index_summaries) {
@@ -70,7 +45,7 @@ std::string encode_table_version(const TableVersion& version) {
 
 std::string encode_partition_page(const PartitionPage& page) {
   proto::PartitionPage message;
-  encode_page(page, message);
+  message.set_records(page.get_records());
   return encode_envelope(kPageFormat, message);
 }
 
@@ -83,7 +58,7 @@ Result<StoredTableVersion> decode_table_version(std::string_view bytes) {
   proto::TableVersion message;
   RETURN_IF_ERROR(decode_envelope(kVersionFormat, bytes, message));
   ASSIGN_OR_RETURN(TableDefinition definition, decode_definition(message.definition()));
-  ASSIGN_OR_RETURN(PartitionPage page, decode_page(message.only_page()));
+  PartitionPage page(std::move(*message.mutable_only_page()->mutable_records()));
   StoredTableVersion stored{{std::make_shared<TableDefinition>(std::move(definition)),
                              PartitionMap({std::make_shared<PartitionPage>(std::move(page))})}};
   for (const proto::ObjectReference& reference : message.pages()) {
@@ -99,7 +74,7 @@ Result<StoredTableVersion> decode_table_version(std::string_view bytes) {
 Result<PartitionPage> decode_partition_page(std::string_view bytes) {
   proto::PartitionPage message;
   RETURN_IF_ERROR(decode_envelope(kPageFormat, bytes, message));
-  return decode_page(message);
+  return PartitionPage(std::move(*message.mutable_records()));
 }
 
 Task<Result<std::shared_ptr<const TableVersion>>> load_table_version(ObjectCache& cache,

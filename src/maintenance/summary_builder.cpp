@@ -18,11 +18,11 @@ constexpr std::size_t kMaxSegmentEntryCount = std::size_t{1} << 23;
 constexpr std::uint64_t kSegmentSizeRatio = 4;
 constexpr RequestOptions kReadOptions{RequestClass::kCollection};
 
-std::vector<const PartitionContent*> list_contents(const TableVersion& table) {
-  std::vector<const PartitionContent*> contents;
+std::vector<ContentView> list_contents(const TableVersion& table) {
+  std::vector<ContentView> contents;
   for (const auto& page : table.partitions.get_pages()) {
-    for (const Partition& partition : page->partitions) {
-      if (!partition.content.is_empty()) contents.push_back(&partition.content);
+    for (const PartitionView& partition : page->list_views()) {
+      if (!partition.content.is_empty()) contents.push_back(partition.content);
     }
   }
   return contents;
@@ -75,7 +75,7 @@ class SummaryBuilder {
       for (const BlockColumn& block : blocks.stored) {
         covered.block_ordinals.push_back(summary_.block_ordinals.at(block));
       }
-      summary_.add_content(*content, std::move(covered));
+      summary_.add_content(content, std::move(covered));
     }
     co_return co_await services_.sink.add_object(ObjectKind::kIndexSummary,
                                                  encode_index_summary(summary_));
@@ -92,11 +92,11 @@ class SummaryBuilder {
   void select_shared_segments() {
     std::vector<bool> is_live(previous_blocks_.size());
     std::uint64_t rebuilt_row_count = 0;
-    for (const PartitionContent* content : contents_) {
-      if (const CoveredContent* covered = previous_.find_content(*content)) {
+    for (const ContentView& content : contents_) {
+      if (const CoveredContent* covered = previous_.find_content(content)) {
         for (const std::uint32_t ordinal : covered->block_ordinals) is_live[ordinal] = true;
       } else {
-        rebuilt_row_count += content->row_count;
+        rebuilt_row_count += content.row_count;
       }
     }
     std::vector<std::pair<std::uint64_t, const SummarySegment*>> live_row_counts;
@@ -124,7 +124,7 @@ class SummaryBuilder {
   }
 
   Task<Status> cover_content(std::size_t index) {
-    const PartitionContent& content = *contents_[index];
+    const ContentView& content = contents_[index];
     ContentBlocks& blocks = content_blocks_[index];
     if (const CoveredContent* covered = previous_.find_content(content)) {
       for (const std::uint32_t ordinal : covered->block_ordinals) {
@@ -135,22 +135,27 @@ class SummaryBuilder {
         co_return Status();
       blocks = {};
     }
-    CO_ASSIGN_OR_RETURN(const Manifest manifest, co_await read_manifest(content));
-    for (const Block& block : manifest.blocks) {
-      const std::optional<BlockColumn> stored = find_block_column(block, column_);
-      blocks.has_constant_block |= !stored;
-      if (!stored) continue;
-      blocks.stored.push_back(*stored);
-      if (!is_covered(*stored)) CO_RETURN_IF_ERROR(co_await cover_block(block, *stored));
+    const ManifestEntries entries = content.list_manifests();
+    for (const ManifestEntry& entry : entries) {
+      CO_ASSIGN_OR_RETURN(const Manifest manifest, co_await read_manifest(entry));
+      for (const ManifestBlock& listed : manifest.blocks) {
+        const std::optional<BlockColumn> stored = find_block_column(listed.block, column_);
+        blocks.has_constant_block |= !stored;
+        if (!stored) continue;
+        blocks.stored.push_back(*stored);
+        if (is_covered(*stored)) continue;
+        CO_ASSIGN_OR_RETURN(const Block block, decompress_block(listed));
+        CO_RETURN_IF_ERROR(co_await cover_block(block, *stored));
+      }
     }
     co_return Status();
   }
 
-  Task<Result<Manifest>> read_manifest(const PartitionContent& content) const {
-    if (!content.manifest) co_return decode_manifest(content.inline_manifest);
+  Task<Result<Manifest>> read_manifest(const ManifestEntry& entry) const {
+    if (entry.is_inline()) co_return decode_manifest(entry.object, entry.inline_bytes);
     CO_ASSIGN_OR_RETURN(const SharedBytes bytes,
-                        co_await services_.cache.read_uncached(*content.manifest, kReadOptions));
-    co_return decode_manifest(bytes.get_view());
+                        co_await services_.cache.read_uncached(entry.object, kReadOptions));
+    co_return decode_manifest(entry.object, bytes.get_view());
   }
 
   Task<Status> cover_block(const Block& block, BlockColumn stored) {
@@ -190,7 +195,7 @@ class SummaryBuilder {
   const IndexSummary& previous_;
   /// By ordinal.
   std::vector<BlockColumn> previous_blocks_;
-  std::vector<const PartitionContent*> contents_;
+  std::vector<ContentView> contents_;
   std::vector<ContentBlocks> content_blocks_;
   IndexSummary summary_;
   SummarySegment open_segment_;
@@ -204,10 +209,10 @@ bool has_overlapping_ranges(const TableVersion& table, ColumnId column) {
   std::vector<std::string_view> minimums;
   std::vector<std::string_view> maximums;
   std::size_t unbounded_count = 0;
-  for (const PartitionContent* content : list_contents(table)) {
-    const ColumnSummary* bounds = find_summary(content->summaries, column);
-    unbounded_count += bounds == nullptr ? 1 : 0;
-    if (bounds == nullptr || bounds->minimum.empty()) continue;
+  for (const ContentView& content : list_contents(table)) {
+    const std::optional<SummaryView> bounds = find_summary(content.summaries, column);
+    unbounded_count += bounds ? 0 : 1;
+    if (!bounds || bounds->minimum.empty()) continue;
     minimums.push_back(bounds->minimum);
     maximums.push_back(bounds->maximum);
   }
@@ -225,9 +230,9 @@ bool has_overlapping_ranges(const TableVersion& table, ColumnId column) {
 }
 
 bool is_summary_outdated(const IndexSummary& summary, const TableVersion& table) {
-  const std::vector<const PartitionContent*> contents = list_contents(table);
+  const std::vector<ContentView> contents = list_contents(table);
   const auto covered_count = static_cast<std::size_t>(std::ranges::count_if(
-      contents, [&](const auto* content) { return summary.find_content(*content) != nullptr; }));
+      contents, [&](const auto& content) { return summary.find_content(content) != nullptr; }));
   return contents.size() - covered_count > kMaxProbedPartitionCount ||
          covered_count * 2 < summary.contents.size();
 }

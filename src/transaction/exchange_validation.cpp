@@ -12,8 +12,8 @@ namespace {
 
 constexpr std::size_t kMaxConcurrentReads = 16;
 
-bool is_proven_inside(const ColumnSummary* summary, const Partition& partition) {
-  return summary != nullptr && !summary->has_null && partition.contains(summary->minimum) &&
+bool is_proven_inside(const std::optional<SummaryView>& summary, const Partition& partition) {
+  return summary && !summary->has_null && partition.contains(summary->minimum) &&
          partition.contains(summary->maximum) &&
          (partition.list_values.empty() || summary->minimum == summary->maximum);
 }
@@ -66,10 +66,11 @@ Status check_same_columns(const TableDefinition& target, const TableDefinition& 
 Task<Status> check_partition_bounds(ObjectCache& cache, const TableDefinition& definition,
                                     const PartitionContent& content, ColumnId column,
                                     const Partition& partition) {
-  if (content.is_empty()) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto manifest, co_await load_manifest(cache, content));
+  if (is_proven_inside(find_summary(content.summaries, column), partition)) co_return Status();
+  const ManifestEntries entries = content.get_view().list_manifests();
+  CO_ASSIGN_OR_RETURN(const std::vector<Block> blocks, co_await load_blocks(cache, entries));
   const BlockReader reader(cache, definition);
-  for (const Block& block : manifest->blocks) {
+  for (const Block& block : blocks) {
     if (is_proven_inside(find_summary(block.summaries, column), partition)) continue;
     const auto start_check = [&](std::size_t index) {
       return check_row_group(reader, block, block.row_groups[index], definition.get_column(column),

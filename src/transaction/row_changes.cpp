@@ -49,7 +49,7 @@ Status RowChanges::route_rows(const RowBatch& rows) {
   const TableDefinition& definition = *version_.definition;
   std::map<std::size_t, std::vector<std::uint32_t>> partition_rows;
   std::vector<std::uint32_t>* target = nullptr;
-  const Partition* partition = nullptr;
+  std::optional<Partition> partition;
   const bool is_partitioned = definition.partition_method != PartitionMethod::kNone;
   const std::size_t key_index =
       is_partitioned ? definition.get_column_index(definition.partition_column) : 0;
@@ -59,7 +59,7 @@ Status RowChanges::route_rows(const RowBatch& rows) {
     const bool is_key_null = is_partitioned && values.is_null(row);
     key.clear();
     if (is_partitioned && !is_key_null) append_key_value(key, values, row);
-    if (partition == nullptr || is_key_null || !partition->contains(key)) {
+    if (!partition || is_key_null || !partition->contains(key)) {
       const std::optional<std::size_t> index = version_.partitions.find_by_value(key);
       if (!index || is_key_null) {
         const ColumnDefinition& column = definition.columns[key_index];
@@ -70,7 +70,7 @@ Status RowChanges::route_rows(const RowBatch& rows) {
                       "Partition key of the failing row contains ({}) = ({}).", column.name,
                       is_key_null ? "null" : format_text(column.type, values.get_value(row), {}))});
       }
-      partition = &version_.partitions[*index];
+      partition = version_.partitions[*index];
       target = &partition_rows[*index];
     }
     target->push_back(static_cast<std::uint32_t>(row));

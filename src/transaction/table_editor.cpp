@@ -24,7 +24,9 @@ TableEditor::TableEditor(Transaction& transaction, QualifiedName name, UserId ow
 
 bool TableEditor::has_rows() const {
   return std::ranges::any_of(partitions_.get_pages(), [](const auto& page) {
-    return !std::ranges::all_of(page->partitions, &PartitionContent::is_empty, &Partition::content);
+    return !std::ranges::all_of(page->list_views(), [](const PartitionView& partition) {
+      return partition.content.is_empty();
+    });
   });
 }
 
@@ -188,7 +190,7 @@ Task<Status> TableEditor::rewrite_partitions(ContentRewrite rewrite) {
 }
 
 Task<Status> TableEditor::rewrite_partition(std::size_t index, ContentRewrite rewrite) {
-  if (partitions_[index].content.is_empty()) co_return Status();
+  if (partitions_.get_view(index).content.is_empty()) co_return Status();
   CO_RETURN_IF_ERROR(transaction_.check_interrupts());
   const PartitionWriter writer(transaction_.get_writer_services(), definition_);
   Task<Result<PartitionContent>> task = (writer.*rewrite)(partitions_[index].content);
@@ -209,7 +211,7 @@ Task<Status> TableEditor::drop_index(std::string_view name) {
   co_return co_await rewrite_partitions(&PartitionWriter::remove_unused_indexes);
 }
 
-Status TableEditor::add_partition(Partition partition) {
+Status TableEditor::add_partition(const Partition& partition) {
   if (directory_.find_by_name(partitions_, partition.name)) {
     return make_error(ErrorCode::kDuplicateTable,
                       "partition \"{}\" of relation \"{}\" already exists", partition.name,
@@ -235,19 +237,19 @@ Status TableEditor::add_partition(Partition partition) {
                       partitions_[overlapping.front()].name);
   }
   directory_.add_partition(partition);
-  partitions_.add_partition(std::move(partition));
+  partitions_.add_partition(partition);
   return {};
 }
 
 void TableEditor::drop_partition(std::size_t index) {
-  transaction_.discard_content(partitions_[index].content);
+  transaction_.discard_content(partitions_.get_view(index).content);
   directory_.remove_partition(partitions_[index]);
   partitions_.remove_partition(index);
 }
 
 void TableEditor::truncate_partition(std::size_t index) {
-  if (partitions_[index].content.is_empty()) return;
-  transaction_.discard_content(partitions_[index].content);
+  if (partitions_.get_view(index).content.is_empty()) return;
+  transaction_.discard_content(partitions_.get_view(index).content);
   partitions_.set_content(index, {});
 }
 
@@ -261,15 +263,16 @@ Task<Status> TableEditor::exchange_partition(std::size_t index, TableEditor& oth
   const WriterServices services = transaction_.get_writer_services();
   const ColumnId column =
       other.definition_.columns[definition_.get_column_index(definition_.partition_column)].id;
-  CO_RETURN_IF_ERROR(co_await check_partition_bounds(
-      services.cache, other.definition_, other.partitions_[0].content, column, partitions_[index]));
+  const Partition partition = partitions_[index];
+  const PartitionContent staged = other.partitions_[0].content;
+  CO_RETURN_IF_ERROR(co_await check_partition_bounds(services.cache, other.definition_, staged,
+                                                     column, partition));
   const PartitionWriter writer(services, definition_);
   const PartitionWriter other_writer(services, other.definition_);
-  CO_ASSIGN_OR_RETURN(
-      PartitionContent incoming,
-      co_await writer.adopt_content(other.partitions_[0].content, other.definition_));
+  CO_ASSIGN_OR_RETURN(PartitionContent incoming,
+                      co_await writer.adopt_content(staged, other.definition_));
   CO_ASSIGN_OR_RETURN(PartitionContent outgoing,
-                      co_await other_writer.adopt_content(partitions_[index].content, definition_));
+                      co_await other_writer.adopt_content(partition.content, definition_));
   partitions_.set_content(index, std::move(incoming));
   other.partitions_.set_content(0, std::move(outgoing));
   CO_RETURN_IF_ERROR(co_await complete_indexes(index, other.definition_));

@@ -50,7 +50,7 @@ class TableEditor {
   Task<Status> add_index(std::string name, std::vector<std::string> column_names);
   Task<Status> drop_index(std::string_view name);
 
-  [[nodiscard]] Status add_partition(Partition partition);
+  [[nodiscard]] Status add_partition(const Partition& partition);
   void drop_partition(std::size_t index);
   void truncate_partition(std::size_t index);
   /// Swaps the rows of a partition with those of the unpartitioned table `other`. Copies no block.

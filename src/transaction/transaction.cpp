@@ -163,15 +163,15 @@ void Transaction::update_table(TableEntry entry, TableVersion version, bool chan
 void Transaction::drop_table(TableId table) {
   const PartitionMap& partitions = tables_.at(table).current->version->partitions;
   for (std::size_t index = 0; index < partitions.size(); ++index)
-    discard_content(partitions[index].content);
+    discard_content(partitions.get_view(index).content);
   replace_state(table, std::nullopt);
 }
 
-void Transaction::discard_content(const PartitionContent& content) {
+void Transaction::discard_content(const ContentView& content) {
   // What cannot be decoded stays in the store, where `fenceline verify` lists it.
   for (const ObjectReference& object :
        list_content_objects(content).value_or(std::vector<ObjectReference>())) {
-    uploader_->discard_object({object, content.manifest.has_value()});
+    uploader_->discard_object({object, object.id.kind == ObjectKind::kManifest});
   }
 }
 
@@ -199,7 +199,6 @@ Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& wor
       pages.push_back(page);
       if (page->reference || version.partitions.get_pages().size() == 1) continue;
       PartitionPage stored = *page;
-      stored.summarize_partitions();
       CO_ASSIGN_OR_RETURN(stored.reference,
                           co_await uploader_->add_object(ObjectKind::kPartitionMapPage,
                                                          encode_partition_page(stored)));

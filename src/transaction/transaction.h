@@ -85,7 +85,7 @@ class Transaction {
   /// Errors: kQueryCanceled.
   [[nodiscard]] Status check_interrupts() const { return interruption_.check(); }
   /// Makes the rows of a partition garbage.
-  void discard_content(const PartitionContent& content);
+  void discard_content(const ContentView& content);
 
   /// A locked table can include changes that are not yet committed. Await this before telling the
   /// client anything that depends on a table's rows. Errors: kSerializationFailure.

@@ -21,7 +21,7 @@ class Uploader final : public ObjectSink, public std::enable_shared_from_this<Up
   Uploader(ObjectCache& cache, ObjectWriter& writer, std::shared_ptr<TransactionTicket> ticket)
       : cache_(cache), writer_(writer), ticket_(std::move(ticket)) {}
 
-  TransactionId get_transaction_id() const { return ticket_->id; }
+  TransactionId get_transaction_id() const override { return ticket_->id; }
 
   Task<Result<ObjectReference>> add_object(ObjectKind kind, std::string bytes) override;
   void discard_object(const Garbage& garbage) override { garbage_.push_back(garbage); }

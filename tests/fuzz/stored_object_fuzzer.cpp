@@ -24,6 +24,24 @@ void check_round_trip(std::string_view bytes, auto decode, auto encode) {
   if (const auto decoded = decode(bytes)) FENCELINE_ASSERT(decode(encode(*decoded)));
 }
 
+Result<std::vector<Block>> decode_blocks(std::string_view bytes) {
+  ASSIGN_OR_RETURN(const Manifest manifest, decode_manifest({}, bytes));
+  std::vector<Block> blocks;
+  for (const ManifestBlock& stored : manifest.blocks) {
+    ASSIGN_OR_RETURN(blocks.emplace_back(), decompress_block(stored));
+  }
+  return blocks;
+}
+
+std::string encode_page_records(const PartitionPage& page) {
+  std::string records;
+  for (const PartitionView& partition : page.list_views()) {
+    std::ignore = list_content_objects(partition.content);
+    records += encode_partition(partition.copy_partition());
+  }
+  return encode_partition_page(PartitionPage(std::move(records)));
+}
+
 void check_log(FuzzedDataProvider& provider) {
   Checkpoint checkpoint{.snapshot = encode_log_object(make_message<proto::LogSnapshot>(provider))};
   checkpoint.pointer.set_snapshot_checksum(compute_checksum(checkpoint.snapshot.get_view()).value);
@@ -50,16 +68,15 @@ void check_input(std::string_view input) {
     case 0:
       return check_log(provider);
     case 1:
-      return check_round_trip(
-          make_object<proto::Manifest>(provider, "FLMA"), decode_manifest,
-          [](const auto& manifest) { return encode_manifest(manifest.blocks); });
+      return check_round_trip(make_object<proto::Manifest>(provider, "FLMA"), decode_blocks,
+                              [](const auto& blocks) { return encode_manifest(blocks, {}); });
     case 2:
       return check_round_trip(
           make_object<proto::TableVersion>(provider, "FLTV"), decode_table_version,
           [](const auto& stored) { return encode_table_version(stored.version); });
     case 3:
       return check_round_trip(make_object<proto::PartitionPage>(provider, "FLPM"),
-                              decode_partition_page, encode_partition_page);
+                              decode_partition_page, encode_page_records);
     case 4:
       return check_round_trip(make_message<proto::SystemDefinition>(provider).SerializeAsString(),
                               decode_system_definition, encode_system_definition);

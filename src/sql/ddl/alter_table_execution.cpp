@@ -74,8 +74,8 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   Partition partition{.name = action.name};
   const auto set_bounds = is_range ? set_range_bounds : set_list_bounds;
   CO_RETURN_IF_ERROR(co_await set_bounds(environment, table, action.bounds, partition));
-  co_return skip_error(environment, editor.add_partition(std::move(partition)),
-                       ErrorCode::kDuplicateTable, action.if_not_exists);
+  co_return skip_error(environment, editor.add_partition(partition), ErrorCode::kDuplicateTable,
+                       action.if_not_exists);
 }
 
 Task<Status> apply_action(Environment& environment, TableEditor& editor,

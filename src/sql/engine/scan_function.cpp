@@ -37,7 +37,7 @@ struct ScanBinding final : duckdb::TableFunctionData {
     const TableScan scan = create_scan({});
     std::uint64_t row_count = 0;
     for (const std::size_t index : scan.get_partitions()) {
-      row_count += source.table->partitions[index].content.row_count;
+      row_count += source.table->partitions.get_view(index).content.row_count;
     }
     return row_count;
   }

@@ -1,6 +1,7 @@
 #include "sql/lookup/lookup_query.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 namespace fenceline::lookup {

@@ -34,7 +34,7 @@ Task<Result<SystemDefinition>> lock_system_definition(Transaction& transaction) 
 
 Task<Status> store_system_definition(Transaction& transaction, const SystemDefinition& definition) {
   CO_ASSIGN_OR_RETURN(auto table, co_await transaction.lock_relation(kSystemTableName));
-  const bool has_row = table->version->partitions[0].content.row_count != 0;
+  const bool has_row = table->version->partitions.get_view(0).content.row_count != 0;
   RowChanges changes(transaction, *std::move(table));
   if (has_row) changes.delete_row(0);
   std::vector<ColumnVector> columns(1, ColumnVector(kContentType.get_physical_type()));

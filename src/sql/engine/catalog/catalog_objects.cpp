@@ -156,8 +156,8 @@ Task<Result<std::shared_ptr<const CatalogObjects>>> load_catalog_objects(
 PartitionContent sum_partitions(const TableVersion& version) {
   PartitionContent total;
   for (std::size_t index = 0; index < version.partitions.size(); ++index) {
-    total.row_count += version.partitions[index].content.row_count;
-    total.byte_count += version.partitions[index].content.byte_count;
+    total.row_count += version.partitions.get_view(index).content.row_count;
+    total.byte_count += version.partitions.get_view(index).content.byte_count;
   }
   return total;
 }

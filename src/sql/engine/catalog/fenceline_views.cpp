@@ -54,7 +54,7 @@ void add_partition_rows(const ExecutionState& state, ViewRows& rows) {
     const TableDefinition& definition = *table.version->definition;
     const ColumnDefinition& column = definition.get_column(definition.partition_column);
     for (std::size_t index = 0; index < table.version->partitions.size(); ++index) {
-      const Partition& partition = table.version->partitions[index];
+      const Partition partition = table.version->partitions[index];
       const PartitionContent& content = partition.content;
       rows.add_row({{"schema_name", name.schema},
                     {"table_name", name.name},

@@ -1,0 +1,112 @@
+#include "block_storage/manifest_writer.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "block_storage/block_builder.h"
+
+namespace fenceline {
+namespace {
+
+std::string summarize_blocks(std::span<const Block> blocks, const std::set<ColumnId>& columns) {
+  return pack_summaries(
+      merge_summaries(blocks | std::views::transform(&Block::summaries), columns));
+}
+
+/// Returns nothing if the manifest of `blocks` is too large.
+std::optional<PartitionContent> make_inline_content(const TableDefinition& definition,
+                                                    std::span<const Block> blocks) {
+  if (blocks.size() > kMaxManifestBlockCount) return std::nullopt;
+  PartitionContent content{.inline_manifest = encode_manifest(blocks, {})};
+  if (content.inline_manifest.size() > kMaxInlineManifestSize) return std::nullopt;
+  for (const Block& block : blocks) {
+    content.row_count += block.get_row_count();
+    content.byte_count += block.object.size;
+  }
+  content.summaries = summarize_blocks(blocks, definition.get_indexed_columns());
+  return content;
+}
+
+}  // namespace
+
+void append_manifest_entry(const TableDefinition& definition, const ObjectReference& object,
+                           std::span<const Block> blocks, PartitionContent& content) {
+  const std::string summaries = summarize_blocks(blocks, definition.get_indexed_columns());
+  ManifestEntry entry{.object = object,
+                      .last_key = blocks.back().row_groups.back().last_key,
+                      .summaries = summaries};
+  for (const Block& block : blocks) {
+    entry.row_count += block.get_row_count();
+    entry.byte_count += block.object.size;
+  }
+  content.append_manifest(entry);
+}
+
+void ManifestWriter::narrow_selection(const RowDelta& delta) {
+  if (entries_.size() <= 1 || delta.is_empty()) return;
+  std::vector<std::size_t> indexes;
+  // The last manifest takes what follows all keys, and the rows without a key.
+  const std::span<const ManifestEntry> earlier = std::span(entries_).first(entries_.size() - 1);
+  const auto add_first_not = [&](auto precedes) {
+    indexes.push_back(static_cast<std::size_t>(std::ranges::partition_point(earlier, precedes) -
+                                               earlier.begin()));
+  };
+  if (!delta.inserted.empty()) {
+    for (const std::uint32_t row : {delta.inserted.front(), delta.inserted.back()}) {
+      const std::string_view key = delta.new_rows->keys.get_bytes(row);
+      add_first_not(
+          [&](const ManifestEntry& entry) { return key.empty() || entry.last_key < key; });
+    }
+  }
+  if (!delta.deleted.empty()) {
+    for (const std::uint64_t row : {delta.deleted.front(), delta.deleted.back()}) {
+      add_first_not(
+          [&](const ManifestEntry& entry) { return entry.first_row + entry.row_count <= row; });
+    }
+  }
+  first_ = std::ranges::min(indexes);
+  end_ = std::ranges::max(indexes) + 1;
+}
+
+Task<Result<std::vector<Block>>> ManifestWriter::load_blocks() const {
+  return fenceline::load_blocks(cache_, get_selection());
+}
+
+Task<Result<PartitionContent>> ManifestWriter::replace_blocks(std::vector<Block> blocks) const {
+  for (const ManifestEntry& entry : get_selection()) {
+    if (!entry.is_inline()) sink_.discard_object({entry.object});
+  }
+  for (Block& block : blocks) {
+    if (const auto unused = prune_indexes(definition_, block)) sink_.discard_object({*unused});
+  }
+  const std::set<ColumnId> columns = list_summarized_columns(definition_);
+  std::vector<std::string> summary_lists{summarize_blocks(blocks, columns)};
+  PartitionContent content;
+  if (get_selection().size() < entries_.size()) {
+    summary_lists.emplace_back(content_.summaries);
+  } else if (blocks.empty()) {
+    co_return content;
+  } else if (auto inline_content = make_inline_content(definition_, blocks)) {
+    co_return *std::move(inline_content);
+  }
+  content.summaries = pack_summaries(merge_summaries(summary_lists, columns));
+
+  for (const ManifestEntry& entry : std::span(entries_).first(first_))
+    content.append_manifest(entry);
+  // Equal parts leave room for further blocks in each.
+  std::span<const Block> remaining = blocks;
+  for (std::size_t count = (blocks.size() + kMaxManifestBlockCount - 1) / kMaxManifestBlockCount;
+       count > 0; --count) {
+    const std::span<const Block> part = remaining.first(remaining.size() / count);
+    remaining = remaining.subspan(part.size());
+    std::string bytes = encode_manifest(part, sink_.get_transaction_id());
+    CO_ASSIGN_OR_RETURN(const ObjectReference object,
+                        co_await sink_.add_object(ObjectKind::kManifest, std::move(bytes)));
+    append_manifest_entry(definition_, object, part, content);
+  }
+  for (const ManifestEntry& entry : std::span(entries_).subspan(end_))
+    content.append_manifest(entry);
+  co_return content;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,103 @@
+#include "block_storage/partition_content.h"
+
+#include "common/checksum.h"
+#include "common/concurrency.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxConcurrentReads = 32;
+
+}  // namespace
+
+ManifestEntries ContentView::list_manifests() const {
+  ManifestEntries entries;
+  if (!inline_manifest.empty()) {
+    // The bytes name a block, whose ID is never reused, so their checksum identifies them.
+    entries.push_back(
+        {{{.kind = ObjectKind::kManifest}, inline_manifest.size(), compute_identity()},
+         inline_manifest,
+         row_count,
+         byte_count});
+  }
+  std::uint64_t next_row = 0;
+  for (RecordReader reader(manifest_list); !reader.is_at_end();) {
+    ManifestEntry& entry = entries.emplace_back();
+    entry.object.id = {
+        {Epoch{static_cast<std::uint32_t>(reader.read_varint())}, reader.read_varint()},
+        static_cast<std::uint32_t>(reader.read_varint()),
+        ObjectKind::kManifest};
+    entry.object.size = reader.read_varint();
+    entry.object.checksum.value = reader.read_big_endian();
+    entry.row_count = reader.read_varint();
+    entry.byte_count = reader.read_varint();
+    entry.last_key = reader.read_sized_bytes();
+    entry.summaries = reader.read_sized_bytes();
+    entry.first_row = std::exchange(next_row, next_row + entry.row_count);
+  }
+  return entries;
+}
+
+Checksum ContentView::compute_identity() const {
+  return compute_checksum(inline_manifest.empty() ? manifest_list : inline_manifest);
+}
+
+void PartitionContent::append_manifest(const ManifestEntry& entry) {
+  const ObjectId& id = entry.object.id;
+  append_varint(manifest_list, id.transaction.epoch.value);
+  append_varint(manifest_list, id.transaction.sequence);
+  append_varint(manifest_list, id.counter);
+  append_varint(manifest_list, entry.object.size);
+  append_big_endian(manifest_list, entry.object.checksum.value);
+  append_varint(manifest_list, entry.row_count);
+  append_varint(manifest_list, entry.byte_count);
+  append_sized_bytes(manifest_list, entry.last_key);
+  append_sized_bytes(manifest_list, entry.summaries);
+  row_count += entry.row_count;
+  byte_count += entry.byte_count;
+}
+
+std::shared_ptr<const Manifest> find_manifest(ObjectCache& cache, const ManifestEntry& entry) {
+  const Extent extent = entry.object.get_extent();
+  auto cached = cache.find_decoded<Manifest>(extent);
+  if (cached || !entry.is_inline()) return cached;
+  Result<Manifest> manifest = decode_manifest(entry.object, entry.inline_bytes);
+  return manifest ? cache.insert_decoded(extent, *std::move(manifest)) : nullptr;
+}
+
+Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ObjectCache& cache,
+                                                            ManifestEntry entry) {
+  if (auto manifest = find_manifest(cache, entry)) co_return manifest;
+  const auto decode = std::bind_front(decode_manifest, entry.object);
+  if (entry.is_inline()) co_return std::unexpected(decode(entry.inline_bytes).error());
+  const RequestOptions options{RequestClass::kMetadata};
+  co_return co_await cache.load_decoded<Manifest>(entry.object.get_extent(), options, decode);
+}
+
+Task<Result<std::vector<Block>>> load_blocks(ObjectCache& cache,
+                                             std::span<const ManifestEntry> entries) {
+  std::vector<Task<Result<std::shared_ptr<const Manifest>>>> loads;
+  for (const ManifestEntry& entry : entries) loads.push_back(load_manifest(cache, entry));
+  CO_ASSIGN_OR_RETURN(const auto manifests,
+                      co_await await_all(std::move(loads), kMaxConcurrentReads));
+  std::vector<Block> blocks;
+  for (const auto& [entry, manifest] : std::views::zip(entries, manifests)) {
+    for (const ManifestBlock& stored : manifest->blocks) {
+      CO_ASSIGN_OR_RETURN(blocks.emplace_back(), decompress_block(stored));
+      for (RowGroup& group : blocks.back().row_groups) group.first_row += entry.first_row;
+    }
+  }
+  co_return blocks;
+}
+
+Result<std::vector<ObjectReference>> list_content_objects(const ContentView& content) {
+  std::vector<ObjectReference> objects;
+  for (const ManifestEntry& entry : content.list_manifests()) {
+    if (entry.is_inline())
+      return decode_manifest(entry.object, entry.inline_bytes).transform(list_block_objects);
+    objects.push_back(entry.object);
+  }
+  return objects;
+}
+
+}  // namespace fenceline

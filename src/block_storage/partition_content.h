@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "block_storage/manifest.h"
+
+namespace fenceline {
+
+/// A manifest of up to this size is not an object of its own. A cold lookup in a small partition
+/// therefore takes one request instead of two in sequence.
+inline constexpr std::size_t kMaxInlineManifestSize = 512;
+
+/// Locates one manifest of a partition. It refers to the bytes of the partition's content.
+struct ManifestEntry {
+  bool is_inline() const { return !inline_bytes.empty(); }
+
+  /// An inline manifest has no ID, only a size and a checksum.
+  ObjectReference object;
+  std::string_view inline_bytes;
+  std::uint64_t row_count = 0;
+  /// The size of its blocks.
+  std::uint64_t byte_count = 0;
+  /// Empty for an inline manifest, and in a table without a primary key.
+  std::string_view last_key;
+  /// Packed, of indexed columns. Empty for an inline manifest.
+  std::string_view summaries;
+  /// The ordinal of its first row in the partition. Derived, not stored.
+  std::uint64_t first_row = 0;
+};
+
+using ManifestEntries = absl::InlinedVector<ManifestEntry, 1>;
+
+/// A PartitionContent that refers to the bytes of another object.
+struct ContentView {
+  bool is_empty() const { return row_count == 0; }
+  /// In key order.
+  ManifestEntries list_manifests() const;
+  /// Equal only for contents with the same manifests.
+  Checksum compute_identity() const;
+
+  std::uint64_t row_count = 0;
+  std::uint64_t byte_count = 0;
+  std::string_view summaries;
+  std::string_view inline_manifest;
+  std::string_view manifest_list;
+};
+
+/// What a partition map holds about the rows of a partition: enough to find the one manifest that
+/// can hold a key, whatever the size of the partition.
+struct PartitionContent {
+  bool is_empty() const { return row_count == 0; }
+  ContentView get_view() const {
+    return {row_count, byte_count, summaries, inline_manifest, manifest_list};
+  }
+  /// Appends `entry`, which is not inline, and counts its rows and bytes.
+  void append_manifest(const ManifestEntry& entry);
+
+  std::uint64_t row_count = 0;
+  std::uint64_t byte_count = 0;
+  /// Packed. Those of indexed columns let a lookup skip the partition, and those of key columns let
+  /// EXCHANGE PARTITION check its bounds, without a manifest. The latter are omitted if the
+  /// manifest is inline.
+  std::string summaries;
+  /// At most one of these two is not empty.
+  std::string inline_manifest;
+  std::string manifest_list;
+};
+
+/// Returns null unless the manifest is cached or inline.
+std::shared_ptr<const Manifest> find_manifest(ObjectCache& cache, const ManifestEntry& entry);
+Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ObjectCache& cache,
+                                                            ManifestEntry entry);
+
+/// Returns the blocks of `entries`, with row ordinals that count from the start of the partition.
+Task<Result<std::vector<Block>>> load_blocks(ObjectCache& cache,
+                                             std::span<const ManifestEntry> entries);
+
+/// Returns the objects that `content` references directly.
+[[nodiscard]] Result<std::vector<ObjectReference>> list_content_objects(const ContentView& content);
+
+}  // namespace fenceline

@@ -1,0 +1,108 @@
+#include "catalog/partition_page.h"
+
+#include <algorithm>
+
+namespace fenceline {
+
+bool Partition::contains(std::string_view value) const {
+  return list_values.empty() ? bounds.contains(value)
+                             : std::ranges::binary_search(list_values, value);
+}
+
+bool PartitionView::overlaps(const KeyRange& range) const {
+  if ((range.upper && lower_bound >= *range.upper) ||
+      (!upper_bound.empty() && upper_bound <= range.lower)) {
+    return false;
+  }
+  for (RecordReader reader(list_values); !reader.is_at_end();) {
+    const std::string_view value = reader.read_sized_bytes();
+    if (value >= range.lower) return range.contains(value);
+  }
+  return !is_list();
+}
+
+Partition PartitionView::copy_partition() const {
+  Partition partition{std::string(name),
+                      {EncodedKey(lower_bound)},
+                      {},
+                      {content.row_count, content.byte_count, std::string(content.summaries),
+                       std::string(content.inline_manifest), std::string(content.manifest_list)}};
+  if (!upper_bound.empty()) partition.bounds.upper = upper_bound;
+  for (RecordReader reader(list_values); !reader.is_at_end();)
+    partition.list_values.emplace_back(reader.read_sized_bytes());
+  return partition;
+}
+
+std::string encode_partition(const Partition& partition) {
+  std::string list_values;
+  for (const EncodedKey& value : partition.list_values) append_sized_bytes(list_values, value);
+  // What pruning reads comes first.
+  std::string fields;
+  append_sized_bytes(fields, partition.bounds.lower);
+  append_varint(fields, partition.content.row_count);
+  append_sized_bytes(fields, partition.content.summaries);
+  append_sized_bytes(fields, partition.bounds.upper.value_or(""));
+  append_sized_bytes(fields, partition.name);
+  append_varint(fields, partition.content.byte_count);
+  append_sized_bytes(fields, list_values);
+  append_sized_bytes(fields, partition.content.manifest_list);
+  fields += partition.content.inline_manifest;
+  std::string record;
+  append_sized_bytes(record, fields);
+  return record;
+}
+
+PartitionPage::PartitionPage(std::string records) : records_(std::move(records)), offsets_{0} {
+  for (RecordReader reader(records_); !reader.is_at_end();) {
+    reader.read_sized_bytes();
+    offsets_.push_back(static_cast<std::uint32_t>(records_.size() - reader.get_remainder().size()));
+  }
+  summarize_partitions();
+}
+
+void PartitionPage::summarize_partitions() {
+  std::vector<std::string_view> summary_lists;
+  for (std::size_t index = 0; index < size(); ++index) {
+    if (const auto summaries = find_summaries(index)) summary_lists.push_back(*summaries);
+  }
+  if (summary_lists.empty()) return;
+  const std::vector<ColumnSummary> first = unpack_summaries(summary_lists.front());
+  summaries_ = pack_summaries(
+      merge_summaries(summary_lists, first | std::views::transform(&ColumnSummary::column)));
+}
+
+std::size_t PartitionPage::get_memory_size() const {
+  return sizeof(*this) + records_.capacity() + offsets_.capacity() * sizeof(offsets_[0]) +
+         summaries_.capacity();
+}
+
+RecordReader PartitionPage::open_record(std::size_t index) const {
+  return RecordReader(RecordReader(get_records(index, index + 1)).read_sized_bytes());
+}
+
+std::string_view PartitionPage::get_lower_bound(std::size_t index) const {
+  return open_record(index).read_sized_bytes();
+}
+
+std::optional<std::string_view> PartitionPage::find_summaries(std::size_t index) const {
+  RecordReader reader = open_record(index);
+  reader.read_sized_bytes();
+  return reader.read_varint() == 0 ? std::nullopt : std::optional(reader.read_sized_bytes());
+}
+
+PartitionView PartitionPage::get_view(std::size_t index) const {
+  RecordReader reader = open_record(index);
+  PartitionView view;
+  view.lower_bound = reader.read_sized_bytes();
+  view.content.row_count = reader.read_varint();
+  view.content.summaries = reader.read_sized_bytes();
+  view.upper_bound = reader.read_sized_bytes();
+  view.name = reader.read_sized_bytes();
+  view.content.byte_count = reader.read_varint();
+  view.list_values = reader.read_sized_bytes();
+  view.content.manifest_list = reader.read_sized_bytes();
+  view.content.inline_manifest = reader.get_remainder();
+  return view;
+}
+
+}  // namespace fenceline
