@@ -42,6 +42,7 @@ void LeaseKeeper::handle_lease(const EffectResult& result) {
   Result<proto::Lease> lease = result.and_then(
       [](const auto& output) { return decode_log_object<proto::Lease>(output.bytes); });
   if (is_absent(result)) (lease = proto::Lease())->set_is_released(true);
+  overdue_time_ = TimePoint::max();
   if (!lease) return effects_.start_timer(kRetryDelay, [this] { read_lease(); });
 
   const EntityTag entity_tag = result ? result->entity_tag : "";
@@ -54,7 +55,9 @@ void LeaseKeeper::handle_lease(const EffectResult& result) {
   }
   state_ = State::kWatching;
   expiry_ = {};
-  const bool has_expired = now - entity_tag_time_ >= std::chrono::milliseconds(lease->period_ms());
+  const Duration period = std::chrono::milliseconds(lease->period_ms());
+  overdue_time_ = lease->is_released() ? now : entity_tag_time_ + period * 3 / 4;
+  const bool has_expired = now - entity_tag_time_ >= period;
   if ((lease->is_released() || has_expired) && now >= earliest_acquisition_) {
     return acquire_lease(Epoch{lease->epoch()});
   }
@@ -78,6 +81,7 @@ void LeaseKeeper::write_lease() {
   effects_.request_effect(write, [=, this](const EffectResult& result) {
     if (!result) return read_lease();
     entity_tag_ = result->entity_tag;
+    overdue_time_ = TimePoint::max();
     if (is_release) {
       state_ = State::kWatching;
       return read_lease();

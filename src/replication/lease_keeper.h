@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 
@@ -20,6 +21,11 @@ class LeaseKeeper {
   /// No other server acquires the lease before this time.
   TimePoint get_expiry() const { return expiry_; }
   TimePoint get_acquisition_time() const { return acquisition_time_; }
+  /// Whether the store answers, and the holder has not renewed for three quarters of a period.
+  bool is_acquisition_imminent() const {
+    return state_ == State::kWatching &&
+           effects_.get_time() >= std::max(overdue_time_, earliest_acquisition_);
+  }
 
   /// Lets another candidate acquire the lease at once. This server waits one period first.
   void release_lease();
@@ -46,6 +52,7 @@ class LeaseKeeper {
   std::optional<EntityTag> entity_tag_;
   TimePoint entity_tag_time_;
   TimePoint acquisition_time_;
+  TimePoint overdue_time_ = TimePoint::max();
   TimePoint expiry_;
   TimePoint earliest_acquisition_;
 };

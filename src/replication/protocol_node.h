@@ -49,6 +49,9 @@ class ProtocolNode {
   Term* get_term() { return term_.get(); }
   /// This server acts as the primary before this time.
   TimePoint get_primary_expiry() const;
+  bool is_takeover_imminent() const {
+    return lease_ && !term_ && (lease_->get_epoch() || lease_->is_acquisition_imminent());
+  }
 
   /// `server_count` scales the interval at which a server without a stream reads the store.
   void handle_heartbeat(SlotIndex next_slot, std::size_t server_count);

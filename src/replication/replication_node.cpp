@@ -82,6 +82,7 @@ void ReplicationNode::publish_state() {
     if (term != nullptr && primary_channel_) std::exchange(primary_channel_, nullptr)->close();
   }
   primary_expiry_ = node_->get_primary_expiry();
+  is_takeover_imminent_ = node_->is_takeover_imminent();
   is_stepping_down_ = node_->is_stepping_down();
   if (node_->is_caught_up()) caught_up_.set();
 }

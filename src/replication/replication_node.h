@@ -58,6 +58,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   void finish_uploads(TransactionId id, Status status) override;
 
   ServerRole get_role() const override;
+  bool is_takeover_imminent() const override { return is_takeover_imminent_; }
   Task<Result<Lsn>> fetch_latest_lsn(Deadline deadline) override;
   std::vector<ReplicaStatus> get_replicas() const override;
   std::vector<PendingChange> get_pending_changes() const override;
@@ -97,6 +98,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   Event caught_up_;
   std::atomic<TimePoint> primary_expiry_;
   SuspensionGuard suspension_guard_;
+  std::atomic<bool> is_takeover_imminent_ = false;
   std::atomic<bool> is_stepping_down_ = false;
 
   mutable std::mutex mutex_;

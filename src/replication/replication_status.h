@@ -37,6 +37,8 @@ class ReplicationStatus {
 
   /// kPrimary only while the lease is valid. Cheap enough for each statement.
   virtual ServerRole get_role() const = 0;
+  /// Whether this standby is taking over, or will try to within a quarter of a lease period.
+  virtual bool is_takeover_imminent() const = 0;
 
   /// Returns a position at or after every commit acknowledged before the call.
   virtual Task<Result<Lsn>> fetch_latest_lsn(Deadline deadline) = 0;

@@ -68,6 +68,15 @@ void negotiate_protocol(std::string& output, const StartupMessage& startup) {
     append_protocol_negotiation(output, unknown_options);
 }
 
+/// A client that looks for the primary and is told "standby" tries the other candidates again,
+/// which costs its whole `connect_timeout` if the old primary is frozen.
+Task<> wait_for_imminent_takeover(const ReplicationStatus& replication) {
+  // libpq's lowest `connect_timeout` before version 17 is 2 s.
+  const Deadline deadline = make_deadline(std::chrono::seconds(1));
+  while (replication.is_takeover_imminent() && Clock::now() < deadline)
+    co_await sleep_for(std::chrono::milliseconds(10));
+}
+
 }  // namespace
 
 Status SqlListener::listen() {
@@ -147,6 +156,7 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
   }
   socket.set_deadline(kNoDeadline);
 
+  co_await wait_for_imminent_takeover(services.replication);
   Session session(services, identity);
   CO_RETURN_IF_ERROR(apply_parameters(session, startup));
   QueryHandler handler(socket, session, is_draining_);

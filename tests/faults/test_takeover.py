@@ -1,6 +1,7 @@
 """Scenarios 10 to 12, planned switchover and latest reads: there is one primary."""
 
 import signal
+import time
 
 import pytest
 from faults.deployment import KEY_PREFIX
@@ -134,6 +135,21 @@ def test_primary_that_loses_only_the_store_is_replaced_once(start_workload, acti
     check_after_resumption(workload, primary)
     assert standby.get_role() == "primary"
     assert count_takeovers(deployment) == 2
+
+
+def test_standby_delays_new_connections_during_its_takeover(start_workload):
+    deployment = start_workload(LONG_LEASE, replicas=0).cluster
+    primary, standby = deployment.candidates
+    hold = deployment.store.add_fault(
+        "hold_before", method="PUT", key=LOG_KEYS, access_key=standby.name
+    )
+    primary.process.send_signal(signal.SIGUSR1)
+    wait_for_fault(deployment.store, hold)
+    start_time = time.monotonic()
+    # The takeover cannot end, so the connection waits for the whole limit of 1 s, and then reads.
+    with deployment.connect(standby.name) as connection:
+        assert time.monotonic() - start_time >= 1
+        assert connection.execute("SELECT pg_is_in_recovery()").fetchone() == (True,)
 
 
 def reject_slot_writes(store, server):

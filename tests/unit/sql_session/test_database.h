@@ -103,6 +103,7 @@ class ImmediateLog final : public CommitLog, public ReplicationStatus {
   }
 
   ServerRole get_role() const override { return role; }
+  bool is_takeover_imminent() const override { return false; }
   Task<Result<Lsn>> fetch_latest_lsn(Deadline) override {
     co_return make_error(ErrorCode::kUnavailable, "no primary");
   }
