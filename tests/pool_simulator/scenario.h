@@ -35,11 +35,8 @@ struct Faults {
   /// Bounds each stall, delay, freeze, partition, isolation and restart.
   Duration max_duration = 3s;
 
-  /// Whether a read can have a reason to wait for anything but a healthy store and its quota.
-  bool can_delay_reads() const {
-    return store_error_rate + store_stall_rate + message_delay_rate + crash_rate + freeze_rate +
-               partition_rate + store_isolation_rate >
-           0;
+  bool can_delay_store() const {
+    return store_error_rate + store_stall_rate + store_isolation_rate > 0;
   }
 };
 

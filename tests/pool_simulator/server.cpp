@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kTickInterval = 100ms;
 /// A wait for quota and two attempts of a healthy store, on the owner and then on the reader. It is
-/// below the owner timeout, which is what ends a cycle of waits.
+/// below the owner timeout, which would end a cycle of waits or the wait for a silent owner.
 constexpr Duration kMaxUndelayedReadTime = 2s;
 /// The owner timeout, and the store timeout for each of two attempts.
 constexpr Duration kMaxLookupTime = 3s + 2 * 4s + 500ms;
@@ -83,7 +83,7 @@ Task<> Server::check_read(std::uint32_t block_index, RequestClass request_class)
     environment_.report_violation("error is not retryable: " + description);
   }
   const Duration timeout = request_class == RequestClass::kScan             ? kMaxScanTime
-                           : environment_.scenario.faults.can_delay_reads() ? kMaxLookupTime
+                           : environment_.scenario.faults.can_delay_store() ? kMaxLookupTime
                                                                             : kMaxUndelayedReadTime;
   if (duration > timeout) environment_.report_violation("read timeout: " + description);
 }
