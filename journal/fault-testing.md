@@ -33,6 +33,23 @@ The random schedule found no violation. It first ran after the simulator's findi
 The long run was repeated with the same seeds at commit 36ff1cb, after later changes to storage and the
 cache, and again found none.
 
+## Four known defects
+
+| Defect | Fix | Rejected |
+|---|---|---|
+| A primary whose monotonic clock stopped served a stale default read after a takeover | The boot clock and the wall clock also bound the lease, on the holder only | The fastest of the three as the protocol's clock: a standby's wall clock jump would then start a takeover. Reading the log for every default read: two store requests each |
+| A corrupt manifest in the garbage stopped all later collection, and made `fenceline verify` fail | It is deleted once its tree has failed for a retention period, at least 10 s. Its blocks become orphans | Giving up after a few reads: a short period of corrupt responses would leak blocks. Deleting by prefix: blocks of that transaction may be live in another manifest |
+| A holder that could renew the lease but write no slot kept it for ever | It releases the lease once a slot write is three periods old | Abandoning the write: its outcome must stay open until the slot is read |
+| The next change took 4.3 s after a freeze, and 2.6 s after a kill | See below | A shorter lease, which only moves the threshold |
+
+A missing manifest was also suspected of stopping collection. Its test passes on the old server too.
+
+The takeover itself was never slower after a freeze: a standby was the primary after 2.3–2.8 s, against
+2.1–2.8 s after a kill. The client spent its 2 s `connect_timeout` on the frozen server, reached the
+standby about 0.5 s too early, and spent another 2 s on the frozen server. A standby now holds a new
+connection for up to 1 s while its takeover is imminent. That alone took the time to the next change from
+4.22–4.35 s to 2.42–2.83 s (12 trials each). It costs read-only clients of a standby the same wait.
+
 ## Weaknesses in the tests
 
 **Nearly all tests passed while the log stream was broken.** At first no peer connection completed its TLS

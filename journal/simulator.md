@@ -51,3 +51,31 @@ An independent review agreed about the bound, but found the replacement too weak
 recovery after the fault as well (3 s became 4.3 to 4.7 s), and never checked the documented 650 requests/s.
 The test now counts only during the fault, for each seed: under 3,500 in each of the first three seconds
 (at most 1,302 measured), under 700/s over the minute (512), and under 650/s after the first 10 s (421).
+
+## The pooled cache
+
+The pool is coroutines with timers, not a state machine.
+
+| Option | Result |
+|---|---|
+| Extract its decisions into a state machine | Not built. Merged misses and cycles of waits live in the coroutines, which would have stayed untested |
+| Run the real classes, and replace the clock at link time | Chosen. The only seam in production code is `ChannelNetwork`. `--wrap` replaces `steady_clock::now` and the entropy source, and denies Asio its timer descriptor, so each poll compares the timers with virtual time |
+
+Each server has an `io_context`, which is polled once per simulated millisecond, and not at all while it
+is frozen. A seed covers about 32 s and takes about 70 ms of CPU time. Channels lie in one array, because
+the publisher orders its followers by address in memory.
+
+Besides the seven defects in `ctest`, six were planted in the production code, one at a time:
+
+| Defect | Failed seeds of 100 | Check |
+|---|---|---|
+| An owner's reply is not verified | 32 | Bytes |
+| A peer's request joins a read that waits for a peer | 2 | Termination |
+| A silent owner is not bypassed | 0 at first, then 8 | Termination |
+| A bypass never ends | 68 | Convergence |
+| A closed channel is not opened again | 48 | Convergence |
+| A changed membership is not sent | 25 | Convergence |
+
+The silent owner was missed because any freeze or partition allowed a read its full timeout. Now only
+faults of the store do. The first 31 failures in 1,000 seeds were the simulator's own: it did not restore
+the member list of a server that was frozen when the faults stopped.

@@ -40,6 +40,7 @@ Scenario generate_scenario(std::uint64_t seed) {
                      .slot_pause_rate = draw_rate(0.2),
                      .store_outage_rate = draw_rate(0.02),
                      .store_isolation_rate = draw_rate(0.1),
+                     .slot_rejection_rate = draw_rate(0.05),
                      .peer_isolation_rate = draw_rate(0.1),
                      .step_down_rate = draw_rate(0.1),
                      .slow_upload_rate = draw_rate(0.2),

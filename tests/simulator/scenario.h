@@ -38,6 +38,8 @@ struct Faults {
   double store_outage_rate = 0;
   /// One server loses the store, or only the slots in it.
   double store_isolation_rate = 0;
+  /// One server cannot write slots, for up to three times `max_duration`.
+  double slot_rejection_rate = 0;
   /// One server cannot send to its peers, or cannot receive from them.
   double peer_isolation_rate = 0;
   double step_down_rate = 0;

@@ -100,9 +100,12 @@ void Server::send_request(Effect effect,
   environment_.checker.expect(is_candidate_ || std::holds_alternative<ReadEffect>(effect),
                               Promise::kReadOnlyReplicas, "{} does more than read", name_);
   is_step_ = true;
+  const Duration slot_outage_end = std::holds_alternative<WriteEffect>(effect)
+                                       ? std::max(slot_isolation_end, slot_rejection_end)
+                                       : slot_isolation_end;
   const bool is_isolated =
       get_true_time() < store_isolation_end ||
-      (get_true_time() < slot_isolation_end && get_key(effect).starts_with(kSlotPrefix));
+      (get_true_time() < slot_outage_end && get_key(effect).starts_with(kSlotPrefix));
   auto reply = [this, generation = generation_, continuation = std::move(continuation)](
                    Duration delay, EffectResult result) mutable {
     if (generation != generation_) return;

@@ -48,6 +48,7 @@ class Server final : private ProtocolObserver {
   std::map<std::string, const ModelObject*> cache;
   Duration store_isolation_end{};
   Duration slot_isolation_end{};
+  Duration slot_rejection_end{};
   Duration send_isolation_end{};
   Duration receive_isolation_end{};
 

@@ -95,6 +95,11 @@ class Simulation {
     if (scheduler_.draw_chance(faults.store_isolation_rate)) {
       isolate(server.store_isolation_end, server.slot_isolation_end);
     }
+    if (scheduler_.draw_chance(faults.slot_rejection_rate)) {
+      environment_.count_event("slot_rejections");
+      environment_.trace_event("{} cannot write slots", server.get_name());
+      server.slot_rejection_end = scheduler_.get_time() + 3 * environment_.draw_fault_duration();
+    }
     if (scheduler_.draw_chance(faults.peer_isolation_rate)) {
       isolate(server.send_isolation_end, server.receive_isolation_end);
     }

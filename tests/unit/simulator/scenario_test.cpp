@@ -135,6 +135,11 @@ TEST(Scenario, PrimaryThatLosesTheStoreIsReplaced) {
   EXPECT_GT(run_scenario({.faults = {.store_isolation_rate = 0.1}})["takeovers"], kSeedCount);
 }
 
+TEST(Scenario, PrimaryThatCannotWriteSlotsIsReplaced) {
+  const Scenario scenario{.faults = {.slot_rejection_rate = 0.05, .max_duration = 5s}};
+  EXPECT_GT(run_scenario(scenario)["takeovers"], kSeedCount);
+}
+
 TEST(Scenario, CollectionSurvivesCrashesAndPartialDeletes) {
   Scenario scenario{.faults = {.delete_failure_rate = 0.3, .crash_rate = 0.005}};
   scenario.protocol.listing_delay = 5s;
