@@ -72,7 +72,8 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
       ->default_str("10GiB with --cache-dir");
   serve.add_option("--cache-dir", options.cache.directory, "Directory of the disk cache");
   add_size_option(serve, "--query-memory", options.query_memory_size,
-                  "Memory for sorts, joins and aggregates");
+                  "Memory for the statements, messages and transactions of all sessions")
+      ->default_str("half of what the caches leave");
   add_duration_option(serve, "--index-summary-interval", options.index_summary_interval,
                       "Time between checks for outdated index summaries",
                       std::chrono::milliseconds(10));

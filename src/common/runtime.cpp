@@ -13,17 +13,21 @@ constexpr int kComputeNiceness = 10;
 
 }  // namespace
 
-EventLoop::EventLoop(const std::string& name, std::size_t thread_count, int niceness)
-    : context_(std::make_unique<asio::io_context>(static_cast<int>(thread_count))) {
-  for (std::size_t i = 0; i < thread_count; ++i) {
-    threads_.emplace_back([this, name, niceness] {
-      pthread_setname_np(pthread_self(), name.c_str());
-      // Linux applies this to the calling thread only.
-      if (niceness != 0) setpriority(PRIO_PROCESS, 0, niceness);
-      const auto work_guard = asio::make_work_guard(*context_);
-      context_->run();
-    });
-  }
+EventLoop::EventLoop(std::string name, std::size_t thread_count, int niceness)
+    : name_(std::move(name)),
+      niceness_(niceness),
+      context_(std::make_unique<asio::io_context>(static_cast<int>(thread_count))) {
+  for (std::size_t i = 0; i < thread_count; ++i) add_thread();
+}
+
+void EventLoop::add_thread() {
+  threads_.emplace_back([this] {
+    pthread_setname_np(pthread_self(), name_.c_str());
+    // Linux applies this to the calling thread only.
+    if (niceness_ != 0) setpriority(PRIO_PROCESS, 0, niceness_);
+    const auto work_guard = asio::make_work_guard(*context_);
+    context_->run();
+  });
 }
 
 EventLoop::~EventLoop() { stop(); }

@@ -19,17 +19,22 @@ namespace fenceline {
 class EventLoop {
  public:
   /// `name` is the threads' name. `niceness` lowers their scheduling priority.
-  explicit EventLoop(const std::string& name, std::size_t thread_count = 1, int niceness = 0);
+  explicit EventLoop(std::string name, std::size_t thread_count = 1, int niceness = 0);
   /// Stops the loop and destroys its suspended tasks.
   ~EventLoop();
 
   Executor get_executor() const;
+
+  /// Only for a loop of several threads. Not concurrently with itself or with `stop`.
+  void add_thread();
 
   /// Joins the threads. Suspended tasks never resume. Stop every loop before destroying the
   /// objects that its tasks use.
   void stop();
 
  private:
+  std::string name_;
+  int niceness_;
   std::unique_ptr<asio::io_context> context_;
   std::vector<std::jthread> threads_;
 };

@@ -42,6 +42,12 @@ std::size_t ColumnVector::get_memory_size() const {
          get_allocated_size(null_flags);
 }
 
+std::size_t RowBatch::get_memory_size() const {
+  std::size_t size = 0;
+  for (const auto& column : columns) size += column->get_memory_size();
+  return size;
+}
+
 void ColumnVector::reserve(std::size_t row_count) {
   if (physical_type == PhysicalType::kBytes) return offsets.reserve(row_count + 1);
   visit_fixed_width_member(physical_type, [&](auto values) { (this->*values).reserve(row_count); });

@@ -60,6 +60,9 @@ struct ColumnVector {
 /// The rows [offset, offset + row_count) of shared columns. A result can therefore refer to a
 /// cached row group without copying it.
 struct RowBatch {
+  /// The size of the whole columns, which the batch keeps in memory.
+  std::size_t get_memory_size() const;
+
   std::vector<std::shared_ptr<const ColumnVector>> columns;
   std::size_t offset = 0;
   std::size_t row_count = 0;

@@ -80,17 +80,45 @@ Task<Status> ClientSocket::start_tls(const TlsIdentity& identity) {
   co_return make_status(error);
 }
 
+Status ClientSocket::resize_input(std::size_t capacity) {
+  RETURN_IF_ERROR(input_memory_.resize(capacity));
+  std::string input(capacity, '\0');
+  input_end_ = get_input().copy(input.data(), capacity);
+  input_start_ = 0;
+  input_.swap(input);
+  return {};
+}
+
+Status ClientSocket::reserve_input(std::size_t size) {
+  required_input_size_ = size;
+  if (size <= input_.size()) return {};
+  Status status = resize_input(size);
+  if (!status) required_input_size_ = 0;
+  return status;
+}
+
+Task<Status> ClientSocket::discard_input(std::size_t size) {
+  while (size > get_input().size()) {
+    size -= get_input().size();
+    input_start_ = input_end_;
+    CO_RETURN_IF_ERROR(co_await receive());
+  }
+  consume_input(size);
+  co_return Status();
+}
+
 Task<Status> ClientSocket::receive() {
   const bool was_full = input_end_ == input_.size();
   const std::size_t size = input_end_ - input_start_;
   if (input_start_ > 0) std::memmove(input_.data(), input_.data() + input_start_, size);
   input_start_ = 0;
   input_end_ = size;
+  const std::size_t required_size = std::max(size + 1, std::exchange(required_input_size_, 0));
   if (size == input_.size() || (was_full && input_.size() < kMaxRetainedSize)) {
-    input_.resize(std::max(kInitialBufferSize, 2 * input_.size()));
-  } else if (size == 0 && input_.size() > kMaxRetainedSize) {
-    input_ = std::string(kMaxRetainedSize, '\0');
-    input_.shrink_to_fit();
+    const Status status = resize_input(std::max(kInitialBufferSize, 2 * input_.size()));
+    if (!status && size == input_.size()) co_return status;
+  } else if (input_.size() > kMaxRetainedSize && input_.size() / 2 > required_size) {
+    CO_RETURN_IF_ERROR(resize_input(std::max(kInitialBufferSize, required_size)));
   }
   const auto buffer = asio::buffer(input_) + input_end_;
   error_code error;
@@ -102,8 +130,20 @@ Task<Status> ClientSocket::receive() {
   co_return make_status(error);
 }
 
+Status ClientSocket::reserve_output(std::size_t fallback_size) {
+  Status status = output_memory_.resize(output_.capacity());
+  if (!status) {
+    output_.resize(fallback_size);
+    output_.shrink_to_fit();
+  }
+  return status;
+}
+
 Task<Status> ClientSocket::flush() {
   if (output_.empty()) co_return Status();
+  if (output_.size() > kMaxRetainedSize && !reserve_output(0)) {
+    co_return make_status(asio::error::no_memory);
+  }
   error_code error;
   if (tls_) {
     co_await asio::async_write(tls_->stream, asio::buffer(output_), capture_error(error));
@@ -113,6 +153,7 @@ Task<Status> ClientSocket::flush() {
   }
   output_.clear();
   if (output_.capacity() > kMaxRetainedSize) output_.shrink_to_fit();
+  output_memory_.shrink(output_.capacity());
   co_return make_status(error);
 }
 

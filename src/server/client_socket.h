@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/memory_budget.h"
 #include "common/tcp_listener.h"
 
 namespace boost::asio::ssl {
@@ -29,7 +30,7 @@ class TlsIdentity {
 };
 
 /// A buffered connection to a client, with or without TLS. Used from its own executor.
-/// Every failure is kConnectionFailure.
+/// Its buffers count towards the memory budget. Errors: kConnectionFailure; kOutOfMemory.
 class ClientSocket {
  public:
   explicit ClientSocket(TcpSocket socket);
@@ -43,10 +44,16 @@ class ClientSocket {
     return std::string_view(input_).substr(input_start_, input_end_ - input_start_);
   }
   void consume_input(std::size_t size) { input_start_ += size; }
+  /// Makes room for `size` unconsumed bytes, which invalidates the input. Errors: kOutOfMemory.
+  [[nodiscard]] Status reserve_input(std::size_t size);
   /// Waits for more input.
   Task<Status> receive();
+  /// Receives and consumes `size` bytes without keeping them.
+  Task<Status> discard_input(std::size_t size);
 
   std::string& get_output() { return output_; }
+  /// Counts the output, or else truncates it to `fallback_size`. Errors: kOutOfMemory.
+  [[nodiscard]] Status reserve_output(std::size_t fallback_size);
   /// Sends all output. A client that does not read suspends its own statement.
   Task<Status> flush();
 
@@ -57,13 +64,19 @@ class ClientSocket {
   struct Tls;
   struct Timer;
 
+  Status resize_input(std::size_t capacity);
+
   TcpSocket socket_;
   std::unique_ptr<Tls> tls_;
   std::shared_ptr<Timer> timer_;
   std::string input_;
   std::size_t input_start_ = 0;
   std::size_t input_end_ = 0;
+  /// The size that `reserve_input` requires during the next `receive`.
+  std::size_t required_input_size_ = 0;
+  MemoryReservation input_memory_{"a message"};
   std::string output_;
+  MemoryReservation output_memory_{"result rows"};
 };
 
 }  // namespace fenceline

@@ -1,5 +1,6 @@
 #include "server/query_handler.h"
 
+#include "common/byte_order.h"
 #include "common/metrics.h"
 #include "pgwire/backend_messages.h"
 #include "pgwire/sqlstate.h"
@@ -12,6 +13,9 @@ namespace {
 
 using namespace pgwire;
 
+constexpr std::size_t kHeaderSize = 5;
+/// The text of a simple query is held by the handler, its statement and its plan.
+constexpr std::size_t kQueryTextCopyCount = 3;
 constexpr std::size_t kFlushThreshold = 64 << 10;
 /// A client that pipelines without pause must not keep the thread from other connections.
 constexpr std::size_t kMessagesPerYield = 256;
@@ -76,7 +80,8 @@ Task<Status> QueryHandler::run() {
       co_return make_error(ErrorCode::kProtocolViolation, "invalid frontend message type {}",
                            int{frame.type});
     }
-    const Status status = co_await handle_message(frame);
+    Status status = frame_status_;
+    if (status) status = co_await handle_message(frame);
     if (!status && status.error().code == ErrorCode::kConnectionFailure) co_return status;
     if (!status) report_error(status.error());
     is_skipping_ = !status;
@@ -90,6 +95,7 @@ Task<Status> QueryHandler::run() {
 }
 
 Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline) {
+  frame_status_ = {};
   while (true) {
     const Result<std::optional<Frame>> frame =
         find_frame(socket_.get_input(), true, kMaxMessageSize);
@@ -107,6 +113,16 @@ Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline) {
     if (is_awaiting_query_) {
       is_idle_.store(session_.get_transaction_status() == TransactionStatus::kIdle,
                      std::memory_order_relaxed);
+    }
+    if (const std::string_view input = socket_.get_input(); input.size() >= kHeaderSize) {
+      const Frame header{input[0], {}, 1 + load_big_endian<std::uint32_t>(input.data() + 1)};
+      frame_status_ = socket_.reserve_input(header.size);
+      if (!frame_status_) {
+        is_idle_ = false;
+        CO_RETURN_IF_ERROR(co_await socket_.discard_input(header.size));
+        socket_.set_deadline(kNoDeadline);
+        co_return header;
+      }
     }
     CO_RETURN_IF_ERROR(co_await socket_.receive());
     is_idle_ = false;  // Ordered before the load of `is_draining_`.
@@ -138,8 +154,12 @@ Task<Status> QueryHandler::handle_message(const Frame& frame) {
 Task<Status> QueryHandler::run_simple_query(std::string_view body) {
   // COPY reads further messages, which replace `body`.
   CO_ASSIGN_OR_RETURN(const std::string_view text, decode_text_message(body));
+  MemoryReservation memory("the text of a query");
+  CO_RETURN_IF_ERROR(memory.resize(kQueryTextCopyCount * text.size()));
   const std::string sql(text);
   CO_ASSIGN_OR_RETURN(const std::vector<std::string_view> statements, split_statements(sql));
+  CO_RETURN_IF_ERROR(memory.resize(kQueryTextCopyCount * sql.size() +
+                                   statements.capacity() * sizeof(statements[0])));
   session_.close_statement("");
   session_.close_portal("");
   if (statements.empty()) append_completion("");
@@ -253,8 +273,10 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
     CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> batch,
                         co_await portal.fetch_batch(max_row_count - row_count));
     if (!batch) break;
+    const std::size_t previous_size = output_.size();
     append_data_rows(output_, portal.get_result_columns(), formats, session_.get_format_options(),
                      *batch);
+    CO_RETURN_IF_ERROR(socket_.reserve_output(previous_size));
     row_count += batch->row_count;
     if (output_.size() >= kFlushThreshold) CO_RETURN_IF_ERROR(co_await flush_and_yield());
   }
@@ -270,6 +292,7 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
 Task<Status> QueryHandler::receive_copy_data(CopyTransfer& transfer) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_frame(get_transfer_deadline()));
+    CO_RETURN_IF_ERROR(frame_status_);
     if (frame.type == 'd') {
       CO_RETURN_IF_ERROR(co_await transfer.write_data(frame.body));
     } else if (frame.type == 'c') {
@@ -286,8 +309,10 @@ Task<Status> QueryHandler::receive_copy_data(CopyTransfer& transfer) {
 
 Task<Status> QueryHandler::send_copy_data(CopyTransfer& transfer) {
   while (true) {
+    const std::size_t previous_size = output_.size();
     CO_ASSIGN_OR_RETURN(const bool has_data, co_await transfer.read_messages(output_));
     if (!has_data) break;
+    CO_RETURN_IF_ERROR(socket_.reserve_output(previous_size));
     if (output_.size() >= kFlushThreshold) CO_RETURN_IF_ERROR(co_await flush_and_yield());
   }
   append_empty_message(output_, EmptyMessage::kCopyDone);

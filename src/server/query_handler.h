@@ -28,7 +28,8 @@ class QueryHandler {
   bool is_idle() const { return is_idle_; }
 
  private:
-  /// The frame is valid until the next call. Waiting past `deadline` ends the connection.
+  /// Sets `frame_status_`. The frame is valid until the next call. Waiting past `deadline` ends the
+  /// connection.
   Task<Result<pgwire::Frame>> read_frame(Deadline deadline);
   Task<Status> handle_message(const pgwire::Frame& frame);
   Task<Status> run_simple_query(std::string_view body);
@@ -56,6 +57,8 @@ class QueryHandler {
   const std::atomic<bool>& is_draining_;
   /// After an error in the extended protocol, messages are ignored until Sync.
   bool is_skipping_ = false;
+  /// An error if the last frame was discarded for lack of memory, and so has no body.
+  Status frame_status_;
   bool is_awaiting_query_ = true;
   TimePoint request_start_time_;
   std::atomic<bool> is_idle_ = false;

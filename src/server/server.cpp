@@ -8,6 +8,8 @@
 #include "common/byte_order.h"
 #include "common/concurrency.h"
 #include "common/cryptography.h"
+#include "common/memory_budget.h"
+#include "common/resource_limits.h"
 #include "log/database_identity.h"
 #include "maintenance/summary_maintainer.h"
 #include "object_store/store_checks.h"
@@ -78,8 +80,8 @@ class Server {
         "read the log", [&] { return replication_->wait_until_caught_up(make_deadline(1s)); }));
     RETURN_IF_ERROR(retry_step("find a user", [&] { return wait_for_first_user(); }));
     sql_listener_->open_sessions(*services_, identity.peer_secret);
-    spdlog::info("ready: listen={} lsn={}", options_.sql_address,
-                 catalog_->get_snapshot()->get_lsn());
+    spdlog::info("ready: listen={} lsn={} query_memory={}MiB", options_.sql_address,
+                 catalog_->get_snapshot()->get_lsn(), get_memory_budget() >> 20);
     return {};
   }
 
@@ -160,7 +162,7 @@ class Server {
                                   options_.index_summary_interval);
     }
     engine_.emplace(EngineServices{*cache_, *replication_},
-                    EngineOptions{options_.compute_thread_count, options_.query_memory_size});
+                    EngineOptions{options_.compute_thread_count});
     lookup_planner_.emplace(*cache_, *engine_);
     services_.emplace(*catalog_, *cache_, transactions_ ? &*transactions_ : nullptr, *replication_,
                       std::vector<QueryPlanner*>{&*lookup_planner_, &*engine_}, runtime_);
@@ -210,6 +212,7 @@ class Server {
 
 Status run_server(const ServerOptions& options) {
   RETURN_IF_ERROR(validate_options(options));
+  set_memory_budget(choose_query_memory_size(options, read_memory_capacity()));
   // Every thread inherits this mask, so only `sigwait` receives these signals.
   const sigset_t signals = get_control_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);

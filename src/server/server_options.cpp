@@ -12,6 +12,13 @@ std::size_t get_core_count() {
   return static_cast<std::size_t>(CPU_COUNT(&cores));
 }
 
+std::size_t choose_query_memory_size(const ServerOptions& options, std::size_t memory_capacity) {
+  if (options.query_memory_size != 0) return options.query_memory_size;
+  const std::size_t cache_size = options.cache.memory_size + options.cache.catalog_memory_size;
+  return std::max(memory_capacity / 8,
+                  (memory_capacity - std::min(cache_size, memory_capacity)) / 2);
+}
+
 Status validate_options(const ServerOptions& options) {
   const auto refuse = [](std::string_view message) {
     return make_error(ErrorCode::kInvalidParameterValue, "{}", message);

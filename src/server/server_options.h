@@ -31,7 +31,8 @@ struct ServerOptions {
   std::string tls_key_file;
   std::size_t io_thread_count = get_core_count();
   std::size_t compute_thread_count = get_core_count();
-  std::size_t query_memory_size = std::size_t{4} << 30;
+  /// The memory budget of all sessions, or 0 to derive it.
+  std::size_t query_memory_size = 0;
   std::size_t max_connection_count = 10'000;
   Duration index_summary_interval = std::chrono::seconds(10);
   /// Creates the first superuser of an empty database.
@@ -39,6 +40,10 @@ struct ServerOptions {
   /// If set, /metrics and the status page require it.
   std::string http_password;
 };
+
+/// Returns `options.query_memory_size`, or else half of the `memory_capacity` that the caches
+/// leave.
+std::size_t choose_query_memory_size(const ServerOptions& options, std::size_t memory_capacity);
 
 /// Refuses a listener beyond loopback that lacks TLS or authentication.
 [[nodiscard]] Status validate_options(const ServerOptions& options);

@@ -32,7 +32,6 @@ class SqlListener {
   Task<> drain(Deadline deadline);
 
   bool is_ready() const { return services_ != nullptr; }
-  std::size_t get_connection_count() const { return connection_count_; }
 
  private:
   struct Registration {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "common/memory_budget.h"
 #include "common/metrics.h"
 
 namespace fenceline {
@@ -105,6 +106,10 @@ std::string StatusMonitor::format_replication_metrics() const {
       .Add({{"role", get_role_name(replication_.get_role())}}, 1);
   add_family("fenceline_pending_transactions", "Transactions with an undecided INTENT")
       .Add({}, static_cast<double>(replication_.get_pending_changes().size()));
+  add_family("fenceline_query_memory_bytes", "Memory that all sessions hold")
+      .Add({}, static_cast<double>(get_reserved_memory()));
+  add_family("fenceline_query_memory_limit_bytes", "The limit of fenceline_query_memory_bytes")
+      .Add({}, static_cast<double>(get_memory_budget()));
   auto& lags = add_family("fenceline_follower_lag_commits", "Commits that a follower is behind");
   const Lsn lsn = catalog_.get_snapshot()->get_lsn();
   for (const ReplicaStatus& follower : replication_.get_replicas()) {

@@ -12,21 +12,31 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from psycopg.conninfo import conninfo_to_dict
 from psycopg.pq import DiagnosticField
 from support.cluster import Cluster
 from support.raw_client import exchange_messages, open_session
+from support.server import fetch_url
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.uninstrumented(reason="sanitizers multiply the resident memory")
 
-MEMORY_CAP = 2 << 30
+MEMORY_CAP = 3 << 29
 SERIES = "FROM generate_series(1, 100000) g"
-LARGE_QUERY = "SELECT length(repeat(repeat('x', 1000), 60000 + g)) FROM generate_series(1, 2) g"
+LARGE_QUERY = "SELECT length(repeat(repeat('x', 1000), 20000 + g)) FROM generate_series(1, 2) g"
 
 
 def join_items(template, count, separator=", "):
     return separator.join(template.format(index) for index in range(count))
 
+
+# The optimizer substitutes each level's expression for both operands of the next.
+EXPONENTIAL_FILTER = (
+    f"SELECT a FROM {'(SELECT greatest(a, a) AS a FROM ' * 40}(SELECT g AS a {SERIES}) s{') s' * 40} "
+    "WHERE a > 0"
+)
+LONG_LIST = f"SELECT count(*) {SERIES} WHERE g IN ({join_items('{}', 900_000)})"
+LOOKUP = "SELECT name FROM items WHERE name = '1'"
 
 # Each entry has the expected SQLSTATE and the statement.
 REFUSED_STATEMENTS = {
@@ -39,13 +49,19 @@ REFUSED_STATEMENTS = {
     "subqueries": ("54001", f"SELECT {'(SELECT ' * 11}1{')' * 11}"),
     "conditions": ("54001", f"SELECT {join_items('{} = 0', 10_001, ' OR ')}"),
     "from_items": ("54001", f"SELECT 1 FROM {join_items('items t{}', 129)}"),
+    "settings": ("54000", join_items(f"SET app.p{{}} = '{'x' * 8000}'", 3, "; ")),
+    "added_default": ("54000", f"ALTER TABLE items ADD note text DEFAULT '{'x' * 1025}'"),
+    "added_columns": ("54011", f"ALTER TABLE items {join_items('ADD c{} integer', 1600)}"),
+    "statement_count": ("53200", "1;" * (30 << 20)),
+    "planning_memory": ("53200", LONG_LIST),
+    "exponential_plan": ("53200", EXPONENTIAL_FILTER),
     "result_columns": ("54011", f"SELECT {join_items('{}', 1665)}"),
     "table_columns": ("54011", f"CREATE TABLE wide ({join_items('c{} integer', 1601)})"),
     "key_size": ("54000", "INSERT INTO items VALUES (repeat('x', 9000))"),
     "repeat": ("54000", "SELECT repeat('xy', 2000000000)"),
     "lpad": ("54000", "SELECT lpad('x', 2000000000)"),
     "replace": ("54000", "SELECT replace(repeat('a', 1000000), 'a', repeat('b', 1000000))"),
-    "array_size": ("54000", "SELECT string_to_array(repeat(',', 60000000), ',')"),
+    "array_memory": ("53200", f"SELECT string_to_array(repeat(',', 8000000 + g), ',') {SERIES}"),
     "series_in_select_list": ("54000", "SELECT generate_series(1, 4000000000)"),
     "numeric_power": ("22003", "SELECT 9::numeric ^ 9999999999"),
     "long_values": ("53200", f"SELECT lpad(g::text, 30000000) {SERIES}"),
@@ -68,6 +84,18 @@ SLOW_STATEMENTS = {
     "regexp_replace": "SELECT regexp_replace(repeat('a', 10000000), 'a*b|a', 'x', 'g')",
     "trim": "SELECT ltrim(repeat('a', 20000000), repeat('b', 20000000) || 'a')",
     "numeric_power": "SELECT max((g % 9 + 9)::numeric ^ 99999) FROM generate_series(1, 1e9::int) g",
+}
+
+
+# One session stays far below each limit with these. Each leaves its memory in use.
+MEMORY_CONSUMERS = {
+    "prepared_statements": join_items(f"PREPARE s{{}} AS SELECT '{'x' * 10_000}'", 500, "; "),
+    "cursors": "BEGIN; " + join_items("DECLARE c{0} CURSOR FOR TABLE items; MOVE 1 c{0}", 20, "; "),
+    "cursor_plans": "BEGIN; DECLARE c CURSOR FOR "
+    + join_items("SELECT g + {} FROM generate_series(1, 9) g", 300, " UNION ALL ")
+    + "; MOVE 1 c",
+    "cursor_rows": f"BEGIN; DECLARE c CURSOR FOR SELECT lpad(g::text, 5000) {SERIES}; MOVE 1 c",
+    "savepoints": "BEGIN; " + join_items(f"SET app.a = '{{}}{'x' * 8000}'; SAVEPOINT s", 500, "; "),
 }
 
 
@@ -103,6 +131,27 @@ def server(tmp_path):
             enforcement.result()
 
 
+def read_reserved_memory(server):
+    metrics = fetch_url(server.http_urls["candidate-1"] + "/metrics")
+    return float(metrics.partition("\nfenceline_query_memory_bytes ")[2].split()[0])
+
+
+def assert_serves_small_queries(server):
+    with server.connect() as client:
+        assert client.execute(LOOKUP).fetchall() == [("1",)]
+        assert client.execute("SELECT 1 + 1").fetchall() == [(2,)]
+
+
+@contextlib.contextmanager
+def open_connections(server):
+    """Yields a function that connects. Afterwards, all memory must return to the budget."""
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(contextlib.closing(server.connect()))
+        assert_serves_small_queries(server)
+    wait_until(lambda: read_reserved_memory(server) < 1 << 20)
+    assert_serves_queries(server)
+
+
 def assert_serves_queries(server):
     with server.connect() as client:
         # The memory of an ended statement is released in the background.
@@ -117,9 +166,12 @@ def client(server):
     assert_serves_queries(server)
 
 
-def get_sqlstate(client, sql):
-    result = client.pgconn.exec_(sql.encode())
+def get_result_sqlstate(result):
     return (result.error_field(DiagnosticField.SQLSTATE) or b"00000").decode()
+
+
+def get_sqlstate(client, sql):
+    return get_result_sqlstate(client.pgconn.exec_(sql.encode()))
 
 
 def open_socket(client):
@@ -139,6 +191,65 @@ def test_refuses_statement_beyond_limit(client, name):
 def test_cancels_slow_statement(client, name):
     client.execute("SET statement_timeout = '500ms'")
     assert get_sqlstate(client, SLOW_STATEMENTS[name]) == "57014"
+
+
+@pytest.mark.parametrize("sql", [EXPONENTIAL_FILTER, LONG_LIST], ids=["optimizer", "long_list"])
+def test_cancels_planning(client, sql):
+    """Planning that ignored the timeout would go on until it is refused memory."""
+    client.execute("SET statement_timeout = '20ms'")
+    assert get_sqlstate(client, sql) == "57014"
+
+
+@pytest.mark.parametrize("name", MEMORY_CONSUMERS)
+def test_limits_memory_across_sessions(server, name):
+    with open_connections(server) as connect:
+        sqlstates = (get_sqlstate(connect(), MEMORY_CONSUMERS[name]) for _ in range(500))
+        assert next(filter("00000".__ne__, sqlstates), None) == "53200"
+
+
+def test_limits_portals_across_sessions(server):
+    def bind_portal():
+        client = connect()
+        client.execute("BEGIN")
+        return get_result_sqlstate(client.pgconn.exec_params(b"SELECT length($1)", [value]))
+
+    value = b"x" * (10 << 20)
+    with open_connections(server) as connect:
+        assert "53200" in (bind_portal() for _ in range(200))
+
+
+def test_refuses_message_beside_incomplete_ones_and_continues(server):
+    with open_connections(server) as connect:
+        for _ in range(40):
+            with open_socket(connect()) as raw:
+                raw.sendall(b"Q" + struct.pack(">I", 60 << 20) + b" " * (50 << 20))
+        client = connect()
+        assert get_sqlstate(client, "SELECT 1" + " " * (60 << 20)) == "53200"
+        assert client.execute(LOOKUP).fetchall() == [("1",)]
+
+
+def test_limits_unread_results_across_sessions(server):
+    with open_connections(server) as connect:
+        for _ in range(60):
+            client = connect()
+            client.pgconn.send_query(f"SELECT lpad(g::text, 8000) {SERIES}".encode())
+            with open_socket(client) as raw:
+                assert raw.recv(1)
+
+
+def test_limits_concurrent_planning(server):
+    with open_connections(server) as connect, ThreadPoolExecutor(12) as executor:
+        clients = [connect() for _ in range(12)]
+        assert set(executor.map(lambda c: get_sqlstate(c, LONG_LIST), clients)) == {"53200"}
+
+
+def test_serves_others_beside_more_slow_statements_than_threads(server):
+    with contextlib.ExitStack() as stack:
+        for _ in range(12):
+            client = stack.enter_context(contextlib.closing(server.connect()))
+            stack.callback(client.cancel)
+            client.pgconn.send_query(SLOW_STATEMENTS["join"].encode())
+        assert_serves_small_queries(server)
 
 
 @pytest.mark.parametrize(
@@ -181,6 +292,13 @@ def test_counts_started_cursors_as_query_memory(client):
 def test_refuses_oversized_message(client):
     with open_socket(client) as raw:
         raw.sendall(b"Q" + struct.pack(">I", 1 << 30))
+        assert b"C54000\0" in raw.makefile("rb").read()
+
+
+def test_refuses_oversized_startup_message(server):
+    options = conninfo_to_dict(server.get_dsn("candidate-1"))
+    with socket.create_connection((options["host"], options["port"])) as raw:
+        raw.sendall(struct.pack(">I", 10_001))
         assert b"C54000\0" in raw.makefile("rb").read()
 
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/memory_budget.h"
 #include "sql/query/query_plan.h"
 
 namespace fenceline {
@@ -19,6 +20,7 @@ struct BufferedStream final : RowStream {
 
   std::deque<RowBatch> batches;
   std::uint64_t affected_row_count = 0;
+  MemoryReservation memory{"changed or returned rows"};
 };
 
 }  // namespace fenceline

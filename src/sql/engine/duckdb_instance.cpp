@@ -4,8 +4,10 @@
 #include <duckdb/common/error_data.hpp>
 #include <duckdb/main/config.hpp>
 #include <duckdb/main/pending_query_result.hpp>
+#include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/parser/sql_statement.hpp>
 
+#include "common/allocation_guard.h"
 #include "common/assertion.h"
 #include "common/concurrency.h"
 #include "sql/dialect/duckdb_conversion.h"
@@ -20,20 +22,22 @@ namespace {
 
 /// We use DuckDB's internal headers, which match exactly one version of the library.
 constexpr std::string_view kDuckDbVersion = "v1.4.3";
-constexpr int kQueryNiceness = 10;
-/// A statement that waits for the store occupies a thread, so there are more threads than cores.
-constexpr std::size_t kMinCallerThreadCount = 8;
 /// DuckDB counts 16 bytes for a string of any length, so its default can hold gigabytes.
 constexpr std::size_t kStreamingBufferSize = 128 << 10;
 /// Ends a batch of long values early.
 constexpr std::size_t kTargetBatchSize = 16 << 20;
+constexpr std::size_t kParseTreeSizeFactor = 8;
 constexpr Duration kInterruptionCheckInterval = std::chrono::milliseconds(20);
 
 std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   FENCELINE_ASSERT(duckdb::DuckDB::LibraryVersion() == kDuckDbVersion);
   duckdb::DBConfig config;
   config.options.maximum_threads = options.thread_count;
-  limit_query_memory(config, options.memory_limit);
+  limit_query_memory(config);
+  // After its optimizer, DuckDB starts the scans, whose reads other statements may share.
+  config.optimizer_extensions.emplace_back().optimize_function = [](auto&, auto&) {
+    AllocationGuard::stop_refusing();
+  };
   config.options.use_temporary_directory = false;
   config.options.enable_external_access = false;
   config.options.autoinstall_known_extensions = false;
@@ -66,8 +70,7 @@ std::vector<std::size_t> measure_rows(duckdb::DataChunk& chunk) {
 
 }  // namespace
 
-DuckDbInstance::DuckDbInstance(const EngineOptions& options)
-    : loop_("query", std::max(options.thread_count, kMinCallerThreadCount), kQueryNiceness) {
+DuckDbInstance::DuckDbInstance(const EngineOptions& options) : threads_(options.thread_count) {
   // DuckDB's own threads inherit the priority of the thread that opens it.
   const auto open = [&] { return open_database(options); };
   database_ = block_on(get_executor(), run_on(get_executor(), open));
@@ -76,7 +79,9 @@ DuckDbInstance::DuckDbInstance(const EngineOptions& options)
 class DuckDbStream::Query {
  public:
   Query(duckdb::DuckDB& database, DuckDbRequest request)
-      : connection_(database), request_(std::move(request)) {}
+      : connection_(database),
+        request_(std::move(request)),
+        planning_guard_("planning", request_.state->context.interruption.get()) {}
 
   /// Thread-safe.
   void interrupt() { connection_.Interrupt(); }
@@ -85,7 +90,7 @@ class DuckDbStream::Query {
   Result<std::optional<RowBatch>> fetch_batch() {
     if (is_complete_) return std::nullopt;
     try {
-      if (!result_) start();
+      if (!result_) RETURN_IF_ERROR(start());
       if (next_row_ == row_sizes_.size()) {
         chunk_ = result_->HasError() ? nullptr : result_->FetchRaw();
         is_complete_ = !chunk_ || chunk_->size() == 0;
@@ -102,7 +107,16 @@ class DuckDbStream::Query {
   }
 
  private:
-  void start() {
+  Status start() {
+    grant_small_statement_allowance();
+    duckdb::unique_ptr<duckdb::PendingQueryResult> pending;
+    RETURN_IF_ERROR(planning_guard_.call_function([&] { pending = plan_query(); }));
+    if (pending->HasError()) pending->ThrowError();
+    result_ = pending->Execute();
+    return {};
+  }
+
+  duckdb::unique_ptr<duckdb::PendingQueryResult> plan_query() {
     const StatementContext& context = request_.state->context;
     connection_.context->config.streaming_buffer_size = kStreamingBufferSize;
     connection_.context->registered_state->Insert(ExecutionState::kKey, request_.state);
@@ -110,19 +124,18 @@ class DuckDbStream::Query {
         *connection_.context,
         {context.settings->format_options, absl::ToUnixMicros(context.transaction_start_time),
          absl::ToUnixMicros(context.statement_start_time)});
+    // The parse tree comes from malloc, which the guard does not see.
+    MemoryReservation parse_tree("parsing");
+    get_or_throw(parse_tree.resize(kParseTreeSizeFactor * request_.sql.size()));
     auto statements = connection_.ExtractStatements(request_.sql);
+    parse_tree.shrink(0);
     FENCELINE_ASSERT(statements.size() == 1);
     duckdb::case_insensitive_map_t<duckdb::BoundParameterData> values;
     for (const auto& [name, index] : statements[0]->named_param_map) {
       values.emplace(name,
                      duckdb::BoundParameterData(request_.parameters.at(std::stoul(name) - 1)));
     }
-    const auto pending = [&] {
-      const PlanningMemoryGuard guard;
-      return connection_.PendingQuery(std::move(statements[0]), values, true);
-    }();
-    if (pending->HasError()) pending->ThrowError();
-    result_ = pending->Execute();
+    return connection_.PendingQuery(std::move(statements[0]), values, true);
   }
 
   Result<RowBatch> convert_next_rows() {
@@ -131,6 +144,7 @@ class DuckDbStream::Query {
     RETURN_IF_ERROR(check_batch_size(batch_size));
     while (next_row_ < row_sizes_.size() && batch_size + row_sizes_[next_row_] <= kTargetBatchSize)
       batch_size += row_sizes_[next_row_++];
+    RETURN_IF_ERROR(batch_memory_.resize(batch_size));
     RowBatch batch{.row_count = next_row_ - first_row};
     for (std::size_t index = 0; index < request_.column_types.size(); ++index) {
       const DataType& type = request_.column_types[index];
@@ -150,6 +164,8 @@ class DuckDbStream::Query {
 
   duckdb::Connection connection_;
   DuckDbRequest request_;
+  AllocationGuard planning_guard_;
+  MemoryReservation batch_memory_{"result rows"};
   duckdb::unique_ptr<duckdb::QueryResult> result_;
   duckdb::unique_ptr<duckdb::DataChunk> chunk_;
   std::vector<std::size_t> row_sizes_;

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "common/event.h"
-#include "common/runtime.h"
 #include "sql/engine/execution_state.h"
+#include "sql/engine/query_threads.h"
 
 namespace fenceline {
 
@@ -21,11 +21,11 @@ class DuckDbInstance {
 
   duckdb::DuckDB& get_database() { return *database_; }
   /// The threads on which calls into DuckDB may block.
-  Executor get_executor() const { return loop_.get_executor(); }
+  Executor get_executor() const { return threads_.get_executor(); }
 
  private:
   std::unique_ptr<duckdb::DuckDB> database_;
-  EventLoop loop_;
+  QueryThreads threads_;
 };
 
 struct DuckDbRequest {

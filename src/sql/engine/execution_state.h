@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/table_version.h"
+#include "common/memory_budget.h"
 #include "sql/engine/catalog/catalog_objects.h"
 #include "sql/engine/query_engine.h"
 
@@ -19,6 +20,7 @@ struct ScanSource {
   /// Null for a view.
   std::shared_ptr<const TableVersion> table;
   RowBatch view_rows;
+  MemoryReservation view_memory{"a system view"};
 };
 
 /// What our DuckDB functions can see of the statement that calls them. Immutable while it runs.

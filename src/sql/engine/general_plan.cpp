@@ -130,6 +130,7 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
       // A large catalog would delay the other connections of the I/O thread.
       const auto open = [&] { return open_view(state, *std::get<const SystemView*>(relation)); };
       ScanSource source = co_await run_on(duckdb_.get_executor(), open);
+      CO_RETURN_IF_ERROR(source.view_memory.resize(source.view_rows.get_memory_size()));
       state.sources.push_back(std::move(source));
     }
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "common/allocation_guard.h"
 #include "common/concurrency.h"
 #include "sql/engine/duckdb_instance.h"
 #include "sql/engine/general_plan.h"
@@ -95,7 +96,12 @@ Task<Result<std::shared_ptr<QueryPlan>>> QueryEngine::prepare(
     const TranslationContext translation{
         std::bind_front(&RelationResolver::resolve_relation, &resolver), get_session_functions(),
         parameter_types};
-    const auto translate = [&] { return translate_statement(sql, translation); };
+    const auto translate = [&]() -> Result<TranslatedStatement> {
+      Result<TranslatedStatement> result;
+      AllocationGuard guard("planning", context.interruption.get());
+      RETURN_IF_ERROR(guard.call_function([&] { result = translate_statement(sql, translation); }));
+      return result;
+    };
     Result<TranslatedStatement> statement = co_await run_on(executor, translate);
     if (const TableEntry* entry = resolver.unloaded_table) {
       CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));

@@ -13,8 +13,6 @@ class ReplicationStatus;
 
 struct EngineOptions {
   std::size_t thread_count = 2;
-  /// For the sorts, joins and aggregates of all statements together.
-  std::size_t memory_limit = std::size_t{2} << 30;
 };
 
 struct EngineServices {

@@ -125,6 +125,7 @@ class SharedScan final : public duckdb::GlobalTableFunctionState {
 
 struct ThreadScan final : duckdb::LocalTableFunctionState {
   std::deque<ScannedBatch> batches;
+  MemoryReservation memory{"a scan"};
 };
 
 unique_ptr<duckdb::FunctionData> bind_scan(ClientContext& context,
@@ -154,14 +155,19 @@ void push_down_filters(ClientContext&, duckdb::LogicalGet& scan, duckdb::Functio
 void fill_chunk(ClientContext& context, duckdb::TableFunctionInput& input,
                 duckdb::DataChunk& output) {
   auto& shared = input.global_state->Cast<SharedScan>();
-  std::deque<ScannedBatch>& batches = input.local_state->Cast<ThreadScan>().batches;
+  auto& thread = input.local_state->Cast<ThreadScan>();
+  std::deque<ScannedBatch>& batches = thread.batches;
   while (batches.empty() || batches.front().rows.row_count == 0) {
     if (context.interrupted) throw duckdb::InterruptException();
     if (!batches.empty()) {
       batches.pop_front();
-    } else if (batches = shared.read_morsel(); batches.empty()) {
-      return;
+      continue;
     }
+    batches = shared.read_morsel();
+    std::size_t size = 0;
+    for (const ScannedBatch& batch : batches) size += batch.rows.get_memory_size();
+    get_or_throw(thread.memory.resize(size));
+    if (batches.empty()) return;
   }
   auto& [rows, base_row_id] = batches.front();
   const std::size_t row_count = std::min<std::size_t>(rows.row_count, STANDARD_VECTOR_SIZE);

@@ -16,7 +16,6 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxValueLength = 8192;
-constexpr std::size_t kMaxTextValueCount = 1000;
 constexpr std::string_view kReportedNames =
     "application_name client_encoding DateStyle default_transaction_read_only in_hot_standby "
     "integer_datetimes IntervalStyle is_superuser scram_iterations search_path server_encoding "
@@ -257,10 +256,6 @@ Status apply_custom_setting(SessionSettings& settings, std::string_view name,
                             std::string_view value) {
   std::string key = absl::AsciiStrToLower(name);
   if (!key.contains('.') || key.starts_with("fenceline.")) return make_unknown_setting_error(name);
-  if (settings.text_values.size() >= kMaxTextValueCount && !settings.text_values.contains(key)) {
-    return make_error(ErrorCode::kProgramLimitExceeded,
-                      "a session cannot set more than {} parameters", kMaxTextValueCount);
-  }
   settings.text_values[std::move(key)] = value;
   return {};
 }

@@ -7,12 +7,14 @@
 #include <string>
 #include <string_view>
 
+#include "common/memory_budget.h"
 #include "common/result.h"
 
 namespace fenceline {
 
 struct NamedObjectKind {
   std::string_view noun;
+  std::string_view memory_purpose;
   ErrorCode duplicate_error;
   ErrorCode missing_error;
   std::size_t max_count;
@@ -23,11 +25,13 @@ struct NamedObjectKind {
 template <typename T>
 class NamedObjects {
  public:
-  explicit NamedObjects(const NamedObjectKind& kind) : kind_(kind) {}
+  explicit NamedObjects(const NamedObjectKind& kind)
+      : kind_(kind), memory_(kind.memory_purpose), unnamed_memory_(kind.memory_purpose) {}
 
   /// `size` estimates the object's memory.
   [[nodiscard]] Status add(std::string_view name, std::shared_ptr<T> object, std::size_t size) {
     if (name.empty()) {
+      RETURN_IF_ERROR(unnamed_memory_.resize(size));
       unnamed_ = std::move(object);
       return {};
     }
@@ -40,6 +44,7 @@ class NamedObjects {
                         "cannot add a {}: a session may hold {} of them, with {} MiB in total",
                         kind_.noun, kind_.max_count, kind_.max_total_size >> 20);
     }
+    RETURN_IF_ERROR(memory_.resize(total_size_ + size));
     total_size_ += size;
     entries_.emplace(name, Entry{std::move(object), size});
     return {};
@@ -53,8 +58,13 @@ class NamedObjects {
   }
 
   void remove(std::string_view name) {
-    if (name.empty()) return unnamed_.reset();
-    if (const auto node = entries_.extract(name)) total_size_ -= node.mapped().size;
+    if (name.empty()) {
+      unnamed_.reset();
+      unnamed_memory_.shrink(0);
+    } else if (const auto node = entries_.extract(name)) {
+      total_size_ -= node.mapped().size;
+      memory_.shrink(total_size_);
+    }
   }
 
   void remove_named_if(auto predicate) {
@@ -64,6 +74,7 @@ class NamedObjects {
       if (is_removed) total_size_ -= entry.second.size;
       return is_removed;
     });
+    memory_.shrink(total_size_);
   }
 
   void remove_all_named() {
@@ -80,6 +91,8 @@ class NamedObjects {
   std::shared_ptr<T> unnamed_;
   absl::flat_hash_map<std::string, Entry> entries_;
   std::size_t total_size_ = 0;
+  MemoryReservation memory_;
+  MemoryReservation unnamed_memory_;
 };
 
 }  // namespace fenceline

@@ -38,7 +38,7 @@ QueryPortal::QueryPortal(SessionState& session, std::shared_ptr<PlannedQuery> qu
       plan_(query_->get_plan()),
       context_(std::move(context)),
       parameters_(std::move(parameters)) {
-  memory_size = plan_->get_memory_size();
+  memory_size = sizeof(*this) + plan_->get_memory_size() + parameters_.size() * sizeof(Value);
   for (const Value& parameter : parameters_) {
     if (const auto* bytes = std::get_if<std::string>(&parameter)) memory_size += bytes->size();
   }
@@ -62,6 +62,8 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
     writer_.reset();
     context_.snapshot.reset();
   }
+  const bool keeps_rows = pending_rows_ && pending_rows_->row_count > max_row_count;
+  CO_RETURN_IF_ERROR(pending_memory_.resize(keeps_rows ? pending_rows_->get_memory_size() : 0));
   co_return take_rows(pending_rows_, max_row_count);
 }
 

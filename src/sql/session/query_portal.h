@@ -42,6 +42,7 @@ class QueryPortal final : public SessionPortal {
   std::unique_ptr<RowStream> stream_;
   bool has_started_ = false;
   std::optional<RowBatch> pending_rows_;
+  MemoryReservation pending_memory_{"the rows of a cursor"};
   std::uint64_t affected_row_count_ = 0;
 };
 

@@ -72,7 +72,7 @@ Task<Result<std::shared_ptr<Portal>>> Session::bind(
 
 Status Session::add_statement(std::string_view name,
                               std::shared_ptr<const PreparedStatement> statement) {
-  const std::size_t size = name.empty() ? 0 : get_memory_size(*statement);
+  const std::size_t size = get_memory_size(*statement);
   return state_->statements.add(name, std::move(statement), size);
 }
 

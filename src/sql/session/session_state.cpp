@@ -10,9 +10,12 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kStatementCacheCapacity = std::size_t{32} << 20;
-constexpr NamedObjectKind kStatementKind{
-    "prepared statement", ErrorCode::kDuplicatePreparedStatement, ErrorCode::kInvalidStatementName,
-    100'000, std::size_t{1024} << 20};
+constexpr NamedObjectKind kStatementKind{"prepared statement",
+                                         "prepared statements",
+                                         ErrorCode::kDuplicatePreparedStatement,
+                                         ErrorCode::kInvalidStatementName,
+                                         100'000,
+                                         std::size_t{1024} << 20};
 
 SessionSettings make_initial_settings(const SessionIdentity& identity) {
   SessionSettings settings;

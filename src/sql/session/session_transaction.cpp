@@ -9,8 +9,11 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxSavepointCount = 10'000;
-constexpr NamedObjectKind kPortalKind{"cursor", ErrorCode::kDuplicateCursor,
-                                      ErrorCode::kInvalidCursorName, 1000, std::size_t{256} << 20};
+/// An estimate of what a savepoint keeps of each changed table.
+constexpr std::size_t kSavedTableSize = 1024;
+constexpr NamedObjectKind kPortalKind{
+    "cursor", "cursors and portals", ErrorCode::kDuplicateCursor, ErrorCode::kInvalidCursorName,
+    1000,     std::size_t{256} << 20};
 
 }  // namespace
 
@@ -115,8 +118,20 @@ Status SessionTransaction::define_savepoint(std::string name) {
                       "a transaction cannot have more than {} unreleased savepoints",
                       kMaxSavepointCount);
   }
-  savepoints_.push_back({std::move(name), settings_.get_version(), next_portal_sequence_});
-  if (writer_) savepoints_.back().changes = writer_->create_savepoint();
+  NamedSavepoint savepoint{std::move(name), settings_.get_version(), next_portal_sequence_};
+  savepoint.total_size = sizeof(savepoint);
+  if (writer_) {
+    savepoint.changes = writer_->create_savepoint();
+    savepoint.total_size += savepoint.changes->tables.size() * kSavedTableSize;
+  }
+  if (!savepoints_.empty()) {
+    const NamedSavepoint& previous = savepoints_.back();
+    savepoint.total_size += previous.total_size;
+    if (previous.settings.current != savepoint.settings.current)
+      savepoint.total_size += 2 * SettingsState::kMaxTextSize;
+  }
+  RETURN_IF_ERROR(savepoint_memory_.resize(savepoint.total_size));
+  savepoints_.push_back(std::move(savepoint));
   return {};
 }
 
@@ -145,7 +160,8 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
 Status SessionTransaction::add_portal(std::string_view name,
                                       std::shared_ptr<SessionPortal> portal) {
   portal->sequence = next_portal_sequence_++;
-  const std::size_t size = portal->memory_size;
+  // A named portal can be the last owner of a version of the settings.
+  const std::size_t size = portal->memory_size + (name.empty() ? 0 : SettingsState::kMaxTextSize);
   return portals_.add(name, std::move(portal), size);
 }
 
@@ -167,7 +183,8 @@ void SessionTransaction::end(bool is_commit) {
   portals_.remove_named_if([](const SessionPortal& portal) { return !portal.is_holdable; });
   first_portal_sequence_ = next_portal_sequence_;
   settings_.end_transaction(is_commit);
-  savepoints_.clear();
+  savepoints_ = std::vector<NamedSavepoint>();
+  savepoint_memory_.shrink(0);
   writer_.reset();
   pinned_snapshot_.reset();
   has_taken_snapshot_ = false;

@@ -79,6 +79,8 @@ class SessionTransaction {
     std::uint64_t next_portal_sequence = 0;
     /// Absent if the transaction had not written.
     std::optional<Transaction::Savepoint> changes;
+    /// The estimated memory of this savepoint and the earlier ones.
+    std::size_t total_size = 0;
   };
 
   Result<std::vector<NamedSavepoint>::iterator> find_savepoint(std::string_view name);
@@ -94,6 +96,7 @@ class SessionTransaction {
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
   std::shared_ptr<Transaction> writer_;
   std::vector<NamedSavepoint> savepoints_;
+  MemoryReservation savepoint_memory_{"savepoints"};
   Lsn last_commit_lsn_;
   NamedObjects<SessionPortal> portals_;
   std::uint64_t first_portal_sequence_ = 0;

@@ -5,9 +5,22 @@
 namespace fenceline {
 namespace {
 
+std::size_t measure_text_size(const SessionSettings& settings) {
+  std::size_t size = 0;
+  for (const std::string& schema : settings.search_path) size += sizeof(schema) + schema.size();
+  for (const auto& entry : settings.text_values)
+    size += 2 * sizeof(entry) + entry.first.size() + entry.second.size();
+  return size;
+}
+
 Result<SettingsState::Pointer> make_changed_copy(const SessionSettings& settings, auto change) {
   auto copy = std::make_shared<SessionSettings>(settings);
   RETURN_IF_ERROR(change(*copy));
+  if (measure_text_size(*copy) > SettingsState::kMaxTextSize) {
+    return make_error(ErrorCode::kProgramLimitExceeded,
+                      "the parameters of a session cannot exceed {} bytes in total",
+                      SettingsState::kMaxTextSize);
+  }
   return copy;
 }
 

@@ -11,6 +11,9 @@ namespace fenceline {
 /// A session's settings, which follow its transactions.
 class SettingsState {
  public:
+  /// Bounds the names and values of one version of the settings.
+  static constexpr std::size_t kMaxTextSize = 16 << 10;
+
   using Pointer = std::shared_ptr<const SessionSettings>;
 
   /// What a savepoint restores.

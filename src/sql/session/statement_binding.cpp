@@ -16,6 +16,9 @@ namespace {
 using StatementPointer = std::shared_ptr<const PreparedStatement>;
 using PortalPointer = std::shared_ptr<SessionPortal>;
 
+/// The memory of a parsed statement other than a query, for each byte of its text.
+constexpr std::size_t kSyntaxTreeFactor = 16;
+
 const std::vector<ResultColumn> kSetConfigColumns{{"set_config", {TypeId::kText}}};
 
 bool starts_query(const Token& token) {
@@ -51,6 +54,8 @@ Result<std::shared_ptr<StatementBody>> parse_body(std::string_view text,
     }
     return make_body(PlannedQuery(std::string(sql), parameter_types));
   }
+  MemoryReservation memory("parsing");
+  RETURN_IF_ERROR(memory.resize(kSyntaxTreeFactor * sql.size()));
   ASSIGN_OR_RETURN(const std::vector<Token> tokens, read_tokens(sql));
   if (first_token.is_keyword("copy"))
     return parse_copy_statement(sql, tokens).transform(make_body<CopyStatement>);
@@ -214,7 +219,10 @@ Status check_statement_allowed(const SessionState& session, const StatementBody*
 std::size_t get_memory_size(const PreparedStatement& statement) {
   constexpr std::size_t kFixedSize = 1024;
   const PlannedQuery* query = find_query(statement.body.get());
-  return kFixedSize + 2 * statement.sql.size() + (query ? query->get_plan()->get_memory_size() : 0);
+  return kFixedSize + 2 * statement.sql.size() +
+         statement.parameter_types.size() * sizeof(DataType) +
+         statement.result_columns.size() * sizeof(ResultColumn) +
+         (query ? query->get_plan()->get_memory_size() : kSyntaxTreeFactor * statement.sql.size());
 }
 
 }  // namespace fenceline

@@ -34,7 +34,10 @@ void StatementCache::insert(std::shared_ptr<const PreparedStatement> statement,
     if (std::exchange(recent_hashes_[hash % recent_hashes_.size()], tag) != tag) return;
   }
   if (memory_size > capacity_ / kMinEntryCount) return;
-  while (memory_size_ + memory_size > capacity_) remove(std::prev(entries_.end()));
+  while (memory_size_ + memory_size > capacity_ || !memory_.resize(memory_size_ + memory_size)) {
+    if (entries_.empty()) return memory_.shrink(0);
+    remove(std::prev(entries_.end()));
+  }
   entries_.push_front({std::move(statement), std::move(requested_types), memory_size});
   index_.emplace(entries_.front().get_key(), entries_.begin());
   memory_size_ += memory_size;

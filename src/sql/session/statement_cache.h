@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/memory_budget.h"
 #include "sql/session/prepared_statement.h"
 
 namespace fenceline {
@@ -55,6 +56,7 @@ class StatementCache {
 
   const std::size_t capacity_;
   std::size_t memory_size_ = 0;
+  MemoryReservation memory_{"cached plans", MemoryPriority::kOptional};
   /// Hashes of recent statements that were not admitted, direct-mapped.
   std::array<std::uint32_t, 256> recent_hashes_{};
   /// The most recently used entry is first.

@@ -16,7 +16,8 @@ inline void check_interruption() {
   if (flag != nullptr && flag->load(std::memory_order_relaxed)) throw duckdb::InterruptException();
 }
 
-/// Returns a function within which `check_interruption` takes effect.
+/// Returns a function within which `check_interruption` takes effect, and whose allocations count
+/// towards the memory budget.
 duckdb::scalar_function_t make_interruptible(duckdb::scalar_function_t function);
 
 }  // namespace fenceline::dialect
