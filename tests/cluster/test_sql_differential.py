@@ -1,5 +1,6 @@
 """Compares values, types, type modifiers, column names and SQLSTATEs with those of PostgreSQL."""
 
+import random
 import re
 from pathlib import Path
 
@@ -9,6 +10,7 @@ from support.random_sql import generate_query
 
 SQL_DIRECTORY = Path(__file__).parent / "sql"
 RANDOM_QUERY_COUNT = 300
+RANDOM_REGEX_COUNT = 1000
 INTERVAL_OID = 1186
 TIME_ZONES = ["UTC", "America/New_York"]
 
@@ -142,3 +144,40 @@ def test_parameter_types_and_results_match_postgres(connections):
     for sql, parameters in PARAMETERIZED_QUERIES:
         expected = execute_prepared(reference, sql, parameters)
         assert execute_prepared(fenceline, sql, parameters) == expected, sql
+
+
+def generate_regex(generator, depth=0):
+    def generate_atom():
+        if depth < 2 and generator.random() < 0.3:
+            return generator.choice(["({})", "({})", "(?:{})"]).format(
+                generate_regex(generator, depth + 1)
+            )
+        return generator.choice(["a", "b", "a", "b", ".", "[^a]", "[A-a*]", "é", "k", r"\w", r"\s"])
+
+    quantifiers = ["", "", "", "*", "+", "?", "{2}", "{1,2}", "*?", "+?", "??"]
+    atoms = [
+        generate_atom() + generator.choice(quantifiers) for _ in range(generator.randint(1, 3))
+    ]
+    if generator.random() < 0.15:
+        atoms += ["|", generate_regex(generator, depth + 1)]
+    return generator.choice(["{}"] * 6 + ["^{}", "{}$"]).format("".join(atoms))
+
+
+def test_random_regular_expressions_match_postgres_or_are_refused(connections):
+    fenceline, reference = connections
+    generator = random.Random(1)
+    refusal_count = 0
+    for _ in range(RANDOM_REGEX_COUNT):
+        text = "".join(generator.choices("aaaabbbA*éÉ\N{KELVIN SIGN}\v", k=generator.randint(0, 8)))
+        arguments = f"'{text}', '{generate_regex(generator)}'"
+        flags = generator.choice("cci")
+        call = generator.choice(
+            [f"match({arguments}, '{flags}')", f"replace({arguments}, '_', 'g{flags}')"]
+        )
+        for sql in (f"SELECT regexp_like({arguments}, '{flags}')", f"SELECT regexp_{call}"):
+            result = execute_simple(fenceline, sql)
+            if result == {"sqlstate": b"0A000"} and "regexp_like" not in sql:
+                refusal_count += 1
+            else:
+                assert result == execute_simple(reference, sql), sql
+    assert refusal_count < RANDOM_REGEX_COUNT / 4

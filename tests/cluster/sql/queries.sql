@@ -79,3 +79,5 @@ SELECT DISTINCT 'x', NULL FROM accounts ORDER BY 1;
 SELECT id FROM accounts ORDER BY (SELECT sum(amount) FROM lines WHERE account_id = accounts.id), id;
 SELECT count(*) FROM accounts ORDER BY sum(credit) / 3;
 SELECT id FROM accounts ORDER BY id OFFSET 9;
+SELECT CASE WHEN id > 1 THEN generate_series(1, 2) END FROM lines;
+SELECT coalesce(generate_series(1, 2), 0);

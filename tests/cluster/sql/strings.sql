@@ -15,3 +15,12 @@ SELECT id, payload, length(payload), encode(payload, 'base64'), payload || '\x00
 SELECT score::text, weight::text, created_at::text, paid_at::text, (id > 1)::text, 'yes'::boolean FROM lines WHERE id < 4;
 SELECT t, p, t LIKE p FROM unnest(ARRAY['', 'a', 'é', 'ab', 'aab', 'abab', 'aéb', 'a%b', 'ba_', 'a\']) t, unnest(ARRAY['', '%', '%%', '_', '%_', '_%_', '%b', 'a%', '%a_', '%ab', '%a%b', 'a%%b', '%_b%', '%é_', '%\%_', '%\_', '%\\', '%ab%ab']) p
 SELECT 'ab' LIKE 'a\'
+SELECT regexp_match('ab 12.50', '^(.*?)(\d+)$'), regexp_match('x 12.50', '(\d+)(\.\d+)?'), regexp_match('INV-17', '(?i)(inv|crn)-(\d+)'), substring('a123' FROM '.*?\d+'), 'a]-' ~ '^[]a-]+$', 'A' ~* '[[:lower:]]', 'a{' ~ 'a{';
+SELECT 'a' ~ 'a**';
+SELECT 'a' ~ '(a';
+SELECT 'a' ~ 'a)';
+SELECT 'a' ~ '[a';
+SELECT 'a' ~ '[b-a]';
+SELECT 'a' ~ 'a{1';
+SELECT 'a' ~ '^*';
+SELECT 'a' ~ 'a\';

@@ -149,6 +149,11 @@ TypedSql translate_by_kind(const Expression& expression, Scope& scope) {
   }
 }
 
+bool evaluates_conditionally(const Expression& expression) {
+  return expression.kind == kCase || expression.kind == kSimpleCase ||
+         (expression.kind == kFunction && expression.text == "coalesce");
+}
+
 /// Whether `expression` computes a new value, although its translation may be that of an operand.
 bool drops_type_modifier(const Expression& expression) {
   constexpr auto kConditionals =
@@ -163,7 +168,11 @@ TypedSql translate_expression(const Expression& expression, Scope& scope) {
   StatementState& state = scope.state;
   const std::size_t variable_count = state.variable_count;
   const bool had_grouping_error = scope.grouping_error.has_value();
+  const bool had_set_returning_calls = std::exchange(scope.has_set_returning_calls, false);
   TypedSql value = translate_by_kind(expression, scope);
+  if (scope.has_set_returning_calls && evaluates_conditionally(expression))
+    throw_unsupported("a set-returning function in CASE or COALESCE", expression.position);
+  scope.has_set_returning_calls |= had_set_returning_calls;
   if (drops_type_modifier(expression)) value.type_modifier = -1;
   value.is_constant = state.variable_count == variable_count;
   if (scope.clause <= Clause::kWindow && !value.is_constant &&

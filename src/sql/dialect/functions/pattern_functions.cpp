@@ -2,12 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
-#include <re2/re2.h>
 
 #include <memory>
 
 #include "common/utf8.h"
 #include "sql/dialect/functions/function_registry.h"
+#include "sql/dialect/functions/regex.h"
 #include "sql/dialect/statement_error.h"
 
 namespace fenceline::dialect {
@@ -15,40 +15,10 @@ namespace {
 
 using Text = std::string_view;
 
-/// Rewrites PostgreSQL's syntax into RE2's. Sets `is_greedy` as the first quantifier is.
-std::string translate_regex(Text pattern, bool& is_greedy) {
-  std::string output;
-  std::optional<bool> first_is_greedy;
-  while (!pattern.empty()) {
-    for (const Text prefix : {"(?=", "(?!", "(?<", "(?P", "[[.", "[[=", "[[:<", "[[:>", "***"}) {
-      if (pattern.starts_with(prefix))
-        throw_unsupported(fmt::format("the regex syntax {}", prefix));
-    }
-    const Text character = take_character(pattern);
-    if (character != "\\") {
-      const bool is_quantifier = Text("*+?}").contains(character) && !output.ends_with('(');
-      if (is_quantifier && !first_is_greedy) first_is_greedy = !pattern.starts_with('?');
-      output += character;
-      continue;
-    }
-    const Text escaped = take_character(pattern);
-    if (escaped == "y" || escaped == "Y" || escaped == "Z") {
-      output += escaped == "y" ? "\\b" : escaped == "Y" ? "\\B" : "\\z";
-    } else if (!escaped.empty() && absl::ascii_isalnum(escaped[0]) &&
-               !Text("dDsSwWAafnrtv").contains(escaped)) {
-      throw_unsupported(fmt::format("the regex escape \\{}", escaped));
-    } else {
-      output.append("\\").append(escaped);
-    }
-  }
-  is_greedy = first_is_greedy.value_or(true);
-  return output;
-}
-
 /// The result is valid until the next call on this thread.
-const RE2& compile_regex(Text pattern, Text flags, bool allows_global = false) {
+Regex& compile_regex(Text pattern, Text flags, bool allows_global = false) {
   thread_local std::pair<std::string, bool> cached_key;
-  thread_local std::unique_ptr<RE2> cached_regex;
+  thread_local std::unique_ptr<Regex> cached_regex;
   bool is_case_sensitive = true;
   for (const char flag : flags) {
     if (flag == 'i' || flag == 'c') {
@@ -61,31 +31,20 @@ const RE2& compile_regex(Text pattern, Text flags, bool allows_global = false) {
     }
   }
   if (!cached_regex || cached_key.first != pattern || cached_key.second != is_case_sensitive) {
-    bool is_greedy = true;
-    const std::string translated = translate_regex(pattern, is_greedy);
-    RE2::Options options(RE2::Quiet);
-    options.set_dot_nl(true);
-    options.set_longest_match(is_greedy);
-    options.set_case_sensitive(is_case_sensitive);
-    cached_regex = std::make_unique<RE2>(translated, options);
+    cached_regex = nullptr;
     cached_key = {std::string(pattern), is_case_sensitive};
-  }
-  if (!cached_regex->ok()) {
-    throw_error(ErrorCode::kInvalidRegularExpression, "invalid regular expression: {}",
-                cached_regex->error());
+    cached_regex = std::make_unique<Regex>(pattern, !is_case_sensitive);
   }
   return *cached_regex;
 }
 
-/// The whole match, then each group. A group that took no part has no data.
-using Match = std::vector<Text>;
+using Match = Regex::Match;
 
 /// Calls `visit` with each match until it returns false.
-void for_each_match(Text text, const RE2& regex, auto visit) {
-  Match match(1 + regex.NumberOfCapturingGroups());
+void for_each_match(Text text, Regex& regex, bool needs_groups, auto visit) {
+  Match match;
   for (std::size_t offset = 0;
-       offset <= text.size() && regex.Match(text, offset, text.size(), RE2::UNANCHORED,
-                                            match.data(), static_cast<int>(match.size()));) {
+       offset <= text.size() && regex.find_match(text, offset, needs_groups, match);) {
     if (!visit(match)) return;
     check_interruption();
     offset = match[0].end() - text.begin();
@@ -97,7 +56,7 @@ void for_each_match(Text text, const RE2& regex, auto visit) {
 /// Returns the groups of the first match, or the whole match if there is no group.
 std::optional<Array<Text>> find_groups(Text text, Text pattern, Text flags) {
   std::optional<Array<Text>> groups;
-  for_each_match(text, compile_regex(pattern, flags), [&](const Match& match) {
+  for_each_match(text, compile_regex(pattern, flags), true, [&](const Match& match) {
     groups.emplace();
     for (const Text group : std::span(match).subspan(match.size() > 1 ? 1 : 0)) {
       groups->push_back(group.data() == nullptr ? std::nullopt : std::optional(group));
@@ -125,18 +84,19 @@ void append_replacement(std::string& output, Text replacement, const Match& matc
 std::string replace_matches(Text text, Text pattern, Text replacement, Text flags) {
   std::string output;
   const char* position = text.begin();
-  for_each_match(text, compile_regex(pattern, flags, true), [&](const Match& match) {
-    output.append(std::exchange(position, match[0].end()), match[0].begin());
-    append_replacement(output, replacement, match);
-    return flags.contains('g');
-  });
+  for_each_match(text, compile_regex(pattern, flags, true), replacement.contains('\\'),
+                 [&](const Match& match) {
+                   output.append(std::exchange(position, match[0].end()), match[0].begin());
+                   append_replacement(output, replacement, match);
+                   return flags.contains('g');
+                 });
   return output.append(position, text.end());
 }
 
 Array<Text> split_at_matches(Text text, Text pattern, Text flags) {
   Array<Text> parts;
   const char* position = text.begin();
-  for_each_match(text, compile_regex(pattern, flags), [&](const Match& match) {
+  for_each_match(text, compile_regex(pattern, flags), false, [&](const Match& match) {
     if (match[0].end() > position && match[0].begin() < text.end()) {
       parts.emplace_back(Text(std::exchange(position, match[0].end()), match[0].begin()));
       check_element_count(parts.size());
@@ -148,7 +108,7 @@ Array<Text> split_at_matches(Text text, Text pattern, Text flags) {
 }
 
 bool has_match(Text text, Text pattern, Text flags) {
-  return RE2::PartialMatch(text, compile_regex(pattern, flags));
+  return compile_regex(pattern, flags).has_match(text);
 }
 
 void check_escape(Text escape) {
@@ -269,7 +229,7 @@ void add_pattern_functions(FunctionRegistry& registry) {
   });
   registry.add("regexp_substr", [](Text text, Text pattern) {
     std::optional<Text> first;
-    for_each_match(text, compile_regex(pattern, ""), [&](const Match& match) {
+    for_each_match(text, compile_regex(pattern, ""), false, [&](const Match& match) {
       first = match[0];
       return false;
     });
@@ -277,7 +237,8 @@ void add_pattern_functions(FunctionRegistry& registry) {
   });
   registry.add("regexp_count", [](Text text, Text pattern) {
     std::int32_t count = 0;
-    for_each_match(text, compile_regex(pattern, ""), [&](const Match&) { return ++count > 0; });
+    for_each_match(text, compile_regex(pattern, ""), false,
+                   [&](const Match&) { return ++count > 0; });
     return count;
   });
   registry.add("regexp_replace", replace_matches);
