@@ -73,7 +73,9 @@ test-minio: build
 	  pytest -n $$(( ($(JOBS) + 3) / 4 )) -m 'not emulator' tests/cluster
 
 test-package: package
+	@scripts/install-environment environments/reference.yml .deps/reference
 	scripts/test-package $(BUILD_DIRECTORY)
+	pytest tests/package
 
 lint: configure
 	git ls-files '*.cpp' '*.h' '*.proto' | xargs clang-format --dry-run --Werror

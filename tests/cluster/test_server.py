@@ -6,6 +6,7 @@ import subprocess
 import psycopg
 import pytest
 from psycopg.conninfo import conninfo_to_dict
+from support.certificates import create_certificate
 from support.programs import BIN_DIRECTORY
 from support.server import fetch_url
 
@@ -63,12 +64,7 @@ def test_streams_large_result_in_bounded_memory(start_cluster):
 
 def test_requires_verified_tls_when_configured(start_cluster, tmp_path):
     certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
-    subprocess.run(
-        ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=localhost"]
-        + ["-keyout", key, "-out", certificate],
-        check=True,
-        capture_output=True,
-    )
+    create_certificate("127.0.0.1", certificate, key)
     cluster = start_cluster(f"--tls-certificate={certificate}", f"--tls-key={key}", replicas=0)
     address = conninfo_to_dict(cluster.primary_dsn)["host"]
     options = {"sslmode": "verify-full", "sslrootcert": certificate, "channel_binding": "require"}

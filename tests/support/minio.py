@@ -5,6 +5,7 @@ import shutil
 import subprocess
 
 import botocore.exceptions
+from support.certificates import create_certificate
 from support.programs import choose_loopback_host
 from support.store_emulator import BUCKET, create_s3_client
 from support.waiting import wait_until
@@ -12,16 +13,21 @@ from support.waiting import wait_until
 KEYS = {"AWS_ACCESS_KEY_ID": "candidate", "AWS_SECRET_ACCESS_KEY": "candidate-secret"}
 
 
-def create_bucket(endpoint):
+def create_bucket(endpoint, certificate):
     with contextlib.suppress(botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError):
-        return create_s3_client(endpoint).create_bucket(Bucket=BUCKET)
+        return create_s3_client(endpoint, ca_file=certificate).create_bucket(Bucket=BUCKET)
     return None
 
 
 @contextlib.contextmanager
-def run_minio(directory):
-    """Yields the endpoint, which accepts KEYS."""
-    address = f"{choose_loopback_host()}:15900"
+def run_minio(directory, uses_tls=False):
+    """Yields the endpoint, which accepts KEYS. With TLS, its certificate is certs/public.crt."""
+    host = choose_loopback_host()
+    address = f"{host}:15900"
+    endpoint = f"{'https' if uses_tls else 'http'}://{address}"
+    certificate = directory / "certs/public.crt" if uses_tls else None
+    if certificate:
+        create_certificate(host, certificate, certificate.with_name("private.key"))
     environment = {
         "HOME": directory,
         "MINIO_ROOT_USER": KEYS["AWS_ACCESS_KEY_ID"],
@@ -29,9 +35,10 @@ def run_minio(directory):
         **dict.fromkeys(["MINIO_UPDATE", "MINIO_CALLHOME_ENABLE", "MINIO_BROWSER"], "off"),
     }
     command = [shutil.which("minio"), "server", directory / "minio", "--address", address]
+    command += ["--certs-dir", directory / "certs"]
     with subprocess.Popen(command, env=environment) as process:
         try:
-            wait_until(lambda: create_bucket(f"http://{address}"))
-            yield f"http://{address}"
+            wait_until(lambda: create_bucket(endpoint, certificate))
+            yield endpoint
         finally:
             process.kill()

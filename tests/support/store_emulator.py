@@ -33,12 +33,13 @@ class StoreEmulator:
         self.process.communicate()
 
 
-def create_s3_client(endpoint, access_key="candidate", secret_key=None, **options):
+def create_s3_client(endpoint, access_key="candidate", secret_key=None, ca_file=None, **options):
     """Returns a boto3 client that does not retry. `options` are those of botocore's Config."""
     return boto3.Session().client(
         "s3",
         endpoint_url=endpoint,
         region_name="us-east-1",
+        verify=ca_file and str(ca_file),
         aws_access_key_id=access_key,
         aws_secret_access_key=secret_key or f"{access_key.split('-')[0]}-secret",
         config=botocore.config.Config(
