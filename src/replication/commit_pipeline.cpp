@@ -194,9 +194,11 @@ void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcom
   }
   log_.add_durable_slot(bytes);
   std::vector<StoredObject> objects;
-  for (const Pending& pending : pending_) {
-    if (pending.lsn)
-      std::ranges::copy(pending.proposal.streamed_objects, std::back_inserter(objects));
+  // They travel with the intent, so that their transfer does not delay the commit's visibility.
+  for (Pending& pending : pending_) {
+    if (pending.phase == Phase::kQueued) continue;
+    std::ranges::move(std::exchange(pending.proposal.streamed_objects, {}),
+                      std::back_inserter(objects));
   }
   publish_(bytes, objects);
   for (Pending& pending : pending_) {

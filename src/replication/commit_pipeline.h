@@ -18,7 +18,7 @@ struct CommitProposal {
   /// then commits after that one, possibly in the same slot, or aborts with it.
   std::vector<TableChange> changes;
   std::vector<Garbage> garbage;
-  /// The metadata objects that travel to the replicas with the commit.
+  /// The metadata objects that travel to the replicas with the intent.
   std::vector<StoredObject> streamed_objects;
   /// Called once. Errors: kSerializationFailure if the change will never appear;
   /// kCommitOutcomeUnknown.

@@ -18,9 +18,10 @@ std::size_t append_to_body(char* data, std::size_t, std::size_t size, void* body
   return size;
 }
 
-/// Sends a PUT if `request_body` is not empty, and otherwise a GET.
+}  // namespace
+
 Result<json> call_admin_api(const ClusterAddresses& cluster, std::string_view path,
-                            const std::string& request_body = {}) {
+                            const std::string& request_body) {
   const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> request(curl_easy_init(),
                                                                     curl_easy_cleanup);
   const std::string url = fmt::format("{}/{}", cluster.admin_url, path);
@@ -48,21 +49,25 @@ std::int64_t sum_counts(const json& counts) {
   return sum;
 }
 
-}  // namespace
-
-Result<ClusterAddresses> discover_cluster(const std::filesystem::path& directory) {
+Result<std::string> run_cluster_command(const std::filesystem::path& directory,
+                                        const std::string& command, const std::string& argument) {
   const auto program =
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("fenceline");
   boost::asio::io_context context;
   boost::process::popen process(context, program.string(),
-                                {"cluster", "status", "--dir", directory.string(), "--json"});
+                                {"cluster", command, "--dir", directory.string(), argument});
   std::string output;
   boost::system::error_code end_of_file;
   boost::asio::read(process, boost::asio::dynamic_buffer(output), end_of_file);
   if (process.wait() != 0) {
-    return make_error(ErrorCode::kNotFound, "cannot read the status of the cluster in {}",
-                      directory.string());
+    return make_error(ErrorCode::kNotFound, "`fenceline cluster {}` failed for the cluster in {}",
+                      command, directory.string());
   }
+  return output;
+}
+
+Result<ClusterAddresses> discover_cluster(const std::filesystem::path& directory) {
+  ASSIGN_OR_RETURN(const std::string output, run_cluster_command(directory, "status", "--json"));
   const json status = json::parse(output);
   ClusterAddresses cluster{.primary_dsn = status.at("primary_dsn"),
                            .admin_url = status.at("store").at("admin_url")};

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <nlohmann/json.hpp>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,7 +18,10 @@ struct ClusterAddresses {
   std::string admin_url;
 };
 
-/// Runs `fenceline cluster status` from this program's directory.
+/// Runs `fenceline cluster` from this program's directory, and returns its output.
+[[nodiscard]] Result<std::string> run_cluster_command(const std::filesystem::path& directory,
+                                                      const std::string& command,
+                                                      const std::string& argument);
 [[nodiscard]] Result<ClusterAddresses> discover_cluster(const std::filesystem::path& directory);
 
 /// Totals since the store emulator started.
@@ -30,7 +34,14 @@ struct StoreCounters {
   std::int64_t throttled_count = 0;
 };
 
+/// Adds up the numbers in a part of the emulator's statistics.
+std::int64_t sum_counts(const nlohmann::json& counts);
+
 // These block.
+/// Sends a PUT if `request_body` is not empty, and otherwise a GET.
+[[nodiscard]] Result<nlohmann::json> call_admin_api(const ClusterAddresses& cluster,
+                                                    std::string_view path,
+                                                    const std::string& request_body = {});
 [[nodiscard]] Status set_store_profile(const ClusterAddresses& cluster, const std::string& profile);
 [[nodiscard]] Result<StoreCounters> fetch_store_counters(const ClusterAddresses& cluster);
 [[nodiscard]] Result<std::uint64_t> fetch_stored_byte_count(const ClusterAddresses& cluster);

@@ -135,15 +135,20 @@ std::string Dataset::format_key(std::uint64_t id) const {
                      id & 0xffff, suffix & 0xffff, suffix >> 16);
 }
 
-std::string Dataset::format_create_table(std::uint32_t table) const {
+std::string Dataset::format_columns() const {
   return fmt::format(
-      "CREATE TABLE {0} (account_id {1}, billed_on date, invoice_id {1}, line_no integer, "
+      "account_id {0}, billed_on date, invoice_id {0}, line_no integer, "
       "product_code text NOT NULL, description text NOT NULL, quantity integer NOT NULL, "
       "unit_price numeric(18,4) NOT NULL, amount numeric(18,4) NOT NULL, "
-      "rated_at timestamp NOT NULL, generation integer NOT NULL, "
-      "PRIMARY KEY (account_id, billed_on, invoice_id, line_no)) PARTITION BY RANGE (billed_on); "
-      "CREATE INDEX {0}_invoice ON {0} (invoice_id);",
-      get_table_name(table), parameters_.key_type);
+      "rated_at timestamp NOT NULL, generation integer NOT NULL",
+      parameters_.key_type);
+}
+
+std::string Dataset::format_create_table(std::uint32_t table) const {
+  return fmt::format(
+      "CREATE TABLE {0} ({1}, PRIMARY KEY (account_id, billed_on, invoice_id, line_no)) "
+      "PARTITION BY RANGE (billed_on); CREATE INDEX {0}_invoice ON {0} (invoice_id);",
+      get_table_name(table), format_columns());
 }
 
 std::string Dataset::format_add_partition(std::uint32_t table, std::uint32_t partition) const {

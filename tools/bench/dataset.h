@@ -68,6 +68,8 @@ class Dataset {
   /// Returns an account's or an invoice's ID as a value of `key_type`, preserving their order.
   std::string format_key(std::uint64_t id) const;
 
+  /// Returns the column definitions of CREATE TABLE.
+  std::string format_columns() const;
   /// Returns the statements that create `table` and its index, without partitions.
   std::string format_create_table(std::uint32_t table) const;
   /// Returns the clause of ALTER TABLE that adds `partition`.

@@ -3,6 +3,7 @@
 #include <optional>
 #include <random>
 
+#include "bench/archive/archive_benchmark.h"
 #include "bench/benchmark.h"
 #include "bench/report.h"
 #include "bench/stored_state.h"
@@ -19,6 +20,7 @@ struct Arguments {
   BenchmarkOptions options;
   std::optional<std::uint64_t> seed;
   std::optional<std::uint64_t> data_seed;
+  bool is_archive = false;
   bool prints_json = false;
   std::filesystem::path output_path;
 };
@@ -68,6 +70,15 @@ void add_dataset_options(CLI::App& group, BenchmarkOptions& options) {
       ->check(CLI::Range(1, 100'000));
   group.add_option("--load-connections", options.load_connection_count, "Parallel COPY streams")
       ->check(kConnectionCount);
+}
+
+void add_archive_options(CLI::App& group, ArchiveParameters& archive) {
+  group.add_option("--blocks", archive.block_count, "Blocks of all monthly tables")
+      ->check(CLI::Range(1.0, 1e9));
+  group.add_option("--partition-blocks", archive.max_partition_block_count, "At most")
+      ->check(CLI::Range(1, 65'536));
+  group.add_option("--block-accounts", archive.block_account_count, "Accounts in each block")
+      ->check(CLI::Range(100, 20'000));
 }
 
 void add_traffic_options(CLI::App& group, BenchmarkOptions& options) {
@@ -142,16 +153,18 @@ void add_options(CLI::App& program, Arguments& arguments) {
   // Values are assigned in the order in which options are defined, so the others override this one.
   const auto set_profile = [&](const std::string& name) {
     arguments.options = make_profile_options(name);
+    arguments.is_archive = name == "archive";
   };
   program
       .add_option_function<std::string>("--profile", set_profile, "Sets the defaults; shown: small")
-      ->check(CLI::IsMember({"small", "pinebrook", "scale-out"}));
+      ->check(CLI::IsMember({"small", "pinebrook", "scale-out", "archive"}));
   program.add_option("--seed", arguments.seed, "Of the traffic and the job; default: random");
   program.add_option("--data-seed", arguments.data_seed, "Of the rows; default: --seed");
   program.add_flag("--json", arguments.prints_json, "Print JSON instead of the summary");
   program.add_option("--output", arguments.output_path, "Also write the JSON to this file");
   add_cluster_options(program, arguments);
   add_dataset_options(*program.add_option_group("Data (for load)"), arguments.options);
+  add_archive_options(*program.add_option_group("Archive"), arguments.options.archive);
   add_traffic_options(*program.add_option_group("Traffic"), arguments.options);
   add_phase_options(*program.add_option_group("Phases"), arguments.options);
   program.add_option("--clients", arguments.options.client_count, "Processes that share --rate")
@@ -178,6 +191,13 @@ Result<bool> execute_command(Arguments arguments) {
       return make_error(ErrorCode::kIoError, "cannot write {}", arguments.output_path.string());
   }
 
+  if (arguments.is_archive) {
+    ASSIGN_OR_RETURN(const Json report,
+                     run_archive_benchmark(arguments.cluster_directory, options));
+    fmt::println("{}", report.dump(2));
+    output << report.dump(2) << '\n';
+    return true;
+  }
   Json report = {{"seed", options.seed}, {"replicas", cluster.replica_dsns.size()}};
   if (arguments.command == "run") {
     ASSIGN_OR_RETURN(options.dataset, fetch_dataset_parameters(cluster.primary_dsn));

@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "bench/archive/archive_layout.h"
 #include "bench/read_load.h"
 
 namespace fenceline::bench {
@@ -11,6 +12,7 @@ namespace fenceline::bench {
 /// The defaults are the profile `small`.
 struct BenchmarkOptions {
   DatasetParameters dataset;
+  ArchiveParameters archive;
   TrafficOptions traffic;
   ReadOptions reads;
   /// Of the traffic and the job.
@@ -40,7 +42,7 @@ struct BenchmarkOptions {
   std::string fault_command;
 };
 
-/// `name` is small, pinebrook or scale-out.
+/// `name` is small, pinebrook, scale-out or archive.
 BenchmarkOptions make_profile_options(std::string_view name);
 
 }  // namespace fenceline::bench

@@ -41,6 +41,17 @@ std::string make_store_key(const S3Request& request, std::string_view key) {
   return absl::StrCat(request.bucket, "/", key);
 }
 
+/// An absent PARENT/DIRECTORY/NAME is an alias of PARENT/_alias/SUFFIX, for the longest SUFFIX of
+/// NAME that exists.
+std::optional<ObjectHandle> find_object_or_alias(const SegmentStore& store, std::string_view key) {
+  std::optional<ObjectHandle> object = store.find_object(key);
+  const std::size_t name_start = key.rfind('/') + 1;
+  const std::string_view parent = key.substr(0, key.rfind('/', name_start - 2) + 1);
+  for (std::size_t start = name_start; !object && start < key.size(); ++start)
+    object = store.find_object(absl::StrCat(parent, "_alias/", key.substr(start)));
+  return object;
+}
+
 /// Returns [begin, end), which is empty if unsatisfiable. S3 ignores a malformed header.
 std::optional<std::pair<std::uint64_t, std::uint64_t>> parse_range(std::string_view header,
                                                                    std::uint64_t size) {
@@ -90,7 +101,7 @@ Task<HttpResponse> create_bucket(SegmentStore& store, const S3Request& request) 
 
 HttpResponse get_object(const SegmentStore& store, const S3Request& request,
                         const HttpRequest& message) {
-  const auto object = store.find_object(make_store_key(request, request.key));
+  const auto object = find_object_or_alias(store, make_store_key(request, request.key));
   if (!object) return make_missing_key_response(request);
   const ObjectMetadata& metadata = object->record.metadata;
   const auto range = parse_range(message[http::field::range], metadata.size);

@@ -1,0 +1,64 @@
+"""Runs the profile `archive` at a reduced size: partitions of several aliased manifests."""
+
+import json
+import subprocess
+
+import pytest
+from support.programs import BIN_DIRECTORY
+
+pytestmark = [
+    pytest.mark.emulator,
+    pytest.mark.uninstrumented(reason="encodes 16 blocks of 4 MB"),
+]
+SIZE_OPTIONS = ["--tables=3", "--months=12", "--days=12", "--blocks=4000", "--partition-blocks=192"]
+
+
+def test_cost_of_lookups_and_changes_does_not_depend_on_partition_size(start_cluster):
+    cluster = start_cluster()
+    result = subprocess.run(
+        [
+            *(BIN_DIRECTORY / "fenceline-bench", "--cluster-dir", cluster.directory),
+            *("--profile=archive", "--store-profile=fast", "--isolated-changes=1", *SIZE_OPTIONS),
+        ],
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 0, result.stderr
+    report = json.loads(result.stdout)
+    assert report["load"]["block_count"] >= 4000
+    assert report["load"]["byte_count"] > 100 * report["load"]["stored_bytes"]
+
+    def count_reads(measurement):
+        counts = measurement["store"]["by_class"]
+        return counts.get("manifest", 0), counts.get("parquet", 0)
+
+    assert count_reads(report["cold_lookups"]["cold_manifest"]) == (1, 1)
+    assert count_reads(report["cold_lookups"]["cached_manifest"]) == (0, 1)
+    largest = report["changes"]["lines_1"]
+    assert largest["blocks_per_partition"] == 192
+    for kind in ("add", "drop", "exchange"):
+        assert count_reads(largest[kind]) == (0, 0)
+    assert count_reads(largest["delete_account"])[0] == 2
+
+    # Row changes at both ends of a manifest, between two manifests, and after the last one.
+    where = "period = '2016-06-01' AND account_id = 1"
+    ledgers = [-1, 0, 63, 64, 128, 191, 192]
+    with cluster.connect() as primary:
+        count_rows = "SELECT row_count FROM fenceline.tables WHERE table_name = 'lines_1'"
+        (row_count,) = primary.execute(count_rows).fetchone()
+        for ledger in ledgers:
+            primary.execute(
+                "INSERT INTO lines_1 VALUES "
+                "(%s, '2016-06-01', 1, '2016-06-01', 1, 1, 'A', 'B', 1, 1, 1, '2016-06-01', 0)",
+                [ledger],
+            )
+        updated = primary.execute(
+            f"UPDATE lines_1 SET quantity = 2 WHERE {where} AND ledger_id IN (64, 191)"
+        )
+        assert updated.rowcount == 2
+        assert primary.execute(count_rows).fetchone() == (row_count + len(ledgers),)
+        with cluster.connect_after(primary) as replica:
+            rows = replica.execute(
+                f"SELECT ledger_id, quantity FROM lines_1 WHERE {where} ORDER BY ledger_id"
+            ).fetchall()
+    assert rows == [(ledger, 2 if ledger in (64, 191) else 1) for ledger in ledgers]

@@ -1,0 +1,86 @@
+#include "bench/archive/archive_layout.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+#include <ranges>
+
+#include "block_storage/manifest.h"
+
+namespace fenceline::bench {
+namespace {
+
+/// Rounds down to whole manifests or, below one, to three significant bits.
+std::uint32_t round_to_size_class(std::uint64_t block_count) {
+  const std::uint64_t step =
+      std::clamp<std::uint64_t>(std::bit_floor(block_count) / 4, 1, kMaxManifestBlockCount);
+  const std::uint64_t unit = block_count >= kMaxManifestBlockCount ? kMaxManifestBlockCount : step;
+  return static_cast<std::uint32_t>(std::max<std::uint64_t>(block_count / unit * unit, 1));
+}
+
+}  // namespace
+
+ArchiveLayout::ArchiveLayout(const DatasetParameters& dataset, const ArchiveParameters& parameters)
+    : dataset_(dataset), parameters_(parameters), block_counts_(dataset.table_count) {
+  const auto assign_counts = [&](std::uint64_t scale) {
+    for (std::uint32_t table = 0; table < dataset.table_count; ++table) {
+      block_counts_[table] = round_to_size_class(
+          std::min<std::uint64_t>(scale / (table + 1), parameters.max_partition_block_count));
+    }
+    return std::accumulate(block_counts_.begin(), block_counts_.end(), std::uint64_t{0}) *
+           dataset.month_count;
+  };
+  const auto scales = std::views::iota(std::uint64_t{1}, parameters.block_count + 1);
+  const auto scale = std::ranges::partition_point(
+      scales, [&](std::uint64_t value) { return assign_counts(value) < parameters.block_count; });
+  assign_counts(scale == scales.end() ? parameters.block_count : *scale);
+  block_counts_.push_back(block_counts_.back());
+}
+
+std::vector<std::uint32_t> ArchiveLayout::list_staged_tables() const {
+  std::vector<std::uint32_t> tables{0, dataset_.get_daily_table() - 1, dataset_.get_daily_table()};
+  tables.erase(std::ranges::unique(tables).begin(), tables.end());
+  return tables;
+}
+
+void ArchiveLayout::append_file_lines(std::uint32_t file, std::uint32_t account,
+                                      std::string& output) const {
+  dataset_.append_account_lines({0, 0, static_cast<Generation>(file)}, account, output);
+}
+
+std::string ArchiveLayout::format_create_table(std::string_view name) const {
+  return fmt::format(
+      "CREATE TABLE {} (ledger_id bigint, period date, {}, "
+      "PRIMARY KEY (ledger_id, period, account_id, invoice_id, line_no))",
+      name, dataset_.format_columns());
+}
+
+std::string ArchiveLayout::format_condition(const ArchiveLookup& lookup) const {
+  return fmt::format("ledger_id = {} AND period = '{}' AND account_id = '{}'", lookup.block,
+                     dataset_.format_start_date(lookup.content.table, lookup.content.partition),
+                     dataset_.format_key(Dataset::get_account_id(lookup.account)));
+}
+
+std::string ArchiveLayout::format_lookup(const ArchiveLookup& lookup) const {
+  return fmt::format("SELECT * FROM {} WHERE {} ORDER BY invoice_id, line_no",
+                     dataset_.get_table_name(lookup.content.table), format_condition(lookup));
+}
+
+std::string ArchiveLayout::compute_answer(const ArchiveLookup& lookup) const {
+  const auto& [table, partition, generation] = lookup.content;
+  if (generation == kAbsent) return {};
+  std::string lines;
+  append_file_lines(get_block_counter(lookup.block, generation) % kArchiveFileCount, lookup.account,
+                    lines);
+  std::string rows;
+  for (const std::string_view line : absl::StrSplit(lines, '\n', absl::SkipEmpty())) {
+    rows += fmt::format("{}\t{}\t{}\n", lookup.block, dataset_.format_start_date(table, partition),
+                        line);
+  }
+  return rows;
+}
+
+}  // namespace fenceline::bench
