@@ -114,20 +114,24 @@ def test_long_keys_and_long_initial_values_are_refused(cluster):
 
 @pytest.mark.parametrize("method", ["RANGE", "LIST"])
 def test_many_clauses_find_added_and_dropped_partitions(cluster, method):
-    def add(number):
+    def format_addition(number):
         bounds = f"FROM ({number}) TO ({number + 1})"
         bounds = bounds if method == "RANGE" else f"IN ({number}, {2000 - number})"
         return f"ADD PARTITION p{number} FOR VALUES {bounds}"
 
     table = f"many_{method}"
-    clauses = [*map(add, range(400)), *(f"DROP PARTITION p{n}" for n in range(0, 400, 2)), add(8)]
+    clauses = [
+        *map(format_addition, range(400)),
+        *(f"DROP PARTITION p{n}" for n in range(0, 400, 2)),
+        format_addition(8),
+    ]
     alter = f"ALTER TABLE {table} {', '.join(clauses)}"
     with cluster.connect() as client:
         client.execute(f"CREATE TABLE {table} (id int) PARTITION BY {method} (id)")
         with expect_error("42P07"):
-            client.execute(f"{alter}, {add(399)}")
+            client.execute(f"{alter}, {format_addition(399)}")
         with expect_error("42P17"):
-            client.execute(f"{alter}, {add(399).replace('p399', 'other')}")
+            client.execute(f"{alter}, {format_addition(399).replace('p399', 'other')}")
         client.execute(f"{alter}; INSERT INTO {table} VALUES (8), (399)")
         with expect_error("23514"):
             client.execute(f"INSERT INTO {table} VALUES (398)")

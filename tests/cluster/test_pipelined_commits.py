@@ -115,7 +115,7 @@ def test_failed_uploads_lose_no_update(cluster, connection):
     cluster.store.add_fault("error", status=400, method="PUT", key="*.table", probability=0.05)
     lock, commit_count = threading.Lock(), 0
 
-    def increment(_):
+    def increment_counter(_):
         nonlocal commit_count
         with cluster.connect() as client:
             for _ in range(40):
@@ -125,7 +125,7 @@ def test_failed_uploads_lose_no_update(cluster, connection):
                         commit_count += 1
 
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(increment, range(8)))
+        list(pool.map(increment_counter, range(8)))
     assert connection.execute("SELECT total FROM t").fetchone() == (commit_count,)
     assert commit_count > 0
 

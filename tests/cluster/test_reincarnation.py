@@ -20,10 +20,10 @@ class Database:
         self.cluster = cluster
         self.s3 = create_s3_client(cluster.store_status["endpoint"])
         cluster.store.set_listing_delay(0)
-        self.execute("CREATE TABLE notes (id integer PRIMARY KEY, note text)")
-        self.execute("INSERT INTO notes VALUES (1, 'first')")
+        self.execute_statement("CREATE TABLE notes (id integer PRIMARY KEY, note text)")
+        self.execute_statement("INSERT INTO notes VALUES (1, 'first')")
 
-    def execute(self, statement):
+    def execute_statement(self, statement):
         with self.cluster.connect() as primary:
             primary.execute(statement)
 
@@ -59,7 +59,7 @@ class Database:
         self.cluster.start()
         self.cluster.store.set_listing_delay(0)
 
-    def reincarnate(self):
+    def run_reincarnation(self):
         return self.cluster.run_offline_command("reincarnate")
 
 
@@ -72,18 +72,18 @@ def test_restored_backup_serves_its_own_rows(database):
     database.stop_servers()
     backup = database.read_objects()
     database.start_servers()
-    database.execute("INSERT INTO notes VALUES (2, 'lost')")
+    database.execute_statement("INSERT INTO notes VALUES (2, 'lost')")
     assert database.read_notes() == ["first", "lost"]
     database.stop_servers()
     # A copy of a running database can hold uploads that its log does not reach.
     uploads = {key: value for key, value in database.read_objects().items() if "/objects/" in key}
     database.restore_objects(uploads | backup)
 
-    result = database.reincarnate()
+    result = database.run_reincarnation()
     assert result.returncode == 0, result.stderr
     database.start_servers()
     assert database.read_notes() == ["first"]
-    database.execute("INSERT INTO notes VALUES (2, 'next')")
+    database.execute_statement("INSERT INTO notes VALUES (2, 'next')")
     assert database.read_notes() == ["first", "next"]
     objects = database.read_objects()
     assert objects["database/identity"] != backup["database/identity"]
@@ -93,10 +93,10 @@ def test_restored_backup_serves_its_own_rows(database):
 
 def test_refuses_while_a_primary_runs(start_cluster):
     database = Database(start_cluster())
-    result = database.reincarnate()
+    result = database.run_reincarnation()
     assert result.returncode == 1
     assert "a primary is running" in result.stderr
-    database.execute("INSERT INTO notes VALUES (2, 'second')")
+    database.execute_statement("INSERT INTO notes VALUES (2, 'second')")
     assert database.read_notes() == ["first", "second"]
 
 
@@ -105,7 +105,7 @@ def test_refuses_a_log_with_a_gap(database):
     missing_key = database.list_keys("log/")[-2]
     database.s3.delete_object(Bucket=BUCKET, Key=missing_key)
     objects = database.read_objects()
-    result = database.reincarnate()
+    result = database.run_reincarnation()
     assert result.returncode == 1
     assert f"the log lacks {missing_key.removeprefix('database/')}" in result.stderr
     assert database.read_objects() == objects
@@ -114,11 +114,11 @@ def test_refuses_a_log_with_a_gap(database):
 def test_completes_an_interrupted_run(database):
     database.stop_servers()
     identity = database.read_objects()["database/identity"]
-    assert database.reincarnate().returncode == 0
+    assert database.run_reincarnation().returncode == 0
     # The state before the last write of the command.
     database.s3.put_object(Bucket=BUCKET, Key="database/identity", Body=identity)
     assert "another incarnation" in database.cluster.run_offline_command("verify").stderr
-    result = database.reincarnate()
+    result = database.run_reincarnation()
     assert result.returncode == 0, result.stderr
     database.start_servers()
     assert database.read_notes() == ["first"]
@@ -127,7 +127,7 @@ def test_completes_an_interrupted_run(database):
 def test_fences_a_paused_primary(database):
     with database.cluster.connect() as primary:
         database.cluster.send_signal("candidate-1", signal.SIGSTOP)
-        result = database.reincarnate()
+        result = database.run_reincarnation()
         database.cluster.send_signal("candidate-1", signal.SIGCONT)
         assert result.returncode == 0, result.stderr
         with pytest.raises(psycopg.Error):

@@ -20,14 +20,14 @@ def connections(cluster):
 
 
 def test_concurrent_increments_lose_no_update(cluster, connections):
-    def increment(_):
+    def increment_counter(_):
         with cluster.connect() as connection:
             for _ in range(10):
                 connection.execute("UPDATE a SET total = total + 1")
                 connection.execute("UPDATE b SET total = (SELECT total FROM a)")
 
     with ThreadPoolExecutor(4) as pool:
-        list(pool.map(increment, range(4)))
+        list(pool.map(increment_counter, range(4)))
     assert connections[0].execute("SELECT a.total, b.total FROM a, b").fetchall() == [(40, 40)]
 
 
