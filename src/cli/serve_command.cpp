@@ -88,6 +88,12 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
       .add_option("--store-request-limit", options.replication.request_limit,
                   "Requests per second that the store allows the whole cluster")
       ->check(CLI::PositiveNumber);
+  serve
+      .add_option("--hedge-share", options.store.hedging.share,
+                  "Share of lookups' store reads that may be sent twice")
+      ->check(CLI::Range(0.0, 1.0));
+  add_duration_option(serve, "--hedge-delay", options.store.hedging.delay,
+                      "Time until a store read is sent again");
 }
 
 void add_protocol_options(CLI::App& serve, ReplicationOptions& options) {

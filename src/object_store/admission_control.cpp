@@ -1,6 +1,7 @@
 #include "object_store/admission_control.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "common/metrics.h"
@@ -11,10 +12,21 @@ namespace {
 using namespace std::chrono_literals;
 using Seconds = std::chrono::duration<double>;
 
-constexpr double kReadShare = 0.85;
-constexpr double kMinQuota = 1;
-/// Unused quota accumulates for this long.
-constexpr Duration kBurstPeriod = 500ms;
+// Shares of the store's limit.
+constexpr double kMinReadShare = 0.5;
+constexpr double kMaxReadShare = 0.85;
+constexpr double kMaxUtilization = 0.95;
+constexpr double kReserveShare = 0.05;
+
+// Shares of the burst size that these requests leave for lookups.
+constexpr double kMinFillForScans = 0.5;
+constexpr double kMinFillForHedges = 0.75;
+
+constexpr double kMinRate = 1;
+/// With a shorter one, the quotas of 200 servers follow noise. See journal/admission.md.
+constexpr Seconds kDemandTimeConstant = 1s;
+/// A server asks for at least the rate that restores its burst in this time.
+constexpr Seconds kRefillPeriod = 500ms;
 /// A lookup that would wait longer is refused.
 constexpr Duration kMaxLookupWait = 100ms;
 constexpr Duration kMaxScanWait = 30s;
@@ -59,35 +71,83 @@ class AdmittingTransport final : public HttpTransport {
 
 }  // namespace
 
-std::vector<double> divide_request_limit(double request_limit, std::span<const double> demands) {
+std::vector<StoreQuota> divide_request_limit(double request_limit, std::span<const double> demands,
+                                             double reserved_usage) {
+  const double read_limit =
+      std::clamp(kMaxUtilization * request_limit - reserved_usage, kMinReadShare * request_limit,
+                 kMaxReadShare * request_limit);
+  const auto server_count = static_cast<double>(demands.size());
   std::vector<std::size_t> order(demands.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, [&](std::size_t index) { return demands[index]; });
-  std::vector<double> quotas(demands.size());
-  double remaining = request_limit * kReadShare;
+  std::vector<StoreQuota> quotas(demands.size(), {.burst_size = read_limit / server_count});
+  double remaining = read_limit;
   for (std::size_t rank = 0; rank < order.size(); ++rank) {
     const double fair_share = remaining / static_cast<double>(order.size() - rank);
-    remaining -= quotas[order[rank]] = std::min(demands[order[rank]], fair_share);
+    remaining -= quotas[order[rank]].rate = std::min(demands[order[rank]], fair_share);
   }
-  for (double& quota : quotas) quota += remaining / static_cast<double>(quotas.size());
+  const double granted = read_limit - remaining;
+  for (StoreQuota& quota : quotas) {
+    const double demand_share = granted > kMinRate ? quota.rate / granted : 1 / server_count;
+    quota.rate += remaining * (1 / server_count + demand_share) / 2;
+  }
+  quotas.back().reserve_rate = kReserveShare * request_limit;
   return quotas;
 }
 
-void AdmissionController::set_quota(double requests_per_second) {
+void AdmissionController::TokenBucket::set_limits(double rate, double capacity) {
+  rate_ = rate;
+  // A larger capacity adds no tokens.
+  deficit_ = std::max(deficit_ + capacity - capacity_, 0.0);
+  capacity_ = capacity;
+}
+
+double AdmissionController::TokenBucket::measure_deficit(TimePoint now) {
+  if (now <= refill_time_) return deficit_;
+  deficit_ = std::max(deficit_ - rate_ * Seconds(now - refill_time_).count(), 0.0);
+  refill_time_ = now;
+  return deficit_;
+}
+
+bool AdmissionController::TokenBucket::take_token(TimePoint now, double min_fill) {
+  // A full bucket gives one token, however small it is.
+  if (rate_ == 0 || measure_deficit(now) > std::max((1 - min_fill) * capacity_ - 1, 0.0))
+    return false;
+  ++deficit_;
+  return true;
+}
+
+std::optional<Duration> AdmissionController::TokenBucket::borrow_token(TimePoint now,
+                                                                       Duration max_wait) {
+  const Seconds wait(std::max(measure_deficit(now) + 1 - capacity_, 0.0) / rate_);
+  if (wait > max_wait) return std::nullopt;
+  ++deficit_;
+  return std::chrono::round<Duration>(wait);
+}
+
+void AdmissionController::set_quota(const StoreQuota& quota) {
   static auto& gauge = get_gauge("fenceline_store_quota", "Store reads per second granted");
-  gauge.Set(requests_per_second);
+  gauge.Set(quota.rate);
   const std::scoped_lock lock(mutex_);
-  quota_ = requests_per_second;
+  rate_ = std::max(kMinRate, quota.rate);
+  reads_.set_limits(rate_, std::max(1.0, quota.burst_size));
+  metadata_reserve_.set_limits(quota.reserve_rate, quota.reserve_rate);
+  collection_reserve_.set_limits(quota.reserve_rate, quota.reserve_rate);
 }
 
 StoreUsage AdmissionController::measure_usage(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  const double elapsed = Seconds(now - measurement_time_).count();
-  if (elapsed > 0.05) {
-    usage_.demand = (usage_.demand + std::exchange(request_count_, 0) / elapsed) / 2;
+  if (now > measurement_time_) {
+    const double elapsed = Seconds(now - measurement_time_).count();
+    const double weight = -std::expm1(-elapsed / kDemandTimeConstant.count());
+    usage_.demand = std::lerp(usage_.demand, std::exchange(read_count_, 0) / elapsed, weight);
+    usage_.reserved_usage =
+        std::lerp(usage_.reserved_usage, std::exchange(reserved_count_, 0) / elapsed, weight);
     measurement_time_ = now;
   }
-  return std::exchange(usage_, {usage_.demand});
+  StoreUsage usage = std::exchange(usage_, {usage_.demand, usage_.reserved_usage});
+  usage.demand = std::max(usage.demand, reads_.measure_deficit(now) / kRefillPeriod.count());
+  return usage;
 }
 
 void AdmissionController::record_throttling() {
@@ -95,21 +155,31 @@ void AdmissionController::record_throttling() {
   usage_.is_throttled = true;
 }
 
+std::optional<Duration> AdmissionController::take_quota(RequestClass request_class, TimePoint now) {
+  if (request_class == RequestClass::kMetadata) return reads_.borrow_token(now, 2 * kMaxLookupWait);
+  if (request_class == RequestClass::kLookup) return reads_.borrow_token(now, kMaxLookupWait);
+  if (reads_.take_token(now, kMinFillForScans)) return Duration::zero();
+  return std::nullopt;
+}
+
 Result<Duration> AdmissionController::admit_request(RequestClass request_class, TimePoint now) {
-  if (request_class <= RequestClass::kUpload) return Duration::zero();
   const std::scoped_lock lock(mutex_);
-  ++request_count_;
-  const TimePoint start = std::max(next_free_time_, now - kBurstPeriod);
-  const Duration max_wait = request_class == RequestClass::kMetadata ? 2 * kMaxLookupWait
-                            : request_class == RequestClass::kLookup ? kMaxLookupWait
-                                                                     : -kBurstPeriod / 2;
-  if (start - now > max_wait) {
-    usage_.has_refusals |= request_class < RequestClass::kScan;
-    return make_error(ErrorCode::kThrottled, "this server has used its quota={:.0f} requests/s",
-                      quota_);
+  if (request_class <= RequestClass::kUpload ||
+      (request_class == RequestClass::kMetadata && metadata_reserve_.take_token(now)) ||
+      (request_class == RequestClass::kCollection && collection_reserve_.take_token(now))) {
+    ++reserved_count_;
+    return Duration::zero();
   }
-  next_free_time_ = start + std::chrono::round<Duration>(Seconds(1 / std::max(quota_, kMinQuota)));
-  return std::max(start - now, Duration::zero());
+  ++read_count_;
+  if (const std::optional<Duration> wait = take_quota(request_class, now)) return *wait;
+  usage_.has_refusals |= request_class < RequestClass::kScan;
+  return make_error(ErrorCode::kThrottled, "this server has used its quota={:.0f} requests/s",
+                    rate_);
+}
+
+bool AdmissionController::admit_hedge(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  return reads_.take_token(now, kMinFillForHedges);
 }
 
 std::unique_ptr<HttpTransport> create_admitting_transport(std::unique_ptr<HttpTransport> inner,

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -10,30 +11,67 @@
 
 namespace fenceline {
 
-/// Divides `request_limit` requests per second among servers that ask for `demands`. A share is
-/// held back for the log, the lease and uploads. The rest is divided max-min fairly, and whatever
-/// remains unused is spread evenly, so that an idle server can start at once.
-std::vector<double> divide_request_limit(double request_limit, std::span<const double> demands);
+/// One server's part of the store's request limit.
+struct StoreQuota {
+  /// Reads per second.
+  double rate = 0;
+  /// The reads that unused quota may accumulate to. It does not follow the demand, because a
+  /// server's next reads are independent of its last ones.
+  double burst_size = 0;
+  /// Further reads per second that only collection may use, and as many for metadata.
+  double reserve_rate = 0;
+};
+
+/// Divides `request_limit` requests per second among servers that ask for `demands`, the primary's
+/// last. A share is held back for the log, the lease, uploads and the primary's reserves, and it
+/// grows with their `reserved_usage` per second. The rest is divided max-min fairly. Half of what
+/// remains is spread evenly, so that an idle server can start at once, and half by demand.
+std::vector<StoreQuota> divide_request_limit(double request_limit, std::span<const double> demands,
+                                             double reserved_usage);
 
 /// Keeps one server's reads within its quota. Thread-safe.
 class AdmissionController {
  public:
-  explicit AdmissionController(double initial_quota) : quota_(initial_quota) {}
+  explicit AdmissionController(double initial_rate) { set_quota({initial_rate, initial_rate}); }
 
-  void set_quota(double requests_per_second);
+  void set_quota(const StoreQuota& quota);
 
   StoreUsage measure_usage(TimePoint now);
   void record_throttling();
 
   /// Returns how long the request must wait. Errors: kThrottled if the wait would be too long.
   [[nodiscard]] Result<Duration> admit_request(RequestClass request_class, TimePoint now);
+  /// Admits the duplicate of a read only on quota that not even scans use. It is not demand.
+  [[nodiscard]] bool admit_hedge(TimePoint now);
 
  private:
+  class TokenBucket {
+   public:
+    void set_limits(double rate, double capacity);
+    /// Takes a token if `min_fill`, a share of the capacity, remains afterwards.
+    bool take_token(TimePoint now, double min_fill = 0);
+    /// Takes a token that arrives within `max_wait`, and returns the wait for it.
+    std::optional<Duration> borrow_token(TimePoint now, Duration max_wait);
+    /// Returns the tokens missing from a full bucket, which exceed the capacity while requests
+    /// wait.
+    double measure_deficit(TimePoint now);
+
+   private:
+    double rate_ = 0;
+    double capacity_ = 0;
+    double deficit_ = 0;
+    TimePoint refill_time_;
+  };
+
+  std::optional<Duration> take_quota(RequestClass request_class, TimePoint now);
+
   std::mutex mutex_;
-  double quota_;
-  /// When the requests admitted so far will have used up their quota.
-  TimePoint next_free_time_;
-  double request_count_ = 0;
+  double rate_ = 0;
+  TokenBucket reads_;
+  TokenBucket metadata_reserve_;
+  TokenBucket collection_reserve_;
+  double read_count_ = 0;
+  double reserved_count_ = 0;
   StoreUsage usage_;
   TimePoint measurement_time_;
 };

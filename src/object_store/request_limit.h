@@ -8,6 +8,8 @@ namespace fenceline {
 struct StoreUsage {
   /// The reads per second that were asked for, refused ones included.
   double demand = 0;
+  /// The requests per second that needed no quota, or used a reserve.
+  double reserved_usage = 0;
   /// A lookup was refused for lack of quota.
   bool has_refusals = false;
   /// The store answered 503.

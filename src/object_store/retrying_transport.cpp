@@ -32,7 +32,9 @@ class RetryingTransport final : public HttpTransport {
       shared_backoff_ = has_failed ? std::min(shared + kMinBackoff, kMaxBackoff) : shared * 7 / 8;
       if (!has_failed) co_return response;
       failure_count_.Increment();
-      const Duration delay = draw_jitter(std::max(backoff, shared));
+      // Failed reads must not delay a commit or the lease.
+      const bool is_reserved = request.options.request_class <= RequestClass::kUpload;
+      const Duration delay = draw_jitter(is_reserved ? backoff : std::max(backoff, shared));
       if (!request.is_idempotent || make_deadline(delay) >= request.options.deadline) {
         co_return response;
       }

@@ -203,8 +203,10 @@ Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
           : fmt::format("{}/{}", absl::StripSuffix(options.endpoint, "/"), url->host());
 
   auto transport = create_curl_transport(std::move(credentials), options.thread_count);
-  if (admission != nullptr)
+  if (admission != nullptr) {
+    transport = create_hedging_transport(std::move(transport), *admission, options.hedging);
     transport = create_admitting_transport(std::move(transport), *admission);
+  }
   return std::make_unique<S3Store>(create_retrying_transport(std::move(transport)),
                                    std::move(bucket_url), std::move(prefix));
 }

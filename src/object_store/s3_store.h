@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "object_store/admission_control.h"
+#include "object_store/hedging_transport.h"
 #include "object_store/object_store.h"
 
 namespace fenceline {
@@ -14,6 +14,7 @@ struct S3Options {
   /// Empty for Amazon S3.
   std::string endpoint;
   std::size_t thread_count = 1;
+  HedgingOptions hedging;
 };
 
 class ObjectStore : public ObjectReader, public ObjectWriter {};

@@ -79,6 +79,8 @@ void ReplicationNode::publish_state() {
                  node_->get_log().get_state().get_epoch(), node_->get_log().get_state().lsn);
     last_transaction_ = {epoch};
     publisher_.close_all();
+    // An overloaded owner must not be able to refuse the reads of a commit.
+    if (term != nullptr) services_.set_cache_members({});
     if (term != nullptr && primary_channel_) std::exchange(primary_channel_, nullptr)->close();
   }
   primary_expiry_ = node_->get_primary_expiry();
@@ -198,7 +200,7 @@ Task<> ReplicationNode::receive_stream_message(std::string bytes) {
 
 void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {
   node_->handle_heartbeat(heartbeat.next_slot(), heartbeat.server_count());
-  services_.admission.set_quota(heartbeat.quota());
+  services_.admission.set_quota({heartbeat.quota(), heartbeat.burst_size()});
   if (!heartbeat.has_membership()) return;
   std::vector<NetworkAddress> members;
   for (const std::string& address : heartbeat.membership().replica_addresses()) {

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "common/compression.h"
-#include "object_store/admission_control.h"
 
 namespace fenceline {
 namespace {
@@ -71,8 +70,8 @@ void StreamPublisher::update_membership() {
   for (Follower& follower : followers_ | std::views::values) follower.knows_membership = false;
 }
 
-double StreamPublisher::send_heartbeats(SlotIndex next_slot, RequestLimit& request_limit,
-                                        const StoreUsage& own_usage) {
+StoreQuota StreamPublisher::send_heartbeats(SlotIndex next_slot, RequestLimit& request_limit,
+                                            const StoreUsage& own_usage) {
   if (!membership_start_) membership_start_ = make_deadline(next_slot > 1 ? kMembershipDelay : 0s);
   update_membership();
   std::vector<double> demands;
@@ -84,13 +83,14 @@ double StreamPublisher::send_heartbeats(SlotIndex next_slot, RequestLimit& reque
   StoreUsage usage = std::exchange(reported_usage_, {});
   usage.has_refusals |= own_usage.has_refusals;
   usage.is_throttled |= own_usage.is_throttled;
-  const std::vector<double> quotas =
-      divide_request_limit(request_limit.update_limit(usage, Clock::now()), demands);
+  const std::vector<StoreQuota> quotas = divide_request_limit(
+      request_limit.update_limit(usage, Clock::now()), demands, own_usage.reserved_usage);
   for (const auto& [entry, quota] : std::views::zip(followers_, quotas)) {
     proto::StreamMessage message;
     proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
     heartbeat.set_next_slot(next_slot);
-    heartbeat.set_quota(quota);
+    heartbeat.set_quota(quota.rate);
+    heartbeat.set_burst_size(quota.burst_size);
     heartbeat.set_server_count(static_cast<std::uint32_t>(demands.size()));
     if (Clock::now() >= *membership_start_ && !std::exchange(entry.second.knows_membership, true)) {
       heartbeat.mutable_membership()->mutable_replica_addresses()->Add(replica_addresses_.begin(),

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "log/log_format.h"
-#include "object_store/request_limit.h"
+#include "object_store/admission_control.h"
 #include "replication/replication_status.h"
 #include "replication/stream_messages.pb.h"
 #include "rpc/peer_network.h"
@@ -31,8 +31,8 @@ class StreamPublisher {
                     const std::vector<StoredObject>& objects);
 
   /// Sends each follower a heartbeat with its share of `request_limit`, and returns the primary's.
-  double send_heartbeats(SlotIndex next_slot, RequestLimit& request_limit,
-                         const StoreUsage& own_usage);
+  StoreQuota send_heartbeats(SlotIndex next_slot, RequestLimit& request_limit,
+                             const StoreUsage& own_usage);
 
   std::vector<ReplicaStatus> get_replicas() const;
 

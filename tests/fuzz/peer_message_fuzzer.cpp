@@ -48,7 +48,7 @@ void check_reports(FuzzedDataProvider& provider) {
     publisher.handle_report(std::make_shared<FollowerChannel>(), report);
   }
   RequestLimit limit(kRequestLimit);
-  check_quota(publisher.send_heartbeats(0, limit, {}));
+  check_quota(publisher.send_heartbeats(0, limit, {}).rate);
 }
 
 void check_stream(FuzzedDataProvider& provider) {

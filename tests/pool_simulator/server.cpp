@@ -130,7 +130,8 @@ void Server::handle_stream_message(std::string_view bytes) {
   FENCELINE_ASSERT(message.ParseFromString(bytes));
   const proto::Heartbeat& heartbeat = message.heartbeat();
   const Defect defect = environment_.scenario.defect;
-  store_.set_quota(defect == Defect::kTakesWholeLimit ? kRequestLimit : heartbeat.quota());
+  store_.set_quota({defect == Defect::kTakesWholeLimit ? kRequestLimit : heartbeat.quota(),
+                    heartbeat.burst_size()});
   if (!heartbeat.has_membership()) return;
   if (defect == Defect::kKeepsFirstMembership && !streamed_members_.empty()) return;
   streamed_members_.clear();

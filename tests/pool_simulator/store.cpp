@@ -7,8 +7,8 @@ constexpr double kInitialQuota = kRequestLimit * 0.02;
 constexpr Duration kMinLatency = 10ms;
 constexpr Duration kMaxExtraLatency = 80ms;
 constexpr Duration kStallDuration = 40s;
-/// The seconds of quota in one window: itself, a saved burst, and requests admitted before it.
-constexpr double kQuotaSecondsPerWindow = 1 + 0.5 + 0.2;
+/// The seconds of quota in one window: itself, and requests admitted before it.
+constexpr double kQuotaSecondsPerWindow = 1 + 0.2;
 
 std::string make_content(const std::string& key) { return "content of " + key; }
 
@@ -52,17 +52,20 @@ class StoreClient::Transport final : public HttpTransport {
 
 StoreClient::StoreClient(Environment& environment)
     : environment_(environment),
-      quota_(kInitialQuota),
+      admission_(kInitialQuota),
       transport_(std::make_unique<Transport>(*this)) {
   if (environment.scenario.defect != Defect::kSkipsAdmission)
     transport_ = create_admitting_transport(std::move(transport_), admission_);
   transport_ = create_retrying_transport(std::move(transport_));
+  set_quota({kInitialQuota, kInitialQuota});
 }
 
-void StoreClient::set_quota(double quota) {
+void StoreClient::set_quota(const StoreQuota& quota) {
   advance_window();
-  quota_ = quota;
-  window_max_quota_ = std::max(window_max_quota_, quota);
+  // The primary's reserve for metadata has a burst of one second.
+  allowance_ = std::max(quota.rate, 1.0) * kQuotaSecondsPerWindow + quota.burst_size +
+               2 * quota.reserve_rate;
+  window_max_allowance_ = std::max(window_max_allowance_, allowance_);
   admission_.set_quota(quota);
 }
 
@@ -70,17 +73,18 @@ void StoreClient::advance_window() {
   if (Clock::now() < window_end_time_) return;
   window_end_time_ = make_deadline(1s);
   window_request_count_ = 0;
-  previous_max_quota_ = std::exchange(window_max_quota_, quota_);
+  previous_max_allowance_ = std::exchange(window_max_allowance_, allowance_);
 }
 
 void StoreClient::count_request() {
   advance_window();
   ++request_count_;
   ++environment_.statistics["store_requests"];
-  const double quota = std::max({window_max_quota_, previous_max_quota_, 1.0});
-  if (static_cast<double>(++window_request_count_) > quota * kQuotaSecondsPerWindow + 2) {
-    environment_.report_violation(fmt::format(
-        "quota exceeded: request_count={} in 1 s with quota={:.1f}", window_request_count_, quota));
+  const double allowance = std::max(window_max_allowance_, previous_max_allowance_);
+  if (static_cast<double>(++window_request_count_) > allowance + 2) {
+    environment_.report_violation(
+        fmt::format("quota exceeded: request_count={} in 1 s with allowance={:.1f}",
+                    window_request_count_, allowance));
   }
 }
 

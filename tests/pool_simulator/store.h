@@ -15,7 +15,7 @@ class StoreClient final : public ObjectReader {
  public:
   explicit StoreClient(Environment& environment);
 
-  void set_quota(double quota);
+  void set_quota(const StoreQuota& quota);
   StoreUsage measure_usage() { return admission_.measure_usage(Clock::now()); }
   /// Fails every request for `duration`.
   void isolate_client(Duration duration) { isolation_end_time_ = make_deadline(duration); }
@@ -32,8 +32,9 @@ class StoreClient final : public ObjectReader {
   void count_request();
 
   Environment& environment_;
-  double quota_;
-  AdmissionController admission_{quota_};
+  /// The requests that the current quota allows in one window.
+  double allowance_ = 0;
+  AdmissionController admission_;
   std::unique_ptr<HttpTransport> transport_;
   TimePoint isolation_end_time_;
   std::uint64_t request_count_ = 0;
@@ -41,8 +42,8 @@ class StoreClient final : public ObjectReader {
   // Requests are counted in windows of one second.
   TimePoint window_end_time_;
   std::uint64_t window_request_count_ = 0;
-  double window_max_quota_ = quota_;
-  double previous_max_quota_ = 0;
+  double window_max_allowance_ = 0;
+  double previous_max_allowance_ = 0;
 };
 
 }  // namespace fenceline::pool_simulator

@@ -24,6 +24,9 @@ class StoreAdmin:
     def set_profile(self, name):
         self.send_request("PUT", "profile", name)
 
+    def set_request_limit(self, requests_per_second):
+        self.send_request("PUT", "request-limit", str(requests_per_second))
+
     def set_listing_delay(self, delay_ms):
         self.send_request("PUT", "listing-delay", str(delay_ms))
 

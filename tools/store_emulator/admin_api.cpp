@@ -33,6 +33,16 @@ Result<json> set_listing_delay(EmulatorState& state, std::string_view text) {
   return json::object();
 }
 
+Result<json> set_request_limit(EmulatorState& state, std::string_view text) {
+  int requests_per_second = 0;
+  if (!absl::SimpleAtoi(text, &requests_per_second) || requests_per_second < 0) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "request limit \"{}\" is not a non-negative integer", text);
+  }
+  state.performance.set_request_limit(requests_per_second);
+  return json::object();
+}
+
 /// Calls `visit` for each current key of the bucket and prefix that `target` names.
 void visit_keys(const SegmentStore& store, const RequestTarget& target,
                 absl::FunctionRef<void(std::string_view, std::uint64_t)> visit) {
@@ -70,6 +80,7 @@ Result<json> route_request(EmulatorState& state, const HttpRequest& request,
   if (route == "GET stats") return state.statistics.to_json();
   if (route == "GET profile") return state.performance.get_profile().name;
   if (route == "PUT profile") return set_profile(state, body);
+  if (route == "PUT request-limit") return set_request_limit(state, body);
   if (route == "PUT listing-delay") return set_listing_delay(state, body);
   if (route == "GET keys") return list_keys(state.store, target);
   if (route == "GET usage") return measure_usage(state.store, target);

@@ -37,7 +37,8 @@ const Profile* find_profile(std::string_view name) {
 }
 
 bool PerformanceModel::admit_request() {
-  const int limit = get_profile().requests_per_second;
+  int limit = request_limit_;
+  if (limit == 0) limit = get_profile().requests_per_second;
   if (limit == 0) return true;
   constexpr Duration kBurstPeriod = std::chrono::seconds(1);
   const TimePoint now = Clock::now();

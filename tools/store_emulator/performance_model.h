@@ -35,6 +35,8 @@ class PerformanceModel {
 
   const Profile& get_profile() const { return *profile_; }
   void set_profile(const Profile& profile) { profile_ = &profile; }
+  /// Replaces the rate limit of every profile. 0 restores them.
+  void set_request_limit(int requests_per_second) { request_limit_ = requests_per_second; }
 
   /// Returns false if the request exceeds the rate limit. A burst may use one second's requests.
   bool admit_request();
@@ -43,6 +45,7 @@ class PerformanceModel {
 
  private:
   std::atomic<const Profile*> profile_;
+  std::atomic<int> request_limit_ = 0;
   std::mutex mutex_;
   /// When the token bucket is full again.
   TimePoint refill_time_;

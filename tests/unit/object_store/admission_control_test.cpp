@@ -4,7 +4,9 @@
 #include <rapidcheck/gtest.h>
 
 #include <algorithm>
+#include <deque>
 #include <numeric>
+#include <random>
 
 #include "common/concurrency.h"
 #include "common/runtime.h"
@@ -34,8 +36,13 @@ RC_GTEST_PROP(DivideRequestLimit, is_max_min_fair_and_keeps_reserve, ()) {
   const auto integers = *rc::gen::nonEmpty(
       rc::gen::container<std::vector<int>>(rc::gen::inRange(0, *rc::gen::element(5, 100, 5000))));
   const std::vector<double> demands(integers.begin(), integers.end());
-  const std::vector<double> quotas = divide_request_limit(1000, demands);
-  RC_ASSERT(std::abs(std::reduce(quotas.begin(), quotas.end()) - 850) < kTolerance);
+  const int reserved_usage = *rc::gen::element(0, 100, 300, 5000);
+  std::vector<double> quotas;
+  for (const StoreQuota& quota : divide_request_limit(1000, demands, reserved_usage)) {
+    quotas.push_back(quota.rate);
+  }
+  const double read_limit = std::clamp(950 - reserved_usage, 500, 850);
+  RC_ASSERT(std::abs(std::reduce(quotas.begin(), quotas.end()) - read_limit) < kTolerance);
   for (std::size_t index = 0; index < demands.size(); ++index) {
     RC_ASSERT(quotas[index] + kTolerance >= std::min(demands[index], std::ranges::max(quotas)));
   }
@@ -52,7 +59,7 @@ RC_GTEST_PROP(AdmissionController, never_schedules_more_than_quota_and_burst, ()
         controller.admit_request(static_cast<RequestClass>(2 + step % 4), now);
     if (!wait) continue;
     RC_ASSERT(*wait >= 0ms && *wait <= 200ms);
-    const std::chrono::duration<double> period = now + *wait - kStartTime + 500ms;
+    const std::chrono::duration<double> period = now + *wait - kStartTime + 1s;
     RC_ASSERT(admitted_count++ <= quota * period.count() + 1);
   }
 }
@@ -61,8 +68,8 @@ TEST(AdmissionController, admits_log_and_uploads_during_overload) {
   AdmissionController controller(100);
   const auto counts = count_admissions(
       controller, {RequestClass::kLookup, RequestClass::kLog, RequestClass::kUpload});
-  // 100 requests/s for 10 s, a burst of 500 ms and a wait of 100 ms.
-  EXPECT_NEAR(counts[0], 1060, 2);
+  // 100 requests/s for 10 s, a burst of 1 s and a wait of 100 ms.
+  EXPECT_NEAR(counts[0], 1110, 2);
   EXPECT_EQ(counts[1], 10'000);
   EXPECT_EQ(counts[2], 10'000);
 }
@@ -72,23 +79,82 @@ TEST(AdmissionController, prefers_metadata_to_lookups_and_lookups_to_scans) {
                               std::vector{RequestClass::kScan, RequestClass::kLookup}}) {
     AdmissionController controller(100);
     const auto counts = count_admissions(controller, classes);
-    EXPECT_LT(counts[0], 50);
+    EXPECT_LT(counts[0], 70);
     EXPECT_GT(counts[1], 1000);
   }
 }
 
 TEST(AdmissionController, gives_unused_quota_to_scans) {
   AdmissionController controller(1);
-  controller.set_quota(100);
-  EXPECT_NEAR(count_admissions(controller, {RequestClass::kScan})[0], 1025, 2);
+  controller.set_quota({100, 100});
+  EXPECT_NEAR(count_admissions(controller, {RequestClass::kScan})[0], 1050, 2);
 }
 
 TEST(AdmissionController, counts_refused_requests_as_demand) {
   AdmissionController controller(100);
   controller.measure_usage(kStartTime);
   count_admissions(controller, {RequestClass::kLookup});
-  // The estimate moves halfway to each measurement.
-  EXPECT_NEAR(controller.measure_usage(kStartTime + 10s).demand, 500, 1);
+  EXPECT_NEAR(controller.measure_usage(kStartTime + 10s).demand, 1000, 1);
+}
+
+TEST(AdmissionController, reserves_collection_and_metadata_during_overload) {
+  AdmissionController controller(1);
+  controller.set_quota({.rate = 100, .burst_size = 100, .reserve_rate = 20});
+  controller.measure_usage(kStartTime);
+  const auto counts = count_admissions(
+      controller, {RequestClass::kLookup, RequestClass::kMetadata, RequestClass::kCollection});
+  EXPECT_GE(counts[2], 219);
+  EXPECT_NEAR(counts[0] + counts[1] + counts[2], 1120 + 2 * 220, 3);
+  EXPECT_NEAR(controller.measure_usage(kStartTime + 10s).reserved_usage, 44, 1);
+}
+
+struct ClusterCounts {
+  int offered_count = 0;
+  int admitted_count = 0;
+  int delayed_count = 0;
+};
+
+/// Offers Poisson arrivals to the first `busy_count` of 200 servers, which share 3,500 requests/s.
+/// A quota takes effect 100 ms after the demand was measured. Counts the last 20 of 25 s.
+ClusterCounts simulate_cluster(double total_rate, std::size_t busy_count) {
+  std::deque<AdmissionController> servers;
+  while (servers.size() < 200) servers.emplace_back(15);
+  std::mt19937 random;
+  std::poisson_distribution<int> arrivals(total_rate / 1000);
+  std::vector<double> demands(servers.size());
+  ClusterCounts counts;
+  for (int step = 0; step < 25'000; ++step) {
+    const TimePoint now = kStartTime + step * 1ms;
+    if (step == 5000) counts = {};
+    if (step % 100 == 0) {
+      const std::vector<StoreQuota> quotas = divide_request_limit(3500, demands, 0);
+      for (std::size_t index = 0; index < servers.size(); ++index) {
+        servers[index].set_quota(quotas[index]);
+        demands[index] = servers[index].measure_usage(now).demand;
+      }
+    }
+    for (int count = arrivals(random); count > 0; --count) {
+      const auto wait = servers[random() % busy_count].admit_request(RequestClass::kLookup, now);
+      ++counts.offered_count;
+      counts.admitted_count += wait.has_value();
+      counts.delayed_count += wait && *wait > 0ms;
+    }
+  }
+  return counts;
+}
+
+TEST(ClusterAdmission, delays_no_read_of_200_servers_at_90_percent_of_read_limit) {
+  for (const std::size_t busy_count : {200, 40}) {
+    const ClusterCounts counts = simulate_cluster(busy_count == 200 ? 2700 : 2000, busy_count);
+    EXPECT_EQ(counts.admitted_count, counts.offered_count);
+    EXPECT_LT(counts.delayed_count, counts.offered_count / 1000);
+  }
+}
+
+TEST(ClusterAdmission, uses_but_does_not_exceed_read_limit_at_twice_the_load) {
+  for (const std::size_t busy_count : {200, 1}) {
+    EXPECT_NEAR(simulate_cluster(6000, busy_count).admitted_count, 20 * 2975, 600);
+  }
 }
 
 /// Answers 200 unless the deadline has expired.
@@ -110,7 +176,7 @@ TEST(AdmittingTransport, refuses_lookup_and_delays_scan_beyond_its_deadline) {
     const HttpRequest request{.options = {request_class, make_deadline(1s)}};
     return block_on(loop.get_executor(), transport->send_request(request));
   };
-  expect_ok(controller.admit_request(RequestClass::kLookup, Clock::now() + 1500ms));
+  expect_ok(controller.admit_request(RequestClass::kLookup, Clock::now() + 500ms));
   EXPECT_EQ(get_error_code(send_request(RequestClass::kLookup)), ErrorCode::kThrottled);
   expect_ok(send_request(RequestClass::kScan));
 }

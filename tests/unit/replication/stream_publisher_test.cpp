@@ -21,7 +21,7 @@ double get_primary_quota(double follower_demand) {
   report.set_demand(follower_demand);
   publisher.handle_report(std::make_shared<DiscardingChannel>(), report);
   RequestLimit limit(1000);
-  return publisher.send_heartbeats(0, limit, {});
+  return publisher.send_heartbeats(0, limit, {}).rate;
 }
 
 TEST(StreamPublisher, treats_an_invalid_demand_as_zero) {

@@ -1,0 +1,83 @@
+#include "object_store/hedging_transport.h"
+
+#include <gtest/gtest.h>
+
+#include "common/concurrency.h"
+#include "common/event.h"
+#include "common/runtime.h"
+#include "support/result_matchers.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A status that stands for an attempt without a response.
+constexpr long kStalled = 0;
+
+/// Gives the attempts the `statuses` in rotation.
+class ScriptedTransport final : public HttpTransport {
+ public:
+  ScriptedTransport(std::vector<long> statuses, std::size_t& attempt_count)
+      : statuses_(std::move(statuses)), attempt_count_(attempt_count) {}
+
+  Task<Result<HttpResponse>> send_request(const HttpRequest&) override {
+    const long status = statuses_[attempt_count_++ % statuses_.size()];
+    co_await sleep_for(status == kStalled ? 1h : 0h);
+    co_return HttpResponse{.status = status};
+  }
+
+ private:
+  std::vector<long> statuses_;
+  std::size_t& attempt_count_;
+};
+
+class HedgingTransportTest : public testing::Test {
+ protected:
+  /// Returns the status of the last of `count` requests.
+  long send_requests(const HedgingOptions& options, std::vector<long> statuses, int count = 1,
+                     RequestClass request_class = RequestClass::kLookup) {
+    attempt_count_ = 0;
+    const auto transport = create_hedging_transport(
+        std::make_unique<ScriptedTransport>(std::move(statuses), attempt_count_), controller_,
+        options);
+    const EventLoop loop("test");
+    const HttpRequest request{.method = "GET", .options = {request_class}};
+    long status = 0;
+    for (int index = 0; index < count; ++index) {
+      status = expect_ok(block_on(loop.get_executor(), transport->send_request(request))).status;
+    }
+    return status;
+  }
+
+  AdmissionController controller_{10'000};
+  std::size_t attempt_count_ = 0;
+};
+
+TEST_F(HedgingTransportTest, returns_first_success_and_fails_only_if_both_attempts_fail) {
+  EXPECT_EQ(send_requests({1}, {kStalled, 206}), 206);
+  EXPECT_EQ(send_requests({1, 1ms}, {kStalled, 206}), 206);
+  EXPECT_EQ(send_requests({1}, {206, kStalled}), 206);
+  EXPECT_EQ(send_requests({1}, {503, 206}), 206);
+  EXPECT_EQ(send_requests({1}, {503, 503}), 503);
+}
+
+TEST_F(HedgingTransportTest, duplicates_only_its_share_of_pending_lookups) {
+  send_requests({0.25}, {206}, 100);
+  EXPECT_EQ(attempt_count_, 125);
+  send_requests({1, 1h}, {206}, 100);
+  EXPECT_EQ(attempt_count_, 100);
+  send_requests({1}, {206}, 100, RequestClass::kScan);
+  EXPECT_EQ(attempt_count_, 100);
+}
+
+TEST_F(HedgingTransportTest, leaves_three_quarters_of_burst_to_lookups) {
+  controller_.set_quota({.rate = 1, .burst_size = 40});
+  // No token is added before this time.
+  ASSERT_TRUE(controller_.admit_hedge(Clock::now() + 1h));
+  send_requests({1}, {206}, 100);
+  EXPECT_EQ(attempt_count_, 109);
+}
+
+}  // namespace
+}  // namespace fenceline
