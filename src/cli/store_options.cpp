@@ -5,8 +5,11 @@
 namespace fenceline {
 
 void add_store_options(CLI::App& command, S3Options& options) {
-  command.add_option("--store", options.store_url, "The database: s3://BUCKET/PREFIX")->required();
-  command.add_option("--endpoint", options.endpoint, "URL of the store, unless it is Amazon S3");
+  command.add_option("--store", options.store_url, "The database: s3://BUCKET/PREFIX")
+      ->required()
+      ->envname("FENCELINE_STORE");
+  command.add_option("--endpoint", options.endpoint, "URL of the store, unless it is Amazon S3")
+      ->envname("FENCELINE_ENDPOINT");
 }
 
 Result<std::unique_ptr<ObjectStore>> open_store(const S3Options& options) {

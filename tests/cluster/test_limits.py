@@ -32,8 +32,8 @@ def join_items(template, count, separator=", "):
 
 # The optimizer substitutes each level's expression for both operands of the next.
 EXPONENTIAL_FILTER = (
-    f"SELECT a FROM {'(SELECT greatest(a, a) AS a FROM ' * 40}(SELECT g AS a {SERIES}) s{') s' * 40} "
-    "WHERE a > 0"
+    f"SELECT a FROM {'(SELECT greatest(a, a) AS a FROM ' * 40}"
+    f"(SELECT g AS a {SERIES}) s{') s' * 40} WHERE a > 0"
 )
 LONG_LIST = f"SELECT count(*) {SERIES} WHERE g IN ({join_items('{}', 900_000)})"
 LOOKUP = "SELECT name FROM items WHERE name = '1'"

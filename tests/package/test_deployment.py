@@ -51,6 +51,7 @@ class Machine:
     def localize(self, text):
         text = re.sub(r"(?<![\w/])(?=/opt/|/etc/)", str(self.root), text)
         text = re.sub(r"0\.0\.0\.0|127\.0\.0\.1|db1\.internal", self.host, text)
+        text = text.replace(" --store ", f" --endpoint {self.endpoint} --store ")
         return text.replace("billing", BUCKET)
 
     def run_commands(self, commands):
@@ -152,5 +153,5 @@ def test_refuses_store_with_unknown_certificate(create_machine, capfd):
     machine.configure("candidate", policy="candidate")
     machine.store_variables["AWS_CA_BUNDLE"] = str(machine.root / "ca.pem")
     with machine.run_service():
-        wait_until(lambda: "SSL certificate" in capfd.readouterr().err, timeout_s=120)
+        wait_until(lambda: "SSL peer certificate" in capfd.readouterr().err, timeout_s=120)
         assert not machine.is_ready()
