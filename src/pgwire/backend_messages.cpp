@@ -6,6 +6,7 @@
 #include "common/byte_order.h"
 #include "pgwire/sqlstate.h"
 #include "schema/binary_format.h"
+#include "schema/number_text.h"
 
 namespace fenceline::pgwire {
 namespace {
@@ -37,6 +38,72 @@ class MessageWriter {
  private:
   std::string& output_;
   std::size_t start_;
+};
+
+/// Appends to a string through a pointer, without the cost of one call for each field.
+class OutputCursor {
+ public:
+  explicit OutputCursor(std::string& output)
+      : output_(output), position_(output.data() + output.size()), end_(position_) {}
+  ~OutputCursor() { output_.resize(get_offset()); }
+
+  /// Returns the position, at which `size` bytes can be written.
+  char* reserve_bytes(std::size_t size) {
+    if (static_cast<std::size_t>(end_ - position_) < size) [[unlikely]]
+      grow_output(size);
+    return position_;
+  }
+  void set_position(char* position) { position_ = position; }
+  std::size_t get_offset() const { return static_cast<std::size_t>(position_ - output_.data()); }
+
+  void write_field(std::string_view bytes) {
+    char* const target = reserve_bytes(kLengthSize + bytes.size());
+    store_big_endian(target, static_cast<std::int32_t>(bytes.size()));
+    position_ = std::ranges::copy(bytes, target + kLengthSize).out;
+  }
+
+ private:
+  void grow_output(std::size_t size) {
+    const std::size_t offset = get_offset();
+    output_.resize(offset);
+    output_.reserve(offset + size);
+    output_.resize_and_overwrite(output_.capacity(),
+                                 [](char*, std::size_t new_size) { return new_size; });
+    position_ = output_.data() + offset;
+    end_ = output_.data() + output_.size();
+  }
+
+  std::string& output_;
+  char* position_;
+  char* end_;
+};
+
+/// How one column of a batch is sent.
+struct FieldEncoder {
+  void write_field(OutputCursor& cursor, std::size_t row, const FormatOptions& options) const {
+    char* const target = cursor.reserve_bytes(kLengthSize + kMaxWrittenSize);
+    char* const start = target + kLengthSize;
+    if (column.is_null(row)) {
+      store_big_endian(target, std::int32_t{-1});
+      cursor.set_position(start);
+    } else if (writer != nullptr) {
+      char* const end = writer(start, type, column, row, options);
+      store_big_endian(target, static_cast<std::int32_t>(end - start));
+      cursor.set_position(end);
+    } else if (is_sent_verbatim(type)) {
+      cursor.write_field(column.get_bytes(row));
+    } else {
+      std::string bytes;
+      is_binary ? append_binary(bytes, type, column, row)
+                : append_text(bytes, type, column, row, options);
+      cursor.write_field(bytes);
+    }
+  }
+
+  const DataType& type;
+  const ColumnVector& column;
+  bool is_binary;
+  ValueWriter writer = is_binary ? find_binary_writer(type) : find_text_writer(type);
 };
 
 void append_report(std::string& output, char type, std::string_view severity,
@@ -116,39 +183,47 @@ void append_parameter_description(std::string& output, std::span<const DataType>
 
 void append_row_description(std::string& output, std::span<const ResultColumn> columns,
                             const FormatCodes& formats) {
+  constexpr std::size_t kAttributeSize = 19;
   MessageWriter writer(output, 'T');
   writer.write_int16(columns.size());
+  OutputCursor cursor(output);
   for (std::size_t index = 0; index < columns.size(); ++index) {
-    const DataType& type = columns[index].type;
-    writer.write_string(columns[index].name);
-    writer.write_int32(0);  // No source table,
-    writer.write_int16(0);  // and no source column.
-    writer.write_int32(get_type_oid(type));
-    writer.write_int16(type.is_array ? -1 : describe_type(type.id).size);
-    writer.write_int32(columns[index].type_modifier);
-    writer.write_int16(formats.is_binary(index) ? 1 : 0);
+    const ResultColumn& column = columns[index];
+    const std::string_view name = column.name.c_str();
+    char* target = std::ranges::copy(name, cursor.reserve_bytes(name.size() + kAttributeSize)).out;
+    const auto write_integer = [&]<typename T>(T value) {
+      store_big_endian(target, value);
+      target += sizeof(T);
+    };
+    *target++ = '\0';
+    write_integer(std::int32_t{0});  // No source table,
+    write_integer(std::int16_t{0});  // and no source column.
+    write_integer(get_type_oid(column.type));
+    write_integer(column.type.is_array ? std::int16_t{-1} : describe_type(column.type.id).size);
+    write_integer(std::int32_t{column.type_modifier});
+    write_integer(std::int16_t{formats.is_binary(index)});
+    cursor.set_position(target);
   }
 }
 
 void append_data_rows(std::string& output, std::span<const ResultColumn> columns,
                       const FormatCodes& formats, const FormatOptions& options,
                       const RowBatch& batch) {
+  constexpr std::size_t kHeaderSize = 1 + kLengthSize + sizeof(std::int16_t);
+  absl::InlinedVector<FieldEncoder, 16> encoders;
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    encoders.push_back({columns[index].type, *batch.columns[index], formats.is_binary(index)});
+  }
+  OutputCursor cursor(output);
   for (std::size_t row = batch.offset; row < batch.offset + batch.row_count; ++row) {
-    MessageWriter writer(output, 'D');
-    writer.write_int16(columns.size());
-    for (std::size_t index = 0; index < columns.size(); ++index) {
-      const ColumnVector& column = *batch.columns[index];
-      writer.write_int32(-1);
-      if (column.is_null(row)) continue;
-      const std::size_t start = output.size();
-      if (formats.is_binary(index)) {
-        append_binary(output, columns[index].type, column, row);
-      } else {
-        append_text(output, columns[index].type, column, row, options);
-      }
-      store_big_endian(&output[start - kLengthSize],
-                       static_cast<std::int32_t>(output.size() - start));
-    }
+    char* const header = cursor.reserve_bytes(kHeaderSize);
+    const std::size_t length_offset = cursor.get_offset() + 1;
+    header[0] = 'D';
+    store_big_endian(header + 1 + kLengthSize, static_cast<std::int16_t>(columns.size()));
+    cursor.set_position(header + kHeaderSize);
+    for (const FieldEncoder& encoder : encoders) encoder.write_field(cursor, row, options);
+    store_big_endian(&output[length_offset],
+                     static_cast<std::int32_t>(cursor.get_offset() - length_offset));
   }
 }
 

@@ -22,13 +22,28 @@ using enum TypeId;
 constexpr std::int64_t kEpochOffsetDays = 10'957;
 constexpr std::int64_t kEpochOffsetMicroseconds = kEpochOffsetDays * kMicrosecondsPerDay;
 
-/// On the wire, the extreme values of `Wire` are the infinities.
 template <typename Wire>
-void append_datetime(std::string& output, std::int64_t value, std::int64_t epoch_offset) {
+char* write_integer(char* target, const DataType&, const ColumnVector& column, std::size_t row,
+                    const FormatOptions&) {
+  store_big_endian(target, static_cast<Wire>(column.integers[row]));
+  return target + sizeof(Wire);
+}
+
+/// On the wire, the extreme values of `Wire` are the infinities.
+template <typename Wire, std::int64_t kEpochOffset>
+char* write_datetime(char* target, const DataType&, const ColumnVector& column, std::size_t row,
+                     const FormatOptions&) {
   using Limits = std::numeric_limits<Wire>;
-  append_big_endian(output, value >= Limits::max()    ? Limits::max()
-                            : value <= -Limits::max() ? Limits::min()
-                                                      : static_cast<Wire>(value - epoch_offset));
+  const std::int64_t value = column.integers[row];
+  store_big_endian(target, value >= Limits::max()    ? Limits::max()
+                           : value <= -Limits::max() ? Limits::min()
+                                                     : static_cast<Wire>(value - kEpochOffset));
+  return target + sizeof(Wire);
+}
+
+char* write_decimal(char* target, const DataType& type, const ColumnVector& column, std::size_t row,
+                    const FormatOptions&) {
+  return write_decimal_binary(target, column.integers[row], type.scale);
 }
 
 template <typename Wire>
@@ -111,22 +126,41 @@ Result<Value> parse_array(const DataType& type, std::string_view bytes) {
 
 }  // namespace
 
-void append_binary(std::string& output, const DataType& type, const ColumnVector& column,
-                   std::size_t row) {
-  if (type.is_array) return append_array(output, type, column.get_bytes(row));
-  switch (type.id) {
+ValueWriter find_binary_writer(const DataType& type) {
+  switch (type.is_array ? kText : type.id) {
     case kBoolean:
-      return output.push_back(static_cast<char>(column.integers[row]));
-    case kChar:
-      return output.push_back(column.get_bytes(row).empty() ? '\0' : column.get_bytes(row)[0]);
+      return write_integer<std::int8_t>;
     case kSmallint:
-      return append_big_endian(output, static_cast<std::int16_t>(column.integers[row]));
+      return write_integer<std::int16_t>;
     case kInteger:
     case kOid:
-      return append_big_endian(output, static_cast<std::int32_t>(column.integers[row]));
+      return write_integer<std::int32_t>;
     case kBigint:
     case kTime:
-      return append_big_endian(output, column.integers[row]);
+      return write_integer<std::int64_t>;
+    case kNumeric:
+      return type.get_physical_type() == PhysicalType::kInteger ? write_decimal : nullptr;
+    case kDate:
+      return write_datetime<std::int32_t, kEpochOffsetDays>;
+    case kTimestamp:
+    case kTimestampTz:
+      return write_datetime<std::int64_t, kEpochOffsetMicroseconds>;
+    default:
+      return nullptr;
+  }
+}
+
+void append_binary(std::string& output, const DataType& type, const ColumnVector& column,
+                   std::size_t row) {
+  static const FormatOptions kUnusedOptions;
+  if (const ValueWriter write = find_binary_writer(type)) {
+    return append_written(
+        output, [&](char* target) { return write(target, type, column, row, kUnusedOptions); });
+  }
+  if (type.is_array) return append_array(output, type, column.get_bytes(row));
+  switch (type.id) {
+    case kChar:
+      return output.push_back(column.get_bytes(row).empty() ? '\0' : column.get_bytes(row)[0]);
     case kReal:
       return append_big_endian(
           output, std::bit_cast<std::uint32_t>(static_cast<float>(column.doubles[row])));
@@ -137,11 +171,6 @@ void append_binary(std::string& output, const DataType& type, const ColumnVector
       append_text(text, type, column, row, {});
       return append_numeric_binary(output, text);
     }
-    case kDate:
-      return append_datetime<std::int32_t>(output, column.integers[row], kEpochOffsetDays);
-    case kTimestamp:
-    case kTimestampTz:
-      return append_datetime<std::int64_t>(output, column.integers[row], kEpochOffsetMicroseconds);
     case kInterval: {
       const auto interval = std::bit_cast<Interval>(column.wide_integers[row]);
       append_big_endian(output, interval.microseconds);

@@ -6,9 +6,13 @@
 
 #include "common/result.h"
 #include "schema/column_vector.h"
+#include "schema/text_format.h"
 
 /// PostgreSQL's binary format of each type, without the length prefix.
 namespace fenceline {
+
+/// Returns the writer that `append_binary` uses for `type`, or null if it uses none.
+ValueWriter find_binary_writer(const DataType& type);
 
 /// The value must not be NULL.
 void append_binary(std::string& output, const DataType& type, const ColumnVector& column,

@@ -24,11 +24,12 @@ inline constexpr std::int64_t kDateLimit = 2'145'042'906;
 inline constexpr std::int64_t kMinimumTimestamp = kMinimumDate * kMicrosecondsPerDay;
 inline constexpr std::int64_t kTimestampLimit = 106'751'982 * kMicrosecondsPerDay;
 
-void append_date_text(std::string& output, std::int64_t days);
-/// Appends HH:MM:SS and the significant fraction digits. The hours may exceed 24.
-void append_time_text(std::string& output, std::uint64_t microseconds);
+/// These need `kMaxWrittenSize` bytes at `target`, and return the end of the text.
+char* write_date_text(char* target, std::int64_t days);
+/// Writes HH:MM:SS and the significant fraction digits. The hours may exceed 24.
+char* write_time_text(char* target, std::uint64_t microseconds);
 /// `time_zone` is null for a timestamp without time zone.
-void append_timestamp_text(std::string& output, std::int64_t microseconds,
+char* write_timestamp_text(char* target, std::int64_t microseconds,
                            const absl::TimeZone* time_zone);
 
 /// `type` is kDate, kTime, kTimestamp or kTimestampTz. `time_zone` applies to a kTimestampTz whose

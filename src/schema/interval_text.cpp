@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "schema/datetime_text.h"
+#include "schema/number_text.h"
 
 namespace fenceline {
 namespace {
@@ -204,7 +205,9 @@ void append_interval_text(std::string& output, const Interval& interval) {
   append_prefix(is_negative);
   if (is_negative) output += '-';
   const auto microseconds = static_cast<std::uint64_t>(interval.microseconds);
-  append_time_text(output, is_negative ? -microseconds : microseconds);
+  append_written(output, [&](char* target) {
+    return write_time_text(target, is_negative ? -microseconds : microseconds);
+  });
 }
 
 Result<Interval> parse_interval(std::string_view text) {

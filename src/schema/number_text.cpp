@@ -186,11 +186,6 @@ std::unexpected<Error> make_input_syntax_error(TypeId type, std::string_view tex
                     "invalid input syntax for type {}: \"{}\"", DataType{type}, text);
 }
 
-void append_integer_text(std::string& output, std::int64_t value) {
-  const fmt::format_int text(value);
-  output.append(text.data(), text.size());
-}
-
 Result<std::int64_t> parse_integer(TypeId type, std::string_view text) {
   std::int64_t value = 0;
   std::errc error = parse_whole_text(text, value);
@@ -241,17 +236,27 @@ Result<double> parse_float(TypeId type, std::string_view text) {
   return is_real ? narrow : wide;
 }
 
-void append_decimal_text(std::string& output, Int128 unscaled, int scale) {
-  if (unscaled < 0) output.push_back('-');
+char* write_decimal_text(char* target, Int128 unscaled, int scale) {
+  if (unscaled < 0) *target++ = '-';
   const UInt128 magnitude =
       unscaled < 0 ? -static_cast<UInt128>(unscaled) : static_cast<UInt128>(unscaled);
-  if (magnitude >> 64 == 0) [[likely]] {
-    const fmt::format_int digits(static_cast<std::uint64_t>(magnitude));
-    append_digits_with_point(output, {digits.data(), digits.size()},
-                             static_cast<std::size_t>(scale));
-  } else {
-    append_digits_with_point(output, fmt::to_string(magnitude), static_cast<std::size_t>(scale));
+  if (magnitude >> 63 != 0 || scale > kMaxIntegerPrecision) [[unlikely]] {
+    std::string text;
+    append_digits_with_point(text, fmt::to_string(magnitude), static_cast<std::size_t>(scale));
+    return std::ranges::copy(text, target).out;
   }
+  const auto value = static_cast<std::int64_t>(magnitude);
+  const auto unit = static_cast<std::int64_t>(get_power_of_ten(scale));
+  char* const point = write_integer_text(target, value / unit);
+  if (scale == 0) return point;
+  // Adding `unit` pads the fraction with zeros. The point replaces the leading 1.
+  char* const end = write_integer_text(point, unit + value % unit);
+  *point = '.';
+  return end;
+}
+
+void append_decimal_text(std::string& output, Int128 unscaled, int scale) {
+  append_written(output, [&](char* target) { return write_decimal_text(target, unscaled, scale); });
 }
 
 Result<Int128> parse_decimal(std::string_view text, int precision, int scale) {

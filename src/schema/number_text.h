@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <charconv>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -17,7 +19,19 @@ Int128 get_power_of_ten(int exponent);
 /// The 22P02 error of `text` for `type`.
 std::unexpected<Error> make_input_syntax_error(TypeId type, std::string_view text);
 
-void append_integer_text(std::string& output, std::int64_t value);
+/// The `write` functions need this many bytes at `target`, and return the end of what they wrote.
+inline constexpr std::size_t kMaxWrittenSize = 48;
+
+/// Appends what `write(target)` writes.
+void append_written(std::string& output, auto write) {
+  std::array<char, kMaxWrittenSize> buffer;
+  output.append(buffer.data(), static_cast<std::size_t>(write(buffer.data()) - buffer.data()));
+}
+
+inline char* write_integer_text(char* target, std::int64_t value) {
+  constexpr std::size_t kMaxSize = 20;
+  return std::to_chars(target, target + kMaxSize, value).ptr;
+}
 /// `type` is kSmallint, kInteger, kBigint or kOid.
 [[nodiscard]] Result<std::int64_t> parse_integer(TypeId type, std::string_view text);
 
@@ -25,7 +39,8 @@ void append_integer_text(std::string& output, std::int64_t value);
 void append_float_text(std::string& output, TypeId type, double value);
 [[nodiscard]] Result<double> parse_float(TypeId type, std::string_view text);
 
-/// Appends `unscaled` / 10^`scale` with `scale` fraction digits.
+/// Writes `unscaled` / 10^`scale` with `scale` fraction digits.
+char* write_decimal_text(char* target, Int128 unscaled, int scale);
 void append_decimal_text(std::string& output, Int128 unscaled, int scale);
 /// Returns the value times 10^scale, rounded half away from zero.
 [[nodiscard]] Result<Int128> parse_decimal(std::string_view text, int precision, int scale);

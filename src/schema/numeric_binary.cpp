@@ -4,10 +4,12 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <span>
 
 #include "common/byte_order.h"
+#include "schema/number_text.h"
 
 namespace fenceline {
 namespace {
@@ -18,7 +20,43 @@ constexpr std::uint16_t kSpecialSignMask = 0x8000;
 constexpr std::uint16_t kMaxScale = 0x3fff;
 constexpr std::size_t kHeaderSize = 8;
 
+/// `weight` is the power of 10,000 of the first group. Writes at most `kHeaderSize` bytes and two
+/// for each group.
+char* write_groups(char* target, std::span<const std::uint16_t> groups, std::ptrdiff_t weight,
+                   bool is_negative, std::ptrdiff_t scale) {
+  const auto write_field = [&](auto value) {
+    store_big_endian(target, static_cast<std::uint16_t>(value));
+    target += sizeof(std::uint16_t);
+  };
+  while (!groups.empty() && groups.back() == 0) groups = groups.first(groups.size() - 1);
+  for (; !groups.empty() && groups.front() == 0; --weight) groups = groups.subspan(1);
+  write_field(groups.size());
+  write_field(groups.empty() ? 0 : weight);
+  write_field(is_negative ? kNegativeSign : 0);
+  write_field(scale);
+  for (const std::uint16_t group : groups) write_field(group);
+  return target;
+}
+
 }  // namespace
+
+char* write_decimal_binary(char* target, std::int64_t unscaled, int scale) {
+  constexpr std::uint64_t kGroupBase = 10'000;
+  std::array<std::uint16_t, 6> groups{};
+  std::uint64_t rest = unscaled < 0 ? -static_cast<std::uint64_t>(unscaled) : unscaled;
+  std::size_t first = groups.size();
+  if (const auto last_width = static_cast<int>(scale % kGroupWidth); last_width != 0) {
+    const auto unit = static_cast<std::uint64_t>(get_power_of_ten(last_width));
+    groups[--first] = static_cast<std::uint16_t>(rest % unit * (kGroupBase / unit));
+    rest /= unit;
+  }
+  for (; rest != 0; rest /= kGroupBase)
+    groups[--first] = static_cast<std::uint16_t>(rest % kGroupBase);
+  const auto used_groups = std::span(groups).subspan(first);
+  const std::ptrdiff_t fraction_group_count = (scale + kGroupWidth - 1) / kGroupWidth;
+  return write_groups(target, used_groups, std::ssize(used_groups) - fraction_group_count - 1,
+                      unscaled < 0, scale);
+}
 
 void append_numeric_binary(std::string& output, std::string_view text) {
   const bool is_negative = absl::ConsumePrefix(&text, "-");
@@ -37,15 +75,11 @@ void append_numeric_binary(std::string& output, std::string_view text) {
   for (std::ptrdiff_t i = integer_group_count; i > 0; --i) append_group(point - i * kGroupWidth);
   for (std::ptrdiff_t start = point + 1; start < length; start += kGroupWidth) append_group(start);
 
-  std::span<const std::uint16_t> digits = groups;
-  std::ptrdiff_t weight = integer_group_count - 1;
-  while (!digits.empty() && digits.back() == 0) digits = digits.first(digits.size() - 1);
-  for (; !digits.empty() && digits.front() == 0; --weight) digits = digits.subspan(1);
-  append_big_endian(output, static_cast<std::uint16_t>(digits.size()));
-  append_big_endian(output, static_cast<std::int16_t>(digits.empty() ? 0 : weight));
-  append_big_endian(output, is_negative ? kNegativeSign : std::uint16_t{0});
-  append_big_endian(output, static_cast<std::uint16_t>(point < length ? length - point - 1 : 0));
-  for (const std::uint16_t digit : digits) append_big_endian(output, digit);
+  const std::size_t start = output.size();
+  output.resize(start + kHeaderSize + groups.size() * sizeof(std::uint16_t));
+  const char* end = write_groups(&output[start], groups, integer_group_count - 1, is_negative,
+                                 point < length ? length - point - 1 : 0);
+  output.resize(static_cast<std::size_t>(end - output.data()));
 }
 
 Result<std::string> parse_numeric_binary(std::string_view bytes) {

@@ -10,6 +10,9 @@
 namespace fenceline {
 
 void append_numeric_binary(std::string& output, std::string_view text);
+/// Writes `unscaled` / 10^`scale` into `kMaxWrittenSize` bytes, and returns the end. `scale` is at
+/// most kMaxIntegerPrecision.
+char* write_decimal_binary(char* target, std::int64_t unscaled, int scale);
 [[nodiscard]] Result<std::string> parse_numeric_binary(std::string_view bytes);
 
 }  // namespace fenceline

@@ -80,10 +80,61 @@ Status parse_and_consume(const DataType& type, std::string_view text, const Form
   }
 }
 
+char* write_boolean_text(char* target, std::int64_t value) {
+  *target = value != 0 ? 't' : 'f';
+  return target + 1;
+}
+
+template <auto kWrite>
+char* write_integer_value(char* target, const DataType&, const ColumnVector& column,
+                          std::size_t row, const FormatOptions&) {
+  return kWrite(target, column.integers[row]);
+}
+
+char* write_decimal_value(char* target, const DataType& type, const ColumnVector& column,
+                          std::size_t row, const FormatOptions&) {
+  const bool is_wide = type.precision > kMaxIntegerPrecision;
+  return write_decimal_text(target, is_wide ? column.wide_integers[row] : column.integers[row],
+                            type.scale);
+}
+
+char* write_timestamp_value(char* target, const DataType& type, const ColumnVector& column,
+                            std::size_t row, const FormatOptions& options) {
+  return write_timestamp_text(target, column.integers[row],
+                              type.id == kTimestampTz ? &options.time_zone : nullptr);
+}
+
 }  // namespace
+
+ValueWriter find_text_writer(const DataType& type) {
+  switch (type.is_array ? kText : type.id) {
+    case kBoolean:
+      return write_integer_value<write_boolean_text>;
+    case kSmallint:
+    case kInteger:
+    case kBigint:
+    case kOid:
+      return write_integer_value<write_integer_text>;
+    case kNumeric:
+      return type.precision == 0 ? nullptr : write_decimal_value;
+    case kDate:
+      return write_integer_value<write_date_text>;
+    case kTime:
+      return write_integer_value<write_time_text>;
+    case kTimestamp:
+    case kTimestampTz:
+      return write_timestamp_value;
+    default:
+      return nullptr;
+  }
+}
 
 void append_text(std::string& output, const DataType& type, const ColumnVector& column,
                  std::size_t row, const FormatOptions& options) {
+  if (const ValueWriter write = find_text_writer(type)) {
+    return append_written(output,
+                          [&](char* target) { return write(target, type, column, row, options); });
+  }
   if (type.is_array && type.id == kTimestampTz) {
     // The elements may be held in another time zone than that of the session.
     output += normalize_array_text(type, column.get_bytes(row), options)
@@ -91,30 +142,9 @@ void append_text(std::string& output, const DataType& type, const ColumnVector& 
     return;
   }
   switch (type.is_array ? kText : type.id) {
-    case kBoolean:
-      return output.push_back(column.integers[row] != 0 ? 't' : 'f');
-    case kSmallint:
-    case kInteger:
-    case kBigint:
-    case kOid:
-      return append_integer_text(output, column.integers[row]);
     case kReal:
     case kDouble:
       return append_float_text(output, type.id, column.doubles[row]);
-    case kNumeric:
-      if (type.precision == 0) break;
-      return append_decimal_text(
-          output,
-          type.precision > kMaxIntegerPrecision ? column.wide_integers[row] : column.integers[row],
-          type.scale);
-    case kDate:
-      return append_date_text(output, column.integers[row]);
-    case kTime:
-      return append_time_text(output, static_cast<std::uint64_t>(column.integers[row]));
-    case kTimestamp:
-      return append_timestamp_text(output, column.integers[row], nullptr);
-    case kTimestampTz:
-      return append_timestamp_text(output, column.integers[row], &options.time_zone);
     case kInterval:
       return append_interval_text(output, std::bit_cast<Interval>(column.wide_integers[row]));
     case kBytea:

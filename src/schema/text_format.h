@@ -17,6 +17,19 @@ struct FormatOptions {
   absl::TimeZone time_zone = absl::UTCTimeZone();
 };
 
+/// Writes a value that is not NULL into the `kMaxWrittenSize` bytes at `target`, and returns its
+/// end.
+using ValueWriter = char* (*)(char* target, const DataType& type, const ColumnVector& column,
+                              std::size_t row, const FormatOptions& options);
+
+/// Returns the writer that `append_text` uses for `type`, or null if it uses none.
+ValueWriter find_text_writer(const DataType& type);
+
+/// Whether both the text and the binary format of a value of `type` are its bytes.
+inline bool is_sent_verbatim(const DataType& type) {
+  return !type.is_array && (type.id == TypeId::kText || type.id == TypeId::kVarchar);
+}
+
 /// The value must not be NULL.
 void append_text(std::string& output, const DataType& type, const ColumnVector& column,
                  std::size_t row, const FormatOptions& options);
