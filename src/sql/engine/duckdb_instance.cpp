@@ -4,7 +4,9 @@
 #include <duckdb/common/error_data.hpp>
 #include <duckdb/main/config.hpp>
 #include <duckdb/main/pending_query_result.hpp>
+#include <duckdb/main/stream_query_result.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/parallel/task_scheduler.hpp>
 #include <duckdb/parser/sql_statement.hpp>
 
 #include "common/allocation_guard.h"
@@ -27,7 +29,15 @@ constexpr std::size_t kStreamingBufferSize = 128 << 10;
 /// Ends a batch of long values early.
 constexpr std::size_t kTargetBatchSize = 16 << 20;
 constexpr std::size_t kParseTreeSizeFactor = 8;
+/// A fetch collects batches up to this size, which spreads the cost of its thread switches.
+constexpr std::size_t kTargetFetchSize = 512 << 10;
 constexpr Duration kInterruptionCheckInterval = std::chrono::milliseconds(20);
+/// After this long, a statement lets the other statements have its thread.
+constexpr Duration kTimeSlice = std::chrono::milliseconds(2);
+/// DuckDB does not signal when its own threads finish a task. A statement that has nothing to run
+/// polls: continuously for `kSpinTime`, and then at growing intervals.
+constexpr Duration kSpinTime = std::chrono::microseconds(300);
+constexpr Duration kMaxPollInterval = std::chrono::milliseconds(10);
 
 std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   FENCELINE_ASSERT(duckdb::DuckDB::LibraryVersion() == kDuckDbVersion);
@@ -44,6 +54,8 @@ std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   config.options.autoload_known_extensions = false;
   // DuckDB stores nothing for us, so an internal error of one statement must not fail later ones.
   config.options.disable_database_invalidation = true;
+  // Statements take turns on the threads, and every runnable task is in the queue.
+  config.options.scheduler_process_partial = true;
   config.options.lock_configuration = true;
   auto database = std::make_unique<duckdb::DuckDB>(nullptr, &config);
   register_postgres_functions(*database->instance);
@@ -84,36 +96,96 @@ class DuckDbStream::Query {
         planning_guard_("planning", request_.state->context.interruption.get()) {}
 
   /// Thread-safe.
-  void interrupt() { connection_.Interrupt(); }
+  void interrupt() {
+    is_interrupted_ = true;
+    connection_.Interrupt();
+  }
 
-  /// Blocks.
-  Result<std::optional<RowBatch>> fetch_batch() {
-    if (is_complete_) return std::nullopt;
+  static Task<> fetch_batches(std::shared_ptr<Query> query, AsyncValue<Batches> result) {
+    Batches batches;
     try {
-      if (!result_) RETURN_IF_ERROR(start());
-      if (next_row_ == row_sizes_.size()) {
-        chunk_ = result_->HasError() ? nullptr : result_->FetchRaw();
-        is_complete_ = !chunk_ || chunk_->size() == 0;
-        if (result_->HasError())
-          return std::unexpected(translate_exception(result_->GetErrorObject()));
-        if (is_complete_) return std::nullopt;
-        row_sizes_ = measure_rows(*chunk_);
-        next_row_ = 0;
-      }
-      return convert_next_rows();
+      co_await query->collect_batches(batches);
     } catch (const std::exception& exception) {
-      return std::unexpected(translate_exception(duckdb::ErrorData(exception)));
+      batches.emplace_back(std::unexpected(translate_exception(duckdb::ErrorData(exception))));
     }
+    result.set(std::move(batches));
   }
 
  private:
-  Status start() {
+  enum class Progress : std::uint8_t { kHasRows, kComplete, kRunnable, kIdle };
+
+  /// Appends at least one element, or throws. Holds no thread while the statement waits.
+  Task<> collect_batches(Batches& batches) {
+    ProgressSignal& signal = *request_.state->progress_signal;
+    TimePoint slice_end = Clock::now() + kTimeSlice;
+    TimePoint last_progress_time = Clock::now();
+    previous_fetch_size_ = std::exchange(fetch_size_, 0);
+    while (fetch_size_ < kTargetFetchSize) {
+      if (is_interrupted_) throw duckdb::InterruptException();
+      const std::shared_ptr<Event> resumed = signal.get_next_event();
+      const Progress progress = run_step();
+      if (progress == Progress::kComplete) {
+        batches.emplace_back(std::nullopt);
+        co_return;
+      }
+      if (progress == Progress::kHasRows) {
+        RowBatch batch = get_or_throw(convert_next_rows());
+        fetch_size_ += batch.get_memory_size();
+        batches.emplace_back(std::move(batch));
+      }
+      const TimePoint now = Clock::now();
+      if (progress != Progress::kIdle) last_progress_time = now;
+      const Duration idle_time = now - last_progress_time;
+      const bool awaits_read = progress == Progress::kIdle && signal.has_suspension();
+      if (!awaits_read && idle_time < kSpinTime && now < slice_end) continue;
+      if (!batches.empty()) co_return;
+      if (progress == Progress::kIdle) {
+        const Duration interval =
+            awaits_read ? kMaxPollInterval : std::min(idle_time / 4, kMaxPollInterval);
+        const bool is_resumed = co_await resumed->wait(now + interval);
+        if (is_resumed) last_progress_time = Clock::now();
+      } else {
+        co_await yield_executor();
+      }
+      slice_end = Clock::now() + kTimeSlice;
+    }
+  }
+
+  /// Runs part of one task, and never waits.
+  Progress run_step() {
+    if (next_row_ < row_sizes_.size()) return Progress::kHasRows;
+    if (!result_) {
+      if (!pending_) start();
+      const duckdb::PendingExecutionResult state = pending_->ExecuteTask();
+      if (pending_->HasError()) pending_->ThrowError();
+      if (!duckdb::PendingQueryResult::IsResultReady(state)) return get_task_progress();
+      result_ = pending_->Execute();
+    }
+    if (!result_->HasError() && result_->type == duckdb::QueryResultType::STREAM_RESULT) {
+      const auto state = result_->Cast<duckdb::StreamQueryResult>().ExecuteTask();
+      if (!result_->HasError() && !duckdb::StreamQueryResult::IsChunkReady(state))
+        return get_task_progress();
+    }
+    if (!result_->HasError()) chunk_ = result_->FetchRaw();
+    if (result_->HasError()) result_->ThrowError();
+    if (!chunk_ || chunk_->size() == 0) return Progress::kComplete;
+    row_sizes_ = measure_rows(*chunk_);
+    next_row_ = 0;
+    return Progress::kHasRows;
+  }
+
+  Progress get_task_progress() const {
+    duckdb::ClientContext& context = *connection_.context;
+    const std::size_t task_count =
+        duckdb::TaskScheduler::GetScheduler(context).GetTaskCountForProducer(
+            context.GetExecutor().GetToken());
+    return task_count > 0 ? Progress::kRunnable : Progress::kIdle;
+  }
+
+  void start() {
     grant_small_statement_allowance();
-    duckdb::unique_ptr<duckdb::PendingQueryResult> pending;
-    RETURN_IF_ERROR(planning_guard_.call_function([&] { pending = plan_query(); }));
-    if (pending->HasError()) pending->ThrowError();
-    result_ = pending->Execute();
-    return {};
+    get_or_throw(planning_guard_.call_function([&] { pending_ = plan_query(); }));
+    if (pending_->HasError()) pending_->ThrowError();
   }
 
   duckdb::unique_ptr<duckdb::PendingQueryResult> plan_query() {
@@ -144,7 +216,7 @@ class DuckDbStream::Query {
     RETURN_IF_ERROR(check_batch_size(batch_size));
     while (next_row_ < row_sizes_.size() && batch_size + row_sizes_[next_row_] <= kTargetBatchSize)
       batch_size += row_sizes_[next_row_++];
-    RETURN_IF_ERROR(batch_memory_.resize(batch_size));
+    RETURN_IF_ERROR(batch_memory_.resize(previous_fetch_size_ + fetch_size_ + batch_size));
     RowBatch batch{.row_count = next_row_ - first_row};
     for (std::size_t index = 0; index < request_.column_types.size(); ++index) {
       const DataType& type = request_.column_types[index];
@@ -165,12 +237,16 @@ class DuckDbStream::Query {
   duckdb::Connection connection_;
   DuckDbRequest request_;
   AllocationGuard planning_guard_;
+  /// Covers this fetch and the previous one, whose rows are being sent.
   MemoryReservation batch_memory_{"result rows"};
+  std::size_t previous_fetch_size_ = 0;
+  std::size_t fetch_size_ = 0;
+  duckdb::unique_ptr<duckdb::PendingQueryResult> pending_;
   duckdb::unique_ptr<duckdb::QueryResult> result_;
   duckdb::unique_ptr<duckdb::DataChunk> chunk_;
   std::vector<std::size_t> row_sizes_;
   std::size_t next_row_ = 0;
-  bool is_complete_ = false;
+  std::atomic<bool> is_interrupted_ = false;
 };
 
 DuckDbStream::DuckDbStream(DuckDbInstance& instance, DuckDbRequest request,
@@ -185,20 +261,29 @@ DuckDbStream::~DuckDbStream() {
   asio::post(executor_, [query = std::move(query_)] {});
 }
 
+void DuckDbStream::start_fetch() {
+  spawn_task(executor_, Query::fetch_batches(query_, next_batches_.emplace()));
+}
+
 Task<Result<std::optional<RowBatch>>> DuckDbStream::fetch_batch() {
-  CO_RETURN_IF_ERROR(context_.check_interrupts());
-  const AsyncValue<Result<std::optional<RowBatch>>> result;
-  asio::post(executor_, [result, query = query_.get()] { result.set(query->fetch_batch()); });
-  Status status;
+  const auto is_last = [](const Batches::value_type& batch) { return !batch || !*batch; };
   while (true) {
-    auto batch = co_await result.wait_until(make_deadline(kInterruptionCheckInterval));
-    if (batch) {
-      CO_RETURN_IF_ERROR(status);
-      co_return *std::move(batch);
+    if (Status status = context_.check_interrupts(); !status) {
+      query_->interrupt();
+      co_return std::unexpected(std::move(status).error());
     }
-    if (status) status = context_.check_interrupts();
-    if (!status) query_->interrupt();
+    if (!batches_.empty()) break;
+    if (!next_batches_) start_fetch();
+    auto batches = co_await next_batches_->wait_until(make_deadline(kInterruptionCheckInterval));
+    if (!batches) continue;
+    batches_ = *std::move(batches);
+    next_batches_.reset();
+    if (!is_last(batches_.back())) start_fetch();
   }
+  if (is_last(batches_.front())) co_return batches_.front();
+  Batches::value_type batch = std::move(batches_.front());
+  batches_.pop_front();
+  co_return batch;
 }
 
 }  // namespace fenceline

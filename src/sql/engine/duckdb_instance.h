@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <duckdb/main/connection.hpp>
 #include <duckdb/main/database.hpp>
 #include <memory>
@@ -20,8 +21,8 @@ class DuckDbInstance {
   explicit DuckDbInstance(const EngineOptions& options);
 
   duckdb::DuckDB& get_database() { return *database_; }
-  /// The threads on which calls into DuckDB may block.
   Executor get_executor() const { return threads_.get_executor(); }
+  Executor get_read_executor() const { return threads_.get_read_executor(); }
 
  private:
   std::unique_ptr<duckdb::DuckDB> database_;
@@ -35,7 +36,8 @@ struct DuckDbRequest {
   duckdb::shared_ptr<ExecutionState> state;
 };
 
-/// Runs one SELECT, and streams its result in bounded memory.
+/// Runs one SELECT, and streams its result in bounded memory. It computes the next rows while the
+/// caller sends the previous ones.
 class DuckDbStream final : public RowStream {
  public:
   /// `context` outlives the stream.
@@ -47,10 +49,17 @@ class DuckDbStream final : public RowStream {
 
  private:
   class Query;
+  /// Only the last element may be an error or the end.
+  using Batches = std::deque<Result<std::optional<RowBatch>>>;
+
+  void start_fetch();
 
   Executor executor_;
   std::shared_ptr<Query> query_;
   const StatementContext& context_;
+  Batches batches_;
+  /// The result of the fetch in progress.
+  std::optional<AsyncValue<Batches>> next_batches_;
 };
 
 }  // namespace fenceline

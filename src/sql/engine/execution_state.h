@@ -9,6 +9,7 @@
 #include "catalog/table_version.h"
 #include "common/memory_budget.h"
 #include "sql/engine/catalog/catalog_objects.h"
+#include "sql/engine/progress_signal.h"
 #include "sql/engine/query_engine.h"
 
 namespace fenceline {
@@ -37,6 +38,9 @@ struct ExecutionState final : duckdb::ClientContextState {
   std::shared_ptr<const CatalogObjects> objects;
   /// Indexed by the argument of the scan function.
   std::vector<ScanSource> sources;
+  /// Where a read continues after it has waited.
+  Executor read_executor;
+  const std::shared_ptr<ProgressSignal> progress_signal = std::make_shared<ProgressSignal>();
 };
 
 inline const ExecutionState& get_execution_state(duckdb::ClientContext& context) {

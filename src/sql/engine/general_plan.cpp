@@ -118,6 +118,7 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
         to_duckdb_value(statement_.parameter_types[index], parameters[index]));
   }
   ExecutionState& state = *request.state;
+  state.read_executor = duckdb_.get_read_executor();
   if (needs_catalog_objects(statement_, relations_)) {
     CO_ASSIGN_OR_RETURN(state.objects, co_await load_catalog_objects(context));
   }

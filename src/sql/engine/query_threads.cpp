@@ -7,7 +7,6 @@ namespace fenceline {
 namespace {
 
 constexpr int kNiceness = 10;
-/// A statement that waits for the store occupies a thread, so there are more threads than cores.
 constexpr std::size_t kMinThreadCount = 8;
 /// The scheduler weighs about nine of these threads like one I/O thread, so more would slow
 /// lookups.
@@ -18,6 +17,7 @@ constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(100);
 
 QueryThreads::QueryThreads(std::size_t core_count)
     : loop_("query", std::max(core_count, kMinThreadCount), kNiceness),
+      read_loop_("query-read", core_count, kNiceness),
       monitor_(
           [this](const std::stop_token& stop_token) { add_threads_while_blocked(stop_token); }) {}
 

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "catalog/table_scan.h"
+#include "common/event.h"
+#include "common/memory_budget.h"
+
+namespace fenceline {
+
+inline constexpr std::size_t kRowGroupsPerMorsel = 16;
+
+struct ScannedBatch {
+  RowBatch rows;
+  /// The ID that row 0 of the columns would have.
+  RowId base_row_id = 0;
+};
+
+/// Consecutive row groups of a scan, whose read may be in progress. Thread-safe.
+class Morsel {
+ public:
+  /// Empty at the end of the scan.
+  using Batches = std::deque<ScannedBatch>;
+
+  /// The batches count towards the memory budget for the morsel's lifetime.
+  void complete_read(Result<Batches> batches);
+  /// Returns nothing while the read is in progress.
+  std::optional<Result<Batches>> take_batches();
+  /// Has another thread call `callback` when the read completes. Returns false, and never calls it,
+  /// if the read is already complete.
+  bool add_callback(std::function<void()> callback);
+
+ private:
+  std::mutex mutex_;
+  std::optional<Result<Batches>> batches_;
+  std::function<void()> callback_;
+  MemoryReservation memory_{"a scan"};
+};
+
+/// Divides a scan into morsels, and reads them without blocking a thread. Thread-safe.
+class MorselReader : public std::enable_shared_from_this<MorselReader> {
+ public:
+  /// Reads that have to wait continue on `pool`.
+  MorselReader(TableScan scan, Executor pool) : scan_(std::move(scan)), pool_(std::move(pool)) {}
+
+  /// Returns the next morsel, which is complete if its row groups are in memory.
+  std::shared_ptr<Morsel> take_morsel();
+
+  /// Call this when a morsel has to be awaited. Each call doubles the number of later morsels that
+  /// are read concurrently, up to a limit, so a scan that ends early wastes few requests.
+  void extend_read_ahead();
+
+ private:
+  struct Read;
+
+  /// Requires `mutex_`.
+  Read create_read();
+  static Task<> run_read(std::shared_ptr<MorselReader> reader, Read read);
+  Task<Result<std::vector<RowGroupLocation>>> claim_row_groups();
+
+  TableScan scan_;
+  const Executor pool_;
+
+  std::mutex mutex_;
+  std::deque<std::shared_ptr<Morsel>> read_ahead_morsels_;
+  std::size_t read_ahead_count_ = 0;
+  /// Set once the newest read has claimed its row groups. Null before the first read.
+  std::shared_ptr<Event> last_claim_;
+
+  // Reads claim row groups one after another, and only the claiming read uses these.
+  std::optional<std::span<const std::size_t>> remaining_partitions_;
+  Result<std::vector<RowGroupLocation>> locations_;
+  std::size_t next_location_ = 0;
+  std::size_t selected_count_ = 0;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <duckdb/function/function.hpp>
+
+#include "catalog/table_scan.h"
+#include "sql/engine/execution_state.h"
+
+namespace fenceline {
+
+/// What DuckDB's planner has established about one scan.
+struct ScanBinding final : duckdb::TableFunctionData {
+  ScanBinding(ObjectCache& object_cache, const ScanSource& scan_source)
+      : cache(object_cache), source(scan_source) {}
+
+  /// Requires `source.table`.
+  TableScan create_scan(std::span<const ColumnId> columns) const {
+    return {cache, source.table, columns, constraints};
+  }
+
+  std::uint64_t estimate_row_count() const {
+    if (!source.table) return source.view_rows.row_count;
+    const TableScan scan = create_scan({});
+    std::uint64_t row_count = 0;
+    for (const std::size_t index : scan.get_partitions()) {
+      row_count += source.table->partitions.get_view(index).content.row_count;
+    }
+    return row_count;
+  }
+
+  ObjectCache& cache;
+  const ScanSource& source;
+  ScanConstraints constraints;
+};
+
+}  // namespace fenceline
