@@ -8,10 +8,14 @@ export PATH := $(CURDIR)/.deps/toolchain/bin:$(PATH)
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
 
+# Needs root on a Debian system that lacks MariaDB or its S3 engine.
+benchmark-peers: export FENCELINE_BIN_DIRECTORY = $(abspath $(BUILD_DIRECTORY))/bin
 benchmark-peers: build
 	@scripts/install-environment environments/reference.yml .deps/reference
-	scripts/benchmark_peers.py
-	scripts/benchmark_lookups.py
+	@test -f /usr/lib/mysql/plugin/ha_s3.so || \
+	  { apt-get update -q && apt-get install -qy mariadb-server mariadb-plugin-s3; }
+	@scripts/benchmark_lookups.py
+	@scripts/benchmark_peers.py
 
 demo: build
 	scripts/demo $(BUILD_DIRECTORY)

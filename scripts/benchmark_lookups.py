@@ -1,292 +1,344 @@
 #!/usr/bin/env python3
-"""Measures cached lookups per server core with stock pgbench, against PostgreSQL.
+"""Measures cached lookups with stock pgbench, against PostgreSQL and MariaDB's S3 engine.
 
-Both servers are pinned to one core and run alternately. The figure is queries per second of server
-CPU time, kernel time included. Run it with .deps/toolchain/bin/python after `make build`.
+It prints the tables of docs/performance.md. The servers are pinned to the same core and run
+alternately. A rate is queries per second of server CPU time, kernel time included.
 """
 
 import argparse
-import datetime
+import contextlib
+import dataclasses
 import itertools
 import os
-import random
 import re
 import statistics
 import subprocess
 import sys
 import tempfile
-import time
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
-from typing import Any
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
+import lookup_workloads as workloads
+from lookup_workloads import ACCOUNT_MONTH, DAILY, MONTHLY, WORKLOADS
 from support.cluster import Cluster
 from support.mariadb import MariaDb
 from support.postgres import Postgres
 from support.programs import BIN_DIRECTORY, REFERENCE_BIN_DIRECTORY
 from support.store_emulator import StoreEmulator
 
-LINES_PER_INVOICE = 20
-MARIADB_QUERIES_PER_CLIENT = 500
-COLUMNS = """account_id bigint, billed_on date, invoice_id bigint, line_no integer,
-    product_code text NOT NULL, description text NOT NULL, quantity integer NOT NULL,
-    unit_price numeric(18,4) NOT NULL, amount numeric(18,4) NOT NULL,
-    currency varchar(3) NOT NULL, used_at timestamp NOT NULL,
-    PRIMARY KEY (account_id, billed_on, invoice_id, line_no)"""
-PERIOD = "account_id = :account AND billed_on >= ':first' AND billed_on < ':last'"
-ORDER = "ORDER BY billed_on, invoice_id, line_no"
+CLIENTS_PER_CORE = 8
+CLIENT_THREADS_PER_CORE = 2
+MARIADB_QUERIES_PER_CLIENT = 300
+PIPELINE_LENGTH = 10
+POOL_SIZE = 4
+CORES = sorted(os.sched_getaffinity(0))
+LARGE_CACHES = ("--memory-cache=2GiB", "--disk-cache=2GiB")
 
 
-@dataclass
-class Table:
-    name: str
-    account_count: int
-    bounds: list[datetime.date]
+def list_threads(pid: int) -> list[Path]:
+    """Includes those of child processes, which are PostgreSQL's backends."""
+    threads = list(Path(f"/proc/{pid}/task").iterdir())
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    return threads + [Path(f"/proc/{child}") for child in children]
 
 
-def get_date(month: int, day: int = 0) -> datetime.date:
-    return datetime.date(2020 + month // 12, month % 12 + 1, day + 1)
+@dataclasses.dataclass
+class Server:
+    dsn: str
+    #: The processes whose CPU time counts.
+    pids: list[int]
+    core_count: int = 1
+    #: The part of each run that is not measured, in which connections fill their own caches.
+    warmup_seconds: int = 1
+
+    def pin_threads(self) -> None:
+        """Gives the server the last cores, and later clients the others."""
+        for thread in itertools.chain.from_iterable(map(list_threads, self.pids)):
+            os.sched_setaffinity(int(thread.name), CORES[-self.core_count :])
+        os.sched_setaffinity(0, CORES[: -self.core_count] or CORES)
+
+    def get_cpu_seconds(self) -> float:
+        nanoseconds = 0
+        for thread in itertools.chain.from_iterable(map(list_threads, self.pids)):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                nanoseconds += int((thread / "schedstat").read_text().split()[0])
+        return nanoseconds / 1e9
+
+    def run_pgbench(self, script: str, mode: str, seconds: int) -> tuple[float, float]:
+        """Returns the script's executions per second of CPU time, and per second."""
+        if mode != "simple":
+            script = re.sub(r"'(:\w+)'", r"\1", script)
+        with subprocess.Popen(
+            [REFERENCE_BIN_DIRECTORY / "pgbench", "--no-vacuum", "--file=-", f"--protocol={mode}"]
+            + [f"--client={CLIENTS_PER_CORE * self.core_count}", "--time=600", "--progress=1"]
+            + [f"--jobs={CLIENT_THREADS_PER_CORE * self.core_count}", self.dsn],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+            text=True,
+        ) as pgbench:
+            assert pgbench.stdin and pgbench.stderr
+            pgbench.stdin.write(script)
+            pgbench.stdin.close()
+            try:
+                samples = [
+                    (*parse_progress(pgbench.stderr.readline()), self.get_cpu_seconds())
+                    for _ in range(self.warmup_seconds + seconds)
+                ][self.warmup_seconds - 1 :]
+            finally:
+                pgbench.kill()
+        count = sum(new[1] * (new[0] - old[0]) for old, new in itertools.pairwise(samples))
+        return count / (samples[-1][2] - samples[0][2]), count / (samples[-1][0] - samples[0][0])
+
+    def run_psql(self, script: str) -> str:
+        command = [str(REFERENCE_BIN_DIRECTORY / "psql"), "-XAtF\t", "-vON_ERROR_STOP=1", self.dsn]
+        return subprocess.check_output(command, input=script, text=True)
+
+    def fetch_sample_rows(self, script: str) -> str:
+        """Returns the rows of `script` with fixed values for its variables."""
+        values = "account=7 invoice=12345 first=20200301 last=20200601".split()
+        sql = re.sub(r"\\set .*", "", script)
+        for name, value in (assignment.split("=") for assignment in values):
+            sql = sql.replace(f":{name}", value)
+        return self.run_psql(sql)
 
 
-def format_date_expression(month: str, day: str = "0") -> str:
-    """pgbench has only numeric variables, so a date is the number YYYYMMDD."""
-    return f"20200101 + ({month}) / 12 * 10000 + ({month}) % 12 * 100 + {day}"
+def parse_progress(line: str) -> tuple[float, float]:
+    """Returns the seconds since the start, and the executions per second since the last line."""
+    match = re.match(r"progress: ([\d.]+) s, ([\d.]+) tps.* 0 failed", line)
+    if not match:
+        raise RuntimeError(f"pgbench reports: {line}")
+    return float(match[1]), float(match[2])
 
 
-MONTHLY = Table("monthly", 1000, [get_date(month) for month in range(25)])
-DAILY = Table("daily", 50, [get_date(*divmod(index, 25)) for index in range(2001)])
-WORKLOADS = {
-    "lines": f"""\\set account random(0, 999)
-        \\set month random(0, 23)
-        \\set first {format_date_expression(":month")}
-        \\set last {format_date_expression(":month + 1")}
-        SELECT * FROM monthly WHERE {PERIOD} {ORDER}""",
-    "lines-2000": f"""\\set account random(0, 49)
-        \\set index random(0, 1999)
-        \\set first {format_date_expression(":index / 25", ":index % 25")}
-        \\set last :first + 1
-        SELECT * FROM daily WHERE {PERIOD} {ORDER}""",
-    "invoice": """\\set invoice random(0, 23999)
-        SELECT * FROM monthly WHERE invoice_id = :invoice ORDER BY line_no""",
-    "invoice-2000": """\\set invoice random(0, 99999)
-        SELECT * FROM daily WHERE invoice_id = :invoice ORDER BY line_no""",
-    "totals": f"""\\set account random(0, 999)
-        \\set month random(0, 12)
-        \\set first {format_date_expression(":month")}
-        \\set last :first + 10000
-        SELECT date_trunc('month', billed_on)::date, count(*), sum(amount) FROM monthly
-        WHERE {PERIOD} GROUP BY 1 ORDER BY 1""",
+def check_rows(name: str, actual: str, expected: str) -> None:
+    if not expected or actual != expected:
+        raise RuntimeError(f"{name} gives {actual[:200]!r}, expected {expected[:200]!r}")
+
+
+def format_figures(figures: Sequence[float], digit_count: int = -2) -> str:
+    """Returns the median and the range."""
+    median, lowest, highest = (
+        f"{round(figure, digit_count):,.{max(digit_count, 0)}f}"
+        for figure in (statistics.median(figures), min(figures), max(figures))
+    )
+    return f"{median} ({lowest}–{highest})"
+
+
+def print_row(*cells: object) -> None:
+    print(f"| {' | '.join(map(str, cells))} |", flush=True)
+
+
+def print_header(*cells: str) -> None:
+    print(f"\n| {' | '.join(cells)} |\n{'|---' * len(cells)}|", flush=True)
+
+
+@contextlib.contextmanager
+def start_cluster(
+    *serve_options: str, replica_count: int = 1, core_count: int = 1
+) -> Iterator[Cluster]:
+    os.sched_setaffinity(0, CORES)
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        Cluster(
+            Path(directory), *serve_options, replicas=replica_count, io_thread_count=core_count
+        ) as cluster,
+    ):
+        yield cluster
+
+
+def prepare_replica(
+    cluster: Cluster, tables: list[workloads.Table], postgres: object = None
+) -> Server:
+    """Loads `tables`, and warms the caches through the first replica, which it returns."""
+    with cluster.connect() as writer:
+        for table in tables:
+            workloads.load_table(table, writer, postgres)
+        with cluster.connect_after(writer) as replica:
+            for table in tables:
+                workloads.warm_cache(table, replica)
+    nodes = cluster.get_status()["nodes"]
+    pids = [node["pid"] for node in nodes if node["name"].startswith("replica")]
+    return Server(cluster.get_dsn("replica-1"), pids)
+
+
+@dataclasses.dataclass
+class Benchmark:
+    fenceline: Server
+    postgres: Server
+    seconds: int
+    repeat_count: int
+
+    def measure_rate(self, server: Server, script: str, mode: str, query_count: int = 1) -> float:
+        return server.run_pgbench(script, mode, self.seconds)[0] * query_count
+
+    def compare_rates(
+        self, measure_own: Callable[[], float], peer_measurements: list[Callable[[], float]]
+    ) -> list[str]:
+        """Returns both rates and their ratio. The peer keeps its best setting of the first run."""
+        own_rates = [measure_own()]
+        peer_rate, measure_peer = max(((m(), m) for m in peer_measurements), key=lambda p: p[0])
+        peer_rates = [peer_rate]
+        for _ in range(self.repeat_count - 1):
+            own_rates.append(measure_own())
+            peer_rates.append(measure_peer())
+        ratios = [own / peer for own, peer in zip(own_rates, peer_rates, strict=True)]
+        return [
+            format_figures(own_rates),
+            format_figures(peer_rates, -1),
+            format_figures(ratios, 1),
+        ]
+
+    def compare_with_postgres(
+        self, script: str, mode: str, query_count: int = 1, warmup_seconds: int = 1
+    ) -> list[str]:
+        peers = [
+            Server(
+                f"{self.postgres.dsn} options=--plan_cache_mode=force_{plan}_plan",
+                self.postgres.pids,
+                warmup_seconds=warmup_seconds,
+            )
+            for plan in (["generic", "custom"] if mode == "prepared" else ["custom"])
+        ]
+        own, *others = (
+            partial(self.measure_rate, server, script, mode, query_count)
+            for server in (self.fenceline, *peers)
+        )
+        return self.compare_rates(own, list(others))
+
+    def measure_queries(self) -> None:
+        print_header("Query", "Partitions", "Protocol", "Fenceline", "PostgreSQL", "Ratio")
+        for workload, mode in itertools.product(WORKLOADS, ("prepared", "simple")):
+            rows = (s.fetch_sample_rows(workload.script) for s in (self.fenceline, self.postgres))
+            check_rows(workload.name, *rows)
+            warmup_seconds = 3 if workload.table is DAILY else 1
+            cells = self.compare_with_postgres(workload.script, mode, 1, warmup_seconds)
+            print_row(workload.name, f"{workload.table.partition_count:,}", mode, *cells)
+
+    def measure_clients(self) -> None:
+        print_header("An account's month, sent as", "Fenceline", "PostgreSQL", "Ratio")
+        print_row("An unnamed statement", *self.compare_with_postgres(ACCOUNT_MONTH, "extended"))
+        script = f"\\startpipeline\n{ACCOUNT_MONTH * PIPELINE_LENGTH}\\endpipeline"
+        cells = self.compare_with_postgres(script, "prepared", PIPELINE_LENGTH)
+        print_row(f"A pipeline of {PIPELINE_LENGTH}", *cells)
+        for name, script in (
+            ("BEGIN, the lookup and COMMIT", f"BEGIN;\n{ACCOUNT_MONTH}COMMIT;"),
+            (
+                "SET fenceline.min_lsn, then the lookup",
+                f"SET fenceline.min_lsn = 1;\n{ACCOUNT_MONTH}",
+            ),
+        ):
+            print_row(name, *self.compare_with_postgres(script, "prepared"))
+
+    def measure_mariadb(self) -> None:
+        """The CPU time of the store, which MariaDB calls for each query, is not counted."""
+        print_header("Partitions", "Fenceline", "MariaDB S3", "Ratio")
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            StoreEmulator(BIN_DIRECTORY, Path(directory, "store")) as emulator,
+            MariaDb(Path(directory, "mariadb"), emulator) as mariadb,
+        ):
+            for workload in WORKLOADS[:2]:
+                workloads.load_mariadb_table(workload.table, mariadb, Path(directory))
+            Server("", [mariadb.process.pid]).pin_threads()
+            for workload in WORKLOADS[:2]:
+                table = workload.table
+                script = "".join(
+                    workloads.draw_lookup(table) for _ in range(MARIADB_QUERIES_PER_CLIENT)
+                )
+                check_rows("MariaDB", mariadb.execute(script), self.fenceline.run_psql(script))
+                path = Path(directory, "queries.sql")
+                path.write_text(script.rstrip(";\n"))
+                mariadb.replay_queries(path, CLIENTS_PER_CORE)
+                cells = self.compare_rates(
+                    partial(self.measure_rate, self.fenceline, workload.script, "simple"),
+                    [partial(measure_mariadb_rate, mariadb, path)],
+                )
+                print_row(f"{table.partition_count:,}", *cells)
+
+    def run_account_month(self, server: Server) -> list[tuple[float, float]]:
+        check_rows(
+            "Fenceline",
+            server.fetch_sample_rows(ACCOUNT_MONTH),
+            self.postgres.fetch_sample_rows(ACCOUNT_MONTH),
+        )
+        server.pin_threads()
+        return [
+            server.run_pgbench(ACCOUNT_MONTH, "prepared", self.seconds)
+            for _ in range(self.repeat_count)
+        ]
+
+    def measure_tiers(self) -> None:
+        print_header("An account's month, read from", "CPU time of all replicas (µs)")
+        remote_share = f"{POOL_SIZE - 1} in {POOL_SIZE}"
+        for name, memory_size, replica_count in (
+            ("Memory", "2GiB", 1),
+            ("The disk cache", "8MiB", 1),
+            (f"Another replica's cache, {remote_share} times", "8MiB", POOL_SIZE),
+        ):
+            caches = (f"--memory-cache={memory_size}", "--disk-cache=2GiB")
+            with start_cluster(*caches, replica_count=replica_count) as cluster:
+                runs = self.run_account_month(prepare_replica(cluster, [MONTHLY]))
+            print_row(name, format_figures([1e6 / rate for rate, _ in runs], 0))
+
+    def measure_scaling(self) -> None:
+        print_header("Cores", "Lookups/s", "Speedup", "Lookups per second of CPU time")
+        medians = []
+        # The clients need twice the server's cores.
+        for core_count in (
+            count for count in (1, 2, 4, 8) if count == 1 or 3 * count <= len(CORES)
+        ):
+            with start_cluster(*LARGE_CACHES, core_count=core_count) as cluster:
+                server = prepare_replica(cluster, [MONTHLY])
+                server.core_count = core_count
+                cpu_rates, rates = zip(*self.run_account_month(server), strict=True)
+            medians.append(statistics.median(rates))
+            speedup = f"{medians[-1] / medians[0]:.1f}"
+            print_row(core_count, format_figures(rates), speedup, format_figures(cpu_rates))
+
+
+def measure_mariadb_rate(mariadb: MariaDb, path: Path) -> float:
+    """MariaDB's threads end with their connections, so this reads the process's total time."""
+
+    def get_cpu_seconds() -> float:
+        fields = Path(f"/proc/{mariadb.process.pid}/stat").read_text().rpartition(")")[2].split()
+        return sum(map(int, fields[11:13])) / os.sysconf("SC_CLK_TCK")
+
+    start = get_cpu_seconds()
+    mariadb.replay_queries(path, CLIENTS_PER_CORE)
+    return MARIADB_QUERIES_PER_CLIENT * CLIENTS_PER_CORE / (get_cpu_seconds() - start)
+
+
+TABLES = {
+    "queries": Benchmark.measure_queries,
+    "clients": Benchmark.measure_clients,
+    "mariadb": Benchmark.measure_mariadb,
+    "tiers": Benchmark.measure_tiers,
+    "scaling": Benchmark.measure_scaling,
 }
 
 
-def format_partition(table: Table, index: int) -> str:
-    """Returns the partition's rows in COPY's text format."""
-    day = table.bounds[index]
-    rows = []
-    for account, line in itertools.product(range(table.account_count), range(LINES_PER_INVOICE)):
-        invoice = index * table.account_count + account
-        noise = hash((invoice, line)) % 2**48
-        quantity, price = noise % 50 + 1, noise % 999_983 / 10_000
-        rows.append(
-            f"{account}\t{day}\t{invoice}\t{line}\tSKU-{noise % 200:04}\tUsage of {noise:012x}\t"
-            f"{quantity}\t{price:.4f}\t{quantity * price:.4f}\tUSD\t"
-            f"{day} {noise % 24}:{noise % 59}:{noise % 53}\n"
-        )
-    return "".join(rows)
-
-
-def load_table(table: Table, fenceline: Any, postgres: Any) -> None:
-    name = table.name
-    for connection in (fenceline, postgres):
-        connection.execute(f"CREATE TABLE {name} ({COLUMNS}) PARTITION BY RANGE (billed_on)")
-        connection.execute(f"CREATE INDEX ON {name} (invoice_id)")
-    clauses = []
-    for index, (lower, upper) in enumerate(itertools.pairwise(table.bounds)):
-        bounds = f"FOR VALUES FROM ('{lower}') TO ('{upper}')"
-        clauses.append(f"ADD PARTITION p{index} {bounds}")
-        postgres.execute(f"CREATE TABLE {name}_{index} PARTITION OF {name} {bounds}")
-    fenceline.execute(f"ALTER TABLE {name} {', '.join(clauses)}")
-    partitions = [format_partition(table, index) for index in range(len(clauses))]
-    for connection in (fenceline, postgres):
-        with connection.cursor().copy(f"COPY {name} FROM STDIN") as copy:
-            for rows in partitions:
-                copy.write(rows)
-    postgres.execute(f"VACUUM ANALYZE {name}")
-    sample = f"SELECT * FROM {name} WHERE account_id = 7 {ORDER}"
-    if fenceline.execute(sample).fetchall() != postgres.execute(sample).fetchall():
-        raise RuntimeError(f"the servers return different rows for: {sample}")
-
-
-def warm_cache(table: Table, connection: Any) -> None:
-    """Reads every row group and every index page."""
-    for invoice in range(0, (len(table.bounds) - 1) * table.account_count, 25):
-        connection.execute(f"SELECT * FROM {table.name} WHERE invoice_id = %s", [invoice])
-
-
-@dataclass
-class Server:
-    name: str
-    dsn: str
-    pid: int
-
-    def pin_threads(self, core: int) -> None:
-        for thread in Path(f"/proc/{self.pid}/task").iterdir():
-            os.sched_setaffinity(int(thread.name), {core})
-
-    def get_cpu_seconds(self) -> float:
-        """Includes the children that have exited, which are PostgreSQL's backends."""
-        fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
-        return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
-
-    def run_pgbench(
-        self, script: str, mode: str, seconds: int, client_count: int, thread_count: int
-    ) -> float:
-        """Returns queries per CPU second."""
-        if mode != "simple":
-            script = re.sub(r"'(:\w+)'", r"\1", script)
-        start = self.get_cpu_seconds()
-        output = subprocess.run(
-            [REFERENCE_BIN_DIRECTORY / "pgbench", "--no-vacuum", "--file=-", f"--protocol={mode}"]
-            + [f"--time={seconds}", f"--client={client_count}", f"--jobs={thread_count}", self.dsn],
-            input=script,
-            stdout=subprocess.PIPE,
-            text=True,
-            check=True,
-        ).stdout
-        time.sleep(0.3)  # PostgreSQL's backends exit after pgbench does.
-        (query_count,) = re.findall(r"actually processed: (\d+)", output)
-        return int(query_count) / (self.get_cpu_seconds() - start)
-
-
-def measure_workload(
-    servers: list[Server], workload: str, mode: str, options: argparse.Namespace
-) -> None:
-    rates: dict[str, list[float]] = {server.name: [] for server in servers}
-    for _, server in itertools.product(range(options.repeats), servers):
-        rate = server.run_pgbench(
-            WORKLOADS[workload], mode, options.seconds, options.clients, options.jobs
-        )
-        rates[server.name].append(rate)
-    print_rates(workload, mode, rates)
-
-
-def print_rates(workload: str, mode: str, rates: dict[str, list[float]]) -> None:
-    cells = [f"{statistics.median(r):,.0f} ({min(r):,.0f}–{max(r):,.0f})" for r in rates.values()]
-    fenceline, *others = map(statistics.median, rates.values())
-    print(
-        f"| {workload} | {mode} | {' | '.join(cells)} | {fenceline / max(others):.1f} |", flush=True
-    )
-
-
-def load_mariadb_table(table: Table, mariadb: MariaDb, directory: Path) -> None:
-    """The S3 engine is read-only, so the rows are loaded into an Aria table, which is converted."""
-    upper_bounds = list(enumerate(table.bounds[1:]))
-    path = directory / "rows.tsv"
-    path.write_text("".join(format_partition(table, index) for index, _ in upper_bounds))
-    columns = COLUMNS.replace(" text ", " varchar(64) ").replace("timestamp", "datetime")
-    partitions = [f"PARTITION p{index} VALUES LESS THAN ('{day}')" for index, day in upper_bounds]
-    mariadb.execute(f"""
-        CREATE TABLE {table.name} ({columns}, INDEX (invoice_id)) ENGINE = Aria TRANSACTIONAL = 0
-        PARTITION BY RANGE COLUMNS (billed_on) ({", ".join(partitions)});
-        LOAD DATA INFILE '{path}' INTO TABLE {table.name};
-        ALTER TABLE {table.name} ENGINE = S3""")
-
-
-def draw_lookup(table: Table) -> str:
-    index = random.randrange(len(table.bounds) - 1)
-    period = PERIOD.replace(":account", str(random.randrange(table.account_count)))
-    period = period.replace(":first", str(table.bounds[index]))
-    period = period.replace(":last", str(table.bounds[index + 1]))
-    return f"SELECT * FROM {table.name} WHERE {period} {ORDER};\n"
-
-
-def compare_with_mariadb(
-    fenceline: Server, directory: Path, server_core: int, options: argparse.Namespace
-) -> None:
-    """The CPU time of the store, which MariaDB calls for each query, is not counted."""
-    with (
-        StoreEmulator(BIN_DIRECTORY, directory / "mariadb-store") as emulator,
-        MariaDb(directory / "mariadb", emulator) as mariadb,
-    ):
-        peer = Server("MariaDB S3", "", mariadb.process.pid)
-        print(f"\n| Workload | Protocol | Fenceline | {peer.name} | Ratio |\n{'|---' * 5}|")
-        for workload, table in (("lines", MONTHLY), ("lines-2000", DAILY)):
-            load_mariadb_table(table, mariadb, directory)
-            queries = [draw_lookup(table) for _ in range(MARIADB_QUERIES_PER_CLIENT)]
-            script = "".join(queries)
-            psql = [REFERENCE_BIN_DIRECTORY / "psql", "-XAtF\t", fenceline.dsn]
-            if mariadb.execute(script) != subprocess.check_output(psql, input=script, text=True):
-                raise RuntimeError(f"MariaDB returns different rows for {workload}")
-            (directory / "queries.sql").write_text(script.rstrip(";\n"))
-            peer.pin_threads(server_core)
-            mariadb.replay_queries(directory / "queries.sql", options.clients)
-            rates: dict[str, list[float]] = {fenceline.name: [], peer.name: []}
-            for _ in range(options.repeats):
-                rates[fenceline.name].append(
-                    fenceline.run_pgbench(
-                        WORKLOADS[workload],
-                        "simple",
-                        options.seconds,
-                        options.clients,
-                        options.jobs,
-                    )
-                )
-                start = peer.get_cpu_seconds()
-                mariadb.replay_queries(directory / "queries.sql", options.clients)
-                cpu_seconds = peer.get_cpu_seconds() - start
-                rates[peer.name].append(len(queries) * options.clients / cpu_seconds)
-            print_rates(workload, "simple", rates)
-
-
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
-    parser.add_argument("--modes", nargs="+", default=["prepared", "simple"], help="of pgbench")
-    parser.add_argument("--seconds", type=int, default=5, help="duration of each run")
-    parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--clients", type=int, default=8, help="pgbench connections")
-    parser.add_argument("--jobs", type=int, default=2, help="pgbench threads")
-    parser.add_argument(
-        "--memory-cache", default="2GiB", help="with 8MiB, most lookups decode their row group"
-    )
-    parser.add_argument(
-        "--mariadb", action="store_true", help="also compare with MariaDB's S3 engine, from Debian"
-    )
-    return parser.parse_args()
-
-
 def main() -> None:
-    options = parse_options()
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--tables", nargs="+", choices=TABLES, default=list(TABLES))
+    parser.add_argument("--seconds", type=int, default=1, help="of each run, after its warm-up")
+    parser.add_argument("--repeats", type=int, default=3)
+    options = parser.parse_args()
     settings = ["shared_buffers=4GB", "jit=off", "max_locks_per_transaction=8192", "fsync=off"]
-    serve_options = [f"--memory-cache={options.memory_cache}", "--disk-cache=2GiB"]
     with (
-        tempfile.TemporaryDirectory() as directory,
-        Cluster(Path(directory), *serve_options, io_thread_count=1) as cluster,
+        start_cluster(*LARGE_CACHES) as cluster,
         Postgres(*settings, "autovacuum=off", "max_parallel_workers_per_gather=0") as postgres,
     ):
-        with cluster.connect() as writer, postgres.connect() as reference:
-            for table in (MONTHLY, DAILY):
-                load_table(table, writer, reference)
-            with cluster.connect_after(writer) as replica:
-                for table in (MONTHLY, DAILY):
-                    warm_cache(table, replica)
-        (pid,) = [n["pid"] for n in cluster.get_status()["nodes"] if n["name"] == "replica-1"]
-        servers = [Server("Fenceline", cluster.get_dsn("replica-1"), pid)]
-        for plan in ("generic", "custom"):
-            dsn = f"{postgres.dsn} options=--plan_cache_mode=force_{plan}_plan"
-            servers.append(Server(f"PostgreSQL, {plan} plans", dsn, postgres.process.pid))
-        *client_cores, server_core = sorted(os.sched_getaffinity(0))
-        for server in servers:
-            server.pin_threads(server_core)
-        os.sched_setaffinity(0, client_cores)
-        print(f"| Workload | Protocol | {' | '.join(server.name for server in servers)} | Ratio |")
-        print("|---" * (len(servers) + 3) + "|")
-        for workload, mode in itertools.product(options.workloads, options.modes):
-            measure_workload(servers, workload, mode, options)
-        if options.mariadb:
-            compare_with_mariadb(servers[0], Path(directory), server_core, options)
+        with postgres.connect() as reference:
+            fenceline = prepare_replica(cluster, [MONTHLY, DAILY], reference)
+        peer = Server(postgres.dsn, [postgres.process.pid])
+        for name in options.tables:
+            for server in (fenceline, peer):
+                server.pin_threads()
+            TABLES[name](Benchmark(fenceline, peer, options.seconds, options.repeats))
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import itertools
 import os
+import re
 import statistics
 import subprocess
 import sys
@@ -32,6 +33,7 @@ COLUMNS = """account_id bigint, billed_on date, invoice_id bigint, line_no integ
     unit_price numeric(18,4) NOT NULL, amount numeric(18,4) NOT NULL,
     currency varchar(3) NOT NULL, used_at timestamp NOT NULL,
     PRIMARY KEY (account_id, billed_on, invoice_id, line_no)"""
+EXPORT_QUERY = "SELECT * FROM lines WHERE quantity > 0"
 REPORTS = {
     "One month by product": """SELECT product_code, count(*), sum(quantity), sum(amount) FROM lines
         WHERE billed_on >= '2025-06-01' AND billed_on < '2025-07-01' GROUP BY 1 ORDER BY 1""",
@@ -134,6 +136,15 @@ class Server:
     def time_export(self, path: Path) -> float:
         return self.time_psql(f"\\copy {self.export_source} TO '{path}'")
 
+    def time_query_export(self, path: Path) -> float:
+        return self.time_psql(f"\\copy ({EXPORT_QUERY}) TO '{path}'")
+
+    def time_select(self) -> float:
+        """pgbench receives the rows and, unlike psql, does not format them."""
+        command = [str(REFERENCE_BIN_DIRECTORY / "pgbench"), "-n", "-t1", "-f-", self.dsn]
+        output = subprocess.check_output(command, input=EXPORT_QUERY, text=True)
+        return float(re.findall(r"latency average = ([\d.]+) ms", output)[0]) / 1000
+
     def load_accounts(self, rows: list[str]) -> None:
         self.connection.execute(
             "CREATE TABLE accounts (account_id bigint PRIMARY KEY, region text)"
@@ -168,24 +179,32 @@ def measure_copy(servers: list[Server], duckdb: DuckDb, directory: Path, repeat_
     expected = duckdb.hash_lines(directory / "sorted.tsv")
     row_count = int(expected[0].split(",")[0])
 
-    def check_export(server: Server) -> None:
-        server.time_export(directory / "export.tsv")
+    def check_export(time_export: Callable[[Path], float]) -> None:
+        time_export(directory / "export.tsv")
         check_equal("COPY TO", duckdb.hash_lines(directory / "export.tsv"), expected)
 
     def compute_rate(seconds: float) -> float:
         return row_count / seconds / 1000
 
-    print("| Thousand rows/s | Fenceline | PostgreSQL | × PostgreSQL |\n|---|---|---|---|")
+    print("\n| Thousand rows/s | Fenceline | PostgreSQL | × PostgreSQL |\n|---|---|---|---|")
     for order in ("shuffled", "sorted"):
         path = directory / f"{order}.tsv"
         runs = measure_alternately([partial(s.time_import, path) for s in servers], repeat_count)
         print_row(f"COPY in, {order}", runs, compute_rate)
         for server in servers:
-            check_export(server)
+            check_export(server.time_export)
     runs = measure_alternately(
         [partial(server.time_export, Path(os.devnull)) for server in servers], repeat_count
     )
     print_row("COPY out", runs, compute_rate)
+    for server in servers:
+        check_export(server.time_query_export)
+    runs = measure_alternately(
+        [partial(server.time_query_export, Path(os.devnull)) for server in servers], repeat_count
+    )
+    print_row("COPY (query) out", runs, compute_rate)
+    runs = measure_alternately([server.time_select for server in servers], repeat_count)
+    print_row("SELECT of all rows", runs, compute_rate)
 
 
 def time_report(engine: Server | DuckDb, name: str, expected: list[str]) -> float:
