@@ -4,6 +4,7 @@
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/expression/bound_comparison_expression.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression/bound_operator_expression.hpp>
 #include <optional>
 
@@ -39,13 +40,19 @@ std::optional<Value> find_constant(const Expression& expression, const DataType&
   return from_duckdb_value(type, value);
 }
 
+std::optional<std::size_t> find_column_index(const Expression& expression,
+                                             const duckdb::LogicalGet& scan) {
+  if (expression.type != ExpressionType::BOUND_COLUMN_REF) return std::nullopt;
+  const auto& reference = expression.Cast<duckdb::BoundColumnRefExpression>();
+  if (reference.depth != 0 || reference.binding.table_index != scan.table_index)
+    return std::nullopt;
+  return scan.GetColumnIds()[reference.binding.column_index].GetPrimaryIndex();
+}
+
 struct ConstraintBuilder {
   const ColumnDefinition* find_column(const Expression& expression) const {
-    if (expression.type != ExpressionType::BOUND_COLUMN_REF) return nullptr;
-    const auto& reference = expression.Cast<duckdb::BoundColumnRefExpression>();
-    if (reference.depth != 0 || reference.binding.table_index != scan.table_index) return nullptr;
-    const std::size_t index = scan.GetColumnIds()[reference.binding.column_index].GetPrimaryIndex();
-    return index < definition.columns.size() ? &definition.columns[index] : nullptr;
+    const std::optional<std::size_t> index = find_column_index(expression, scan);
+    return index && *index < definition.columns.size() ? &definition.columns[*index] : nullptr;
   }
 
   void add_comparison(const Expression& left, Comparison comparison,
@@ -92,6 +99,22 @@ void derive_constraints(const Expression& filter, const duckdb::LogicalGet& scan
   } else if (filter.type == ExpressionType::COMPARE_IN) {
     builder.add_value_list(filter.Cast<duckdb::BoundOperatorExpression>());
   }
+}
+
+std::optional<RequiredSubstring> find_required_substring(const Expression& filter,
+                                                         const duckdb::LogicalGet& scan) {
+  if (filter.type != ExpressionType::BOUND_FUNCTION) return std::nullopt;
+  // DuckDB rewrites LIKE '%text%' and LIKE '%text' to these functions.
+  const auto& call = filter.Cast<duckdb::BoundFunctionExpression>();
+  if (call.function.name != "contains" && call.function.name != "suffix") return std::nullopt;
+  const std::optional<std::size_t> index = find_column_index(*call.children[0], scan);
+  const std::optional<Value> needle = find_constant(*call.children[1], {TypeId::kText});
+  const auto* text = needle ? std::get_if<std::string>(&*needle) : nullptr;
+  if (!index || call.children[0]->return_type != duckdb::LogicalType::VARCHAR || text == nullptr ||
+      text->empty()) {
+    return std::nullopt;
+  }
+  return RequiredSubstring{*index, *text};
 }
 
 }  // namespace fenceline

@@ -12,4 +12,14 @@ namespace fenceline {
 void derive_constraints(const duckdb::Expression& filter, const duckdb::LogicalGet& scan,
                         const TableDefinition& definition, ScanConstraints& constraints);
 
+struct RequiredSubstring {
+  /// In the table's definition.
+  std::size_t column_index = 0;
+  std::string text;
+};
+
+/// Returns a nonempty text that a column of `scan` contains in every row that satisfies `filter`.
+std::optional<RequiredSubstring> find_required_substring(const duckdb::Expression& filter,
+                                                         const duckdb::LogicalGet& scan);
+
 }  // namespace fenceline

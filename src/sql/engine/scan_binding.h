@@ -4,6 +4,7 @@
 
 #include "catalog/table_scan.h"
 #include "sql/engine/execution_state.h"
+#include "sql/engine/filter_pushdown.h"
 
 namespace fenceline {
 
@@ -30,6 +31,7 @@ struct ScanBinding final : duckdb::TableFunctionData {
   ObjectCache& cache;
   const ScanSource& source;
   ScanConstraints constraints;
+  std::optional<RequiredSubstring> required_substring;
 };
 
 }  // namespace fenceline

@@ -4,10 +4,12 @@
 #include <duckdb/main/config.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/storage/statistics/base_statistics.hpp>
 #include <duckdb/storage/statistics/node_statistics.hpp>
 
 #include "sql/dialect/duckdb_conversion.h"
 #include "sql/engine/filter_pushdown.h"
+#include "sql/engine/group_key_dictionary.h"
 #include "sql/engine/scan_binding.h"
 #include "sql/engine/scan_operator.h"
 
@@ -18,6 +20,7 @@ using duckdb::ClientContext;
 using duckdb::unique_ptr;
 
 constexpr std::string_view kFunctionName = "fenceline_scan";
+constexpr std::size_t kMaxStatisticsPartitionCount = 8;
 
 unique_ptr<duckdb::FunctionData> bind_scan(ClientContext& context,
                                            duckdb::TableFunctionBindInput& input,
@@ -40,11 +43,47 @@ void push_down_filters(ClientContext&, duckdb::LogicalGet& scan, duckdb::Functio
   if (!binding.source.table) return;
   for (const auto& filter : filters) {
     derive_constraints(*filter, scan, *binding.source.table->definition, binding.constraints);
+    if (auto substring = find_required_substring(*filter, scan))
+      binding.required_substring = std::move(substring);
   }
 }
 
-void replace_scans(unique_ptr<duckdb::LogicalOperator>& plan) {
-  for (auto& child : plan->children) replace_scans(child);
+/// Returns the bounds of an integer key column in a small scan whose manifests are in memory. They
+/// let DuckDB join and group by array index instead of by hash.
+unique_ptr<duckdb::BaseStatistics> find_statistics(ClientContext&, const duckdb::FunctionData* data,
+                                                   duckdb::column_t column_index) {
+  const auto& binding = data->Cast<ScanBinding>();
+  const TableVersion* table = binding.source.table.get();
+  if (table == nullptr || column_index >= table->definition->columns.size()) return nullptr;
+  const ColumnDefinition& column = table->definition->columns[column_index];
+  const duckdb::LogicalType type = to_duckdb_type(column.type);
+  if (!type.IsIntegral() || !std::ranges::contains(table->definition->primary_key, column.id))
+    return nullptr;
+  const TableScan scan = binding.create_scan({});
+  if (scan.get_partitions().size() > kMaxStatisticsPartitionCount) return nullptr;
+  ColumnSummary bounds{column.id};
+  for (const std::size_t index : scan.get_partitions()) {
+    const auto manifest = find_manifest(binding.cache, table->partitions[index].content);
+    if (!manifest) return nullptr;
+    const std::optional<ColumnSummary> summary =
+        merge_summaries(manifest->blocks | std::views::transform(&Block::summaries), column.id);
+    if (!summary) return nullptr;
+    bounds.include(*summary);
+  }
+  if (bounds.minimum.empty()) return nullptr;
+  const auto decode_bound = [&](std::string_view bound) {
+    return to_duckdb_value(column.type, decode_integer_bound(bound));
+  };
+  duckdb::BaseStatistics statistics = duckdb::BaseStatistics::CreateUnknown(type);
+  duckdb::NumericStats::SetMin(statistics, decode_bound(bounds.minimum));
+  duckdb::NumericStats::SetMax(statistics, decode_bound(bounds.maximum));
+  return statistics.ToUnique();
+}
+
+void adapt_plan(duckdb::OptimizerExtensionInput& input, unique_ptr<duckdb::LogicalOperator>& plan) {
+  for (auto& child : plan->children) adapt_plan(input, child);
+  if (plan->type == duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY)
+    encode_group_keys(plan->Cast<duckdb::LogicalAggregate>(), input.context);
   if (plan->type != duckdb::LogicalOperatorType::LOGICAL_GET ||
       plan->Cast<duckdb::LogicalGet>().function.name != kFunctionName) {
     return;
@@ -60,6 +99,7 @@ void register_scan_function(duckdb::DatabaseInstance& database) {
                                  nullptr, bind_scan);
   function.projection_pushdown = true;
   function.pushdown_complex_filter = push_down_filters;
+  function.statistics = find_statistics;
   function.cardinality = [](ClientContext&, const duckdb::FunctionData* data) {
     return duckdb::make_uniq<duckdb::NodeStatistics>(
         data->Cast<ScanBinding>().estimate_row_count());
@@ -67,9 +107,7 @@ void register_scan_function(duckdb::DatabaseInstance& database) {
   duckdb::ExtensionLoader(database, "fenceline").RegisterFunction(function);
   // The function is only planned. Once DuckDB has optimized the plan, our operator replaces it.
   duckdb::DBConfig::GetConfig(database).optimizer_extensions.emplace_back().optimize_function =
-      [](duckdb::OptimizerExtensionInput&, unique_ptr<duckdb::LogicalOperator>& plan) {
-        replace_scans(plan);
-      };
+      adapt_plan;
 }
 
 std::string format_scan_call(std::size_t source_index) {

@@ -9,6 +9,7 @@
 #include "sql/dialect/duckdb_errors.h"
 #include "sql/engine/morsel_reader.h"
 #include "sql/engine/scan_binding.h"
+#include "sql/engine/substring_filter.h"
 
 namespace fenceline {
 namespace {
@@ -121,6 +122,7 @@ class PhysicalScan final : public duckdb::PhysicalOperator {
         local.has_read_morsel = true;
         local.batches = get_or_throw(*std::move(batches));
         if (local.batches.empty()) return SourceResultType::FINISHED;
+        prune_rows(local.batches);
         continue;
       }
       shared.reader->extend_read_ahead();
@@ -138,6 +140,17 @@ class PhysicalScan final : public duckdb::PhysicalOperator {
   }
 
  private:
+  void prune_rows(Morsel::Batches& batches) const {
+    const std::optional<RequiredSubstring>& substring = binding_.required_substring;
+    // Row IDs are derived from the rows' positions.
+    if (!substring || std::ranges::contains(output_types_, nullptr)) return;
+    const auto column = std::ranges::find(column_indexes_, substring->column_index);
+    if (column == column_indexes_.end()) return;
+    const auto position = static_cast<std::size_t>(column - column_indexes_.begin());
+    for (ScannedBatch& batch : batches)
+      batch.rows = prune_by_substring(std::move(batch.rows), position, substring->text);
+  }
+
   /// Consumes the rows that it returns.
   void fill_chunk(ScannedBatch& batch, duckdb::DataChunk& output) const {
     auto& [rows, base_row_id] = batch;
