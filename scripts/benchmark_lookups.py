@@ -15,6 +15,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
@@ -67,21 +68,54 @@ class Server:
                 nanoseconds += int((thread / "schedstat").read_text().split()[0])
         return nanoseconds / 1e9
 
+    def format_pgbench_command(self, mode: str, *options: str) -> list[str]:
+        return [
+            *(str(REFERENCE_BIN_DIRECTORY / "pgbench"), "--no-vacuum", "--file=-"),
+            *(f"--protocol={mode}", f"--client={CLIENTS_PER_CORE * self.core_count}"),
+            *(f"--jobs={CLIENT_THREADS_PER_CORE * self.core_count}", *options, self.dsn),
+        ]
+
+    def measure_p99(self, seconds: int) -> float:
+        """Returns microseconds, at a tenth of the server's capacity."""
+        with tempfile.TemporaryDirectory() as directory:
+            options = (f"--time={seconds}", f"--rate={4000 * self.core_count}", "--log")
+            subprocess.check_output(
+                self.format_pgbench_command("prepared", *options),
+                input=unquote_variables(ACCOUNT_MONTH),
+                text=True,
+                cwd=directory,
+            )
+            logs = "".join(path.read_text() for path in Path(directory).iterdir())
+        # The third field is the latency from the scheduled start, and the last is the client's lag.
+        rows = [line.split() for line in logs.splitlines()]
+        return statistics.quantiles((int(row[2]) - int(row[-1]) for row in rows), n=100)[-1]
+
+    @contextlib.contextmanager
+    def run_reports(self) -> Iterator[None]:
+        command = self.format_pgbench_command("simple", "--time=600")
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as pgbench:
+            assert pgbench.stdin
+            pgbench.stdin.write(workloads.REPORT.encode())
+            pgbench.stdin.close()
+            try:
+                time.sleep(0.5)
+                yield
+                if pgbench.poll() is not None:
+                    raise RuntimeError("the reports failed")
+            finally:
+                pgbench.kill()
+
     def run_pgbench(self, script: str, mode: str, seconds: int) -> tuple[float, float]:
         """Returns the script's executions per second of CPU time, and per second."""
-        if mode != "simple":
-            script = re.sub(r"'(:\w+)'", r"\1", script)
         with subprocess.Popen(
-            [REFERENCE_BIN_DIRECTORY / "pgbench", "--no-vacuum", "--file=-", f"--protocol={mode}"]
-            + [f"--client={CLIENTS_PER_CORE * self.core_count}", "--time=600", "--progress=1"]
-            + [f"--jobs={CLIENT_THREADS_PER_CORE * self.core_count}", self.dsn],
+            self.format_pgbench_command(mode, "--time=600", "--progress=1"),
             stdin=subprocess.PIPE,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
             text=True,
         ) as pgbench:
             assert pgbench.stdin and pgbench.stderr
-            pgbench.stdin.write(script)
+            pgbench.stdin.write(script if mode == "simple" else unquote_variables(script))
             pgbench.stdin.close()
             try:
                 samples = [
@@ -104,6 +138,11 @@ class Server:
         for name, value in (assignment.split("=") for assignment in values):
             sql = sql.replace(f":{name}", value)
         return self.run_psql(sql)
+
+
+def unquote_variables(script: str) -> str:
+    """A variable of a prepared statement is a parameter, not part of a literal."""
+    return re.sub(r"'(:\w+)'", r"\1", script)
 
 
 def parse_progress(line: str) -> tuple[float, float]:
@@ -284,6 +323,20 @@ class Benchmark:
                 runs = self.run_account_month(prepare_replica(cluster, [MONTHLY]))
             print_row(name, format_figures([1e6 / rate for rate, _ in runs], 0))
 
+    def measure_interference(self) -> None:
+        print_header("Lookup p99 alone (µs)", "Beside reports that fill the cores", "Ratio")
+        with start_cluster(*LARGE_CACHES, core_count=2) as cluster:
+            server = prepare_replica(cluster, [MONTHLY])
+            server.core_count = 2
+            server.pin_threads()
+            alone, beside = [], []
+            for _ in range(self.repeat_count):
+                alone.append(server.measure_p99(2 * self.seconds))
+                with server.run_reports():
+                    beside.append(server.measure_p99(2 * self.seconds))
+        ratios = [slow / fast for slow, fast in zip(beside, alone, strict=True)]
+        print_row(format_figures(alone, 0), format_figures(beside, 0), format_figures(ratios, 1))
+
     def measure_scaling(self) -> None:
         print_header("Cores", "Lookups/s", "Speedup", "Lookups per second of CPU time")
         medians = []
@@ -317,6 +370,7 @@ TABLES = {
     "clients": Benchmark.measure_clients,
     "mariadb": Benchmark.measure_mariadb,
     "tiers": Benchmark.measure_tiers,
+    "reports": Benchmark.measure_interference,
     "scaling": Benchmark.measure_scaling,
 }
 
@@ -332,8 +386,11 @@ def main() -> None:
         start_cluster(*LARGE_CACHES) as cluster,
         Postgres(*settings, "autovacuum=off", "max_parallel_workers_per_gather=0") as postgres,
     ):
+        needs_daily = {"queries", "mariadb"} & set(options.tables)
         with postgres.connect() as reference:
-            fenceline = prepare_replica(cluster, [MONTHLY, DAILY], reference)
+            fenceline = prepare_replica(
+                cluster, [MONTHLY, DAILY] if needs_daily else [MONTHLY], reference
+            )
         peer = Server(postgres.dsn, [postgres.process.pid])
         for name in options.tables:
             for server in (fenceline, peer):

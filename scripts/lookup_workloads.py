@@ -62,6 +62,7 @@ MONTHLY_TOTALS = f"""\\set account random(0, 999)
     \\set last :first + 10000
     SELECT date_trunc('month', billed_on)::date, count(*), sum(amount) FROM monthly
     WHERE {PERIOD} GROUP BY 1 ORDER BY 1;"""
+REPORT = "SELECT product_code, count(DISTINCT invoice_id), sum(amount) FROM monthly GROUP BY 1;"
 
 
 def format_invoice_script(table: Table) -> str:

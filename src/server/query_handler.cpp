@@ -167,8 +167,7 @@ Task<Status> QueryHandler::run_simple_query(std::string_view body) {
     auto statement = co_await session_.prepare(statement_text, std::vector<DataType>());
     if (!statement) {
       Error& error = statement.error();
-      if (error.position != 0)
-        error.position += static_cast<std::uint32_t>(statement_text.data() - sql.data());
+      if (error.position != 0) error.position += get_position(sql, statement_text) - 1;
       co_return std::unexpected(std::move(error));
     }
     if (!(*statement)->parameter_types.empty()) {

@@ -7,6 +7,7 @@
 #include <duckdb/storage/statistics/base_statistics.hpp>
 #include <duckdb/storage/statistics/node_statistics.hpp>
 
+#include "common/allocation_guard.h"
 #include "sql/dialect/duckdb_conversion.h"
 #include "sql/engine/filter_pushdown.h"
 #include "sql/engine/group_key_dictionary.h"
@@ -48,8 +49,24 @@ void push_down_filters(ClientContext&, duckdb::LogicalGet& scan, duckdb::Functio
   }
 }
 
-/// Returns the bounds of an integer key column in a small scan whose manifests are in memory. They
-/// let DuckDB join and group by array index instead of by hash.
+/// Returns false if `content` has no summary of the column of `bounds`.
+bool include_partition_bounds(ObjectCache& cache, const ContentView& content,
+                              ColumnSummary& bounds) {
+  const auto include_summary = [&](const auto& summaries) {
+    const std::optional<SummaryView> summary = find_summary(summaries, bounds.column);
+    if (summary) bounds.include(*summary);
+    return summary.has_value();
+  };
+  if (content.inline_manifest.empty()) return include_summary(content.summaries);
+  const UnguardedScope cache_update;
+  const auto manifest = find_manifest(cache, content.list_manifests().front());
+  return manifest && std::ranges::all_of(manifest->blocks, [&](const ManifestBlock& stored) {
+           return include_summary(stored.block.summaries);
+         });
+}
+
+/// Returns the bounds of an integer key column in a scan of few partitions. They let DuckDB join
+/// and group by array index instead of by hash.
 unique_ptr<duckdb::BaseStatistics> find_statistics(ClientContext&, const duckdb::FunctionData* data,
                                                    duckdb::column_t column_index) {
   const auto& binding = data->Cast<ScanBinding>();
@@ -63,12 +80,8 @@ unique_ptr<duckdb::BaseStatistics> find_statistics(ClientContext&, const duckdb:
   if (scan.get_partitions().size() > kMaxStatisticsPartitionCount) return nullptr;
   ColumnSummary bounds{column.id};
   for (const std::size_t index : scan.get_partitions()) {
-    const auto manifest = find_manifest(binding.cache, table->partitions[index].content);
-    if (!manifest) return nullptr;
-    const std::optional<ColumnSummary> summary =
-        merge_summaries(manifest->blocks | std::views::transform(&Block::summaries), column.id);
-    if (!summary) return nullptr;
-    bounds.include(*summary);
+    const ContentView content = table->partitions.get_view(index).content;
+    if (!include_partition_bounds(binding.cache, content, bounds)) return nullptr;
   }
   if (bounds.minimum.empty()) return nullptr;
   const auto decode_bound = [&](std::string_view bound) {
