@@ -1,5 +1,10 @@
 #include "transaction/lock_table.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <vector>
+
 namespace fenceline {
 namespace {
 
@@ -7,27 +12,41 @@ constexpr Duration kInterruptionCheckInterval = std::chrono::milliseconds(50);
 
 }  // namespace
 
-bool LockTable::is_waiting_for(TransactionId waiter, TransactionId target) const {
-  while (waiter != target) {
-    const auto awaited = awaited_names_.find(waiter);
-    if (awaited == awaited_names_.end()) return false;
-    waiter = locks_.at(awaited->second).holder;
-  }
+bool LockTable::Lock::try_grant(const Waiter& waiter) {
+  const bool is_holder = std::ranges::contains(holders, waiter.transaction);
+  const LockMode new_mode = holders.empty() ? waiter.mode : std::max(mode, waiter.mode);
+  if (new_mode == LockMode::kExclusive && holders.size() > (is_holder ? 1 : 0)) return false;
+  mode = new_mode;
+  if (!is_holder) holders.push_back(waiter.transaction);
   return true;
 }
 
+bool LockTable::would_deadlock(TransactionId transaction, const Lock& lock) const {
+  std::vector<TransactionId> blockers(lock.holders.begin(), lock.holders.end());
+  std::erase(blockers, transaction);
+  absl::flat_hash_set<QualifiedName> visited_names;
+  for (std::size_t index = 0; index < blockers.size(); ++index) {
+    if (blockers[index] == transaction) return true;
+    const auto awaited = awaited_names_.find(blockers[index]);
+    if (awaited == awaited_names_.end() || !visited_names.insert(awaited->second).second) continue;
+    std::ranges::copy(locks_.at(awaited->second).holders, std::back_inserter(blockers));
+  }
+  return false;
+}
+
 Task<Status> LockTable::acquire_lock(TransactionId transaction, const QualifiedName& name,
-                                     const Interruption& interruption) {
+                                     LockMode mode, const Interruption& interruption) {
   std::unique_lock guard(mutex_);
-  const auto [lock, is_free] = locks_.try_emplace(name, Lock{transaction});
-  if (is_free) co_return Status();
-  if (is_waiting_for(lock->second.holder, transaction)) {
+  Lock& lock = locks_[name];
+  Waiter waiter{transaction, mode};
+  const bool is_holder = std::ranges::contains(lock.holders, transaction);
+  if ((is_holder || lock.waiters.empty()) && lock.try_grant(waiter)) co_return Status();
+  if (would_deadlock(transaction, lock)) {
     co_return make_error(ErrorCode::kDeadlockDetected,
                          "deadlock detected while locking \"{}\"; retry the transaction",
                          name.name);
   }
-  Waiter waiter{transaction};
-  lock->second.waiters.push_back(&waiter);
+  lock.waiters.insert(is_holder ? lock.waiters.begin() : lock.waiters.end(), &waiter);
   awaited_names_.emplace(transaction, name);
   while (true) {
     guard.unlock();
@@ -37,20 +56,28 @@ Task<Status> LockTable::acquire_lock(TransactionId transaction, const QualifiedN
     if (Status status = interruption.check(); !status) {
       locks_.at(name).waiters.remove(&waiter);
       awaited_names_.erase(transaction);
+      grant_to_waiters(name);
       co_return status;
     }
   }
 }
 
-void LockTable::release_lock(const QualifiedName& name) {
+void LockTable::release_lock(TransactionId transaction, const QualifiedName& name) {
   const std::scoped_lock guard(mutex_);
+  auto& holders = locks_.at(name).holders;
+  holders.erase(std::ranges::find(holders, transaction));
+  grant_to_waiters(name);
+}
+
+void LockTable::grant_to_waiters(const QualifiedName& name) {
   Lock& lock = locks_.at(name);
-  if (lock.waiters.empty()) return void(locks_.erase(name));
-  Waiter& waiter = *lock.waiters.front();
-  lock.waiters.pop_front();
-  lock.holder = waiter.transaction;
-  awaited_names_.erase(waiter.transaction);
-  waiter.granted.set();
+  while (!lock.waiters.empty() && lock.try_grant(*lock.waiters.front())) {
+    Waiter& waiter = *lock.waiters.front();
+    lock.waiters.pop_front();
+    awaited_names_.erase(waiter.transaction);
+    waiter.granted.set();
+  }
+  if (lock.holders.empty()) locks_.erase(name);
 }
 
 }  // namespace fenceline

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
+#include <cstdint>
 #include <list>
 #include <mutex>
 
@@ -11,27 +13,36 @@
 
 namespace fenceline {
 
-/// Exclusive locks on the names of tables and indexes, granted in the order of the requests. Only
-/// writers take them. Thread-safe.
+enum class LockMode : std::uint8_t { kShared, kExclusive };
+
+/// Locks on names, granted in the order of the requests, except that the upgrade of a shared lock
+/// comes first. Only writers take them. Thread-safe.
 class LockTable {
  public:
-  /// Errors: kDeadlockDetected; kQueryCanceled.
-  Task<Status> acquire_lock(TransactionId transaction, const QualifiedName& name,
+  /// `transaction` may already hold the lock. Errors: kDeadlockDetected; kQueryCanceled.
+  Task<Status> acquire_lock(TransactionId transaction, const QualifiedName& name, LockMode mode,
                             const Interruption& interruption);
-  void release_lock(const QualifiedName& name);
+  void release_lock(TransactionId transaction, const QualifiedName& name);
 
  private:
   struct Waiter {
     TransactionId transaction;
+    LockMode mode;
     Event granted;
   };
 
   struct Lock {
-    TransactionId holder;
+    /// Makes `waiter` a holder unless it conflicts with another one.
+    bool try_grant(const Waiter& waiter);
+
+    LockMode mode = LockMode::kShared;
+    absl::InlinedVector<TransactionId, 1> holders;
     std::list<Waiter*> waiters;
   };
 
-  bool is_waiting_for(TransactionId waiter, TransactionId target) const;
+  /// Whether another holder of `lock` waits, directly or indirectly, for `transaction`.
+  bool would_deadlock(TransactionId transaction, const Lock& lock) const;
+  void grant_to_waiters(const QualifiedName& name);
 
   std::mutex mutex_;
   absl::flat_hash_map<QualifiedName, Lock> locks_;

@@ -41,7 +41,10 @@ Transaction::Transaction(TransactionManager& manager, std::shared_ptr<Transactio
       pinned_snapshot_(std::move(pinned_snapshot)),
       interruption_(interruption) {}
 
-Transaction::~Transaction() { release_locks(); }
+Transaction::~Transaction() {
+  release_locks(locked_names_);
+  release_locks(locked_dependencies_);
+}
 
 const TableEntry* Transaction::find_relation(const CatalogSnapshot& snapshot,
                                              const QualifiedName& name) const {
@@ -67,15 +70,22 @@ std::vector<const TableEntry*> Transaction::list_tables(const CatalogSnapshot& s
 
 Task<Status> Transaction::lock_name(const QualifiedName& name) {
   if (locked_names_.contains(name)) co_return Status();
-  CO_RETURN_IF_ERROR(
-      co_await manager_.locks_.acquire_lock(uploader_->get_transaction_id(), name, interruption_));
+  CO_RETURN_IF_ERROR(co_await manager_.locks_.acquire_lock(uploader_->get_transaction_id(), name,
+                                                           LockMode::kExclusive, interruption_));
   locked_names_.insert(name);
   co_return Status();
 }
 
-void Transaction::release_locks() {
-  for (const QualifiedName& name : std::exchange(locked_names_, {}))
-    manager_.locks_.release_lock(name);
+Task<Status> Transaction::lock_dependency(QualifiedName name, LockMode mode) {
+  CO_RETURN_IF_ERROR(co_await manager_.locks_.acquire_lock(uploader_->get_transaction_id(), name,
+                                                           mode, interruption_));
+  locked_dependencies_.insert(std::move(name));
+  co_return Status();
+}
+
+void Transaction::release_locks(std::set<QualifiedName>& names) {
+  for (const QualifiedName& name : std::exchange(names, {}))
+    manager_.locks_.release_lock(uploader_->get_transaction_id(), name);
 }
 
 Task<Result<std::optional<TableState>>> Transaction::lock_relation(QualifiedName name) {
@@ -252,7 +262,7 @@ Result<AsyncValue<Result<Lsn>>> Transaction::propose_changes(std::vector<TableCh
     decision.set(result);
   };
   manager_.log_.propose_commit(uploader_->get_transaction_id(), std::move(proposal));
-  if (keeps_names) release_locks();
+  if (keeps_names) release_locks(locked_names_);
   return decision;
 }
 

@@ -73,6 +73,10 @@ class Transaction {
   /// not wait for.
   Task<Result<bool>> lock_unused_name(QualifiedName name);
 
+  /// Locks a schema or a user: shared to make a table depend on it, exclusive to drop it. Unlike
+  /// the lock of a relation, this is never released before the commit is decided.
+  Task<Status> lock_dependency(QualifiedName name, LockMode mode);
+
   /// The caller has locked each of the table's names.
   void create_table(const QualifiedName& name, TableVersion version);
   /// Replaces a locked table. The caller has locked each name that it adds.
@@ -103,7 +107,7 @@ class Transaction {
               const Interruption& interruption);
 
   Task<Status> lock_name(const QualifiedName& name);
-  void release_locks();
+  void release_locks(std::set<QualifiedName>& names);
   Task<Status> open_table(const TableEntry& committed_entry);
   void replace_state(TableId table, std::optional<TableState> state);
   Task<Result<TableChange>> store_table(TableId table, TableWork& work);
@@ -114,6 +118,7 @@ class Transaction {
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
   const Interruption& interruption_;
   std::set<QualifiedName> locked_names_;
+  std::set<QualifiedName> locked_dependencies_;
   std::map<TableId, TableWork> tables_;
   /// The names of the tables in `tables_`, and of their indexes.
   std::map<QualifiedName, TableId> names_;

@@ -5,7 +5,7 @@
 #include "sql/ddl/ddl_execution.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
-#include "sql/query/system_table.h"
+#include "sql/query/table_locking.h"
 
 namespace fenceline::ddl {
 namespace {
@@ -33,6 +33,21 @@ Task<Result<SystemDefinition>> lock_as_superuser(Environment& environment,
   co_return make_error(ErrorCode::kInsufficientPrivilege, "must be superuser to {}", action);
 }
 
+/// Like `lock_as_superuser`, after every transaction that made a table depend on one of `names` has
+/// ended. The statement then sees those tables, whatever the isolation level.
+Task<Result<SystemDefinition>> lock_for_drop(Environment& environment, std::string_view action,
+                                             const std::vector<std::string>& names,
+                                             decltype(&lock_schema) lock_name) {
+  StatementContext& context = environment.context;
+  if (context.authorization->is_superuser) {
+    for (const std::string& name : names)
+      CO_RETURN_IF_ERROR(co_await lock_name(context, name, LockMode::kExclusive));
+  }
+  CO_ASSIGN_OR_RETURN(SystemDefinition system, co_await lock_as_superuser(environment, action));
+  context.snapshot = context.catalog->get_snapshot();
+  co_return system;
+}
+
 std::vector<TableName> list_schema_tables(const StatementContext& context,
                                           std::string_view schema) {
   std::vector<TableName> names;
@@ -40,6 +55,21 @@ std::vector<TableName> list_schema_tables(const StatementContext& context,
     if (entry->name.schema == schema) names.push_back({entry->name.schema, entry->name.name});
   }
   return names;
+}
+
+Task<Status> drop_schema_tables(Environment& environment, const std::string& schema,
+                                bool is_cascading) {
+  // A table can be renamed while this waits for its lock.
+  while (true) {
+    const DropTable drop{list_schema_tables(environment.context, schema), true};
+    if (drop.names.empty()) co_return Status();
+    if (!is_cascading) {
+      co_return make_error(ErrorCode::kDependentObjectsStillExist,
+                           "cannot drop schema {} because table {} depends on it; use CASCADE",
+                           schema, drop.names[0]);
+    }
+    CO_RETURN_IF_ERROR(co_await execute(environment, drop));
+  }
 }
 
 Task<Status> check_table_independent(const StatementContext& context, const TableEntry& entry,
@@ -127,11 +157,15 @@ std::unexpected<Error> make_undefined_schema_error(std::string_view name) {
   return make_error(ErrorCode::kInvalidSchemaName, "schema \"{}\" does not exist", name);
 }
 
-Result<UserId> resolve_user(const Environment& environment, std::string_view name) {
+Task<Result<UserId>> lock_referenced_user(Environment& environment, std::string name) {
   const SessionAuthorization& session_user = *environment.context.authorization;
-  if (name.empty()) return session_user.user_id;
-  if (const UserDefinition* user = session_user.system->find_user(name)) return user->id;
-  return make_undefined_user_error(name);
+  const bool is_session_user = name.empty();
+  if (is_session_user) name = session_user.identity.user;
+  CO_RETURN_IF_ERROR(co_await lock_user(environment.context, name, LockMode::kShared));
+  CO_ASSIGN_OR_RETURN(const auto system, co_await environment.load_latest_system());
+  const UserDefinition* user = system->find_user(name);
+  if (user && (!is_session_user || user->id == session_user.user_id)) co_return user->id;
+  co_return make_undefined_user_error(name);
 }
 
 Task<Status> execute(Environment& environment, const CreateSchema& statement) {
@@ -154,21 +188,16 @@ Task<Status> execute(Environment& environment, const CreateSchema& statement) {
 }
 
 Task<Status> execute(Environment& environment, const DropSchema& statement) {
-  CO_ASSIGN_OR_RETURN(SystemDefinition system,
-                      co_await lock_as_superuser(environment, "drop a schema"));
+  CO_ASSIGN_OR_RETURN(
+      SystemDefinition system,
+      co_await lock_for_drop(environment, "drop a schema", statement.names, lock_schema));
   for (const std::string& name : statement.names) {
     if (system.schemas.erase(name) == 0) {
       CO_RETURN_IF_ERROR(
           environment.skip_if(statement.if_exists, make_undefined_schema_error(name)));
       continue;
     }
-    const DropTable drop{list_schema_tables(environment.context, name), true};
-    if (!drop.names.empty() && !statement.is_cascading) {
-      co_return make_error(ErrorCode::kDependentObjectsStillExist,
-                           "cannot drop schema {} because table {} depends on it; use CASCADE",
-                           name, drop.names[0]);
-    }
-    CO_RETURN_IF_ERROR(co_await execute(environment, drop));
+    CO_RETURN_IF_ERROR(co_await drop_schema_tables(environment, name, statement.is_cascading));
   }
   co_return co_await store_system_definition(environment.get_transaction(), system);
 }
@@ -197,8 +226,8 @@ Task<Status> execute(Environment& environment, const DefineUser& statement) {
 
 Task<Status> execute(Environment& environment, const DropUser& statement) {
   const StatementContext& context = environment.context;
-  CO_ASSIGN_OR_RETURN(SystemDefinition system,
-                      co_await lock_as_superuser(environment, "drop a role"));
+  CO_ASSIGN_OR_RETURN(SystemDefinition system, co_await lock_for_drop(environment, "drop a role",
+                                                                      statement.names, lock_user));
   const std::vector<const TableEntry*> tables = list_tables(context);
   for (const std::string& name : statement.names) {
     if (name == context.authorization->identity.user)
@@ -227,8 +256,9 @@ Task<Status> execute(Environment& environment, const ChangePrivileges& statement
   }
   std::vector<UserId> grantees;
   for (const std::string& name : statement.users) {
-    CO_ASSIGN_OR_RETURN(grantees.emplace_back(),
-                        name == "public" ? kPublicUserId : resolve_user(environment, name));
+    grantees.push_back(kPublicUserId);
+    if (name == "public") continue;
+    CO_ASSIGN_OR_RETURN(grantees.back(), co_await lock_referenced_user(environment, name));
   }
   const auto change_privileges =
       statement.is_on_schemas ? change_schema_privileges : change_table_privileges;

@@ -154,7 +154,7 @@ Task<Status> apply_action(Environment&, TableEditor& editor, const RenameTable& 
 }
 
 Task<Status> apply_action(Environment& environment, TableEditor& editor, const SetOwner& action) {
-  CO_ASSIGN_OR_RETURN(const UserId owner, resolve_user(environment, action.user));
+  CO_ASSIGN_OR_RETURN(const UserId owner, co_await lock_referenced_user(environment, action.user));
   const SessionAuthorization& user = *environment.context.authorization;
   if (owner != user.user_id && !user.is_superuser) {
     co_return make_error(ErrorCode::kInsufficientPrivilege,

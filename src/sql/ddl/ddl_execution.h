@@ -6,6 +6,7 @@
 #include "sql/ddl/ddl_statement.h"
 #include "sql/query/notice.h"
 #include "sql/query/statement_planner.h"
+#include "sql/query/system_table.h"
 #include "transaction/table_editor.h"
 
 namespace fenceline::ddl {
@@ -21,7 +22,12 @@ struct Environment {
   Task<Result<std::optional<TableState>>> lock_owned_table(const TableName& name,
                                                            bool if_exists = false);
 
+  /// Returns the users and schemas as last committed, whatever the isolation level, with the
+  /// changes of the transaction.
+  Task<Result<std::shared_ptr<const SystemDefinition>>> load_latest_system() const;
+
   StatementContext context;
+  SystemDefinitionCache& system_cache;
   const StatementPlanner& planner;
   std::vector<Notice>& notices;
 };
@@ -52,8 +58,9 @@ Task<Status> execute(Environment& environment, const DropSchema& statement);
 Task<Status> execute(Environment& environment, const DefineUser& statement);
 Task<Status> execute(Environment& environment, const DropUser& statement);
 Task<Status> execute(Environment& environment, const ChangePrivileges& statement);
-/// The empty name is the session's user. Errors: kUndefinedObject.
-[[nodiscard]] Result<UserId> resolve_user(const Environment& environment, std::string_view name);
+/// Returns the ID of a user, whom no other transaction can drop until this one ends. The empty name
+/// is the session's user. Errors: kUndefinedObject.
+Task<Result<UserId>> lock_referenced_user(Environment& environment, std::string name);
 std::unexpected<Error> make_undefined_schema_error(std::string_view name);
 
 }  // namespace fenceline::ddl

@@ -17,25 +17,36 @@ std::unexpected<Error> make_duplicate_relation_error(std::string_view name) {
   return make_error(ErrorCode::kDuplicateTable, "relation \"{}\" already exists", name);
 }
 
-Result<QualifiedName> resolve_new_name(const StatementContext& context, const TableName& name) {
-  std::string schema = name.schema;
-  if (schema.empty()) {
-    const std::vector<std::string> schemas = get_search_schemas(context);
-    if (schemas.empty())
-      return make_error(ErrorCode::kInvalidSchemaName, "no schema has been selected to create in");
-    schema = schemas.front();
-  }
-  const SessionAuthorization& user = *context.authorization;
-  const auto definition = user.system->schemas.find(schema);
-  if (definition != user.system->schemas.end()) {
+Status check_creator(const SessionAuthorization& user, const SystemDefinition& system,
+                     const std::string& schema) {
+  const auto definition = system.schemas.find(schema);
+  if (definition != system.schemas.end()) {
     const std::set<UserId>& creators = definition->second.creators;
-    if (user.is_superuser || creators.contains(user.user_id) || creators.contains(kPublicUserId)) {
-      return QualifiedName{std::move(schema), name.name};
-    }
+    if (user.is_superuser || creators.contains(user.user_id) || creators.contains(kPublicUserId))
+      return {};
   } else if (!is_system_schema(schema)) {
     return make_undefined_schema_error(schema);
   }
   return make_error(ErrorCode::kInsufficientPrivilege, "permission denied for schema {}", schema);
+}
+
+/// Returns the schema of the new table `name`, which no other transaction can then drop.
+Task<Result<std::string>> lock_target_schema(Environment& environment, const TableName& name) {
+  StatementContext& context = environment.context;
+  std::string schema = name.schema;
+  if (schema.empty()) {
+    const std::vector<std::string> schemas = get_search_schemas(context);
+    if (schemas.empty())
+      co_return make_error(ErrorCode::kInvalidSchemaName,
+                           "no schema has been selected to create in");
+    schema = schemas.front();
+  }
+  const SessionAuthorization& user = *context.authorization;
+  CO_RETURN_IF_ERROR(check_creator(user, *user.system, schema));
+  CO_RETURN_IF_ERROR(co_await lock_schema(context, schema, LockMode::kShared));
+  CO_ASSIGN_OR_RETURN(const auto system, co_await environment.load_latest_system());
+  CO_RETURN_IF_ERROR(check_creator(user, *system, schema));
+  co_return schema;
 }
 
 std::vector<std::string> get_column_names(const TableDefinition& definition,
@@ -85,13 +96,15 @@ Task<Status> add_element(Environment& environment, TableEditor& editor, TableKey
 
 Task<Status> execute(Environment& environment, const CreateTable& statement) {
   StatementContext& context = environment.context;
-  CO_ASSIGN_OR_RETURN(const QualifiedName name, resolve_new_name(context, statement.name));
+  QualifiedName name{.name = statement.name.name};
+  CO_ASSIGN_OR_RETURN(name.schema, co_await lock_target_schema(environment, statement.name));
+  CO_ASSIGN_OR_RETURN(const UserId owner, co_await lock_referenced_user(environment, ""));
   CO_ASSIGN_OR_RETURN(const bool is_unused, co_await lock_unused_name(context, name));
   if (!is_unused)
     co_return environment.skip_if(statement.if_not_exists,
                                   make_duplicate_relation_error(name.name));
 
-  TableEditor editor(environment.get_transaction(), name, context.authorization->user_id);
+  TableEditor editor(environment.get_transaction(), name, owner);
   TableKeys keys;
   const auto start_addition = [&](const auto& element) {
     return add_element(environment, editor, keys, element);

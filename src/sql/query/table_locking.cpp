@@ -27,13 +27,26 @@ Task<Result<T>> wait_for_lock(StatementContext& context, const QualifiedName& na
   context.interruption->deadline = statement_deadline;
   if (!result && result.error().code == ErrorCode::kQueryCanceled && context.check_interrupts()) {
     co_return make_error(ErrorCode::kLockNotAvailable,
-                         "canceling statement due to lock timeout on relation \"{}\"", name.name);
+                         "canceling statement due to lock timeout on \"{}\"", name.name);
   }
   renew_snapshot(context);
   co_return result;
 }
 
+Task<Status> lock_dependency(StatementContext& context, QualifiedName name, LockMode mode) {
+  co_return co_await wait_for_lock(context, name, context.transaction->lock_dependency(name, mode));
+}
+
 }  // namespace
+
+// No relation can be in a schema whose name begins with "pg_".
+Task<Status> lock_schema(StatementContext& context, std::string name, LockMode mode) {
+  return lock_dependency(context, {"pg_namespace", std::move(name)}, mode);
+}
+
+Task<Status> lock_user(StatementContext& context, std::string name, LockMode mode) {
+  return lock_dependency(context, {"pg_authid", std::move(name)}, mode);
+}
 
 Task<Result<bool>> lock_unused_name(StatementContext& context, QualifiedName name) {
   co_return co_await wait_for_lock(context, name, context.transaction->lock_unused_name(name));

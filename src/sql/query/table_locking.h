@@ -11,6 +11,10 @@
 /// lock fails with kLockNotAvailable after lock_timeout.
 namespace fenceline {
 
+/// See `Transaction::lock_dependency`. The schema or the user need not exist.
+Task<Status> lock_schema(StatementContext& context, std::string name, LockMode mode);
+Task<Status> lock_user(StatementContext& context, std::string name, LockMode mode);
+
 /// See `Transaction::lock_unused_name`.
 Task<Result<bool>> lock_unused_name(StatementContext& context, QualifiedName name);
 

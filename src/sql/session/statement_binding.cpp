@@ -93,7 +93,8 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
   CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());
   CO_ASSIGN_OR_RETURN(const auto writer, session.transaction.get_writer(tag));
   context.transaction = writer.get();
-  ddl::Environment environment{std::move(context), session.planner, session.notices};
+  ddl::Environment environment{std::move(context), *session.services.system_cache, session.planner,
+                               session.notices};
   Status status = co_await ddl::execute_statement(environment, statement);
   CO_RETURN_IF_ERROR(co_await session.transaction.confirm_status(std::move(status)));
   co_return CommandResult{std::string(tag)};
