@@ -17,28 +17,6 @@ namespace {
 /// A manifest holds two keys for each row group.
 constexpr std::size_t kMaxKeySize = 8 << 10;
 
-Result<ColumnVector> encode_keys(const TableDefinition& definition,
-                                 std::span<const ColumnVector> columns) {
-  std::vector<const ColumnVector*> key_columns;
-  for (const ColumnId id : definition.primary_key) {
-    key_columns.push_back(&columns[definition.get_column_index(id)]);
-  }
-  const std::size_t row_count = columns.front().size();
-  ColumnVector keys(PhysicalType::kBytes);
-  keys.reserve(row_count);
-  keys.bytes.reserve(row_count * key_columns.size() * sizeof(std::int64_t));
-  for (std::size_t row = 0; row < row_count; ++row) {
-    for (const ColumnVector* column : key_columns) append_key_value(keys.bytes, *column, row);
-    if (const std::size_t size = keys.bytes.size() - keys.offsets.back(); size > kMaxKeySize) {
-      return make_error(ErrorCode::kProgramLimitExceeded,
-                        "index row size {} exceeds maximum {} for index \"{}\"", size, kMaxKeySize,
-                        definition.primary_key_name);
-    }
-    keys.offsets.push_back(static_cast<std::uint32_t>(keys.bytes.size()));
-  }
-  return keys;
-}
-
 /// Sorts entries that carry the first 16 bytes of their key, so that most comparisons read no key.
 void sort_by_key(const ColumnVector& keys, std::vector<std::uint32_t>& order) {
   struct Entry {
@@ -80,25 +58,64 @@ std::unexpected<Error> make_duplicate_error(const TableDefinition& definition,
 
 }  // namespace
 
+Result<ColumnVector> encode_primary_keys(const TableDefinition& definition,
+                                         std::span<const ColumnVector> columns,
+                                         const KeyPrefixWriter& append_prefix) {
+  std::vector<const ColumnVector*> key_columns;
+  for (const ColumnId id : definition.primary_key) {
+    key_columns.push_back(&columns[definition.get_column_index(id)]);
+  }
+  const std::size_t row_count = columns.front().size();
+  ColumnVector keys(PhysicalType::kBytes);
+  keys.reserve(row_count);
+  keys.bytes.reserve(row_count * (key_columns.size() + 1) * sizeof(std::int64_t));
+  for (std::size_t row = 0; row < row_count; ++row) {
+    if (append_prefix) append_prefix(keys.bytes, row);
+    const std::size_t start = keys.bytes.size();
+    for (const ColumnVector* column : key_columns) append_key_value(keys.bytes, *column, row);
+    if (const std::size_t size = keys.bytes.size() - start; size > kMaxKeySize) {
+      return make_error(ErrorCode::kProgramLimitExceeded,
+                        "index row size {} exceeds maximum {} for index \"{}\"", size, kMaxKeySize,
+                        definition.primary_key_name);
+    }
+    keys.offsets.push_back(static_cast<std::uint32_t>(keys.bytes.size()));
+  }
+  return keys;
+}
+
+std::vector<std::uint32_t> sort_keys(const ColumnVector& keys) {
+  std::vector<std::uint32_t> order(keys.size());
+  std::iota(order.begin(), order.end(), 0);
+  const auto get_key = [&](std::uint32_t row) { return keys.get_bytes(row); };
+  // Stored rows that are followed by new ones are already sorted, and so is most bulk input.
+  const auto sorted_end = std::ranges::is_sorted_until(order, {}, get_key);
+  if (std::ranges::is_sorted(sorted_end, order.end(), {}, get_key)) {
+    std::ranges::inplace_merge(order, sorted_end, {}, get_key);
+  } else {
+    sort_by_key(keys, order);
+  }
+  return order;
+}
+
 Result<SortedRows> sort_rows(const TableDefinition& definition, std::vector<ColumnVector> columns) {
   SortedRows rows{std::move(columns)};
-  ASSIGN_OR_RETURN(rows.keys, encode_keys(definition, rows.columns));
-  rows.order.resize(rows.keys.size());
-  std::iota(rows.order.begin(), rows.order.end(), 0);
+  ASSIGN_OR_RETURN(rows.keys, encode_primary_keys(definition, rows.columns));
+  rows.order = sort_keys(rows.keys);
   if (definition.primary_key.empty()) return rows;
 
   const auto get_key = [&](std::uint32_t row) { return rows.keys.get_bytes(row); };
-  // Stored rows that are followed by new ones are already sorted, and so is most bulk input.
-  const auto sorted_end = std::ranges::is_sorted_until(rows.order, {}, get_key);
-  if (std::ranges::is_sorted(sorted_end, rows.order.end(), {}, get_key)) {
-    std::ranges::inplace_merge(rows.order, sorted_end, {}, get_key);
-  } else {
-    sort_by_key(rows.keys, rows.order);
-  }
   const auto duplicate = std::ranges::adjacent_find(rows.order, {}, get_key);
   if (duplicate != rows.order.end())
     return make_duplicate_error(definition, rows.columns, *duplicate);
   return rows;
+}
+
+std::vector<ColumnVector> gather_rows(std::span<const ColumnVector> columns,
+                                      std::span<const std::uint32_t> rows) {
+  std::vector<ColumnVector> gathered;
+  for (const ColumnVector& column : columns)
+    gathered.emplace_back(column.physical_type).append_rows(column, rows);
+  return gathered;
 }
 
 std::vector<ColumnVector> make_empty_columns(const TableDefinition& definition) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -18,10 +19,22 @@ struct SortedRows {
   std::vector<std::uint32_t> order;
 };
 
+using KeyPrefixWriter = std::function<void(std::string& key, std::size_t row)>;
+
+/// Errors: kProgramLimitExceeded for a long key.
+[[nodiscard]] Result<ColumnVector> encode_primary_keys(const TableDefinition& definition,
+                                                       std::span<const ColumnVector> columns,
+                                                       const KeyPrefixWriter& append_prefix = {});
+
+/// Returns row numbers in the order of `keys`. Keys that are already in order keep it.
+std::vector<std::uint32_t> sort_keys(const ColumnVector& keys);
+
 /// Errors: kUniqueViolation; kProgramLimitExceeded for a long key.
 [[nodiscard]] Result<SortedRows> sort_rows(const TableDefinition& definition,
                                            std::vector<ColumnVector> columns);
 
+std::vector<ColumnVector> gather_rows(std::span<const ColumnVector> columns,
+                                      std::span<const std::uint32_t> rows);
 std::vector<ColumnVector> make_empty_columns(const TableDefinition& definition);
 
 }  // namespace fenceline

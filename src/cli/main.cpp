@@ -7,6 +7,7 @@
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   fenceline::raise_file_descriptor_limit();
 
   CLI::App program("A SQL database whose tables live in shared object storage", "fenceline");

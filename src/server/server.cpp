@@ -157,7 +157,8 @@ class Server {
 
   void create_services() {
     if (writer_ != nullptr) {
-      transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, runtime_);
+      transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, runtime_,
+                            options_.spill_directory);
       summary_maintainer_.emplace(*catalog_, *cache_, *transactions_, *replication_,
                                   options_.index_summary_interval);
     }

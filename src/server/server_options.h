@@ -33,6 +33,7 @@ struct ServerOptions {
   std::size_t compute_thread_count = get_core_count();
   /// The memory budget of all sessions, or 0 to derive it.
   std::size_t query_memory_size = 0;
+  std::string spill_directory = "/var/tmp";
   std::size_t max_connection_count = 10'000;
   Duration index_summary_interval = std::chrono::seconds(10);
   /// Creates the first superuser of an empty database.

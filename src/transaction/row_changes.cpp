@@ -9,25 +9,25 @@
 namespace fenceline {
 namespace {
 
-constexpr std::size_t kMaxBufferedSize = std::size_t{512} << 20;
-/// While all statements together buffer more than this, each writes at kMinBufferedSize.
-constexpr std::size_t kMaxTotalBufferedSize = std::size_t{3} << 30;
-constexpr std::size_t kMinBufferedSize = std::size_t{16} << 20;
 constexpr std::size_t kMaxConcurrentPartitions = 16;
+/// Appending to a partition can rewrite its last block, which must be worth this many new bytes.
+constexpr std::size_t kMinAppendSize = std::size_t{8} << 20;
 
 }  // namespace
 
-RowChanges::PartitionChanges& RowChanges::get_changes(std::size_t partition_index) {
-  const auto [changes, is_new] = changes_.try_emplace(partition_index);
-  if (is_new) changes->second.inserted = make_empty_columns(*version_.definition);
-  has_changes_ = true;
-  return changes->second;
-}
+RowChanges::RowChanges(Transaction& transaction, TableState table, bool may_delete)
+    : transaction_(transaction),
+      entry_(std::move(table.entry)),
+      version_(*table.version),
+      may_delete_(may_delete),
+      buffer_(*version_.definition) {}
 
-void RowChanges::delete_row(RowId row) {
+Status RowChanges::delete_row(RowId row) {
+  FENCELINE_ASSERT(may_delete_);
   const auto id = static_cast<std::uint64_t>(row);
-  get_changes(id >> kRowOrdinalBitCount)
-      .deleted_rows.push_back(id % (std::uint64_t{1} << kRowOrdinalBitCount));
+  deleted_rows_[id >> kRowOrdinalBitCount].push_back(id %
+                                                     (std::uint64_t{1} << kRowOrdinalBitCount));
+  return deletion_memory_.resize(++deleted_row_count_ * sizeof(id));
 }
 
 Status RowChanges::check_not_null(const RowBatch& rows) const {
@@ -47,8 +47,7 @@ Status RowChanges::check_not_null(const RowBatch& rows) const {
 
 Status RowChanges::route_rows(const RowBatch& rows) {
   const TableDefinition& definition = *version_.definition;
-  std::map<std::size_t, std::vector<std::uint32_t>> partition_rows;
-  std::vector<std::uint32_t>* target = nullptr;
+  std::uint32_t partition_index = 0;
   std::optional<Partition> partition;
   const bool is_partitioned = definition.partition_method != PartitionMethod::kNone;
   const std::size_t key_index =
@@ -70,58 +69,111 @@ Status RowChanges::route_rows(const RowBatch& rows) {
                       "Partition key of the failing row contains ({}) = ({}).", column.name,
                       is_key_null ? "null" : format_text(column.type, values.get_value(row), {}))});
       }
-      partition = version_.partitions[*index];
-      target = &partition_rows[*index];
+      // The copy pays only if further rows of the same partition follow.
+      partition = *index == partition_index ? std::optional(version_.partitions[*index]) : std::nullopt;
+      partition_index = static_cast<std::uint32_t>(*index);
     }
-    target->push_back(static_cast<std::uint32_t>(row));
+    buffer_->partitions.push_back(partition_index);
   }
-  const std::size_t old_buffered_size = buffered_size_;
-  for (const auto& [index, row_list] : partition_rows) {
-    for (const auto& [inserted, column] :
-         std::views::zip(get_changes(index).inserted, rows.columns)) {
-      const std::size_t old_size = inserted.get_memory_size();
-      inserted.append_rows(*column, row_list);
-      buffered_size_ += inserted.get_memory_size() - old_size;
-    }
-  }
-  total_buffered_size_ += buffered_size_ - old_buffered_size;
+  for (const auto& [buffered, column] : std::views::zip(buffer_->columns, rows.columns))
+    buffered.append_range(*column, rows.offset, rows.row_count);
   return {};
+}
+
+RowBuffer RowChanges::take_buffer() {
+  RowBuffer rows = *std::move(buffer_);
+  buffer_.emplace(*version_.definition);
+  return rows;
+}
+
+Result<bool> RowChanges::check_buffer_order() {
+  ASSIGN_OR_RETURN(const ColumnVector keys,
+                   buffer_->encode_sort_keys(*version_.definition, std::nullopt));
+  absl::flat_hash_map<std::uint32_t, std::string_view> last_keys;
+  std::size_t append_count = 0;
+  for (std::size_t row = 0; row < keys.size(); ++row) {
+    const auto [last, is_first] = last_keys.try_emplace(buffer_->partitions[row]);
+    if (is_first && last_keys_.contains(last->first)) {
+      last->second = last_keys_.at(last->first);
+      ++append_count;
+    }
+    if (keys.get_bytes(row) < last->second) return false;
+    last->second = keys.get_bytes(row);
+  }
+  for (const auto& [partition, key] : last_keys) last_keys_[partition] = key;
+  return append_count <= 1 + buffer_->get_size() / kMinAppendSize;
 }
 
 Task<Status> RowChanges::insert_rows(RowBatch rows) {
   CO_RETURN_IF_ERROR(check_not_null(rows));
   CO_RETURN_IF_ERROR(route_rows(rows));
-  const bool is_memory_scarce = total_buffered_size_ > kMaxTotalBufferedSize;
-  if (buffered_size_ < (is_memory_scarce ? kMinBufferedSize : kMaxBufferedSize)) co_return Status();
-  co_return co_await flush_changes();
+  const std::size_t capacity = sorter_ ? sorter_->get_run_size() : get_write_memory_size() / 2;
+  CO_ASSIGN_OR_RETURN(const bool has_space, buffer_->reserve_memory(capacity));
+  if (has_space) co_return Status();
+  if (!sorter_ && !may_delete_) {
+    const Executor executor = transaction_.get_writer_services().runtime.get_compute_executor();
+    const auto check_order = [&] { return check_buffer_order(); };
+    CO_ASSIGN_OR_RETURN(const bool is_ordered, co_await run_on(executor, check_order));
+    if (is_ordered) co_return co_await write_rows(take_buffer());
+  }
+  if (!sorter_) sorter_.emplace(transaction_, version_.definition);
+  co_return co_await sorter_->add_run(take_buffer());
 }
 
-Task<Status> RowChanges::flush_changes() {
-  std::vector<std::pair<std::size_t, PartitionChanges>> partitions;
-  std::ranges::move(std::exchange(changes_, {}), std::back_inserter(partitions));
-  const auto start_flush = [&](std::size_t index) {
-    return flush_partition(partitions[index].first, std::move(partitions[index].second));
+Task<Status> RowChanges::write_sorted_rows() {
+  CO_RETURN_IF_ERROR(co_await sorter_->add_run(take_buffer()));
+  CO_RETURN_IF_ERROR(co_await sorter_->start_merge());
+  const auto start_step = [&](std::size_t index) {
+    return index == 0 ? write_rows(take_buffer()) : sorter_->read_sorted_rows(*buffer_);
   };
-  Status status =
-      co_await run_concurrently(partitions.size(), kMaxConcurrentPartitions, start_flush);
-  total_buffered_size_ -= std::exchange(buffered_size_, 0);
-  co_return status;
+  do {
+    CO_RETURN_IF_ERROR(co_await run_concurrently(2, 2, start_step));
+  } while (!buffer_->partitions.empty());
+  co_return Status();
 }
 
-Task<Status> RowChanges::flush_partition(std::size_t index, PartitionChanges changes) {
+Task<Status> RowChanges::write_rows(RowBuffer rows) {
+  if (rows.partitions.empty()) co_return Status();
+  const auto group = [&] { return rows.group_by_partition(); };
+  const std::vector<PartitionRows> groups =
+      co_await run_on(transaction_.get_writer_services().runtime.get_compute_executor(), group);
+  const auto start_write = [&](std::size_t index) {
+    return write_partition(groups[index].partition, rows, groups[index].rows);
+  };
+  co_return co_await run_concurrently(groups.size(), kMaxConcurrentPartitions, start_write);
+}
+
+Task<Status> RowChanges::write_partition(std::size_t index, RowBuffer& rows, RowList row_list) {
   CO_RETURN_IF_ERROR(transaction_.check_interrupts());
-  std::ranges::sort(changes.deleted_rows);
-  const PartitionWriter writer(transaction_.get_writer_services(), *version_.definition);
-  CO_ASSIGN_OR_RETURN(
-      PartitionContent content,
-      co_await writer.change_rows(version_.partitions[index].content, std::move(changes.inserted),
-                                  changes.deleted_rows));
+  std::vector<std::uint64_t> deleted_rows;
+  if (auto deleted = deleted_rows_.extract(index)) deleted_rows = std::move(deleted.mapped());
+  const auto prepare = [&] {
+    std::ranges::sort(deleted_rows);
+    const bool has_all_rows = !row_list.empty() && row_list.size() == rows.partitions.size();
+    return has_all_rows ? std::move(rows.columns) : gather_rows(rows.columns, row_list);
+  };
+  const WriterServices services = transaction_.get_writer_services();
+  std::vector<ColumnVector> inserted =
+      co_await run_on(services.runtime.get_compute_executor(), prepare);
+  const PartitionWriter writer(services, *version_.definition);
+  CO_ASSIGN_OR_RETURN(PartitionContent content,
+                      co_await writer.change_rows(version_.partitions[index].content,
+                                                  std::move(inserted), deleted_rows));
   version_.partitions.set_content(index, std::move(content));
+  has_changes_ = true;
   co_return Status();
 }
 
 Task<Status> RowChanges::finish() {
-  CO_RETURN_IF_ERROR(co_await flush_changes());
+  Task<Status> writing = sorter_ ? write_sorted_rows() : write_rows(take_buffer());
+  CO_RETURN_IF_ERROR(co_await std::move(writing));
+  const auto remaining = std::views::keys(deleted_rows_);
+  const std::vector<std::size_t> indexes(remaining.begin(), remaining.end());
+  const auto start_deletion = [&](std::size_t index) {
+    return write_partition(indexes[index], *buffer_, {});
+  };
+  CO_RETURN_IF_ERROR(
+      co_await run_concurrently(indexes.size(), kMaxConcurrentPartitions, start_deletion));
   if (has_changes_) transaction_.update_table(entry_, version_, false);
   co_return Status();
 }

@@ -1,29 +1,26 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
-#include <span>
+#include <optional>
 #include <vector>
 
 #include "catalog/table_scan.h"
-#include "transaction/transaction.h"
+#include "transaction/external_sorter.h"
 
 namespace fenceline {
 
 /// Applies one statement's row changes to a locked table. It enforces NOT NULL, the partition
-/// bounds and the primary key, and buffers a bounded amount of rows.
+/// bounds and the primary key. Rows that exceed its buffer are written at once if they arrive in
+/// order, and are otherwise sorted on disk first.
 class RowChanges {
  public:
-  RowChanges(Transaction& transaction, TableState table)
-      : transaction_(transaction),
-        entry_(std::move(table.entry)),
-        version_(*table.version),
-        total_buffered_size_(transaction.get_buffered_row_size()) {}
-  RowChanges(const RowChanges&) = delete;
-  RowChanges& operator=(const RowChanges&) = delete;
-  ~RowChanges() { total_buffered_size_ -= buffered_size_; }
+  /// A write would shift the row IDs, so with `may_delete` nothing is written before `finish`.
+  RowChanges(Transaction& transaction, TableState table, bool may_delete);
 
-  /// All deletions must precede the first insertion, and no row may be deleted twice.
-  void delete_row(RowId row);
+  /// No row may be deleted twice. Errors: kOutOfMemory.
+  [[nodiscard]] Status delete_row(RowId row);
 
   /// `rows` has every column of the table.
   Task<Status> insert_rows(RowBatch rows);
@@ -32,23 +29,27 @@ class RowChanges {
   Task<Status> finish();
 
  private:
-  struct PartitionChanges {
-    std::vector<ColumnVector> inserted;
-    std::vector<std::uint64_t> deleted_rows;
-  };
-
-  PartitionChanges& get_changes(std::size_t partition_index);
   Status check_not_null(const RowBatch& rows) const;
   Status route_rows(const RowBatch& rows);
-  Task<Status> flush_changes();
-  Task<Status> flush_partition(std::size_t index, PartitionChanges changes);
+  RowBuffer take_buffer();
+  /// Whether writing the buffer now rewrites little of what this statement has already written.
+  Result<bool> check_buffer_order();
+  Task<Status> write_sorted_rows();
+  Task<Status> write_rows(RowBuffer rows);
+  Task<Status> write_partition(std::size_t index, RowBuffer& rows, RowList row_list);
 
   Transaction& transaction_;
   TableEntry entry_;
   TableVersion version_;
-  std::map<std::size_t, PartitionChanges> changes_;
-  std::size_t buffered_size_ = 0;
-  std::atomic<std::size_t>& total_buffered_size_;
+  const bool may_delete_;
+  std::optional<RowBuffer> buffer_;
+  /// Ordinals by partition index. They are applied with the first write to their partition.
+  std::map<std::size_t, std::vector<std::uint64_t>> deleted_rows_;
+  std::size_t deleted_row_count_ = 0;
+  MemoryReservation deletion_memory_{"the IDs of changed rows"};
+  /// The last sort key that was written to each partition.
+  absl::flat_hash_map<std::uint32_t, EncodedKey> last_keys_;
+  std::optional<ExternalSorter> sorter_;
   bool has_changes_ = false;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <optional>
@@ -18,8 +19,13 @@ namespace fenceline {
 class TransactionManager {
  public:
   TransactionManager(Catalog& catalog, ObjectCache& cache, ObjectWriter& writer, CommitLog& log,
-                     Runtime& runtime)
-      : catalog_(catalog), cache_(cache), writer_(writer), log_(log), runtime_(runtime) {}
+                     Runtime& runtime, std::filesystem::path spill_directory)
+      : catalog_(catalog),
+        cache_(cache),
+        writer_(writer),
+        log_(log),
+        runtime_(runtime),
+        spill_directory_(std::move(spill_directory)) {}
 
  private:
   friend class Transaction;
@@ -29,9 +35,9 @@ class TransactionManager {
   ObjectWriter& writer_;
   CommitLog& log_;
   Runtime& runtime_;
+  const std::filesystem::path spill_directory_;
   LockTable locks_;
   std::atomic<std::uint32_t> table_counter_ = 0;
-  std::atomic<std::size_t> buffered_row_size_ = 0;
   ProposedVersions proposed_versions_{catalog_};
 };
 
@@ -84,8 +90,7 @@ class Transaction {
   void drop_table(TableId table);
 
   WriterServices get_writer_services() { return {manager_.cache_, *uploader_, manager_.runtime_}; }
-  /// The bytes of rows that all statements on this server hold before they write them.
-  std::atomic<std::size_t>& get_buffered_row_size() { return manager_.buffered_row_size_; }
+  const std::filesystem::path& get_spill_directory() const { return manager_.spill_directory_; }
   /// Errors: kQueryCanceled.
   [[nodiscard]] Status check_interrupts() const { return interruption_.check(); }
   /// Makes the rows of a partition garbage.

@@ -19,7 +19,9 @@ Task<> Uploader::wait_for_progress() {
 }
 
 Task<Result<ObjectReference>> Uploader::add_object(ObjectKind kind, std::string bytes) {
-  while (upload_count_ >= kMaxUploadCount || upload_size_ >= kMaxUploadSize)
+  while (upload_count_ >= kMaxUploadCount ||
+         (upload_count_ > 0 && !memory_.resize(upload_size_ + bytes.size())) ||
+         upload_size_ >= std::min(kMaxUploadSize, get_memory_budget() / 8))
     co_await wait_for_progress();
   CO_RETURN_IF_ERROR(status_);
   ticket_->has_objects = true;
@@ -50,6 +52,7 @@ Task<> Uploader::upload_object(std::shared_ptr<Uploader> self, CachePin object) 
   }
   --self->upload_count_;
   self->upload_size_ -= object->bytes.size();
+  self->memory_.shrink(self->upload_size_);
   std::exchange(self->progress_, std::make_shared<Event>())->set();
 }
 

@@ -5,6 +5,7 @@
 
 #include "block_storage/object_sink.h"
 #include "cache/object_cache.h"
+#include "common/memory_budget.h"
 #include "replication/commit_log.h"
 
 namespace fenceline {
@@ -49,6 +50,8 @@ class Uploader final : public ObjectSink, public std::enable_shared_from_this<Up
   std::size_t streamed_manifest_size_ = 0;
   std::size_t upload_count_ = 0;
   std::size_t upload_size_ = 0;
+  /// After a refusal, objects are uploaded one at a time.
+  MemoryReservation memory_{"pending uploads"};
   Status status_;
   /// Set when an upload ends.
   std::shared_ptr<Event> progress_ = std::make_shared<Event>();

@@ -27,6 +27,8 @@ class ChunkSplitter {
   /// Returns the remaining input, whose last row may be incomplete.
   [[nodiscard]] Result<std::string> finish();
 
+  std::size_t get_memory_size() const { return buffer_.capacity(); }
+
  private:
   bool is_header_extension_incomplete() const;
   Status remove_preamble();

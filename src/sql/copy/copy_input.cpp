@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::size_t kChunkSize = std::size_t{1} << 20;
 constexpr std::size_t kMaxPendingChunkCount = 8;
+/// The text of a chunk and its parsed rows, as a multiple of the former.
+constexpr std::size_t kParsingMemoryFactor = 3;
 /// Bounds what the constant defaults add to a batch, which the size of the input does not.
 constexpr std::size_t kMaxDefaultsSize = std::size_t{16} << 20;
 
@@ -38,7 +40,7 @@ Task<Status> CopyInput::start(const CopyStatement& statement) {
   format_ = std::make_shared<const CopyFormat>(std::move(format));
   splitter_.emplace(*format_, kChunkSize);
   CO_RETURN_IF_ERROR(co_await evaluate_defaults());
-  changes_ = std::make_unique<RowChanges>(*context_.transaction, std::move(table));
+  changes_ = std::make_unique<RowChanges>(*context_.transaction, std::move(table), false);
   co_return Status();
 }
 
@@ -75,34 +77,41 @@ Task<Status> CopyInput::write_data(std::string_view data) {
     const std::string_view slice = data.substr(0, kChunkSize);
     data.remove_prefix(slice.size());
     CO_ASSIGN_OR_RETURN(std::optional<std::string> chunk, splitter_->append_data(slice));
-    if (!chunk) continue;
-    start_parsing(*std::move(chunk));
-    const std::size_t max_pending_count =
-        std::min(kMaxPendingChunkCount, runtime_.get_compute_thread_count());
-    while (pending_chunks_.size() > max_pending_count)
-      CO_RETURN_IF_ERROR(co_await insert_oldest_chunk());
+    CO_RETURN_IF_ERROR(splitter_memory_.resize(splitter_->get_memory_size()));
+    if (chunk) CO_RETURN_IF_ERROR(co_await start_parsing(*std::move(chunk)));
   }
   co_return Status();
 }
 
 Task<Status> CopyInput::finish() {
   CO_ASSIGN_OR_RETURN(std::string chunk, splitter_->finish());
-  start_parsing(std::move(chunk));
+  CO_RETURN_IF_ERROR(co_await start_parsing(std::move(chunk)));
   while (!pending_chunks_.empty()) CO_RETURN_IF_ERROR(co_await insert_oldest_chunk());
   co_return co_await changes_->finish();
 }
 
-void CopyInput::start_parsing(std::string chunk) {
-  asio::post(runtime_.get_compute_executor(), [format = format_, chunk = std::move(chunk),
-                                               is_first = std::exchange(is_first_chunk_, false),
-                                               result = pending_chunks_.emplace_back()] {
-    result.set(std::make_shared<ParsedChunk>(parse_chunk(*format, chunk, is_first)));
-  });
+Task<Status> CopyInput::start_parsing(std::string chunk) {
+  const std::size_t max_pending_count =
+      std::min(kMaxPendingChunkCount, runtime_.get_compute_thread_count());
+  const std::size_t memory_size = chunk.size() * kParsingMemoryFactor;
+  PendingChunk pending;
+  while (!pending_chunks_.empty() &&
+         (pending_chunks_.size() > max_pending_count || !pending.memory.resize(memory_size))) {
+    CO_RETURN_IF_ERROR(co_await insert_oldest_chunk());
+  }
+  CO_RETURN_IF_ERROR(pending.memory.resize(memory_size));
+  asio::post(runtime_.get_compute_executor(),
+             [format = format_, chunk = std::move(chunk),
+              is_first = std::exchange(is_first_chunk_, false), result = pending.rows] {
+               result.set(std::make_shared<ParsedChunk>(parse_chunk(*format, chunk, is_first)));
+             });
+  pending_chunks_.push_back(std::move(pending));
+  co_return Status();
 }
 
 Task<Status> CopyInput::insert_oldest_chunk() {
   CO_RETURN_IF_ERROR(context_.check_interrupts());
-  const std::shared_ptr<ParsedChunk> chunk = co_await pending_chunks_.front().wait();
+  const std::shared_ptr<ParsedChunk> chunk = co_await pending_chunks_.front().rows.wait();
   pending_chunks_.pop_front();
   if (has_end_marker_) {
     // PostgreSQL ignores text after the end marker, and refuses binary data after it.

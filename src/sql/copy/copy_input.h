@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/event.h"
+#include "common/memory_budget.h"
 #include "common/runtime.h"
 #include "sql/copy/chunk_parser.h"
 #include "sql/copy/chunk_splitter.h"
@@ -43,9 +44,14 @@ class CopyInput {
     std::optional<Value> default_value;
   };
 
+  struct PendingChunk {
+    MemoryReservation memory{"COPY input"};
+    AsyncValue<std::shared_ptr<ParsedChunk>> rows;
+  };
+
   Result<std::vector<ResultColumn>> select_columns(const CopyStatement& statement);
   Task<Status> evaluate_defaults();
-  void start_parsing(std::string chunk);
+  Task<Status> start_parsing(std::string chunk);
   Task<Status> insert_oldest_chunk();
   Task<Result<RowBatch>> complete_rows(ParsedChunk& chunk, std::size_t offset,
                                        std::size_t row_count) const;
@@ -62,7 +68,8 @@ class CopyInput {
   std::shared_ptr<const CopyFormat> format_;
   std::optional<ChunkSplitter> splitter_;
   std::unique_ptr<RowChanges> changes_;
-  std::deque<AsyncValue<std::shared_ptr<ParsedChunk>>> pending_chunks_;
+  MemoryReservation splitter_memory_{"COPY input"};
+  std::deque<PendingChunk> pending_chunks_;
   bool is_first_chunk_ = true;
   bool has_end_marker_ = false;
   std::uint64_t line_count_ = 0;

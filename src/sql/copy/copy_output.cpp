@@ -9,6 +9,7 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxPendingChunkCount = 8;
+constexpr std::size_t kExpectedChunkSize = std::size_t{1} << 20;
 constexpr std::size_t kExpectedFieldSize = 16;
 
 }  // namespace
@@ -50,6 +51,8 @@ Task<Status> CopyOutput::start_chunks() {
   const std::size_t max_pending_count =
       std::min(kMaxPendingChunkCount, runtime_.get_compute_thread_count() + 1);
   while (source_ && pending_chunks_.size() < max_pending_count) {
+    if (Status status = memory_.resize((pending_chunks_.size() + 1) * kExpectedChunkSize); !status)
+      co_return pending_chunks_.empty() ? status : Status();
     CO_ASSIGN_OR_RETURN(std::optional<ExportSource::ChunkLoader> loader,
                         co_await source_->take_chunk());
     if (!loader) {

@@ -7,6 +7,7 @@
 
 #include "common/bytes.h"
 #include "common/event.h"
+#include "common/memory_budget.h"
 #include "common/runtime.h"
 #include "sql/copy/copy_format.h"
 #include "sql/copy/export_source.h"
@@ -40,6 +41,7 @@ class CopyOutput {
   const Runtime& runtime_;
   /// In the order of the output.
   std::deque<AsyncValue<Result<EncodedChunk>>> pending_chunks_;
+  MemoryReservation memory_{"COPY output"};
   bool has_header_ = false;
   bool has_trailer_ = false;
   std::uint64_t row_count_ = 0;

@@ -5,6 +5,7 @@
 
 #include "catalog/table_scan.h"
 #include "common/event.h"
+#include "common/memory_budget.h"
 
 namespace fenceline {
 namespace {
@@ -92,6 +93,7 @@ class TableSource final : public ExportSource {
   struct BlockRead {
     std::shared_ptr<const Block> block;
     std::span<const RowGroup> remaining_row_groups;
+    MemoryReservation memory;
     AsyncValue<Result<SharedBytes>> bytes;
   };
 
@@ -110,8 +112,12 @@ class TableSource final : public ExportSource {
         CO_RETURN_IF_ERROR(co_await select_blocks());
         continue;
       }
-      const BlockRead& read =
-          reads_.emplace_back(unread_blocks_.front(), unread_blocks_.front()->row_groups);
+      MemoryReservation memory(
+          "COPY output", reads_.empty() ? MemoryPriority::kNormal : MemoryPriority::kOptional);
+      if (Status status = memory.resize(unread_blocks_.front()->object.size); !status)
+        co_return reads_.empty() ? status : Status();
+      const BlockRead& read = reads_.emplace_back(
+          unread_blocks_.front(), unread_blocks_.front()->row_groups, std::move(memory));
       unread_blocks_.pop_front();
       spawn_task(executor, read_block(cache_, read.block->object, read.bytes));
     }

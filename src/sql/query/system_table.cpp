@@ -35,8 +35,8 @@ Task<Result<SystemDefinition>> lock_system_definition(Transaction& transaction) 
 Task<Status> store_system_definition(Transaction& transaction, const SystemDefinition& definition) {
   CO_ASSIGN_OR_RETURN(auto table, co_await transaction.lock_relation(kSystemTableName));
   const bool has_row = table->version->partitions.get_view(0).content.row_count != 0;
-  RowChanges changes(transaction, *std::move(table));
-  if (has_row) changes.delete_row(0);
+  RowChanges changes(transaction, *std::move(table), has_row);
+  if (has_row) CO_RETURN_IF_ERROR(changes.delete_row(0));
   std::vector<ColumnVector> columns(1, ColumnVector(kContentType.get_physical_type()));
   columns[0].append_bytes(encode_system_definition(definition));
   CO_RETURN_IF_ERROR(co_await changes.insert_rows(make_row_batch(std::move(columns))));

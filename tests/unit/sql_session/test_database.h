@@ -132,7 +132,7 @@ struct TestDatabase {
   ObjectCache cache{store, nullptr, {}};
   Catalog catalog{cache};
   ImmediateLog log{catalog};
-  TransactionManager transactions{catalog, cache, store, log, runtime};
+  TransactionManager transactions{catalog, cache, store, log, runtime, testing::TempDir()};
   WholeTablePlanner planner{cache};
   SessionServices services{catalog, cache, &transactions, log, {&planner}, runtime};
 };

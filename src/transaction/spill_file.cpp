@@ -1,0 +1,98 @@
+#include "transaction/spill_file.h"
+
+#include <absl/strings/escaping.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "common/byte_order.h"
+#include "common/checksum.h"
+#include "common/cryptography.h"
+
+namespace fenceline {
+namespace {
+
+/// File systems free only whole pages.
+constexpr std::size_t kPageSize = 4096;
+
+void visit_arrays(auto& column, auto function) {
+  function(column.integers);
+  function(column.wide_integers);
+  function(column.doubles);
+  function(column.offsets);
+  function(column.bytes);
+  function(column.null_flags);
+}
+
+std::string encode_columns(std::span<const ColumnVector> columns) {
+  std::string bytes;
+  for (const ColumnVector& column : columns) {
+    bytes.push_back(static_cast<char>(column.physical_type));
+    visit_arrays(column, [&](const auto& values) {
+      append_big_endian<std::uint64_t>(bytes, values.size());
+      bytes.append(reinterpret_cast<const char*>(values.data()), std::span(values).size_bytes());
+    });
+  }
+  return bytes;
+}
+
+/// `bytes` has passed its checksum.
+std::vector<ColumnVector> decode_columns(std::string_view bytes) {
+  std::vector<ColumnVector> columns;
+  while (!bytes.empty()) {
+    ColumnVector& column = columns.emplace_back(static_cast<PhysicalType>(bytes.front()));
+    bytes.remove_prefix(1);
+    visit_arrays(column, [&](auto& values) {
+      values.resize(load_big_endian<std::uint64_t>(bytes.data()));
+      bytes.remove_prefix(sizeof(std::uint64_t));
+      bytes.remove_prefix(
+          bytes.copy(reinterpret_cast<char*>(values.data()), std::span(values).size_bytes()));
+    });
+  }
+  return columns;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<SpillFile>> SpillFile::create(const std::filesystem::path& directory) {
+  const std::filesystem::path path =
+      directory / ("fenceline-spill-" + absl::BytesToHexString(generate_random_bytes(16)));
+  std::unique_ptr<SpillFile> file(new SpillFile(path));
+  const int open_error = errno;
+  if (std::error_code error; !std::filesystem::remove(path, error))
+    return file->make_write_error(open_error);
+  return file;
+}
+
+std::unexpected<Error> SpillFile::make_write_error(int error_number) const {
+  const bool is_full = error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG;
+  return make_error(is_full ? ErrorCode::kDiskFull : ErrorCode::kIoError,
+                    "cannot write rows to a spill file in \"{}\": {}; free disk space, change "
+                    "--spill-dir, or write fewer rows in one statement",
+                    directory_, std::generic_category().message(error_number));
+}
+
+Result<SpilledChunk> SpillFile::write_chunk(std::span<const ColumnVector> columns) {
+  const std::string bytes = encode_columns(columns);
+  const std::size_t page_count = (bytes.size() + kPageSize - 1) / kPageSize;
+  const SpilledChunk chunk{size_.fetch_add(page_count * kPageSize), bytes.size(),
+                           compute_checksum(bytes)};
+  // A write that fills the disk is short, and sets no error number.
+  errno = ENOSPC;
+  if (!file_.write(chunk.offset, {}, bytes)) return make_write_error(errno);
+  return chunk;
+}
+
+Result<std::vector<ColumnVector>> SpillFile::take_chunk(const SpilledChunk& chunk) const {
+  const std::optional<std::string> bytes = file_.read(chunk.offset, chunk.size);
+  if (!bytes || compute_checksum(*bytes) != chunk.checksum) {
+    return make_error(
+        ErrorCode::kIoError,
+        "a spill file in \"{}\" is unreadable or damaged at offset={}; check the disk", directory_,
+        chunk.offset);
+  }
+  file_.release_range(chunk.offset, chunk.size);
+  return decode_columns(*bytes);
+}
+
+}  // namespace fenceline
