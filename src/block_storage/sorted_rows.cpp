@@ -38,6 +38,8 @@ void sort_by_key(const ColumnVector& keys, std::vector<std::uint32_t>& order) {
   std::ranges::transform(entries, order.begin(), &Entry::row);
 }
 
+}  // namespace
+
 std::unexpected<Error> make_duplicate_error(const TableDefinition& definition,
                                             std::span<const ColumnVector> columns,
                                             std::size_t row) {
@@ -55,8 +57,6 @@ std::unexpected<Error> make_duplicate_error(const TableDefinition& definition,
                                fmt::format("Key ({})=({}) already exists.", fmt::join(names, ", "),
                                            fmt::join(values, ", "))});
 }
-
-}  // namespace
 
 Result<ColumnVector> encode_primary_keys(const TableDefinition& definition,
                                          std::span<const ColumnVector> columns,

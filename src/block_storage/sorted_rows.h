@@ -29,6 +29,10 @@ using KeyPrefixWriter = std::function<void(std::string& key, std::size_t row)>;
 /// Returns row numbers in the order of `keys`. Keys that are already in order keep it.
 std::vector<std::uint32_t> sort_keys(const ColumnVector& keys);
 
+/// The kUniqueViolation for the primary key of `row`.
+std::unexpected<Error> make_duplicate_error(const TableDefinition& definition,
+                                            std::span<const ColumnVector> columns, std::size_t row);
+
 /// Errors: kUniqueViolation; kProgramLimitExceeded for a long key.
 [[nodiscard]] Result<SortedRows> sort_rows(const TableDefinition& definition,
                                            std::vector<ColumnVector> columns);

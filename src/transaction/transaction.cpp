@@ -193,7 +193,13 @@ Task<Status> Transaction::wait_for_predecessors() {
   co_return Status();
 }
 
+Transaction::Savepoint Transaction::create_savepoint() const {
+  FENCELINE_ASSERT(insert_buffer_.is_empty());
+  return {tables_, names_, uploader_->get_mark()};
+}
+
 void Transaction::roll_back_to(const Savepoint& savepoint) {
+  insert_buffer_.discard_rows();
   tables_ = savepoint.tables;
   names_ = savepoint.names;
   uploader_->roll_back(savepoint.mark);
@@ -267,6 +273,7 @@ Result<AsyncValue<Result<Lsn>>> Transaction::propose_changes(std::vector<TableCh
 }
 
 Task<Result<std::optional<Lsn>>> Transaction::commit() {
+  CO_RETURN_IF_ERROR(co_await insert_buffer_.flush_rows());
   const auto get_version = [](const std::optional<TableState>& state) {
     return state ? state->version.get() : nullptr;
   };

@@ -9,6 +9,7 @@
 
 #include "block_storage/partition_writer.h"
 #include "catalog/catalog.h"
+#include "transaction/insert_buffer.h"
 #include "transaction/lock_table.h"
 #include "transaction/proposed_versions.h"
 #include "transaction/uploader.h"
@@ -89,6 +90,7 @@ class Transaction {
   void update_table(TableEntry entry, TableVersion version, bool changes_structure);
   void drop_table(TableId table);
 
+  InsertBuffer& get_insert_buffer() { return insert_buffer_; }
   WriterServices get_writer_services() { return {manager_.cache_, *uploader_, manager_.runtime_}; }
   const std::filesystem::path& get_spill_directory() const { return manager_.spill_directory_; }
   /// Errors: kQueryCanceled.
@@ -100,7 +102,8 @@ class Transaction {
   /// client anything that depends on a table's rows. Errors: kSerializationFailure.
   Task<Status> wait_for_predecessors();
 
-  Savepoint create_savepoint() const { return {tables_, names_, uploader_->get_mark()}; }
+  /// The insert buffer must be empty.
+  Savepoint create_savepoint() const;
   void roll_back_to(const Savepoint& savepoint);
 
   /// Returns nothing if nothing changed. Errors: kSerializationFailure; kCommitOutcomeUnknown.
@@ -128,6 +131,7 @@ class Transaction {
   /// The names of the tables in `tables_`, and of their indexes.
   std::map<QualifiedName, TableId> names_;
   std::vector<AsyncValue<Result<Lsn>>> predecessors_;
+  InsertBuffer insert_buffer_{*this};
 };
 
 }  // namespace fenceline

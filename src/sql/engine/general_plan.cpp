@@ -92,7 +92,7 @@ const TableDependency* GeneralPlan::get_write_target() const {
 
 bool GeneralPlan::is_blind_insert() const {
   return kind_ == QueryKind::kInsert && !statement_.has_conflict_clause &&
-         relations_.dependencies.size() == 1;
+         relations_.sources.size() == 1;
 }
 
 std::vector<DataType> GeneralPlan::get_output_types() const {
@@ -144,10 +144,7 @@ Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start(const StatementConte
   auto stream = std::make_unique<DuckDbStream>(duckdb_, std::move(request), context);
   if (kind_ == QueryKind::kSelect) co_return stream;
   if (kind_ == QueryKind::kExplain) co_return co_await format_explanation(*stream);
-  CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, get_write_target()->name));
-  const TableState table{*entry, context.transaction->find_version(entry->id)};
-  co_return co_await modify_rows(kind_, statement_.has_row_ids, *stream, *context.transaction,
-                                 table);
+  co_return co_await modify_rows(*this, statement_.has_row_ids, *stream, context);
 }
 
 }  // namespace fenceline

@@ -9,6 +9,7 @@
 #include "sql/engine/general_plan.h"
 #include "sql/engine/scan_function.h"
 #include "sql/engine/session_functions.h"
+#include "sql/engine/values_insert.h"
 #include "sql/query/name_resolution.h"
 
 namespace fenceline {
@@ -87,9 +88,22 @@ QueryEngine::~QueryEngine() = default;
 Task<Result<std::shared_ptr<QueryPlan>>> QueryEngine::prepare(
     std::string_view sql, std::span<const DataType> parameter_types,
     const StatementContext& context) {
-  const Executor session_executor = co_await asio::this_coro::executor;
-  const Executor executor =
-      sql.size() > kMaxInlineStatementSize ? duckdb_->get_executor() : session_executor;
+  const Executor executor = co_await choose_parsing_executor(sql);
+  CO_ASSIGN_OR_RETURN(auto plan,
+                      co_await plan_values_insert(sql, parameter_types, context, executor, *this));
+  if (plan) co_return plan;
+  co_return co_await plan_for_duckdb(sql, parameter_types, context);
+}
+
+Task<Executor> QueryEngine::choose_parsing_executor(std::string_view sql) const {
+  if (sql.size() > kMaxInlineStatementSize) co_return duckdb_->get_executor();
+  co_return co_await asio::this_coro::executor;
+}
+
+Task<Result<std::shared_ptr<QueryPlan>>> QueryEngine::plan_for_duckdb(
+    std::string_view sql, std::span<const DataType> parameter_types,
+    const StatementContext& context) {
+  const Executor executor = co_await choose_parsing_executor(sql);
   LoadedDefinitions definitions;
   while (true) {
     RelationResolver resolver(context, definitions);

@@ -31,7 +31,14 @@ class QueryEngine final : public QueryPlanner {
                                                    std::span<const DataType> parameter_types,
                                                    const StatementContext& context) override;
 
+  /// Like `prepare`, also for an INSERT that needs no DuckDB.
+  Task<Result<std::shared_ptr<QueryPlan>>> plan_for_duckdb(
+      std::string_view sql, std::span<const DataType> parameter_types,
+      const StatementContext& context);
+
  private:
+  Task<Executor> choose_parsing_executor(std::string_view sql) const;
+
   EngineServices services_;
   std::unique_ptr<DuckDbInstance> duckdb_;
 };

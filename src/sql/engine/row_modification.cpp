@@ -1,26 +1,37 @@
 #include "sql/engine/row_modification.h"
 
 #include "sql/engine/buffered_stream.h"
+#include "sql/query/name_resolution.h"
 #include "transaction/row_changes.h"
 
 namespace fenceline {
 namespace {
+
+/// The insert buffer looks up each key by itself, which for more rows costs more than a write.
+constexpr std::size_t kMaxBufferedRowCount = 2000;
 
 RowBatch select_columns(const RowBatch& batch, std::size_t first, std::size_t count) {
   const auto columns = std::span(batch.columns).subspan(first, count);
   return {{columns.begin(), columns.end()}, batch.offset, batch.row_count};
 }
 
+Result<TableState> get_target(const QueryPlan& plan, const StatementContext& context) {
+  ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, plan.get_write_target()->name));
+  return TableState{*entry, context.transaction->find_version(entry->id)};
+}
+
 }  // namespace
 
-Task<Result<std::unique_ptr<RowStream>>> modify_rows(QueryKind kind, bool has_row_ids,
-                                                     RowStream& source, Transaction& transaction,
-                                                     TableState table) {
+Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan, bool has_row_ids,
+                                                     RowStream& source,
+                                                     const StatementContext& context) {
+  InsertBuffer& insert_buffer = context.transaction->get_insert_buffer();
   const std::size_t row_id_count = has_row_ids ? 1 : 0;
-  const std::size_t new_column_count =
-      kind == QueryKind::kDelete ? 0 : table.version->definition->columns.size();
+  const std::size_t new_column_count = plan.get_kind() == QueryKind::kDelete
+                                           ? 0
+                                           : plan.get_write_target()->definition->columns.size();
   const std::size_t first_returned = row_id_count + new_column_count;
-  RowChanges changes(transaction, std::move(table), has_row_ids);
+  std::optional<RowChanges> changes;
   auto result = std::make_unique<BufferedStream>();
   std::size_t returned_size = 0;
   while (true) {
@@ -34,15 +45,25 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(QueryKind kind, bool has_ro
         returned_size += column->get_memory_size();
       CO_RETURN_IF_ERROR(result->memory.resize(returned_size));
     }
+    RowBatch new_rows = select_columns(*batch, row_id_count, new_column_count);
+    if (plan.is_blind_insert() && result->affected_row_count <= kMaxBufferedRowCount) {
+      CO_ASSIGN_OR_RETURN(TableState table, get_target(plan, context));
+      CO_RETURN_IF_ERROR(co_await insert_buffer.insert_rows(std::move(table), std::move(new_rows)));
+      continue;
+    }
+    if (!changes) {
+      CO_RETURN_IF_ERROR(co_await insert_buffer.flush_rows());
+      CO_ASSIGN_OR_RETURN(TableState table, get_target(plan, context));
+      changes.emplace(*context.transaction, std::move(table), has_row_ids);
+    }
     for (std::size_t row = 0; has_row_ids && row < batch->row_count; ++row) {
       const ColumnVector& row_ids = *batch->columns[0];
-      if (!row_ids.is_null(row)) CO_RETURN_IF_ERROR(changes.delete_row(row_ids.integers[row]));
+      if (!row_ids.is_null(row)) CO_RETURN_IF_ERROR(changes->delete_row(row_ids.integers[row]));
     }
-    if (kind == QueryKind::kDelete) continue;
-    CO_RETURN_IF_ERROR(
-        co_await changes.insert_rows(select_columns(*batch, row_id_count, new_column_count)));
+    if (new_column_count > 0)
+      CO_RETURN_IF_ERROR(co_await changes->insert_rows(std::move(new_rows)));
   }
-  CO_RETURN_IF_ERROR(co_await changes.finish());
+  if (changes) CO_RETURN_IF_ERROR(co_await changes->finish());
   co_return result;
 }
 

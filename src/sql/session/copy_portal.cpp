@@ -36,6 +36,7 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     }
     CO_RETURN_IF_ERROR(session_.transaction.check_not_failed());
     session_.resume_statement();
+    CO_RETURN_IF_ERROR(co_await session_.transaction.flush_inserts());
     Task<Status> start = copy_.is_input ? start_input() : start_output();
     CO_RETURN_IF_ERROR(co_await std::move(start));
     co_return std::nullopt;

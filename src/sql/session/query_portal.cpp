@@ -69,6 +69,7 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
 
 Task<Status> QueryPortal::start_read_of_own_changes() {
   has_started_ = true;
+  CO_RETURN_IF_ERROR(co_await session_.transaction.flush_inserts());
   CO_RETURN_IF_ERROR(co_await wait_for_predecessors(context_));
   CO_RETURN_IF_ERROR(co_await update_plan());
   CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
@@ -81,6 +82,7 @@ Task<Status> QueryPortal::execute_write() {
   CO_ASSIGN_OR_RETURN(writer_,
                       session_.transaction.get_writer(get_command_name(plan_->get_kind())));
   context_.transaction = writer_.get();
+  if (!plan_->is_blind_insert()) CO_RETURN_IF_ERROR(co_await session_.transaction.flush_inserts());
   const TableDependency& target = *plan_->get_write_target();
   CO_RETURN_IF_ERROR(co_await lock_table(context_, target.name, target.privileges));
   // A statement that returns no rows and reads no other table can share a log slot with the

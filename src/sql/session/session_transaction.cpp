@@ -86,6 +86,11 @@ Result<std::shared_ptr<Transaction>> SessionTransaction::get_writer(std::string_
   return writer_;
 }
 
+Task<Status> SessionTransaction::flush_inserts() {
+  if (!writer_) co_return Status();
+  co_return co_await writer_->get_insert_buffer().flush_rows();
+}
+
 Task<Status> SessionTransaction::confirm_status(Status status) {
   if (!status && writer_) CO_RETURN_IF_ERROR(co_await writer_->wait_for_predecessors());
   co_return status;

@@ -53,6 +53,8 @@ class SessionTransaction {
   /// Begins the `Transaction` if there is none. A statement keeps the pointer while it uses it.
   [[nodiscard]] Result<std::shared_ptr<Transaction>> get_writer(std::string_view command);
 
+  /// See `InsertBuffer`.
+  Task<Status> flush_inserts();
   /// Returns `status` of a write once the changes that it may depend on are committed.
   Task<Status> confirm_status(Status status);
 

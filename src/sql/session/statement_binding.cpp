@@ -90,6 +90,7 @@ Task<Result<CommandResult>> execute_set_config(SessionState& session,
 Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statement& statement) {
   const std::string_view tag = ddl::get_command_tag(statement);
   CO_RETURN_IF_ERROR(session.transaction.check_writable(tag));
+  CO_RETURN_IF_ERROR(co_await session.transaction.flush_inserts());
   CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());
   CO_ASSIGN_OR_RETURN(const auto writer, session.transaction.get_writer(tag));
   context.transaction = writer.get();

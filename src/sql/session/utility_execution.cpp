@@ -117,6 +117,7 @@ Execution execute(SessionState& session, const utility::EndTransaction& end) {
 }
 
 Execution execute(SessionState& session, const utility::DefineSavepoint& savepoint) {
+  CO_RETURN_IF_ERROR(co_await session.transaction.flush_inserts());
   CO_RETURN_IF_ERROR(session.transaction.define_savepoint(savepoint.name));
   co_return CommandResult{"SAVEPOINT"};
 }

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "sql/engine/query_engine.h"
+
+namespace fenceline {
+
+/// Plans an INSERT of literals and parameters, which runs without DuckDB. Returns null for every
+/// other statement. `engine` runs the executions whose parameters cannot be converted, and
+/// must outlive the plan. The statement is parsed on `executor`.
+Task<Result<std::shared_ptr<QueryPlan>>> plan_values_insert(
+    std::string_view sql, std::span<const DataType> parameter_types,
+    const StatementContext& context, Executor executor, QueryEngine& engine);
+
+}  // namespace fenceline
