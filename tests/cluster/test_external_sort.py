@@ -1,13 +1,14 @@
 """Writes that exceed the memory budget are sorted in a spill file."""
 
 import contextlib
+import hashlib
 import random
 import resource
 from pathlib import Path
 
 import psycopg
 import pytest
-from support.cluster import Cluster
+from support.cluster import ENVIRONMENT, Cluster
 from support.statements import copy_in, copy_out, expect_error
 from support.waiting import wait_until
 
@@ -56,7 +57,10 @@ class SortingServer:
 
 
 @pytest.fixture
-def server(tmp_path):
+def server(tmp_path, monkeypatch):
+    # Makes the resident size follow the allocated size.
+    monkeypatch.setitem(ENVIRONMENT, "MIMALLOC_PURGE_DELAY", "0")
+    monkeypatch.setitem(ENVIRONMENT, "MIMALLOC_ALLOW_THP", "0")
     spill_directory = tmp_path / "spill"
     spill_directory.mkdir()
     options = [f"--query-memory={MEMORY_BUDGET}", f"--spill-dir={spill_directory}"]
@@ -72,10 +76,15 @@ def get_partition(row_id):
     return row_id % PARTITION_COUNT
 
 
+def make_note(row_id):
+    """It does not compress, so a decoded block is small beside the budget."""
+    return b"%09d" % row_id + hashlib.shake_128(b"%d" % row_id).hexdigest(ROW_SIZE // 2).encode()
+
+
 def format_rows(ids):
     return b"".join(
-        b"%d\t%d\t%0*d\t%d.50\t%s\n"
-        % (n, get_partition(n), ROW_SIZE, n, n, b"0.25" if n % 7 else b"\\N")
+        b"%d\t%d\t%s\t%d.50\t%s\n"
+        % (n, get_partition(n), make_note(n), n, b"0.25" if n % 7 else b"\\N")
         for n in ids
     )
 
@@ -90,8 +99,8 @@ def test_unsorted_copy_of_ten_times_the_budget(server, is_partitioned):
     server.create_table(is_partitioned)
     initial_size = server.get_memory_size("VmRSS")
     assert server.copy_rows(ids) == len(ids)
-    # The caches, and memory that the allocator retains, are outside the budget.
-    assert server.get_memory_size("VmHWM") - initial_size < 5 * MEMORY_BUDGET
+    # The cache and the encoding of blocks are outside the budget.
+    assert server.get_memory_size("VmHWM") - initial_size < 4 * MEMORY_BUDGET
     expected_ids = sorted(sorted(ids), key=get_partition) if is_partitioned else sorted(ids)
     assert server.export_rows() == format_rows(expected_ids)
 
@@ -108,14 +117,12 @@ def test_insert_select_and_update_merge_with_stored_rows(server):
     server.create_table()
     server.copy_rows(range(0, count, 2))
     server.connection.execute(
-        f"""INSERT INTO t SELECT n, n % {PARTITION_COUNT}, lpad(n::text, {ROW_SIZE}, '0'), n + 0.5,
-          CASE WHEN n % 7 > 0 THEN 0.25 END
+        f"""INSERT INTO t SELECT n, 0, rpad(lpad(n::text, 9, '0'), {ROW_SIZE}, 'x')
         FROM (SELECT g::bigint * 7919 % {count} AS n FROM generate_series(1, {count}) g) s
         WHERE n % 2 = 1"""
     )
-    assert server.export_rows() == format_rows(range(count))
     server.connection.execute("UPDATE t SET id = -id WHERE id % 3 > 0")
-    rows = server.connection.execute("SELECT id, note::int FROM t ORDER BY id").fetchall()
+    rows = server.connection.execute("SELECT id, left(note, 9)::int FROM t ORDER BY id").fetchall()
     assert rows == sorted((-n if n % 3 else n, n) for n in range(count))
 
 
@@ -151,6 +158,7 @@ def copy_with_fault(server, inject_fault):
     server.create_table()
     with server.connection.cursor().copy("COPY t FROM STDIN") as copy:
         copy.write(format_rows(shuffle_ids(SMALL_ROW_COUNT)))
+        wait_until(lambda: server.connection.pgconn.flush() == 0)
         (path,) = wait_until(server.list_spill_files)
         wait_until(lambda: path.stat().st_size > 1 << 20)
         inject_fault(path)

@@ -72,7 +72,7 @@ class ValuesList::Parser {
     for (const auto& [column, cells] : std::views::zip(table_.columns, list_.columns_)) {
       if (cells.empty() && !parse_default(column, cells.emplace_back())) return false;
     }
-    return cursor.position == cursor.end && !cursor.has_failed() &&
+    return cursor.peek().kind == TokenKind::kEnd && !cursor.has_failed() &&
            !std::ranges::contains(list_.parameter_types_, kUnknown, &DataType::id);
   }
 
@@ -98,12 +98,11 @@ class ValuesList::Parser {
     const Result<std::vector<Token>> tokens = read_tokens(expression);
     if (!tokens || expression.size() > kMaxDefaultSize) return false;
     TokenCursor cursor(expression, *tokens);
-    return parse_value(cursor, column, cell) && cursor.position == cursor.end;
+    return parse_value(cursor, column, cell) && cursor.peek().kind == TokenKind::kEnd;
   }
 
   bool parse_value(TokenCursor& cursor, const ColumnDefinition& column, Cell& cell) {
-    if (cursor.position == cursor.end) return false;
-    const Token token = *cursor.position;
+    const Token& token = cursor.peek();
     const DataType& type = column.type;
     if (token.kind == TokenKind::kNumber || token.kind == TokenKind::kSymbol) {
       const std::optional<std::string> text = cursor.consume_number();
@@ -113,7 +112,8 @@ class ValuesList::Parser {
              (text->front() != '-' || text->find_first_not_of("-.0") != std::string::npos) &&
              parse_literal(type, *text, cell);
     }
-    ++cursor.position;
+    if (token.kind == TokenKind::kEnd) return false;
+    cursor.accept_kind(token.kind);
     if (token.is_keyword("default")) return parse_default(column, cell);
     if (token.is_keyword("true") || token.is_keyword("false"))
       return type.id == kBoolean && parse_literal(type, token.text, cell);
