@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "block_storage/parquet_codec.h"
+#include "block_storage/slice_evaluation.h"
 
 namespace fenceline {
 namespace {
@@ -45,11 +45,73 @@ Result<ColumnVector> BlockReader::decode_column(const Block& block, const RowGro
                                                 std::string_view row_group_bytes) const {
   const std::optional<std::uint32_t> position = find_position(block, column);
   if (!position) return make_constant_column(block, column, row_group.row_count);
-  const auto& sizes = row_group.chunk_sizes;
-  const std::size_t offset =
-      std::accumulate(sizes.begin(), sizes.begin() + *position, std::size_t{0});
-  return decode_column_chunk(row_group_bytes.substr(offset, sizes[*position]),
-                             definition_.get_column(column).type, row_group.row_count);
+  const ChunkLocation chunk = locate_chunk(row_group, *position, column);
+  return decode_column_chunk(row_group_bytes.substr(chunk.offset, chunk.size), chunk.type,
+                             {0, row_group.row_count});
+}
+
+ChunkLocation BlockReader::locate_chunk(const RowGroup& row_group, std::size_t position,
+                                        ColumnId column) const {
+  const auto preceding_sizes = std::span(row_group.chunk_sizes).first(position);
+  return {std::accumulate(preceding_sizes.begin(), preceding_sizes.end(), std::size_t{0}),
+          row_group.chunk_sizes[position], get_chunk_type(definition_.get_column(column).type)};
+}
+
+std::vector<ChunkLocation> BlockReader::locate_chunks(const Block& block, const RowGroup& row_group,
+                                                      std::span<const ColumnId> columns) const {
+  std::vector<ChunkLocation> chunks;
+  chunks.reserve(columns.size());
+  for (const ColumnId column : columns) {
+    const std::optional<std::uint32_t> position = find_position(block, column);
+    chunks.push_back(position ? locate_chunk(row_group, *position, column) : ChunkLocation());
+  }
+  return chunks;
+}
+
+bool BlockReader::can_slice(const Block& block, std::span<const ColumnId> columns,
+                            const RowSelector& selector) {
+  const auto is_stored = [&](std::size_t position) {
+    return std::ranges::contains(block.column_ids, columns[position]);
+  };
+  return std::ranges::all_of(selector.key_positions, is_stored) &&
+         (selector.filter_values.empty() || is_stored(selector.filter_position));
+}
+
+std::optional<RowBatch> BlockReader::convert_slice(const Block& block,
+                                                   std::span<const ColumnId> columns,
+                                                   std::span<const ChunkLocation> chunks,
+                                                   std::string_view slice) const {
+  Result<RowBatch> batch = decode_slice(slice, chunks);
+  if (!batch) return std::nullopt;
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    if (batch->columns[index]) continue;
+    batch->columns[index] = std::make_shared<ColumnVector>(
+        make_constant_column(block, columns[index], batch->row_count));
+  }
+  return *std::move(batch);
+}
+
+std::optional<RowBatch> BlockReader::find_slice(const Block& block, const RowGroup& row_group,
+                                                std::span<const ColumnId> columns,
+                                                const RowSelector& selector) const {
+  const std::vector<ChunkLocation> chunks = locate_chunks(block, row_group, columns);
+  const std::optional<SharedBytes> slice = cache_.find_slice(
+      row_group.extent, encode_slice_request(row_group.row_count, chunks, selector));
+  if (!slice) return std::nullopt;
+  return convert_slice(block, columns, chunks, slice->get_view());
+}
+
+Task<Result<std::optional<RowBatch>>> BlockReader::read_slice(const Block& block,
+                                                              const RowGroup& row_group,
+                                                              std::span<const ColumnId> columns,
+                                                              const RowSelector& selector) const {
+  const std::vector<ChunkLocation> chunks = locate_chunks(block, row_group, columns);
+  std::string request = encode_slice_request(row_group.row_count, chunks, selector);
+  const RequestOptions options{RequestClass::kLookup};
+  CO_ASSIGN_OR_RETURN(
+      const SharedBytes slice,
+      co_await cache_.read_slice(evaluate_slice, row_group.extent, std::move(request), options));
+  co_return convert_slice(block, columns, chunks, slice.get_view());
 }
 
 std::optional<RowBatch> BlockReader::select_columns(const Block& block, const RowGroup& row_group,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "block_storage/manifest.h"
+#include "block_storage/row_group_slice.h"
 #include "schema/table_definition.h"
 
 namespace fenceline {
@@ -25,6 +26,21 @@ class BlockReader {
   Task<Result<RowBatch>> read_row_group(const Block& block, const RowGroup& row_group,
                                         std::span<const ColumnId> columns,
                                         RequestOptions options) const;
+
+  /// Whether `find_slice` and `read_slice` accept these arguments.
+  static bool can_slice(const Block& block, std::span<const ColumnId> columns,
+                        const RowSelector& selector);
+
+  /// Returns nothing unless the slice is cached.
+  std::optional<RowBatch> find_slice(const Block& block, const RowGroup& row_group,
+                                     std::span<const ColumnId> columns,
+                                     const RowSelector& selector) const;
+
+  /// Returns the selected rows, which the server that caches `row_group` decodes. Returns nothing
+  /// if they are too large or its reply is malformed. Takes at most one ranged GET.
+  Task<Result<std::optional<RowBatch>>> read_slice(const Block& block, const RowGroup& row_group,
+                                                   std::span<const ColumnId> columns,
+                                                   const RowSelector& selector) const;
 
   /// Decodes one column from the bytes of `row_group`, without the cache.
   [[nodiscard]] Result<ColumnVector> decode_column(const Block& block, const RowGroup& row_group,
@@ -47,6 +63,14 @@ class BlockReader {
   std::optional<RowBatch> select_columns(const Block& block, const RowGroup& row_group,
                                          const DecodedRowGroup* decoded,
                                          std::span<const ColumnId> columns) const;
+  ChunkLocation locate_chunk(const RowGroup& row_group, std::size_t position,
+                             ColumnId column) const;
+  /// Returns an empty chunk for a column that the block does not store.
+  std::vector<ChunkLocation> locate_chunks(const Block& block, const RowGroup& row_group,
+                                           std::span<const ColumnId> columns) const;
+  std::optional<RowBatch> convert_slice(const Block& block, std::span<const ColumnId> columns,
+                                        std::span<const ChunkLocation> chunks,
+                                        std::string_view slice) const;
   ColumnVector make_constant_column(const Block& block, ColumnId column,
                                     std::size_t row_count) const;
 

@@ -2,16 +2,12 @@
 
 #include <arrow/buffer.h>
 #include <arrow/io/memory.h>
-#include <parquet/column_page.h>
-#include <parquet/column_reader.h>
 #include <parquet/column_writer.h>
 #include <parquet/file_reader.h>
 #include <parquet/file_writer.h>
-#include <zstd.h>
 
 #include <bit>
 #include <map>
-#include <ranges>
 
 #include "common/checksum.h"
 
@@ -111,104 +107,9 @@ void write_chunk(parquet::ColumnWriter& writer, const ColumnVector& column, RowL
       std::ssize(rows), levels.data(), nullptr, values.get());
 }
 
-/// A page holds its strings back to back, so this copies them in one piece.
-void append_strings(ColumnVector& column, std::span<const parquet::ByteArray> values) {
-  std::uint32_t offset = column.offsets.back();
-  column.offsets.resize(column.offsets.size() + values.size());
-  auto next_offset = column.offsets.end() - std::ssize(values);
-  for (const parquet::ByteArray& value : values) *next_offset++ = offset += value.len;
-  const auto are_adjacent = [](const parquet::ByteArray& value, const parquet::ByteArray& next) {
-    return value.ptr + value.len == next.ptr;
-  };
-  for (const auto run : values | std::views::chunk_by(are_adjacent)) {
-    column.bytes.append(reinterpret_cast<const char*>(run.front().ptr),
-                        reinterpret_cast<const char*>(run.back().ptr + run.back().len));
-  }
-}
-
-template <typename T>
-void append_values(ColumnVector& column, std::span<const T> values) {
-  if constexpr (std::is_integral_v<T>) {
-    column.integers.insert(column.integers.end(), values.begin(), values.end());
-  } else if constexpr (std::is_floating_point_v<T>) {
-    column.doubles.insert(column.doubles.end(), values.begin(), values.end());
-  } else if constexpr (std::is_same_v<T, parquet::ByteArray>) {
-    append_strings(column, values);
-  } else {
-    for (const T& value : values) {
-      if (column.physical_type == PhysicalType::kBytes) {
-        column.append_bytes({reinterpret_cast<const char*>(value.ptr), kFixedLength});
-      } else {
-        Int128 wide = 0;
-        std::memcpy(&wide, value.ptr, sizeof(wide));
-        column.wide_integers.push_back(std::byteswap(wide));
-      }
-    }
-  }
-}
-
-template <typename ParquetType, typename T = typename ParquetType::c_type>
-void read_chunk(parquet::ColumnReader& reader, std::size_t row_count, ColumnVector& column) {
-  const auto values = std::make_unique_for_overwrite<T[]>(row_count);
-  const auto levels = std::make_unique_for_overwrite<std::int16_t[]>(row_count);
-  while (column.size() < row_count) {
-    std::int64_t value_count = 0;
-    const std::int64_t level_count =
-        static_cast<parquet::TypedColumnReader<ParquetType>&>(reader).ReadBatch(
-            static_cast<std::int64_t>(row_count - column.size()), levels.get(), nullptr,
-            values.get(), &value_count);
-    if (level_count == 0) throw parquet::ParquetException("the chunk ends early");
-    if (level_count == value_count) {
-      append_values<T>(column, {values.get(), static_cast<std::size_t>(value_count)});
-      continue;
-    }
-    const T* next_value = values.get();
-    for (const std::int16_t level :
-         std::span(levels.get(), static_cast<std::size_t>(level_count))) {
-      level == 0 ? column.append_null() : append_values<T>(column, {next_value++, 1});
-    }
-  }
-}
-
 std::shared_ptr<arrow::io::BufferReader> open_buffer(std::string_view bytes) {
   return std::make_shared<arrow::io::BufferReader>(std::make_shared<arrow::Buffer>(bytes));
 }
-
-/// Decompresses pages with one context for each thread. The library would create one for each
-/// chunk.
-class ZstdPageReader final : public parquet::PageReader {
- public:
-  ZstdPageReader(std::string_view chunk, std::size_t row_count,
-                 const parquet::ColumnDescriptor& descriptor)
-      : inner_(Open(open_buffer(chunk), static_cast<std::int64_t>(row_count),
-                    parquet::Compression::UNCOMPRESSED, parquet::default_reader_properties(),
-                    descriptor)) {}
-
-  std::shared_ptr<parquet::Page> NextPage() override {
-    thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(
-        ZSTD_createDCtx(), ZSTD_freeDCtx);
-    const std::shared_ptr<parquet::Page> next = inner_->NextPage();
-    if (!next || next->type() != parquet::PageType::DATA_PAGE) return nullptr;
-    const auto& page = static_cast<const parquet::DataPageV1&>(*next);
-    PARQUET_ASSIGN_OR_THROW(std::shared_ptr<arrow::Buffer> buffer,
-                            arrow::AllocateBuffer(page.uncompressed_size()));
-    const auto size = static_cast<std::size_t>(buffer->size());
-    if (ZSTD_decompressDCtx(context.get(), buffer->mutable_data(), size, page.data(),
-                            static_cast<std::size_t>(page.size())) != size) {
-      throw parquet::ParquetException("a page does not decompress");
-    }
-    return std::make_shared<parquet::DataPageV1>(
-        buffer, page.num_values(), page.encoding(), page.definition_level_encoding(),
-        page.repetition_level_encoding(), page.uncompressed_size());
-  }
-
-  void set_max_page_header_size(std::uint32_t size) override {
-    inner_->set_max_page_header_size(size);
-  }
-
- private:
-  std::unique_ptr<parquet::PageReader> inner_;
-};
 
 struct FileLayout {
   std::shared_ptr<parquet::schema::GroupNode> schema;
@@ -314,24 +215,6 @@ ParquetFile splice_parquet(std::span<const ColumnDefinition> definitions,
   parquet::WriteFileMetaData(*footer->Finish(), output.get());
   finish_file(*output, file);
   return file;
-}
-
-Result<ColumnVector> decode_column_chunk(std::string_view chunk, const DataType& type,
-                                         std::size_t row_count) {
-  try {
-    const parquet::ColumnDescriptor descriptor(make_schema_node("", type), 1, 0);
-    const auto reader = parquet::ColumnReader::Make(
-        &descriptor, std::make_unique<ZstdPageReader>(chunk, row_count, descriptor));
-    ColumnVector column(type.get_physical_type());
-    column.reserve(row_count);
-    visit_physical_type(descriptor.physical_type(),
-                        [&]<typename T>(T) { read_chunk<T>(*reader, row_count, column); });
-    column.bytes.shrink_to_fit();
-    return column;
-  } catch (const parquet::ParquetException& error) {
-    return make_error(ErrorCode::kCorruptData, "cannot decode a column of type {}: {}", type,
-                      error.what());
-  }
 }
 
 }  // namespace fenceline

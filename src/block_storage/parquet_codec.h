@@ -34,8 +34,4 @@ struct RowGroupSource {
 ParquetFile splice_parquet(std::span<const ColumnDefinition> definitions,
                            std::span<const RowGroupSource> sources);
 
-/// Decodes one column chunk without the file's footer. Errors: kCorruptData.
-[[nodiscard]] Result<ColumnVector> decode_column_chunk(std::string_view chunk, const DataType& type,
-                                                       std::size_t row_count);
-
 }  // namespace fenceline

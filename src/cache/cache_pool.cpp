@@ -72,9 +72,10 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
     return false;
   }
 
-  Task<Reply> read_extent(const Extent& extent, RequestClass request_class) {
+  Task<Reply> read_extent(const Extent& extent, RequestClass request_class,
+                          std::string_view slice_request) {
     const AsyncValue<Reply> pending;
-    const std::uint64_t request_id = send_request(extent, request_class, pending);
+    const std::uint64_t request_id = send_request(extent, request_class, slice_request, pending);
     const Deadline deadline = make_deadline(options_.owner_timeout);
     std::optional<Reply> reply = co_await pending.wait_until(make_deadline(kProbeDelay));
     // The owner may be waiting for the store, and reading the store here too would not be faster.
@@ -97,7 +98,8 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
       pending_.erase(request_id);
       co_return std::nullopt;
     }
-    if (*reply && **reply && !verify_extent(extent, (**reply)->get_view())) {
+    if (slice_request.empty() && *reply && **reply &&
+        !verify_extent(extent, (**reply)->get_view())) {
       start_bypass();
       co_return std::nullopt;
     }
@@ -119,10 +121,11 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
   }
 
   std::uint64_t send_request(const Extent& extent, RequestClass request_class,
-                             const AsyncValue<Reply>& reply) {
+                             std::string_view slice_request, const AsyncValue<Reply>& reply) {
     proto::ExtentRequest request;
     encode_reference({extent.object, extent.size, extent.checksum}, *request.mutable_extent());
     request.set_offset(extent.offset);
+    request.set_slice_request(slice_request);
     request.set_request_class(std::to_underlying(request_class));
     const std::scoped_lock lock(mutex_);
     request.set_request_id(++last_request_id_);
@@ -187,7 +190,7 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
   absl::flat_hash_map<std::uint64_t, AsyncValue<Reply>> pending_;
 };
 
-void CachePool::serve_peers(ReadLocally read_locally) {
+void CachePool::serve_peers(ReadLocally read_locally, ReadSliceLocally read_slice) {
   const auto handle_request = [=, this](const std::shared_ptr<Channel>& channel,
                                         std::string_view message) {
     proto::ExtentRequest request;
@@ -196,13 +199,17 @@ void CachePool::serve_peers(ReadLocally read_locally) {
       return send_reply(*channel, kProbeRequestId, Outcome::kBytes, "");
     }
     const Result<ObjectReference> reference = decode_reference(request.extent());
-    if (!reference) return channel->close();
+    std::string& slice_request = *request.mutable_slice_request();
+    if (!reference || (!slice_request.empty() && !read_slice)) return channel->close();
     const Extent extent{reference->id, request.offset(), reference->size, reference->checksum};
     const RequestOptions options{std::clamp(static_cast<RequestClass>(request.request_class()),
                                             RequestClass::kMetadata, RequestClass::kCollection),
                                  make_deadline(options_.owner_timeout)};
     spawn_task(channel->get_executor(),
-               answer_request(channel, request.request_id(), read_locally(extent, options)));
+               answer_request(channel, request.request_id(),
+                              slice_request.empty()
+                                  ? read_locally(extent, options)
+                                  : read_slice(extent, std::move(slice_request), options)));
   };
   network_.add_service(PeerService::kCache, [=](const std::shared_ptr<Channel>& channel) {
     return ChannelHandlers{std::bind_front(handle_request, channel), [] {}};
@@ -241,11 +248,11 @@ std::shared_ptr<CachePool::Peer> CachePool::find_owner(const Extent& extent) con
   return owner == nullptr ? nullptr : owner->peer;
 }
 
-Task<std::optional<Result<SharedBytes>>> CachePool::read_from_owner(Extent extent,
-                                                                    RequestClass request_class) {
+Task<std::optional<Result<SharedBytes>>> CachePool::read_from_owner(
+    Extent extent, RequestClass request_class, std::string_view slice_request) {
   const std::shared_ptr<Peer> owner = find_owner(extent);
   if (!owner) co_return std::nullopt;
-  co_return co_await owner->read_extent(extent, request_class);
+  co_return co_await owner->read_extent(extent, request_class, slice_request);
 }
 
 }  // namespace fenceline

@@ -20,23 +20,28 @@ struct CachePoolOptions {
 };
 
 /// Gives each extent one owner among the replicas, by rendezvous hashing, and carries reads to it.
-/// Membership is only a hint: any source is safe, because every read is verified. Thread-safe.
+/// Membership is only a hint: any member is a safe source, because every extent is verified
+/// before it is used or sliced. Thread-safe.
 class CachePool {
  public:
   using ReadLocally = std::function<Task<Result<SharedBytes>>(Extent, RequestOptions)>;
+  using ReadSliceLocally =
+      std::function<Task<Result<SharedBytes>>(Extent, std::string, RequestOptions)>;
 
   explicit CachePool(ChannelNetwork& network, const CachePoolOptions& options = {})
       : network_(network), options_(options) {}
 
-  /// Answers peers with `read_locally`, on the executor of each peer's channel.
-  void serve_peers(ReadLocally read_locally);
+  /// Answers peers with these functions, on the executor of each peer's channel.
+  void serve_peers(ReadLocally read_locally, ReadSliceLocally read_slice = {});
 
   void set_members(const std::vector<NetworkAddress>& members, const NetworkAddress& own_address);
 
   /// Returns nothing if this server should read `extent` itself: no other responsive member ranks
-  /// above it, or the owner gave no usable answer. Errors: kThrottled, from the owner.
+  /// above it, or the owner gave no usable answer. With a `slice_request`, returns the owner's
+  /// result for it, which has no checksum. Errors: kThrottled, from the owner.
   Task<std::optional<Result<SharedBytes>>> read_from_owner(Extent extent,
-                                                           RequestClass request_class);
+                                                           RequestClass request_class,
+                                                           std::string_view slice_request = {});
 
  private:
   class Peer;

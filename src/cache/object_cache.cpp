@@ -14,6 +14,20 @@ constexpr Duration kStoreTimeout = 4s;
 /// Bytes that were corrupted in transit are read again.
 constexpr int kMaxStoreAttempts = 2;
 
+/// With less free memory than this, whole row groups would soon displace each other.
+constexpr std::size_t kMinSpareMemorySize = 32 << 20;
+
+/// Holds its request, because the cache key has only a hash of it.
+struct CachedSlice {
+  std::string request;
+  SharedBytes bytes;
+};
+
+prometheus::Counter& get_slice_counter(const std::string& source) {
+  return get_counter("fenceline_cache_slices_total", "Slices that lookups read, by their source",
+                     {{"source", source}});
+}
+
 prometheus::Counter& get_read_counter(const std::string& tier) {
   return get_counter("fenceline_cache_reads_total", "Extents read, by the tier that had them",
                      {{"tier", tier}});
@@ -31,13 +45,26 @@ ObjectCache::ObjectCache(ObjectReader& store, CachePool* pool, const CacheOption
     : store_(store),
       pool_(pool),
       memory_(options.memory_size),
-      catalog_memory_(options.catalog_memory_size) {
+      catalog_memory_(options.catalog_memory_size),
+      prefers_slices_(options.slice_reads == SliceReads::kAlways) {
+  if (options.slice_reads == SliceReads::kAuto) {
+    const std::size_t spare_size = std::max(options.memory_size / 8, kMinSpareMemorySize);
+    slice_threshold_ = options.memory_size - std::min(spare_size, options.memory_size);
+    update_slice_preference();
+  }
   if (options.disk_size > 0) {
     disk_ = std::make_unique<DiskTier>(options.directory, options.disk_size);
   }
 }
 
 ObjectCache::~ObjectCache() = default;
+
+/// The cache evicts only to make room, so once it is full it stays full.
+void ObjectCache::update_slice_preference() {
+  if (slice_threshold_ && !prefers_slices() && memory_.get_size() >= *slice_threshold_) {
+    prefers_slices_ = true;
+  }
+}
 
 std::optional<SharedBytes> ObjectCache::find_in_memory(const Extent& extent) {
   static auto& read_count = get_read_counter("memory");
@@ -82,6 +109,46 @@ Task<Result<SharedBytes>> ObjectCache::read_extent(Extent extent, RequestOptions
 Task<Result<SharedBytes>> ObjectCache::read_locally(Extent extent, RequestOptions options) {
   if (std::optional<SharedBytes> bytes = find_in_memory(extent)) co_return *std::move(bytes);
   co_return co_await join_read(extent, options, false);
+}
+
+CacheKey ObjectCache::make_slice_key(const Extent& extent, std::string_view request) {
+  return {extent, std::max(static_cast<std::uint32_t>(absl::HashOf(request)), kDecodedVariant + 1)};
+}
+
+std::optional<SharedBytes> ObjectCache::find_slice(const Extent& extent, std::string_view request) {
+  static auto& slice_count = get_slice_counter("memory");
+  const std::shared_ptr<const void> cached = memory_.find(make_slice_key(extent, request));
+  const auto* slice = static_cast<const CachedSlice*>(cached.get());
+  if (slice == nullptr || slice->request != request) return std::nullopt;
+  slice_count.Increment();
+  return slice->bytes;
+}
+
+Task<Result<SharedBytes>> ObjectCache::read_slice(SliceFunction evaluate, Extent extent,
+                                                  std::string request, RequestOptions options) {
+  static auto& peer_count = get_slice_counter("peer");
+  static auto& local_count = get_slice_counter("local");
+  std::optional<Result<SharedBytes>> slice;
+  if (pool_ != nullptr && !(disk_ && disk_->contains(extent)) && !find_in_memory(extent)) {
+    slice = co_await pool_->read_from_owner(extent, options.request_class, request);
+  }
+  (slice ? peer_count : local_count).Increment();
+  if (!slice) slice = co_await read_slice_locally(evaluate, extent, request, options);
+  if (*slice) {
+    const CacheKey key = make_slice_key(extent, request);
+    const std::size_t size = sizeof(CachedSlice) + request.capacity() + (*slice)->size();
+    memory_.insert(key, std::make_shared<const CachedSlice>(std::move(request), **slice), size,
+                   false);
+  }
+  co_return make_retryable(*std::move(slice));
+}
+
+Task<Result<SharedBytes>> ObjectCache::read_slice_locally(SliceFunction evaluate, Extent extent,
+                                                          std::string request,
+                                                          RequestOptions options) {
+  CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_locally(extent, options));
+  CO_ASSIGN_OR_RETURN(std::string slice, evaluate(extent, bytes.get_view(), request));
+  co_return SharedBytes(std::move(slice));
 }
 
 Task<Result<SharedBytes>> ObjectCache::read_uncached(ObjectReference object,

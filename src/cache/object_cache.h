@@ -18,6 +18,22 @@ namespace fenceline {
 class CachePool;
 class DiskTier;
 
+/// When a lookup reads slices instead of whole extents. See journal/owner-evaluation.md.
+enum class SliceReads : std::uint8_t {
+  /// Once the memory cache is nearly full. Until then a whole decoded extent displaces nothing,
+  /// and answers every later lookup in it.
+  kAuto,
+  kAlways,
+  /// Saves a repeated evaluation if lookups visit most rows of a few row groups. Not the default,
+  /// because it multiplies the CPU time of a lookup that misses the memory cache.
+  kNever,
+};
+
+/// Computes a slice: the small part of an extent that `request` describes. Deterministic.
+/// `request` may be any bytes.
+using SliceFunction = Result<std::string> (*)(const Extent& extent, std::string_view bytes,
+                                              std::string_view request);
+
 struct CacheOptions {
   std::size_t memory_size = std::size_t{1} << 30;
   /// For table versions and partition map pages, in addition to `memory_size`.
@@ -25,6 +41,7 @@ struct CacheOptions {
   /// 0 for no disk tier.
   std::uint64_t disk_size = 0;
   std::filesystem::path directory;
+  SliceReads slice_reads = SliceReads::kAuto;
 };
 
 /// Keeps an object readable through the cache for as long as a copy exists.
@@ -46,6 +63,21 @@ class ObjectCache {
 
   /// Like `read_extent`, but asks no peer and keeps the code of an error.
   Task<Result<SharedBytes>> read_locally(Extent extent, RequestOptions options);
+
+  /// Whether a caller that needs a small part of an extent should use `read_slice`.
+  bool prefers_slices() const { return prefers_slices_.load(std::memory_order_relaxed); }
+
+  /// Returns nothing unless the slice is in memory.
+  std::optional<SharedBytes> find_slice(const Extent& extent, std::string_view request);
+
+  /// Has `request`, which is not empty, evaluated on the server that caches `extent`, and caches
+  /// the result. The caller validates the result. Errors: as for `read_extent`.
+  Task<Result<SharedBytes>> read_slice(SliceFunction evaluate, Extent extent, std::string request,
+                                       RequestOptions options);
+
+  /// Answers a peer's `read_slice`. Asks no peer and keeps the code of an error.
+  Task<Result<SharedBytes>> read_slice_locally(SliceFunction evaluate, Extent extent,
+                                               std::string request, RequestOptions options);
 
   /// Reads a whole object that is about to be replaced, without caching it.
   Task<Result<SharedBytes>> read_uncached(ObjectReference object, RequestOptions options);
@@ -69,6 +101,7 @@ class ObjectCache {
     auto shared = std::make_shared<const T>(std::move(value));
     get_memory_tier(extent).insert({extent, kDecodedVariant}, shared, shared->get_memory_size(),
                                    extent.object.kind <= ObjectKind::kManifest);
+    update_slice_preference();
     return shared;
   }
 
@@ -105,6 +138,8 @@ class ObjectCache {
     return extent.object.kind <= ObjectKind::kPartitionMapPage ? catalog_memory_ : memory_;
   }
 
+  static CacheKey make_slice_key(const Extent& extent, std::string_view request);
+  void update_slice_preference();
   std::optional<SharedBytes> find_in_memory(const Extent& extent);
   void insert_in_memory(const Extent& extent, const SharedBytes& bytes, bool skips_probation);
   Task<Result<SharedBytes>> join_read(Extent extent, RequestOptions options, bool asks_owner);
@@ -119,6 +154,10 @@ class ObjectCache {
   MemoryCache catalog_memory_;
   /// Null without a disk tier.
   std::unique_ptr<DiskTier> disk_;
+
+  /// With SliceReads::kAuto, the size of `memory_` from which lookups read slices.
+  std::optional<std::size_t> slice_threshold_;
+  std::atomic<bool> prefers_slices_;
 
   std::mutex mutex_;
   absl::flat_hash_map<ObjectId, const StoredObject*> pinned_;

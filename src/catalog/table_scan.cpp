@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "block_storage/block_index.h"
+#include "block_storage/slice_evaluation.h"
 #include "common/concurrency.h"
 
 namespace fenceline {
@@ -36,33 +37,6 @@ void remove_duplicates(std::vector<std::size_t>& values) {
   values.erase(std::ranges::unique(values).begin(), values.end());
 }
 
-/// Narrows the sorted rows [first, end) of `column` to those that equal the first value of `bound`,
-/// and consumes that value. If there are none, both become the first row above it.
-void narrow_to_value(const ColumnVector& column, std::string_view& bound, std::size_t& first,
-                     std::size_t& end) {
-  const auto rows = std::views::iota(first, end);
-  const auto narrow = [&](const auto& value, auto get_value) {
-    const auto equal_rows = std::ranges::equal_range(rows, value, {}, get_value);
-    end = first + static_cast<std::size_t>(equal_rows.end() - rows.begin());
-    first += static_cast<std::size_t>(equal_rows.begin() - rows.begin());
-  };
-  if (column.physical_type == PhysicalType::kInteger) {
-    narrow(decode_integer_bound(bound), [&](std::size_t row) { return column.integers[row]; });
-    bound.remove_prefix(std::min(bound.size(), sizeof(std::int64_t)));
-    return;
-  }
-  EncodedKey key;
-  narrow(0, [&](std::size_t row) {
-    key.clear();
-    append_key_value(key, column, row);
-    return std::string_view(key).compare(bound.substr(0, key.size()));
-  });
-  if (first == end) return;
-  key.clear();
-  append_key_value(key, column, first);
-  bound.remove_prefix(key.size());
-}
-
 }  // namespace
 
 TableScan::TableScan(ObjectCache& cache, std::shared_ptr<const TableVersion> table,
@@ -80,7 +54,25 @@ TableScan::TableScan(ObjectCache& cache, std::shared_ptr<const TableVersion> tab
         static_cast<std::size_t>(std::ranges::find(columns_, column) - columns_.begin()));
     if (key_positions_.back() == columns_.size()) columns_.push_back(column);
   }
+  select_filter();
   select_partitions();
+}
+
+void TableScan::select_filter() {
+  for (const ColumnConstraint& constraint : constraints_.get_all()) {
+    const auto column = std::ranges::find(columns_, constraint.column);
+    if (!constraint.has_only_points || constraint.ranges.size() > kMaxIndexProbeCount ||
+        column == columns_.end() || enforces_constraint(constraint.column)) {
+      continue;
+    }
+    // Many rows of a partition have the same value in its partition column.
+    if (!filter_values_.empty() && constraint.column == table_->definition->partition_column) {
+      continue;
+    }
+    filter_position_ = static_cast<std::size_t>(column - columns_.begin());
+    filter_values_.clear();
+    for (const KeyRange& range : constraint.ranges) filter_values_.emplace_back(range.lower);
+  }
 }
 
 void TableScan::select_partitions() {
@@ -219,17 +211,17 @@ Task<Status> TableScan::probe_index(BlockCandidate& candidate) const {
   const std::vector<KeyRange>& values = candidate.indexed_constraint->ranges;
   const std::vector<Extent>& extents =
       candidate.block->indexes.at(candidate.indexed_constraint->column);
-  std::vector<std::shared_ptr<const IndexPage>> pages;
+  std::vector<Task<Result<std::vector<std::size_t>>>> reads;
   for (const KeyRange& value : values) {
-    pages.push_back(cache_.find_decoded<IndexPage>(select_index_page(extents, value.lower)));
+    const Extent& page = select_index_page(extents, value.lower);
+    if (!find_cached_ordinals(cache_, page, value.lower, candidate.ordinals)) {
+      reads.push_back(read_ordinals(cache_, page, value.lower));
+    }
   }
-  const auto load = [&](std::size_t index) {
-    return cache_.load_decoded<IndexPage>(select_index_page(extents, values[index].lower),
-                                          {RequestClass::kLookup}, decode_index_page);
-  };
-  CO_RETURN_IF_ERROR(co_await load_missing(pages, load));
-  for (const auto& [page, value] : std::views::zip(pages, values)) {
-    find_ordinals(*page, value.lower, candidate.ordinals);
+  if (!reads.empty()) {
+    CO_ASSIGN_OR_RETURN(const auto lists,
+                        co_await await_all(std::move(reads), kMaxConcurrentReads));
+    std::ranges::copy(lists | std::views::join, std::back_inserter(candidate.ordinals));
   }
   remove_duplicates(candidate.ordinals);
   co_return Status();
@@ -255,42 +247,84 @@ void TableScan::add_locations(const BlockCandidate& candidate,
 
 Task<Result<std::vector<RowBatch>>> TableScan::read_row_groups(
     std::span<const RowGroupLocation> locations, RequestClass request_class) const {
+  return read_batches(locations, request_class, false);
+}
+
+Task<Result<std::vector<RowBatch>>> TableScan::read_matches(
+    std::span<const RowGroupLocation> locations) const {
+  return read_batches(locations, RequestClass::kLookup, cache_.prefers_slices());
+}
+
+Task<Result<std::vector<RowBatch>>> TableScan::read_batches(
+    std::span<const RowGroupLocation> locations, RequestClass request_class,
+    bool uses_slices) const {
   std::vector<std::optional<RowBatch>> slots;
   slots.reserve(locations.size());
   for (const RowGroupLocation& location : locations) {
-    slots.push_back(reader_.find_row_group(*location.block, *location.row_group, columns_));
+    slots.push_back(find_batch(location, uses_slices));
   }
   const auto load = [&](std::size_t index) {
-    return reader_.read_row_group(*locations[index].block, *locations[index].row_group, columns_,
-                                  {request_class, kNoDeadline});
+    return read_batch(locations[index], request_class, uses_slices);
   };
   CO_RETURN_IF_ERROR(co_await load_missing(slots, load));
   std::vector<RowBatch> batches;
   batches.reserve(slots.size());
-  for (const auto& [location, slot] : std::views::zip(locations, slots)) {
-    narrow_batch(*location.row_group, batches.emplace_back(*std::move(slot)));
-  }
+  for (std::optional<RowBatch>& slot : slots) batches.push_back(*std::move(slot));
   co_return batches;
 }
 
-void TableScan::narrow_batch(const RowGroup& row_group, RowBatch& batch) const {
-  if (key_positions_.empty()) return;
-  const auto count_rows_below = [&](std::string_view bound) {
-    // The rows [first, end) equal the part of `bound` that is consumed.
-    std::size_t first = 0;
-    std::size_t end = row_group.row_count;
-    for (const std::size_t position : key_positions_) {
-      if (first == end || bound.empty()) break;
-      narrow_to_value(*batch.columns[position], bound, first, end);
-    }
-    return first;
-  };
+std::optional<RowBatch> TableScan::find_batch(const RowGroupLocation& location,
+                                              bool uses_slices) const {
+  const RowGroup& row_group = *location.row_group;
+  if (std::optional<RowBatch> batch =
+          reader_.find_row_group(*location.block, row_group, columns_)) {
+    return narrow_batch(row_group, *std::move(batch));
+  }
+  const auto selector = uses_slices ? make_slice_selector(location) : std::nullopt;
+  if (!selector) return std::nullopt;
+  return reader_.find_slice(*location.block, row_group, columns_, *selector);
+}
+
+Task<Result<RowBatch>> TableScan::read_batch(const RowGroupLocation& location,
+                                             RequestClass request_class, bool uses_slices) const {
+  const RowGroup& row_group = *location.row_group;
+  if (const auto selector = uses_slices ? make_slice_selector(location) : std::nullopt) {
+    CO_ASSIGN_OR_RETURN(
+        std::optional<RowBatch> slice,
+        co_await reader_.read_slice(*location.block, row_group, columns_, *selector));
+    if (slice) co_return *std::move(slice);
+  }
+  const RequestOptions options{request_class};
+  CO_ASSIGN_OR_RETURN(RowBatch batch, co_await reader_.read_row_group(*location.block, row_group,
+                                                                      columns_, options));
+  co_return narrow_batch(row_group, std::move(batch));
+}
+
+/// Omits a bound that excludes no row, so that more lookups share a cached slice.
+RowSelector TableScan::make_selector(const RowGroup& row_group) const {
+  RowSelector selector{.filter_position = filter_position_, .filter_values = filter_values_};
+  if (key_positions_.empty()) return selector;
   const auto ranges =
       find_overlapping_ranges(key_ranges_.ranges, row_group.first_key, row_group.last_key);
-  batch.offset = count_rows_below(ranges.front().lower);
-  const std::size_t end =
-      ranges.back().upper ? count_rows_below(*ranges.back().upper) : batch.row_count;
-  batch.row_count = std::max(end, batch.offset) - batch.offset;
+  if (ranges.front().lower > row_group.first_key) selector.lower = ranges.front().lower;
+  const std::optional<EncodedKey>& upper = ranges.back().upper;
+  if (upper && *upper <= row_group.last_key) selector.upper = *upper;
+  if (!selector.lower.empty() || selector.upper) selector.key_positions = key_positions_;
+  return selector;
+}
+
+std::optional<RowSelector> TableScan::make_slice_selector(const RowGroupLocation& location) const {
+  const RowSelector selector = make_selector(*location.row_group);
+  if (selector.key_positions.empty() && selector.filter_values.empty()) return std::nullopt;
+  if (!BlockReader::can_slice(*location.block, columns_, selector)) return std::nullopt;
+  return selector;
+}
+
+RowBatch TableScan::narrow_batch(const RowGroup& row_group, RowBatch batch) const {
+  const RowRange rows = find_key_range(make_selector(row_group), batch.columns, batch.row_count);
+  batch.offset = rows.first;
+  batch.row_count = rows.size();
+  return batch;
 }
 
 }  // namespace fenceline

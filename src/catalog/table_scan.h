@@ -35,6 +35,7 @@ class TableScan {
   /// A batch has `columns` first, and may have further ones.
   TableScan(ObjectCache& cache, std::shared_ptr<const TableVersion> table,
             std::span<const ColumnId> columns, ScanConstraints constraints);
+  TableScan(TableScan&&) = default;
 
   const ScanConstraints& get_constraints() const { return constraints_; }
   /// Whether every returned row satisfies the constraint on `column`.
@@ -57,6 +58,10 @@ class TableScan {
   /// columns.
   Task<Result<std::vector<RowBatch>>> read_row_groups(std::span<const RowGroupLocation> locations,
                                                       RequestClass request_class) const;
+
+  /// Like `read_row_groups`, but may return slices, whose offsets do not identify rows.
+  Task<Result<std::vector<RowBatch>>> read_matches(
+      std::span<const RowGroupLocation> locations) const;
 
  private:
   struct ManifestCandidate {
@@ -83,7 +88,17 @@ class TableScan {
   Task<Status> probe_index(BlockCandidate& candidate) const;
   void add_locations(const BlockCandidate& candidate,
                      std::vector<RowGroupLocation>& locations) const;
-  void narrow_batch(const RowGroup& row_group, RowBatch& batch) const;
+  void select_filter();
+  RowSelector make_selector(const RowGroup& row_group) const;
+  /// Returns nothing if the row group should be read whole.
+  std::optional<RowSelector> make_slice_selector(const RowGroupLocation& location) const;
+  RowBatch narrow_batch(const RowGroup& row_group, RowBatch batch) const;
+  Task<Result<std::vector<RowBatch>>> read_batches(std::span<const RowGroupLocation> locations,
+                                                   RequestClass request_class,
+                                                   bool uses_slices) const;
+  std::optional<RowBatch> find_batch(const RowGroupLocation& location, bool uses_slices) const;
+  Task<Result<RowBatch>> read_batch(const RowGroupLocation& location, RequestClass request_class,
+                                    bool uses_slices) const;
 
   ObjectCache& cache_;
   std::shared_ptr<const TableVersion> table_;
@@ -93,6 +108,9 @@ class TableScan {
   PrimaryKeyRanges key_ranges_;
   /// The position in `columns_` of each column of the key ranges.
   std::vector<std::size_t> key_positions_;
+  /// An equality or a list that the key ranges do not enforce, for slices. See RowSelector.
+  std::size_t filter_position_ = 0;
+  std::vector<std::string_view> filter_values_;
   std::vector<std::size_t> partitions_;
   std::optional<SummaryMatches> summary_matches_;
 };

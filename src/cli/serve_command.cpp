@@ -71,6 +71,17 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
   add_size_option(serve, "--disk-cache", options.cache.disk_size, "Disk space for cached data")
       ->default_str("10GiB with --cache-dir");
   serve.add_option("--cache-dir", options.cache.directory, "Directory of the disk cache");
+  const std::map<std::string, SliceReads> slice_modes{
+      {"auto", SliceReads::kAuto}, {"always", SliceReads::kAlways}, {"never", SliceReads::kNever}};
+  serve
+      .add_option_function<std::string>(
+          "--slice-reads",
+          [&options, slice_modes](const std::string& name) {
+            options.cache.slice_reads = slice_modes.at(name);
+          },
+          "Whether lookups fetch and cache only the matching rows of a row group")
+      ->check(CLI::IsMember(slice_modes))
+      ->default_str("auto");
   add_size_option(serve, "--query-memory", options.query_memory_size,
                   "Memory for the statements, messages and transactions of all sessions")
       ->default_str("half of what the caches leave");

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "block_storage/slice_evaluation.h"
 #include "cache/cache_pool.h"
 #include "common/byte_order.h"
 #include "common/concurrency.h"
@@ -142,7 +143,8 @@ class Server {
 
     pool_.emplace(*network_);
     cache_.emplace(*store_, &*pool_, options_.cache);
-    pool_->serve_peers(std::bind_front(&ObjectCache::read_locally, &*cache_));
+    pool_->serve_peers(std::bind_front(&ObjectCache::read_locally, &*cache_),
+                       std::bind_front(&ObjectCache::read_slice_locally, &*cache_, evaluate_slice));
     catalog_.emplace(*cache_);
     const auto set_members = [this, own_address](const auto& members) {
       pool_->set_members(members, own_address);

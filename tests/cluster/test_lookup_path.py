@@ -1,15 +1,65 @@
 """The lookup path returns what the general engine and PostgreSQL return."""
 
+import itertools
 import os
+import re
 from random import Random
+from urllib.request import urlopen
 
 import pytest
 from psycopg import pq
+from support.cluster import Cluster
 from support.lookup_generator import DAYS, Lookup, LookupGenerator
+from support.waiting import wait_until
 
 SEED = int(os.environ.get("FENCELINE_TEST_SEED", "1"))
 LOOKUPS_PER_STEP = 30
 MONTHS = range(1, 7)
+
+
+def count_peer_slices(cluster):
+    with urlopen(cluster.http_urls["replica-1"] + "/metrics") as response:
+        match = re.search(rb'fenceline_cache_slices_total\{source="peer"\} (\S+)', response.read())
+    return float(match[1]) if match else 0
+
+
+@pytest.fixture(scope="module")
+def small_cache_cluster(tmp_path_factory):
+    """Its memory caches hold slices, but hardly any decoded row group."""
+    options = ("--memory-cache=256KiB", "--disk-cache=0")
+    with Cluster(tmp_path_factory.mktemp("small"), *options, replicas=2) as running:
+        with running.connect() as writer:
+            writer.execute("CREATE TABLE numbers (id integer PRIMARY KEY)")
+            numbers = itertools.count()
+
+            def has_joined_pool():
+                """Reads a new row group, which the replica cannot have cached."""
+                writer.execute("INSERT INTO numbers VALUES (%s)", [next(numbers)])
+                with running.connect_after(writer) as replica:
+                    replica.execute("SELECT id FROM numbers WHERE id = 0")
+                return count_peer_slices(running) > 0
+
+            wait_until(has_joined_pool)
+        yield running
+
+
+@pytest.fixture(params=["row_groups", "slices"])
+def connections(request, postgres):
+    """Yields connections for writing, for lookups, and to PostgreSQL.
+
+    The lookups read whole row groups on the primary, or slices on one of two replicas.
+    """
+    reads_slices = request.param == "slices"
+    cluster = request.getfixturevalue("small_cache_cluster" if reads_slices else "cluster")
+    slice_count = count_peer_slices(cluster)
+    with (
+        cluster.connect() as writer,
+        cluster.connect("replica-1") as replica,
+        postgres.connect() as reference,
+    ):
+        reference.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+        yield writer, replica if reads_slices else writer, reference
+    assert (count_peer_slices(cluster) > slice_count) == reads_slices
 
 
 def get_days(month):
@@ -44,8 +94,9 @@ def is_on_lookup_path(connection, sql, lookup):
 class TablePair:
     """One table in Fenceline, and an unpartitioned table with the same rows in PostgreSQL."""
 
-    def __init__(self, actual, reference, generator, name, method):
+    def __init__(self, actual, reader, reference, generator, name, method):
         self.actual = actual
+        self.reader = reader
         self.reference = reference
         self.generator = generator
         self.name = name
@@ -94,6 +145,10 @@ class TablePair:
 
     def check_lookups(self):
         """Repeats a few earlier lookups too, whose plans the session has cached."""
+        (lsn,) = self.actual.execute("SELECT fenceline_commit_lsn()").fetchone()
+        wait_until(
+            lambda: self.reader.execute("SELECT fenceline_replay_lsn()").fetchone()[0] >= lsn
+        )
         random = self.generator.random
         repeated = random.sample(self.lookups, min(len(self.lookups), 8))
         new = [self.generator.generate_lookup() for _ in range(LOOKUPS_PER_STEP)]
@@ -103,12 +158,12 @@ class TablePair:
             result_format = random.choice(list(pq.Format))
             expected = run_lookup(self.reference, sql, lookup, result_format)
             for variant in (sql, lookup.format_sql(self.name, is_general=True)):
-                actual = run_lookup(self.actual, variant, lookup, result_format)
+                actual = run_lookup(self.reader, variant, lookup, result_format)
                 context = f"seed={SEED}: {variant} with {lookup.parameters} {lookup.parameter_oids}"
                 assert actual[0] == expected[0], f"{context}: {actual[1][:200]}"
                 assert isinstance(expected[0], bytes) or actual[1] == expected[1], context
         self.lookup_path_count += sum(
-            is_on_lookup_path(self.actual, lookup.format_sql(self.name), lookup) for lookup in new
+            is_on_lookup_path(self.reader, lookup.format_sql(self.name), lookup) for lookup in new
         )
 
 
@@ -123,51 +178,51 @@ class TablePair:
         ("float8", "RANGE"),
     ],
 )
-def test_random_lookups_match_while_the_table_changes(cluster, postgres, account_type, method):
+def test_random_lookups_match_while_the_table_changes(connections, account_type, method):
     generator = LookupGenerator(Random(f"{SEED} {account_type}"), account_type)
     name = f"lines_{account_type[:4]}"
-    with cluster.connect() as actual, postgres.connect() as reference:
-        tables = TablePair(actual, reference, generator, name, method)
-        tables.copy_rows(generator.generate_rows(9000))
-        tables.execute_on_both(f"CREATE INDEX ON {name} ({generator.indexed_columns[1]})")
-        tables.check_lookups()
+    actual, reader, reference = connections
+    tables = TablePair(actual, reader, reference, generator, name, method)
+    tables.copy_rows(generator.generate_rows(9000))
+    tables.execute_on_both(f"CREATE INDEX ON {name} ({generator.indexed_columns[1]})")
+    tables.check_lookups()
 
-        dropped = next(name for name in ("c3", "c4") if name not in generator.indexed_columns)
-        tables.execute_on_both(f"ALTER TABLE {name} DROP COLUMN {dropped}")
-        tables.execute_on_both(f"ALTER TABLE {name} ADD COLUMN added integer DEFAULT 7")
-        del generator.columns[dropped]
-        generator.columns["added"] = "integer"
-        tables.copy_rows(generator.generate_rows(300, get_days(2)))
-        tables.check_lookups()
+    dropped = next(name for name in ("c3", "c4") if name not in generator.indexed_columns)
+    tables.execute_on_both(f"ALTER TABLE {name} DROP COLUMN {dropped}")
+    tables.execute_on_both(f"ALTER TABLE {name} ADD COLUMN added integer DEFAULT 7")
+    del generator.columns[dropped]
+    generator.columns["added"] = "integer"
+    tables.copy_rows(generator.generate_rows(300, get_days(2)))
+    tables.check_lookups()
 
-        if method:
-            tables.exchange_partition(3)
-            tables.drop_partition(5)
-        tables.execute_on_both(f"CREATE INDEX ON {name} (added)")
-        generator.indexed_columns.append("added")
-        tables.check_lookups()
+    if method:
+        tables.exchange_partition(3)
+        tables.drop_partition(5)
+    tables.execute_on_both(f"CREATE INDEX ON {name} (added)")
+    generator.indexed_columns.append("added")
+    tables.check_lookups()
 
-        with actual.transaction(), reference.transaction():
-            tables.execute_on_both(f"DELETE FROM {name} WHERE line % 5 = 0")
-            tables.execute_on_both(f"UPDATE {name} SET invoice = 4 WHERE line % 97 = 0")
-            own_changes = Lookup("line", ["invoice = 4"])
-            sql = own_changes.format_sql(name)
-            assert run_lookup(actual, sql, own_changes) == run_lookup(reference, sql, own_changes)
-        tables.check_lookups()
-        assert tables.lookup_path_count > len(tables.lookups) / 2
+    with actual.transaction(), reference.transaction():
+        tables.execute_on_both(f"DELETE FROM {name} WHERE line % 5 = 0")
+        tables.execute_on_both(f"UPDATE {name} SET invoice = 4 WHERE line % 97 = 0")
+        own_changes = Lookup("line", ["invoice = 4"])
+        sql = own_changes.format_sql(name)
+        assert run_lookup(actual, sql, own_changes) == run_lookup(reference, sql, own_changes)
+    tables.check_lookups()
+    assert tables.lookup_path_count > len(tables.lookups) / 2
 
 
-def test_random_lookups_match_in_a_partition_of_several_blocks(cluster, postgres):
+def test_random_lookups_match_in_a_partition_of_several_blocks(connections):
     generator = LookupGenerator(Random(SEED), "integer")
-    with cluster.connect() as actual, postgres.connect() as reference:
-        tables = TablePair(actual, reference, generator, "wide_lines", None)
-        tables.execute_on_both("ALTER TABLE wide_lines ADD COLUMN padding text")
-        rows = generator.generate_rows(12_000)
-        tables.copy_rows([row | {"padding": generator.random.randbytes(900).hex()} for row in rows])
-        tables.execute_on_both("ALTER TABLE wide_lines DROP COLUMN padding")
-        tables.check_lookups()
-        tables.copy_rows(generator.generate_rows(10))
-        tables.check_lookups()
+    actual, reader, reference = connections
+    tables = TablePair(actual, reader, reference, generator, "wide_lines", None)
+    tables.execute_on_both("ALTER TABLE wide_lines ADD COLUMN padding text")
+    rows = generator.generate_rows(12_000)
+    tables.copy_rows([row | {"padding": generator.random.randbytes(900).hex()} for row in rows])
+    tables.execute_on_both("ALTER TABLE wide_lines DROP COLUMN padding")
+    tables.check_lookups()
+    tables.copy_rows(generator.generate_rows(10))
+    tables.check_lookups()
 
 
 def test_index_lookup_finds_rows_in_every_page_of_a_large_partition_map(cluster):

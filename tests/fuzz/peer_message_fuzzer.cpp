@@ -1,5 +1,9 @@
 // Input: the fields of the messages between servers. It opens no socket.
 
+#include <numeric>
+
+#include "block_storage/parquet_codec.h"
+#include "block_storage/row_group_slice.h"
 #include "cache/peer_messages.pb.h"
 #include "fuzzer.h"
 #include "log/log_reader.h"
@@ -73,12 +77,71 @@ void check_stream(FuzzedDataProvider& provider) {
   }
 }
 
+/// The types of the columns of `make_row_group`.
+constexpr auto kColumnTypes = std::to_array<DataType>(
+    {{TypeId::kBigint}, {TypeId::kText}, {TypeId::kDate}, {TypeId::kBoolean}, {TypeId::kReal}});
+constexpr std::uint32_t kRowCount = 300;
+
+ParquetFile make_row_group() {
+  std::vector<ColumnDefinition> definitions;
+  std::vector<ColumnVector> columns;
+  std::vector<std::uint32_t> rows(kRowCount);
+  std::iota(rows.begin(), rows.end(), 0);
+  for (const DataType& type : kColumnTypes) {
+    definitions.push_back({.name = format_as(type), .type = type});
+    ColumnVector& column = columns.emplace_back(type.get_physical_type());
+    for (const std::int64_t row : rows) {
+      Value value = row / 7;
+      if (type.id == TypeId::kText) value = std::to_string(row);
+      if (type.id == TypeId::kReal) value = static_cast<double>(row);
+      column.append_value(columns.size() > 2 && row % 5 == 0 ? Value() : value);
+    }
+  }
+  return encode_parquet(definitions, columns, std::array{RowList(rows)});
+}
+
+std::string mutate_bytes(FuzzedDataProvider& provider, std::string bytes) {
+  while (!bytes.empty() && provider.ConsumeBool()) {
+    bytes[provider.ConsumeIntegralInRange<std::size_t>(0, bytes.size() - 1)] =
+        provider.ConsumeIntegral<char>();
+  }
+  return bytes;
+}
+
+/// A request can point at any part of a row group, so its bytes are mutated too.
+void check_slice(FuzzedDataProvider& provider) {
+  static const ParquetFile file = make_row_group();
+  const RowGroup& row_group = file.row_groups.front();
+  std::vector<ChunkLocation> chunks;
+  for (std::size_t offset = 0; const std::size_t size : row_group.chunk_sizes) {
+    chunks.push_back({offset, size, get_chunk_type(kColumnTypes.at(chunks.size()))});
+    offset += size;
+  }
+  constexpr std::array<std::size_t, 2> kKeyPositions = {0, 1};
+  const std::string lower = provider.ConsumeRandomLengthString();
+  const std::string upper = provider.ConsumeRandomLengthString();
+  const std::string value = provider.ConsumeRandomLengthString();
+  const std::array<std::string_view, 1> values = {value};
+  const RowSelector selector{kKeyPositions, lower, upper,
+                             provider.ConsumeIntegralInRange<std::size_t>(0, chunks.size()),
+                             std::span(values).first(value.empty() ? 0 : 1)};
+  const std::string request = encode_slice_request(kRowCount, chunks, selector);
+  const std::string mutated_request = mutate_bytes(provider, request);
+  const Result<std::string> slice = evaluate_slice_request(
+      mutate_bytes(provider, file.bytes.substr(row_group.extent.offset)), mutated_request);
+  if (!slice) return;
+  FENCELINE_ASSERT(mutated_request != request || slice->empty() || decode_slice(*slice, chunks));
+  if (const Result<RowBatch> batch = decode_slice(mutate_bytes(provider, *slice), chunks)) {
+    for (const auto& column : batch->columns) FENCELINE_ASSERT(column->size() == batch->row_count);
+  }
+}
+
 }  // namespace
 
 void check_input(std::string_view input) {
   FuzzedDataProvider provider = make_provider(input);
   std::ignore = decode_reference(make_message<proto::ExtentRequest>(provider).extent());
-  provider.ConsumeBool() ? check_reports(provider) : check_stream(provider);
+  provider.PickValueInArray({check_reports, check_stream, check_slice})(provider);
 }
 
 }  // namespace fenceline

@@ -159,7 +159,7 @@ Task<Result<bool>> collect_rows(const LookupQuery& query, const TableScan& scan,
         co_return false;
       }
       CO_ASSIGN_OR_RETURN(std::vector<RowBatch> batches,
-                          co_await scan.read_row_groups(next_locations, RequestClass::kLookup));
+                          co_await scan.read_matches(next_locations));
       if (is_backward) std::ranges::reverse(batches);
       for (RowBatch& batch : batches) {
         filter.select_rows(std::move(batch), is_backward, selection);

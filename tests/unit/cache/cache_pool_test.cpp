@@ -22,6 +22,10 @@ const std::string kSecret(32, 's');
 
 Task<Result<SharedBytes>> return_result(Result<SharedBytes> result) { co_return result; }
 
+Result<std::string> count_byte(const Extent&, std::string_view bytes, std::string_view request) {
+  return std::to_string(std::ranges::count(bytes, request.front()));
+}
+
 /// One server's cache on a loopback socket. It has its own copy of the store, to count its reads.
 struct Node {
   explicit Node(const CachePoolOptions& pool_options, const std::string& secret = kSecret,
@@ -30,10 +34,12 @@ struct Node {
     for (std::uint32_t index = 0; index < kObjectCount; ++index) {
       store.put_object(make_test_object(index));
     }
-    pool.serve_peers([this](const Extent& extent, RequestOptions options) {
-      ++served_count;
-      return forced_reply ? return_result(*forced_reply) : cache.read_locally(extent, options);
-    });
+    pool.serve_peers(
+        [this](const Extent& extent, RequestOptions options) {
+          ++served_count;
+          return forced_reply ? return_result(*forced_reply) : cache.read_locally(extent, options);
+        },
+        std::bind_front(&ObjectCache::read_slice_locally, &cache, count_byte));
     address = {"127.0.0.1", expect_ok(network.listen({"127.0.0.1", port}))};
   }
   ~Node() { loop.stop(); }
@@ -46,6 +52,16 @@ struct Node {
   Result<SharedBytes> read_object(std::uint32_t index) {
     const Extent extent = make_test_object(index).reference.get_extent();
     return block_on(loop.get_executor(), cache.read_extent(extent, {}));
+  }
+
+  void check_slice(std::uint32_t index, const std::string& request) {
+    const StoredObject object = make_test_object(index);
+    const Extent extent = object.reference.get_extent();
+    const SharedBytes expected(*count_byte(extent, object.bytes.get_view(), request));
+    EXPECT_EQ(
+        expect_ok(block_on(loop.get_executor(), cache.read_slice(count_byte, extent, request, {}))),
+        expected);
+    EXPECT_EQ(cache.find_slice(extent, request), expected);
   }
 
   /// Reads all objects concurrently, and checks their bytes.
@@ -154,6 +170,26 @@ TEST_F(CachePoolTest, waits_for_owner_whose_store_read_is_slow_and_merges_reques
   release.set({});
   EXPECT_EQ(expect_ok(client.read_object(0)), make_test_object(0).bytes);
   EXPECT_EQ(client.store.get_read_count(), 0);
+}
+
+TEST_F(CachePoolTest, evaluates_slices_at_owner_with_one_store_read) {
+  start_client_and_owner();
+  for (const char* request : {"a", "b", "c"}) nodes_[0]->check_slice(0, request);
+  EXPECT_FALSE(nodes_[0]->cache.find_slice(make_test_object(0).reference.get_extent(), "d"));
+  EXPECT_EQ(nodes_[0]->store.get_read_count(), 0);
+  EXPECT_EQ(nodes_[1]->store.get_read_count(), 1);
+}
+
+TEST_F(CachePoolTest, evaluates_slice_itself_if_owner_is_frozen_or_dead) {
+  start_client_and_owner({});
+  wait_until([&] { return is_served_by_owner(); });
+  std::promise<void> resume;
+  asio::post(nodes_[1]->loop.get_executor(), [future = resume.get_future()] { future.wait(); });
+  nodes_[0]->check_slice(1, "a");
+  resume.set_value();
+  nodes_[1].reset();
+  nodes_[0]->check_slice(2, "a");
+  EXPECT_EQ(nodes_[0]->store.get_read_count(), 2);
 }
 
 TEST_F(CachePoolTest, serves_nodes_that_disagree_on_owner) {
