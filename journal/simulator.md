@@ -79,3 +79,6 @@ Besides the seven defects in `ctest`, six were planted in the production code, o
 The silent owner was missed because any freeze or partition allowed a read its full timeout. Now only
 faults of the store do. The first 31 failures in 1,000 seeds were the simulator's own: it did not restore
 the member list of a server that was frozen when the faults stopped.
+
+It found one defect in the product. A slice that an owner evaluated had no checksum, so a corrupt reply was
+a wrong answer, in 14 of 60 seeds. The owner now appends one. It does not cover a fault during the evaluation.

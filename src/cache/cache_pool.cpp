@@ -40,6 +40,25 @@ Task<> answer_request(std::shared_ptr<Channel> channel, std::uint64_t request_id
              bytes.error().message);
 }
 
+/// No reference holds the checksum of a slice, so its owner computes one.
+Task<Result<SharedBytes>> append_slice_checksum(Task<Result<SharedBytes>> read) {
+  CO_ASSIGN_OR_RETURN(const SharedBytes slice, co_await std::move(read));
+  std::string body(slice.get_view());
+  append_big_endian(body, compute_checksum(slice.get_view()).value);
+  co_return SharedBytes(std::move(body));
+}
+
+/// Returns the extent or the slice in `body`, or nothing if it does not match its checksum.
+std::optional<SharedBytes> verify_reply(const Extent& extent, bool is_slice,
+                                        const SharedBytes& body) {
+  if (!is_slice) return verify_extent(extent, body.get_view()) ? std::optional(body) : std::nullopt;
+  if (body.size() < sizeof(std::uint64_t)) return std::nullopt;
+  SharedBytes slice = body.slice(0, body.size() - sizeof(std::uint64_t));
+  const auto checksum = load_big_endian<std::uint64_t>(body.get_view().substr(slice.size()).data());
+  if (compute_checksum(slice.get_view()).value != checksum) return std::nullopt;
+  return slice;
+}
+
 /// The SplitMix64 finalizer. Every server must compute the same score.
 std::uint64_t compute_score(std::uint64_t member_hash, const Extent& extent) {
   std::uint64_t score = member_hash ^ extent.checksum.value;
@@ -98,12 +117,11 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
       pending_.erase(request_id);
       co_return std::nullopt;
     }
-    if (slice_request.empty() && *reply && **reply &&
-        !verify_extent(extent, (**reply)->get_view())) {
-      start_bypass();
-      co_return std::nullopt;
-    }
-    co_return *std::move(reply);
+    if (!*reply || !**reply) co_return *std::move(reply);
+    const std::optional<SharedBytes> bytes = verify_reply(extent, !slice_request.empty(), ***reply);
+    if (bytes) co_return *bytes;
+    start_bypass();
+    co_return std::nullopt;
   }
 
  private:
@@ -205,11 +223,12 @@ void CachePool::serve_peers(ReadLocally read_locally, ReadSliceLocally read_slic
     const RequestOptions options{std::clamp(static_cast<RequestClass>(request.request_class()),
                                             RequestClass::kMetadata, RequestClass::kCollection),
                                  make_deadline(options_.owner_timeout)};
-    spawn_task(channel->get_executor(),
-               answer_request(channel, request.request_id(),
-                              slice_request.empty()
-                                  ? read_locally(extent, options)
-                                  : read_slice(extent, std::move(slice_request), options)));
+    spawn_task(
+        channel->get_executor(),
+        answer_request(channel, request.request_id(),
+                       slice_request.empty() ? read_locally(extent, options)
+                                             : append_slice_checksum(read_slice(
+                                                   extent, std::move(slice_request), options))));
   };
   network_.add_service(PeerService::kCache, [=](const std::shared_ptr<Channel>& channel) {
     return ChannelHandlers{std::bind_front(handle_request, channel), [] {}};

@@ -38,7 +38,7 @@ class CachePool {
 
   /// Returns nothing if this server should read `extent` itself: no other responsive member ranks
   /// above it, or the owner gave no usable answer. With a `slice_request`, returns the owner's
-  /// result for it, which has no checksum. Errors: kThrottled, from the owner.
+  /// result for it, verified against the owner's checksum. Errors: kThrottled, from the owner.
   Task<std::optional<Result<SharedBytes>>> read_from_owner(Extent extent,
                                                            RequestClass request_class,
                                                            std::string_view slice_request = {});

@@ -14,6 +14,11 @@ constexpr Duration kMaxLookupTime = 3s + 2 * 4s + 500ms;
 /// Each attempt may also wait for quota.
 constexpr Duration kMaxScanTime = kMaxLookupTime + 2 * 30s;
 
+Result<std::string> evaluate_slice(const Extent&, std::string_view bytes,
+                                   std::string_view request) {
+  return std::string(request).append(bytes);
+}
+
 CacheOptions make_cache_options(const Scenario& scenario) {
   // Eviction depends on hash values, which differ between processes, so a cache keeps all or none.
   return {.memory_size = scenario.has_memory_cache ? std::size_t{1} << 30 : 0};
@@ -32,8 +37,10 @@ Server::Server(Environment& environment, Network& network, std::size_t index)
       store_(environment),
       cache_(store_, &pool_, make_cache_options(environment.scenario)) {
   const bool forwards_requests = environment.scenario.defect == Defect::kForwardsPeerRequests;
-  pool_.serve_peers(std::bind_front(
-      forwards_requests ? &ObjectCache::read_extent : &ObjectCache::read_locally, &cache_));
+  pool_.serve_peers(
+      std::bind_front(forwards_requests ? &ObjectCache::read_extent : &ObjectCache::read_locally,
+                      &cache_),
+      std::bind_front(&ObjectCache::read_slice_locally, &cache_, evaluate_slice));
   host_.add_service(PeerService::kLogStream, std::bind_front(&Server::accept_follower, this));
   spawn_task(context_.get_executor(), index == 0 ? lead_followers() : follow_primary());
 }
@@ -63,10 +70,20 @@ Task<> Server::check_read(std::uint32_t block_index, RequestClass request_class)
   const StoredObject block = make_block(block_index);
   const RequestOptions options{request_class};
   const TimePoint start_time = Clock::now();
-  Task<Result<SharedBytes>> read = environment_.scenario.defect == Defect::kSkipsVerification
-                                       ? store_.read_range(format_object_key(block.reference.id),
-                                                           {0, block.bytes.size()}, options)
-                                       : cache_.read_extent(block.reference.get_extent(), options);
+  // Half of the reads have the owner evaluate a slice.
+  const std::size_t request_index = environment_.scheduler.draw_index(4);
+  const std::string request = request_index < 2 ? std::to_string(request_index) : "";
+  const Extent extent = block.reference.get_extent();
+  const bool skips_cache = environment_.scenario.defect == Defect::kSkipsVerification;
+  const bool is_slice = !request.empty() && !skips_cache;
+  const std::string_view content = block.bytes.get_view();
+  const std::string expected =
+      is_slice ? *evaluate_slice(extent, content, request) : std::string(content);
+  Task<Result<SharedBytes>> read =
+      skips_cache ? store_.read_range(format_object_key(block.reference.id),
+                                      {0, block.bytes.size()}, options)
+      : is_slice  ? cache_.read_slice(evaluate_slice, extent, request, options)
+                  : cache_.read_extent(extent, options);
   const Result<SharedBytes> bytes = co_await std::move(read);
   if (!is_running()) co_return;
 
@@ -77,9 +94,9 @@ Task<> Server::check_read(std::uint32_t block_index, RequestClass request_class)
   environment_.trace_event("read {}: {}", description, bytes ? "ok" : bytes.error().message);
   ++environment_.statistics[bytes ? "reads" : "failed_reads"];
   environment_.statistics["read_milliseconds"] += static_cast<std::uint64_t>(duration.count());
-  if (bytes && *bytes != block.bytes) environment_.report_violation("wrong bytes: " + description);
-  if (!bytes && bytes.error().code != ErrorCode::kSerializationFailure &&
-      environment_.scenario.defect != Defect::kSkipsVerification) {
+  if (bytes && bytes->get_view() != expected)
+    environment_.report_violation("wrong bytes: " + description);
+  if (!bytes && bytes.error().code != ErrorCode::kSerializationFailure && !skips_cache) {
     environment_.report_violation("error is not retryable: " + description);
   }
   const Duration timeout = request_class == RequestClass::kScan             ? kMaxScanTime
