@@ -70,7 +70,8 @@ Status RowChanges::route_rows(const RowBatch& rows) {
                       is_key_null ? "null" : format_text(column.type, values.get_value(row), {}))});
       }
       // The copy pays only if further rows of the same partition follow.
-      partition = *index == partition_index ? std::optional(version_.partitions[*index]) : std::nullopt;
+      partition =
+          *index == partition_index ? std::optional(version_.partitions[*index]) : std::nullopt;
       partition_index = static_cast<std::uint32_t>(*index);
     }
     buffer_->partitions.push_back(partition_index);

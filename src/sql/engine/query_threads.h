@@ -15,7 +15,8 @@ class QueryThreads {
 
   /// Calls into DuckDB.
   Executor get_executor() const { return loop_.get_executor(); }
-  /// Continues scans' reads. It is separate because DuckDB busy-waits for those of a recursive query.
+  /// Continues scans' reads. It is separate because DuckDB busy-waits for those of a recursive
+  /// query.
   Executor get_read_executor() const { return read_loop_.get_executor(); }
 
  private:
