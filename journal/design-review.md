@@ -50,7 +50,7 @@ machine. The minimums are comparable; the maximums show the noise.
 
 ## Examined and kept
 
-- No source file had more than 350 lines.
+- No source file had more than 350 lines when the review began.
 - `lookup/aggregation.cpp` repeats `sum`, `min` and `date_trunc`. Avoiding DuckDB is the purpose of that
   path, and differential tests compare the two.
 - `cli` and `tools/bench` each have a dozen lines of libcurl for an HTTP request. Sharing them would put
@@ -61,3 +61,6 @@ machine. The minimums are comparable; the maximums show the noise.
 - Only tests call `compare_values`. It is the specification that the key encoding is checked against.
 - Grammar combinators (`identifier`, `parenthesized`) and conversions (`to_date`) are not named with a
   verb and a noun, because they read as notation.
+- `ByteReader` and `RecordReader` both read varints. The first throws on input from a peer; the second
+  reads checksummed records in place and returns no error.
+- `chunk_decoder.cpp` decodes Parquet pages itself, because Arrow cannot skip to a row cheaply.
