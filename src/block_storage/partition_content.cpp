@@ -65,19 +65,21 @@ std::shared_ptr<const Manifest> find_manifest(ObjectCache& cache, const Manifest
   return manifest ? cache.insert_decoded(extent, *std::move(manifest)) : nullptr;
 }
 
-Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ObjectCache& cache,
-                                                            ManifestEntry entry) {
+Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ObjectCache& cache, ManifestEntry entry,
+                                                            RequestClass request_class) {
   if (auto manifest = find_manifest(cache, entry)) co_return manifest;
   const auto decode = std::bind_front(decode_manifest, entry.object);
   if (entry.is_inline()) co_return std::unexpected(decode(entry.inline_bytes).error());
-  const RequestOptions options{RequestClass::kMetadata};
+  const RequestOptions options{request_class};
   co_return co_await cache.load_decoded<Manifest>(entry.object.get_extent(), options, decode);
 }
 
 Task<Result<std::vector<Block>>> load_blocks(ObjectCache& cache,
-                                             std::span<const ManifestEntry> entries) {
+                                             std::span<const ManifestEntry> entries,
+                                             RequestClass request_class) {
   std::vector<Task<Result<std::shared_ptr<const Manifest>>>> loads;
-  for (const ManifestEntry& entry : entries) loads.push_back(load_manifest(cache, entry));
+  for (const ManifestEntry& entry : entries)
+    loads.push_back(load_manifest(cache, entry, request_class));
   CO_ASSIGN_OR_RETURN(const auto manifests,
                       co_await await_all(std::move(loads), kMaxConcurrentReads));
   std::vector<Block> blocks;

@@ -72,12 +72,13 @@ struct PartitionContent {
 
 /// Returns null unless the manifest is cached or inline.
 std::shared_ptr<const Manifest> find_manifest(ObjectCache& cache, const ManifestEntry& entry);
-Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ObjectCache& cache,
-                                                            ManifestEntry entry);
+Task<Result<std::shared_ptr<const Manifest>>> load_manifest(
+    ObjectCache& cache, ManifestEntry entry, RequestClass request_class = RequestClass::kMetadata);
 
 /// Returns the blocks of `entries`, with row ordinals that count from the start of the partition.
 Task<Result<std::vector<Block>>> load_blocks(ObjectCache& cache,
-                                             std::span<const ManifestEntry> entries);
+                                             std::span<const ManifestEntry> entries,
+                                             RequestClass request_class = RequestClass::kMetadata);
 
 /// Returns the objects that `content` references directly.
 [[nodiscard]] Result<std::vector<ObjectReference>> list_content_objects(const ContentView& content);

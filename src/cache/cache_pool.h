@@ -36,6 +36,8 @@ class CachePool {
 
   void set_members(const std::vector<NetworkAddress>& members, const NetworkAddress& own_address);
 
+  bool is_owner(const Extent& extent) const { return find_owner(extent) == nullptr; }
+
   /// Returns nothing if this server should read `extent` itself: no other responsive member ranks
   /// above it, or the owner gave no usable answer. With a `slice_request`, returns the owner's
   /// result for it, verified against the owner's checksum. Errors: kThrottled, from the owner.

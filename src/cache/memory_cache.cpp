@@ -46,6 +46,21 @@ void MemoryCache::insert(const CacheKey& key, std::shared_ptr<const void> value,
   }
 }
 
+/// The entry stays in its queue without a value, until it is evicted or replaced.
+void MemoryCache::erase(const CacheKey& key) {
+  Shard& shard = get_shard(key);
+  std::shared_ptr<const void> value;
+  const std::scoped_lock lock(shard.mutex);
+  const auto existing = shard.entries.find(key);
+  if (existing == shard.entries.end()) return;
+  Entry& entry = existing->second;
+  const std::size_t released_size = std::exchange(entry.size, kEntryOverhead) - kEntryOverhead;
+  shard.size -= released_size;
+  if (entry.is_on_probation) shard.probation_size -= released_size;
+  entry.use_count = 0;
+  entry.value.swap(value);
+}
+
 /// Examines the oldest entry of one queue, and either evicts it or moves it to the main queue.
 void MemoryCache::Shard::evict_entry(std::size_t capacity) {
   const bool is_on_probation = probation_size > capacity / 10 || main_queue.empty();

@@ -38,6 +38,9 @@ class MemoryCache {
   void insert(const CacheKey& key, std::shared_ptr<const void> value, std::size_t size,
               bool skips_probation);
 
+  /// Releases the value of an entry, if there is one.
+  void erase(const CacheKey& key);
+
   std::size_t get_size() const;
 
  private:

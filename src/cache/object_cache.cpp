@@ -89,6 +89,26 @@ void ObjectCache::insert_object(const StoredObject& object) {
   if (verify_extent(extent, object.bytes.get_view())) insert_in_memory(extent, object.bytes, true);
 }
 
+bool ObjectCache::is_owner(const Extent& extent) const {
+  return pool_ == nullptr || pool_->is_owner(extent);
+}
+
+Task<Status> ObjectCache::prefetch_extent(Extent extent, RequestOptions options) {
+  if (is_owner(extent) && !(disk_ && disk_->contains(extent)))
+    CO_RETURN_IF_ERROR(co_await read_locally(extent, options));
+  co_return Status();
+}
+
+bool ObjectCache::has_in_memory(const Extent& extent) {
+  MemoryCache& tier = get_memory_tier(extent);
+  return tier.find({extent}) || tier.find({extent, kDecodedVariant});
+}
+
+void ObjectCache::erase_from_memory(const Extent& extent) {
+  get_memory_tier(extent).erase({extent});
+  get_memory_tier(extent).erase({extent, kDecodedVariant});
+}
+
 CachePin ObjectCache::pin_object(StoredObject object) {
   CachePin pin(new StoredObject(std::move(object)), [this](const StoredObject* pinned) {
     const std::unique_ptr<const StoredObject> owner(pinned);

@@ -85,6 +85,16 @@ class ObjectCache {
   /// Caches an object that arrived by other means. Ignores it if it fails verification.
   void insert_object(const StoredObject& object);
 
+  /// Whether the other replicas ask this server for `extent`.
+  bool is_owner(const Extent& extent) const;
+
+  /// Caches `extent` if this server is its owner.
+  Task<Status> prefetch_extent(Extent extent, RequestOptions options);
+
+  /// Both cover the bytes of `extent` and its decoded form.
+  bool has_in_memory(const Extent& extent);
+  void erase_from_memory(const Extent& extent);
+
   /// Serves every extent of `object`, which need not be in the store, until the pin is released.
   [[nodiscard]] CachePin pin_object(StoredObject object);
 

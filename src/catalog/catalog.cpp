@@ -11,6 +11,11 @@ std::shared_ptr<const CatalogSnapshot> Catalog::get_snapshot() const {
 
 void Catalog::apply_commit(Lsn lsn, std::span<const TableChange> changes) {
   install_snapshot(get_snapshot()->apply_changes(lsn, changes));
+  const std::scoped_lock lock(mutex_);
+  for (const TableChange& change : changes) {
+    if (change.base_version)
+      replaced_versions_.emplace_back(lsn, change.base_version->get_extent());
+  }
 }
 
 void Catalog::reset_tables(Lsn lsn, std::span<const TableChange> tables) {
@@ -42,6 +47,18 @@ Lsn Catalog::get_oldest_pinned_lsn() {
   const std::scoped_lock lock(mutex_);
   std::erase_if(earlier_snapshots_, [](const auto& entry) { return entry.second.expired(); });
   return earlier_snapshots_.empty() ? snapshot_->get_lsn() : earlier_snapshots_.front().first;
+}
+
+void Catalog::release_replaced_versions() {
+  const Lsn pinned_lsn = get_oldest_pinned_lsn();
+  std::unique_lock lock(mutex_);
+  std::vector<Extent> versions;
+  for (; !replaced_versions_.empty() && replaced_versions_.front().first <= pinned_lsn;
+       replaced_versions_.pop_front()) {
+    versions.push_back(replaced_versions_.front().second);
+  }
+  lock.unlock();
+  for (const Extent& version : versions) cache_.erase_from_memory(version);
 }
 
 Task<Result<std::shared_ptr<const TableVersion>>> Catalog::load_table(

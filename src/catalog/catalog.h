@@ -28,6 +28,9 @@ class Catalog {
   /// The position of the oldest snapshot that is still in use.
   Lsn get_oldest_pinned_lsn();
 
+  /// Frees the memory of replaced versions that no snapshot in use names.
+  void release_replaced_versions();
+
   /// Returns null if the version is not in memory.
   std::shared_ptr<const TableVersion> find_loaded_table(const TableEntry& entry) const {
     return cache_.find_decoded<TableVersion>(entry.version.get_extent());
@@ -46,6 +49,8 @@ class Catalog {
   /// Set when `snapshot_` is replaced.
   std::shared_ptr<Event> replaced_ = std::make_shared<Event>();
   std::deque<std::pair<Lsn, std::weak_ptr<const CatalogSnapshot>>> earlier_snapshots_;
+  /// With the commit that replaced each.
+  std::deque<std::pair<Lsn, Extent>> replaced_versions_;
 };
 
 }  // namespace fenceline

@@ -11,6 +11,28 @@ constexpr StoredFormat kVersionFormat{"FLTV", "table version"};
 constexpr StoredFormat kPageFormat{"FLPM", "partition map page"};
 constexpr std::size_t kMaxConcurrentPageReads = 32;
 
+Result<PartitionPage> decode_referenced_page(const ObjectReference& reference,
+                                             std::string_view bytes) {
+  Result<PartitionPage> page = decode_partition_page(bytes);
+  if (page) page->reference = reference;
+  return page;
+}
+
+/// Returns whether the cache now holds all of `object` in decoded form.
+bool insert_decoded_object(ObjectCache& cache, const StoredObject& object) {
+  const Extent extent = object.reference.get_extent();
+  const std::string_view bytes = object.bytes.get_view();
+  if (extent.object.kind > ObjectKind::kPartitionMapPage || !verify_extent(extent, bytes))
+    return false;
+  if (extent.object.kind == ObjectKind::kPartitionMapPage) {
+    Result<PartitionPage> page = decode_referenced_page(object.reference, bytes);
+    return page && cache.insert_decoded(extent, *std::move(page));
+  }
+  Result<StoredTableVersion> stored = decode_table_version(bytes);
+  return stored && stored->pages.empty() &&
+         cache.insert_decoded(extent, std::move(stored->version));
+}
+
 }  // namespace
 
 std::size_t TableVersion::get_memory_size() const {
@@ -77,6 +99,11 @@ Result<PartitionPage> decode_partition_page(std::string_view bytes) {
   return PartitionPage(std::move(*message.mutable_records()));
 }
 
+void insert_streamed_object(ObjectCache& cache, const StoredObject& object) {
+  if (!insert_decoded_object(cache, object) || cache.is_owner(object.reference.get_extent()))
+    cache.insert_object(object);
+}
+
 Task<Result<std::shared_ptr<const TableVersion>>> load_table_version(ObjectCache& cache,
                                                                      ObjectReference reference,
                                                                      RequestClass request_class) {
@@ -88,11 +115,7 @@ Task<Result<std::shared_ptr<const TableVersion>>> load_table_version(ObjectCache
   if (!stored.pages.empty()) {
     std::vector<Task<Result<std::shared_ptr<const PartitionPage>>>> loads;
     for (const ObjectReference& page : stored.pages) {
-      const auto decode = [page](std::string_view page_bytes) {
-        Result<PartitionPage> decoded = decode_partition_page(page_bytes);
-        if (decoded) decoded->reference = page;
-        return decoded;
-      };
+      const auto decode = std::bind_front(decode_referenced_page, page);
       loads.push_back(cache.load_decoded<PartitionPage>(page.get_extent(), options, decode));
     }
     CO_ASSIGN_OR_RETURN(auto pages, co_await await_all(std::move(loads), kMaxConcurrentPageReads));

@@ -38,6 +38,10 @@ struct StoredTableVersion {
 [[nodiscard]] Result<StoredTableVersion> decode_table_version(std::string_view bytes);
 [[nodiscard]] Result<PartitionPage> decode_partition_page(std::string_view bytes);
 
+/// Caches an object that the primary has streamed, unless it fails verification. Of a version or a
+/// page, only the owner also keeps the stored form, for the other replicas.
+void insert_streamed_object(ObjectCache& cache, const StoredObject& object);
+
 /// Loads the version and all its pages. Pages that are cached are shared.
 Task<Result<std::shared_ptr<const TableVersion>>> load_table_version(
     ObjectCache& cache, ObjectReference reference,

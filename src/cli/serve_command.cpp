@@ -70,6 +70,8 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
   add_size_option(serve, "--memory-cache", options.cache.memory_size, "Memory for cached data");
   add_size_option(serve, "--disk-cache", options.cache.disk_size, "Disk space for cached data")
       ->default_str("10GiB with --cache-dir");
+  serve.add_option("--warm-partitions", options.warms_partitions,
+                   "Read a partition into the pooled cache while it is swapped in");
   serve.add_option("--cache-dir", options.cache.directory, "Directory of the disk cache");
   const std::map<std::string, SliceReads> slice_modes{
       {"auto", SliceReads::kAuto}, {"always", SliceReads::kAlways}, {"never", SliceReads::kNever}};

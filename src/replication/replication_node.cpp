@@ -94,6 +94,7 @@ Task<> ReplicationNode::run_ticks() {
   while (true) {
     if (ProtocolNode::Term* term = node_->get_term()) lead_followers(*term);
     send_report();
+    services_.catalog.release_replaced_versions();
     if (const Status& status = node_->get_read_status();
         status.has_value() != logged_status.has_value()) {
       if (!status) spdlog::warn("cannot read the log: {}", status.error().message);
@@ -189,7 +190,7 @@ Task<> ReplicationNode::receive_stream_message(std::string bytes) {
     const Result<ObjectReference> reference = decode_reference(object.reference());
     if (!reference || reference->size > kMaxStreamedSize) continue;
     if (auto content = decompress_bytes(object.compressed_content(), reference->size)) {
-      services_.cache.insert_object({*reference, SharedBytes(*std::move(content))});
+      insert_streamed_object(services_.cache, {*reference, SharedBytes(*std::move(content))});
     }
   }
   apply_event([&] {
@@ -220,6 +221,8 @@ void ReplicationNode::handle_slot(const LogState& state, std::span<const Commit>
     for (const proto::TableChange& change : intent.changes()) {
       if (const auto decoded = decode_change(change)) pending.changes.push_back(*decoded);
     }
+    if (!std::ranges::contains(pending_changes_, pending.transaction, &PendingChange::transaction))
+      std::ranges::for_each(pending.changes, services_.announce_change);
   }
   const std::scoped_lock lock(mutex_);
   pending_changes_ = std::move(pending_changes);

@@ -37,6 +37,8 @@ struct ReplicationServices {
   Catalog& catalog;
   AdmissionController& admission;
   std::function<void(const std::vector<NetworkAddress>&)> set_cache_members;
+  /// Called once for each change of an intent.
+  std::function<void(const TableChange&)> announce_change;
 };
 
 /// Drives a `ProtocolNode` with the real store, network and clock. It has a thread of its own, so

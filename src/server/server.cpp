@@ -6,6 +6,7 @@
 
 #include "block_storage/slice_evaluation.h"
 #include "cache/cache_pool.h"
+#include "catalog/partition_warmer.h"
 #include "common/byte_order.h"
 #include "common/concurrency.h"
 #include "common/cryptography.h"
@@ -149,9 +150,14 @@ class Server {
     const auto set_members = [this, own_address](const auto& members) {
       pool_->set_members(members, own_address);
     };
+    if (options_.warms_partitions && !options.protocol.is_candidate)
+      warmer_.emplace(*catalog_, *cache_, control_loop_.get_executor());
+    const auto announce_change = [this](const TableChange& change) {
+      if (warmer_) warmer_->start_warming(change);
+    };
     replication_.emplace(options, identity.incarnation,
                          ReplicationServices{*store_, writer_, *network_, *cache_, *catalog_,
-                                             admission_, set_members});
+                                             admission_, set_members, announce_change});
     monitor_.emplace(std::move(options), *replication_, *catalog_);
     spawn_task(control_loop_.get_executor(), monitor_->sample_store_usage());
     return {};
@@ -202,6 +208,7 @@ class Server {
   std::optional<CachePool> pool_;
   std::optional<ObjectCache> cache_;
   std::optional<Catalog> catalog_;
+  std::optional<PartitionWarmer> warmer_;
   std::optional<ReplicationNode> replication_;
   std::optional<StatusMonitor> monitor_;
   std::optional<TransactionManager> transactions_;

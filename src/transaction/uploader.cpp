@@ -33,8 +33,11 @@ Task<Result<ObjectReference>> Uploader::add_object(ObjectKind kind, std::string 
       (kind == ObjectKind::kManifest && streamed_manifest_size_ <= kMaxStreamedManifestSize)) {
     streamed_objects_.push_back(object);
   }
-  if (kind != ObjectKind::kIndex && object.bytes.size() <= kMaxCachedBlockSize)
+  // The transaction caches versions and pages in decoded form.
+  if (kind >= ObjectKind::kManifest && kind != ObjectKind::kIndex &&
+      object.bytes.size() <= kMaxCachedBlockSize) {
     cache_.insert_object(object);
+  }
   ++upload_count_;
   upload_size_ += object.bytes.size();
   const Executor executor = co_await asio::this_coro::executor;

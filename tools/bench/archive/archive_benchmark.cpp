@@ -92,6 +92,8 @@ class ArchiveBenchmark {
     ASSIGN_OR_RETURN(const ArchiveSize size,
                      generate_archive(layout_, *store, cluster_.primary_dsn));
     ASSIGN_OR_RETURN(min_lsn_, fetch_primary_lsn(cluster_.primary_dsn));
+    // A new primary reads every table in the background. That would count as the cost of changes.
+    RETURN_IF_ERROR(execute_script(cluster_.primary_dsn, "SELECT count(*) FROM fenceline.tables"));
     Json report = nlohmann::json(size);
     report["seconds"] = convert_to_seconds(Clock::now() - start);
     ASSIGN_OR_RETURN(report["stored_bytes"], fetch_stored_byte_count(cluster_));

@@ -14,8 +14,8 @@ struct ArchiveParameters {
   /// Of all monthly tables.
   std::uint64_t block_count = 62'500'000;
   std::uint32_t max_partition_block_count = 2048;
-  /// 6,400 give about 4 MB.
-  std::uint32_t block_account_count = 6400;
+  /// 7,240 give 4 MB.
+  std::uint32_t block_account_count = 7240;
 };
 
 /// The number of distinct files. It is the radix of the last digit of an object key.

@@ -1,0 +1,81 @@
+#include "catalog/partition_warmer.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "common/concurrency.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxRunningCount = 256;
+constexpr std::size_t kMaxConcurrentReads = 16;
+/// For each change, across the pool. Of larger partitions only the manifests are read, because
+/// most of their row groups would be evicted before their first lookup.
+constexpr std::uint64_t kMaxWarmedSize = 64 << 20;
+constexpr RequestOptions kReadOptions{RequestClass::kCollection};
+
+void visit_contents(const TableVersion& version, const auto& visit) {
+  for (const auto& page : version.partitions.get_pages()) {
+    for (const PartitionView& partition : page->list_views()) visit(partition.content);
+  }
+}
+
+}  // namespace
+
+void PartitionWarmer::start_warming(const TableChange& change) {
+  // A version that was not streamed may not be in the store yet.
+  if (!change.new_entry || running_count_ >= kMaxRunningCount ||
+      !cache_.has_in_memory(change.new_entry->version.get_extent())) {
+    return;
+  }
+  const std::shared_ptr<const CatalogSnapshot> snapshot = catalog_.get_snapshot();
+  const TableEntry* entry = snapshot->find_table(change.id);
+  if (entry == nullptr || entry->definition_version == change.new_entry->definition_version) return;
+  auto base = catalog_.find_loaded_table(*entry);
+  if (!base || base->definition->partition_method == PartitionMethod::kNone) return;
+  ++running_count_;
+  spawn_task(executor_, run_warming(std::move(base), change.new_entry->version));
+}
+
+Task<> PartitionWarmer::run_warming(std::shared_ptr<const TableVersion> base,
+                                    ObjectReference version) {
+  // After an error, lookups read what is missing.
+  std::ignore = co_await warm_new_partitions(*base, version);
+  --running_count_;
+}
+
+Task<Status> PartitionWarmer::warm_new_partitions(const TableVersion& base,
+                                                  ObjectReference version) {
+  CO_ASSIGN_OR_RETURN(const auto table,
+                      co_await load_table_version(cache_, version, kReadOptions.request_class));
+  absl::flat_hash_set<Checksum> old_contents;
+  visit_contents(
+      base, [&](const ContentView& content) { old_contents.insert(content.compute_identity()); });
+  std::vector<ManifestEntry> manifests;
+  std::uint64_t byte_count = 0;
+  visit_contents(*table, [&](const ContentView& content) {
+    if (old_contents.contains(content.compute_identity())) return;
+    std::ranges::copy(content.list_manifests(), std::back_inserter(manifests));
+    byte_count += content.byte_count;
+  });
+  if (byte_count <= kMaxWarmedSize) co_return co_await warm_blocks(manifests);
+  std::erase_if(manifests, std::mem_fn(&ManifestEntry::is_inline));
+  co_return co_await run_concurrently(
+      manifests.size(), kMaxConcurrentReads, [&](std::size_t index) {
+        return cache_.prefetch_extent(manifests[index].object.get_extent(), kReadOptions);
+      });
+}
+
+Task<Status> PartitionWarmer::warm_blocks(std::span<const ManifestEntry> manifests) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Block> blocks,
+                      co_await load_blocks(cache_, manifests, kReadOptions.request_class));
+  std::vector<Extent> extents;
+  for (const Block& block : blocks) {
+    for (const RowGroup& group : block.row_groups) extents.push_back(group.extent);
+  }
+  co_return co_await run_concurrently(extents.size(), kMaxConcurrentReads, [&](std::size_t index) {
+    return cache_.prefetch_extent(extents[index], kReadOptions);
+  });
+}
+
+}  // namespace fenceline
