@@ -12,8 +12,11 @@ constexpr std::size_t kCheckInterval = 1 << 20;
 
 }  // namespace
 
-void AllocationGuard::stop_refusing() {
-  if (auto* guard = static_cast<AllocationGuard*>(allocation_observer)) guard->can_refuse_ = false;
+Status AllocationGuard::stop_refusing() {
+  auto* guard = static_cast<AllocationGuard*>(allocation_observer);
+  if (guard == nullptr) return {};
+  guard->can_refuse_ = false;
+  return guard->status_;
 }
 
 void AllocationGuard::add_allocation(std::size_t size) {

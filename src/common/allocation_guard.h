@@ -34,8 +34,9 @@ class AllocationGuard final : private AllocationObserver {
     return status_ ? memory_.resize(allocated_size_) : status_;
   }
 
-  /// Lets all further allocations of this thread's guard succeed. They are still counted.
-  static void stop_refusing();
+  /// Lets all further allocations of this thread's guard succeed. They are still counted. Returns
+  /// the error of an earlier refusal.
+  [[nodiscard]] static Status stop_refusing();
 
  private:
   void add_allocation(std::size_t size) override;

@@ -55,6 +55,7 @@ REFUSED_STATEMENTS = {
     "statement_count": ("53200", "1;" * (30 << 20)),
     "planning_memory": ("53200", LONG_LIST),
     "exponential_plan": ("53200", EXPONENTIAL_FILTER),
+    "changed_rows": ("53200", "UPDATE items SET name = name RETURNING repeat(name, 2000)"),
     "result_columns": ("54011", f"SELECT {join_items('{}', 1665)}"),
     "table_columns": ("54011", f"CREATE TABLE wide ({join_items('c{} integer', 1601)})"),
     "key_size": ("54000", "INSERT INTO items VALUES (repeat('x', 9000))"),
@@ -235,6 +236,17 @@ def test_limits_unread_results_across_sessions(server):
             client.pgconn.send_query(f"SELECT lpad(g::text, 8000) {SERIES}".encode())
             with open_socket(client) as raw:
                 assert raw.recv(1)
+
+
+def test_limits_copy_buffers_across_sessions(server):
+    rows = (b"x" * 1000 + b"\n") * 30_000
+    with open_connections(server) as connect:
+        for index in range(60):
+            client = connect()
+            script = f"BEGIN; CREATE TABLE t{index} (line text); COPY t{index} FROM STDIN"
+            client.pgconn.exec_(script.encode())
+            with open_socket(client) as raw:
+                raw.sendall(b"d" + struct.pack(">I", len(rows) + 4) + rows)
 
 
 def test_limits_concurrent_planning(server):

@@ -5,7 +5,6 @@
 #include <duckdb/main/config.hpp>
 #include <duckdb/main/pending_query_result.hpp>
 #include <duckdb/main/stream_query_result.hpp>
-#include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/parallel/task_scheduler.hpp>
 #include <duckdb/parser/sql_statement.hpp>
 
@@ -15,6 +14,7 @@
 #include "sql/dialect/duckdb_conversion.h"
 #include "sql/dialect/duckdb_errors.h"
 #include "sql/dialect/duckdb_setup.h"
+#include "sql/engine/guarded_planning.h"
 #include "sql/engine/query_memory.h"
 #include "sql/engine/scan_function.h"
 #include "sql/engine/session_functions.h"
@@ -44,10 +44,7 @@ std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   duckdb::DBConfig config;
   config.options.maximum_threads = options.thread_count;
   limit_query_memory(config);
-  // After its optimizer, DuckDB starts the scans, whose reads other statements may share.
-  config.optimizer_extensions.emplace_back().optimize_function = [](auto&, auto&) {
-    AllocationGuard::stop_refusing();
-  };
+  prepare_guarded_planning(config);
   config.options.use_temporary_directory = false;
   config.options.enable_external_access = false;
   config.options.autoinstall_known_extensions = false;
@@ -184,6 +181,7 @@ class DuckDbStream::Query {
 
   void start() {
     grant_small_statement_allowance();
+    prepare_guarded_planning(*connection_.context);
     get_or_throw(planning_guard_.call_function([&] { pending_ = plan_query(); }));
     if (pending_->HasError()) pending_->ThrowError();
   }
