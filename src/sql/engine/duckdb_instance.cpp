@@ -44,7 +44,6 @@ std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   duckdb::DBConfig config;
   config.options.maximum_threads = options.thread_count;
   limit_query_memory(config);
-  prepare_guarded_planning(config);
   config.options.use_temporary_directory = false;
   config.options.enable_external_access = false;
   config.options.autoinstall_known_extensions = false;
@@ -55,6 +54,7 @@ std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   config.options.scheduler_process_partial = true;
   config.options.lock_configuration = true;
   auto database = std::make_unique<duckdb::DuckDB>(nullptr, &config);
+  prepare_guarded_planning(*database->instance);
   register_postgres_functions(*database->instance);
   register_scan_function(*database->instance);
   register_session_functions(*database->instance);

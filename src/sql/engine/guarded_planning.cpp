@@ -26,7 +26,9 @@ struct CatalogTransactionStarter final : duckdb::ClientContextState {
 
 }  // namespace
 
-void prepare_guarded_planning(duckdb::DBConfig& config) {
+void prepare_guarded_planning(duckdb::DatabaseInstance& database) {
+  // DuckDB drops the extensions of the configuration that opens a database.
+  duckdb::DBConfig& config = duckdb::DBConfig::GetConfig(database);
   // After its optimizer, DuckDB starts the scans, whose reads other statements may share. It may
   // also have ignored a refusal, and must not run the incomplete plan.
   config.optimizer_extensions.emplace_back().optimize_function = [](auto&, auto&) {

@@ -2,7 +2,7 @@
 
 namespace duckdb {
 class ClientContext;
-struct DBConfig;
+class DatabaseInstance;
 }  // namespace duckdb
 
 /// Keeps the refusals of an `AllocationGuard` out of the parts of DuckDB's planning that are not
@@ -10,7 +10,7 @@ struct DBConfig;
 namespace fenceline {
 
 /// Call both, for the database and for each of its connections.
-void prepare_guarded_planning(duckdb::DBConfig& config);
+void prepare_guarded_planning(duckdb::DatabaseInstance& database);
 void prepare_guarded_planning(duckdb::ClientContext& context);
 
 }  // namespace fenceline
