@@ -1,57 +1,25 @@
 #include "cache/disk_cache.h"
 
-#include <absl/strings/numbers.h>
-
 #include <algorithm>
 #include <array>
-#include <set>
-#include <vector>
+#include <boost/bloom/filter.hpp>
 
-#include "common/byte_order.h"
+#include "cache/disk_segment.h"
 #include "common/checksum.h"
-#include "common/file.h"
 
 namespace fenceline {
 namespace {
 
-/// An entry is its key, its size and its bytes.
-constexpr std::size_t kHeaderSize = sizeof(std::uint64_t) + sizeof(std::uint32_t);
 constexpr std::uint64_t kMinSegmentSize = 64 << 10;
-constexpr std::uint64_t kMaxSegmentSize = std::uint64_t{1} << 30;
-constexpr std::uint8_t kMaxUseCount = 3;
-constexpr std::string_view kSegmentExtension = ".segment";
+constexpr std::uint64_t kMaxSegmentSize = DiskLocation::kOffsetLimit;
+/// An eviction adds up to two segments before it releases the ID of its own.
+constexpr std::size_t kMaxSegmentCount = DiskLocation::kSegmentIdCount - 16;
+/// Keeps the index below 700 MiB. 2 TB of row groups have this many entries.
+constexpr std::uint64_t kMaxEntryCount = 1 << 26;
+constexpr std::uint64_t kSmallEntrySize = 8 << 10;
 
-}  // namespace
-
-struct DiskCache::Segment {
-  Segment(const std::filesystem::path& directory, std::uint64_t number)
-      : path(directory / fmt::format("{}{}", number, kSegmentExtension)), file(path) {}
-
-  std::filesystem::path path;
-  File file;
-  std::uint64_t size = 0;
-  std::vector<EntryKey> keys;
-};
-
-DiskCache::DiskCache(std::filesystem::path directory, std::uint64_t capacity)
-    : directory_(std::move(directory)),
-      capacity_(capacity),
-      segment_capacity_(std::clamp(capacity / 64, kMinSegmentSize, kMaxSegmentSize)) {
-  std::error_code ignored;
-  std::filesystem::create_directories(directory_, ignored);
-  std::set<std::uint64_t> numbers;
-  for (const auto& entry : std::filesystem::directory_iterator(directory_, ignored)) {
-    std::uint64_t number = 0;
-    if (entry.path().extension() == kSegmentExtension &&
-        absl::SimpleAtoi(entry.path().stem().string(), &number)) {
-      numbers.insert(number);
-    }
-  }
-  for (const std::uint64_t number : numbers) load_segment(number);
-  while (size_ > capacity_) evict_segment();
-}
-
-DiskCache::EntryKey DiskCache::compute_key(const Extent& extent) {
+/// Includes the object and the range, because checksums may collide.
+std::uint64_t compute_key(const Extent& extent) {
   const ObjectId& object = extent.object;
   const std::array<std::uint64_t, 6> fields = {object.transaction.epoch.value,
                                                object.transaction.sequence,
@@ -59,103 +27,194 @@ DiskCache::EntryKey DiskCache::compute_key(const Extent& extent) {
                                                extent.offset,
                                                extent.size,
                                                extent.checksum.value};
-  return {compute_checksum({reinterpret_cast<const char*>(fields.data()), sizeof(fields)}).value};
+  return compute_checksum({reinterpret_cast<const char*>(fields.data()), sizeof(fields)}).value;
 }
 
-void DiskCache::load_segment(std::uint64_t number) {
-  const auto segment = segments_.emplace_back(std::make_shared<Segment>(directory_, number));
-  next_segment_number_ = number + 1;
-  const std::uint64_t file_size = std::min(segment->file.get_size(), 2 * kMaxSegmentSize);
-  while (const std::optional<std::string> header = segment->file.read(segment->size, kHeaderSize)) {
-    const EntryKey key{load_big_endian<std::uint64_t>(header->data())};
-    const auto size = load_big_endian<std::uint32_t>(header->data() + sizeof(key));
-    const std::uint64_t offset = segment->size + kHeaderSize;
-    if (size == 0 || offset + size > file_size) break;
-    index_[key] = {segment, static_cast<std::uint32_t>(offset), size};
-    segment->keys.push_back(key);
-    segment->size = offset + size;
+}  // namespace
+
+class DiskCache::Segment : public DiskSegment {
+ public:
+  Segment(const std::filesystem::path& directory, std::uint64_t number, std::uint32_t segment_id)
+      : DiskSegment(directory, number), id(segment_id) {}
+
+  const std::uint32_t id;
+};
+
+/// The keys of the last rejected entries, in two generations of `generation_size` bytes of entries.
+class DiskCache::MissHistory {
+ public:
+  explicit MissHistory(std::uint64_t generation_size)
+      : max_size_(generation_size),
+        max_count_(
+            std::clamp<std::uint64_t>(max_size_ / kSmallEntrySize, 4096, kMaxEntryCount / 4)),
+        current_(max_count_ * kBitsPerKey),
+        previous_(current_) {}
+
+  /// Returns whether `key` was recorded before.
+  bool record_miss(std::uint64_t key, std::size_t size) {
+    if (current_.may_contain(key) || previous_.may_contain(key)) return true;
+    if (size_ >= max_size_ || count_ >= max_count_) {
+      previous_.swap(current_);
+      current_.clear();
+      size_ = count_ = 0;
+    }
+    current_.insert(key);
+    size_ += size;
+    ++count_;
+    return false;
   }
-  size_ += segment->size;
+
+ private:
+  static constexpr std::size_t kBitsPerKey = 16;
+  using Filter = boost::bloom::filter<std::uint64_t, kBitsPerKey / 2>;
+
+  std::uint64_t max_size_;
+  std::uint64_t max_count_;
+  std::uint64_t size_ = 0;
+  std::uint64_t count_ = 0;
+  Filter current_;
+  Filter previous_;
+};
+
+DiskCache::DiskCache(std::filesystem::path directory, std::uint64_t capacity,
+                     DiskAdmission admission)
+    : directory_(std::move(directory)),
+      capacity_(capacity),
+      segment_capacity_(std::clamp(capacity / 64, kMinSegmentSize, kMaxSegmentSize)),
+      index_(std::clamp<std::uint64_t>(capacity / kSmallEntrySize, 1 << 18, kMaxEntryCount)) {
+  if (admission == DiskAdmission::kSecondMiss) {
+    miss_history_ = std::make_unique<MissHistory>(capacity / 4);
+  }
   std::error_code ignored;
-  if (segment->size < file_size)
-    std::filesystem::resize_file(segment->path, segment->size, ignored);
+  std::filesystem::create_directories(directory_, ignored);
+  load_segments();
+  enforce_limits();
+}
+
+DiskCache::~DiskCache() = default;
+
+void DiskCache::load_segments() {
+  const std::vector<std::uint64_t> numbers = DiskSegment::list_numbers(directory_);
+  std::uint64_t listed_count = 0;
+  for (std::size_t index = 0; index < numbers.size(); ++index) {
+    if (numbers.size() - index > kMaxSegmentCount) {
+      DiskSegment(directory_, numbers[index]).remove_files();
+    } else {
+      listed_count += add_segment(numbers[index]).count_listed_entries();
+    }
+  }
+  index_.reserve_entries(listed_count);
+  for (const std::shared_ptr<Segment>& segment : segments_) {
+    for (const DiskSegment::Entry& entry : segment->recover_entries()) {
+      index_.append_entry(entry.key, {segment->id, entry.offset});
+    }
+    size_ += segment->get_size();
+    entry_count_ += segment->get_entry_count();
+  }
+  index_.sort_entries();
+}
+
+DiskCache::Segment& DiskCache::add_segment(std::uint64_t number) {
+  const std::uint32_t id = next_segment_id_++ % DiskLocation::kSegmentIdCount;
+  next_segment_number_ = number + 1;
+  segments_.push_back(std::make_shared<Segment>(directory_, number, id));
+  const std::scoped_lock lock(segment_mutex_);
+  return *(segments_by_id_[id] = segments_.back());
 }
 
 bool DiskCache::contains(const Extent& extent) const {
-  const EntryKey key = compute_key(extent);
-  const std::scoped_lock lock(index_mutex_);
-  return index_.contains(key);
+  return index_.find_entry(compute_key(extent)).has_value();
 }
 
 std::optional<SharedBytes> DiskCache::read(const Extent& extent, bool may_block) {
-  const EntryKey key = compute_key(extent);
-  std::unique_lock lock(index_mutex_);
-  const auto entry = index_.find(key);
-  if (entry == index_.end()) return std::nullopt;
-  if (entry->second.use_count < kMaxUseCount) ++entry->second.use_count;
-  const Location location = entry->second;
+  const std::uint64_t key = compute_key(extent);
+  const std::optional<DiskLocation> location = index_.find_entry(key);
+  if (!location || extent.size > kMaxSegmentSize) return std::nullopt;
+  std::unique_lock lock(segment_mutex_);
+  const auto entry = segments_by_id_.find(location->segment_id);
+  if (entry == segments_by_id_.end()) return std::nullopt;
+  const std::shared_ptr<const Segment> segment = entry->second;
   lock.unlock();
 
-  std::optional<std::string> bytes =
-      location.segment->file.read(location.offset, extent.size, may_block);
-  if (bytes && verify_extent(extent, *bytes)) return SharedBytes(*std::move(bytes));
-  if (!may_block) return std::nullopt;
-  lock.lock();
-  index_.erase(key);
+  std::optional<SharedBytes> bytes = segment->read_entry(
+      {key, location->offset, static_cast<std::uint32_t>(extent.size)}, may_block);
+  if (bytes && verify_extent(extent, bytes->get_view())) {
+    if (location->use_count < DiskLocation::kMaxUseCount) index_.record_use(key);
+    return bytes;
+  }
+  if (may_block) index_.erase_entry(key);
   return std::nullopt;
 }
 
 void DiskCache::write(const Extent& extent, std::string_view bytes) {
   // A size of 0 marks the end of a segment.
   if (bytes.empty() || bytes.size() > std::min(capacity_ / 8, kMaxSegmentSize)) return;
+  const std::uint64_t key = compute_key(extent);
   const std::scoped_lock lock(write_mutex_);
-  if (contains(extent)) return;
   // A miss on metadata precedes another miss, and metadata is small, so it stays longer.
-  const std::uint8_t use_count = extent.object.kind == ObjectKind::kBlock ? 0 : kMaxUseCount;
-  if (!append_entry(compute_key(extent), bytes, use_count)) evict_segment();
-  while (size_ > capacity_) evict_segment();
+  const bool is_metadata = extent.object.kind != ObjectKind::kBlock;
+  if (index_.find_entry(key) || !(is_metadata || is_admitted(key, bytes.size()))) return;
+  if (!append_entry(key, bytes, is_metadata ? DiskLocation::kMaxUseCount : 0)) evict_segment();
+  enforce_limits();
 }
 
-bool DiskCache::append_entry(EntryKey key, std::string_view bytes, std::uint8_t use_count) {
-  if (segments_.empty() || segments_.back()->size + bytes.size() > segment_capacity_) {
-    segments_.push_back(std::make_shared<Segment>(directory_, next_segment_number_++));
+bool DiskCache::is_admitted(std::uint64_t key, std::size_t size) {
+  // The space that an eviction frees does not count as unused.
+  const bool has_unused_space =
+      size_ + size + 2 * segment_capacity_ <= capacity_ && entry_count_ < kMaxEntryCount / 32 * 31;
+  return has_unused_space || !miss_history_ || miss_history_->record_miss(key, size);
+}
+
+bool DiskCache::append_entry(std::uint64_t key, std::string_view bytes, std::uint8_t use_count) {
+  if (segments_.empty() || !segments_.back()->has_room(bytes.size(), segment_capacity_)) {
+    add_segment(next_segment_number_);
   }
-  const std::shared_ptr<Segment>& segment = segments_.back();
-  const auto size = static_cast<std::uint32_t>(bytes.size());
-  std::string header;
-  append_big_endian(header, key.value);
-  append_big_endian(header, size);
-  if (!segment->file.write(segment->size, header, bytes)) return false;
-  const auto offset = static_cast<std::uint32_t>(segment->size + kHeaderSize);
-  segment->size = offset + size;
-  size_ += kHeaderSize + size;
-  segment->keys.push_back(key);
-  const std::scoped_lock lock(index_mutex_);
-  index_[key] = {segment, offset, size, use_count};
+  Segment& segment = *segments_.back();
+  const std::uint64_t previous_size = segment.get_size();
+  const std::optional<std::uint32_t> offset = segment.append_entry(key, bytes);
+  if (!offset) return false;
+  size_ += segment.get_size() - previous_size;
+  ++entry_count_;
+  index_.set_entry(key, {segment.id, *offset, use_count});
   return true;
+}
+
+void DiskCache::enforce_limits() {
+  while (size_ > capacity_ || entry_count_ > kMaxEntryCount ||
+         segments_.size() > kMaxSegmentCount) {
+    evict_segment();
+  }
 }
 
 void DiskCache::evict_segment() {
   const std::shared_ptr<Segment> segment = segments_.front();
   segments_.pop_front();
-  size_ -= segment->size;
-  // Without this limit, one write to a cache full of used entries would rewrite all of it.
-  std::uint64_t rewrite_budget = segment->size / 4 * 3;
-  for (const EntryKey key : segment->keys) {
-    std::unique_lock lock(index_mutex_);
-    const auto entry = index_.find(key);
-    if (entry == index_.end() || entry->second.segment != segment) continue;
-    const Location location = entry->second;
-    index_.erase(entry);
-    lock.unlock();
-    if (location.use_count == 0 || location.size > rewrite_budget) continue;
-    rewrite_budget -= location.size;
-    if (const auto bytes = segment->file.read(location.offset, location.size)) {
-      append_entry(key, *bytes, location.use_count - 1);
+  size_ -= segment->get_size();
+  entry_count_ -= segment->get_entry_count();
+  std::vector<std::pair<std::uint8_t, DiskSegment::Entry>> used_entries;
+  for (const DiskSegment::Entry& entry : segment->recover_entries()) {
+    const std::optional<DiskLocation> location = index_.find_entry(entry.key);
+    if (location && location->segment_id == segment->id && location->offset == entry.offset &&
+        location->use_count > 0) {
+      used_entries.emplace_back(location->use_count, entry);
     }
   }
-  std::error_code ignored;
-  std::filesystem::remove(segment->path, ignored);
+  std::ranges::stable_sort(used_entries, std::greater(),
+                           [](const auto& used) { return used.first; });
+  // Without this limit, one write to a cache full of used entries would rewrite all of it. A
+  // lower limit drops popular entries; see journal/cache-policy.md.
+  std::uint64_t rewrite_budget = segment->get_size() / 16 * 15;
+  for (const auto& [use_count, entry] : used_entries) {
+    if (entry.size > rewrite_budget) continue;
+    rewrite_budget -= entry.size;
+    if (const std::optional<SharedBytes> bytes = segment->read_entry(entry)) {
+      append_entry(entry.key, bytes->get_view(), use_count - 1);
+    }
+  }
+  index_.erase_segment(segment->id);
+  segment->remove_files();
+  const std::scoped_lock lock(segment_mutex_);
+  segments_by_id_.erase(segment->id);
 }
 
 }  // namespace fenceline

@@ -8,6 +8,8 @@
 #include <mutex>
 #include <optional>
 
+#include "cache/disk_admission.h"
+#include "cache/disk_index.h"
 #include "common/object_reference.h"
 
 namespace fenceline {
@@ -20,48 +22,48 @@ namespace fenceline {
 class DiskCache {
  public:
   /// Indexes the segments that `directory` already holds.
-  DiskCache(std::filesystem::path directory, std::uint64_t capacity);
+  DiskCache(std::filesystem::path directory, std::uint64_t capacity,
+            DiskAdmission admission = DiskAdmission::kSecondMiss);
+  ~DiskCache();
 
-  /// Does not touch the disk.
+  /// Does not touch the disk. Has rare false positives.
   bool contains(const Extent& extent) const;
   /// Unless `may_block`, returns only an entry that is in the page cache.
   std::optional<SharedBytes> read(const Extent& extent, bool may_block = true);
 
-  /// Drops an entry larger than an eighth of the capacity. If the disk is full or fails, drops the
-  /// entry and evicts a segment, so that later writes find room.
+  /// Drops an entry that is not admitted, or larger than an eighth of the capacity. If the disk is
+  /// full or fails, drops the entry and evicts a segment, so that later writes find room.
   void write(const Extent& extent, std::string_view bytes);
 
  private:
-  struct Segment;
+  class Segment;
+  class MissHistory;
 
-  /// A hash of the extent's object, range and checksum.
-  using EntryKey = Identifier<struct EntryKeyTag>;
-
-  struct Location {
-    std::shared_ptr<Segment> segment;
-    std::uint32_t offset = 0;
-    std::uint32_t size = 0;
-    std::uint8_t use_count = 0;
-  };
-
-  static EntryKey compute_key(const Extent& extent);
-
-  void load_segment(std::uint64_t number);
-  bool append_entry(EntryKey key, std::string_view bytes, std::uint8_t use_count);
+  void load_segments();
+  Segment& add_segment(std::uint64_t number);
+  bool is_admitted(std::uint64_t key, std::size_t size);
+  bool append_entry(std::uint64_t key, std::string_view bytes, std::uint8_t use_count);
+  void enforce_limits();
   void evict_segment();
 
   std::filesystem::path directory_;
   std::uint64_t capacity_;
   std::uint64_t segment_capacity_;
+  DiskIndex index_;
 
-  /// Serializes writers, and guards `segments_`, `size_` and `next_segment_number_`.
+  /// Serializes writers, and guards the members up to the next mutex.
   std::mutex write_mutex_;
+  /// Oldest first.
   std::deque<std::shared_ptr<Segment>> segments_;
   std::uint64_t size_ = 0;
+  std::uint64_t entry_count_ = 0;
   std::uint64_t next_segment_number_ = 0;
+  std::uint32_t next_segment_id_ = 0;
+  /// Null for `kFirstMiss`.
+  std::unique_ptr<MissHistory> miss_history_;
 
-  mutable std::mutex index_mutex_;
-  absl::flat_hash_map<EntryKey, Location> index_;
+  std::mutex segment_mutex_;
+  absl::flat_hash_map<std::uint32_t, std::shared_ptr<Segment>> segments_by_id_;
 };
 
 }  // namespace fenceline

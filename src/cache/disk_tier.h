@@ -10,8 +10,8 @@ namespace fenceline {
 /// A DiskCache with its own threads, so that callers never block. Thread-safe.
 class DiskTier {
  public:
-  DiskTier(std::filesystem::path directory, std::uint64_t capacity)
-      : cache_(std::move(directory), capacity) {}
+  DiskTier(std::filesystem::path directory, std::uint64_t capacity, DiskAdmission admission)
+      : cache_(std::move(directory), capacity, admission) {}
 
   bool contains(const Extent& extent) const { return cache_.contains(extent); }
   Task<std::optional<SharedBytes>> read(Extent extent);

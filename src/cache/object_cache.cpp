@@ -53,7 +53,8 @@ ObjectCache::ObjectCache(ObjectReader& store, CachePool* pool, const CacheOption
     update_slice_preference();
   }
   if (options.disk_size > 0) {
-    disk_ = std::make_unique<DiskTier>(options.directory, options.disk_size);
+    disk_ =
+        std::make_unique<DiskTier>(options.directory, options.disk_size, options.disk_admission);
   }
 }
 

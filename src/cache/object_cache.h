@@ -8,6 +8,7 @@
 #include <mutex>
 #include <optional>
 
+#include "cache/disk_admission.h"
 #include "cache/memory_cache.h"
 #include "common/event.h"
 #include "common/runtime.h"
@@ -42,6 +43,7 @@ struct CacheOptions {
   std::uint64_t disk_size = 0;
   std::filesystem::path directory;
   SliceReads slice_reads = SliceReads::kAuto;
+  DiskAdmission disk_admission = DiskAdmission::kSecondMiss;
 };
 
 /// Keeps an object readable through the cache for as long as a copy exists.

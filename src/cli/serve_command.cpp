@@ -51,6 +51,17 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, T& size
       ->default_str(fmt::format("{}MiB", size >> 20));
 }
 
+template <typename T>
+void add_choice_option(CLI::App& command, const std::string& name, T& value,
+                       const std::map<std::string, T>& choices, const std::string& description) {
+  const auto assign = [&value, choices](const std::string& text) { value = choices.at(text); };
+  CLI::Option* option = command.add_option_function<std::string>(name, assign, description);
+  option->check(CLI::IsMember(choices));
+  for (const auto& [text, choice] : choices) {
+    if (choice == value) option->default_str(text);
+  }
+}
+
 void add_network_options(CLI::App& serve, ServerOptions& options) {
   add_address_option(serve, "--listen", options.sql_address, "For SQL clients");
   add_address_option(serve, "--peer-listen", options.peer_address, "For the other servers");
@@ -73,17 +84,14 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
   serve.add_option("--warm-partitions", options.warms_partitions,
                    "Read a partition into the pooled cache while it is swapped in");
   serve.add_option("--cache-dir", options.cache.directory, "Directory of the disk cache");
-  const std::map<std::string, SliceReads> slice_modes{
-      {"auto", SliceReads::kAuto}, {"always", SliceReads::kAlways}, {"never", SliceReads::kNever}};
-  serve
-      .add_option_function<std::string>(
-          "--slice-reads",
-          [&options, slice_modes](const std::string& name) {
-            options.cache.slice_reads = slice_modes.at(name);
-          },
-          "Whether lookups fetch and cache only the matching rows of a row group")
-      ->check(CLI::IsMember(slice_modes))
-      ->default_str("auto");
+  add_choice_option(
+      serve, "--slice-reads", options.cache.slice_reads,
+      {{"auto", SliceReads::kAuto}, {"always", SliceReads::kAlways}, {"never", SliceReads::kNever}},
+      "Whether lookups fetch and cache only the matching rows of a row group");
+  add_choice_option(
+      serve, "--disk-admission", options.cache.disk_admission,
+      {{"second-miss", DiskAdmission::kSecondMiss}, {"first-miss", DiskAdmission::kFirstMiss}},
+      "When a full disk cache admits a row group");
   add_size_option(serve, "--query-memory", options.query_memory_size,
                   "Memory for the statements, messages and transactions of all sessions")
       ->default_str("half of what the caches leave");

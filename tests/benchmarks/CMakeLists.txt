@@ -1,4 +1,4 @@
-foreach(name cache_benchmark peer_benchmark store_benchmark)
+foreach(name cache_benchmark disk_cache_benchmark peer_benchmark store_benchmark)
   add_executable(${name} ${name}.cpp)
   target_link_libraries(${name} PRIVATE fenceline_cache fenceline_allocator absl::random_random)
   target_include_directories(${name} PRIVATE "${PROJECT_SOURCE_DIR}/tests")

@@ -16,7 +16,10 @@ constexpr std::uint64_t kCapacity = 1 << 20;
 
 class DiskCacheTest : public testing::Test {
  protected:
-  void open_cache(std::uint64_t capacity = kCapacity) { cache_.emplace(directory_, capacity); }
+  void open_cache(std::uint64_t capacity = kCapacity,
+                  DiskAdmission admission = DiskAdmission::kSecondMiss) {
+    cache_.emplace(directory_, capacity, admission);
+  }
 
   void write_object(const StoredObject& object) {
     cache_->write(object.reference.get_extent(), object.bytes.get_view());
@@ -55,10 +58,11 @@ class DiskCacheTest : public testing::Test {
 RC_GTEST_FIXTURE_PROP(DiskCacheTest, stays_within_capacity_through_restarts, ()) {
   using Step = std::pair<std::uint8_t, std::uint8_t>;
   std::uint64_t capacity = kCapacity;
-  open_cache();
+  const auto admission = *rc::gen::element(DiskAdmission::kFirstMiss, DiskAdmission::kSecondMiss);
+  open_cache(capacity, admission);
   for (const auto& [action, index] : *rc::gen::scale(3, rc::gen::arbitrary<std::vector<Step>>())) {
     const StoredObject object = make_test_object(index, index * 300);
-    if (action % 32 == 31) open_cache(capacity = index * 8000);
+    if (action % 32 == 31) open_cache(capacity = index * 8000, admission);
     if (!read_object(object)) write_object(object);
     RC_ASSERT(measure_directory() <= capacity);
   }
@@ -67,15 +71,13 @@ RC_GTEST_FIXTURE_PROP(DiskCacheTest, stays_within_capacity_through_restarts, ())
 RC_GTEST_FIXTURE_PROP(DiskCacheTest, recovers_from_any_damage_to_segment, ()) {
   open_cache();
   write_objects(0, 20);
-  const std::filesystem::path path = directory_ / "0.segment";
-  const auto offsets = rc::gen::resize(100, rc::gen::inRange(0, 21'000));
-  // Every other offset is in an entry's header.
-  for (const int offset : *rc::gen::container<std::vector<int>>(offsets)) {
-    std::fstream(path)
-        .seekp(offset % 2 == 0 ? offset : offset / 1012 * 1012 + offset / 2 % 12)
-        .put('\1');
+  for (const auto& [name, size] : {std::pair("0.segment", 21'000), std::pair("0.keys", 250)}) {
+    const auto offsets = rc::gen::resize(100, rc::gen::inRange(0, size));
+    for (const int offset : *rc::gen::scale(0.1, rc::gen::container<std::vector<int>>(offsets))) {
+      std::fstream(directory_ / name).seekp(offset).put('\1');
+    }
+    std::filesystem::resize_file(directory_ / name, *offsets);
   }
-  std::filesystem::resize_file(path, *offsets);
   if (*rc::gen::arbitrary<bool>()) open_cache();
   count_hits(0, 20);
   write_objects(0, 20);
@@ -110,7 +112,7 @@ TEST_F(DiskCacheTest, does_not_identify_extents_by_checksum_alone) {
 }
 
 TEST_F(DiskCacheTest, keeps_entries_in_use_and_evicts_others) {
-  open_cache();
+  open_cache(kCapacity, DiskAdmission::kFirstMiss);
   write_objects(0, 40);
   for (std::uint32_t round = 1; round <= 20; ++round) {
     ASSERT_EQ(count_hits(0, 40), 40) << "round=" << round;
@@ -118,6 +120,32 @@ TEST_F(DiskCacheTest, keeps_entries_in_use_and_evicts_others) {
   }
   EXPECT_EQ(count_hits(1000, 500), 0);
   EXPECT_EQ(count_hits(20'000, 500), 500);
+}
+
+TEST_F(DiskCacheTest, keeps_idle_working_set_during_scan_of_20_times_its_capacity) {
+  for (const DiskAdmission admission : {DiskAdmission::kSecondMiss, DiskAdmission::kFirstMiss}) {
+    std::filesystem::remove_all(directory_);
+    open_cache(kCapacity, admission);
+    write_objects(0, 800);
+    write_objects(1000, 20'000);
+    EXPECT_EQ(count_hits(0, 800), admission == DiskAdmission::kSecondMiss ? 800 : 0);
+  }
+}
+
+TEST_F(DiskCacheTest, admits_metadata_and_repeated_row_groups_when_full) {
+  open_cache();
+  write_objects(0, 2000);
+  // Each entry is admitted at its second miss, and then read once.
+  for (std::uint32_t first_index = 10'000; first_index < 13'000; first_index += 10) {
+    write_objects(first_index, 10);
+    EXPECT_LE(count_hits(first_index, 10), 1);
+    write_objects(first_index, 10);
+    EXPECT_EQ(count_hits(first_index, 10), 10);
+  }
+  StoredObject manifest = make_test_object(20'000);
+  manifest.reference.id.kind = ObjectKind::kManifest;
+  write_object(manifest);
+  EXPECT_TRUE(read_object(manifest));
 }
 
 TEST_F(DiskCacheTest, resumes_after_write_failure) {
