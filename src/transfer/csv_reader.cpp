@@ -1,5 +1,6 @@
 #include "transfer/csv_reader.h"
 
+#include <absl/strings/str_split.h>
 #include <arrow/buffer.h>
 #include <arrow/csv/parser.h>
 #include <unicode/unistr.h>
@@ -17,6 +18,18 @@ constexpr std::size_t kMaxRecordSize = 16 << 20;
 std::uint64_t count_line_terminators(std::string_view text) {
   const auto line_feed_count = std::ranges::count(text, '\n');
   return line_feed_count + (text.ends_with('\r') ? std::ranges::count(text, '\r') : 0);
+}
+
+/// Constructing Arrow's parser costs more than this whole function.
+void split_unquoted_line(std::string_view line, char delimiter, CsvRecord& record) {
+  line.remove_suffix(line.ends_with("\r\n") ? 2 : 1);
+  std::size_t count = 0;
+  for (const std::string_view text : absl::StrSplit(line, delimiter)) {
+    if (count == record.fields.size()) record.fields.emplace_back();
+    record.fields[count].text = text;
+    record.fields[count++].is_quoted = false;
+  }
+  record.fields.resize(count);
 }
 
 }  // namespace
@@ -76,9 +89,12 @@ Status CsvReader::read_block() {
 Result<std::string_view> CsvReader::peek_lines(std::size_t minimum_size) {
   while (true) {
     const std::string_view unread = std::string_view(text_).substr(text_offset_);
-    const std::size_t end = unread.find_first_of("\r\n", minimum_size);
+    const auto end = static_cast<std::size_t>(
+        std::find_if(unread.begin() + std::min(minimum_size, unread.size()), unread.end(),
+                     [](char character) { return character == '\n' || character == '\r'; }) -
+        unread.begin());
     // The next byte decides whether a carriage return is a terminator by itself.
-    if (end != std::string_view::npos && end + 1 < unread.size()) {
+    if (end + 1 < unread.size()) {
       return unread.substr(0, end + (unread.substr(end).starts_with("\r\n") ? 2 : 1));
     }
     if (is_file_read_) return unread;
@@ -96,6 +112,12 @@ Result<bool> CsvReader::read_record(CsvRecord& record) {
   for (std::size_t minimum_size = 0;;) {
     ASSIGN_OR_RETURN(const std::string_view lines, peek_lines(minimum_size));
     if (lines.empty()) return false;
+    if (minimum_size == 0 && !lines.contains(parse_options_.quote_char)) {
+      split_unquoted_line(lines, parse_options_.delimiter, record);
+      record.line = line_++;
+      text_offset_ += lines.size();
+      return true;
+    }
     arrow::csv::BlockParser parser(parse_options_, /*num_cols=*/-1, /*first_row=*/-1,
                                    /*max_num_rows=*/1);
     std::uint32_t record_size = 0;

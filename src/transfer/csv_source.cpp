@@ -132,7 +132,7 @@ class CsvSource final : public RowSource {
         !field.is_quoted && (field.text.empty() || field.text == options_.null_text);
     if (is_null_text || (!may_be_empty && is_blank(field)))
       return append_null_value(output, column);
-    if (is_number_type(type.id)) {
+    if (is_number_type(type.id) && !std::ranges::all_of(field.text, absl::ascii_isdigit)) {
       // A file with commas between its fields has decimal points, unless a value shows otherwise.
       const bool may_have_three_decimals =
           type.id == TypeId::kNumeric ? type.scale >= 3 : !is_integer_type(type.id);

@@ -2,11 +2,13 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
 #include <fmt/ranges.h>
 #include <libpq-fe.h>
 
 #include <array>
 #include <ranges>
+#include <utility>
 
 #include "common/byte_order.h"
 #include "schema/binary_format.h"
@@ -18,8 +20,8 @@ using QueryResult = std::unique_ptr<PGresult, decltype(&PQclear)>;
 
 /// The signature, the flags and the size of the header extension.
 constexpr std::string_view kBinaryCopyHeader{"PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0", 19};
-constexpr std::size_t kBatchSize = 32 << 20;
-constexpr int kBinaryFormat = 1;
+constexpr std::string_view kBinaryCopyTrailer = "\377\377";
+constexpr std::size_t kBatchSize = 8 << 20;
 
 std::unexpected<Error> make_connection_error(const PGconn* connection) {
   return make_error(ErrorCode::kConnectionFailure, "{}",
@@ -51,30 +53,28 @@ Result<TableColumn> make_column(std::string name, Oid type_oid, int type_modifie
   return TableColumn{std::move(name), *type};
 }
 
-Result<std::vector<TableColumn>> describe_result(const PGresult* result) {
-  std::vector<TableColumn> columns;
-  for (int index = 0; index < PQnfields(result); ++index) {
-    ASSIGN_OR_RETURN(
-        columns.emplace_back(),
-        make_column(PQfname(result, index), PQftype(result, index), PQfmod(result, index)));
-  }
-  return columns;
-}
-
-/// Appends the only row of `result`, and returns its approximate size in memory.
-Result<std::size_t> append_row(const PGresult* result, std::span<const TableColumn> columns,
-                               std::span<ColumnVector> rows) {
-  std::size_t size = 0;
-  for (int index = 0; index < PQnfields(result); ++index) {
-    const std::string_view bytes(PQgetvalue(result, 0, index), PQgetlength(result, 0, index));
-    size += bytes.size() + sizeof(std::int32_t);
-    if (PQgetisnull(result, 0, index) != 0) {
-      rows[index].append_null();
-    } else {
-      RETURN_IF_ERROR(append_parsed_binary(rows[index], columns[index].type, bytes));
+/// Appends the row of a binary COPY that `message` holds, unless it is the trailer.
+Status append_row(std::string_view message, std::span<const TableColumn> columns,
+                  std::span<ColumnVector> rows) {
+  if (message.empty() || message == kBinaryCopyTrailer) return {};
+  const auto make_format_error = [] {
+    return make_error(ErrorCode::kBadCopyFileFormat, "the server sent a malformed COPY row");
+  };
+  message.remove_prefix(std::min(message.size(), sizeof(std::int16_t)));
+  for (const auto& [column, values] : std::views::zip(columns, rows)) {
+    if (message.size() < sizeof(std::int32_t)) return make_format_error();
+    const auto size = load_big_endian<std::int32_t>(message.data());
+    message.remove_prefix(sizeof(size));
+    if (size < 0) {
+      values.append_null();
+      continue;
     }
+    if (std::cmp_less(message.size(), size)) return make_format_error();
+    RETURN_IF_ERROR(append_parsed_binary(values, column.type, message.substr(0, size)));
+    message.remove_prefix(size);
   }
-  return size;
+  if (!message.empty()) return make_format_error();
+  return {};
 }
 
 }  // namespace
@@ -168,7 +168,7 @@ Status SqlClient::send_copy_data(std::string_view data) {
 }
 
 Status SqlClient::finish_copy() {
-  RETURN_IF_ERROR(send_copy_data("\377\377"));
+  RETURN_IF_ERROR(send_copy_data(kBinaryCopyTrailer));
   if (PQputCopyEnd(connection_.get(), nullptr) != 1)
     return make_connection_error(connection_.get());
   while (PGresult* result = PQgetResult(connection_.get()))
@@ -191,26 +191,24 @@ Result<std::uint64_t> SqlClient::receive_copy(
   return std::stoull(PQcmdTuples(result.get()));
 }
 
-Status SqlClient::receive_rows(const std::string& sql, const RowConsumer& consume_rows) {
-  PGconn* connection = connection_.get();
-  if (PQsendQueryParams(connection, sql.c_str(), 0, nullptr, nullptr, nullptr, nullptr,
-                        kBinaryFormat) != 1 ||
-      PQsetSingleRowMode(connection) != 1) {
-    return make_connection_error(connection);
-  }
-  ASSIGN_OR_RETURN(QueryResult result, check_result(connection, PQgetResult(connection)));
-  ASSIGN_OR_RETURN(const std::vector<TableColumn> columns, describe_result(result.get()));
-  do {
-    std::vector<ColumnVector> rows = make_column_vectors(columns);
-    for (std::size_t size = 0;
-         size < kBatchSize && PQresultStatus(result.get()) == PGRES_SINGLE_TUPLE;) {
-      ASSIGN_OR_RETURN(const std::size_t row_size, append_row(result.get(), columns, rows));
-      size += row_size;
-      ASSIGN_OR_RETURN(result, check_result(connection, PQgetResult(connection)));
+Result<std::uint64_t> SqlClient::receive_rows(const std::string& quoted_name,
+                                              std::span<const TableColumn> columns,
+                                              const RowConsumer& consume_rows) {
+  std::vector<ColumnVector> rows = make_column_vectors(columns);
+  std::size_t size = 0;
+  const auto add_message = [&](std::string_view message) -> Status {
+    absl::ConsumePrefix(&message, kBinaryCopyHeader);
+    if (std::exchange(size, size + message.size()) >= kBatchSize) {
+      size = message.size();
+      RETURN_IF_ERROR(consume_rows(std::exchange(rows, make_column_vectors(columns))));
     }
-    RETURN_IF_ERROR(consume_rows(columns, rows));
-  } while (PQresultStatus(result.get()) == PGRES_SINGLE_TUPLE);
-  return {};
+    return append_row(message, columns, rows);
+  };
+  ASSIGN_OR_RETURN(
+      const std::uint64_t row_count,
+      receive_copy(fmt::format("COPY {} TO STDOUT (FORMAT binary)", quoted_name), add_message));
+  RETURN_IF_ERROR(consume_rows(std::move(rows)));
+  return row_count;
 }
 
 }  // namespace fenceline::transfer

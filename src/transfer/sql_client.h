@@ -22,9 +22,7 @@ struct TableColumn {
   friend bool operator==(const TableColumn&, const TableColumn&) = default;
 };
 
-/// Receives the rows of a query. The first call comes even if there is no row.
-using RowConsumer =
-    std::function<Status(std::span<const TableColumn>, std::span<const ColumnVector>)>;
+using RowConsumer = std::function<Status(std::vector<ColumnVector>)>;
 
 /// Quotes `name`, so that SQL reads it as one identifier.
 std::string quote_identifier(std::string_view name);
@@ -53,8 +51,11 @@ class SqlClient {
   /// Runs the COPY TO STDOUT statement `sql`, and returns its row count.
   Result<std::uint64_t> receive_copy(const std::string& sql,
                                      const std::function<Status(std::string_view)>& consume_data);
-  /// Streams the result of `sql` in batches of bounded size.
-  [[nodiscard]] Status receive_rows(const std::string& sql, const RowConsumer& consume_rows);
+  /// Streams a table that has `columns` in batches of bounded size, and returns its row count. The
+  /// last batch, which may be empty, is always passed.
+  Result<std::uint64_t> receive_rows(const std::string& quoted_name,
+                                     std::span<const TableColumn> columns,
+                                     const RowConsumer& consume_rows);
 
  private:
   explicit SqlClient(pg_conn* connection);

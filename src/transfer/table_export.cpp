@@ -9,6 +9,7 @@
 #include <parquet/arrow/writer.h>
 #include <unistd.h>
 
+#include <future>
 #include <ranges>
 
 #include "transfer/arrow_conversion.h"
@@ -27,12 +28,11 @@ Result<std::uint64_t> write_csv(SqlClient& client, const std::string& table,
                                 const OutputStream& output) {
   ProgressBar progress_bar;
   std::uint64_t line_count = 0;
-  return client.receive_copy(
-      fmt::format("COPY (SELECT * FROM {}) TO STDOUT (FORMAT csv, HEADER)", table),
-      [&](std::string_view line) {
-        progress_bar.show_progress(line_count++);
-        return from_arrow(output->Write(line));
-      });
+  return client.receive_copy(fmt::format("COPY {} TO STDOUT (FORMAT csv, HEADER)", table),
+                             [&](std::string_view line) {
+                               progress_bar.show_progress(line_count++);
+                               return from_arrow(output->Write(line));
+                             });
 }
 
 Result<std::shared_ptr<arrow::Table>> make_arrow_table(std::span<const TableColumn> columns,
@@ -48,11 +48,13 @@ Result<std::shared_ptr<arrow::Table>> make_arrow_table(std::span<const TableColu
 
 Result<std::uint64_t> write_parquet(SqlClient& client, const std::string& table,
                                     const OutputStream& output) {
+  // The COPY fails if the columns change after their description.
+  RETURN_IF_ERROR(client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ"));
+  ASSIGN_OR_RETURN(const std::vector<TableColumn> columns, client.describe_table(table));
   ProgressBar progress_bar;
   std::uint64_t row_count = 0;
   std::unique_ptr<parquet::arrow::FileWriter> writer;
-  const auto write_rows = [&](std::span<const TableColumn> columns,
-                              std::span<const ColumnVector> rows) -> Status {
+  const auto write_rows = [&](const std::vector<ColumnVector>& rows) -> Status {
     ASSIGN_OR_RETURN(const auto batch, make_arrow_table(columns, rows));
     if (!writer) {
       const auto properties = parquet::WriterProperties::Builder()
@@ -67,7 +69,15 @@ Result<std::uint64_t> write_parquet(SqlClient& client, const std::string& table,
     progress_bar.show_progress(row_count);
     return from_arrow(writer->WriteTable(*batch));
   };
-  RETURN_IF_ERROR(client.receive_rows("SELECT * FROM " + table, write_rows));
+  // One batch is compressed while the next one is received.
+  std::future<Status> pending_write;
+  const auto start_write = [&](std::vector<ColumnVector> rows) -> Status {
+    if (pending_write.valid()) RETURN_IF_ERROR(pending_write.get());
+    pending_write = std::async(std::launch::async, write_rows, std::move(rows));
+    return {};
+  };
+  RETURN_IF_ERROR(client.receive_rows(table, columns, start_write));
+  RETURN_IF_ERROR(pending_write.get());
   RETURN_IF_ERROR(from_arrow(writer->Close()));
   return row_count;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <future>
 #include <random>
 
 #include "transfer/progress_bar.h"
@@ -44,13 +45,18 @@ class FileLoader {
     ASSIGN_OR_RETURN(const auto source, open_source(path, columns_, request_.options));
     const auto size = static_cast<double>(std::filesystem::file_size(path));
     RETURN_IF_ERROR(client_.start_copy(target_, source->get_columns()));
-    while (true) {
-      ASSIGN_OR_RETURN(const std::vector<ColumnVector> rows, source->read_rows());
+    // One batch is read while the previous one is sent.
+    const auto start_read = [&] {
+      return std::async(std::launch::async, &RowSource::read_rows, source.get());
+    };
+    for (auto pending_read = start_read();;) {
+      ASSIGN_OR_RETURN(const std::vector<ColumnVector> rows, pending_read.get());
       if (rows.front().size() == 0) break;
+      const double progress = source->get_progress();
+      pending_read = start_read();
       RETURN_IF_ERROR(client_.send_rows(source->get_columns(), rows));
       row_count_ += rows.front().size();
-      progress_bar_.show_progress(row_count_,
-                                  (loaded_size_ + size * source->get_progress()) / total_size_);
+      progress_bar_.show_progress(row_count_, (loaded_size_ + size * progress) / total_size_);
     }
     loaded_size_ += size;
     RETURN_IF_ERROR(client_.finish_copy());
