@@ -10,6 +10,8 @@ constexpr std::size_t kMaxUploadSize = 128 << 20;
 constexpr std::size_t kMaxStreamedManifestSize = 16 << 10;
 /// A smaller block stays cached, because the next insert is likely to rewrite it.
 constexpr std::size_t kMaxCachedBlockSize = 2 << 20;
+/// So do the blocks of a transaction that changes few rows, which is likely to be repeated.
+constexpr std::size_t kMaxCachedTransactionSize = 8 << 20;
 
 }  // namespace
 
@@ -33,9 +35,10 @@ Task<Result<ObjectReference>> Uploader::add_object(ObjectKind kind, std::string 
       (kind == ObjectKind::kManifest && streamed_manifest_size_ <= kMaxStreamedManifestSize)) {
     streamed_objects_.push_back(object);
   }
+  total_size_ += object.bytes.size();
   // The transaction caches versions and pages in decoded form.
   if (kind >= ObjectKind::kManifest && kind != ObjectKind::kIndex &&
-      object.bytes.size() <= kMaxCachedBlockSize) {
+      (object.bytes.size() <= kMaxCachedBlockSize || total_size_ <= kMaxCachedTransactionSize)) {
     cache_.insert_object(object);
   }
   ++upload_count_;

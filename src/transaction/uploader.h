@@ -48,6 +48,7 @@ class Uploader final : public ObjectSink, public std::enable_shared_from_this<Up
   std::vector<Garbage> garbage_;
   std::vector<StoredObject> streamed_objects_;
   std::size_t streamed_manifest_size_ = 0;
+  std::size_t total_size_ = 0;
   std::size_t upload_count_ = 0;
   std::size_t upload_size_ = 0;
   /// After a refusal, objects are uploaded one at a time.
