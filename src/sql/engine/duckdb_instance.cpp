@@ -24,6 +24,8 @@ namespace {
 
 /// We use DuckDB's internal headers, which match exactly one version of the library.
 constexpr std::string_view kDuckDbVersion = "v1.4.3";
+/// Up to this many keys of a join prune by their values, and more only by their bounds.
+constexpr std::size_t kMaxJoinFilterSize = 1000;
 /// DuckDB counts 16 bytes for a string of any length, so its default can hold gigabytes.
 constexpr std::size_t kStreamingBufferSize = 128 << 10;
 /// Ends a batch of long values early.
@@ -52,6 +54,7 @@ std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   config.options.disable_database_invalidation = true;
   // Statements take turns on the threads, and every runnable task is in the queue.
   config.options.scheduler_process_partial = true;
+  config.SetOptionByName("dynamic_or_filter_threshold", duckdb::Value::UBIGINT(kMaxJoinFilterSize));
   config.options.lock_configuration = true;
   auto database = std::make_unique<duckdb::DuckDB>(nullptr, &config);
   prepare_guarded_planning(*database->instance);

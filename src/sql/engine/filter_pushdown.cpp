@@ -6,6 +6,10 @@
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression/bound_operator_expression.hpp>
+#include <duckdb/planner/filter/conjunction_filter.hpp>
+#include <duckdb/planner/filter/constant_filter.hpp>
+#include <duckdb/planner/filter/in_filter.hpp>
+#include <duckdb/planner/filter/optional_filter.hpp>
 #include <optional>
 
 #include "sql/dialect/duckdb_conversion.h"
@@ -33,11 +37,14 @@ std::optional<Comparison> find_comparison(ExpressionType type) {
   }
 }
 
-std::optional<Value> find_constant(const Expression& expression, const DataType& type) {
-  if (expression.type != ExpressionType::VALUE_CONSTANT) return std::nullopt;
-  const duckdb::Value& value = expression.Cast<duckdb::BoundConstantExpression>().value;
+std::optional<Value> convert_constant(const duckdb::Value& value, const DataType& type) {
   if (value.type() != to_duckdb_type(type)) return std::nullopt;
   return from_duckdb_value(type, value);
+}
+
+std::optional<Value> find_constant(const Expression& expression, const DataType& type) {
+  if (expression.type != ExpressionType::VALUE_CONSTANT) return std::nullopt;
+  return convert_constant(expression.Cast<duckdb::BoundConstantExpression>().value, type);
 }
 
 std::optional<std::size_t> find_column_index(const Expression& expression,
@@ -98,6 +105,30 @@ void derive_constraints(const Expression& filter, const duckdb::LogicalGet& scan
                            *between.upper);
   } else if (filter.type == ExpressionType::COMPARE_IN) {
     builder.add_value_list(filter.Cast<duckdb::BoundOperatorExpression>());
+  }
+}
+
+void derive_constraints(const duckdb::TableFilter& filter, const ColumnDefinition& column,
+                        ScanConstraints& constraints) {
+  using enum duckdb::TableFilterType;
+  if (filter.filter_type == CONSTANT_COMPARISON) {
+    const auto& bound = filter.Cast<duckdb::ConstantFilter>();
+    const std::optional<Comparison> comparison = find_comparison(bound.comparison_type);
+    const std::optional<Value> value = convert_constant(bound.constant, column.type);
+    if (comparison && value) constraints.add_comparison(column.id, *comparison, *value);
+  } else if (filter.filter_type == IN_FILTER) {
+    std::vector<Value> values;
+    for (const duckdb::Value& constant : filter.Cast<duckdb::InFilter>().values) {
+      std::optional<Value> value = convert_constant(constant, column.type);
+      if (!value) return;
+      values.push_back(*std::move(value));
+    }
+    constraints.add_value_list(column.id, values);
+  } else if (filter.filter_type == OPTIONAL_FILTER) {
+    derive_constraints(*filter.Cast<duckdb::OptionalFilter>().child_filter, column, constraints);
+  } else if (filter.filter_type == CONJUNCTION_AND) {
+    for (const auto& child : filter.Cast<duckdb::ConjunctionAndFilter>().child_filters)
+      derive_constraints(*child, column, constraints);
   }
 }
 

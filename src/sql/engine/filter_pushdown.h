@@ -12,6 +12,9 @@ namespace fenceline {
 void derive_constraints(const duckdb::Expression& filter, const duckdb::LogicalGet& scan,
                         const TableDefinition& definition, ScanConstraints& constraints);
 
+void derive_constraints(const duckdb::TableFilter& filter, const ColumnDefinition& column,
+                        ScanConstraints& constraints);
+
 struct RequiredSubstring {
   /// In the table's definition.
   std::size_t column_index = 0;

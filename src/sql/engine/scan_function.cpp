@@ -11,6 +11,7 @@
 #include "sql/dialect/duckdb_conversion.h"
 #include "sql/engine/filter_pushdown.h"
 #include "sql/engine/group_key_dictionary.h"
+#include "sql/engine/join_filters.h"
 #include "sql/engine/scan_binding.h"
 #include "sql/engine/scan_operator.h"
 
@@ -97,10 +98,7 @@ void adapt_plan(duckdb::OptimizerExtensionInput& input, unique_ptr<duckdb::Logic
   for (auto& child : plan->children) adapt_plan(input, child);
   if (plan->type == duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY)
     encode_group_keys(plan->Cast<duckdb::LogicalAggregate>(), input.context);
-  if (plan->type != duckdb::LogicalOperatorType::LOGICAL_GET ||
-      plan->Cast<duckdb::LogicalGet>().function.name != kFunctionName) {
-    return;
-  }
+  if (!is_scan(*plan)) return;
   plan = make_scan_operator(
       duckdb::unique_ptr_cast<duckdb::LogicalOperator, duckdb::LogicalGet>(std::move(plan)));
 }
@@ -120,7 +118,15 @@ void register_scan_function(duckdb::DatabaseInstance& database) {
   duckdb::ExtensionLoader(database, "fenceline").RegisterFunction(function);
   // The function is only planned. Once DuckDB has optimized the plan, our operator replaces it.
   duckdb::DBConfig::GetConfig(database).optimizer_extensions.emplace_back().optimize_function =
-      adapt_plan;
+      [](duckdb::OptimizerExtensionInput& input, unique_ptr<duckdb::LogicalOperator>& plan) {
+        plan_join_filters(input.optimizer, *plan);
+        adapt_plan(input, plan);
+      };
+}
+
+bool is_scan(const duckdb::LogicalOperator& plan) {
+  return plan.type == duckdb::LogicalOperatorType::LOGICAL_GET &&
+         plan.Cast<duckdb::LogicalGet>().function.name == kFunctionName;
 }
 
 std::string format_scan_call(std::size_t source_index) {

@@ -7,6 +7,7 @@
 
 #include "sql/dialect/duckdb_conversion.h"
 #include "sql/dialect/duckdb_errors.h"
+#include "sql/engine/join_filters.h"
 #include "sql/engine/morsel_reader.h"
 #include "sql/engine/scan_binding.h"
 #include "sql/engine/substring_filter.h"
@@ -45,11 +46,12 @@ struct ThreadScan final : duckdb::LocalSourceState {
 
 class PhysicalScan final : public duckdb::PhysicalOperator {
  public:
-  PhysicalScan(duckdb::PhysicalPlan& plan, duckdb::LogicalGet& scan)
+  PhysicalScan(duckdb::PhysicalPlan& plan, duckdb::LogicalGet& scan, JoinFilters join_filters)
       : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, scan.types,
                          scan.estimated_cardinality),
         bind_data_(std::move(scan.bind_data)),
-        binding_(bind_data_->Cast<ScanBinding>()) {
+        binding_(bind_data_->Cast<ScanBinding>()),
+        join_filters_(std::move(join_filters)) {
     const std::vector<DataType>& column_types = binding_.source.column_types;
     for (const duckdb::ColumnIndex& column : scan.GetColumnIds()) {
       const std::size_t index = column.GetPrimaryIndex();
@@ -90,10 +92,13 @@ class PhysicalScan final : public duckdb::PhysicalOperator {
     std::vector<ColumnId> columns;
     for (const std::size_t index : column_indexes_)
       columns.push_back(source.table->definition->columns[index].id);
+    ScanConstraints constraints = binding_.constraints;
+    join_filters_.add_constraints(*source.table->definition, constraints);
     shared->thread_count +=
         binding_.estimate_row_count() / (kRowGroupsPerMorsel * STANDARD_VECTOR_SIZE);
-    shared->reader = std::make_shared<MorselReader>(binding_.create_scan(columns),
-                                                    get_execution_state(context).read_executor);
+    shared->reader = std::make_shared<MorselReader>(
+        TableScan(binding_.cache, source.table, columns, std::move(constraints)),
+        get_execution_state(context).read_executor);
     // This selects the row groups before other threads would have to wait for that.
     shared->first_morsel = shared->reader->take_morsel();
     return shared;
@@ -170,6 +175,7 @@ class PhysicalScan final : public duckdb::PhysicalOperator {
 
   unique_ptr<duckdb::FunctionData> bind_data_;
   const ScanBinding& binding_;
+  const JoinFilters join_filters_;
   /// Null for `rowid`.
   std::vector<const DataType*> output_types_;
   /// Of the outputs other than `rowid`, in the source.
@@ -190,7 +196,7 @@ class LogicalScan final : public duckdb::LogicalExtensionOperator {
   duckdb::PhysicalOperator& CreatePlan(ClientContext& context,
                                        duckdb::PhysicalPlanGenerator& planner) override {
     scan_->estimated_cardinality = EstimateCardinality(context);
-    return planner.Make<PhysicalScan>(*scan_);
+    return planner.Make<PhysicalScan>(*scan_, JoinFilters(planner, *scan_));
   }
 
  protected:

@@ -1,0 +1,88 @@
+#include "sql/engine/join_filters.h"
+
+#include <duckdb/optimizer/join_filter_pushdown_optimizer.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
+
+#include "sql/engine/filter_pushdown.h"
+#include "sql/engine/scan_function.h"
+
+namespace fenceline {
+namespace {
+
+using duckdb::JoinType;
+using duckdb::LogicalOperator;
+using enum duckdb::LogicalOperatorType;
+
+void enable_filter_pushdown(LogicalOperator& plan) {
+  if (is_scan(plan)) plan.Cast<duckdb::LogicalGet>().function.filter_pushdown = true;
+  for (const auto& child : plan.children) enable_filter_pushdown(*child);
+}
+
+bool is_inner_or_semi_join(const LogicalOperator& plan) {
+  if (plan.type != LOGICAL_COMPARISON_JOIN) return false;
+  const JoinType type = plan.Cast<duckdb::LogicalComparisonJoin>().join_type;
+  return type == JoinType::INNER || type == JoinType::SEMI;
+}
+
+/// Returns the filter set of the scan whose rows reach `plan` each by itself, or null.
+const duckdb::DynamicTableFilterSet* find_prunable_scan(const LogicalOperator& plan) {
+  if (is_scan(plan)) return plan.Cast<duckdb::LogicalGet>().dynamic_filters.get();
+  const bool passes_rows =
+      plan.type == LOGICAL_PROJECTION || plan.type == LOGICAL_FILTER || is_inner_or_semi_join(plan);
+  return passes_rows ? find_prunable_scan(*plan.children[0]) : nullptr;
+}
+
+/// DuckDB 1.4 also passes filters through LIMIT and DISTINCT ON, which changes their result.
+void remove_unsafe_filters(LogicalOperator& plan, bool is_repeated) {
+  if (plan.type == LOGICAL_COMPARISON_JOIN || plan.type == LOGICAL_DELIM_JOIN ||
+      plan.type == LOGICAL_ASOF_JOIN) {
+    auto& join = plan.Cast<duckdb::LogicalComparisonJoin>();
+    const bool discards_unmatched_rows = is_inner_or_semi_join(plan) ||
+                                         join.join_type == JoinType::RIGHT ||
+                                         join.join_type == JoinType::RIGHT_SEMI;
+    const auto* target =
+        plan.type == LOGICAL_COMPARISON_JOIN && discards_unmatched_rows && !is_repeated
+            ? find_prunable_scan(*plan.children[0])
+            : nullptr;
+    if (join.filter_pushdown) {
+      std::erase_if(join.filter_pushdown->probe_info,
+                    [&](const auto& probe) { return probe.dynamic_filters.get() != target; });
+    }
+  }
+  for (const auto& child : plan.children)
+    remove_unsafe_filters(*child, is_repeated || plan.type == LOGICAL_RECURSIVE_CTE);
+}
+
+}  // namespace
+
+void plan_join_filters(duckdb::Optimizer& optimizer, LogicalOperator& plan) {
+  // Set before the optimizer runs, this flag would oblige the scan to enforce WHERE conditions.
+  enable_filter_pushdown(plan);
+  duckdb::JoinFilterPushdownOptimizer(optimizer).VisitOperator(plan);
+  remove_unsafe_filters(plan, false);
+}
+
+JoinFilters::JoinFilters(duckdb::PhysicalPlanGenerator& planner, const duckdb::LogicalGet& scan)
+    : filters_(scan.dynamic_filters) {
+  if (!filters_) return;
+  description_ = &planner
+                      .Make<duckdb::PhysicalTableScan>(
+                          scan.types, scan.function, nullptr, scan.returned_types,
+                          scan.GetColumnIds(), scan.projection_ids, scan.names, nullptr, 0,
+                          duckdb::ExtraOperatorInfo(), scan.parameters, scan.virtual_columns)
+                      .Cast<duckdb::PhysicalTableScan>();
+}
+
+void JoinFilters::add_constraints(const TableDefinition& definition,
+                                  ScanConstraints& constraints) const {
+  if (!filters_ || !filters_->HasFilters()) return;
+  const auto filters = filters_->GetFinalTableFilters(*description_, nullptr);
+  if (!filters) return;
+  for (const auto& [position, filter] : filters->filters) {
+    const std::size_t index = description_->column_ids[position].GetPrimaryIndex();
+    if (index < definition.columns.size())
+      derive_constraints(*filter, definition.columns[index], constraints);
+  }
+}
+
+}  // namespace fenceline
