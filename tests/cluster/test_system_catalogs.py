@@ -148,6 +148,25 @@ def test_catalogs_follow_the_transaction_and_agree_between_servers(cluster, dsns
         writer.execute("DROP TABLE finals")
 
 
+def test_cached_catalogs_follow_rows_definitions_and_the_search_path(cluster):
+    query = """SELECT oid::regclass::text, reltuples,
+        (SELECT count(*) FROM pg_attribute WHERE attrelid = c.oid) FROM pg_class c
+        WHERE relname = 'cached'"""
+    with cluster.connect() as writer, cluster.connect() as other:
+        for sql, own_row, other_row in [
+            ("CREATE TABLE cached (a int)", ("cached", 0, 1), ("cached", 0, 1)),
+            ("INSERT INTO cached VALUES (1)", ("cached", 1, 1), ("cached", 1, 1)),
+            ("BEGIN; ALTER TABLE cached ADD b int", ("cached", 1, 2), ("cached", 1, 1)),
+            ("ROLLBACK; BEGIN; DELETE FROM cached", ("cached", 0, 1), ("cached", 1, 1)),
+            ("ALTER TABLE cached ADD c int; COMMIT", ("cached", 0, 2), ("cached", 0, 2)),
+            ("SET search_path = ''", ("public.cached", 0, 2), ("cached", 0, 2)),
+            ("DROP TABLE public.cached", None, None),
+        ]:
+            writer.execute(sql)
+            assert writer.execute(query).fetchone() == own_row, sql
+            assert other.execute(query).fetchone() == other_row, sql
+
+
 def test_information_schema_hides_tables_without_privileges(cluster, dsns):
     with cluster.connect() as connection:
         connection.execute("ALTER USER reader PASSWORD 'test-password'")

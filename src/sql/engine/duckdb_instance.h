@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/event.h"
+#include "sql/engine/catalog/catalog_cache.h"
 #include "sql/engine/execution_state.h"
 #include "sql/engine/query_threads.h"
 
@@ -22,10 +23,12 @@ class DuckDbInstance {
 
   duckdb::DuckDB& get_database() { return *database_; }
   Executor get_executor() const { return threads_.get_executor(); }
+  CatalogCache& get_catalog_cache() { return catalog_cache_; }
   Executor get_read_executor() const { return threads_.get_read_executor(); }
 
  private:
   std::unique_ptr<duckdb::DuckDB> database_;
+  CatalogCache catalog_cache_;
   QueryThreads threads_;
 };
 

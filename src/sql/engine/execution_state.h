@@ -36,6 +36,8 @@ struct ExecutionState final : duckdb::ClientContextState {
   StatementContext context;
   /// Null unless the statement reads a system view or calls a catalog function.
   std::shared_ptr<const CatalogObjects> objects;
+  /// Empty unless the statement reads fenceline.partitions.
+  std::map<QualifiedName, std::shared_ptr<const TableVersion>> partitioned_tables;
   /// Indexed by the argument of the scan function.
   std::vector<ScanSource> sources;
   /// Where a read continues after it has waited.

@@ -14,6 +14,7 @@ namespace fenceline {
 namespace {
 
 constexpr DataType kTextType{TypeId::kText};
+constexpr std::size_t kMaxConcurrentLoads = 32;
 
 QueryKind get_query_kind(const TranslatedStatement& statement) {
   if (statement.explain_mode != ExplainMode::kNone) return QueryKind::kExplain;
@@ -33,10 +34,35 @@ QueryKind get_query_kind(const TranslatedStatement& statement) {
 ScanSource open_view(const ExecutionState& state, const SystemView& view) {
   ScanSource source{view.name.name};
   for (const ResultColumn& column : view.columns) source.column_types.push_back(column.type);
-  ViewRows rows(view);
-  if (view.add_rows != nullptr) view.add_rows(state, rows);
-  source.view_rows = std::move(rows).take_rows();
+  const auto compute_rows = [&] {
+    ViewRows rows(view);
+    if (view.add_rows != nullptr) view.add_rows(state, rows);
+    return std::move(rows).take_rows();
+  };
+  if (view.lifetime == RowLifetime::kStatement) {
+    source.view_rows = compute_rows();
+  } else {
+    ViewRowCache& cache = view.lifetime == RowLifetime::kCommit ? *state.objects->commit_rows
+                                                                : *state.objects->definition_rows;
+    source.view_rows = cache.get_rows(view, compute_rows);
+  }
   return source;
+}
+
+Task<Status> load_partitioned_tables(ExecutionState& state) {
+  std::vector<QualifiedName> names;
+  std::vector<Task<Result<std::shared_ptr<const TableVersion>>>> loads;
+  for (const auto& [name, relation] : state.objects->relations) {
+    const TableSummary* table = relation.summary.get();
+    if (table == nullptr || table->definition->partition_method == PartitionMethod::kNone) continue;
+    names.push_back(name);
+    loads.push_back(load_version(state.context, table->entry));
+  }
+  CO_ASSIGN_OR_RETURN(const auto versions,
+                      co_await await_all(std::move(loads), kMaxConcurrentLoads));
+  for (std::size_t index = 0; index < names.size(); ++index)
+    state.partitioned_tables.emplace(names[index], versions[index]);
+  co_return Status();
 }
 
 bool needs_catalog_objects(const TranslatedStatement& statement, const PlanRelations& relations) {
@@ -120,7 +146,8 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
   ExecutionState& state = *request.state;
   state.read_executor = duckdb_.get_read_executor();
   if (needs_catalog_objects(statement_, relations_)) {
-    CO_ASSIGN_OR_RETURN(state.objects, co_await load_catalog_objects(context));
+    CO_ASSIGN_OR_RETURN(state.objects, co_await duckdb_.get_catalog_cache().load_objects(
+                                           context, duckdb_.get_executor()));
   }
   for (const auto& relation : relations_.sources) {
     if (const std::size_t* index = std::get_if<std::size_t>(&relation)) {
@@ -128,6 +155,8 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
                           co_await open_table(context, relations_.dependencies[*index].name));
       state.sources.push_back(std::move(source));
     } else {
+      if (std::get<const SystemView*>(relation)->name == QualifiedName{"fenceline", "partitions"})
+        CO_RETURN_IF_ERROR(co_await load_partitioned_tables(state));
       // A large catalog would delay the other connections of the I/O thread.
       const auto open = [&] { return open_view(state, *std::get<const SystemView*>(relation)); };
       ScanSource source = co_await run_on(duckdb_.get_executor(), open);

@@ -41,8 +41,7 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan, bool
     if (batch->columns.size() > first_returned) {
       result->batches.push_back(
           select_columns(*batch, first_returned, batch->columns.size() - first_returned));
-      for (const auto& column : result->batches.back().columns)
-        returned_size += column->get_memory_size();
+      returned_size += result->batches.back().get_memory_size();
       CO_RETURN_IF_ERROR(result->memory.resize(returned_size));
     }
     RowBatch new_rows = select_columns(*batch, row_id_count, new_column_count);

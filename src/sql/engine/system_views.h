@@ -16,6 +16,9 @@ namespace fenceline {
 struct ExecutionState;
 class ViewRows;
 
+/// What can change the rows of a view: any statement, any commit, or only DDL.
+enum class RowLifetime : std::uint8_t { kStatement, kCommit, kDefinitions };
+
 /// A relation whose rows are computed when a statement starts, or are the result of a query.
 struct SystemView {
   QualifiedName name;
@@ -30,6 +33,7 @@ struct SystemView {
   bool needs_catalog_objects = true;
   /// A SELECT that reads only system views.
   std::string query;
+  RowLifetime lifetime = RowLifetime::kStatement;
 };
 
 /// Collects the rows of one view.

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "common/concurrency.h"
 #include "sql/engine/system_views.h"
 #include "sql/query/lexer.h"
 #include "sql/query/name_resolution.h"
@@ -14,7 +13,6 @@
 namespace fenceline {
 namespace {
 
-constexpr std::size_t kMaxConcurrentLoads = 32;
 /// PostgreSQL's FirstNormalObjectId.
 constexpr Oid kFirstAssignedOid = 16384;
 /// Some clients read an OID as a signed integer.
@@ -57,21 +55,22 @@ class ObjectCollector {
     add_relation(std::move(relation));
   }
 
-  void add_table(const TableEntry& entry, const std::shared_ptr<const TableVersion>& version) {
-    const TableDefinition& definition = *version->definition;
+  void add_table(const std::shared_ptr<const TableSummary>& summary) {
+    const TableEntry& entry = summary->entry;
+    const TableDefinition& definition = *summary->definition;
     const auto owner = objects_->user_names.find(definition.owner);
     const CatalogRelation& table = add_relation(
         {assign_oid(fmt::format("table {}", entry.id.value)), entry.name, RelationKind::kTable,
          owner == objects_->user_names.end() ? kFirstSuperuserOid
                                              : objects_->users.at(owner->second),
-         definition.columns, entry, version});
+         definition.columns, summary});
     if (!definition.primary_key.empty()) {
       add_index(table, {definition.primary_key_name, definition.primary_key}).is_primary_key = true;
     }
     for (const IndexDefinition& index : definition.indexes) add_index(table, index);
   }
 
-  std::shared_ptr<const CatalogObjects> get_objects() const { return objects_; }
+  std::shared_ptr<CatalogObjects> get_objects() const { return objects_; }
 
  private:
   Oid assign_oid(std::string_view identity) {
@@ -89,13 +88,13 @@ class ObjectCollector {
 
   CatalogRelation& add_index(const CatalogRelation& table, const IndexDefinition& index) {
     CatalogRelation relation{
-        assign_oid(fmt::format("index {} {}", table.entry.id.value, index.name)),
+        assign_oid(fmt::format("index {} {}", table.summary->entry.id.value, index.name)),
         {table.name.schema, index.name},
         RelationKind::kIndex,
         table.owner};
     relation.table = table.oid;
     for (const ColumnId id : index.columns) {
-      const std::size_t column_index = table.version->definition->get_column_index(id);
+      const std::size_t column_index = table.summary->definition->get_column_index(id);
       relation.key.push_back(static_cast<int>(column_index) + 1);
       relation.columns.push_back(
           {id, table.columns[column_index].name, table.columns[column_index].type});
@@ -136,30 +135,20 @@ std::string_view CatalogObjects::find_schema_name(Oid oid) const { return find_n
 
 std::string_view CatalogObjects::find_user_name(Oid oid) const { return find_name(users, oid); }
 
-Task<Result<std::shared_ptr<const CatalogObjects>>> load_catalog_objects(
-    const StatementContext& context) {
-  std::vector<const TableEntry*> entries = list_tables(context);
-  // On a collision the older table keeps its OID.
-  std::ranges::sort(entries, {}, &TableEntry::id);
-  std::vector<Task<Result<std::shared_ptr<const TableVersion>>>> loads;
-  for (const TableEntry* entry : entries) loads.push_back(load_version(context, *entry));
-  CO_ASSIGN_OR_RETURN(const auto versions,
-                      co_await await_all(std::move(loads), kMaxConcurrentLoads));
-
-  ObjectCollector collector(context);
-  for (const SystemView& view : get_system_views()) collector.add_view(view);
-  for (std::size_t index = 0; index < entries.size(); ++index)
-    collector.add_table(*entries[index], versions[index]);
-  co_return collector.get_objects();
+RowBatch ViewRowCache::get_rows(const SystemView& view,
+                                const std::function<RowBatch()>& compute_rows) {
+  const std::scoped_lock lock(mutex_);
+  if (!rows_.contains(&view)) rows_.emplace(&view, compute_rows());
+  return rows_.at(&view);
 }
 
-PartitionContent sum_partitions(const TableVersion& version) {
-  PartitionContent total;
-  for (std::size_t index = 0; index < version.partitions.size(); ++index) {
-    total.row_count += version.partitions.get_view(index).content.row_count;
-    total.byte_count += version.partitions.get_view(index).content.byte_count;
-  }
-  return total;
+std::shared_ptr<CatalogObjects> collect_catalog_objects(
+    const StatementContext& context, std::span<const std::shared_ptr<const TableSummary>> tables) {
+  ObjectCollector collector(context);
+  for (const SystemView& view : get_system_views()) collector.add_view(view);
+  // On a collision the older table keeps its OID.
+  for (const auto& table : tables) collector.add_table(table);
+  return collector.get_objects();
 }
 
 }  // namespace fenceline

@@ -2,8 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -22,6 +24,27 @@ inline constexpr Oid kFirstSuperuserOid = 10;
 /// PostgreSQL's `relkind`. A partitioned table is a kTable: its partitions are not relations.
 enum class RelationKind : char { kTable = 'r', kIndex = 'i', kView = 'v' };
 
+struct SystemView;
+
+/// What the catalogs show of one table version.
+struct TableSummary {
+  TableEntry entry;
+  std::shared_ptr<const TableDefinition> definition;
+  std::size_t partition_count = 0;
+  std::uint64_t row_count = 0;
+  std::uint64_t byte_count = 0;
+};
+
+/// Keeps the rows of views once they are computed. Thread-safe.
+class ViewRowCache {
+ public:
+  RowBatch get_rows(const SystemView& view, const std::function<RowBatch()>& compute_rows);
+
+ private:
+  std::mutex mutex_;
+  std::map<const SystemView*, RowBatch> rows_;
+};
+
 struct CatalogRelation {
   Oid oid = 0;
   QualifiedName name;
@@ -30,9 +53,8 @@ struct CatalogRelation {
   /// The `attnum` of each is its index plus 1.
   std::vector<ColumnDefinition> columns;
 
-  /// Tables only.
-  TableEntry entry;
-  std::shared_ptr<const TableVersion> version;
+  /// Null unless this is a table.
+  std::shared_ptr<const TableSummary> summary;
 
   /// Indexes only. `key` has the `attnum` in the table of each column.
   Oid table = 0;
@@ -65,13 +87,13 @@ struct CatalogObjects {
   /// Starts with pg_catalog.
   std::vector<std::string> search_path;
   absl::flat_hash_map<Oid, const CatalogRelation*> relations_by_oid;
+  /// For `RowLifetime::kCommit` and `RowLifetime::kDefinitions`.
+  std::shared_ptr<ViewRowCache> commit_rows = std::make_shared<ViewRowCache>();
+  std::shared_ptr<ViewRowCache> definition_rows;
 };
 
-/// Loads the version of every table.
-Task<Result<std::shared_ptr<const CatalogObjects>>> load_catalog_objects(
-    const StatementContext& context);
-
-/// Returns the row count and byte count of all partitions.
-PartitionContent sum_partitions(const TableVersion& version);
+/// `tables` are in the order of their IDs.
+std::shared_ptr<CatalogObjects> collect_catalog_objects(
+    const StatementContext& context, std::span<const std::shared_ptr<const TableSummary>> tables);
 
 }  // namespace fenceline

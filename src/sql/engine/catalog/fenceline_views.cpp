@@ -14,18 +14,17 @@ namespace {
 
 void add_table_rows(const ExecutionState& state, ViewRows& rows) {
   for (const auto& [name, table] : state.objects->relations) {
-    if (!table.version) continue;
-    const PartitionContent total = sum_partitions(*table.version);
-    const bool is_partitioned =
-        table.version->definition->partition_method != PartitionMethod::kNone;
+    if (!table.summary) continue;
+    const TableSummary& summary = *table.summary;
+    const bool is_partitioned = summary.definition->partition_method != PartitionMethod::kNone;
     rows.add_row({{"schema_name", name.schema},
                   {"table_name", name.name},
-                  {"table_id", table.entry.id.value},
-                  {"definition_version", table.entry.definition_version.value},
-                  {"partition_count", is_partitioned ? table.version->partitions.size() : 0},
-                  {"row_count", total.row_count},
-                  {"byte_count", total.byte_count},
-                  {"version_key", format_object_key(table.entry.version.id)}});
+                  {"table_id", summary.entry.id.value},
+                  {"definition_version", summary.entry.definition_version.value},
+                  {"partition_count", is_partitioned ? summary.partition_count : 0},
+                  {"row_count", summary.row_count},
+                  {"byte_count", summary.byte_count},
+                  {"version_key", format_object_key(summary.entry.version.id)}});
   }
 }
 
@@ -48,13 +47,11 @@ std::string format_bounds(const Partition& partition, const DataType& type,
 }
 
 void add_partition_rows(const ExecutionState& state, ViewRows& rows) {
-  for (const auto& [name, table] : state.objects->relations) {
-    if (!table.version || table.version->definition->partition_method == PartitionMethod::kNone)
-      continue;
-    const TableDefinition& definition = *table.version->definition;
+  for (const auto& [name, version] : state.partitioned_tables) {
+    const TableDefinition& definition = *version->definition;
     const ColumnDefinition& column = definition.get_column(definition.partition_column);
-    for (std::size_t index = 0; index < table.version->partitions.size(); ++index) {
-      const Partition partition = table.version->partitions[index];
+    for (std::size_t index = 0; index < version->partitions.size(); ++index) {
+      const Partition partition = version->partitions[index];
       const PartitionContent& content = partition.content;
       rows.add_row({{"schema_name", name.schema},
                     {"table_name", name.name},

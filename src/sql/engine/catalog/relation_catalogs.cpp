@@ -21,7 +21,7 @@ auto list_relations(const ExecutionState& state) {
 
 /// Returns the privileges as an array of PostgreSQL's aclitem, or NULL if only the owner has any.
 Value format_access_list(const CatalogObjects& objects, const CatalogRelation& relation) {
-  if (!relation.version || relation.version->definition->grants.empty()) return Null();
+  if (!relation.summary || relation.summary->definition->grants.empty()) return Null();
   constexpr std::array<std::pair<Privilege, char>, 5> kCodes = {{{kInsertPrivilege, 'a'},
                                                                  {kSelectPrivilege, 'r'},
                                                                  {kUpdatePrivilege, 'w'},
@@ -37,7 +37,7 @@ Value format_access_list(const CatalogObjects& objects, const CatalogRelation& r
     items.emplace_back(fmt::format("{}={}/{}", grantee, codes, owner));
   };
   add_item(owner, kAllPrivileges);
-  for (const Grant& grant : relation.version->definition->grants) {
+  for (const Grant& grant : relation.summary->definition->grants) {
     const auto user = objects.user_names.find(grant.grantee);
     if (grant.grantee == kPublicUserId) add_item("", grant.privileges);
     if (user != objects.user_names.end())
@@ -50,19 +50,18 @@ void add_class_rows(const ExecutionState& state, ViewRows& rows) {
   for (const CatalogRelation& relation : list_relations(state)) {
     const bool is_table = relation.kind == RelationKind::kTable;
     const Oid method = relation.kind == RelationKind::kIndex ? kIndexMethodOid : 0;
-    rows.add_row({{"oid", relation.oid},
-                  {"relname", relation.name.name},
-                  {"relnamespace", state.objects->schemas.at(relation.name.schema)},
-                  {"relowner", relation.owner},
-                  {"relam", is_table ? kTableMethodOid : method},
-                  {"reltuples", is_table ? double{static_cast<float>(
-                                               sum_partitions(*relation.version).row_count)}
-                                         : -1.0},
-                  {"relhasindex", !relation.entry.index_names.empty()},
-                  {"relkind", std::string(1, std::to_underlying(relation.kind))},
-                  {"relnatts", relation.columns.size()},
-                  {"relreplident", is_table ? "d" : "n"},
-                  {"relacl", format_access_list(*state.objects, relation)}});
+    rows.add_row(
+        {{"oid", relation.oid},
+         {"relname", relation.name.name},
+         {"relnamespace", state.objects->schemas.at(relation.name.schema)},
+         {"relowner", relation.owner},
+         {"relam", is_table ? kTableMethodOid : method},
+         {"reltuples", is_table ? double{static_cast<float>(relation.summary->row_count)} : -1.0},
+         {"relhasindex", is_table && !relation.summary->entry.index_names.empty()},
+         {"relkind", std::string(1, std::to_underlying(relation.kind))},
+         {"relnatts", relation.columns.size()},
+         {"relreplident", is_table ? "d" : "n"},
+         {"relacl", format_access_list(*state.objects, relation)}});
   }
 }
 
@@ -135,7 +134,7 @@ void add_access_method_rows(const ExecutionState&, ViewRows& rows) {
 }  // namespace
 
 std::vector<SystemView> declare_relation_catalogs() {
-  return {
+  std::vector<SystemView> views = {
       declare_view(
           {"pg_catalog", "pg_class"}, 1259,
           "oid oid, relname name, relnamespace oid, reloftype oid, relowner oid, relam oid, "
@@ -173,6 +172,11 @@ std::vector<SystemView> declare_relation_catalogs() {
       declare_view({"pg_catalog", "pg_am"}, 2601, "oid oid, amname name, amtype char",
                    add_access_method_rows),
   };
+  for (SystemView& view : views) {
+    view.lifetime =
+        view.add_rows == add_class_rows ? RowLifetime::kCommit : RowLifetime::kDefinitions;
+  }
+  return views;
 }
 
 }  // namespace fenceline
