@@ -16,6 +16,7 @@ benchmark-peers: build
 	  { apt-get update -q && apt-get install -qy mariadb-server mariadb-plugin-s3; }
 	@scripts/benchmark_lookups.py
 	@scripts/benchmark_peers.py
+	@scripts/benchmark_interfaces.py
 
 demo: build
 	scripts/demo $(BUILD_DIRECTORY)

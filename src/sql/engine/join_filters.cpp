@@ -32,7 +32,8 @@ const duckdb::DynamicTableFilterSet* find_prunable_scan(const LogicalOperator& p
   return passes_rows ? find_prunable_scan(*plan.children[0]) : nullptr;
 }
 
-/// DuckDB 1.4 also passes filters through LIMIT and DISTINCT ON, which changes their result.
+/// DuckDB chooses further scans, but a filter below a LIMIT or a DISTINCT ON would change the
+/// result.
 void remove_unsafe_filters(LogicalOperator& plan, bool is_repeated) {
   if (plan.type == LOGICAL_COMPARISON_JOIN || plan.type == LOGICAL_DELIM_JOIN ||
       plan.type == LOGICAL_ASOF_JOIN) {
