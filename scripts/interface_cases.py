@@ -152,7 +152,7 @@ def insert_literals(engine: Engine, rows: list[Any]) -> None:
 
 def insert_parameters(engine: Engine, rows: list[Any]) -> None:
     with engine.connection.transaction():
-        for batch in itertools.batched(rows, 250):
+        for batch in itertools.batched(rows, 250, strict=True):
             values = ", ".join(["(%s, %s, %s, %s)"] * len(batch))
             engine.execute(f"INSERT INTO target VALUES {values}", [*itertools.chain(*batch)])
 

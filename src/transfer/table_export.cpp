@@ -5,7 +5,7 @@
 #include <arrow/array.h>
 #include <arrow/io/buffered.h>
 #include <arrow/io/file.h>
-#include <arrow/table.h>
+#include <arrow/record_batch.h>
 #include <parquet/arrow/writer.h>
 #include <unistd.h>
 
@@ -35,15 +35,15 @@ Result<std::uint64_t> write_csv(SqlClient& client, const std::string& table,
                              });
 }
 
-Result<std::shared_ptr<arrow::Table>> make_arrow_table(std::span<const TableColumn> columns,
-                                                       std::span<const ColumnVector> rows) {
+Result<std::shared_ptr<arrow::RecordBatch>> make_record_batch(std::span<const TableColumn> columns,
+                                                              std::span<const ColumnVector> rows) {
   arrow::FieldVector fields;
   arrow::ArrayVector arrays;
   for (const auto& [column, values] : std::views::zip(columns, rows)) {
     ASSIGN_OR_RETURN(arrays.emplace_back(), to_arrow_array(column.type, values));
     fields.push_back(arrow::field(column.name, arrays.back()->type()));
   }
-  return arrow::Table::Make(arrow::schema(fields), arrays);
+  return arrow::RecordBatch::Make(arrow::schema(fields), std::ssize(rows.front()), arrays);
 }
 
 Result<std::uint64_t> write_parquet(SqlClient& client, const std::string& table,
@@ -55,19 +55,22 @@ Result<std::uint64_t> write_parquet(SqlClient& client, const std::string& table,
   std::uint64_t row_count = 0;
   std::unique_ptr<parquet::arrow::FileWriter> writer;
   const auto write_rows = [&](const std::vector<ColumnVector>& rows) -> Status {
-    ASSIGN_OR_RETURN(const auto batch, make_arrow_table(columns, rows));
+    ASSIGN_OR_RETURN(const auto batch, make_record_batch(columns, rows));
     if (!writer) {
       const auto properties = parquet::WriterProperties::Builder()
                                   .compression(arrow::Compression::ZSTD)
                                   ->enable_page_checksum()
                                   ->build();
-      ASSIGN_OR_RETURN(writer,
-                       from_arrow(parquet::arrow::FileWriter::Open(
-                           *batch->schema(), arrow::default_memory_pool(), output, properties)));
+      ASSIGN_OR_RETURN(
+          writer, from_arrow(parquet::arrow::FileWriter::Open(
+                      *batch->schema(), arrow::default_memory_pool(), output, properties,
+                      parquet::ArrowWriterProperties::Builder().set_use_threads(true)->build())));
     }
     row_count += batch->num_rows();
     progress_bar.show_progress(row_count);
-    return from_arrow(writer->WriteTable(*batch));
+    // Only the columns of a buffered row group are encoded in parallel.
+    RETURN_IF_ERROR(from_arrow(writer->NewBufferedRowGroup()));
+    return from_arrow(writer->WriteRecordBatch(*batch));
   };
   // One batch is compressed while the next one is received.
   std::future<Status> pending_write;

@@ -8,10 +8,12 @@ SystemView declare_query(QualifiedName name, std::string query) {
 }
 
 /// Selects `columns` for each relation `c`, in the schema `n`, on which the user has a privilege.
+/// The CASE moves that costly check above the join, where the user's conditions have been applied.
 std::string select_from_accessible(std::string_view columns, std::string_view joins = "") {
   return fmt::format(R"(
       SELECT {} FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace {}
-      WHERE c.relkind <> 'i' AND has_table_privilege(c.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE'))",
+      WHERE c.relkind <> 'i' AND has_table_privilege(
+        CASE WHEN n.nspname IS NOT NULL THEN c.oid END, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE'))",
                      columns, joins);
 }
 
