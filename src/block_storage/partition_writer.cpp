@@ -11,6 +11,8 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxConcurrentRewrites = 4;
+/// The old rows, the new rows, and their keys or their file.
+constexpr std::size_t kRewriteCopyCount = 3;
 
 std::vector<ColumnSummary> rebind_summaries(std::span<const ColumnSummary> summaries,
                                             const TableDefinition& source,
@@ -97,9 +99,22 @@ Task<Result<std::vector<Block>>> PartitionWriter::rewrite_blocks(
   if (rewrite.keeps_block()) co_return std::vector(1, *rewrite.blocks.front());
   if (rewrite.blocks.empty() && delta.inserted.size() == delta.new_rows->order.size())
     co_return co_await write_blocks(*delta.new_rows);
-  if (rewrite.blocks.size() == 1 && can_patch_block(definition_, *rewrite.blocks.front(), delta))
-    co_return co_await write_patched_block(*rewrite.blocks.front(), delta);
+  const bool is_patch =
+      rewrite.blocks.size() == 1 && can_patch_block(definition_, *rewrite.blocks.front(), delta);
+  std::size_t size = 0;
+  for (const Block* block : rewrite.blocks)
+    size += kRewriteCopyCount * (is_patch ? block->object.size : block->decoded_size);
+  co_await services_.throttle.acquire_size(size);
+  Task<Result<std::vector<Block>>> writing =
+      is_patch ? write_patched_block(*rewrite.blocks.front(), delta) : write_merged_blocks(rewrite);
+  Result<std::vector<Block>> blocks = co_await std::move(writing);
+  services_.throttle.release_size(size);
+  co_return blocks;
+}
 
+Task<Result<std::vector<Block>>> PartitionWriter::write_merged_blocks(
+    const BlockRewrite& rewrite) const {
+  const RowDelta& delta = rewrite.delta;
   const Executor executor = services_.runtime.get_compute_executor();
   std::vector<ColumnVector> columns = make_empty_columns(definition_);
   for (const Block* block : rewrite.blocks) {

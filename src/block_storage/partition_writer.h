@@ -7,6 +7,7 @@
 #include "block_storage/block_builder.h"
 #include "block_storage/manifest_writer.h"
 #include "block_storage/rewrite_plan.h"
+#include "block_storage/rewrite_throttle.h"
 
 namespace fenceline {
 
@@ -15,6 +16,7 @@ struct WriterServices {
   ObjectSink& sink;
   /// Sorts, decodes and encodes.
   Runtime& runtime;
+  RewriteThrottle& throttle;
 };
 
 /// Derives new contents of a table's partitions from old ones. It rewrites only the blocks that
@@ -45,6 +47,7 @@ class PartitionWriter {
   Task<Result<SharedBytes>> read_block(const Block& block) const;
   void discard_block(const Block& block) const;
   Task<Result<std::vector<Block>>> rewrite_blocks(const BlockRewrite& rewrite) const;
+  Task<Result<std::vector<Block>>> write_merged_blocks(const BlockRewrite& rewrite) const;
   Task<Result<std::vector<Block>>> write_patched_block(const Block& block, RowDelta delta) const;
   Task<Result<std::vector<Block>>> write_blocks(const SortedRows& rows) const;
   Task<Status> write_block(const SortedRows& rows, RowList block_rows, Block& block) const;

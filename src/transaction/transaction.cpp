@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "transaction/row_buffer.h"
+
 namespace fenceline {
 namespace {
 
@@ -39,7 +41,8 @@ Transaction::Transaction(TransactionManager& manager, std::shared_ptr<Transactio
     : manager_(manager),
       uploader_(std::make_shared<Uploader>(manager.cache_, manager.writer_, std::move(ticket))),
       pinned_snapshot_(std::move(pinned_snapshot)),
-      interruption_(interruption) {}
+      interruption_(interruption),
+      throttle_(get_write_memory_size() / 2) {}
 
 Transaction::~Transaction() {
   release_locks(locked_names_);

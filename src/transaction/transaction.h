@@ -91,7 +91,9 @@ class Transaction {
   void drop_table(TableId table);
 
   InsertBuffer& get_insert_buffer() { return insert_buffer_; }
-  WriterServices get_writer_services() { return {manager_.cache_, *uploader_, manager_.runtime_}; }
+  WriterServices get_writer_services() {
+    return {manager_.cache_, *uploader_, manager_.runtime_, throttle_};
+  }
   const std::filesystem::path& get_spill_directory() const { return manager_.spill_directory_; }
   /// Errors: kQueryCanceled.
   [[nodiscard]] Status check_interrupts() const { return interruption_.check(); }
@@ -131,6 +133,7 @@ class Transaction {
   /// The names of the tables in `tables_`, and of their indexes.
   std::map<QualifiedName, TableId> names_;
   std::vector<AsyncValue<Result<Lsn>>> predecessors_;
+  RewriteThrottle throttle_;
   InsertBuffer insert_buffer_{*this};
 };
 

@@ -15,6 +15,8 @@ from support.waiting import wait_until
 pytestmark = pytest.mark.uninstrumented(reason="the statements write hundreds of megabytes")
 
 MEMORY_BUDGET = 32 << 20
+#: Leaves room for the row groups that a scan reads ahead.
+SCAN_MEMORY_BUDGET = 256 << 20
 ROW_SIZE = 500
 SMALL_ROW_COUNT = MEMORY_BUDGET // ROW_SIZE
 PARTITION_COUNT = 300
@@ -57,13 +59,14 @@ class SortingServer:
 
 
 @pytest.fixture
-def server(tmp_path, monkeypatch):
+def server(request, tmp_path, monkeypatch):
+    budget = getattr(request, "param", MEMORY_BUDGET)
     # Makes the resident size follow the allocated size.
     monkeypatch.setitem(ENVIRONMENT, "MIMALLOC_PURGE_DELAY", "0")
     monkeypatch.setitem(ENVIRONMENT, "MIMALLOC_ALLOW_THP", "0")
     spill_directory = tmp_path / "spill"
     spill_directory.mkdir()
-    options = [f"--query-memory={MEMORY_BUDGET}", f"--spill-dir={spill_directory}"]
+    options = [f"--query-memory={budget}", f"--spill-dir={spill_directory}"]
     with Cluster(tmp_path / "cluster", *options, "--memory-cache=8MiB", replicas=0) as cluster:
         running = SortingServer(cluster, spill_directory)
         with running.connection:
@@ -112,8 +115,9 @@ def test_rows_without_a_key_keep_their_order(server):
     assert server.export_rows() == format_rows(sorted(ids, key=get_partition))
 
 
+@pytest.mark.parametrize("server", [SCAN_MEMORY_BUDGET], indirect=True)
 def test_insert_select_and_update_merge_with_stored_rows(server):
-    count = 2 * SMALL_ROW_COUNT
+    count = 4 * SMALL_ROW_COUNT
     server.create_table()
     server.copy_rows(range(0, count, 2))
     server.connection.execute(
@@ -124,6 +128,20 @@ def test_insert_select_and_update_merge_with_stored_rows(server):
     server.connection.execute("UPDATE t SET id = -id WHERE id % 3 > 0")
     rows = server.connection.execute("SELECT id, left(note, 9)::int FROM t ORDER BY id").fetchall()
     assert rows == sorted((-n if n % 3 else n, n) for n in range(count))
+
+
+@pytest.mark.parametrize("server", [SCAN_MEMORY_BUDGET], indirect=True)
+def test_update_of_many_partitions_decodes_few_blocks_at_a_time(server):
+    count = 16 * 40_000
+    server.create_table(is_partitioned=True)
+    server.connection.execute(
+        f"""INSERT INTO t SELECT g, g / 40000, repeat('x', {ROW_SIZE})
+        FROM generate_series(1, {count}) g"""
+    )
+    initial_size = server.get_memory_size("VmRSS")
+    Path(f"/proc/{server.pid}/clear_refs").write_text("5")  # Resets VmHWM.
+    assert server.connection.execute("UPDATE t SET ratio = 1 WHERE id % 100 = 0").rowcount == 6400
+    assert server.get_memory_size("VmHWM") - initial_size < SCAN_MEMORY_BUDGET
 
 
 def test_duplicate_in_another_run_changes_nothing(server):
