@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "block_storage/byte_reader.h"
+#include "common/record_codec.h"
 
 namespace fenceline {
 namespace {
@@ -12,16 +13,6 @@ namespace {
 constexpr std::size_t kMaxRowCount = 1 << 14;
 constexpr std::size_t kMaxListSize = 2048;
 constexpr std::size_t kMaxSliceSize = 1 << 20;
-
-void append_varint(std::string& output, std::uint64_t value) {
-  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
-  output.push_back(static_cast<char>(value));
-}
-
-void append_string(std::string& output, std::string_view value) {
-  append_varint(output, value.size());
-  output.append(value);
-}
 
 std::string_view read_string(ByteReader& input) { return input.read_bytes(input.read_varint()); }
 
@@ -250,11 +241,11 @@ std::string encode_slice_request(std::size_t row_count, std::span<const ChunkLoc
   }
   append_varint(request, selector.key_positions.size());
   for (const std::size_t position : selector.key_positions) append_varint(request, position);
-  append_string(request, selector.lower);
+  append_sized_bytes(request, selector.lower);
   append_varint(request, selector.upper ? 1 : 0);
-  if (selector.upper) append_string(request, *selector.upper);
+  if (selector.upper) append_sized_bytes(request, *selector.upper);
   append_varint(request, selector.filter_values.size());
-  for (const std::string_view value : selector.filter_values) append_string(request, value);
+  for (const std::string_view value : selector.filter_values) append_sized_bytes(request, value);
   if (!selector.filter_values.empty()) append_varint(request, selector.filter_position);
   return request;
 }
