@@ -103,14 +103,15 @@ std::optional<RowBatch> BlockReader::find_slice(const Block& block, const RowGro
 
 Task<Result<std::optional<RowBatch>>> BlockReader::read_slice(const Block& block,
                                                               const RowGroup& row_group,
+                                                              Placement placement,
                                                               std::span<const ColumnId> columns,
                                                               const RowSelector& selector) const {
   const std::vector<ChunkLocation> chunks = locate_chunks(block, row_group, columns);
   std::string request = encode_slice_request(row_group.row_count, chunks, selector);
   const RequestOptions options{RequestClass::kLookup};
-  CO_ASSIGN_OR_RETURN(
-      const SharedBytes slice,
-      co_await cache_.read_slice(evaluate_slice, row_group.extent, std::move(request), options));
+  CO_ASSIGN_OR_RETURN(const SharedBytes slice,
+                      co_await cache_.read_slice(evaluate_slice, row_group.extent, placement,
+                                                 std::move(request), options));
   co_return convert_slice(block, columns, chunks, slice.get_view());
 }
 
@@ -142,10 +143,11 @@ std::optional<RowBatch> BlockReader::find_row_group(const Block& block, const Ro
 }
 
 Task<Result<RowBatch>> BlockReader::read_row_group(const Block& block, const RowGroup& row_group,
+                                                   Placement placement,
                                                    std::span<const ColumnId> columns,
                                                    RequestOptions options) const {
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes,
-                      co_await cache_.read_extent(row_group.extent, options));
+                      co_await cache_.read_placed_extent(row_group.extent, placement, options));
   const auto cached = cache_.find_decoded<DecodedRowGroup>(row_group.extent);
   DecodedRowGroup decoded = cached ? *cached : DecodedRowGroup();
   decoded.columns.resize(block.column_ids.size());

@@ -24,7 +24,7 @@ class BlockReader {
 
   /// Decodes and caches the columns that are not cached. Takes at most one ranged GET.
   Task<Result<RowBatch>> read_row_group(const Block& block, const RowGroup& row_group,
-                                        std::span<const ColumnId> columns,
+                                        Placement placement, std::span<const ColumnId> columns,
                                         RequestOptions options) const;
 
   /// Whether `find_slice` and `read_slice` accept these arguments.
@@ -39,6 +39,7 @@ class BlockReader {
   /// Returns the selected rows, which the server that caches `row_group` decodes. Returns nothing
   /// if they are too large or its reply is malformed. Takes at most one ranged GET.
   Task<Result<std::optional<RowBatch>>> read_slice(const Block& block, const RowGroup& row_group,
+                                                   Placement placement,
                                                    std::span<const ColumnId> columns,
                                                    const RowSelector& selector) const;
 

@@ -14,6 +14,8 @@ constexpr std::size_t kMaxRowCount = 1 << 14;
 constexpr std::size_t kMaxListSize = 2048;
 constexpr std::size_t kMaxSliceSize = 1 << 20;
 
+constexpr std::size_t kInitialSliceCapacity = 2048;
+
 std::string_view read_string(ByteReader& input) { return input.read_bytes(input.read_varint()); }
 
 std::size_t read_below(ByteReader& input, std::size_t limit) {
@@ -167,6 +169,7 @@ class SliceEvaluator {
       for (std::uint32_t& row : matches) row -= static_cast<std::uint32_t>(rows.first);
     }
     std::string slice;
+    slice.reserve(kInitialSliceCapacity);
     append_varint(slice, matches.empty() ? rows.size() : matches.size());
     for (std::size_t position = 0; position < chunks_.size(); ++position) {
       if (chunks_[position].bytes.empty()) continue;

@@ -50,7 +50,8 @@ Task<Result<std::vector<std::size_t>>> read_ordinals(ObjectCache& cache, Extent 
   if (find_cached_ordinals(cache, page, value, ordinals)) co_return ordinals;
   if (cache.prefers_slices()) {
     CO_ASSIGN_OR_RETURN(const SharedBytes slice,
-                        co_await cache.read_slice(evaluate_slice, page, value, options));
+                        co_await cache.read_slice(evaluate_slice, page, get_default_placement(page),
+                                                  value, options));
     append_ordinals(slice.get_view(), ordinals);
   } else {
     CO_ASSIGN_OR_RETURN(const auto decoded,

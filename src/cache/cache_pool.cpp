@@ -60,8 +60,8 @@ std::optional<SharedBytes> verify_reply(const Extent& extent, bool is_slice,
 }
 
 /// The SplitMix64 finalizer. Every server must compute the same score.
-std::uint64_t compute_score(std::uint64_t member_hash, const Extent& extent) {
-  std::uint64_t score = member_hash ^ extent.checksum.value;
+std::uint64_t compute_score(std::uint64_t member_hash, Placement placement) {
+  std::uint64_t score = member_hash ^ placement.value;
   score = (score ^ (score >> 30)) * 0xbf58476d1ce4e5b9;
   score = (score ^ (score >> 27)) * 0x94d049bb133111eb;
   return score ^ (score >> 31);
@@ -94,7 +94,10 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
   Task<Reply> read_extent(const Extent& extent, RequestClass request_class,
                           std::string_view slice_request) {
     const AsyncValue<Reply> pending;
-    const std::uint64_t request_id = send_request(extent, request_class, slice_request, pending);
+    const std::uint64_t request_id = queue_request(extent, request_class, slice_request, pending);
+    // The query's other reads start first, and those for this owner join the batch.
+    co_await yield_executor();
+    send_batch();
     const Deadline deadline = make_deadline(options_.owner_timeout);
     std::optional<Reply> reply = co_await pending.wait_until(make_deadline(kProbeDelay));
     // The owner may be waiting for the store, and reading the store here too would not be faster.
@@ -133,28 +136,37 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
   }
 
   /// The caller holds `mutex_`.
-  void send_message(const proto::ExtentRequest& request) {
+  void send_message(const proto::RequestBatch& batch) {
     if (!channel_) channel_ = network_.connect(address_, PeerService::kCache, make_handlers());
-    channel_->send_message(request.SerializeAsString());
+    channel_->send_message(batch.SerializeAsString());
   }
 
-  std::uint64_t send_request(const Extent& extent, RequestClass request_class,
-                             std::string_view slice_request, const AsyncValue<Reply>& reply) {
-    proto::ExtentRequest request;
+  void send_batch() {
+    static auto& batch_count =
+        get_counter("fenceline_cache_request_batches_total", "Messages sent to cache owners");
+    const std::scoped_lock lock(mutex_);
+    if (batch_.requests().empty()) return;
+    send_message(batch_);
+    batch_.Clear();
+    batch_count.Increment();
+  }
+
+  std::uint64_t queue_request(const Extent& extent, RequestClass request_class,
+                              std::string_view slice_request, const AsyncValue<Reply>& reply) {
+    const std::scoped_lock lock(mutex_);
+    proto::ExtentRequest& request = *batch_.add_requests();
     encode_reference({extent.object, extent.size, extent.checksum}, *request.mutable_extent());
     request.set_offset(extent.offset);
     request.set_slice_request(slice_request);
     request.set_request_class(std::to_underlying(request_class));
-    const std::scoped_lock lock(mutex_);
     request.set_request_id(++last_request_id_);
     pending_.emplace(request.request_id(), reply);
-    send_message(request);
     return request.request_id();
   }
 
   void send_probe() {
     const std::scoped_lock lock(mutex_);
-    send_message(proto::ExtentRequest());
+    send_message(proto::RequestBatch());
   }
 
   ChannelHandlers make_handlers() {
@@ -192,6 +204,7 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
     start_bypass();
     const std::scoped_lock lock(mutex_);
     channel_ = nullptr;
+    batch_.Clear();
     for (const auto& [request_id, reply] : std::exchange(pending_, {})) reply.set(std::nullopt);
   }
 
@@ -204,18 +217,15 @@ class CachePool::Peer : public std::enable_shared_from_this<Peer> {
   std::atomic<TimePoint> last_reply_time_;
   std::mutex mutex_;
   std::shared_ptr<Channel> channel_;
+  /// The requests that are not sent yet.
+  proto::RequestBatch batch_;
   std::uint64_t last_request_id_ = kProbeRequestId;
   absl::flat_hash_map<std::uint64_t, AsyncValue<Reply>> pending_;
 };
 
 void CachePool::serve_peers(ReadLocally read_locally, ReadSliceLocally read_slice) {
   const auto handle_request = [=, this](const std::shared_ptr<Channel>& channel,
-                                        std::string_view message) {
-    proto::ExtentRequest request;
-    if (!request.ParseFromString(message)) return channel->close();
-    if (request.request_id() == kProbeRequestId) {
-      return send_reply(*channel, kProbeRequestId, Outcome::kBytes, "");
-    }
+                                        proto::ExtentRequest& request) {
     const Result<ObjectReference> reference = decode_reference(request.extent());
     std::string& slice_request = *request.mutable_slice_request();
     if (!reference || (!slice_request.empty() && !read_slice)) return channel->close();
@@ -230,8 +240,15 @@ void CachePool::serve_peers(ReadLocally read_locally, ReadSliceLocally read_slic
                                              : append_slice_checksum(read_slice(
                                                    extent, std::move(slice_request), options))));
   };
+  const auto handle_batch = [=](const std::shared_ptr<Channel>& channel, std::string_view message) {
+    proto::RequestBatch batch;
+    if (!batch.ParseFromString(message)) return channel->close();
+    if (batch.requests().empty()) send_reply(*channel, kProbeRequestId, Outcome::kBytes, "");
+    for (proto::ExtentRequest& request : *batch.mutable_requests())
+      handle_request(channel, request);
+  };
   network_.add_service(PeerService::kCache, [=](const std::shared_ptr<Channel>& channel) {
-    return ChannelHandlers{std::bind_front(handle_request, channel), [] {}};
+    return ChannelHandlers{std::bind_front(handle_batch, channel), [] {}};
   });
 }
 
@@ -253,13 +270,13 @@ void CachePool::set_members(const std::vector<NetworkAddress>& members,
   members_ = std::move(updated);
 }
 
-std::shared_ptr<CachePool::Peer> CachePool::find_owner(const Extent& extent) const {
+std::shared_ptr<CachePool::Peer> CachePool::find_owner(Placement placement) const {
   const TimePoint now = Clock::now();
   const std::scoped_lock lock(mutex_);
   const Member* owner = nullptr;
   std::uint64_t best_score = 0;
   for (const Member& member : members_) {
-    const std::uint64_t score = compute_score(member.hash, extent);
+    const std::uint64_t score = compute_score(member.hash, placement);
     if (score < best_score || (member.peer && !member.peer->check_availability(now))) continue;
     owner = &member;
     best_score = score;
@@ -268,8 +285,9 @@ std::shared_ptr<CachePool::Peer> CachePool::find_owner(const Extent& extent) con
 }
 
 Task<std::optional<Result<SharedBytes>>> CachePool::read_from_owner(
-    Extent extent, RequestClass request_class, std::string_view slice_request) {
-  const std::shared_ptr<Peer> owner = find_owner(extent);
+    Extent extent, Placement placement, RequestClass request_class,
+    std::string_view slice_request) {
+  const std::shared_ptr<Peer> owner = find_owner(placement);
   if (!owner) co_return std::nullopt;
   co_return co_await owner->read_extent(extent, request_class, slice_request);
 }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "cache/placement.h"
 #include "common/object_reference.h"
 #include "object_store/object_store.h"
 #include "rpc/peer_network.h"
@@ -19,8 +20,8 @@ struct CachePoolOptions {
   Duration owner_timeout = std::chrono::seconds(3);
 };
 
-/// Gives each extent one owner among the replicas, by rendezvous hashing, and carries reads to it.
-/// Membership is only a hint: any member is a safe source, because every extent is verified
+/// Gives each placement one owner among the replicas, by rendezvous hashing, and carries reads to
+/// it. Membership is only a hint: any member is a safe source, because every extent is verified
 /// before it is used or sliced. Thread-safe.
 class CachePool {
  public:
@@ -36,12 +37,12 @@ class CachePool {
 
   void set_members(const std::vector<NetworkAddress>& members, const NetworkAddress& own_address);
 
-  bool is_owner(const Extent& extent) const { return find_owner(extent) == nullptr; }
+  bool is_owner(Placement placement) const { return find_owner(placement) == nullptr; }
 
   /// Returns nothing if this server should read `extent` itself: no other responsive member ranks
   /// above it, or the owner gave no usable answer. With a `slice_request`, returns the owner's
   /// result for it, verified against the owner's checksum. Errors: kThrottled, from the owner.
-  Task<std::optional<Result<SharedBytes>>> read_from_owner(Extent extent,
+  Task<std::optional<Result<SharedBytes>>> read_from_owner(Extent extent, Placement placement,
                                                            RequestClass request_class,
                                                            std::string_view slice_request = {});
 
@@ -49,7 +50,7 @@ class CachePool {
   class Peer;
 
   /// Returns null for this server.
-  std::shared_ptr<Peer> find_owner(const Extent& extent) const;
+  std::shared_ptr<Peer> find_owner(Placement placement) const;
 
   struct Member {
     std::uint64_t hash = 0;

@@ -23,6 +23,9 @@ struct CachedSlice {
   SharedBytes bytes;
 };
 
+/// The two shared allocations of a cached slice, without its strings' contents.
+constexpr std::size_t kSliceOverhead = sizeof(CachedSlice) + sizeof(std::string) + 32;
+
 prometheus::Counter& get_slice_counter(const std::string& source) {
   return get_counter("fenceline_cache_slices_total", "Slices that lookups read, by their source",
                      {{"source", source}});
@@ -46,7 +49,8 @@ ObjectCache::ObjectCache(ObjectReader& store, CachePool* pool, const CacheOption
       pool_(pool),
       memory_(options.memory_size),
       catalog_memory_(options.catalog_memory_size),
-      prefers_slices_(options.slice_reads == SliceReads::kAlways) {
+      prefers_slices_(options.slice_reads == SliceReads::kAlways),
+      uses_placements_(options.uses_placements) {
   if (options.slice_reads == SliceReads::kAuto) {
     const std::size_t spare_size = std::max(options.memory_size / 8, kMinSpareMemorySize);
     slice_threshold_ = options.memory_size - std::min(spare_size, options.memory_size);
@@ -91,11 +95,13 @@ void ObjectCache::insert_object(const StoredObject& object) {
 }
 
 bool ObjectCache::is_owner(const Extent& extent) const {
-  return pool_ == nullptr || pool_->is_owner(extent);
+  return pool_ == nullptr || pool_->is_owner(get_default_placement(extent));
 }
 
-Task<Status> ObjectCache::prefetch_extent(Extent extent, RequestOptions options) {
-  if (is_owner(extent) && !(disk_ && disk_->contains(extent)))
+Task<Status> ObjectCache::prefetch_extent(Extent extent, Placement placement,
+                                          RequestOptions options) {
+  const std::optional<Placement> selected = select_placement(extent, placement);
+  if (pool_ == nullptr || (selected && pool_->is_owner(*selected)))
     CO_RETURN_IF_ERROR(co_await read_locally(extent, options));
   co_return Status();
 }
@@ -121,55 +127,83 @@ CachePin ObjectCache::pin_object(StoredObject object) {
   return pin;
 }
 
-Task<Result<SharedBytes>> ObjectCache::read_extent(Extent extent, RequestOptions options) {
+std::optional<Placement> ObjectCache::select_placement(const Extent& extent,
+                                                       Placement placement) const {
+  if (pool_ == nullptr || (disk_ && disk_->contains(extent))) return std::nullopt;
+  return uses_placements_ ? placement : get_default_placement(extent);
+}
+
+Task<Result<SharedBytes>> ObjectCache::read_placed_extent(Extent extent, Placement placement,
+                                                          RequestOptions options) {
   if (std::optional<SharedBytes> bytes = find_in_memory(extent)) co_return *std::move(bytes);
-  const bool asks_owner = pool_ != nullptr && !(disk_ && disk_->contains(extent));
-  co_return make_retryable(co_await join_read(extent, options, asks_owner));
+  co_return make_retryable(
+      co_await join_read(extent, options, select_placement(extent, placement)));
 }
 
 Task<Result<SharedBytes>> ObjectCache::read_locally(Extent extent, RequestOptions options) {
   if (std::optional<SharedBytes> bytes = find_in_memory(extent)) co_return *std::move(bytes);
-  co_return co_await join_read(extent, options, false);
+  co_return co_await join_read(extent, options, std::nullopt);
 }
 
 CacheKey ObjectCache::make_slice_key(const Extent& extent, std::string_view request) {
   return {extent, std::max(static_cast<std::uint32_t>(absl::HashOf(request)), kDecodedVariant + 1)};
 }
 
-std::optional<SharedBytes> ObjectCache::find_slice(const Extent& extent, std::string_view request) {
-  static auto& slice_count = get_slice_counter("memory");
+std::optional<SharedBytes> ObjectCache::find_cached_slice(const Extent& extent,
+                                                          std::string_view request) {
   const std::shared_ptr<const void> cached = memory_.find(make_slice_key(extent, request));
   const auto* slice = static_cast<const CachedSlice*>(cached.get());
   if (slice == nullptr || slice->request != request) return std::nullopt;
-  slice_count.Increment();
   return slice->bytes;
 }
 
+std::optional<SharedBytes> ObjectCache::find_slice(const Extent& extent, std::string_view request) {
+  static auto& slice_count = get_slice_counter("memory");
+  std::optional<SharedBytes> slice = find_cached_slice(extent, request);
+  if (slice) slice_count.Increment();
+  return slice;
+}
+
+void ObjectCache::insert_slice(const Extent& extent, std::string request,
+                               const SharedBytes& slice) {
+  const CacheKey key = make_slice_key(extent, request);
+  const std::size_t size = kSliceOverhead + request.capacity() + slice.size();
+  memory_.insert(key, std::make_shared<const CachedSlice>(std::move(request), slice), size, false);
+}
+
 Task<Result<SharedBytes>> ObjectCache::read_slice(SliceFunction evaluate, Extent extent,
-                                                  std::string request, RequestOptions options) {
+                                                  Placement placement, std::string request,
+                                                  RequestOptions options) {
   static auto& peer_count = get_slice_counter("peer");
   static auto& local_count = get_slice_counter("local");
   std::optional<Result<SharedBytes>> slice;
-  if (pool_ != nullptr && !(disk_ && disk_->contains(extent)) && !find_in_memory(extent)) {
-    slice = co_await pool_->read_from_owner(extent, options.request_class, request);
+  if (const auto selected = select_placement(extent, placement);
+      selected && !find_in_memory(extent)) {
+    slice = co_await pool_->read_from_owner(extent, *selected, options.request_class, request);
   }
   (slice ? peer_count : local_count).Increment();
-  if (!slice) slice = co_await read_slice_locally(evaluate, extent, request, options);
-  if (*slice) {
-    const CacheKey key = make_slice_key(extent, request);
-    const std::size_t size = sizeof(CachedSlice) + request.capacity() + (*slice)->size();
-    memory_.insert(key, std::make_shared<const CachedSlice>(std::move(request), **slice), size,
-                   false);
+  if (!slice) {
+    slice = co_await read_slice_locally(evaluate, extent, std::move(request), options);
+  } else if (*slice) {
+    insert_slice(extent, std::move(request), **slice);
   }
   co_return make_retryable(*std::move(slice));
 }
 
+/// The owner caches the slice too, because it sees the requests of every server.
 Task<Result<SharedBytes>> ObjectCache::read_slice_locally(SliceFunction evaluate, Extent extent,
                                                           std::string request,
                                                           RequestOptions options) {
+  static auto& evaluation_count =
+      get_counter("fenceline_cache_slice_evaluations_total", "Slices computed from an extent");
+  if (std::optional<SharedBytes> cached = find_cached_slice(extent, request))
+    co_return *std::move(cached);
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_locally(extent, options));
-  CO_ASSIGN_OR_RETURN(std::string slice, evaluate(extent, bytes.get_view(), request));
-  co_return SharedBytes(std::move(slice));
+  CO_ASSIGN_OR_RETURN(std::string result, evaluate(extent, bytes.get_view(), request));
+  evaluation_count.Increment();
+  const SharedBytes slice(std::move(result));
+  insert_slice(extent, std::move(request), slice);
+  co_return slice;
 }
 
 Task<Result<SharedBytes>> ObjectCache::read_uncached(ObjectReference object,
@@ -181,24 +215,24 @@ Task<Result<SharedBytes>> ObjectCache::read_uncached(ObjectReference object,
 
 /// The read is a task of its own, so that each waiter's deadline ends only its own wait.
 Task<Result<SharedBytes>> ObjectCache::join_read(Extent extent, RequestOptions options,
-                                                 bool asks_owner) {
+                                                 std::optional<Placement> placement) {
   const Executor executor = co_await asio::this_coro::executor;
-  const ReadKey key{extent, asks_owner, options.request_class >= RequestClass::kScan};
+  const ReadKey key{extent, placement.has_value(), options.request_class >= RequestClass::kScan};
   std::unique_lock lock(mutex_);
   const auto [entry, is_first] = reads_in_progress_.try_emplace(key);
   const AsyncValue<Result<SharedBytes>> shared_result = entry->second;
   lock.unlock();
-  if (is_first) spawn_task(executor, run_read(key, options.request_class));
+  if (is_first) spawn_task(executor, run_read(key, placement, options.request_class));
   std::optional<Result<SharedBytes>> bytes = co_await shared_result.wait_until(options.deadline);
   if (bytes) co_return *std::move(bytes);
   co_return make_error(ErrorCode::kTimeout, "the deadline expired while reading {}",
                        format_object_key(extent.object));
 }
 
-Task<> ObjectCache::run_read(ReadKey key, RequestClass request_class) {
-  Task<Result<SharedBytes>> read = key.asks_owner
-                                       ? read_from_pool(key.extent, request_class)
-                                       : read_from_disk_or_store(key.extent, request_class);
+Task<> ObjectCache::run_read(ReadKey key, std::optional<Placement> placement,
+                             RequestClass request_class) {
+  Task<Result<SharedBytes>> read = placement ? read_from_pool(key.extent, *placement, request_class)
+                                             : read_from_disk_or_store(key.extent, request_class);
   Result<SharedBytes> bytes = co_await std::move(read);
   std::unique_lock lock(mutex_);
   const auto entry = reads_in_progress_.extract(key);
@@ -207,9 +241,11 @@ Task<> ObjectCache::run_read(ReadKey key, RequestClass request_class) {
 }
 
 /// Keeps no copy of an owner's bytes: the caller caches what it decodes from them.
-Task<Result<SharedBytes>> ObjectCache::read_from_pool(Extent extent, RequestClass request_class) {
+Task<Result<SharedBytes>> ObjectCache::read_from_pool(Extent extent, Placement placement,
+                                                      RequestClass request_class) {
   static auto& read_count = get_read_counter("peer");
-  std::optional<Result<SharedBytes>> reply = co_await pool_->read_from_owner(extent, request_class);
+  std::optional<Result<SharedBytes>> reply =
+      co_await pool_->read_from_owner(extent, placement, request_class);
   if (reply) {
     read_count.Increment();
     co_return *std::move(reply);
@@ -227,6 +263,8 @@ Task<Result<SharedBytes>> ObjectCache::read_from_disk_or_store(Extent extent,
   if (bytes) {
     static auto& read_count = get_read_counter("disk");
     read_count.Increment();
+    // In memory, a row group would displace about 20 slices to save one read of the disk tier.
+    if (prefers_slices() && extent.object.kind == ObjectKind::kBlock) co_return *std::move(bytes);
   } else {
     CO_ASSIGN_OR_RETURN(bytes, co_await read_from_store(extent, request_class));
     if (disk_) disk_->start_write(extent, *bytes);

@@ -10,6 +10,7 @@
 
 #include "cache/disk_admission.h"
 #include "cache/memory_cache.h"
+#include "cache/placement.h"
 #include "common/event.h"
 #include "common/runtime.h"
 #include "object_store/object_store.h"
@@ -44,6 +45,9 @@ struct CacheOptions {
   std::filesystem::path directory;
   SliceReads slice_reads = SliceReads::kAuto;
   DiskAdmission disk_admission = DiskAdmission::kSecondMiss;
+  /// If false, every extent has its default placement. That spreads the load most evenly, but a
+  /// query over adjacent partitions sends about three times the messages. See the same journal.
+  bool uses_placements = true;
 };
 
 /// Keeps an object readable through the cache for as long as a copy exists.
@@ -61,7 +65,11 @@ class ObjectCache {
 
   /// Returns the verified bytes of `extent` from memory, disk, its owner or the store. Concurrent
   /// misses share one request. Errors: kSerializationFailure, which tells the client to retry.
-  Task<Result<SharedBytes>> read_extent(Extent extent, RequestOptions options);
+  Task<Result<SharedBytes>> read_extent(Extent extent, RequestOptions options) {
+    return read_placed_extent(extent, get_default_placement(extent), options);
+  }
+  Task<Result<SharedBytes>> read_placed_extent(Extent extent, Placement placement,
+                                               RequestOptions options);
 
   /// Like `read_extent`, but asks no peer and keeps the code of an error.
   Task<Result<SharedBytes>> read_locally(Extent extent, RequestOptions options);
@@ -74,8 +82,8 @@ class ObjectCache {
 
   /// Has `request`, which is not empty, evaluated on the server that caches `extent`, and caches
   /// the result. The caller validates the result. Errors: as for `read_extent`.
-  Task<Result<SharedBytes>> read_slice(SliceFunction evaluate, Extent extent, std::string request,
-                                       RequestOptions options);
+  Task<Result<SharedBytes>> read_slice(SliceFunction evaluate, Extent extent, Placement placement,
+                                       std::string request, RequestOptions options);
 
   /// Answers a peer's `read_slice`. Asks no peer and keeps the code of an error.
   Task<Result<SharedBytes>> read_slice_locally(SliceFunction evaluate, Extent extent,
@@ -91,7 +99,7 @@ class ObjectCache {
   bool is_owner(const Extent& extent) const;
 
   /// Caches `extent` if this server is its owner.
-  Task<Status> prefetch_extent(Extent extent, RequestOptions options);
+  Task<Status> prefetch_extent(Extent extent, Placement placement, RequestOptions options);
 
   /// Both cover the bytes of `extent` and its decoded form.
   bool has_in_memory(const Extent& extent);
@@ -152,11 +160,18 @@ class ObjectCache {
 
   static CacheKey make_slice_key(const Extent& extent, std::string_view request);
   void update_slice_preference();
+  std::optional<SharedBytes> find_cached_slice(const Extent& extent, std::string_view request);
+  void insert_slice(const Extent& extent, std::string request, const SharedBytes& slice);
+  /// Returns nothing if there is no pool, or if the disk tier has `extent`.
+  std::optional<Placement> select_placement(const Extent& extent, Placement placement) const;
   std::optional<SharedBytes> find_in_memory(const Extent& extent);
   void insert_in_memory(const Extent& extent, const SharedBytes& bytes, bool skips_probation);
-  Task<Result<SharedBytes>> join_read(Extent extent, RequestOptions options, bool asks_owner);
-  Task<> run_read(ReadKey key, RequestClass request_class);
-  Task<Result<SharedBytes>> read_from_pool(Extent extent, RequestClass request_class);
+  /// Asks no peer without a `placement`.
+  Task<Result<SharedBytes>> join_read(Extent extent, RequestOptions options,
+                                      std::optional<Placement> placement);
+  Task<> run_read(ReadKey key, std::optional<Placement> placement, RequestClass request_class);
+  Task<Result<SharedBytes>> read_from_pool(Extent extent, Placement placement,
+                                           RequestClass request_class);
   Task<Result<SharedBytes>> read_from_disk_or_store(Extent extent, RequestClass request_class);
   Task<Result<SharedBytes>> read_from_store(Extent extent, RequestClass request_class);
 
@@ -170,6 +185,7 @@ class ObjectCache {
   /// With SliceReads::kAuto, the size of `memory_` from which lookups read slices.
   std::optional<std::size_t> slice_threshold_;
   std::atomic<bool> prefers_slices_;
+  bool uses_placements_;
 
   std::mutex mutex_;
   absl::flat_hash_map<ObjectId, const StoredObject*> pinned_;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "catalog/row_group_placement.h"
 #include "common/concurrency.h"
 
 namespace fenceline {
@@ -9,6 +10,7 @@ namespace {
 
 constexpr std::size_t kMaxRunningCount = 256;
 constexpr std::size_t kMaxConcurrentReads = 16;
+constexpr std::size_t kMaxConcurrentPartitions = 4;
 /// For each change, across the pool. Of larger partitions only the manifests are read, because
 /// most of their row groups would be evicted before their first lookup.
 constexpr std::uint64_t kMaxWarmedSize = 64 << 20;
@@ -53,28 +55,41 @@ Task<Status> PartitionWarmer::warm_new_partitions(const TableVersion& base,
       base, [&](const ContentView& content) { old_contents.insert(content.compute_identity()); });
   std::vector<ManifestEntry> manifests;
   std::uint64_t byte_count = 0;
+  std::vector<std::size_t> partitions;
+  std::size_t partition_index = 0;
   visit_contents(*table, [&](const ContentView& content) {
+    ++partition_index;
     if (old_contents.contains(content.compute_identity())) return;
+    partitions.push_back(partition_index - 1);
     std::ranges::copy(content.list_manifests(), std::back_inserter(manifests));
     byte_count += content.byte_count;
   });
-  if (byte_count <= kMaxWarmedSize) co_return co_await warm_blocks(manifests);
+  if (byte_count <= kMaxWarmedSize) {
+    co_return co_await run_concurrently(
+        partitions.size(), kMaxConcurrentPartitions,
+        [&](std::size_t index) { return warm_partition(*table, partitions[index]); });
+  }
   std::erase_if(manifests, std::mem_fn(&ManifestEntry::is_inline));
   co_return co_await run_concurrently(
       manifests.size(), kMaxConcurrentReads, [&](std::size_t index) {
-        return cache_.prefetch_extent(manifests[index].object.get_extent(), kReadOptions);
+        const Extent extent = manifests[index].object.get_extent();
+        return cache_.prefetch_extent(extent, get_default_placement(extent), kReadOptions);
       });
 }
 
-Task<Status> PartitionWarmer::warm_blocks(std::span<const ManifestEntry> manifests) {
+Task<Status> PartitionWarmer::warm_partition(const TableVersion& table,
+                                             std::size_t partition_index) {
+  const auto manifests = table.partitions.get_view(partition_index).content.list_manifests();
   CO_ASSIGN_OR_RETURN(const std::vector<Block> blocks,
                       co_await load_blocks(cache_, manifests, kReadOptions.request_class));
-  std::vector<Extent> extents;
+  std::vector<const RowGroup*> groups;
   for (const Block& block : blocks) {
-    for (const RowGroup& group : block.row_groups) extents.push_back(group.extent);
+    for (const RowGroup& group : block.row_groups) groups.push_back(&group);
   }
-  co_return co_await run_concurrently(extents.size(), kMaxConcurrentReads, [&](std::size_t index) {
-    return cache_.prefetch_extent(extents[index], kReadOptions);
+  co_return co_await run_concurrently(groups.size(), kMaxConcurrentReads, [&](std::size_t index) {
+    const RowGroup& group = *groups[index];
+    return cache_.prefetch_extent(group.extent, compute_placement(table, partition_index, group, 0),
+                                  kReadOptions);
   });
 }
 

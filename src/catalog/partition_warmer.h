@@ -19,7 +19,7 @@ class PartitionWarmer {
  private:
   Task<> run_warming(std::shared_ptr<const TableVersion> base, ObjectReference version);
   Task<Status> warm_new_partitions(const TableVersion& base, ObjectReference version);
-  Task<Status> warm_blocks(std::span<const ManifestEntry> manifests);
+  Task<Status> warm_partition(const TableVersion& table, std::size_t partition_index);
 
   const Catalog& catalog_;
   ObjectCache& cache_;

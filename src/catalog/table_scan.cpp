@@ -5,6 +5,7 @@
 
 #include "block_storage/block_index.h"
 #include "block_storage/slice_evaluation.h"
+#include "catalog/row_group_placement.h"
 #include "common/concurrency.h"
 
 namespace fenceline {
@@ -288,15 +289,18 @@ std::optional<RowBatch> TableScan::find_batch(const RowGroupLocation& location,
 Task<Result<RowBatch>> TableScan::read_batch(const RowGroupLocation& location,
                                              RequestClass request_class, bool uses_slices) const {
   const RowGroup& row_group = *location.row_group;
+  const Placement placement =
+      compute_placement(*table_, location.partition_index, row_group, location.manifest_first_row);
   if (const auto selector = uses_slices ? make_slice_selector(location) : std::nullopt) {
     CO_ASSIGN_OR_RETURN(
         std::optional<RowBatch> slice,
-        co_await reader_.read_slice(*location.block, row_group, columns_, *selector));
+        co_await reader_.read_slice(*location.block, row_group, placement, columns_, *selector));
     if (slice) co_return *std::move(slice);
   }
   const RequestOptions options{request_class};
-  CO_ASSIGN_OR_RETURN(RowBatch batch, co_await reader_.read_row_group(*location.block, row_group,
-                                                                      columns_, options));
+  CO_ASSIGN_OR_RETURN(
+      RowBatch batch,
+      co_await reader_.read_row_group(*location.block, row_group, placement, columns_, options));
   co_return narrow_batch(row_group, std::move(batch));
 }
 

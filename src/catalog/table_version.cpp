@@ -62,6 +62,7 @@ std::string encode_table_version(const TableVersion& version) {
     summary.set_column_id(column.value);
     encode_reference(object, *summary.mutable_object());
   }
+  message.set_table_id(version.table_id.value);
   return encode_envelope(kVersionFormat, message);
 }
 
@@ -90,6 +91,7 @@ Result<StoredTableVersion> decode_table_version(std::string_view bytes) {
     ASSIGN_OR_RETURN(stored.version.index_summaries[ColumnId{summary.column_id()}],
                      decode_reference(summary.object()));
   }
+  stored.version.table_id = TableId{message.table_id()};
   return stored;
 }
 

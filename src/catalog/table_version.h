@@ -20,6 +20,8 @@ struct TableVersion {
   PartitionMap partitions;
   /// Of some indexed columns. See index_summary.h.
   std::map<ColumnId, ObjectReference> index_summaries;
+  /// Distinguishes the placements of this table's row groups from those of other tables.
+  TableId table_id;
 };
 
 /// If the map has several pages, each must have its reference.

@@ -92,6 +92,8 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
       serve, "--disk-admission", options.cache.disk_admission,
       {{"second-miss", DiskAdmission::kSecondMiss}, {"first-miss", DiskAdmission::kFirstMiss}},
       "When a full disk cache admits a row group");
+  serve.add_option("--group-partitions", options.cache.uses_placements,
+                   "Give the row groups of adjacent partitions one cache owner");
   add_size_option(serve, "--query-memory", options.query_memory_size,
                   "Memory for the statements, messages and transactions of all sessions")
       ->default_str("half of what the caches leave");

@@ -23,8 +23,10 @@ Task<Status> check_row_group(const BlockReader& reader, const Block& block,
                              const Partition& partition) {
   const RequestOptions options{RequestClass::kScan};
   const std::span<const ColumnId> columns(&column.id, 1);
-  CO_ASSIGN_OR_RETURN(const RowBatch batch,
-                      co_await reader.read_row_group(block, row_group, columns, options));
+  CO_ASSIGN_OR_RETURN(
+      const RowBatch batch,
+      co_await reader.read_row_group(block, row_group, get_default_placement(row_group.extent),
+                                     columns, options));
   for (std::size_t row = 0; row < batch.row_count; ++row) {
     const Value value = batch.columns[0]->get_value(row);
     if (!is_null(value) && partition.contains(encode_key_value(value))) continue;

@@ -168,6 +168,7 @@ void Transaction::create_table(const QualifiedName& name, TableVersion version) 
 
 void Transaction::update_table(TableEntry entry, TableVersion version, bool changes_structure) {
   const TableId id = entry.id;
+  version.table_id = id;
   if (changes_structure) entry.definition_version = entry.definition_version.get_next();
   replace_state(id,
                 TableState{std::move(entry), std::make_shared<TableVersion>(std::move(version))});
@@ -224,7 +225,8 @@ Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& wor
       const Extent extent = stored.reference->get_extent();
       pages.back() = manager_.cache_.insert_decoded(extent, std::move(stored));
     }
-    TableVersion stored{version.definition, PartitionMap(pages), version.index_summaries};
+    TableVersion stored{version.definition, PartitionMap(pages), version.index_summaries,
+                        version.table_id};
     TableEntry& entry = work.current->entry;
     CO_ASSIGN_OR_RETURN(
         entry.version,

@@ -140,7 +140,8 @@ void check_slice(FuzzedDataProvider& provider) {
 
 void check_input(std::string_view input) {
   FuzzedDataProvider provider = make_provider(input);
-  std::ignore = decode_reference(make_message<proto::ExtentRequest>(provider).extent());
+  const auto batch = make_message<proto::RequestBatch>(provider);
+  for (const auto& request : batch.requests()) std::ignore = decode_reference(request.extent());
   provider.PickValueInArray({check_reports, check_stream, check_slice})(provider);
 }
 

@@ -82,8 +82,9 @@ Task<> Server::check_read(std::uint32_t block_index, RequestClass request_class)
   Task<Result<SharedBytes>> read =
       skips_cache ? store_.read_range(format_object_key(block.reference.id),
                                       {0, block.bytes.size()}, options)
-      : is_slice  ? cache_.read_slice(evaluate_slice, extent, request, options)
-                  : cache_.read_extent(extent, options);
+      : is_slice ? cache_.read_slice(evaluate_slice, extent, get_default_placement(extent), request,
+                                     options)
+                 : cache_.read_extent(extent, options);
   const Result<SharedBytes> bytes = co_await std::move(read);
   if (!is_running()) co_return;
 

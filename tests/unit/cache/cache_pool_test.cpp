@@ -58,9 +58,10 @@ struct Node {
     const StoredObject object = make_test_object(index);
     const Extent extent = object.reference.get_extent();
     const SharedBytes expected(*count_byte(extent, object.bytes.get_view(), request));
-    EXPECT_EQ(
-        expect_ok(block_on(loop.get_executor(), cache.read_slice(count_byte, extent, request, {}))),
-        expected);
+    EXPECT_EQ(expect_ok(block_on(loop.get_executor(),
+                                 cache.read_slice(count_byte, extent, get_default_placement(extent),
+                                                  request, {}))),
+              expected);
     EXPECT_EQ(cache.find_slice(extent, request), expected);
   }
 
@@ -118,7 +119,8 @@ class CachePoolTest : public testing::Test {
     const Extent extent = make_test_object(0).reference.get_extent();
     Node& client = *nodes_[0];
     return block_on(client.loop.get_executor(),
-                    client.pool.read_from_owner(extent, RequestClass::kLookup))
+                    client.pool.read_from_owner(extent, get_default_placement(extent),
+                                                RequestClass::kLookup))
         .has_value();
   }
 
@@ -190,6 +192,18 @@ TEST_F(CachePoolTest, evaluates_slice_itself_if_owner_is_frozen_or_dead) {
   nodes_[1].reset();
   nodes_[0]->check_slice(2, "a");
   EXPECT_EQ(nodes_[0]->store.get_read_count(), 2);
+}
+
+TEST_F(CachePoolTest, gives_extents_with_one_placement_to_one_owner) {
+  start_nodes(4);
+  for (std::uint32_t index = 0; index < kObjectCount; ++index) {
+    Node& node = *nodes_[index % nodes_.size()];
+    const Extent extent = make_test_object(index).reference.get_extent();
+    expect_ok(block_on(node.loop.get_executor(),
+                       node.cache.read_placed_extent(extent, Placement{7}, {})));
+  }
+  const auto get_read_count = [](const auto& node) { return node->store.get_read_count(); };
+  EXPECT_EQ(std::ranges::count(nodes_, kObjectCount, get_read_count), 1);
 }
 
 TEST_F(CachePoolTest, serves_nodes_that_disagree_on_owner) {

@@ -1,0 +1,150 @@
+// For three row group sizes, prints the stored size of billing lines and the CPU time of each way
+// to get one account's rows from a row group.
+
+#include <numeric>
+#include <random>
+
+#include "block_storage/parquet_codec.h"
+#include "block_storage/row_group_slice.h"
+#include "throughput.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kRowCount = 1 << 18;
+constexpr std::size_t kRowsPerAccount = 20;
+constexpr std::size_t kLookupCount = 20'000;
+constexpr std::array<std::size_t, 2> kKeyPositions = {0, 1};
+constexpr auto kColumnTypes =
+    std::to_array({TypeId::kBigint, TypeId::kDate, TypeId::kBigint, TypeId::kInteger, TypeId::kText,
+                   TypeId::kText, TypeId::kInteger, TypeId::kBigint, TypeId::kBigint,
+                   TypeId::kTimestamp, TypeId::kInteger});
+constexpr std::size_t kAmountPosition = 8;
+
+/// Resembles the rows of `fenceline-bench`.
+std::vector<ColumnVector> generate_lines() {
+  constexpr std::array kProducts = {"API requests",  "Backup storage", "Compute hours",
+                                    "Data transfer", "User licenses",  "Text messages",
+                                    "Support hours", "Voice minutes"};
+  std::vector<ColumnVector> columns;
+  for (const TypeId id : kColumnTypes) columns.emplace_back(DataType{id}.get_physical_type());
+  std::mt19937_64 random(kRowCount);
+  const auto draw_below = [&](std::uint64_t end) {
+    return static_cast<std::int64_t>(random() % end);
+  };
+  std::int64_t day = 0;
+  for (std::int64_t row = 0; std::cmp_less(row, kRowCount); ++row) {
+    if (row % 10 == 0) day = 20'000 + row % 20 + draw_below(10);
+    const std::string product = kProducts[random() % kProducts.size()];
+    const std::int64_t quantity = draw_below(1000);
+    const std::int64_t price = draw_below(5'000'000);
+    const std::array<Value, kColumnTypes.size()> values = {
+        row / std::int64_t{kRowsPerAccount},
+        day,
+        row / 10,
+        row % 10,
+        product.substr(0, 5),
+        fmt::format("{} {:016x}", product, random()),
+        quantity,
+        price,
+        quantity * price,
+        (day * 86'400 + draw_below(86'400)) * 1'000'000,
+        std::int64_t{1}};
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      columns[index].append_value(values[index]);
+    }
+  }
+  return columns;
+}
+
+struct Lookup {
+  std::string_view bytes;
+  std::size_t row_count = 0;
+  std::vector<ChunkLocation> chunks;
+  std::string lines_request;
+  std::string total_request;
+  std::string slice;
+};
+
+Lookup make_lookup(const ParquetFile& file, std::size_t group_size, std::size_t row) {
+  const RowGroup& group = file.row_groups[row / group_size];
+  Lookup lookup{std::string_view(file.bytes).substr(group.extent.offset, group.extent.size),
+                group.row_count};
+  for (std::size_t offset = 0; const std::size_t size : group.chunk_sizes) {
+    lookup.chunks.push_back({offset, size, get_chunk_type({kColumnTypes[lookup.chunks.size()]})});
+    offset += size;
+  }
+  const auto account = static_cast<std::int64_t>(row / kRowsPerAccount);
+  const EncodedKey lower = encode_key_value(account) + encode_key_value(std::int64_t{0});
+  const EncodedKey upper = encode_key_value(account + 1);
+  const RowSelector selector{kKeyPositions, lower, upper};
+  lookup.lines_request = encode_slice_request(group.row_count, lookup.chunks, selector);
+  lookup.total_request = encode_slice_request(
+      group.row_count,
+      std::array{lookup.chunks[0], lookup.chunks[1], lookup.chunks[kAmountPosition]}, selector);
+  lookup.slice = evaluate_slice_request(lookup.bytes, lookup.lines_request).value();
+  return lookup;
+}
+
+/// `function` returns the size of what it produces.
+void measure_lookups(std::string_view name, std::span<const Lookup> lookups, auto function) {
+  const double start_time = measure_process_usage().cpu_time_us;
+  std::size_t size = 0;
+  for (const Lookup& lookup : lookups) size += function(lookup);
+  fmt::println("  {}: {:.1f} us, {} bytes", name,
+               (measure_process_usage().cpu_time_us - start_time) / kLookupCount,
+               size / kLookupCount);
+}
+
+void measure_group_size(std::span<const ColumnVector> columns, std::size_t group_size) {
+  std::vector<ColumnDefinition> definitions;
+  for (const TypeId id : kColumnTypes) {
+    definitions.push_back({.name = std::to_string(definitions.size()), .type = {id}});
+  }
+  std::vector<std::uint32_t> rows(kRowCount);
+  std::iota(rows.begin(), rows.end(), 0);
+  std::vector<RowList> groups;
+  for (std::size_t row = 0; row < kRowCount; row += group_size) {
+    groups.push_back(RowList(rows).subspan(row, group_size));
+  }
+  const ParquetFile file = encode_parquet(definitions, columns, groups);
+  const Extent& last_extent = file.row_groups.back().extent;
+  fmt::println("{} rows: {:.2f} bytes per row, {:.2f} with the footer", group_size,
+               static_cast<double>(last_extent.offset + last_extent.size) / kRowCount,
+               static_cast<double>(file.bytes.size()) / kRowCount);
+  std::mt19937_64 random(group_size);
+  std::vector<Lookup> lookups(kLookupCount);
+  for (Lookup& lookup : lookups) lookup = make_lookup(file, group_size, random() % kRowCount);
+
+  measure_lookups("decode the row group", lookups, [](const Lookup& lookup) {
+    std::size_t size = 0;
+    for (const auto& [offset, chunk_size, type] : lookup.chunks) {
+      size +=
+          decode_column_chunk(lookup.bytes.substr(offset, chunk_size), type, {0, lookup.row_count})
+              ->get_memory_size();
+    }
+    return size;
+  });
+  measure_lookups("evaluate a slice of 11 columns", lookups, [](const Lookup& lookup) {
+    return evaluate_slice_request(lookup.bytes, lookup.lines_request)->size();
+  });
+  measure_lookups("evaluate a slice of 3 columns", lookups, [](const Lookup& lookup) {
+    return evaluate_slice_request(lookup.bytes, lookup.total_request)->size();
+  });
+  measure_lookups("decode a slice of 11 columns", lookups, [](const Lookup& lookup) {
+    const Result<RowBatch> batch = decode_slice(lookup.slice, lookup.chunks);
+    std::size_t size = 0;
+    for (const auto& column : batch->columns) size += column->get_memory_size();
+    return size;
+  });
+}
+
+}  // namespace
+}  // namespace fenceline
+
+int main() {
+  const std::vector<fenceline::ColumnVector> columns = fenceline::generate_lines();
+  for (const std::size_t group_size : {256UZ, 512UZ, 1024UZ}) {
+    fenceline::measure_group_size(columns, group_size);
+  }
+}
