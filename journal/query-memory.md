@@ -55,18 +55,44 @@ The risk is code that is not exception-safe. The guard therefore stops refusing 
 where scans start reads that other statements share, and does not see RE2. Our scalar functions run
 under the same guard, since an array of 8 million elements takes 200 MB before DuckDB sees it.
 
+A temporary patch made a random allocation fail while the differential tests' queries were planned.
+At first the server crashed once in about 700 refusals, for three reasons:
+
+| Cause | Fix |
+|---|---|
+| DuckDB joins a catalog to the transaction in two steps, and its rollback expects both | Join all catalogs before binding, unguarded |
+| Our hook after the optimizer never ran: DuckDB ignores the extensions of the opening configuration | Register it on the open database |
+| The rollback after another error allocates in a `noexcept` function | No check for 16 KiB after an exception handler |
+
+After these, 66,000 refusals caused no crash and changed no later answer. That is evidence, not proof,
+and must be repeated for a new version of DuckDB.
+
 ## Slow statements
 
-Each running statement occupies a thread, so as many slow ones as there were threads blocked every
+Each running statement occupied a thread, so as many slow ones as there were threads blocked every
 statement outside the lookup path.
 
-We first ran DuckDB's tasks in time slices of 5 ms. That failed: a task returns after 50 chunks, and a
-nested-loop join needs a second for one, so a small query beside 20 joins waited 175 s. Now a monitor
-adds a thread whenever a probe has waited 100 ms, and the operating system does the slicing.
+Time slices alone do not suffice: a task returns after 50 chunks, and a nested-loop join needs a second
+for one, so with slices of 5 ms a small query beside 20 joins waited 175 s. A monitor therefore adds a
+thread whenever a probe has waited 100 ms.
+
+## Resident memory
+
+For 30 s, 32 connections sent random statements from the limit tests to a server with
+`--query-memory=1GiB` and 4 compute threads. All its lookups were answered meanwhile.
+
+| Allocators | Peak resident MiB |
+|---|---|
+| Defaults | 5,421 |
+| mimalloc purges after 20 ms | 4,386 |
+| DuckDB's jemalloc never retains pages | 2,035 |
+| jemalloc is purged whenever a quarter of the budget has been freed (chosen) | 2,333-2,440 (three runs) |
+
+The others ran once. Never retaining pages would cost page faults in every statement; we did not
+measure how many. Because of the remaining factor, the default budget is a third of the free memory,
+not half.
 
 ## Open
 
 - No user has a share of its own, of the budget or of the threads. With 64 more slow statements than
   cores, only lookups are answered.
-- Freed memory stays resident. One server that ran all the limit tests in turn levelled off at 2.3 GB
-  with `--query-memory=256MiB`, measured before planning was counted. Each test has its own server.

@@ -96,7 +96,7 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
                    "Give the row groups of adjacent partitions one cache owner");
   add_size_option(serve, "--query-memory", options.query_memory_size,
                   "Memory for the statements, messages and transactions of all sessions")
-      ->default_str("half of what the caches leave");
+      ->default_str("a third of what the caches leave");
   serve.add_option("--spill-dir", options.spill_directory, "Directory for sorting large writes");
   add_duration_option(serve, "--index-summary-interval", options.index_summary_interval,
                       "Time between checks for outdated index summaries",

@@ -7,8 +7,10 @@
 namespace fenceline {
 namespace {
 
-/// Also leaves an exception handler this much to allocate before the next refusal.
 constexpr std::size_t kCheckInterval = 1 << 20;
+/// What may be allocated after an exception handler without a check. DuckDB rolls back after any
+/// error, and a failed allocation in the rollback would end the process.
+constexpr std::size_t kCleanupSize = 16 << 10;
 
 }  // namespace
 
@@ -22,7 +24,10 @@ Status AllocationGuard::stop_refusing() {
 void AllocationGuard::add_allocation(std::size_t size) {
   allocated_size_ += size;
   unchecked_size_ += size;
-  if (unchecked_size_ < kCheckInterval || !can_refuse_ || std::uncaught_exceptions() > 0) return;
+  if (unchecked_size_ < kCheckInterval - kCleanupSize || !can_refuse_) return;
+  if (std::uncaught_exceptions() > 0 || std::current_exception())
+    unchecked_size_ = kCheckInterval - kCleanupSize;
+  if (unchecked_size_ < kCheckInterval) return;
   unchecked_size_ = 0;
   if (status_ && interruption_ != nullptr) status_ = interruption_->check();
   if (status_) status_ = memory_.resize(allocated_size_);

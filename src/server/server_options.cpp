@@ -16,7 +16,7 @@ std::size_t choose_query_memory_size(const ServerOptions& options, std::size_t m
   if (options.query_memory_size != 0) return options.query_memory_size;
   const std::size_t cache_size = options.cache.memory_size + options.cache.catalog_memory_size;
   return std::max(memory_capacity / 8,
-                  (memory_capacity - std::min(cache_size, memory_capacity)) / 2);
+                  (memory_capacity - std::min(cache_size, memory_capacity)) / 3);
 }
 
 Status validate_options(const ServerOptions& options) {

@@ -44,7 +44,7 @@ struct ServerOptions {
   std::string http_password;
 };
 
-/// Returns `options.query_memory_size`, or else half of the `memory_capacity` that the caches
+/// Returns `options.query_memory_size`, or else a third of the `memory_capacity` that the caches
 /// leave.
 std::size_t choose_query_memory_size(const ServerOptions& options, std::size_t memory_capacity);
 

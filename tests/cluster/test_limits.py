@@ -16,7 +16,7 @@ from psycopg.conninfo import conninfo_to_dict
 from psycopg.pq import DiagnosticField
 from support.cluster import Cluster
 from support.raw_client import exchange_messages, open_session
-from support.server import fetch_url
+from support.server import REPLICA_KEYS, Server, fetch_url, get_store_arguments
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.uninstrumented(reason="sanitizers multiply the resident memory")
@@ -52,7 +52,7 @@ REFUSED_STATEMENTS = {
     "settings": ("54000", join_items(f"SET app.p{{}} = '{'x' * 8000}'", 3, "; ")),
     "added_default": ("54000", f"ALTER TABLE items ADD note text DEFAULT '{'x' * 1025}'"),
     "added_columns": ("54011", f"ALTER TABLE items {join_items('ADD c{} integer', 1600)}"),
-    "statement_count": ("53200", "1;" * (30 << 20)),
+    "statement_count": ("54000", "SELECT 1;" * 1_000_001),
     "planning_memory": ("53200", LONG_LIST),
     "exponential_plan": ("53200", EXPONENTIAL_FILTER),
     "changed_rows": ("53200", "UPDATE items SET name = name RETURNING repeat(name, 2000)"),
@@ -247,6 +247,26 @@ def test_limits_copy_buffers_across_sessions(server):
             client.pgconn.exec_(script.encode())
             with open_socket(client) as raw:
                 raw.sendall(b"d" + struct.pack(">I", len(rows) + 4) + rows)
+
+
+def test_limits_open_write_transactions_across_sessions(server):
+    """Together they hold twice MEMORY_CAP, unless they are flushed or refused."""
+    rows = "SELECT g, repeat('x', 20000) FROM generate_series(1, 1500) g"
+    with open_connections(server) as connect:
+        for index in range(100):
+            table = f"t{index} (id integer PRIMARY KEY, note text)"
+            script = f"BEGIN; CREATE TABLE {table}; INSERT INTO t{index} {rows}"
+            assert get_sqlstate(connect(), script) in {"00000", "53200"}
+
+
+@pytest.mark.emulator
+def test_answers_lookups_with_a_minimal_budget(server, tmp_path):
+    arguments = ["--role=replica", "--query-memory=256KiB", *get_store_arguments(server)]
+    with Server(tmp_path / "replica", *arguments, **REPLICA_KEYS) as replica:
+        replica.wait_until_ready()
+        with server.connect(host=replica.host, port=15433, target_session_attrs="any") as client:
+            assert get_sqlstate(client, "SELECT count(DISTINCT name) FROM items") == "53200"
+            wait_until(lambda: client.execute(LOOKUP).fetchall() == [("1",)])
 
 
 def test_limits_concurrent_planning(server):

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <atomic>
 #include <duckdb/common/allocator.hpp>
 #include <duckdb/main/config.hpp>
 
@@ -16,6 +17,7 @@ using duckdb::idx_t;
 using duckdb::PrivateAllocatorData;
 
 constexpr std::size_t kSmallStatementSize = 512 << 10;
+constexpr std::size_t kMinPurgeSize = 64 << 20;
 
 thread_local std::size_t small_statement_allowance = 0;
 
@@ -32,6 +34,16 @@ data_ptr_t allocate_within_limit(std::size_t size, auto allocate) {
   return pointer;
 }
 
+/// DuckDB's jemalloc keeps freed memory resident in each of its arenas, in total several times the
+/// budget. This returns it to the system whenever a quarter of the budget has been freed.
+void release_allocation(std::size_t size) {
+  static std::atomic<std::size_t> freed_size;
+  release_memory(size);
+  const std::size_t threshold = std::max(get_memory_budget() / 4, kMinPurgeSize);
+  if ((freed_size += size) >= threshold && freed_size.exchange(0) >= threshold)
+    Allocator::FlushAll();
+}
+
 duckdb::unique_ptr<Allocator> make_limited_allocator() {
   return duckdb::make_uniq<Allocator>(
       [](PrivateAllocatorData* data, idx_t size) {
@@ -39,12 +51,12 @@ duckdb::unique_ptr<Allocator> make_limited_allocator() {
       },
       [](PrivateAllocatorData* data, data_ptr_t pointer, idx_t size) {
         Allocator::DefaultFree(data, pointer, size);
-        release_memory(size);
+        release_allocation(size);
       },
       [](PrivateAllocatorData* data, data_ptr_t pointer, idx_t old_size, idx_t size) {
         data_ptr_t result = allocate_within_limit(
             size, [&] { return Allocator::DefaultReallocate(data, pointer, old_size, size); });
-        if (result != nullptr) release_memory(old_size);
+        if (result != nullptr) release_allocation(old_size);
         return result;
       },
       nullptr);

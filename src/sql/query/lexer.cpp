@@ -15,6 +15,8 @@
 namespace fenceline {
 namespace {
 
+constexpr std::size_t kMaxStatementCount = 1'000'000;
+
 constexpr std::size_t kUnterminated = std::string_view::npos;
 constexpr std::string_view kOperatorCharacters = "+-*/<>=~!@#%^&|`?";
 constexpr std::string_view kNonStandardOperatorCharacters = "~!@#%^&|`?";
@@ -234,6 +236,10 @@ Result<std::vector<std::string_view>> split_statements(std::string_view sql) {
     if (token.kind == TokenKind::kInvalid) return make_syntax_error(sql, token);
     if (token.kind == TokenKind::kEnd || (depth == 0 && token.is_symbol(";"))) {
       if (!statement.empty()) statements.push_back(std::exchange(statement, {}));
+      if (statements.size() > kMaxStatementCount) {
+        return make_error(ErrorCode::kProgramLimitExceeded,
+                          "query exceeds the limit of {} statements", kMaxStatementCount);
+      }
       if (token.kind == TokenKind::kEnd) return statements;
       continue;
     }

@@ -7,7 +7,8 @@ namespace {
 
 std::size_t measure_text_size(const SessionSettings& settings) {
   std::size_t size = 0;
-  for (const std::string& schema : settings.search_path) size += sizeof(schema) + schema.size();
+  for (const std::string& schema : settings.search_path)
+    size += sizeof(std::string) + schema.size();
   for (const auto& entry : settings.text_values)
     size += 2 * sizeof(entry) + entry.first.size() + entry.second.size();
   return size;
