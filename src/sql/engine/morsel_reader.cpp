@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::size_t kPartitionsPerStep = 128;
 constexpr std::size_t kMaxReadAheadCount = 8;
+/// Under a small memory budget, morsels have fewer row groups, so that a write can hold its share
+/// too.
+constexpr std::size_t kBudgetPerRowGroup = 16 << 20;
 /// A scan of more row groups is a report, which yields to lookups at the store.
 constexpr std::size_t kMaxLookupRowGroupCount = 32;
 
@@ -116,7 +119,9 @@ Task<Result<std::vector<RowGroupLocation>>> MorselReader::claim_row_groups() {
     if (locations_) selected_count_ += locations_->size();
   }
   if (!locations_) co_return locations_;
-  const std::size_t count = std::min(kRowGroupsPerMorsel, locations_->size() - next_location_);
+  const std::size_t max_count =
+      std::clamp<std::size_t>(get_memory_budget() / kBudgetPerRowGroup, 1, kRowGroupsPerMorsel);
+  const std::size_t count = std::min(max_count, locations_->size() - next_location_);
   const auto claimed = std::span(*locations_).subspan(next_location_, count);
   next_location_ += count;
   co_return std::vector(std::move_iterator(claimed.begin()), std::move_iterator(claimed.end()));
