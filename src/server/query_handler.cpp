@@ -159,7 +159,7 @@ Task<Status> QueryHandler::run_simple_query(std::string_view body) {
   const std::string sql(text);
   CO_ASSIGN_OR_RETURN(const std::vector<std::string_view> statements, split_statements(sql));
   CO_RETURN_IF_ERROR(memory.resize(kQueryTextCopyCount * sql.size() +
-                                   statements.capacity() * sizeof(statements[0])));
+                                   statements.capacity() * sizeof(std::string_view)));
   session_.close_statement("");
   session_.close_portal("");
   if (statements.empty()) append_completion("");

@@ -38,6 +38,8 @@ Status validate_options(const ServerOptions& options) {
       !is_loopback_address(options.peer_address)) {
     return refuse("--peer-listen on a wildcard address or on port 0 requires --peer-address");
   }
+  if (options.query_memory_size != 0 && options.query_memory_size < (1 << 20))
+    return refuse("--query-memory must be at least 1MiB");
   if (options.cache.disk_size > 0 && options.cache.directory.empty())
     return refuse("--disk-cache requires --cache-dir");
   return {};

@@ -42,6 +42,7 @@ max_connections = 5
         ('[cache]\nsize = "1GiB"', {}, 'unknown key "cache.size"'),
         ('name = ["a", "b"]', {}, 'key "name" has 2 values'),
         ('lease-period = "soon"', {}, '--lease-period: "soon" is not a duration'),
+        ("query-memory = 4096", {}, "--query-memory must be at least 1MiB"),
         ("", {"FENCELINE_MEMORY_CACHE": "large"}, "--memory-cache"),
     ],
 )

@@ -261,7 +261,7 @@ def test_limits_open_write_transactions_across_sessions(server):
 
 @pytest.mark.emulator
 def test_answers_lookups_with_a_minimal_budget(server, tmp_path):
-    arguments = ["--role=replica", "--query-memory=256KiB", *get_store_arguments(server)]
+    arguments = ["--role=replica", "--query-memory=1MiB", *get_store_arguments(server)]
     with Server(tmp_path / "replica", *arguments, **REPLICA_KEYS) as replica:
         replica.wait_until_ready()
         with server.connect(host=replica.host, port=15433, target_session_attrs="any") as client:
