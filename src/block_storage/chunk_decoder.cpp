@@ -1,5 +1,6 @@
 #include "block_storage/chunk_decoder.h"
 
+#include <absl/container/fixed_array.h>
 #include <zstd.h>
 
 #include <algorithm>
@@ -18,6 +19,10 @@ constexpr std::size_t kPagePaddingSize = sizeof(UInt128);
 /// Zstandard needs at least 4 bytes for a block of 128 KiB.
 constexpr std::uint64_t kMaxCompressionRatio = 1 << 15;
 constexpr std::uint64_t kMaxDeltaBlockSize = 1 << 16;
+
+// Buffers of the usual size are on the stack, which is in the processor's cache.
+using PageBuffer = absl::FixedArray<char, 48 << 10>;
+using IntegerBuffer = absl::FixedArray<std::int64_t, 1024>;
 
 void require(bool condition, const char* message) {
   if (!condition) throw MalformedInput(message);
@@ -56,16 +61,15 @@ PageHeader read_page_header(ByteReader& input) {
   return {fields[0][2], fields[0][3], fields[1][1]};
 }
 
-std::unique_ptr<char[]> decompress_page(std::string_view compressed, std::size_t size) {
+/// Fills `page`, which includes the padding.
+void decompress_page(std::string_view compressed, PageBuffer& page) {
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                                   ZSTD_freeDCtx);
-  require(size <= compressed.size() * kMaxCompressionRatio, "a page has an impossible size");
-  auto page = std::make_unique_for_overwrite<char[]>(size + kPagePaddingSize);
-  require(ZSTD_decompressDCtx(context.get(), page.get(), size + kPagePaddingSize, compressed.data(),
+  const std::size_t size = page.size() - kPagePaddingSize;
+  require(ZSTD_decompressDCtx(context.get(), page.data(), page.size(), compressed.data(),
                               compressed.size()) == size,
           "a page does not decompress");
-  std::memset(page.get() + size, 0, kPagePaddingSize);
-  return page;
+  std::memset(page.data() + size, 0, kPagePaddingSize);
 }
 
 bool get_bit(std::string_view bits, std::size_t index) {
@@ -110,9 +114,10 @@ void add_deltas(const char* packed, std::size_t bit_width, std::uint64_t min_del
   }
 }
 
-/// Consumes a DELTA_BINARY_PACKED sequence, and returns its first `count` values. Those of a 32-bit
-/// sequence are valid in their lower 32 bits.
-std::unique_ptr<std::int64_t[]> read_delta_values(ByteReader& page, std::size_t count) {
+/// Consumes a DELTA_BINARY_PACKED sequence, and fills `values`, which is not empty, with its first
+/// values. Those of a 32-bit sequence are valid in their lower 32 bits.
+void read_delta_values(ByteReader& page, IntegerBuffer& values) {
+  const std::size_t count = values.size();
   const std::uint64_t block_size = page.read_varint();
   const std::uint64_t miniblock_count = page.read_varint();
   const std::uint64_t total_count = page.read_varint();
@@ -121,7 +126,6 @@ std::unique_ptr<std::int64_t[]> read_delta_values(ByteReader& page, std::size_t 
               count <= total_count,
           "a delta header is invalid");
   const std::size_t miniblock_size = block_size / miniblock_count;
-  auto values = std::make_unique_for_overwrite<std::int64_t[]>(count + 1);
   values[0] = static_cast<std::int64_t>(page.read_zigzag());
   for (std::size_t index = 1; index < total_count;) {
     const std::uint64_t min_delta = page.read_zigzag();
@@ -140,11 +144,11 @@ std::unique_ptr<std::int64_t[]> read_delta_values(ByteReader& page, std::size_t 
       index += miniblock_size;
     }
   }
-  return values;
 }
 
 void append_integers(ByteReader& page, ChunkType type, RowRange range, ColumnVector& column) {
-  const auto values = read_delta_values(page, range.end);
+  IntegerBuffer values(range.end);
+  read_delta_values(page, values);
   const std::span selected(&values[range.first], range.size());
   if (type == ChunkType::kInt32) {
     for (std::int64_t& value : selected) value = static_cast<std::int32_t>(value);
@@ -154,7 +158,8 @@ void append_integers(ByteReader& page, ChunkType type, RowRange range, ColumnVec
 
 /// DELTA_LENGTH_BYTE_ARRAY holds all lengths, and then the strings back to back.
 void append_strings(ByteReader& page, RowRange range, ColumnVector& column) {
-  const auto lengths = read_delta_values(page, range.end);
+  IntegerBuffer lengths(range.end);
+  read_delta_values(page, lengths);
   std::size_t skipped_size = 0;
   for (std::size_t index = 0; index < range.first; ++index) {
     skipped_size += static_cast<std::uint32_t>(lengths[index]);
@@ -270,8 +275,11 @@ Result<ColumnVector> decode_column_chunk(std::string_view chunk, ChunkType type,
       const std::string_view compressed = input.read_bytes(header.compressed_size);
       const std::size_t end = std::min(rows.end, page_start + header.row_count);
       if (rows.first < end) {
-        const auto page = decompress_page(compressed, header.uncompressed_size);
-        append_rows(ByteReader({page.get(), header.uncompressed_size}), type,
+        require(header.uncompressed_size <= compressed.size() * kMaxCompressionRatio,
+                "a page has an impossible size");
+        PageBuffer page(header.uncompressed_size + kPagePaddingSize);
+        decompress_page(compressed, page);
+        append_rows(ByteReader({page.data(), header.uncompressed_size}), type,
                     {rows.first - page_start, end - page_start}, column);
         rows.first = end;
       }

@@ -16,7 +16,9 @@ constexpr std::size_t kMaxSliceSize = 1 << 20;
 
 constexpr std::size_t kInitialSliceCapacity = 2048;
 
-std::string_view read_string(ByteReader& input) { return input.read_bytes(input.read_varint()); }
+std::string_view read_sized_bytes(ByteReader& input) {
+  return input.read_bytes(input.read_varint());
+}
 
 std::size_t read_below(ByteReader& input, std::size_t limit) {
   const std::uint64_t value = input.read_varint();
@@ -149,10 +151,10 @@ class SliceEvaluator {
     key_positions_.resize(read_below(request, chunks_.size() + 1));
     for (std::size_t& position : key_positions_) position = read_below(request, chunks_.size());
     selector_.key_positions = key_positions_;
-    selector_.lower = read_string(request);
-    if (request.read_varint() != 0) selector_.upper = read_string(request);
+    selector_.lower = read_sized_bytes(request);
+    if (request.read_varint() != 0) selector_.upper = read_sized_bytes(request);
     filter_values_.resize(read_below(request, kMaxListSize));
-    for (std::string_view& value : filter_values_) value = read_string(request);
+    for (std::string_view& value : filter_values_) value = read_sized_bytes(request);
     if (!filter_values_.empty()) selector_.filter_position = read_below(request, chunks_.size());
   }
 
@@ -191,6 +193,7 @@ class SliceEvaluator {
   };
 
   Status decode_whole(std::size_t position) {
+    if (whole_columns_[position]) return {};
     ASSIGN_OR_RETURN(ColumnVector column, decode_rows(position, {0, row_count_}));
     whole_columns_[position] = std::make_shared<ColumnVector>(std::move(column));
     return {};

@@ -16,6 +16,8 @@ constexpr std::size_t kMaxConcurrentReads = 32;
 constexpr std::size_t kMaxIndexProbeCount = 64;
 /// Reading this many row groups at once is faster than an index page and then a row group.
 constexpr std::size_t kMaxUnindexedRowGroupCount = 2;
+/// Decoding a larger row group would delay the other connections of its owner's I/O thread.
+constexpr std::size_t kMaxSlicedRowGroupSize = 1 << 20;
 
 /// Fills the slots that the cache left empty with the results of `load(index)`.
 template <typename Slot, typename Load>
@@ -318,6 +320,7 @@ RowSelector TableScan::make_selector(const RowGroup& row_group) const {
 }
 
 std::optional<RowSelector> TableScan::make_slice_selector(const RowGroupLocation& location) const {
+  if (location.row_group->extent.size > kMaxSlicedRowGroupSize) return std::nullopt;
   const RowSelector selector = make_selector(*location.row_group);
   if (selector.key_positions.empty() && selector.filter_values.empty()) return std::nullopt;
   if (!BlockReader::can_slice(*location.block, columns_, selector)) return std::nullopt;

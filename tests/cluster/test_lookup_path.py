@@ -225,6 +225,16 @@ def test_random_lookups_match_in_a_partition_of_several_blocks(connections):
     tables.check_lookups()
 
 
+def test_lookup_returns_a_row_that_is_too_large_for_a_slice(small_cache_cluster):
+    with small_cache_cluster.connect() as writer:
+        writer.execute("CREATE TABLE documents (id integer PRIMARY KEY, body text)")
+        writer.execute("INSERT INTO documents VALUES (1, 'a'), (2, repeat('b', 2000000))")
+        for name in ("replica-1", "replica-2"):
+            with small_cache_cluster.connect_after(writer, name) as replica:
+                rows = replica.execute("SELECT body FROM documents WHERE id = 2").fetchall()
+                assert rows == [("b" * 2_000_000,)]
+
+
 def test_index_lookup_finds_rows_in_every_page_of_a_large_partition_map(cluster):
     clauses = [f"ADD PARTITION p{n} FOR VALUES FROM ({n}) TO ({n + 1})" for n in range(400)]
     with cluster.connect() as writer:
