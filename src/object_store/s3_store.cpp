@@ -44,8 +44,41 @@ std::string compute_content_md5(std::string_view body) {
   return absl::Base64Escape(std::string(digest.begin(), digest.end()));
 }
 
+/// Returns an empty tree unless the body of `response` is an S3 error document.
+XmlTree parse_error_document(const HttpResponse& response) {
+  if (!response.body.get_view().contains("<Error>")) return {};
+  return parse_xml(response.body, "Error").value_or(XmlTree());
+}
+
+/// Gives status 500 to the transient failures that S3 reports with status 200 or 400.
+class StatusCorrectingTransport final : public HttpTransport {
+ public:
+  explicit StatusCorrectingTransport(std::unique_ptr<HttpTransport> inner)
+      : inner_(std::move(inner)) {}
+
+  Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
+    Result<HttpResponse> response = co_await inner_->send_request(request);
+    if (response && is_transient_failure(request, *response)) response->status = 500;
+    co_return response;
+  }
+
+ private:
+  static bool is_transient_failure(const HttpRequest& request, const HttpResponse& response) {
+    if (response.status == 400)
+      return parse_error_document(response).get("Code", "") == "RequestTimeout";
+    // The body of a GET may be an object with any content.
+    return response.status == 200 && request.method != "GET" &&
+           !parse_error_document(response).empty();
+  }
+
+  std::unique_ptr<HttpTransport> inner_;
+};
+
 ErrorCode classify_failure(long status, std::string_view store_code) {
   switch (status) {
+    case 400:
+      return store_code == "ExpiredToken" || store_code == "InvalidToken" ? ErrorCode::kAccessDenied
+                                                                          : ErrorCode::kUnavailable;
     case 403:
       return ErrorCode::kAccessDenied;
     case 404:  // A missing bucket, or a proxy's 404, says nothing about the key.
@@ -174,10 +207,12 @@ class S3Store final : public ObjectStore {
                            key, response.error().message);
     }
     if (response->status / 100 == 2) co_return response;
-    const std::string code = parse_xml(response->body, "Error").value_or(XmlTree()).get("Code", "");
+    const XmlTree error = parse_error_document(*response);
+    const std::string code = error.get("Code", "");
+    // Only the message names the bucket's region, or says that the clock is wrong.
     co_return make_error(classify_failure(response->status, code),
-                         "store request {} {} failed: status={} {}", request.method, key,
-                         response->status, code);
+                         "store request {} {} failed: status={} {} {:?}", request.method, key,
+                         response->status, code, error.get("Message", ""));
   }
 
   std::unique_ptr<HttpTransport> transport_;
@@ -186,6 +221,17 @@ class S3Store final : public ObjectStore {
 };
 
 }  // namespace
+
+std::string format_bucket_url(std::string_view endpoint, std::string_view bucket,
+                              std::string_view region) {
+  if (!endpoint.empty()) return fmt::format("{}/{}", absl::StripSuffix(endpoint, "/"), bucket);
+  const std::string_view domain = region.starts_with("cn-")     ? "amazonaws.com.cn"
+                                  : region.starts_with("eusc-") ? "amazonaws.eu"
+                                                                : "amazonaws.com";
+  // The wildcard in Amazon's certificate matches one label, so a name with a dot goes in the path.
+  return bucket.contains('.') ? fmt::format("https://s3.{}.{}/{}", region, domain, bucket)
+                              : fmt::format("https://{}.s3.{}.{}", bucket, region, domain);
+}
 
 Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
                                                      StoreCredentials credentials,
@@ -197,12 +243,10 @@ Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
   }
   std::string prefix(absl::StripPrefix(url->path(), "/"));
   if (!prefix.empty() && !prefix.ends_with('/')) prefix += '/';
-  std::string bucket_url =
-      options.endpoint.empty()
-          ? fmt::format("https://{}.s3.{}.amazonaws.com", url->host(), credentials.region)
-          : fmt::format("{}/{}", absl::StripSuffix(options.endpoint, "/"), url->host());
+  std::string bucket_url = format_bucket_url(options.endpoint, url->host(), credentials.region);
 
-  auto transport = create_curl_transport(std::move(credentials), options.thread_count);
+  std::unique_ptr<HttpTransport> transport = std::make_unique<StatusCorrectingTransport>(
+      create_curl_transport(std::move(credentials), options.thread_count));
   if (admission != nullptr) {
     transport = create_hedging_transport(std::move(transport), *admission, options.hedging);
     transport = create_admitting_transport(std::move(transport), *admission);

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "object_store/hedging_transport.h"
 #include "object_store/object_store.h"
@@ -18,6 +19,10 @@ struct S3Options {
 };
 
 class ObjectStore : public ObjectReader, public ObjectWriter {};
+
+/// Returns the URL to which "/KEY" is appended. `endpoint` is that of `S3Options`.
+std::string format_bucket_url(std::string_view endpoint, std::string_view bucket,
+                              std::string_view region);
 
 /// `admission` may be null. Errors: kInvalidParameterValue.
 [[nodiscard]] Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,

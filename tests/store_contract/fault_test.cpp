@@ -47,6 +47,32 @@ TEST_F(StoreFaults, retries_idempotent_requests) {
   }
 }
 
+TEST_F(StoreFaults, retries_request_timeout) {
+  add_fault({{"action", "error"}, {"status", 400}, {"code", "RequestTimeout"}, {"count", 2}});
+  expect_ok(write_object("key", "value"));
+}
+
+TEST_F(StoreFaults, treats_error_document_with_status_200_as_failure) {
+  add_fault({{"action", "error"}, {"status", 200}, {"code", "InternalError"}, {"count", 3}});
+  EXPECT_EQ(get_error_code(write_object("slot", "1", {.must_be_absent = true})),
+            ErrorCode::kUnavailable);
+  const std::string error_document = "<Error><Code>InternalError</Code></Error>";
+  expect_ok(write_object("key", error_document));
+  EXPECT_EQ(expect_ok(read_object("key")), error_document);
+}
+
+TEST_F(StoreFaults, reports_expired_token_as_denied_access) {
+  add_fault({{"action", "error"}, {"status", 400}, {"code", "ExpiredToken"}});
+  EXPECT_EQ(get_error_code(read_object("key")), ErrorCode::kAccessDenied);
+}
+
+TEST_F(StoreFaults, reports_message_of_store) {
+  add_fault({{"action", "error"}, {"status", 403}});
+  const Result<std::string> result = read_object("key");
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("AccessDenied \"injected fault\""));
+}
+
 TEST_F(StoreFaults, repeats_stalled_read) {
   expect_ok(write_object("key", "value"));
   add_fault({{"action", "hold_before"}, {"count", 1}});

@@ -21,9 +21,9 @@ constexpr std::array<std::string_view, 11> kActionNames = {"error",
                                                            "non_atomic_preconditions",
                                                            "fail_delete_key"};
 
-constexpr std::array<std::string_view, 10> kFieldNames = {
-    "action", "key",  "method", "access_key", "probability",
-    "seed",   "skip", "count",  "status",     "delay_ms"};
+constexpr std::array<std::string_view, 11> kFieldNames = {
+    "action", "key",   "method", "access_key", "probability", "seed",
+    "skip",   "count", "status", "code",       "delay_ms"};
 
 /// Throws nlohmann::json::exception if a field has the wrong type.
 Result<FaultRule> parse_rule(const nlohmann::json& specification) {
@@ -47,10 +47,13 @@ Result<FaultRule> parse_rule(const nlohmann::json& specification) {
       .probability = specification.value("probability", 1.0),
       .skip_count = specification.value("skip", std::uint64_t{0}),
       .injection_limit = specification.value("count", std::numeric_limits<std::uint64_t>::max()),
-      .status = http::int_to_status(specification.value("status", 500U))};
-  if (http::to_status_class(rule.status) != http::status_class::client_error &&
+      .status = http::int_to_status(specification.value("status", 500U)),
+      .error_code = specification.value("code", "")};
+  if (rule.error_code.empty() &&
+      http::to_status_class(rule.status) != http::status_class::client_error &&
       http::to_status_class(rule.status) != http::status_class::server_error) {
-    return make_error(ErrorCode::kInvalidParameterValue, "status must be a 4xx or 5xx code");
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "status must be a 4xx or 5xx code, unless code is given");
   }
   if (rule.probability < 0 || rule.probability > 1) {
     return make_error(ErrorCode::kInvalidParameterValue, "probability={} is not between 0 and 1",

@@ -36,6 +36,8 @@ struct FaultRule {
   std::uint64_t skip_count = 0;
   std::uint64_t injection_limit = 0;
   http::status status = http::status::internal_server_error;
+  /// Empty for the usual S3 error code of `status`.
+  std::string error_code;
   std::optional<Duration> delay;
   /// Set when the rule is removed: true if the requests that it holds are to be discarded.
   AsyncValue<bool> release;

@@ -16,16 +16,18 @@ HttpReply make_error_reply(const S3Error& error) { return {make_error_response(e
 
 HttpReply make_disconnect_reply() { return {.delivery = Delivery::kDisconnect}; }
 
-HttpReply make_injected_error_reply(http::status status) {
+HttpReply make_injected_error_reply(const FaultRule& rule) {
+  if (!rule.error_code.empty())
+    return make_error_reply({rule.status, rule.error_code, "injected fault"});
   static const std::map<http::status, std::string_view> kErrorCodes = {
       {http::status::forbidden, "AccessDenied"},
       {http::status::not_found, "NoSuchKey"},
       {http::status::conflict, "ConditionalRequestConflict"},
       {http::status::precondition_failed, "PreconditionFailed"},
       {http::status::service_unavailable, "SlowDown"}};
-  const auto code = kErrorCodes.find(status);
+  const auto code = kErrorCodes.find(rule.status);
   return make_error_reply(
-      {status, code == kErrorCodes.end() ? "InternalError" : code->second, "injected fault"});
+      {rule.status, code == kErrorCodes.end() ? "InternalError" : code->second, "injected fault"});
 }
 
 Task<HttpResponse> execute_operation(EmulatorState& state, HttpRequest& message,
@@ -80,12 +82,12 @@ Task<HttpReply> execute_with_faults(EmulatorState& state, HttpRequest& message,
     if (!is_released) co_return make_disconnect_reply();
   }
   if (const FaultRule* rule = faults.find_rule(FaultAction::kError)) {
-    co_return make_injected_error_reply(rule->status);
+    co_return make_injected_error_reply(*rule);
   }
   if (const FaultRule* rule = faults.find_rule(FaultAction::kLateWrite)) {
     const Executor executor = co_await asio::this_coro::executor;
     spawn_task(executor, execute_late_write(state, message, context));
-    co_return make_injected_error_reply(rule->status);
+    co_return make_injected_error_reply(*rule);
   }
 
   const Duration latency = state.performance.sample_latency(context.request) +
