@@ -16,7 +16,8 @@ Only the chosen ones were built.
 - **Compute them per statement from its snapshot.** Chosen. They cannot disagree with the tables, and
   a transaction sees its own DDL. The cost grows with the table count: with 1,000 tables, 10 ms for
   `'t'::regclass`, 27 ms for `information_schema.columns` and 170 ms for psql's `\d t` with its
-  start-up, on a machine at load 50. No cache was worth that.
+  start-up, on a machine at load 50. No cache was worth that, until 9,000 tables
+  made it a second: see `interfaces.md`.
 
 `information_schema` is SQL over `pg_catalog`, translated in place, so each fact is computed once.
 

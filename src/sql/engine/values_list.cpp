@@ -131,8 +131,9 @@ class ValuesList::Parser {
 
   bool parse_literal(const DataType& type, std::string_view text, Cell& cell) const {
     Result<Value> value = parse_text(type, text, options_);
-    if (value) cell.literal = *std::move(value);
-    return value.has_value();
+    if (!value) return false;
+    cell.literal = *std::move(value);
+    return true;
   }
 
   bool parse_parameter(const Token& token, const DataType& value_type, Cell& cell) {
