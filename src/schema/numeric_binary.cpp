@@ -108,7 +108,12 @@ Result<std::string> parse_numeric_binary(std::string_view bytes) {
     const int digit =
         is_present ? load_field(kHeaderSize / 2 + static_cast<std::size_t>(index)) : 0;
     if (digit > 9999) return report_invalid();
-    fmt::format_to(std::back_inserter(text), "{}{:04}", power == -1 ? "." : "", digit);
+    if (power == -1) text += '.';
+    // Leading zeros would make the text too long to be stored without an allocation.
+    for (const int unit : {1000, 100, 10, 1}) {
+      if (digit >= unit || power < std::max<int>(weight, 0))
+        text += static_cast<char>('0' + digit / unit % 10);
+    }
   }
   text.resize(text.size() - static_cast<std::size_t>(fraction_group_count * kGroupWidth - scale));
   return text;
