@@ -60,6 +60,9 @@ The remaining 2.5 to 4 ms of a small join do not depend on the table's size, and
 | Import, CSV | 4,391 | 2,320 | No Arrow parser for a line without quotes; a reader thread |
 | Import, Parquet | 2,261 | 1,888 | A reader thread |
 
+Encoding Parquet's columns in parallel was not measured by itself. Parsing binary numerics
+without a format string took the export from 1,070–1,510 to 730–1,200 ms when its client had all cores.
+
 ## Not solved
 
 An `UPDATE` or `DELETE` of five rows takes 24 ms at any table size. It downloads, patches and uploads a
