@@ -81,8 +81,10 @@ def main() -> None:
                     engines = start_engines(stack, directory, options.cores)
                 stack.enter_context(use_cores(cores[options.cores :] or cores))
                 for name, measure in GROUPS[group](engines, scale):
-                    measurements = [partial(measure, engine) for engine in engines]
-                    print_row(name, measure_alternately(measurements, options.repeats), float)
+                    runs = measure_alternately(
+                        [partial(measure, engine) for engine in engines], options.repeats
+                    )
+                    print_row(name, runs, float)
 
 
 if __name__ == "__main__":

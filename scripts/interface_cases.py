@@ -330,7 +330,7 @@ def list_transfer_cases(engines: list[Engine], scale: int) -> Cases:
             direction = "FROM" if command == "import" else "TO"
             engine.run_psql(f"\\copy {table} {direction} '{path}' (FORMAT csv, HEADER)")
         else:
-            arguments = [command, "--dsn", engine.dsn, "--table", table, path]
+            arguments = [command, "--dsn", engine.dsn, "--table", table, str(path)]
             subprocess.run(
                 [BIN_DIRECTORY / "fenceline", *arguments], check=True, capture_output=True
             )
