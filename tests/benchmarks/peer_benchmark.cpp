@@ -1,7 +1,5 @@
 // Measures the cost of a round trip between servers, and of the primary's fan-out.
 
-#include <absl/container/flat_hash_map.h>
-
 #include "common/byte_order.h"
 #include "common/event.h"
 #include "rpc/peer_network.h"
@@ -30,6 +28,14 @@ struct Node {
   NetworkAddress address{"127.0.0.1", 0};
 };
 
+/// Releases the reply once it has arrived.
+Task<Status> wait_for_reply(AsyncValue<SharedBytes>& reply) {
+  const auto bytes = co_await reply.wait_until(make_deadline(std::chrono::seconds(10)));
+  reply = {};
+  if (!bytes) co_return make_error(ErrorCode::kTimeout, "no reply arrived in 10 s");
+  co_return Status();
+}
+
 /// A request and its reply start with the index of the request.
 void measure_round_trips(std::size_t reply_size, std::size_t channel_count, Workload workload) {
   const std::string request_body(64, 'q');
@@ -52,26 +58,24 @@ void measure_round_trips(std::size_t reply_size, std::size_t channel_count, Work
   }
   workload.name = fmt::format("reply_size={} channels={} in_flight={}", reply_size, channel_count,
                               workload.thread_count * workload.concurrency_per_thread);
-  measure_throughput(client.runtime, workload, [&](std::size_t index) -> Task<Status> {
+  measure_throughput(client.runtime, workload, [&](std::size_t index) {
     std::string header;
     append_big_endian(header, index);
     channels[index % channel_count]->send_message(header, request_body);
-    co_await replies[index].wait_until(make_deadline(std::chrono::seconds(10)));
-    replies[index] = {};
-    co_return Status();
+    return wait_for_reply(replies[index]);
   });
 }
 
 /// One operation lasts until every follower has received the message.
 void measure_fan_out(std::size_t message_size, std::size_t follower_count) {
   constexpr std::size_t kMessageCount = 500;
-  std::vector<Event> deliveries(kMessageCount);
+  std::vector<AsyncValue<SharedBytes>> deliveries(kMessageCount);
   std::atomic<std::size_t> received_count = 0;
   Node primary(PeerService::kLogStream);
   Node followers(PeerService::kLogStream);
   const auto count_message = [&](std::string_view) {
     const std::size_t count = ++received_count;
-    if (count % follower_count == 0) deliveries[count / follower_count - 1].set();
+    if (count % follower_count == 0) deliveries[count / follower_count - 1].set({});
   };
   followers.network.add_service(PeerService::kLogStream, [&](const std::shared_ptr<Channel>&) {
     return ChannelHandlers{count_message, [] {}};
@@ -85,10 +89,9 @@ void measure_fan_out(std::size_t message_size, std::size_t follower_count) {
   const Workload workload{
       fmt::format("fan-out message_size={} followers={}", message_size, follower_count),
       kMessageCount};
-  measure_throughput(publisher, workload, [&](std::size_t index) -> Task<Status> {
+  measure_throughput(publisher, workload, [&](std::size_t index) {
     for (const auto& channel : channels) channel->send_shared_message(message);
-    co_await deliveries[index].wait();
-    co_return Status();
+    return wait_for_reply(deliveries[index]);
   });
 }
 
