@@ -196,6 +196,23 @@ ParquetFile encode_parquet(std::span<const ColumnDefinition> definitions,
   return file;
 }
 
+std::vector<Extent> list_row_group_extents(const ObjectId& block, std::string_view file) {
+  std::vector<Extent> extents;
+  try {
+    const auto footer = parquet::ReadMetaData(open_buffer(file));
+    for (int ordinal = 0; ordinal < footer->num_row_groups(); ++ordinal) {
+      const auto group = footer->RowGroup(ordinal);
+      const auto offset = static_cast<std::uint64_t>(group->ColumnChunk(0)->data_page_offset());
+      const std::string_view bytes =
+          file.substr(offset, static_cast<std::size_t>(group->total_compressed_size()));
+      extents.push_back({block, offset, bytes.size(), compute_checksum(bytes)});
+    }
+  } catch (const std::exception&) {
+    return {};
+  }
+  return extents;
+}
+
 ParquetFile splice_parquet(std::span<const ColumnDefinition> definitions,
                            std::span<const RowGroupSource> sources) {
   const FileLayout layout = make_layout(definitions);

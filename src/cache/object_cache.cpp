@@ -2,6 +2,7 @@
 
 #include "cache/cache_pool.h"
 #include "cache/disk_tier.h"
+#include "common/checksum.h"
 #include "common/metrics.h"
 
 namespace fenceline {
@@ -49,6 +50,7 @@ ObjectCache::ObjectCache(ObjectReader& store, CachePool* pool, const CacheOption
       pool_(pool),
       memory_(options.memory_size),
       catalog_memory_(options.catalog_memory_size),
+      divide_block_(options.divide_block),
       prefers_slices_(options.slice_reads == SliceReads::kAlways),
       uses_placements_(options.uses_placements) {
   if (options.slice_reads == SliceReads::kAuto) {
@@ -130,6 +132,8 @@ CachePin ObjectCache::pin_object(StoredObject object) {
 std::optional<Placement> ObjectCache::select_placement(const Extent& extent,
                                                        Placement placement) const {
   if (pool_ == nullptr || (disk_ && disk_->contains(extent))) return std::nullopt;
+  if (divide_block_ != nullptr && extent.object.kind == ObjectKind::kBlock)
+    return Placement{compute_checksum(format_object_key(extent.object)).value};
   return uses_placements_ ? placement : get_default_placement(extent);
 }
 
@@ -265,12 +269,32 @@ Task<Result<SharedBytes>> ObjectCache::read_from_disk_or_store(Extent extent,
     read_count.Increment();
     // In memory, a row group would displace about 20 slices to save one read of the disk tier.
     if (prefers_slices() && extent.object.kind == ObjectKind::kBlock) co_return *std::move(bytes);
+  } else if (disk_ && divide_block_ != nullptr && extent.object.kind == ObjectKind::kBlock) {
+    CO_ASSIGN_OR_RETURN(bytes, co_await read_with_whole_block(extent, request_class));
   } else {
     CO_ASSIGN_OR_RETURN(bytes, co_await read_from_store(extent, request_class));
     if (disk_) disk_->start_write(extent, *bytes);
   }
   insert_in_memory(extent, *bytes, false);
   co_return *std::move(bytes);
+}
+
+/// A row group that was corrupted in transit gets a checksum that no reader asks for.
+Task<Result<SharedBytes>> ObjectCache::read_with_whole_block(Extent extent,
+                                                             RequestClass request_class) {
+  static auto& read_count = get_read_counter("store");
+  read_count.Increment();
+  const RequestOptions options{request_class, make_deadline(kStoreTimeout)};
+  CO_ASSIGN_OR_RETURN(const ObjectContent file,
+                      co_await store_.read_object(format_object_key(extent.object), options));
+  std::optional<SharedBytes> requested;
+  for (const Extent& group : divide_block_(extent.object, file.bytes.get_view())) {
+    const SharedBytes bytes(std::string(file.bytes.get_view().substr(group.offset, group.size)));
+    if (!disk_->contains(group)) disk_->start_write(group, bytes);
+    if (group == extent) requested = bytes;
+  }
+  if (requested) co_return *std::move(requested);
+  co_return co_await read_from_store(extent, request_class);
 }
 
 Task<Result<SharedBytes>> ObjectCache::read_from_store(Extent extent, RequestClass request_class) {

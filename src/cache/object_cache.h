@@ -36,6 +36,9 @@ enum class SliceReads : std::uint8_t {
 using SliceFunction = Result<std::string> (*)(const Extent& extent, std::string_view bytes,
                                               std::string_view request);
 
+/// Returns the extents of the row groups in `file`, or none if it is malformed.
+using BlockDivision = std::vector<Extent> (*)(const ObjectId& block, std::string_view file);
+
 struct CacheOptions {
   std::size_t memory_size = std::size_t{1} << 30;
   /// For table versions and partition map pages, in addition to `memory_size`.
@@ -48,6 +51,10 @@ struct CacheOptions {
   /// If false, every extent has its default placement. That spreads the load most evenly, but a
   /// query over adjacent partitions sends about three times the messages. See the same journal.
   bool uses_placements = true;
+  /// If set, a block has one owner, and a miss writes all its row groups to the disk tier. That
+  /// more than halves the store requests of a pool that can hold all data; turn it on there. Off,
+  /// because in a smaller pool it displaces popular row groups. See journal/warming.md.
+  BlockDivision divide_block = nullptr;
 };
 
 /// Keeps an object readable through the cache for as long as a copy exists.
@@ -173,6 +180,7 @@ class ObjectCache {
   Task<Result<SharedBytes>> read_from_pool(Extent extent, Placement placement,
                                            RequestClass request_class);
   Task<Result<SharedBytes>> read_from_disk_or_store(Extent extent, RequestClass request_class);
+  Task<Result<SharedBytes>> read_with_whole_block(Extent extent, RequestClass request_class);
   Task<Result<SharedBytes>> read_from_store(Extent extent, RequestClass request_class);
 
   ObjectReader& store_;
@@ -181,6 +189,7 @@ class ObjectCache {
   MemoryCache catalog_memory_;
   /// Null without a disk tier.
   std::unique_ptr<DiskTier> disk_;
+  BlockDivision divide_block_;
 
   /// With SliceReads::kAuto, the size of `memory_` from which lookups read slices.
   std::optional<std::size_t> slice_threshold_;

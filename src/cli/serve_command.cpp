@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "block_storage/parquet_codec.h"
 #include "cli/commands.h"
 #include "cli/json_log.h"
 #include "cli/option_sources.h"
@@ -81,8 +82,11 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
   add_size_option(serve, "--memory-cache", options.cache.memory_size, "Memory for cached data");
   add_size_option(serve, "--disk-cache", options.cache.disk_size, "Disk space for cached data")
       ->default_str("10GiB with --cache-dir");
-  serve.add_option("--warm-partitions", options.warms_partitions,
-                   "Read a partition into the pooled cache while it is swapped in");
+  serve.add_option("--warm-cache", options.warms_cache,
+                   "Read table versions and incoming partitions ahead of lookups");
+  serve.add_flag_callback(
+      "--fetch-whole-blocks", [&options] { options.cache.divide_block = list_row_group_extents; },
+      "Cache a whole block on a miss; for all replicas, if their disk caches hold all data");
   serve.add_option("--cache-dir", options.cache.directory, "Directory of the disk cache");
   add_choice_option(
       serve, "--slice-reads", options.cache.slice_reads,

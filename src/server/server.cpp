@@ -6,7 +6,7 @@
 
 #include "block_storage/slice_evaluation.h"
 #include "cache/cache_pool.h"
-#include "catalog/partition_warmer.h"
+#include "catalog/cache_warmer.h"
 #include "common/byte_order.h"
 #include "common/concurrency.h"
 #include "common/cryptography.h"
@@ -149,11 +149,12 @@ class Server {
     catalog_.emplace(*cache_);
     const auto set_members = [this, own_address](const auto& members) {
       pool_->set_members(members, own_address);
+      if (warmer_) warmer_->start_loading_tables();
     };
-    if (options_.warms_partitions && !options.protocol.is_candidate)
+    if (options_.warms_cache && !options.protocol.is_candidate)
       warmer_.emplace(*catalog_, *cache_, control_loop_.get_executor());
     const auto announce_change = [this](const TableChange& change) {
-      if (warmer_) warmer_->start_warming(change);
+      if (warmer_) warmer_->start_partition_warming(change);
     };
     replication_.emplace(options, identity.incarnation,
                          ReplicationServices{*store_, writer_, *network_, *cache_, *catalog_,
@@ -208,7 +209,7 @@ class Server {
   std::optional<CachePool> pool_;
   std::optional<ObjectCache> cache_;
   std::optional<Catalog> catalog_;
-  std::optional<PartitionWarmer> warmer_;
+  std::optional<CacheWarmer> warmer_;
   std::optional<ReplicationNode> replication_;
   std::optional<StatusMonitor> monitor_;
   std::optional<TransactionManager> transactions_;

@@ -36,8 +36,8 @@ struct ServerOptions {
   std::string spill_directory = "/var/tmp";
   std::size_t max_connection_count = 10'000;
   Duration index_summary_interval = std::chrono::seconds(10);
-  /// See PartitionWarmer.
-  bool warms_partitions = true;
+  /// See CacheWarmer.
+  bool warms_cache = true;
   /// Creates the first superuser of an empty database.
   std::string administrator_password;
   /// If set, /metrics and the status page require it.

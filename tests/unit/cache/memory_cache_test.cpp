@@ -23,6 +23,19 @@ void scan_entries(MemoryCache& cache, std::uint32_t first_index, std::uint32_t c
   for (std::uint32_t i = 0; i < count; ++i) access_entry(cache, first_index + i);
 }
 
+TEST(MemoryCache, erase_releases_value_and_allows_insert) {
+  MemoryCache cache(kCapacity);
+  access_entry(cache, 1);
+  const std::weak_ptr<const void> value = cache.find(make_key(1));
+  const std::size_t size = cache.get_size();
+  cache.erase(make_key(1));
+  EXPECT_TRUE(value.expired());
+  EXPECT_EQ(cache.get_size(), size - 1000);
+  EXPECT_FALSE(access_entry(cache, 1));
+  EXPECT_TRUE(access_entry(cache, 1));
+  EXPECT_EQ(cache.get_size(), size);
+}
+
 RC_GTEST_PROP(MemoryCache, stays_within_capacity_and_returns_value_of_key, ()) {
   using Access = std::tuple<std::uint8_t, bool, std::uint16_t, bool>;
   const auto capacity = *rc::gen::element<std::size_t>(0, 100'000, 2'000'000);

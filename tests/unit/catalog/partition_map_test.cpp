@@ -2,8 +2,9 @@
 #include <map>
 #include <random>
 
-#include "catalog/catalog_snapshot.h"
+#include "catalog/catalog.h"
 #include "catalog/table_version.h"
+#include "support/memory_object_store.h"
 #include "support/result_matchers.h"
 
 namespace fenceline {
@@ -75,6 +76,17 @@ TEST(PartitionMap, matches_model_and_shares_untouched_pages) {
   EXPECT_EQ(read_map(PartitionMap(pages)), model);
 }
 
+TEST(PartitionMap, divides_page_when_contents_grow) {
+  PartitionMap map;
+  for (std::int64_t number = 0; number < 100; ++number) map.add_partition(make_partition(number));
+  for (std::size_t index = 0; index < map.size(); ++index)
+    map.set_content(index, {.row_count = index + 1, .manifest_list = std::string(5000, 'x')});
+  for (const auto& page : map.get_pages())
+    EXPECT_LE(page->get_records().size(), PartitionMap::kMaxPageSize);
+  ASSERT_EQ(map.size(), 100);
+  for (const auto& [number, row_count] : read_map(map)) EXPECT_EQ(row_count, number + 1);
+}
+
 TableChange make_change(std::uint64_t id, const std::string& name) {
   return {TableId{id}, std::nullopt, TableEntry{TableId{id}, {"public", name}, {name + "_pkey"}}};
 }
@@ -90,6 +102,24 @@ TEST(CatalogSnapshot, swaps_names_in_one_commit_and_keeps_old_snapshot) {
   EXPECT_EQ(second.find_relation({"public", "b_pkey"})->id, TableId{1});
   EXPECT_EQ(third.find_relation({"public", "b_pkey"}), nullptr);
   EXPECT_EQ(third.list_tables().size(), 1);
+}
+
+TEST(Catalog, releases_replaced_version_once_no_snapshot_names_it) {
+  MemoryObjectStore store;
+  ObjectCache cache(store, nullptr, {});
+  Catalog catalog(cache);
+  const StoredObject version = make_stored_object({}, "version");
+  cache.insert_object(version);
+  TableChange creation = make_change(1, "a");
+  creation.new_entry->version = version.reference;
+  catalog.apply_commit(Lsn{1}, {&creation, 1});
+  std::shared_ptr<const CatalogSnapshot> pinned = catalog.get_snapshot();
+  catalog.apply_commit(Lsn{2}, std::array{TableChange{TableId{1}, version.reference}});
+  catalog.release_replaced_versions();
+  EXPECT_TRUE(cache.has_in_memory(version.reference.get_extent()));
+  pinned.reset();
+  catalog.release_replaced_versions();
+  EXPECT_FALSE(cache.has_in_memory(version.reference.get_extent()));
 }
 
 }  // namespace

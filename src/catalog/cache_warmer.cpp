@@ -1,4 +1,4 @@
-#include "catalog/partition_warmer.h"
+#include "catalog/cache_warmer.h"
 
 #include <absl/container/flat_hash_set.h>
 
@@ -14,6 +14,8 @@ constexpr std::size_t kMaxConcurrentPartitions = 4;
 /// For each change, across the pool. Of larger partitions only the manifests are read, because
 /// most of their row groups would be evicted before their first lookup.
 constexpr std::uint64_t kMaxWarmedSize = 64 << 20;
+/// Fewer tables are soon loaded by their first queries.
+constexpr std::size_t kMinLoadedTableCount = 64;
 constexpr RequestOptions kReadOptions{RequestClass::kCollection};
 
 void visit_contents(const TableVersion& version, const auto& visit) {
@@ -24,7 +26,32 @@ void visit_contents(const TableVersion& version, const auto& visit) {
 
 }  // namespace
 
-void PartitionWarmer::start_warming(const TableChange& change) {
+void CacheWarmer::start_loading_tables() { spawn_task(executor_, load_tables(++current_pass_)); }
+
+Task<> CacheWarmer::load_tables(std::uint64_t pass) {
+  std::vector<TableId> tables;
+  {
+    const std::shared_ptr<const CatalogSnapshot> snapshot = catalog_.get_snapshot();
+    for (const TableEntry* entry : snapshot->list_tables()) tables.push_back(entry->id);
+  }
+  if (tables.size() < kMinLoadedTableCount) co_return;
+  // After an error, lookups read what is missing.
+  std::ignore = co_await run_concurrently(
+      tables.size(), kMaxConcurrentReads,
+      [&](std::size_t index) { return load_owned_table(tables[index], pass); });
+}
+
+Task<Status> CacheWarmer::load_owned_table(TableId id, std::uint64_t pass) {
+  const std::shared_ptr<const CatalogSnapshot> snapshot = catalog_.get_snapshot();
+  const TableEntry* entry = snapshot->find_table(id);
+  if (pass == current_pass_ && entry != nullptr && cache_.is_owner(entry->version.get_extent())) {
+    CO_RETURN_IF_ERROR(
+        co_await load_table_version(cache_, entry->version, kReadOptions.request_class));
+  }
+  co_return Status();
+}
+
+void CacheWarmer::start_partition_warming(const TableChange& change) {
   // A version that was not streamed may not be in the store yet.
   if (!change.new_entry || running_count_ >= kMaxRunningCount ||
       !cache_.has_in_memory(change.new_entry->version.get_extent())) {
@@ -39,15 +66,13 @@ void PartitionWarmer::start_warming(const TableChange& change) {
   spawn_task(executor_, run_warming(std::move(base), change.new_entry->version));
 }
 
-Task<> PartitionWarmer::run_warming(std::shared_ptr<const TableVersion> base,
-                                    ObjectReference version) {
+Task<> CacheWarmer::run_warming(std::shared_ptr<const TableVersion> base, ObjectReference version) {
   // After an error, lookups read what is missing.
   std::ignore = co_await warm_new_partitions(*base, version);
   --running_count_;
 }
 
-Task<Status> PartitionWarmer::warm_new_partitions(const TableVersion& base,
-                                                  ObjectReference version) {
+Task<Status> CacheWarmer::warm_new_partitions(const TableVersion& base, ObjectReference version) {
   CO_ASSIGN_OR_RETURN(const auto table,
                       co_await load_table_version(cache_, version, kReadOptions.request_class));
   absl::flat_hash_set<Checksum> old_contents;
@@ -77,8 +102,7 @@ Task<Status> PartitionWarmer::warm_new_partitions(const TableVersion& base,
       });
 }
 
-Task<Status> PartitionWarmer::warm_partition(const TableVersion& table,
-                                             std::size_t partition_index) {
+Task<Status> CacheWarmer::warm_partition(const TableVersion& table, std::size_t partition_index) {
   const auto manifests = table.partitions.get_view(partition_index).content.list_manifests();
   CO_ASSIGN_OR_RETURN(const std::vector<Block> blocks,
                       co_await load_blocks(cache_, manifests, kReadOptions.request_class));
