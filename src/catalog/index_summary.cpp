@@ -83,7 +83,7 @@ std::string encode_index_summary(const IndexSummary& summary) {
   }
   for (const auto& [checksum, covered] : summary.contents) {
     proto::CoveredContent& content = *message.add_contents();
-    content.set_manifest_checksum(checksum);
+    content.set_identity(checksum);
     content.mutable_block_ordinals()->Add(covered.block_ordinals.begin(),
                                           covered.block_ordinals.end());
     content.set_has_constant_block(covered.has_constant_block);
@@ -105,8 +105,8 @@ Result<IndexSummary> decode_index_summary(std::string_view bytes) {
   for (const proto::CoveredContent& content : message.contents()) {
     const auto& ordinals = content.block_ordinals();
     for (const std::uint32_t ordinal : ordinals) is_consistent &= ordinal < block_count;
-    summary.contents[content.manifest_checksum()] = {{ordinals.begin(), ordinals.end()},
-                                                     content.has_constant_block()};
+    summary.contents[content.identity()] = {{ordinals.begin(), ordinals.end()},
+                                            content.has_constant_block()};
   }
   if (is_consistent) return summary;
   return make_error(ErrorCode::kCorruptData, "index summary has malformed block ordinals");
