@@ -32,8 +32,11 @@ def test_cost_of_lookups_and_changes_does_not_depend_on_partition_size(start_clu
         counts = measurement["store"]["by_class"]
         return counts.get("manifest", 0), counts.get("parquet", 0)
 
-    assert count_reads(report["cold_lookups"]["cold_manifest"]) == (1, 1)
-    assert count_reads(report["cold_lookups"]["cached_manifest"]) == (0, 1)
+    for phase, expected_count in (("cold_manifest", 1), ("cached_manifest", 0)):
+        manifest_count, row_group_count = count_reads(report["cold_lookups"][phase])
+        assert manifest_count == expected_count
+        # An account can span two row groups.
+        assert 1 <= row_group_count <= 2
     largest = report["changes"]["lines_1"]
     assert largest["blocks_per_partition"] == 192
     for kind in ("add", "drop", "exchange"):
