@@ -80,6 +80,8 @@ class Server {
     create_services();
     RETURN_IF_ERROR(retry_step(
         "read the log", [&] { return replication_->wait_until_caught_up(make_deadline(1s)); }));
+    // The members can arrive before the tables.
+    if (warmer_ && has_members_) warmer_->start_loading_tables();
     RETURN_IF_ERROR(retry_step("find a user", [&] { return wait_for_first_user(); }));
     sql_listener_->open_sessions(*services_, identity.peer_secret);
     spdlog::info("ready: listen={} lsn={} query_memory={}MiB", options_.sql_address,
@@ -149,6 +151,7 @@ class Server {
     catalog_.emplace(*cache_);
     const auto set_members = [this, own_address](const auto& members) {
       pool_->set_members(members, own_address);
+      has_members_ = true;
       if (warmer_) warmer_->start_loading_tables();
     };
     if (options_.warms_cache && !options.protocol.is_candidate)
@@ -210,6 +213,7 @@ class Server {
   std::optional<ObjectCache> cache_;
   std::optional<Catalog> catalog_;
   std::optional<CacheWarmer> warmer_;
+  std::atomic<bool> has_members_ = false;
   std::optional<ReplicationNode> replication_;
   std::optional<StatusMonitor> monitor_;
   std::optional<TransactionManager> transactions_;

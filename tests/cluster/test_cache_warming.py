@@ -48,7 +48,7 @@ def test_swapped_partition_is_read_before_its_first_lookup(start_cluster, is_war
 
 def test_restarted_replica_loads_tables_before_their_first_query(start_cluster):
     table_count = 64
-    cluster = start_cluster()
+    cluster = start_cluster("--withhold-objects")
     cluster.send_signal("replica-1")
     with cluster.connect() as primary:
         primary.execute(";".join(f"CREATE TABLE t{n} (id integer)" for n in range(table_count)))

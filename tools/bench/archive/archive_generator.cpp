@@ -229,7 +229,7 @@ class ArchiveGenerator {
       definition->partition_method = PartitionMethod::kRange;
       definition->partition_column = definition->primary_key[1];
     }
-    const TableVersion version{definition, PartitionMap(std::move(pages))};
+    const TableVersion version{definition, PartitionMap(std::move(pages)), {}, table.entry.id};
     CO_ASSIGN_OR_RETURN(
         table.entry.version,
         co_await write_metadata(ObjectKind::kTableVersion, encode_table_version(version)));
