@@ -126,8 +126,11 @@ class ObjectCache {
   template <typename T>
   std::shared_ptr<const T> insert_decoded(const Extent& extent, T value) {
     auto shared = std::make_shared<const T>(std::move(value));
+    // An inline manifest, which has no ID, costs no read to decode again.
+    const bool skips_probation =
+        extent.object.kind <= ObjectKind::kManifest && extent.object.transaction != TransactionId();
     get_memory_tier(extent).insert({extent, kDecodedVariant}, shared, shared->get_memory_size(),
-                                   extent.object.kind <= ObjectKind::kManifest);
+                                   skips_probation);
     update_slice_preference();
     return shared;
   }

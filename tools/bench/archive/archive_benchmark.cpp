@@ -6,6 +6,7 @@
 #include <fstream>
 #include <random>
 #include <set>
+#include <thread>
 
 #include "bench/archive/archive_generator.h"
 #include "bench/cluster.h"
@@ -65,6 +66,7 @@ class ArchiveBenchmark {
     ASSIGN_OR_RETURN(report["load"], load_archive());
     RETURN_IF_ERROR(set_store_profile(cluster_, options_.store_profile));
     ASSIGN_OR_RETURN(report["join"], measure_joins());
+    ASSIGN_OR_RETURN(report["join"]["table_loading_seconds"], wait_for_table_loading());
     ASSIGN_OR_RETURN(report["cold_lookups"], measure_cold_lookups());
     for (const std::uint32_t table : layout_.list_staged_tables()) {
       ASSIGN_OR_RETURN(report["changes"][dataset_.get_table_name(table)], measure_changes(table));
@@ -161,6 +163,19 @@ class ArchiveBenchmark {
       report["first_answer_ms"].push_back(convert_to_milliseconds(Clock::now() - start));
     }
     return report;
+  }
+
+  /// Waits until the replicas have loaded the table versions that they own, because those requests
+  /// would count as the cost of lookups.
+  Result<double> wait_for_table_loading() const {
+    const TimePoint start = Clock::now();
+    while (true) {
+      const Duration elapsed = Clock::now() - start;
+      const RequestMeter meter(cluster_);
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+      ASSIGN_OR_RETURN(Json counts, meter.measure_average("replica", 1));
+      if (!counts["by_class"].contains("table")) return convert_to_seconds(elapsed);
+    }
   }
 
   /// Tables are drawn in proportion to their size, each at most once.
