@@ -51,6 +51,23 @@ std::unexpected<Error> make_changed_result_error() {
   return make_error(ErrorCode::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
 }
 
+/// Without such a COMMIT, a later syntax error rolls everything back, so a query is parsed only
+/// once.
+bool has_early_commit(std::span<const std::string_view> statements) {
+  if (statements.empty()) return false;
+  return std::ranges::any_of(statements.first(statements.size() - 1), [](std::string_view text) {
+    const Token token = Lexer(text).read_token();
+    return token.is_keyword("commit") || token.is_keyword("end");
+  });
+}
+
+/// Makes the position of `error` relative to `sql`, of which `statement_text` is a part.
+std::unexpected<Error> locate_error(Error error, std::string_view sql,
+                                    std::string_view statement_text) {
+  if (error.position != 0) error.position += get_position(sql, statement_text) - 1;
+  return std::unexpected(std::move(error));
+}
+
 void append_description(std::string& output, const std::vector<ResultColumn>& columns,
                         const FormatCodes& formats) {
   if (columns.empty()) return append_empty_message(output, EmptyMessage::kNoData);
@@ -76,7 +93,7 @@ Task<Status> QueryHandler::run() {
       request_start_time_ = Clock::now();
     }
     if (is_skipping_ && frame.type != 'S') continue;
-    if (!std::string_view("QPBDECSH").contains(frame.type)) {
+    if (!std::string_view("QPBDECSHF").contains(frame.type)) {
       co_return make_error(ErrorCode::kProtocolViolation, "invalid frontend message type {}",
                            int{frame.type});
     }
@@ -85,7 +102,7 @@ Task<Status> QueryHandler::run() {
     if (!status && status.error().code == ErrorCode::kConnectionFailure) co_return status;
     if (!status) report_error(status.error());
     is_skipping_ = !status;
-    if (frame.type == 'Q' || frame.type == 'S') {
+    if (frame.type == 'Q' || frame.type == 'S' || frame.type == 'F') {
       append_ready();
       record_statement_latency(Clock::now() - request_start_time_);
     }
@@ -146,6 +163,9 @@ Task<Status> QueryHandler::handle_message(const Frame& frame) {
       return make_ready_task(close_target(frame.body));
     case 'S':
       return session_.finish_implicit_transaction();
+    case 'F':
+      return make_ready_task(Status(make_error(ErrorCode::kFeatureNotSupported,
+                                               "the function call message is not supported")));
     default:
       return socket_.flush();
   }
@@ -163,13 +183,15 @@ Task<Status> QueryHandler::run_simple_query(std::string_view body) {
   session_.close_statement("");
   session_.close_portal("");
   if (statements.empty()) append_completion("");
+  if (has_early_commit(statements)) {
+    for (const std::string_view statement_text : statements) {
+      const Status status = co_await session_.check_syntax(statement_text);
+      if (!status) co_return locate_error(status.error(), sql, statement_text);
+    }
+  }
   for (const std::string_view& statement_text : statements) {
     auto statement = co_await session_.prepare(statement_text, std::vector<DataType>());
-    if (!statement) {
-      Error& error = statement.error();
-      if (error.position != 0) error.position += get_position(sql, statement_text) - 1;
-      co_return std::unexpected(std::move(error));
-    }
+    if (!statement) co_return locate_error(statement.error(), sql, statement_text);
     if (!(*statement)->parameter_types.empty()) {
       co_return make_error(ErrorCode::kUndefinedParameter, "there is no parameter $1");
     }
@@ -249,7 +271,11 @@ Task<Status> QueryHandler::execute_portal(std::string_view body) {
   if (undescribed_portal_.lock() == portal) co_return make_changed_result_error();
   const std::size_t max_row_count =
       message.max_row_count == 0 ? Portal::kAllRows : message.max_row_count;
+  // In a failed block, the portal reports that state instead.
+  if (session_.get_transaction_status() != TransactionStatus::kFailed)
+    CO_RETURN_IF_ERROR(portal->begin_run());
   CO_ASSIGN_OR_RETURN(const auto tag, co_await run_portal(*portal, max_row_count));
+  if (!portal->get_result_columns().empty() || tag == "") portal->allow_next_run();
   tag ? append_completion(*tag) : append_empty_message(output_, EmptyMessage::kPortalSuspended);
   co_return Status();
 }

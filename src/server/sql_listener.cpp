@@ -1,6 +1,7 @@
 #include "server/sql_listener.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
@@ -14,6 +15,7 @@
 #include "pgwire/backend_messages.h"
 #include "server/client_handshake.h"
 #include "server/query_handler.h"
+#include "sql/query/setting_values.h"
 #include "sql/session/login.h"
 
 namespace fenceline {
@@ -31,19 +33,29 @@ std::string find_parameter(const StartupMessage& startup, std::string_view name)
   return parameter == startup.parameters.end() ? "" : parameter->second;
 }
 
+/// Splits at white space. A backslash makes the next character literal.
+std::vector<std::string> split_command_line(std::string_view text) {
+  std::vector<std::string> words(1);
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    if (absl::ascii_isspace(text[index])) {
+      words.emplace_back();
+    } else if (text[index] != '\\' || ++index < text.size()) {
+      words.back() += text[index];
+    }
+  }
+  std::erase(words, "");
+  return words;
+}
+
 /// Applies libpq's `options`, such as "-c search_path=billing --statement-timeout=5s".
 Status apply_command_line(Session& session, std::string_view options) {
-  // A backslash escapes a space. No zero byte can occur, so one stands for it while splitting.
-  const std::string_view escaped_space("\0", 1);
-  const std::string text = absl::StrReplaceAll(options, {{"\\ ", escaped_space}, {"\\\\", "\\"}});
-  for (std::string_view word : absl::StrSplit(text, ' ', absl::SkipEmpty())) {
+  for (std::string_view word : split_command_line(options)) {
     if (word == "-c") continue;
     if (!absl::ConsumePrefix(&word, "--")) absl::ConsumePrefix(&word, "-c");
     const std::pair<std::string_view, std::string_view> setting =
         absl::StrSplit(word, absl::MaxSplits('=', 1));
     RETURN_IF_ERROR(
-        session.set_parameter(absl::StrReplaceAll(setting.first, {{"-", "_"}}),
-                              absl::StrReplaceAll(setting.second, {{escaped_space, " "}})));
+        session.set_parameter(absl::StrReplaceAll(setting.first, {{"-", "_"}}), setting.second));
   }
   return {};
 }
@@ -54,6 +66,11 @@ Status apply_parameters(Session& session, const StartupMessage& startup) {
     if (name == "user" || name == "database" || name == "options" ||
         name.starts_with(kProtocolOptionPrefix))
       continue;
+    if (name == "replication") {
+      if (parse_boolean_setting(value) == false) continue;
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "replication connections are not supported");
+    }
     RETURN_IF_ERROR(session.set_parameter(name, value));
   }
   return {};
@@ -138,8 +155,9 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
                                       const StartupMessage& startup) {
   const CancelKey key{static_cast<std::int32_t>(++last_process_id_ & 0x7fffffff),
                       load_big_endian<std::int32_t>(generate_random_bytes(4).data())};
-  const SessionIdentity identity{find_parameter(startup, "user"),
-                                 find_parameter(startup, "database"), key.process_id};
+  SessionIdentity identity{find_parameter(startup, "user"), find_parameter(startup, "database"),
+                           key.process_id};
+  if (identity.database.empty()) identity.database = identity.user;
   negotiate_protocol(socket.get_output(), startup);
   const auto login = co_await find_login(services, identity.user);
   if (!login) {
@@ -150,9 +168,9 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
   CO_RETURN_IF_ERROR(
       co_await authenticate_client(socket, tls_, identity.user, verifier, cluster_secret_));
   if (identity.database != kDatabaseName) {
-    co_return make_error(
-        ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist; connect to \"{}\"",
-        identity.database.empty() ? identity.user : identity.database, kDatabaseName);
+    co_return make_error(ErrorCode::kInvalidCatalogName,
+                         "database \"{}\" does not exist; connect to \"{}\"", identity.database,
+                         kDatabaseName);
   }
   socket.set_deadline(kNoDeadline);
 

@@ -56,7 +56,7 @@ Result<TableColumn> make_column(std::string name, Oid type_oid, int type_modifie
 /// Appends the row of a binary COPY that `message` holds, unless it is the trailer.
 Status append_row(std::string_view message, std::span<const TableColumn> columns,
                   std::span<ColumnVector> rows) {
-  if (message.empty() || message == kBinaryCopyTrailer) return {};
+  if (message == kBinaryCopyTrailer) return {};
   const auto make_format_error = [] {
     return make_error(ErrorCode::kBadCopyFileFormat, "the server sent a malformed COPY row");
   };

@@ -144,6 +144,31 @@ SCRIPTS = {
     "copy_fails": [make_query(COPY), (b"d", b"4\n"), (b"f", b"no\0"), (b"d", b"5\n"), COPY_DONE],
     "copy_of_bad_data": [*make_run(COPY), (b"d", b"x\n"), COPY_DONE, *make_run(SELECT), SYNC],
     "copy_within_a_query": [make_query(f"{COPY}; {SELECT}; SELECT x"), (b"d", b"4\n"), COPY_DONE],
+    "binary_copy_header_shares_a_message": [
+        make_query("COPY t TO STDOUT (FORMAT binary)"),
+        make_query("COPY (SELECT id FROM t WHERE id < 0) TO STDOUT (FORMAT binary)"),
+    ],
+    "syntax_error_prevents_an_earlier_commit": [
+        make_query("BEGIN; DELETE FROM t; COMMIT; SELEC"),
+        make_query("BEGIN; DELETE FROM t; END; SELECT 1 +"),
+        make_query("BEGIN; DELETE FROM t WHERE id = 1; COMMIT; SELECT absent"),
+    ],
+    "portal_without_rows_runs_once": [
+        *[*make_run("INSERT INTO t VALUES (4)"), make_execute(), SYNC],
+        *[*make_run("SET lock_timeout = 1"), make_execute(), SYNC],
+        *[*make_run("COPY t TO STDOUT"), make_execute(), SYNC],
+        *[*make_run(""), make_execute(), SYNC],
+    ],
+    "failed_portal_cannot_resume": [
+        *[BEGIN, make_parse("INSERT INTO t VALUES (1)"), make_bind("", "p"), SYNC],
+        *[make_query("SAVEPOINT s"), make_execute("p"), SYNC],
+        *[make_query("ROLLBACK TO s"), make_execute("p"), SYNC],
+    ],
+    "failed_cursor_cannot_resume": [
+        make_query("BEGIN; DECLARE c CURSOR FOR SELECT 1 / (id - 1) FROM t; SAVEPOINT s"),
+        *[make_parse("FETCH c"), make_bind(), make_execute(), SYNC],
+        *[make_query("ROLLBACK TO s"), make_parse("FETCH c"), make_bind(), make_execute(), SYNC],
+    ],
     "copy_out": [make_parse(f"COPY ({SELECT}) TO STDOUT"), make_bind(), make_execute("", 1), SYNC],
 }
 RESET = """DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY);
@@ -172,6 +197,12 @@ def test_flush_delivers_replies_and_errors_before_sync(cluster):
         assert client.read_reply() == (b"1", b"")
         client.send_messages([make_bind("absent"), FLUSH])
         assert client.read_reply() == (b"E", b"26000")
+
+
+def test_function_call_fails_without_ending_the_session(cluster):
+    with connect_raw(cluster) as client:
+        replies = client.run_script([(b"F", struct.pack(">IHHH", 957, 0, 0, 0))])
+    assert replies[:2] == [(b"E", b"0A000"), (b"Z", b"I")]
 
 
 def test_changed_result_type_is_never_sent_without_its_description(cluster):

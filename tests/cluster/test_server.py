@@ -5,9 +5,10 @@ import subprocess
 
 import psycopg
 import pytest
-from psycopg.conninfo import conninfo_to_dict
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from support.certificates import create_certificate
 from support.programs import BIN_DIRECTORY
+from support.raw_client import open_session
 from support.server import fetch_url
 
 
@@ -28,6 +29,22 @@ def test_applies_startup_options(cluster):
     with cluster.connect(options=r"-c TimeZone=Europe/Berlin --application-name=a\ b") as client:
         assert client.execute("SHOW TimeZone").fetchone() == ("Europe/Berlin",)
         assert client.execute("SHOW application_name").fetchone() == ("a b",)
+
+
+def test_splits_startup_options_at_any_unescaped_whitespace(cluster):
+    options = "-c\tlock_timeout=3s\n-c application_name=a\\=b\\\\"
+    with cluster.connect(options=options, replication="false") as client:
+        assert client.execute("SHOW lock_timeout").fetchone() == ("3s",)
+        assert client.execute("SHOW application_name").fetchone() == ("a=b\\",)
+    with pytest.raises(psycopg.OperationalError, match="replication connections"):
+        cluster.connect(replication="database")
+
+
+def test_database_defaults_to_the_user_name(cluster):
+    with cluster.connect() as client:
+        client.execute("CREATE USER fenceline PASSWORD 'secret'")
+    dsn = make_conninfo(cluster.primary_dsn, user="fenceline", password="secret", dbname="")
+    open_session(dsn).close()
 
 
 def test_limits_connections(start_cluster):

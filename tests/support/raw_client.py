@@ -35,11 +35,12 @@ def compute_proof(password, challenge, transcript):
 
 
 def open_session(dsn):
-    """Returns the stream of an authenticated session. `dsn` names one server."""
+    """Returns the stream of an authenticated session. `dsn` names one server, and maybe no database."""
     options = conninfo_to_dict(dsn)
     with socket.create_connection((options["host"], options["port"])) as connection:
         stream = connection.makefile("rwb")
-    parameters = f"user\0{options['user']}\0database\0{options['dbname']}\0\0".encode()
+    database = f"database\0{options['dbname']}\0" if options["dbname"] else ""
+    parameters = f"user\0{options['user']}\0{database}\0".encode()
     exchange_messages(stream, b"", struct.pack(">I", PROTOCOL_VERSION) + parameters, b"R")
     first = b"n=,r=client-nonce"
     initial_response = b"SCRAM-SHA-256\0" + struct.pack(">I", len(first) + 3) + b"n,," + first

@@ -22,17 +22,19 @@ CopyOutput::CopyOutput(CopyFormat format, std::unique_ptr<ExportSource> source,
 
 Task<Result<bool>> CopyOutput::read_messages(std::string& output) {
   if (has_trailer_) co_return false;
-  if (!std::exchange(has_header_, true)) append_copy_header(output, *format_);
+  const std::size_t offset = output.size();
   CO_RETURN_IF_ERROR(co_await start_chunks());
   if (pending_chunks_.empty()) {
     append_copy_trailer(output, *format_);
     has_trailer_ = true;
-    co_return true;
+  } else {
+    CO_ASSIGN_OR_RETURN(const EncodedChunk chunk, co_await pending_chunks_.front().wait());
+    pending_chunks_.pop_front();
+    output.append(chunk.messages.get_view());
+    row_count_ += chunk.row_count;
   }
-  CO_ASSIGN_OR_RETURN(const EncodedChunk chunk, co_await pending_chunks_.front().wait());
-  pending_chunks_.pop_front();
-  output.append(chunk.messages.get_view());
-  row_count_ += chunk.row_count;
+  if ((row_count_ > 0 || has_trailer_) && !std::exchange(has_header_, true))
+    insert_copy_header(output, offset, *format_);
   co_return true;
 }
 

@@ -119,23 +119,27 @@ void append_binary_row(std::string& output, const CopyFormat& format, const RowB
 
 }  // namespace
 
-void append_copy_header(std::string& output, const CopyFormat& format) {
+void insert_copy_header(std::string& output, std::size_t offset, const CopyFormat& format) {
+  std::string header;
   if (format.encoding == CopyEncoding::kBinary) {
     // No flags and no header extension.
-    append_message(output, [&] {
-      output.append(kBinaryCopySignature).append(2 * sizeof(std::int32_t), '\0');
-    });
+    header.append(kBinaryCopySignature).append(2 * sizeof(std::int32_t), '\0');
+    char* const length = &output[offset + 1];
+    store_big_endian(
+        length, static_cast<std::uint32_t>(load_big_endian<std::uint32_t>(length) + header.size()));
+    offset += 1 + sizeof(std::uint32_t);
   } else if (format.header != CopyHeader::kAbsent) {
     FieldEscaper escaper(format);
-    append_message(output, [&] {
+    append_message(header, [&] {
       for (const CopyColumn& column : format.columns) {
-        output.append(column.name);
-        escaper.escape_field(output, output.size() - column.name.size(), false);
-        output.push_back(format.delimiter);
+        header.append(column.name);
+        escaper.escape_field(header, header.size() - column.name.size(), false);
+        header.push_back(format.delimiter);
       }
-      output.back() = '\n';
+      header.back() = '\n';
     });
   }
+  output.insert(offset, header);
 }
 
 void append_copy_rows(std::string& output, const CopyFormat& format, const RowBatch& batch) {

@@ -5,11 +5,13 @@
 #include "schema/column_vector.h"
 #include "sql/copy/copy_format.h"
 
-/// Encodes COPY output. Each function appends complete CopyData messages, one for each row.
+/// Encodes COPY output. The output consists of complete CopyData messages, one for each row.
 namespace fenceline {
 
-/// The header line or the header of the binary format, if `format` has one.
-void append_copy_header(std::string& output, const CopyFormat& format);
+/// Inserts the header line, if `format` has one, before the messages at `offset`. The header of the
+/// binary format becomes part of the first of them, which must exist: drivers expect a row or the
+/// trailer in every message.
+void insert_copy_header(std::string& output, std::size_t offset, const CopyFormat& format);
 void append_copy_rows(std::string& output, const CopyFormat& format, const RowBatch& batch);
 void append_copy_trailer(std::string& output, const CopyFormat& format);
 

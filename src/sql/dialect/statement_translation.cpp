@@ -27,6 +27,13 @@ auto catch_errors(std::string_view sql, auto translate) -> Result<decltype(trans
 
 }  // namespace
 
+Status check_query_syntax(std::string_view sql) {
+  ASSIGN_OR_RETURN(const std::vector<Token> tokens, read_tokens(sql));
+  QueryCursor cursor(sql, tokens);
+  return catch_errors(sql, [&] { return parse_statement(cursor); }).transform([](const Statement&) {
+  });
+}
+
 Result<TranslatedStatement> translate_statement(std::string_view sql,
                                                 const TranslationContext& context) {
   ASSIGN_OR_RETURN(const std::vector<Token> tokens, read_tokens(sql));

@@ -77,6 +77,9 @@ struct TranslatedStatement {
   bool has_conflict_clause = false;
 };
 
+/// Only parses what `translate_statement` translates.
+[[nodiscard]] Status check_query_syntax(std::string_view sql);
+
 /// Translates one SELECT, VALUES, TABLE, INSERT, UPDATE or DELETE, with optional WITH and EXPLAIN.
 /// Errors have PostgreSQL's codes; kFeatureNotSupported for valid SQL outside the supported subset.
 [[nodiscard]] Result<TranslatedStatement> translate_statement(std::string_view sql,

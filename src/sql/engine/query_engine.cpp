@@ -95,6 +95,17 @@ Task<Result<std::shared_ptr<QueryPlan>>> QueryEngine::prepare(
   co_return co_await plan_for_duckdb(sql, parameter_types, context);
 }
 
+Task<Status> QueryEngine::check_syntax(std::string_view sql, const Interruption* interruption) {
+  const auto parse = [&]() -> Status {
+    Status status;
+    AllocationGuard guard("parsing", interruption);
+    RETURN_IF_ERROR(guard.call_function([&] { status = check_query_syntax(sql); }));
+    return status;
+  };
+  const Executor executor = co_await choose_parsing_executor(sql);
+  co_return co_await run_on(executor, parse);
+}
+
 Task<Executor> QueryEngine::choose_parsing_executor(std::string_view sql) const {
   if (sql.size() > kMaxInlineStatementSize) co_return duckdb_->get_executor();
   co_return co_await asio::this_coro::executor;

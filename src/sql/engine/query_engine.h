@@ -31,6 +31,8 @@ class QueryEngine final : public QueryPlanner {
                                                    std::span<const DataType> parameter_types,
                                                    const StatementContext& context) override;
 
+  Task<Status> check_syntax(std::string_view sql, const Interruption* interruption) override;
+
   /// Like `prepare`, also for an INSERT that needs no DuckDB.
   Task<Result<std::shared_ptr<QueryPlan>>> plan_for_duckdb(
       std::string_view sql, std::span<const DataType> parameter_types,

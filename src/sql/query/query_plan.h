@@ -82,6 +82,12 @@ class QueryPlanner {
   virtual Task<Result<std::shared_ptr<QueryPlan>>> prepare(
       std::string_view sql, std::span<const DataType> parameter_types,
       const StatementContext& context) = 0;
+
+  /// Parses the single statement `sql`, and resolves no name. Only the last planner is asked.
+  virtual Task<Status> check_syntax(std::string_view /*sql*/,
+                                    const Interruption* /*interruption*/) {
+    co_return Status();
+  }
 };
 
 }  // namespace fenceline

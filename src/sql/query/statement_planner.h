@@ -19,6 +19,10 @@ class StatementPlanner {
                                                       std::span<const DataType> parameter_types,
                                                       const StatementContext& context) const;
 
+  Task<Status> check_syntax(std::string_view sql, const Interruption* interruption) const {
+    return planners_.back()->check_syntax(sql, interruption);
+  }
+
   /// Returns the value of `expression` as `type`. It may refer to no table and no parameter.
   Task<Result<Value>> evaluate_constant(std::string_view expression, DataType type,
                                         const StatementContext& context) const;

@@ -30,10 +30,6 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   const std::vector<ResultColumn>& get_result_columns() const override { return kNoColumns; }
 
   Task<Result<std::optional<RowBatch>>> fetch_batch(std::size_t) override {
-    if (std::exchange(has_started_, true)) {
-      co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                           "a COPY portal cannot be run twice");
-    }
     CO_RETURN_IF_ERROR(session_.transaction.check_not_failed());
     session_.resume_statement();
     CO_RETURN_IF_ERROR(co_await session_.transaction.flush_inserts());
@@ -140,7 +136,6 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   SessionState& session_;
   std::shared_ptr<const PreparedStatement> statement_;
   const CopyStatement& copy_;
-  bool has_started_ = false;
   std::shared_ptr<Transaction> writer_;
   std::unique_ptr<CopyInput> input_;
   std::uint64_t input_row_count_ = 0;

@@ -21,9 +21,11 @@ class FetchPortal final : public SessionPortal {
 
   Task<Result<std::optional<RowBatch>>> fetch_batch(std::size_t max_row_count) override {
     while (row_count_ < row_limit_) {
+      CO_RETURN_IF_ERROR(cursor_->begin_run());
       CO_ASSIGN_OR_RETURN(
           std::optional<RowBatch> batch,
           co_await cursor_->fetch_batch(std::min(max_row_count, row_limit_ - row_count_)));
+      cursor_->allow_next_run();
       if (!batch) break;
       row_count_ += batch->row_count;
       if (returns_rows_) co_return batch;

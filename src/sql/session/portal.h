@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "common/result.h"
@@ -56,8 +57,20 @@ class Portal {
   /// the last Execute message. Empty for an empty statement.
   virtual std::string get_command_tag(std::uint64_t sent_row_count) const = 0;
 
+  /// Precedes each Execute or FETCH. Errors: kObjectNotInPrerequisiteState unless `allow_next_run`
+  /// has followed the previous call. So a portal that has failed, and lost rows, cannot resume.
+  [[nodiscard]] Status begin_run() {
+    if (std::exchange(is_runnable_, false)) return {};
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "the portal cannot be run: it has failed or is complete");
+  }
+  void allow_next_run() { is_runnable_ = true; }
+
   /// The format codes of the Bind message. The session does not read them.
   std::vector<std::int16_t> result_formats;
+
+ private:
+  bool is_runnable_ = true;
 };
 
 }  // namespace fenceline

@@ -58,6 +58,11 @@ Deadline Session::get_statement_deadline() const {
 
 void Session::cancel() { state_->activity.get_interruption()->is_canceled = true; }
 
+Task<Status> Session::check_syntax(std::string_view sql) {
+  state_->start_statement();
+  return check_statement_syntax(*state_, sql);
+}
+
 Task<Result<std::shared_ptr<const PreparedStatement>>> Session::prepare(
     std::string_view sql, std::vector<DataType> parameter_types) {
   state_->start_statement();

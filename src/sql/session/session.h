@@ -54,6 +54,9 @@ class Session {
   /// Cancels the statement in progress, if there is one. Thread-safe.
   void cancel();
 
+  /// Parses the single statement `sql`, and resolves no name. Errors: kSyntaxError; kQueryCanceled.
+  Task<Status> check_syntax(std::string_view sql);
+
   /// `sql` holds at most one statement. Parameter types that are kUnknown or missing are inferred.
   /// Results are cached by text, so a repeated statement is not planned again.
   Task<Result<std::shared_ptr<const PreparedStatement>>> prepare(

@@ -164,6 +164,18 @@ Task<Result<PortalPointer>> bind_command(SessionState& session, StatementPointer
 
 }  // namespace
 
+Task<Status> check_statement_syntax(SessionState& session, std::string_view sql) {
+  const Result<std::shared_ptr<StatementBody>> body = parse_body(sql, {});
+  Status status = body.transform([](const auto&) {});
+  if (body && find_query(body->get())) {
+    status = co_await session.planner.check_syntax(sql, session.activity.get_interruption().get());
+  }
+  // PostgreSQL reports any other error only when it reaches the statement.
+  const bool is_reported = !status && (status.error().code == ErrorCode::kSyntaxError ||
+                                       status.error().code == ErrorCode::kQueryCanceled);
+  co_return is_reported ? status : Status();
+}
+
 Task<Result<StatementPointer>> prepare_statement(SessionState& session, std::string_view sql,
                                                  std::vector<DataType> parameter_types) {
   if (StatementPointer cached = session.statement_cache.find(sql, parameter_types)) {

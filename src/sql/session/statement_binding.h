@@ -25,6 +25,9 @@ struct StatementBody : std::variant<PlannedQuery, SetConfigQuery, utility::State
   using variant::variant;
 };
 
+/// See `Session::check_syntax`.
+Task<Status> check_statement_syntax(SessionState& session, std::string_view sql);
+
 /// See `Session::prepare`.
 Task<Result<std::shared_ptr<const PreparedStatement>>> prepare_statement(
     SessionState& session, std::string_view sql, std::vector<DataType> parameter_types);

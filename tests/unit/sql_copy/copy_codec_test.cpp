@@ -25,9 +25,9 @@ Result<CopyFormat> parse_format(std::string_view options) {
 /// Returns the payloads of the CopyData messages for `rows`.
 std::string encode_rows(const CopyFormat& format, const Rows& rows) {
   std::string messages;
-  append_copy_header(messages, format);
   append_copy_rows(messages, format, make_row_batch(kTypes, rows));
   append_copy_trailer(messages, format);
+  insert_copy_header(messages, 0, format);
   std::string data;
   for (std::size_t offset = 0; offset < messages.size();) {
     const auto size = load_big_endian<std::uint32_t>(&messages[offset + 1]);
