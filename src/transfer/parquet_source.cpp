@@ -3,6 +3,8 @@
 #include <arrow/record_batch.h>
 #include <parquet/arrow/reader.h>
 
+#include <cmath>
+
 #include "transfer/arrow_conversion.h"
 #include "transfer/arrow_status.h"
 #include "transfer/column_mapping.h"
@@ -13,6 +15,13 @@ namespace fenceline::transfer {
 namespace {
 
 constexpr std::int64_t kBatchRowCount = 8192;
+
+/// Whether `value` is a whole float to which no other integer rounds.
+bool is_exact_integer(const DataType& type, const Value& value) {
+  const auto* number = std::get_if<double>(&value);
+  return number != nullptr && std::trunc(*number) == *number &&
+         std::abs(*number) < (type.id == TypeId::kReal ? 0x1p24 : 0x1p53);
+}
 
 class ParquetSource final : public RowSource {
  public:
@@ -83,6 +92,12 @@ class ParquetSource final : public RowSource {
     if (file_type == column.type) {
       output.append_value(value);
       return {};
+    }
+    // Writers such as pandas store an integer column that has NULLs as floats.
+    if (is_integer_type(column.type.id) && is_exact_integer(file_type, value)) {
+      return append_text_value(output, column.type,
+                               fmt::to_string(static_cast<std::int64_t>(std::get<double>(value))),
+                               options_.value_options);
     }
     // Some writers do not mark strings as UTF-8.
     const DataType text_type = file_type.id == TypeId::kBytea ? DataType{TypeId::kText} : file_type;

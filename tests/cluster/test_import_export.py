@@ -227,6 +227,18 @@ def test_converts_parquet_types(database, run_transfer, tmp_path):
     assert "cut.parquet: " in run_transfer("import", "cut.parquet").stderr
 
 
+def test_imports_whole_floats_as_integers_only_if_exact(database, run_transfer, tmp_path):
+    def import_line_id(line_id):
+        query = f"SELECT {line_id} line_id, date '2026-01-02' billed_on, 1 amount"
+        run_duckdb(f"COPY ({query}) TO '{tmp_path}/input.parquet'")
+        return run_transfer("import", "input.parquet").returncode == 0
+
+    assert import_line_id("1234567::float") and import_line_id("1234567890123456::double")
+    for inexact in ("16777217::float", "9007199254740993::double", "1.5::double"):
+        assert not import_line_id(inexact)
+    assert [row[0] for row in read_rows(database)] == [1234567, 1234567890123456]
+
+
 @pytest.mark.parametrize("extension", ["csv", "parquet"])
 def test_every_type_survives_export_and_import(
     cluster, database, run_transfer, tmp_path, extension
