@@ -62,7 +62,10 @@ std::shared_ptr<const Manifest> find_manifest(ObjectCache& cache, const Manifest
   auto cached = cache.find_decoded<Manifest>(extent);
   if (cached || !entry.is_inline()) return cached;
   Result<Manifest> manifest = decode_manifest(entry.object, entry.inline_bytes);
-  return manifest ? cache.insert_decoded(extent, *std::move(manifest)) : nullptr;
+  if (!manifest) return nullptr;
+  // Decoding it again is far cheaper than reading the slice or the manifest that it would displace.
+  if (cache.is_memory_scarce()) return std::make_shared<const Manifest>(*std::move(manifest));
+  return cache.insert_decoded(extent, *std::move(manifest));
 }
 
 Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ObjectCache& cache, ManifestEntry entry,

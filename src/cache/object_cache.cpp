@@ -17,6 +17,7 @@ constexpr int kMaxStoreAttempts = 2;
 
 /// With less free memory than this, whole row groups would soon displace each other.
 constexpr std::size_t kMinSpareMemorySize = 32 << 20;
+constexpr std::size_t kMaxSmallMemorySize = 256 << 20;
 
 /// Holds its request, because the cache key has only a hash of it.
 struct CachedSlice {
@@ -52,7 +53,8 @@ ObjectCache::ObjectCache(ObjectReader& store, CachePool* pool, const CacheOption
       catalog_memory_(options.catalog_memory_size),
       divide_block_(options.divide_block),
       prefers_slices_(options.slice_reads == SliceReads::kAlways),
-      uses_placements_(options.uses_placements) {
+      uses_placements_(options.uses_placements),
+      has_small_memory_(options.memory_size <= kMaxSmallMemorySize) {
   if (options.slice_reads == SliceReads::kAuto) {
     const std::size_t spare_size = std::max(options.memory_size / 8, kMinSpareMemorySize);
     slice_threshold_ = options.memory_size - std::min(spare_size, options.memory_size);

@@ -84,6 +84,9 @@ class ObjectCache {
   /// Whether a caller that needs a small part of an extent should use `read_slice`.
   bool prefers_slices() const { return prefers_slices_.load(std::memory_order_relaxed); }
 
+  /// Whether the memory cache is too small to spend on values that are cheap to compute again.
+  bool is_memory_scarce() const { return has_small_memory_ && prefers_slices(); }
+
   /// Returns nothing unless the slice is in memory.
   std::optional<SharedBytes> find_slice(const Extent& extent, std::string_view request);
 
@@ -198,6 +201,7 @@ class ObjectCache {
   std::optional<std::size_t> slice_threshold_;
   std::atomic<bool> prefers_slices_;
   bool uses_placements_;
+  bool has_small_memory_;
 
   std::mutex mutex_;
   absl::flat_hash_map<ObjectId, const StoredObject*> pinned_;
