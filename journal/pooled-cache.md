@@ -21,7 +21,7 @@ The benchmark overstates the round trip's share, because it decodes nothing: a s
 columns that it decoded, and does not ask the owner for them again. For the same reason the server
 that asks keeps no copy of the bytes, which would spend the pool's memory on duplicates.
 
-Later work is in `peer-transport.md`, `admission.md` and `cache-policy.md`.
+Later work is in `peer-transport.md`, `admission.md`, `cache-policy.md` and `owner-evaluation.md`.
 
 One owner serves 13,500 to 14,600 reads/s, or 70 µs each, on one thread at each end. That is far
 below what AES-GCM and loopback allow, but at 18,000 queries/s on 40 replicas it is a few percent of
