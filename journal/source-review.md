@@ -55,8 +55,8 @@ failed before it, except where the table says otherwise. Nothing ran against Ama
 - Describe of a statement gives its columns as of Parse, also in a failed block. Bind checks them.
 - Some malformed parameters get another SQLSTATE, the text of a `bytea` parameter is not checked for
   UTF-8, and statement names are not truncated to 63 bytes.
-- One file failed to import, with an error of the Parquet library: `UINTEGER` 4294967295 in DuckDB's
-  version 2 encodings. Which side is wrong was not established.
+- With `PARQUET_VERSION V2`, DuckDB 1.4 encodes `UINTEGER` 4294967295 as a 64-bit value in a 32-bit
+  column. The Parquet library refuses that file, and so does the import.
 - DuckDB does not promise to survive a failed `operator new`. `AllocationGuard` could still throw inside
-  a destructor of DuckDB's planner, which would end the process. No such case was seen, and reading
-  cannot exclude one.
+  a destructor of DuckDB's planner, which would end the process. Reading cannot exclude that. Of 2,532
+  large queries with timeouts of 2 to 60 ms, 1,278 were canceled and none ended the process.

@@ -35,7 +35,7 @@ def compute_proof(password, challenge, transcript):
 
 
 def open_session(dsn):
-    """Returns the stream of an authenticated session. `dsn` names one server, and maybe no database."""
+    """Returns the stream of an authenticated session. `dsn` names one server."""
     options = conninfo_to_dict(dsn)
     with socket.create_connection((options["host"], options["port"])) as connection:
         stream = connection.makefile("rwb")
