@@ -212,21 +212,26 @@ class ArchiveBenchmark {
     ArchiveLookup lookup;
   };
 
-  /// Commits the changes one at a time, and checks each on a replica.
+  /// Also checks the change on a replica, during which it blocks.
+  Task<Status> commit_change(Connection& connection, const Change& change, float& wait_ms) {
+    const Deadline deadline = make_deadline(kPrimaryTimeout);
+    CO_RETURN_IF_ERROR(co_await connection.open(deadline));
+    const TimePoint start = Clock::now();
+    CO_RETURN_IF_ERROR(co_await connection.execute_script(change.script, deadline));
+    wait_ms = convert_to_milliseconds(Clock::now() - start);
+    CO_ASSIGN_OR_RETURN(min_lsn_, co_await fetch_replay_lsn(connection));
+    CO_RETURN_IF_ERROR(check_lookups({&change.lookup, 1}));
+    co_return Status();
+  }
+
+  /// Commits the changes one at a time.
   Result<Json> measure_series(const std::vector<Change>& changes) {
     const RequestMeter meter(cluster_);
     std::vector<float> waits_ms;
-    const auto commit_change = [&](Connection& connection, std::size_t index) -> Task<Status> {
-      CO_RETURN_IF_ERROR(co_await connection.open(make_deadline(kPrimaryTimeout)));
-      const TimePoint start = Clock::now();
-      CO_RETURN_IF_ERROR(co_await connection.execute_script(changes[index].script,
-                                                            make_deadline(kPrimaryTimeout)));
-      waits_ms.push_back(convert_to_milliseconds(Clock::now() - start));
-      CO_ASSIGN_OR_RETURN(min_lsn_, co_await fetch_replay_lsn(connection));
-      CO_RETURN_IF_ERROR(check_lookups({&changes[index].lookup, 1}));
-      co_return Status();
+    const auto start_change = [&](Connection& connection, std::size_t index) {
+      return commit_change(connection, changes[index], waits_ms.emplace_back());
     };
-    RETURN_IF_ERROR(run_on_connections(cluster_.primary_dsn, 1, changes.size(), commit_change));
+    RETURN_IF_ERROR(run_on_connections(cluster_.primary_dsn, 1, changes.size(), start_change));
     Json report = summarize_waits(std::move(waits_ms));
     ASSIGN_OR_RETURN(report["store"], meter.measure_average("candidate", changes.size()));
     return report;
