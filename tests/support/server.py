@@ -26,6 +26,9 @@ class Server:
     """A context manager. It sees no AWS setting of the user, and no metadata service."""
 
     def __init__(self, directory, *arguments, **variables):
+        assert any(
+            str(argument).startswith(("--endpoint", "--config")) for argument in arguments
+        ), "without an endpoint, the server would connect to Amazon S3"
         directory.mkdir(exist_ok=True)
         self.host = host = choose_loopback_host()
         self.http_url = f"http://{host}:15480"
