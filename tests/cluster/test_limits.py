@@ -125,6 +125,8 @@ def server(tmp_path):
         with server.connect() as client:
             client.execute("CREATE TABLE items (name text PRIMARY KEY)")
             client.execute(f"INSERT INTO items SELECT g::text {SERIES}")
+        # The memory of an ended statement is released in the background.
+        wait_until(lambda: read_reserved_memory(server) < 1 << 20)
         with ThreadPoolExecutor() as executor:
             enforcement = executor.submit(enforce_cap)
             yield server

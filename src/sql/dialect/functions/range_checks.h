@@ -53,7 +53,7 @@ Array<Element> generate_series(T start, const T& stop, int direction, auto get_n
   check_series_step(direction != 0);
   Array<Element> series;
   for (; direction > 0 ? start <= stop : start >= stop; start = get_next(start)) {
-    check_result_length(series.size() * sizeof(std::optional<Element>));
+    check_result_length((series.size() + 1) * sizeof(std::optional<Element>));
     series.emplace_back(static_cast<Element>(start));
   }
   return series;
