@@ -7,7 +7,9 @@ them within --duration, and keeps every running server reachable from this proce
 import argparse
 import contextlib
 import http.client
+import pickle
 import time
+from pathlib import Path
 
 import psycopg
 from faults.workload import Workload, count_replica_writes
@@ -43,6 +45,7 @@ def parse_arguments():
     parser.add_argument("--store-admin-url", required=True, help="the emulator's admin API")
     parser.add_argument("--duration", type=float, default=300, help="in seconds")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--history-file", type=Path, help="receives the pickled history")
     return parser.parse_args()
 
 
@@ -61,11 +64,15 @@ def check_cluster(arguments):
         arguments.primary_dsn, arguments.server_dsn, arguments.store_admin_url
     )
     workload = Workload(cluster, arguments.seed)
-    workload.start_all()
+    workload.start_extended()
     print("the workload is running", flush=True)
     sample_replica_writes(workload, arguments.duration)
-    workload.wait_for_changes()
-    workload.check_history()
+    try:
+        workload.wait_for_changes()
+        workload.check_history()
+    finally:
+        if arguments.history_file:
+            arguments.history_file.write_bytes(pickle.dumps(workload.history))
     print("checked:", *(f"{name}={count}" for name, count in workload.count_operations().items()))
 
 

@@ -1,15 +1,27 @@
 """Clients that reconnect after a failure and record each operation in a history."""
 
 import contextlib
+import enum
+import sys
 import time
 
 import psycopg
 from faults.history import Change, Failure, Outcome, Read
-from faults.table_group import QUERIES, Copy, Row
+from faults.table_group import Copy, Row
 from support.waiting import wait_until
 
 # Longer than the longest outage that a test injects.
 RETRY_TIMEOUT = 180
+# Between the statements of a reading transaction. Long enough for another change to commit.
+TRANSACTION_PAUSE = 0.3
+
+
+class ReadMode(enum.Enum):
+    STATEMENT = enum.auto()
+    # Under a name that outlives changes, unless the result's columns can change.
+    PREPARED = enum.auto()
+    CURSOR = enum.auto()
+    REPEATABLE_READ = enum.auto()
 
 
 def is_outcome_unknown(error):
@@ -18,6 +30,38 @@ def is_outcome_unknown(error):
 
 def fetch_value(connection, query):
     return connection.execute(query).fetchone()[0]
+
+
+def fetch_answer(connection, statement, prepare=False):
+    cursor = connection.execute(statement, prepare=prepare, binary=prepare)
+    return tuple(column.name for column in cursor.description), tuple(sorted(cursor.fetchall()))
+
+
+def fetch_replay_lsn(connection):
+    return fetch_value(connection, "SELECT fenceline_replay_lsn()")
+
+
+def run_query(connection, group, query, mode):
+    """Returns the answer, a position not before its snapshot, and `Read.later_answers`."""
+    statements = {name: text.format(group=group.name) for name, text in group.queries.items()}
+    statement = statements[query]
+    if mode is ReadMode.CURSOR:
+        with connection.transaction():
+            connection.execute(f"DECLARE answer CURSOR FOR {statement}")
+            lsn_after = fetch_replay_lsn(connection)
+            time.sleep(TRANSACTION_PAUSE)
+            return fetch_answer(connection, "FETCH ALL FROM answer"), lsn_after, ()
+    if mode is ReadMode.REPEATABLE_READ:
+        with connection.transaction():
+            connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+            answer = fetch_answer(connection, statement)
+            time.sleep(TRANSACTION_PAUSE)
+            later_answers = tuple(
+                (name, fetch_answer(connection, statements[name])) for name in ("rows", query)
+            )
+        return answer, fetch_replay_lsn(connection), later_answers
+    prepare = mode is ReadMode.PREPARED and "* FROM" not in statement
+    return fetch_answer(connection, statement, prepare), fetch_replay_lsn(connection), ()
 
 
 def execute_statement(connection, statement):
@@ -47,8 +91,9 @@ class Client:
 
     def connect(self):
         if self.connection is None:
+            # None would also disable `prepare=True`.
             self.connection = self.cluster.connect(
-                self.server, connect_timeout=2, prepare_threshold=None
+                self.server, connect_timeout=2, prepare_threshold=sys.maxsize
             )
         return self.connection
 
@@ -75,7 +120,7 @@ class Reader(Client):
     # The connection on which the server last claimed to be the primary.
     primary_connection = None
 
-    def try_read(self, group, query="rows", min_lsn=0, is_latest=False):
+    def try_read(self, group, query="rows", min_lsn=0, is_latest=False, mode=ReadMode.STATEMENT):
         """Returns the recorded read, or None after a failure."""
         with self.record_failure():
             connection = self.connect()
@@ -92,14 +137,16 @@ class Reader(Client):
                     f"SET fenceline.min_lsn = {min_lsn}; "
                     f"SET fenceline.read_consistency = {consistency}"
                 )
-            cursor = connection.execute(QUERIES[query].format(group=group.name))
-            columns = tuple(column.name for column in cursor.description)
-            answer = (columns, tuple(sorted(cursor.fetchall())))
-            lsn_after = fetch_value(connection, "SELECT fenceline_replay_lsn()")
+            answer, lsn_after, later_answers = run_query(connection, group, query, mode)
             read = Read(
-                *(group.name, query, self.server or connection.info.host),
+                *(
+                    group.name,
+                    query,
+                    self.server or f"{connection.info.host}:{connection.info.port}",
+                ),
                 *(start_time, time.monotonic(), answer, lsn_before, lsn_after, min_lsn),
                 is_latest=is_latest or connection is self.primary_connection,
+                later_answers=later_answers,
             )
             self.history.reads.append(read)
             return read
@@ -109,7 +156,7 @@ class Reader(Client):
         """Returns the answer to each query. Retries after a failure."""
         return {
             query: wait_until(lambda query=query: self.try_read(group, query, **options)).answer
-            for query in QUERIES
+            for query in group.queries
         }
 
 
@@ -128,8 +175,10 @@ class Writer(Client):
         outcome, lsn = self.run_transaction(plan.statements)
         answers = plan.state.compute_answers()
         min_lsn = max_lsn = lsn
-        # Without a position of its own, the change is ordered by a later commit.
-        if outcome is not Outcome.FAILED and lsn <= self.last_lsn:
+        # Without a position of its own, the change is ordered by a later commit. An old position
+        # of a change that had an effect is recorded as it is, for the checker to reject.
+        has_no_position = lsn == 0 or (lsn <= self.last_lsn and plan.state == self.group.state)
+        if outcome is not Outcome.FAILED and has_no_position:
             min_lsn, max_lsn = self.last_lsn + 1, wait_until(self.try_commit_barrier, RETRY_TIMEOUT)
         self.last_lsn = max(self.last_lsn, max_lsn)
         if outcome is None:

@@ -48,6 +48,8 @@ class Read:
     min_lsn: int = 0
     # The server has claimed to be the primary on this connection, or read_consistency was 'latest'.
     is_latest: bool = False
+    # Pairs of a query and its answer, from later statements of a REPEATABLE READ transaction.
+    later_answers: tuple[tuple[str, Hashable], ...] = field(default=(), repr=False)
 
 
 @dataclass(frozen=True, slots=True)

@@ -18,6 +18,8 @@ class Rule(enum.Enum):
     LOST_UPDATE = "P1: each acknowledged increment counts exactly once"
     COMMIT_ORDER = "P1: commit positions are unique and follow real time"
     MIXED_VERSION = "P2, P5: an answer equals that of one version of all its tables"
+    MIXED_SNAPSHOT = "the statements of a REPEATABLE READ transaction read one version"
+    PARTIAL_CHANGE = "P5: an increment and its receipt are both present or both absent"
     UNCOMMITTED_READ = "P5: a failed or discarded change is never visible"
     PREMATURE_READ = "P2: a change is not visible before its position"
     STALE_READ = "P3: a change is visible from its position on"
@@ -111,13 +113,18 @@ class VersionChain:
             if key in self.uncommitted:
                 return Violation(Rule.UNCOMMITTED_READ, f"{read} shows {self.uncommitted[key]}")
             return Violation(Rule.MIXED_VERSION, f"{read} returned {read.answer}")
+        matching = self.versions[key]
+        for later_key in read.later_answers:
+            matching = sorted(set(matching).intersection(self.versions.get(later_key, ())))
+            if not matching:
+                return Violation(Rule.MIXED_SNAPSHOT, f"{read} returned {key} and {later_key}")
         highest = min(
             self.find_last_version("min_lsn", read.lsn_after),
             self.find_last_version("start_time", read.end_time),
         )
-        versions = self.versions[key][: bisect.bisect_right(self.versions[key], highest)]
+        versions = matching[: bisect.bisect_right(matching, highest)]
         if not versions:
-            change = self.applied[self.versions[key][0]]
+            change = self.applied[matching[0]]
             return Violation(Rule.PREMATURE_READ, f"{read} shows {change}")
         lower_bounds = {
             Rule.STALE_READ: self.find_last_version("max_lsn", max(read.lsn_before, read.min_lsn)),
@@ -163,6 +170,15 @@ def check_counter(counter):
     if not lowest <= counter.final_value <= highest:
         evidence = f"final_value={counter.final_value}, expected {lowest} to {highest}"
         yield Violation(Rule.LOST_UPDATE, evidence)
+        return
+    # A receipt decides the outcome of its increment.
+    stored_receipts = set(counter.final_receipts)
+    unknown_receipts = {key for key, outcome in counter.receipt_outcomes.items() if outcome is None}
+    lowest = len(counter.acknowledged_values) + len(unknown_receipts & stored_receipts)
+    highest -= len(unknown_receipts - stored_receipts)
+    if not lowest <= counter.final_value <= highest:
+        evidence = f"final_value={counter.final_value}, receipts imply {lowest} to {highest}"
+        yield Violation(Rule.PARTIAL_CHANGE, evidence)
 
 
 def check_receipts(counter):

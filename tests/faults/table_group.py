@@ -4,8 +4,6 @@ import itertools
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
-MONTHS = (1, 2, 3, 4)
-ACCOUNT_COUNT = 12
 LOOKUP_ACCOUNT = 3
 LOOKUP_INVOICE = 1004
 
@@ -26,10 +24,12 @@ class Row(NamedTuple):
     # Unique to the change that wrote the row.
     generation: int
     invoice_id: int
+    note: str
 
 
 def make_row(account_id, month, generation):
-    return Row(account_id, month, generation, invoice_id=1000 + (account_id + generation) % 16)
+    invoice_id = 1000 + (account_id + generation) % 16
+    return Row(account_id, month, generation, invoice_id, note=f"{account_id}/{generation}")
 
 
 class Copy(NamedTuple):
@@ -54,8 +54,11 @@ class State:
             "rows": (("source", *columns), (*(("lines", *row) for row in lines), *staging)),
             "lookup": (columns, tuple(row for row in lines if row[0] == LOOKUP_ACCOUNT)),
             "index": (columns, tuple(row for row in lines if row[3] == LOOKUP_INVOICE)),
-            "partitions": (("partition_name",), tuple(sorted((f"p{m}",) for m in self.months))),
+            "partitions": self.list_partitions(),
         }
+
+    def list_partitions(self):
+        return ("partition_name",), tuple(sorted((f"p{month}",) for month in self.months))
 
     def select_month(self, month):
         return frozenset(row for row in self.lines if row.month == month)
@@ -75,6 +78,13 @@ def format_add_partition(month):
 class TableGroup:
     """Plans changes from `state`, which the caller advances when one is applied."""
 
+    queries = QUERIES
+    state_type = State
+    account_count = 12
+    months = (1, 2, 3, 4)
+    initial_months = months[:2]
+    initial_empty_months = ()
+
     def __init__(self, name):
         self.name = name
         self.lines_table = f"{name}_lines"
@@ -84,7 +94,16 @@ class TableGroup:
 
     def generate_rows(self, month):
         generation = next(self.generations)
-        return frozenset(make_row(account, month, generation) for account in range(ACCOUNT_COUNT))
+        accounts = range(self.account_count)
+        return frozenset(make_row(account, month, generation) for account in accounts)
+
+    def generate_row(self, month):
+        """Its account is new."""
+        generation = next(self.generations)
+        return make_row(self.account_count + generation, month, generation)
+
+    def format_insert(self, *rows):
+        return f"INSERT INTO {self.lines_table} VALUES {', '.join(str(tuple(row)) for row in rows)}"
 
     def make_plan(self, statements, **state_changes):
         return Plan(statements, replace(self.state, **state_changes))
@@ -94,20 +113,20 @@ class TableGroup:
 
     def plan_create_tables(self):
         """Drops the tables first if they exist."""
-        months = MONTHS[:2]
-        rows = frozenset().union(*map(self.generate_rows, months))
+        months = (*self.initial_months, *self.initial_empty_months)
+        rows = frozenset().union(*map(self.generate_rows, self.initial_months))
         statements = [
             f"DROP TABLE IF EXISTS {self.lines_table}",
             f"DROP TABLE IF EXISTS {self.staging_table}",
             f"CREATE TABLE {self.lines_table} (account_id bigint, month integer, "
-            "generation bigint NOT NULL, invoice_id bigint, tag_0 bigint DEFAULT 0, "
+            "generation bigint NOT NULL, invoice_id bigint, note text, tag_0 bigint DEFAULT 0, "
             "PRIMARY KEY (account_id, month)) PARTITION BY RANGE (month)",
             f"ALTER TABLE {self.lines_table} {', '.join(map(format_add_partition, months))}",
             f"CREATE INDEX {self.name}_invoice ON {self.lines_table} (invoice_id)",
             self.format_create_staging(),
             Copy(self.lines_table, rows),
         ]
-        return Plan(statements, State(frozenset(months), rows, frozenset(), tag=0))
+        return Plan(statements, self.state_type(frozenset(months), rows, frozenset(), tag=0))
 
     def plan_add_partition(self, month):
         statement = f"ALTER TABLE {self.lines_table} {format_add_partition(month)}"
@@ -148,10 +167,25 @@ class TableGroup:
 
     def plan_insert_row(self, month):
         """The server merges the new row with the small blocks of the partition."""
-        generation = next(self.generations)
-        row = make_row(ACCOUNT_COUNT + generation, month, generation)
-        statement = f"INSERT INTO {self.lines_table} VALUES {tuple(row)}"
-        return self.make_plan([statement], lines=self.state.lines | {row})
+        row = self.generate_row(month)
+        return self.make_plan([self.format_insert(row)], lines=self.state.lines | {row})
+
+    def plan_insert_buffered_rows(self, month):
+        """The server buffers a series of inserts until a savepoint, another statement or COMMIT."""
+        kept = [self.generate_row(month) for _ in range(6)]
+        rolled_back, deleted = ([self.generate_row(month) for _ in range(2)] for _ in range(2))
+        statements = [
+            *map(self.format_insert, kept[:2]),
+            "SAVEPOINT before_inserts",
+            *map(self.format_insert, rolled_back),
+            "ROLLBACK TO before_inserts",
+            *map(self.format_insert, deleted),
+            f"DELETE FROM {self.lines_table} WHERE account_id >= {deleted[0].account_id}",
+            self.format_insert(kept[5]),
+            self.format_insert(kept[4], kept[2]),
+            self.format_insert(kept[3]),
+        ]
+        return self.make_plan(statements, lines=self.state.lines | set(kept))
 
     def plan_delete_rows(self, month):
         rows = {row for row in self.state.select_month(month) if row.account_id % 2 == 0}
@@ -182,7 +216,7 @@ class TableGroup:
         return self.make_plan(statements, tag=tag)
 
     def plan_random_change(self, generator):
-        month = generator.choice(MONTHS)
+        month = generator.choice(self.months)
         staged_month = min((row.month for row in self.state.staging), default=None)
         if staged_month in self.state.months and generator.random() < 0.3:
             return self.plan_exchange_partition(staged_month)
@@ -202,6 +236,7 @@ class TableGroup:
                 self.plan_recreate_partition,
                 self.plan_load_staging,
                 self.plan_insert_row,
+                self.plan_insert_buffered_rows,
                 self.plan_delete_rows,
             ]
         )(month)

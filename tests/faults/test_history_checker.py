@@ -39,6 +39,9 @@ def find_violated_rules(**fields):
         pytest.param([make_read("first", 12, 2, is_latest=True)], id="latest_during_commit"),
         pytest.param([make_read("second", 60, 5)], id="before_unknown_position"),
         pytest.param([make_read("recovered", 60, 5)], id="after_unknown_position"),
+        pytest.param(
+            [make_read("first", 12, 2, 3, later_answers=[("rows", "first")])], id="snapshot"
+        ),
         pytest.param([make_read("second", 16, 3), make_read("first", 60, 9)], id="repeated_state"),
         pytest.param(
             [make_read("second", 16, 3), make_read("first", 18, 1, server="replica-2")],
@@ -54,6 +57,7 @@ def test_accepts_valid_reads(reads):
     ("reads", "rule"),
     [
         ([make_read("half of second", 16, 3)], Rule.MIXED_VERSION),
+        ([make_read("first", 12, 2, 3, later_answers=[("rows", "second")])], Rule.MIXED_SNAPSHOT),
         ([make_read("failed", 26, 3)], Rule.UNCOMMITTED_READ),
         ([make_read("discarded", 60, 9)], Rule.UNCOMMITTED_READ),
         ([make_read("second", 12, 2)], Rule.PREMATURE_READ),
@@ -123,7 +127,14 @@ def test_allows_only_documented_errors(sqlstate, is_write, is_valid):
 )
 def test_matches_receipts_with_outcomes(outcome, stored_count, rules):
     counter = Counter(receipt_outcomes={"a1": outcome}, final_receipts=["a1"] * stored_count)
+    counter.unknown_statements, counter.final_value = ["UPDATE"], min(stored_count, 1)
     assert find_violated_rules(counter=counter) == rules
+
+
+@pytest.mark.parametrize(("final_value", "final_receipts"), [(0, ["a1"]), (1, [])])
+def test_rejects_half_of_a_change_with_an_unknown_outcome(final_value, final_receipts):
+    counter = Counter([], ["UPDATE"], final_value, {"a1": None}, final_receipts)
+    assert find_violated_rules(counter=counter) == [Rule.PARTIAL_CHANGE]
 
 
 def test_rejects_write_by_a_replica():

@@ -14,9 +14,12 @@ FAULT_COUNT = int(os.environ.get("FENCELINE_FAULT_COUNT", 20))
 @pytest.mark.timeout(300 + 10 * FAULT_COUNT)
 @pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
 def test_random_faults_break_no_promise(start_workload, seed):
-    workload = start_workload(*SERVER_OPTIONS, candidates=3, replicas=2)
+    # With a cache that is smaller than the large tables, lookups read slices from their owners.
+    cache_options = ["--memory-cache=256KiB"] * (seed % 2)
+    options = [*SERVER_OPTIONS, *cache_options, "--index-summary-interval=200ms"]
+    workload = start_workload(*options, candidates=3, replicas=2)
     workload.generator.seed(seed)
-    workload.start_all()
+    workload.start_extended()
     workload.cluster.store.set_profile("s3" if seed % 4 == 0 else "fast")
     schedule = FaultSchedule(workload, seed)
     schedule.run_faults(FAULT_COUNT)

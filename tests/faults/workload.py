@@ -2,18 +2,23 @@
 
 import collections
 import contextlib
+import itertools
 import random
 import threading
 import time
 from concurrent.futures import Future
 
-from faults.clients import Incrementer, Reader, Writer
+from faults.clients import Incrementer, Reader, ReadMode, Writer
 from faults.history import History, Outcome
 from faults.history_checker import find_violations
-from faults.table_group import QUERIES, TableGroup
+from faults.large_table_group import LargeTableGroup
+from faults.table_group import TableGroup
 from support.waiting import wait_until
 
 OPERATION_INTERVAL = 0.02
+RECONNECTION_INTERVAL = 1
+# The modes that pause are rare, so that they take about half of a reader's time.
+MIXED_READ_MODES = (*ReadMode, *[ReadMode.STATEMENT, ReadMode.PREPARED] * 15)
 
 
 def run_in_background(function, *arguments):
@@ -45,9 +50,9 @@ class Workload:
         self.is_stopping = threading.Event()
         self.loops = []
 
-    def create_writer(self):
+    def create_writer(self, group_type=TableGroup):
         """Creates a group of tables, and returns its writer."""
-        writer = Writer(self.cluster, self.history, TableGroup(f"group{len(self.groups)}"))
+        writer = Writer(self.cluster, self.history, group_type(f"group{len(self.groups)}"))
         writer.apply_change(writer.group.plan_create_tables())
         self.groups.append((writer.group, writer.last_lsn))
         return writer
@@ -55,12 +60,12 @@ class Workload:
     def create_reader(self, server):
         return Reader(self.cluster, self.history, server)
 
-    def start_loop(self, client, run_operation):
+    def start_loop(self, client, run_operation, interval=OPERATION_INTERVAL):
         generator = random.Random(self.generator.random())
 
         def run_loop():
             with contextlib.closing(client):
-                while not self.is_stopping.wait(OPERATION_INTERVAL):
+                while not self.is_stopping.wait(interval):
                     run_operation(generator)
 
         self.loops.append(run_in_background(run_loop))
@@ -74,6 +79,16 @@ class Workload:
             writer, lambda generator: writer.try_change(writer.group.plan_random_change(generator))
         )
 
+    def start_reconnecting_writer(self):
+        """It commits on the new primary while the other writers wait for a frozen one."""
+        writer = self.create_writer()
+
+        def change_once(generator):
+            with contextlib.closing(writer):
+                writer.try_change(writer.group.plan_random_change(generator))
+
+        self.start_loop(writer, change_once, RECONNECTION_INTERVAL)
+
     def start_incrementers(self, client_count=3):
         clients = [Incrementer(self.cluster, self.history) for _ in range(client_count)]
         wait_until(clients[0].try_create_counter)
@@ -81,18 +96,20 @@ class Workload:
         for client in clients:
             self.start_loop(client, client.try_increment)
 
-    def start_readers(self, servers=None, uses_consistency_settings=True):
+    def start_readers(
+        self, servers=None, uses_consistency_settings=True, modes=(ReadMode.STATEMENT,)
+    ):
         for server in servers or self.cluster.dsns:
-            self.start_random_reads(self.create_reader(server), uses_consistency_settings)
+            self.start_random_reads(self.create_reader(server), uses_consistency_settings, modes)
 
-    def start_random_reads(self, reader, uses_consistency_settings):
+    def start_random_reads(self, reader, uses_consistency_settings, modes):
         def read_once(generator):
             group, creation_lsn = generator.choice(self.groups)
-            options = {"min_lsn": creation_lsn}
+            options = {"min_lsn": creation_lsn, "mode": generator.choice(modes)}
             if uses_consistency_settings:
                 last_lsn = max(creation_lsn, self.history.changes[-1].max_lsn)
                 options |= generator.choice([{}, {}, {"min_lsn": last_lsn}, {"is_latest": True}])
-            reader.try_read(group, generator.choice(list(QUERIES)), **options)
+            reader.try_read(group, generator.choice(list(group.queries)), **options)
 
         self.start_loop(reader, read_once)
 
@@ -100,6 +117,15 @@ class Workload:
         self.start_writers()
         self.start_incrementers()
         self.start_readers()
+        self.wait_for_changes()
+
+    def start_extended(self):
+        """Runs the clients of `start_all`, and also large tables and every read mode."""
+        self.start_writers()
+        self.start_random_changes(self.create_writer(LargeTableGroup))
+        self.start_reconnecting_writer()
+        self.start_incrementers()
+        self.start_readers(modes=MIXED_READ_MODES)
         self.wait_for_changes()
 
     def wait_for_changes(self, change_count=10):
@@ -140,21 +166,23 @@ class Workload:
             with contextlib.closing(Incrementer(self.cluster, self.history)) as client:
                 wait_until(client.try_read_final_state)
         self.assert_no_violation()
-        for server in self.cluster.dsns:
-            with contextlib.closing(self.create_reader(server)) as reader:
-                for group, _ in self.groups:
-                    self.wait_for_final_state(reader, group)
+        for future in [run_in_background(self.wait_for_final_state, s) for s in self.cluster.dsns]:
+            future.result()
         self.history.replica_write_count += count_replica_writes(self.cluster.store)
         self.assert_no_violation()
 
-    def wait_for_final_state(self, reader, group):
-        creation_lsn, expected = dict(self.groups)[group], group.state.compute_answers()
-        wait_until(lambda: reader.read_state(group, min_lsn=creation_lsn) == expected)
+    def wait_for_final_state(self, server):
+        def has_final_state(group, creation_lsn):
+            return reader.read_state(group, min_lsn=creation_lsn) == group.state.compute_answers()
+
+        with contextlib.closing(self.create_reader(server)) as reader:
+            wait_until(lambda: all(itertools.starmap(has_final_state, self.groups)))
 
     def count_operations(self):
         history = self.history
         return {
             "reads": len(history.reads),
+            "repeatable_reads": sum(bool(read.later_answers) for read in history.reads),
             "increments": len(history.counter.acknowledged_values),
             **collections.Counter(change.outcome.name.lower() for change in history.changes),
         }

@@ -1,0 +1,107 @@
+"""A table group with several row groups in each partition, and several partition map pages.
+
+Its lookups differ in only their key or only their columns, so that a slice which is cached or
+routed under the wrong request gives a wrong answer.
+"""
+
+import collections
+from dataclasses import dataclass
+
+from faults.table_group import Row, State, TableGroup, format_add_partition
+
+ACCOUNT_COUNT = 2500
+# The months with rows: enough for an index summary, and on different map pages.
+MONTHS = (1, 2, 3, 200, 398, 399)
+EMPTY_MONTH_RANGES = (range(4, 200), range(201, 300), range(300, 398))
+# A row group has 1,024 rows.
+ACCOUNTS = (0, 1023, 1024, 2499)
+ACCOUNT_RANGE = range(1020, 1030)
+# Each is in only some generations of a partition, so an index summary excludes the others.
+RARE_INVOICES = (900, 901, 902)
+INVOICES = (1004, *RARE_INVOICES)
+
+TOTALS = "month, count(*) AS row_count, sum(account_id) AS accounts, sum(generation) AS generations"
+TOTAL_COLUMNS = ("month", "row_count", "accounts", "generations")
+
+
+def format_lookup(columns, condition):
+    ending = " GROUP BY month" if columns == TOTALS else ""
+    return f"SELECT {columns} FROM {{group}}_lines WHERE {condition}{ending}"
+
+
+QUERIES = {
+    "rows": f"SELECT 'lines' AS source, {TOTALS} FROM {{group}}_lines GROUP BY month "
+    f"UNION ALL SELECT 'staging', {TOTALS} FROM {{group}}_staging GROUP BY month",
+    "partitions": TableGroup.queries["partitions"],
+    "range": format_lookup(
+        TOTALS, f"account_id BETWEEN {ACCOUNT_RANGE[0]} AND {ACCOUNT_RANGE[-1]}"
+    ),
+    "inserted": format_lookup("*", f"account_id >= {ACCOUNT_COUNT}"),
+    **{f"account_{key}": format_lookup("*", f"account_id = {key}") for key in ACCOUNTS},
+    **{f"note_{key}": format_lookup("month, note", f"account_id = {key}") for key in ACCOUNTS},
+    **{f"invoice_{key}": format_lookup(TOTALS, f"invoice_id = {key}") for key in INVOICES},
+}
+
+
+def compute_totals(rows):
+    months = collections.defaultdict(list)
+    for row in rows:
+        months[row.month].append(row)
+    return tuple(
+        (month, len(rows), sum(row.account_id for row in rows), sum(row.generation for row in rows))
+        for month, rows in sorted(months.items())
+    )
+
+
+@dataclass(frozen=True)
+class LargeState(State):
+    def select_all_columns(self, rows):
+        return (*Row._fields, f"tag_{self.tag}"), tuple((*row, self.tag) for row in sorted(rows))
+
+    def compute_answers(self):
+        tables = {"lines": self.lines, "staging": self.staging}
+        totals = [(name, *row) for name, rows in tables.items() for row in compute_totals(rows)]
+        range_rows = (row for row in self.lines if row.account_id in ACCOUNT_RANGE)
+        inserted_rows = (row for row in self.lines if row.account_id >= ACCOUNT_COUNT)
+        answers = {
+            "rows": (("source", *TOTAL_COLUMNS), tuple(totals)),
+            "partitions": self.list_partitions(),
+            "range": (TOTAL_COLUMNS, compute_totals(range_rows)),
+            "inserted": self.select_all_columns(inserted_rows),
+        }
+        for key in ACCOUNTS:
+            rows = sorted(row for row in self.lines if row.account_id == key)
+            answers[f"account_{key}"] = self.select_all_columns(rows)
+            answers[f"note_{key}"] = (("month", "note"), tuple((r.month, r.note) for r in rows))
+        for key in INVOICES:
+            rows = (row for row in self.lines if row.invoice_id == key)
+            answers[f"invoice_{key}"] = (TOTAL_COLUMNS, compute_totals(rows))
+        return answers
+
+
+class LargeTableGroup(TableGroup):
+    queries = QUERIES
+    state_type = LargeState
+    account_count = ACCOUNT_COUNT
+    months = MONTHS
+    initial_months = MONTHS
+    initial_empty_months = (*EMPTY_MONTH_RANGES[0], *EMPTY_MONTH_RANGES[1])
+
+    def generate_rows(self, month):
+        first, *others = sorted(super().generate_rows(month))
+        invoice_id = RARE_INVOICES[first.generation % len(RARE_INVOICES)]
+        return frozenset([first._replace(invoice_id=invoice_id), *others])
+
+    def plan_toggle_partitions(self, months):
+        """Adds or drops all of `months`, which splits or removes map pages."""
+        if months[0] in self.state.months:
+            actions = (f"DROP PARTITION p{month}" for month in months)
+        else:
+            actions = map(format_add_partition, months)
+        statement = f"ALTER TABLE {self.lines_table} {', '.join(actions)}"
+        return self.make_plan([statement], months=self.state.months ^ frozenset(months))
+
+    def plan_random_change(self, generator):
+        if generator.random() < 0.1:
+            return self.plan_toggle_partitions(generator.choice(EMPTY_MONTH_RANGES))
+        return super().plan_random_change(generator)
