@@ -10,9 +10,12 @@ from dataclasses import dataclass
 from faults.table_group import Row, State, TableGroup, format_add_partition
 
 ACCOUNT_COUNT = 2500
-# The months with rows: enough for an index summary, and on different map pages.
-MONTHS = (1, 2, 3, 200, 398, 399)
-EMPTY_MONTH_RANGES = (range(4, 200), range(201, 300), range(300, 398))
+# The months that change. Empty partitions separate them, so they are on different map pages.
+MONTHS = (1, 399, 2, 200)
+EMPTY_MONTH_RANGES = (range(3, 200), range(201, 300), range(300, 399))
+# Partitions with few rows that are never dropped, so that the table keeps an index summary.
+PERMANENT_MONTHS = range(400, 406)
+PERMANENT_ACCOUNT_COUNT = 16
 # A row group has 1,024 rows.
 ACCOUNTS = (0, 1023, 1024, 2499)
 ACCOUNT_RANGE = range(1020, 1030)
@@ -84,11 +87,13 @@ class LargeTableGroup(TableGroup):
     state_type = LargeState
     account_count = ACCOUNT_COUNT
     months = MONTHS
-    initial_months = MONTHS
+    initial_months = (*MONTHS[:2], *PERMANENT_MONTHS)
     initial_empty_months = (*EMPTY_MONTH_RANGES[0], *EMPTY_MONTH_RANGES[1])
 
     def generate_rows(self, month):
         first, *others = sorted(super().generate_rows(month))
+        if month in PERMANENT_MONTHS:
+            del others[PERMANENT_ACCOUNT_COUNT:]
         invoice_id = RARE_INVOICES[first.generation % len(RARE_INVOICES)]
         return frozenset([first._replace(invoice_id=invoice_id), *others])
 
