@@ -56,6 +56,31 @@ applied to an empty cache, which planned a repeated report twice.
   waking the client's thread in a virtual machine), and no function of ours exceeds 5%. Even with no
   time in user space, the ratio would be about 6. The other workloads are at 7.6 to 12.5 times.
 
+## The floor, and what is left
+
+A server of 20 lines in C that answers `pgbench` with a constant 20 rows, with one `recv` and one `send`
+for each query, takes 8.0 µs (6.9–14.9) of CPU on this machine. In the same hour a prepared
+account-month lookup took 20–27 µs, of which 12–17 µs were in user space, and PostgreSQL 63–79 µs. Load
+averages were 35 to 60, so small differences are not proven.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Encode rows through a pointer, with one writer for each type | User time 16.9 to 14.1 µs, and 12.6 to 11.2 µs in a second series; the total is within the noise | Yes |
+| Send the replies of one `epoll_wait` together, in the null server | 9.5 µs instead of 8.0 | No |
+| `MIMALLOC_ALLOW_LARGE_OS_PAGES=1` | 24.3 (21.2–25.8) to 21.5 (18.5–28.9) µs; most of the heap already has huge pages | No |
+
+Unlike the stack buffer above, the writers replace the earlier functions instead of repeating them.
+
+A lookup makes 1 `send`, 1.9 `recv` and 0.7 `epoll_wait` calls, and no other system call. The second
+`recv` is asio's speculative read. Its option `reset_edge_on_partial_read` removes it, but by its source
+would then miss an end of file that arrives with the last bytes, so a dead client could keep its
+locks. I did not enable it.
+
+The rest is flat. Encoding is 15% of the user time, the search and prefetch in the row group 10%,
+and allocation 5%. With 8 I/O threads, the cache's locks, the catalog's lock and the shared counters are
+together about 6%, so I left them. For a simple query, lexing, recognising and binding are about a
+fifth of the user time; the text is tokenised three times.
+
 ## Decoding
 
 Decoding a row group of 1,024 rows and 11 columns (21 KB) takes 80–90 µs: about 3 µs for a column of

@@ -189,7 +189,7 @@ void append_row_description(std::string& output, std::span<const ResultColumn> c
   OutputCursor cursor(output);
   for (std::size_t index = 0; index < columns.size(); ++index) {
     const ResultColumn& column = columns[index];
-    const std::string_view name = column.name.c_str();
+    const std::string_view name = std::string_view(column.name).substr(0, column.name.find('\0'));
     char* target = std::ranges::copy(name, cursor.reserve_bytes(name.size() + kAttributeSize)).out;
     const auto write_integer = [&]<typename T>(T value) {
       store_big_endian(target, value);
