@@ -253,8 +253,12 @@ class Benchmark:
         for workload, mode in itertools.product(WORKLOADS, ("prepared", "simple")):
             rows = (s.fetch_sample_rows(workload.script) for s in (self.fenceline, self.postgres))
             check_rows(workload.name, *rows)
-            warmup_seconds = 3 if workload.table is DAILY else 1
-            cells = self.compare_with_postgres(workload.script, mode, 1, warmup_seconds)
+            if workload.runs_on_postgres:
+                warmup_seconds = 3 if workload.table is DAILY else 1
+                cells = self.compare_with_postgres(workload.script, mode, 1, warmup_seconds)
+            else:
+                measure = partial(self.measure_rate, self.fenceline, workload.script, mode)
+                cells = [format_figures([measure() for _ in range(self.repeat_count)]), "", ""]
             print_row(workload.name, f"{workload.table.partition_count:,}", mode, *cells)
 
     def measure_clients(self) -> None:

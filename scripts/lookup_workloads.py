@@ -76,13 +76,15 @@ class Workload:
     table: Table
     #: For pgbench.
     script: str
+    #: False where PostgreSQL needs longer than a run to reach a steady state.
+    runs_on_postgres: bool = True
 
 
 WORKLOADS = [
     Workload("An account's month, 20 rows", MONTHLY, ACCOUNT_MONTH),
     Workload("An account's day, 20 rows", DAILY, ACCOUNT_DAY),
     Workload("An invoice by index, 20 rows", MONTHLY, format_invoice_script(MONTHLY)),
-    Workload("An invoice by index, 20 rows", DAILY, format_invoice_script(DAILY)),
+    Workload("An invoice by index, 20 rows", DAILY, format_invoice_script(DAILY), False),
     Workload("An account's 12 monthly totals", MONTHLY, MONTHLY_TOTALS),
 ]
 
