@@ -265,6 +265,8 @@ def test_cancel_ends_only_a_running_statement(cluster):
     with cluster.connect() as client:
         client.cancel()
         assert client.execute("SELECT 1").fetchone() == (1,)
+        rows = client.cursor().stream("SELECT * FROM generate_series(1, 1000000000)")
+        next(rows)
+        client.cancel()
         with pytest.raises(psycopg.errors.QueryCanceled):
-            for _ in client.cursor().stream("SELECT * FROM generate_series(1, 1000000000)"):
-                client.cancel()
+            list(rows)
