@@ -13,7 +13,6 @@
 namespace fenceline {
 namespace {
 
-constexpr std::size_t kUuidSize = 16;
 /// Follows a decompressed page, so that unpacking may load a whole word at the last byte.
 constexpr std::size_t kPagePaddingSize = sizeof(UInt128);
 /// Zstandard needs at least 4 bytes for a block of 128 KiB.

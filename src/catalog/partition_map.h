@@ -12,6 +12,7 @@ namespace fenceline {
 
 /// A table's partitions in the order of their lower bounds, in copy-on-write pages. Copies share
 /// pages, and a change replaces one, so it costs the same in a table of any size.
+/// Const methods are thread-safe, also while another thread changes a copy.
 class PartitionMap {
  public:
   static constexpr std::size_t kMaxPagePartitionCount = 160;

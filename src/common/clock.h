@@ -4,7 +4,8 @@
 
 namespace fenceline {
 
-/// Every timeout uses the monotonic clock, so a jump of the wall clock has no effect.
+/// Every timeout uses the monotonic clock, so a jump of the wall clock has no effect, except that
+/// a forward jump can end a lease early; see `SuspensionGuard`.
 using Clock = std::chrono::steady_clock;
 using Duration = Clock::duration;
 using TimePoint = Clock::time_point;

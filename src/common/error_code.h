@@ -63,7 +63,6 @@ enum class ErrorCode : std::uint8_t {
   kFeatureNotSupported,
   kSyntaxError,
   kInsufficientPrivilege,
-  kNameTooLong,
   kReservedName,
   kInvalidGrantOperation,
   kObjectInUse,

@@ -8,6 +8,8 @@
 #include "common/result.h"
 
 /// One budget for the memory that clients make this process hold. Thread-safe.
+///
+/// It is process-wide and not injected, because the hook in `operator new` takes no context.
 namespace fenceline {
 
 /// How much of the budget may be in use, by anyone, after a request is granted.

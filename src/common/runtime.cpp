@@ -39,27 +39,30 @@ void EventLoop::stop() {
   threads_.clear();
 }
 
-Runtime::Runtime(std::size_t io_thread_count, std::size_t compute_thread_count)
-    : compute_thread_count_(compute_thread_count),
-      compute_loop_("compute", compute_thread_count, kComputeNiceness) {
-  for (std::size_t i = 0; i < io_thread_count; ++i) {
-    io_loops_.push_back(std::make_unique<EventLoop>("io"));
-  }
+EventLoopGroup::EventLoopGroup(const std::string& name, std::size_t loop_count) {
+  for (std::size_t i = 0; i < loop_count; ++i) loops_.push_back(std::make_unique<EventLoop>(name));
 }
 
-Runtime::~Runtime() { stop(); }
-
-Executor Runtime::get_io_executor() { return get_io_executor(next_io_index_++ % io_loops_.size()); }
-
-std::vector<Executor> Runtime::get_io_executors() const {
+std::vector<Executor> EventLoopGroup::get_executors() const {
   std::vector<Executor> executors;
-  executors.reserve(io_loops_.size());
-  for (const auto& loop : io_loops_) executors.push_back(loop->get_executor());
+  executors.reserve(loops_.size());
+  for (const auto& loop : loops_) executors.push_back(loop->get_executor());
   return executors;
 }
 
+void EventLoopGroup::stop() {
+  for (const auto& loop : loops_) loop->stop();
+}
+
+Runtime::Runtime(std::size_t io_thread_count, std::size_t compute_thread_count)
+    : io_loops_("io", io_thread_count),
+      compute_thread_count_(compute_thread_count),
+      compute_loop_("compute", compute_thread_count, kComputeNiceness) {}
+
+Runtime::~Runtime() { stop(); }
+
 void Runtime::stop() {
-  for (const auto& loop : io_loops_) loop->stop();
+  io_loops_.stop();
   compute_loop_.stop();
 }
 

@@ -39,6 +39,27 @@ class EventLoop {
   std::vector<std::jthread> threads_;
 };
 
+/// Event loops of one thread each. Thread-safe.
+class EventLoopGroup {
+ public:
+  /// `name` is the threads' name.
+  EventLoopGroup(const std::string& name, std::size_t loop_count);
+  /// Stops every loop before it destroys the suspended tasks of any.
+  ~EventLoopGroup() { stop(); }
+
+  /// Returns the loops in rotation.
+  Executor get_next_executor() { return get_executor(next_index_++ % loops_.size()); }
+  Executor get_executor(std::size_t index) const { return loops_[index]->get_executor(); }
+  std::vector<Executor> get_executors() const;
+
+  /// See `EventLoop::stop`.
+  void stop();
+
+ private:
+  std::vector<std::unique_ptr<EventLoop>> loops_;
+  std::atomic<std::size_t> next_index_ = 0;
+};
+
 /// The threads that a server's modules share. Thread-safe.
 class Runtime {
  public:
@@ -46,9 +67,9 @@ class Runtime {
   ~Runtime();
 
   /// Returns the single-threaded I/O loops in rotation. Their tasks must not block.
-  Executor get_io_executor();
-  Executor get_io_executor(std::size_t index) const { return io_loops_[index]->get_executor(); }
-  std::vector<Executor> get_io_executors() const;
+  Executor get_io_executor() { return io_loops_.get_next_executor(); }
+  Executor get_io_executor(std::size_t index) const { return io_loops_.get_executor(index); }
+  std::vector<Executor> get_io_executors() const { return io_loops_.get_executors(); }
 
   /// A low-priority pool for long computations, such as sorting and encoding blocks.
   Executor get_compute_executor() const { return compute_loop_.get_executor(); }
@@ -58,10 +79,9 @@ class Runtime {
   void stop();
 
  private:
-  std::vector<std::unique_ptr<EventLoop>> io_loops_;
+  EventLoopGroup io_loops_;
   std::size_t compute_thread_count_;
   EventLoop compute_loop_;
-  std::atomic<std::size_t> next_io_index_ = 0;
 };
 
 }  // namespace fenceline

@@ -111,8 +111,6 @@ std::string_view get_sqlstate(ErrorCode code) {
       return "0LP01";
     case kObjectInUse:
       return "55006";
-    case kNameTooLong:
-      return "42622";
     case kGroupingError:
       return "42803";
     case kWindowingError:

@@ -36,7 +36,7 @@ class ChannelNetwork {
 };
 
 /// Connects the servers of one database over TLS 1.3. A pre-shared key authenticates both sides, so
-/// a server of another database or incarnation cannot connect.
+/// a server of another database or incarnation cannot connect. Thread-safe.
 class PeerNetwork final : public ChannelNetwork {
  public:
   using ServiceExecutors = std::map<PeerService, std::vector<Executor>>;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -49,6 +50,9 @@ enum class PhysicalType : std::uint8_t { kInteger = 1, kWideInteger, kDouble, kB
 
 inline constexpr int kMaxIntegerPrecision = 18;
 inline constexpr int kMaxNumericPrecision = 38;
+inline constexpr std::size_t kUuidSize = 16;
+/// In bytes. As in PostgreSQL, a longer identifier is truncated.
+inline constexpr std::size_t kMaxNameSize = 63;
 
 struct DataType {
   TypeId id = TypeId::kUnknown;

@@ -16,8 +16,6 @@
 namespace fenceline {
 namespace {
 
-constexpr std::size_t kUuidSize = 16;
-
 Result<std::string> parse_escaped_bytea(std::string_view text) {
   const auto is_octal = [](char digit) { return digit >= '0' && digit <= '7'; };
   std::string bytes;

@@ -22,9 +22,6 @@ class Value;
 
 inline constexpr std::string_view kDefaultSchema = "public";
 
-/// In bytes. As in PostgreSQL, a longer name is truncated.
-inline constexpr std::size_t kMaxNameSize = 63;
-
 struct QualifiedName {
   std::string schema;
   std::string name;

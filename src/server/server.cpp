@@ -133,9 +133,9 @@ class Server {
 
   Status join_cluster(const DatabaseIdentity& identity) {
     network_.emplace(
-        stream_loops_.get_io_executor(), identity.peer_secret,
+        stream_loops_.get_next_executor(), identity.peer_secret,
         PeerNetwork::ServiceExecutors{{PeerService::kCache, runtime_.get_io_executors()},
-                                      {PeerService::kLogStream, stream_loops_.get_io_executors()}});
+                                      {PeerService::kLogStream, stream_loops_.get_executors()}});
     ASSIGN_OR_RETURN(const std::uint16_t port, network_->listen(options_.peer_address));
     ReplicationOptions options = options_.replication;
     options.protocol.writer_id = load_big_endian<std::uint64_t>(generate_random_bytes(8).data());
@@ -201,7 +201,8 @@ class Server {
   Runtime runtime_{options_.io_thread_count, options_.compute_thread_count};
   EventLoop control_loop_{"control"};
   /// Separate, so that queries and cache traffic never delay the log stream.
-  Runtime stream_loops_{options_.replication.protocol.is_candidate ? kStreamThreadCount : 1, 0};
+  EventLoopGroup stream_loops_{"stream",
+                               options_.replication.protocol.is_candidate ? kStreamThreadCount : 1};
   AdmissionController admission_{options_.replication.request_limit * kInitialQuotaShare};
   std::unique_ptr<TlsIdentity> tls_;
   std::optional<SqlListener> sql_listener_;

@@ -15,8 +15,6 @@ namespace {
 
 using enum TypeId;
 
-constexpr int kUuidSize = 16;
-
 template <typename Array, typename Physical = std::int64_t>
 Value get_element(const arrow::Array& array, std::int64_t row) {
   return Physical(static_cast<const Array&>(array).GetView(row));

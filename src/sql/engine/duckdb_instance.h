@@ -17,6 +17,7 @@
 namespace fenceline {
 
 /// The embedded DuckDB. It has no tables, and no access to files, the network or extensions.
+/// Thread-safe.
 class DuckDbInstance {
  public:
   explicit DuckDbInstance(const EngineOptions& options);

@@ -131,9 +131,8 @@ Token read_dollar_token(std::string_view text) {
 
 Token read_operator(std::string_view text) {
   std::size_t end = 1;
-  while (end < text.size() && end <= kMaxIdentifierLength &&
-         kOperatorCharacters.contains(text[end]) && text.substr(end, 2) != "--" &&
-         text.substr(end, 2) != "/*") {
+  while (end < text.size() && end <= kMaxNameSize && kOperatorCharacters.contains(text[end]) &&
+         text.substr(end, 2) != "--" && text.substr(end, 2) != "/*") {
     ++end;
   }
   // In `a=-1` the sign belongs to the operand.
@@ -263,8 +262,7 @@ std::string decode_identifier(const Token& token) {
       token.kind == TokenKind::kWord
           ? absl::AsciiStrToLower(token.text)
           : absl::StrReplaceAll(token.text.substr(1, token.text.size() - 2), {{"\"\"", "\""}});
-  if (name.size() > kMaxIdentifierLength)
-    name.resize(truncate_text(name, kMaxIdentifierLength).size());
+  if (name.size() > kMaxNameSize) name.resize(truncate_text(name, kMaxNameSize).size());
   return name;
 }
 
@@ -306,8 +304,8 @@ std::unexpected<Error> make_syntax_error(std::string_view sql, const Token& toke
   } else if (token.kind == TokenKind::kString || token.kind == TokenKind::kOtherLiteral) {
     error.message = "syntax error at or near a string literal";
   } else {
-    error.message = fmt::format("syntax error at or near \"{}\"",
-                                truncate_text(token.text, kMaxIdentifierLength));
+    error.message =
+        fmt::format("syntax error at or near \"{}\"", truncate_text(token.text, kMaxNameSize));
   }
   return std::unexpected(std::move(error));
 }

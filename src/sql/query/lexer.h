@@ -10,11 +10,11 @@
 #include <vector>
 
 #include "common/result.h"
+#include "schema/data_type.h"
 
 /// PostgreSQL's lexical structure, with standard_conforming_strings on.
 namespace fenceline {
 
-inline constexpr std::size_t kMaxIdentifierLength = 63;
 inline constexpr std::size_t kMaxStatementLength = std::size_t{16} << 20;
 inline constexpr std::size_t kMaxTokenCount = 2'000'000;
 inline constexpr int kMaxNestingDepth = 500;

@@ -147,7 +147,7 @@ Result<std::string> normalize_flag(std::string_view text) {
 }
 
 Result<std::string> normalize_application_name(std::string_view text) {
-  std::string name(text.substr(0, kMaxIdentifierLength));
+  std::string name(text.substr(0, kMaxNameSize));
   std::ranges::replace_if(name, std::not_fn(absl::ascii_isprint), '?');
   return name;
 }

@@ -84,12 +84,12 @@ class PeerNetworkTest : public testing::Test {
   Receiver client_receiver_;
   std::atomic<int> accept_count_ = 0;
   EventLoop server_loop_{"server"};
-  Runtime service_loops_{2, 0};
+  EventLoopGroup service_loops_{"service", 2};
   EventLoop client_loop_{"client"};
   const std::string secret_ = generate_random_bytes(32);
   PeerNetwork server_{server_loop_.get_executor(),
                       secret_,
-                      {{PeerService::kCache, service_loops_.get_io_executors()}}};
+                      {{PeerService::kCache, service_loops_.get_executors()}}};
   PeerNetwork client_{client_loop_.get_executor(), secret_};
   PeerNetwork foreign_client_{client_loop_.get_executor(), generate_random_bytes(32)};
   NetworkAddress address_{"127.0.0.1", 0};
@@ -128,7 +128,7 @@ TEST_F(PeerNetworkTest, keeps_order_of_each_sending_thread) {
 
 TEST_F(PeerNetworkTest, serves_other_channels_while_one_service_thread_is_blocked) {
   std::promise<void> release;
-  asio::post(service_loops_.get_io_executor(0), [done = release.get_future()] { done.wait(); });
+  asio::post(service_loops_.get_executor(0), [done = release.get_future()] { done.wait(); });
   const std::string large_message = generate_random_bytes(16 << 20);
   connect()->send_message(large_message);
   connect()->send_message(large_message);

@@ -60,7 +60,7 @@ TEST(Lexer, reads_back_a_quoted_identifier) {
   EXPECT_TRUE(rc::check([] {
     const auto name = *rc::gen::nonEmpty(
         rc::gen::container<std::string>(rc::gen::elementOf(std::string("aZ1_\" .$"))));
-    RC_PRE(name.size() <= kMaxIdentifierLength);
+    RC_PRE(name.size() <= kMaxNameSize);
     RC_ASSERT(decode_identifier(Lexer(quote_identifier(name)).read_token()) == name);
   }));
 }
