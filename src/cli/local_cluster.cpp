@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "cli/http_client.h"
+#include "common/resource_limits.h"
 #include "server/server_options.h"
 
 namespace fenceline {
@@ -20,6 +21,8 @@ using namespace std::chrono_literals;
 constexpr std::string_view kStoreName = "store";
 constexpr Duration kStartTimeout = 120s;
 constexpr Duration kStopTimeout = 30s;
+/// With less, most reports and writes would be refused.
+constexpr std::size_t kMinQueryMemorySize = 64 << 20;
 
 std::filesystem::path get_program_path(std::string_view name) {
   return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
@@ -91,6 +94,13 @@ ProcessCommand LocalCluster::make_server_command(const NodeLayout& node) const {
   if (!node.is_candidate) {
     command.arguments.push_back(
         fmt::format("--compute-threads={}", std::max<std::size_t>(core_share, 2)));
+  }
+  // Options in `server_arguments` override these arguments, but a variable would not.
+  if (std::getenv("FENCELINE_QUERY_MEMORY") == nullptr) {
+    const std::size_t memory_share =
+        choose_query_memory_size(ServerOptions(), read_memory_capacity()) / layout_.nodes.size();
+    command.arguments.push_back(
+        fmt::format("--query-memory={}MiB", std::max(memory_share, kMinQueryMemorySize) >> 20));
   }
   command.arguments.insert(command.arguments.end(), layout_.server_arguments.begin(),
                            layout_.server_arguments.end());

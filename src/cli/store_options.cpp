@@ -10,9 +10,14 @@ void add_store_options(CLI::App& command, S3Options& options) {
       ->envname("FENCELINE_STORE");
   command.add_option("--endpoint", options.endpoint, "URL of the store, unless it is Amazon S3")
       ->envname("FENCELINE_ENDPOINT");
+  command
+      .add_flag("--allow-plaintext-store", options.allows_plaintext,
+                "Accept an http:// endpoint beyond loopback")
+      ->envname("FENCELINE_ALLOW_PLAINTEXT_STORE");
 }
 
 Result<std::unique_ptr<ObjectStore>> open_store(const S3Options& options) {
+  RETURN_IF_ERROR(validate_endpoint(options));
   ASSIGN_OR_RETURN(StoreCredentials credentials, load_store_credentials());
   return create_s3_store(options, std::move(credentials), nullptr);
 }

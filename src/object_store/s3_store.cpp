@@ -1,6 +1,7 @@
 #include "object_store/s3_store.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 #include <openssl/evp.h>
 
@@ -220,7 +221,30 @@ class S3Store final : public ObjectStore {
   std::string prefix_;
 };
 
+bool has_loopback_host(const boost::urls::url_view& url) {
+  using enum boost::urls::host_type;
+  if (url.host_type() == ipv4) return url.host_ipv4_address().is_loopback();
+  if (url.host_type() == ipv6) return url.host_ipv6_address().is_loopback();
+  return absl::EqualsIgnoreCase(url.encoded_host(), "localhost");
+}
+
 }  // namespace
+
+Status validate_endpoint(const S3Options& options) {
+  using enum boost::urls::scheme;
+  if (options.endpoint.empty()) return {};
+  // libcurl would use http:// for an endpoint without a scheme.
+  const auto url = boost::urls::parse_uri(options.endpoint);
+  if (!url || (url->scheme_id() != http && url->scheme_id() != https) || url->host().empty()) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "--endpoint is not https://HOST[:PORT] or http://HOST[:PORT]");
+  }
+  if (url->scheme_id() == https || options.allows_plaintext || has_loopback_host(*url)) return {};
+  return make_error(ErrorCode::kInvalidParameterValue,
+                    "--endpoint with http:// would send data and the servers' shared key to "
+                    "host \"{}\" unencrypted; use https://, or set --allow-plaintext-store",
+                    url->host());
+}
 
 std::string format_bucket_url(std::string_view endpoint, std::string_view bucket,
                               std::string_view region) {

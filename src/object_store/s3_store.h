@@ -16,7 +16,13 @@ struct S3Options {
   std::string endpoint;
   std::size_t thread_count = 1;
   HedgingOptions hedging;
+  /// Whether `validate_endpoint` accepts http:// beyond loopback.
+  bool allows_plaintext = false;
 };
+
+/// Requires https://, or http:// with `localhost` or a loopback address. Resolves no name, since a
+/// later resolution could differ. Errors: kInvalidParameterValue.
+[[nodiscard]] Status validate_endpoint(const S3Options& options);
 
 class ObjectStore : public ObjectReader, public ObjectWriter {};
 

@@ -42,7 +42,7 @@ Status validate_options(const ServerOptions& options) {
     return refuse("--query-memory must be at least 1MiB");
   if (options.cache.disk_size > 0 && options.cache.directory.empty())
     return refuse("--disk-cache requires --cache-dir");
-  return {};
+  return validate_endpoint(options.store);
 }
 
 }  // namespace fenceline

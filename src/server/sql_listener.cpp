@@ -111,7 +111,8 @@ void SqlListener::open_sessions(const SessionServices& services, std::string clu
 
 Task<> SqlListener::serve_connection(TcpSocket connection) {
   static auto& gauge = get_gauge("fenceline_connections", "Open client connections");
-  gauge.Set(static_cast<double>(++connection_count_));
+  ++connection_count_;
+  gauge.Increment();
   ClientSocket socket(std::move(connection));
   Status status;
   try {
@@ -125,7 +126,8 @@ Task<> SqlListener::serve_connection(TcpSocket connection) {
   }
   socket.set_deadline(make_deadline(kHandshakeTimeout));
   std::ignore = co_await socket.flush();
-  gauge.Set(static_cast<double>(--connection_count_));
+  --connection_count_;
+  gauge.Decrement();
 }
 
 Task<Status> SqlListener::serve_client(ClientSocket& socket) {

@@ -1,9 +1,13 @@
 """Options from a file and from variables, and the format of the log."""
 
 import json
+import re
+import subprocess
 
 import pytest
+from support.programs import BIN_DIRECTORY, choose_loopback_host
 from support.server import REPLICA_KEYS, Server, fetch_url, get_store_arguments
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.emulator
 
@@ -53,6 +57,47 @@ def test_refuses_invalid_configuration(cluster, tmp_path, text, variables, expec
     arguments = ["--role=replica", *get_store_arguments(cluster)]
     with Server(tmp_path, *arguments, FENCELINE_CONFIG=path, **REPLICA_KEYS, **variables) as server:
         assert expected_message in server.wait_for_failure()
+
+
+@pytest.mark.parametrize("command", ["serve", "verify", "reincarnate"])
+@pytest.mark.parametrize(
+    ("arguments", "variable", "is_allowed"),
+    [
+        ([], "", False),
+        ([], "false", False),
+        (["--allow-plaintext-store=false"], "true", False),
+        ([], "1", True),
+        (["--allow-plaintext-store"], "", True),
+    ],
+)
+def test_requires_opt_in_for_plaintext_store(tmp_path, command, arguments, variable, is_allowed):
+    """--store is invalid, so that the command fails before it connects even if it is allowed."""
+    arguments = [command, "--store=invalid", "--endpoint=http://store.invalid", *arguments]
+    if command == "serve":
+        host = choose_loopback_host()
+        arguments += ["--role=replica", f"--listen={host}:15433", f"--http-listen={host}:15480"]
+    environment = {
+        **REPLICA_KEYS,
+        "HOME": tmp_path,
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "FENCELINE_ALLOW_PLAINTEXT_STORE": variable,
+    }
+    result = subprocess.run(
+        [BIN_DIRECTORY / "fenceline", *arguments], env=environment, capture_output=True, text=True
+    )
+    assert result.returncode > 0
+    expected = "is not s3://BUCKET/PREFIX" if is_allowed else "set --allow-plaintext-store"
+    assert expected in result.stderr
+
+
+def test_local_cluster_divides_query_memory(start_cluster):
+    def read_budgets(cluster):
+        logs = (cluster.directory / name / "output.log" for name in cluster.dsns)
+        pattern = re.compile(r"query_memory=(\d+)MiB")
+        return [int(wait_until(lambda log=log: pattern.search(log.read_text()))[1]) for log in logs]
+
+    [total_budget] = read_budgets(start_cluster(replicas=0))
+    assert read_budgets(start_cluster(replicas=2)) == [total_budget // 3] * 3
 
 
 def test_logs_one_json_object_for_each_event(cluster, tmp_path):

@@ -134,9 +134,9 @@ def server(tmp_path):
             enforcement.result()
 
 
-def read_reserved_memory(server):
+def read_metric(server, name):
     metrics = fetch_url(server.http_urls["candidate-1"] + "/metrics")
-    return float(metrics.partition("\nfenceline_query_memory_bytes ")[2].split()[0])
+    return float(metrics.partition(f"\n{name} ")[2].split()[0])
 
 
 def assert_serves_small_queries(server):
@@ -151,7 +151,7 @@ def open_connections(server):
     with contextlib.ExitStack() as stack:
         yield lambda: stack.enter_context(contextlib.closing(server.connect()))
         assert_serves_small_queries(server)
-    wait_until(lambda: read_reserved_memory(server) < 1 << 20)
+    wait_until(lambda: read_metric(server, "fenceline_query_memory_bytes") < 1 << 20)
     assert_serves_queries(server)
 
 
@@ -312,6 +312,14 @@ def test_limits_objects_of_session(client, template, limit):
     assert get_sqlstate(client, template.format(limit)) == "54000"
 
 
+@pytest.mark.parametrize("kind", ["USER", "SCHEMA"])
+def test_limits_users_and_schemas(client, kind):
+    # The user admin and the schema public already exist.
+    assert get_sqlstate(client, join_items(f"CREATE {kind} n{{}}", 9999, "; ")) == "00000"
+    assert get_sqlstate(client, f"CREATE {kind} excess") == "54000"
+    assert get_sqlstate(client, f"DROP {kind} n0; CREATE {kind} excess") == "00000"
+
+
 def test_limits_partitions(client):
     client.execute("CREATE TABLE parts (id integer) PARTITION BY LIST (id)")
     additions = join_items("ADD PARTITION p{0} FOR VALUES IN ({0})", 100_001)
@@ -353,12 +361,21 @@ def test_serves_others_while_clients_do_not_read(server):
         assert_serves_queries(server)
 
 
-def test_serves_others_beside_thousands_of_open_transactions(server):
+def test_limits_connections_with_open_transactions(server):
+    connection_limit = 10_000
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    assert file_limit > connection_limit + 1000, "raise the hard limit on open files"
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     query = b"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM items WHERE name = '1'\0"
+    wait_until(lambda: read_metric(server, "fenceline_connections") == 0)
     with contextlib.ExitStack() as stack:
-        for _ in range(min(5000, file_limit // 2)):
-            stream = stack.enter_context(open_session(server.get_dsn("candidate-1")))
-            assert exchange_messages(stream, b"Q", query, b"Z") == b"T"
+        streams = []
+        for _ in range(connection_limit):
+            streams.append(stack.enter_context(open_session(server.get_dsn("candidate-1"))))
+            assert exchange_messages(streams[-1], b"Q", query, b"Z") == b"T"
+        with pytest.raises(psycopg.OperationalError, match="max_connections=10000"):
+            server.connect()
+        for stream in streams[:10]:
+            stream.close()
+        wait_until(lambda: read_metric(server, "fenceline_connections") < connection_limit - 5)
         assert_serves_queries(server)
