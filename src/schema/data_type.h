@@ -97,6 +97,14 @@ inline DataType get_element_type(DataType type) {
 inline bool is_integer_type(TypeId id) {
   return id == TypeId::kSmallint || id == TypeId::kInteger || id == TypeId::kBigint;
 }
+/// Whether `id` is an integer type or numeric.
+inline bool is_exact_number_type(TypeId id) {
+  return is_integer_type(id) || id == TypeId::kNumeric;
+}
+inline bool is_float_type(TypeId id) { return id == TypeId::kReal || id == TypeId::kDouble; }
+inline bool is_number_type(TypeId id) { return is_exact_number_type(id) || is_float_type(id); }
+/// Whether `id` is text or varchar.
+inline bool is_text_type(TypeId id) { return id == TypeId::kText || id == TypeId::kVarchar; }
 bool is_column_type(const DataType& type);
 /// Whether `type`, or its element type, exists only for the system catalogs.
 bool is_catalog_type(const DataType& type);

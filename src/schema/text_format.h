@@ -27,7 +27,7 @@ ValueWriter find_text_writer(const DataType& type);
 
 /// Whether both the text and the binary format of a value of `type` are its bytes.
 inline bool is_sent_verbatim(const DataType& type) {
-  return !type.is_array && (type.id == TypeId::kText || type.id == TypeId::kVarchar);
+  return !type.is_array && is_text_type(type.id);
 }
 
 /// The value must not be NULL.

@@ -127,7 +127,7 @@ class CsvSource final : public RowSource {
 
   Status append_field(ColumnVector& output, const TableColumn& column, const CsvField& field) {
     const DataType& type = column.type;
-    const bool may_be_empty = type.id == TypeId::kText || type.id == TypeId::kVarchar;
+    const bool may_be_empty = is_text_type(type.id);
     const bool is_null_text =
         !field.is_quoted && (field.text.empty() || field.text == options_.null_text);
     if (is_null_text || (!may_be_empty && is_blank(field)))

@@ -4,10 +4,6 @@ namespace fenceline::transfer {
 
 using enum TypeId;
 
-bool is_number_type(TypeId id) {
-  return is_integer_type(id) || id == kNumeric || id == kReal || id == kDouble;
-}
-
 bool is_datetime_type(TypeId id) { return id == kDate || id == kTimestamp || id == kTimestampTz; }
 
 Status append_null_value(ColumnVector& output, const TableColumn& column) {

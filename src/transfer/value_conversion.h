@@ -7,7 +7,6 @@
 
 namespace fenceline::transfer {
 
-bool is_number_type(TypeId id);
 bool is_datetime_type(TypeId id);
 
 /// Errors: kNotNullViolation.

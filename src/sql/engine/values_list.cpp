@@ -20,17 +20,14 @@ constexpr std::size_t kMaxDefaultSize = 64;
 /// INSERT INTO schema . table
 constexpr std::size_t kTargetTokenCount = 5;
 
-bool is_text(TypeId type) { return type == kText || type == kVarchar; }
-bool is_exact_number(TypeId type) { return is_integer_type(type) || type == kNumeric; }
 bool is_same_kind(TypeId left, TypeId right) {
-  return left == right || (is_text(left) && is_text(right));
+  return left == right || (is_text_type(left) && is_text_type(right));
 }
 
 /// Whether PostgreSQL's assignment equals the input of the value's text, if that succeeds.
 bool converts_through_text(const DataType& source, TypeId target) {
-  const bool is_number = is_exact_number(target) || target == kReal || target == kDouble;
-  return !source.is_array &&
-         (is_same_kind(source.id, target) || (is_exact_number(source.id) && is_number));
+  return !source.is_array && (is_same_kind(source.id, target) ||
+                              (is_exact_number_type(source.id) && is_number_type(target)));
 }
 
 std::optional<TableName> parse_target(TokenCursor& cursor) {

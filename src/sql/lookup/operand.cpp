@@ -11,10 +11,6 @@
 namespace fenceline::lookup {
 namespace {
 
-bool is_exact_number_type(TypeId type) { return is_integer_type(type) || type == TypeId::kNumeric; }
-bool is_float_type(TypeId type) { return type == TypeId::kReal || type == TypeId::kDouble; }
-bool is_text_type(TypeId type) { return type == TypeId::kText || type == TypeId::kVarchar; }
-
 /// Whether a cast from `source` to `target` changes no value and cannot fail.
 bool is_widening_cast(const DataType& source, const DataType& target) {
   if (source.is_array != target.is_array) return false;

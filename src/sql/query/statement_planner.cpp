@@ -33,8 +33,7 @@ std::optional<Result<Value>> parse_literal(std::string_view expression, const Da
     return decode_string(token).and_then(
         [&](const std::string& text) { return parse_text(type, text, options); });
   }
-  const bool is_exact_number = is_integer_type(type.id) || type.id == TypeId::kNumeric;
-  if (token.kind == TokenKind::kNumber && is_exact_number) {
+  if (token.kind == TokenKind::kNumber && is_exact_number_type(type.id)) {
     if (Result<Value> value = parse_text(type, token.text, options)) return value;
   }
   return std::nullopt;

@@ -174,8 +174,7 @@ TypedSql AggregateCall::translate_average() {
 
 TypedSql AggregateCall::translate_dispersion() const {
   const TypedSql value = resolve_argument({kSmallint, kInteger, kBigint, kNumeric, kReal, kDouble});
-  const DataType type =
-      value.type.id == kReal || value.type.id == kDouble ? kDoubleType : kNumericType;
+  const DataType type = is_float_type(value.type.id) ? kDoubleType : kNumericType;
   const std::string_view name = name_ == "variance" ? "var_samp"
                                 : name_ == "stddev" ? "stddev_samp"
                                                     : name_;

@@ -40,7 +40,7 @@ std::optional<Bounds> find_bounds(const TypedSql& column, const TypedSql& consta
     return Bounds{date.sql, fmt::format("({} + CAST({} < {} AS INTEGER))", date.sql,
                                         coerce(date, constant.type).sql, constant.sql)};
   }
-  if (!is_decimal(column.type) || constant.type.id == kReal || constant.type.id == kDouble) {
+  if (!is_decimal(column.type) || is_float_type(constant.type.id)) {
     return std::nullopt;
   }
   const TypedSql number = coerce_to_numeric(constant);
