@@ -20,61 +20,10 @@ std::string_view read_sized_bytes(ByteReader& input) {
   return input.read_bytes(input.read_varint());
 }
 
-std::size_t read_below(ByteReader& input, std::size_t limit) {
+std::size_t read_bounded_varint(ByteReader& input, std::size_t limit) {
   const std::uint64_t value = input.read_varint();
   if (value >= limit) throw MalformedInput(fmt::format("value={} reaches limit={}", value, limit));
   return value;
-}
-
-/// Narrows the sorted `rows` of `column` to those that equal the first value of `bound`, and
-/// consumes that value. If there are none, the result is empty and starts at the first row above
-/// it.
-RowRange narrow_to_value(const ColumnVector& column, std::string_view& bound, RowRange rows) {
-  const auto indexes = std::views::iota(rows.first, rows.end);
-  const auto narrow = [&](const auto& value, auto get_value) {
-    const auto equal_rows = std::ranges::equal_range(indexes, value, {}, get_value);
-    rows = {rows.first + static_cast<std::size_t>(equal_rows.begin() - indexes.begin()),
-            rows.first + static_cast<std::size_t>(equal_rows.end() - indexes.begin())};
-  };
-  if (column.physical_type == PhysicalType::kInteger) {
-    narrow(decode_integer_bound(bound), [&](std::size_t row) { return column.integers[row]; });
-    bound.remove_prefix(std::min(bound.size(), sizeof(std::int64_t)));
-    return rows;
-  }
-  EncodedKey key;
-  narrow(0, [&](std::size_t row) {
-    key.clear();
-    append_key_value(key, column, row);
-    return std::string_view(key).compare(bound.substr(0, key.size()));
-  });
-  if (rows.size() == 0) return rows;
-  key.clear();
-  append_key_value(key, column, rows.first);
-  bound.remove_prefix(std::min(bound.size(), key.size()));
-  return rows;
-}
-
-/// Returns the `rows` of `column` that have one of the sorted, encoded `values`.
-std::vector<std::uint32_t> find_values(const ColumnVector& column, RowRange rows,
-                                       std::span<const std::string_view> values) {
-  std::vector<std::uint32_t> matches;
-  const auto find_matches = [&](auto is_match) {
-    for (auto row = static_cast<std::uint32_t>(rows.first); row < rows.end; ++row) {
-      if (is_match(row) && !column.is_null(row)) matches.push_back(row);
-    }
-  };
-  if (column.physical_type == PhysicalType::kInteger && values.size() == 1) {
-    const std::int64_t value = decode_integer_bound(values.front());
-    find_matches([&](std::size_t row) { return column.integers[row] == value; });
-    return matches;
-  }
-  EncodedKey key;
-  find_matches([&](std::size_t row) {
-    key.clear();
-    append_key_value(key, column, row);
-    return std::ranges::binary_search(values, std::string_view(key));
-  });
-  return matches;
 }
 
 template <typename T>
@@ -109,7 +58,7 @@ void append_column(std::string& output, const ColumnVector& column) {
 }
 
 void read_column(ByteReader& input, std::size_t row_count, ColumnVector& column) {
-  read_array(input, read_below(input, row_count + 1), column.null_flags);
+  read_array(input, read_bounded_varint(input, row_count + 1), column.null_flags);
   switch (column.physical_type) {
     case PhysicalType::kInteger:
       column.integers.resize(row_count);
@@ -124,7 +73,7 @@ void read_column(ByteReader& input, std::size_t row_count, ColumnVector& column)
     case PhysicalType::kBytes:
       column.offsets.resize(row_count + 1);
       for (std::size_t row = 0, offset = 0; row < row_count; ++row) {
-        offset += read_below(input, kMaxSliceSize - offset);
+        offset += read_bounded_varint(input, kMaxSliceSize - offset);
         column.offsets[row + 1] = static_cast<std::uint32_t>(offset);
       }
       column.bytes = input.read_bytes(column.offsets.back());
@@ -136,36 +85,41 @@ void read_column(ByteReader& input, std::size_t row_count, ColumnVector& column)
 class SliceEvaluator {
  public:
   SliceEvaluator(std::string_view row_group_bytes, ByteReader request)
-      : row_count_(read_below(request, kMaxRowCount)), chunks_(read_below(request, kMaxListSize)) {
+      : row_count_(read_bounded_varint(request, kMaxRowCount)),
+        chunks_(read_bounded_varint(request, kMaxListSize)) {
     std::size_t total_size = 0;
     for (Chunk& chunk : chunks_) {
       ByteReader row_group(row_group_bytes);
       row_group.read_bytes(request.read_varint());
       chunk.bytes = row_group.read_bytes(request.read_varint());
       chunk.type = static_cast<ChunkType>(
-          read_below(request, std::to_underlying(ChunkType::kWideDecimal) + 1));
+          read_bounded_varint(request, std::to_underlying(ChunkType::kWideDecimal) + 1));
       total_size += chunk.bytes.size();
     }
     if (total_size > row_group_bytes.size()) throw MalformedInput("the chunks overlap");
     whole_columns_.resize(chunks_.size());
-    key_positions_.resize(read_below(request, chunks_.size() + 1));
-    for (std::size_t& position : key_positions_) position = read_below(request, chunks_.size());
+    key_positions_.resize(read_bounded_varint(request, chunks_.size() + 1));
+    for (std::size_t& position : key_positions_)
+      position = read_bounded_varint(request, chunks_.size());
     selector_.key_positions = key_positions_;
     selector_.lower = read_sized_bytes(request);
     if (request.read_varint() != 0) selector_.upper = read_sized_bytes(request);
-    filter_values_.resize(read_below(request, kMaxListSize));
+    filter_values_.resize(read_bounded_varint(request, kMaxListSize));
     for (std::string_view& value : filter_values_) value = read_sized_bytes(request);
-    if (!filter_values_.empty()) selector_.filter_position = read_below(request, chunks_.size());
+    if (!filter_values_.empty())
+      selector_.filter_position = read_bounded_varint(request, chunks_.size());
   }
 
   Result<std::string> encode_slice() {
-    for (const std::size_t position : key_positions_) RETURN_IF_ERROR(decode_whole(position));
+    for (const std::size_t position : key_positions_)
+      RETURN_IF_ERROR(decode_whole_column(position));
     RowRange rows = find_key_range(selector_, whole_columns_, row_count_);
     // Relative to `rows`. Empty if they all match.
     std::vector<std::uint32_t> matches;
     if (!filter_values_.empty()) {
-      RETURN_IF_ERROR(decode_whole(selector_.filter_position));
-      matches = find_values(*whole_columns_[selector_.filter_position], rows, filter_values_);
+      RETURN_IF_ERROR(decode_whole_column(selector_.filter_position));
+      matches =
+          find_matching_rows(*whole_columns_[selector_.filter_position], rows, filter_values_);
       rows = matches.empty() ? RowRange() : RowRange{matches.front(), matches.back() + 1};
       if (matches.size() == rows.size()) matches.clear();
       for (std::uint32_t& row : matches) row -= static_cast<std::uint32_t>(rows.first);
@@ -192,7 +146,7 @@ class SliceEvaluator {
     ChunkType type = ChunkType::kBoolean;
   };
 
-  Status decode_whole(std::size_t position) {
+  Status decode_whole_column(std::size_t position) {
     if (whole_columns_[position]) return {};
     ASSIGN_OR_RETURN(ColumnVector column, decode_rows(position, {0, row_count_}));
     whole_columns_[position] = std::make_shared<ColumnVector>(std::move(column));
@@ -217,22 +171,6 @@ class SliceEvaluator {
 };
 
 }  // namespace
-
-RowRange find_key_range(const RowSelector& selector,
-                        std::span<const std::shared_ptr<const ColumnVector>> columns,
-                        std::size_t row_count) {
-  const auto count_rows_below = [&](std::string_view bound) {
-    // These rows equal the part of `bound` that is consumed.
-    RowRange rows{0, row_count};
-    for (const std::size_t position : selector.key_positions) {
-      if (rows.size() == 0 || bound.empty()) break;
-      rows = narrow_to_value(*columns[position], bound, rows);
-    }
-    return rows.first;
-  };
-  const std::size_t first = count_rows_below(selector.lower);
-  return {first, std::max(first, selector.upper ? count_rows_below(*selector.upper) : row_count)};
-}
 
 std::string encode_slice_request(std::size_t row_count, std::span<const ChunkLocation> chunks,
                                  const RowSelector& selector) {
@@ -268,7 +206,7 @@ Result<std::string> evaluate_slice_request(std::string_view row_group_bytes,
 Result<RowBatch> decode_slice(std::string_view slice, std::span<const ChunkLocation> chunks) {
   try {
     ByteReader input(slice);
-    RowBatch batch{.row_count = read_below(input, kMaxRowCount)};
+    RowBatch batch{.row_count = read_bounded_varint(input, kMaxRowCount)};
     batch.columns.resize(chunks.size());
     for (auto&& [chunk, target] : std::views::zip(chunks, batch.columns)) {
       if (chunk.size == 0) continue;

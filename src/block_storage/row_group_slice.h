@@ -1,34 +1,15 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <string>
 
 #include "block_storage/chunk_decoder.h"
-#include "schema/key_encoding.h"
+#include "block_storage/row_selector.h"
 
 /// A slice is the rows of a row group that a lookup needs, in a compact form that is sent between
 /// servers and cached, but never stored. Its request describes the physical layout, so that the
 /// server that has the row group evaluates it without a catalog.
 namespace fenceline {
-
-/// The rows that a lookup needs. Its positions are indexes into the list of columns to read.
-struct RowSelector {
-  /// The leading columns of the primary key.
-  std::span<const std::size_t> key_positions;
-  /// The keys are in [lower, upper).
-  std::string_view lower;
-  std::optional<std::string_view> upper;
-  /// Unless `filter_values` is empty, the column at `filter_position` has one of those values.
-  std::size_t filter_position = 0;
-  /// Encoded and sorted.
-  std::span<const std::string_view> filter_values;
-};
-
-/// Returns the rows within the key range of `selector`. `columns` holds a whole row group.
-RowRange find_key_range(const RowSelector& selector,
-                        std::span<const std::shared_ptr<const ColumnVector>> columns,
-                        std::size_t row_count);
 
 struct ChunkLocation {
   /// Relative to the row group.

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
-#include "common/compression.h"
 #include "common/concurrency.h"
 #include "common/metrics.h"
 #include "replication/effect_executor.h"
@@ -16,14 +15,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 100ms;
-/// A stream that is silent for this long is opened again.
-constexpr Duration kStreamTimeout = 3s;
 
 }  // namespace
 
 ReplicationNode::ReplicationNode(ReplicationOptions options, IncarnationId incarnation,
                                  ReplicationServices services)
     : options_(std::move(options)), services_(std::move(services)) {
+  subscriber_.emplace(loop_.get_executor(), services_.network, services_.cache, options_.log_delay,
+                      std::bind_front(&ReplicationNode::handle_stream_message, this));
   services_.network.add_service(PeerService::kLogStream,
                                 std::bind_front(&ReplicationNode::accept_follower, this));
   post_event([this, incarnation] {
@@ -81,7 +80,7 @@ void ReplicationNode::publish_state() {
     publisher_.close_all();
     // An overloaded owner must not be able to refuse the reads of a commit.
     if (term != nullptr) services_.set_cache_members({});
-    if (term != nullptr && primary_channel_) std::exchange(primary_channel_, nullptr)->close();
+    if (term != nullptr) subscriber_->close_stream();
   }
   primary_expiry_ = node_->get_primary_expiry();
   is_takeover_imminent_ = node_->is_takeover_imminent();
@@ -141,32 +140,12 @@ void ReplicationNode::publish_slot(const SharedBytes& slot,
 }
 
 void ReplicationNode::follow_primary(const std::string& address) {
-  if (primary_channel_ && address == primary_address_ &&
-      Clock::now() < primary_message_time_ + kStreamTimeout + options_.log_delay) {
-    return;
-  }
-  if (primary_channel_) primary_channel_->close();
-  const Result<NetworkAddress> parsed = parse_network_address(address);
-  if (!parsed) return;
-  primary_address_ = address;
-  primary_message_time_ = Clock::now();
-  const auto channel = std::make_shared<std::weak_ptr<Channel>>();
-  const auto on_message = [this](std::string_view bytes) {
-    spawn_task(loop_.get_executor(), receive_stream_message(std::string(bytes)));
-  };
-  const auto on_close = [this, channel] {
-    post_event([this, channel] {
-      if (primary_channel_ == channel->lock()) primary_channel_ = nullptr;
-    });
-  };
-  *channel = primary_channel_ =
-      services_.network.connect(*parsed, PeerService::kLogStream, {on_message, on_close});
-  send_report();
+  if (subscriber_->open_stream(address)) send_report();
 }
 
 void ReplicationNode::send_report() {
   const Lsn oldest_pinned_lsn = services_.catalog.get_oldest_pinned_lsn();
-  if (!primary_channel_) return;
+  if (!subscriber_->has_stream()) return;
   proto::FollowerReport report;
   report.set_name(options_.name);
   report.set_peer_address(options_.protocol.peer_address);
@@ -178,21 +157,10 @@ void ReplicationNode::send_report() {
   report.set_demand(usage.demand);
   report.set_has_refusals(usage.has_refusals);
   report.set_is_throttled(usage.is_throttled);
-  primary_channel_->send_message(report.SerializeAsString());
+  subscriber_->send_report(report);
 }
 
-Task<> ReplicationNode::receive_stream_message(std::string bytes) {
-  if (options_.log_delay > Duration::zero()) co_await sleep_for(options_.log_delay);
-  proto::StreamMessage message;
-  if (!message.ParseFromString(bytes)) co_return;
-  primary_message_time_ = Clock::now();
-  for (const proto::StreamedObject& object : message.objects()) {
-    const Result<ObjectReference> reference = decode_reference(object.reference());
-    if (!reference || reference->size > kMaxStreamedSize) continue;
-    if (auto content = decompress_bytes(object.compressed_content(), reference->size)) {
-      insert_streamed_object(services_.cache, {*reference, SharedBytes(*std::move(content))});
-    }
-  }
+void ReplicationNode::handle_stream_message(const proto::StreamMessage& message) {
   apply_event([&] {
     if (message.has_heartbeat()) return handle_heartbeat(message.heartbeat());
     node_->get_log().add_durable_slot(SharedBytes(message.slot()));

@@ -13,6 +13,7 @@
 #include "replication/protocol_node.h"
 #include "replication/replication_status.h"
 #include "replication/stream_publisher.h"
+#include "replication/stream_subscriber.h"
 #include "replication/suspension_guard.h"
 
 namespace fenceline {
@@ -82,7 +83,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   void send_report();
   void lead_followers(ProtocolNode::Term& term);
   ChannelHandlers accept_follower(const std::shared_ptr<Channel>& channel);
-  Task<> receive_stream_message(std::string bytes);
+  void handle_stream_message(const proto::StreamMessage& message);
   void handle_heartbeat(const proto::Heartbeat& heartbeat);
 
   ReplicationOptions options_;
@@ -93,9 +94,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   std::optional<ProtocolNode> node_;
   StreamPublisher publisher_;
   RequestLimit request_limit_{options_.request_limit};
-  std::shared_ptr<Channel> primary_channel_;
-  std::string primary_address_;
-  TimePoint primary_message_time_;
+  std::optional<StreamSubscriber> subscriber_;
 
   Event caught_up_;
   std::atomic<TimePoint> primary_expiry_;
