@@ -72,11 +72,11 @@ class Process:
             self.process.wait()
             self.process = None
 
-    def freeze(self):
+    def pause_process(self):
         self.process.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
-    def resume(self):
+    def resume_process(self):
         self.process.send_signal(signal.SIGCONT)
 
     def read_log(self):

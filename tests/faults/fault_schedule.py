@@ -53,19 +53,21 @@ class FaultSchedule:
             yield
 
     @contextlib.contextmanager
-    def freeze_server(self, server):
-        server.freeze()
+    def pause_server(self, server):
+        server.pause_process()
         yield
-        server.resume()
+        server.resume_process()
 
     @contextlib.contextmanager
-    def cut_network(self, server):
-        server.proxy.cut(self.generator.choice([DIRECTIONS[:1], DIRECTIONS[1:], DIRECTIONS]))
+    def block_network(self, server):
+        server.proxy.block_traffic(
+            self.generator.choice([DIRECTIONS[:1], DIRECTIONS[1:], DIRECTIONS])
+        )
         yield
-        server.proxy.heal()
+        server.proxy.restore_traffic()
 
     @contextlib.contextmanager
-    def cut_store(self, server):
+    def block_store(self, server):
         action = self.generator.choice(["disconnect", "hold_before", "hold_after"])
         fault = self.store.add_fault(action, access_key=server.name)
         yield
@@ -100,8 +102,8 @@ class FaultSchedule:
         stack.enter_context(fault(server))
 
     def run_overlapping_faults(self):
-        faults = [self.kill_server, self.lose_cache_disk, self.freeze_server, self.cut_network]
-        faults += [self.cut_store, self.reject_uploads, self.disturb_store, self.disturb_store]
+        faults = [self.kill_server, self.lose_cache_disk, self.pause_server, self.block_network]
+        faults += [self.block_store, self.reject_uploads, self.disturb_store, self.disturb_store]
         servers = self.generator.sample(
             list(self.deployment.servers.values()), self.generator.randint(1, 3)
         )
@@ -120,7 +122,7 @@ class FaultSchedule:
         wait_until(lambda: self.store.get_fault(hold)["held"] or primary.get_role() != "primary")
         self.upload_takeover_count += key == OBJECT_KEYS and self.store.get_fault(hold)["held"] > 0
         with contextlib.ExitStack() as stack:
-            faults = [self.kill_server, self.lose_cache_disk, self.freeze_server, self.cut_store]
+            faults = [self.kill_server, self.lose_cache_disk, self.pause_server, self.block_store]
             self.inject_fault(stack, faults, primary)
             self.deployment.wait_for_primary(excluded=primary)
             self.store.remove_fault(hold, discard=self.generator.random() < 0.3)

@@ -1,4 +1,4 @@
-"""Measures the time from a kill or freeze of the primary to the next acknowledged change.
+"""Measures the time from a kill or pause of the primary to the next acknowledged change.
 
 Run it as `PYTHONPATH=tests python -m faults.measure_takeover`.
 """
@@ -47,7 +47,7 @@ def print_figures(deployment):
     replicas = [replica.name for replica in deployment.replicas]
     deployment.store.set_profile("s3")
     workload.start_readers(replicas, uses_consistency_settings=False)
-    for fault in ("kill", "freeze"):
+    for fault in ("kill", "pause_process"):
         trials = [measure_takeover(workload, writer, fault) for _ in range(TRIAL_COUNT)]
         for event, durations in zip(
             ("promotion", "change"), zip(*trials, strict=True), strict=True

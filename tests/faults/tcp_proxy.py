@@ -1,4 +1,4 @@
-"""A TCP proxy on loopback that can cut or corrupt either direction."""
+"""A TCP proxy on loopback that can block or corrupt either direction."""
 
 import contextlib
 import socket
@@ -8,7 +8,7 @@ DIRECTIONS = ("inbound", "outbound")
 
 
 class TcpProxy:
-    """Inbound data flows to `target_address`. A cut direction delivers nothing until it heals."""
+    """Inbound data flows to `target_address`. A blocked direction holds its data back."""
 
     def __init__(self, listen_address, target_address):
         self.target_address = target_address
@@ -16,20 +16,20 @@ class TcpProxy:
         self.is_open = {direction: threading.Event() for direction in DIRECTIONS}
         self.corrupts_outbound_data = False
         self.corruption_count = 0
-        self.heal()
+        self.restore_traffic()
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
-    def cut(self, directions=DIRECTIONS):
+    def block_traffic(self, directions=DIRECTIONS):
         for direction in directions:
             self.is_open[direction].clear()
 
-    def heal(self):
+    def restore_traffic(self):
         self.corrupts_outbound_data = False
         for event in self.is_open.values():
             event.set()
 
     def close(self):
-        self.heal()
+        self.restore_traffic()
         self.listener.shutdown(socket.SHUT_RDWR)
         self.listener.close()
 

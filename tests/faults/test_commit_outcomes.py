@@ -110,23 +110,23 @@ def test_primary_killed_at_each_store_request_leaves_old_or_new(start_workload):
     wait_for_collection(deployment)
 
 
-def test_dead_and_frozen_replicas_do_not_delay_changes(start_workload):
+def test_dead_and_paused_replicas_do_not_delay_changes(start_workload):
     workload = start_workload(*EAGER_COLLECTION, LONG_LEASE, candidates=1, replicas=3)
-    dead, frozen, running = workload.cluster.replicas
+    dead, paused, running = workload.cluster.replicas
     writer = workload.create_writer()
     group, old_answers = writer.group, writer.group.state.compute_answers()
-    workload.create_reader(frozen.name).read_state(group, min_lsn=writer.last_lsn)
-    connection = workload.cluster.connect(frozen.name)
+    workload.create_reader(paused.name).read_state(group, min_lsn=writer.last_lsn)
+    connection = workload.cluster.connect(paused.name)
     with connection, connection.transaction(), connection.cursor("open_query") as cursor:
         cursor.execute(QUERIES["rows"].format(group=group.name))
         rows = cursor.fetchmany(1)
         dead.kill()
-        frozen.freeze()
+        paused.pause_process()
         # Neither replica can answer before the job ends, so any wait for one would never end.
         workload.start_readers([running.name])
         for prepare_change in [prepare_add, prepare_exchange, prepare_drop] * 40:
             assert writer.try_change(prepare_change(writer)).outcome is Outcome.ACKNOWLEDGED
-        frozen.resume()
+        paused.resume_process()
         assert tuple(sorted(rows + cursor.fetchall())) == old_answers["rows"][1]
     dead.restart()
     workload.check_history()
@@ -167,7 +167,7 @@ def test_commit_that_lands_after_its_read_back_is_not_reported_as_failed(start_w
     workload.check_history()
 
 
-@pytest.mark.parametrize("ending", ["kill", "freeze", "none"])
+@pytest.mark.parametrize("ending", ["kill", "pause_process", "none"])
 def test_commit_that_lands_after_a_takeover_never_appears(start_workload, ending):
     workload = start_workload(replicas=1)
     deployment, store = workload.cluster, workload.cluster.store
@@ -186,7 +186,9 @@ def test_commit_that_lands_after_a_takeover_never_appears(start_workload, ending
         assert fetch_value(connection, query) == 0
     store.remove_fault(late_write)
     store.remove_fault(lease_outage)
-    {"kill": primary.restart, "freeze": primary.resume, "none": lambda: None}[ending]()
+    recoveries = {"kill": primary.restart, "pause_process": primary.resume_process}
+    if ending != "none":
+        recoveries[ending]()
     assert not change.result().is_applied()
     workload.check_history()
     wait_until(lambda: read_verification(deployment))

@@ -247,13 +247,13 @@ def test_suspended_primary_serves_no_stale_read(start_workload, stopped_clocks):
         hold = deployment.store.add_fault("hold_before", key="*/lease", access_key=primary.name)
         wait_for_fault(deployment.store, hold)
         suspension_time = time.monotonic()
-        primary.freeze()
+        primary.pause_process()
         deployment.wait_for_primary(excluded=primary)
         with deployment.connect(standby.name) as successor:
             successor.execute("INSERT INTO events VALUES (1)")
         for clock in stopped_clocks:
             primary.set_clock_offset(clock, -math.ceil(time.monotonic() - suspension_time))
-        primary.resume()
+        primary.resume_process()
         assert connection.execute("SELECT id FROM events").fetchall() == [(1,)]
 
 
@@ -264,7 +264,7 @@ def test_every_process_dies_at_once(start_workload):
     for _ in range(2):
         processes = [deployment.emulator, *deployment.servers.values()]
         for process in processes:
-            process.freeze()
+            process.pause_process()
         for process in processes:
             process.kill()
         for server in deployment.servers.values():

@@ -31,7 +31,9 @@ def check_without_failures(workload):
     assert workload.history.failures == []
 
 
-@pytest.mark.parametrize(("fault", "recovery"), [("freeze", "resume"), ("kill", "restart")])
+@pytest.mark.parametrize(
+    ("fault", "recovery"), [("pause_process", "resume_process"), ("kill", "restart")]
+)
 def test_lost_owner_is_bypassed_until_it_returns(start_workload, fault, recovery):
     workload = start_pool_workload(start_workload)
     replica, owner = workload.cluster.replicas

@@ -205,7 +205,7 @@ def test_replica_paused_after_each_record_shows_all_of_a_change_or_none(start_wo
     assert_current_state(reader, writer)
 
     # Without the stream, the replica reads the log from the store, one released slot at a time.
-    cluster.candidates[0].proxy.cut()
+    cluster.candidates[0].proxy.block_traffic()
     selection = {"method": "GET", "access_key": "replica*"}
     outage = store.add_fault("error", key=LOG_KEYS, **selection)
     wait_for_fault(store, outage, "injected")

@@ -22,28 +22,28 @@ from faults.workload import run_in_background
 from support.waiting import wait_until
 
 
-def freeze_until_truncation(workload, primary, hold):
+def pause_until_truncation(workload, primary, hold):
     """The request that `hold` holds lands once the successor has truncated the log."""
     store = workload.cluster.store
     wait_for_fault(store, hold)
-    primary.freeze()
+    primary.pause_process()
     workload.cluster.wait_for_primary(excluded=primary)
-    # The existing writers wait for the frozen server, as does its reader.
+    # The existing writers wait for the paused server, as does its reader.
     workload.start_writers(1)
     wait_for_truncation(store)
     store.remove_fault(hold)
-    primary.resume()
+    primary.resume_process()
 
 
-def check_after_resumption(workload, frozen):
-    workload.wait_for_reads(frozen.name)
+def check_after_resumption(workload, paused):
+    workload.wait_for_reads(paused.name)
     workload.wait_for_changes()
     workload.check_history()
     wait_until(lambda: read_verification(workload.cluster))
 
 
 @pytest.mark.parametrize("held_key", ["log/*", "objects/*", "checkpoint", "lease"])
-def test_frozen_primary_does_no_harm_after_its_successor_truncates(start_workload, held_key):
+def test_paused_primary_does_no_harm_after_its_successor_truncates(start_workload, held_key):
     workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION)
     deployment, store = workload.cluster, workload.cluster.store
     workload.start_all()
@@ -51,23 +51,23 @@ def test_frozen_primary_does_no_harm_after_its_successor_truncates(start_workloa
     hold = store.add_fault(
         "hold_before", method="PUT", key=KEY_PREFIX + held_key, access_key=primary.name
     )
-    freeze_until_truncation(workload, primary, hold)
+    pause_until_truncation(workload, primary, hold)
     check_after_resumption(workload, primary)
 
 
-def test_frozen_primary_does_not_acknowledge_a_commit_behind_the_checkpoint(start_workload):
+def test_paused_primary_does_not_acknowledge_a_commit_behind_the_checkpoint(start_workload):
     workload = start_workload("--checkpoint-interval=4", replicas=1)
     deployment, store = workload.cluster, workload.cluster.store
     primary, writer = deployment.candidates[0], workload.create_writer()
     workload.start_readers()
     hold = add_commit_fault(store, "hold_before")
     change = run_in_background(writer.try_change, writer.group.plan_drop_partition(1))
-    freeze_until_truncation(workload, primary, hold)
+    pause_until_truncation(workload, primary, hold)
     assert not change.result().is_applied()
     check_after_resumption(workload, primary)
 
 
-def test_takeover_slot_of_a_frozen_candidate_is_never_applied(start_workload):
+def test_takeover_slot_of_a_paused_candidate_is_never_applied(start_workload):
     workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION, replicas=2)
     deployment, store = workload.cluster, workload.cluster.store
     workload.start_writers()
@@ -83,12 +83,12 @@ def test_takeover_slot_of_a_frozen_candidate_is_never_applied(start_workload):
         "hold_before", method="PUT", key=LOG_KEYS, access_key=candidate.name
     )
     wait_for_fault(store, primary_hold)
-    primary.freeze()
+    primary.pause_process()
     takeover_key = wait_for_fault(store, takeover_hold)["last_request"].split()[-1]
-    candidate.freeze()
+    candidate.pause_process()
     # This replica's next slot is the contested one.
     lagging = deployment.replicas[0]
-    lagging.freeze()
+    lagging.pause_process()
     store.remove_fault(primary_hold)
     wait_until(lambda: store.list_keys(takeover_key))
     primary.restart()
@@ -99,7 +99,7 @@ def test_takeover_slot_of_a_frozen_candidate_is_never_applied(start_workload):
     store.remove_fault(takeover_hold)
     wait_until(lambda: store.list_keys(takeover_key))
     for server in (candidate, lagging):
-        server.resume()
+        server.resume_process()
     workload.start_readers([candidate.name])
     check_after_resumption(workload, candidate)
 
@@ -110,7 +110,7 @@ def test_cut_between_candidates_causes_no_takeover(start_workload, directions):
     deployment = workload.cluster
     workload.start_all()
     for candidate in deployment.candidates:
-        candidate.proxy.cut(directions)
+        candidate.proxy.block_traffic(directions)
     # Six renewals span more than the lease period.
     renewals = deployment.store.add_fault("error", method="PUT", key="*/lease", skip=10**9)
     wait_for_fault(deployment.store, renewals, "matched", 6)
