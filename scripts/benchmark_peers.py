@@ -22,17 +22,12 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
+from lookup_workloads import COLUMNS, LINES_PER_INVOICE
 from support.cluster import Cluster
 from support.postgres import Postgres
 from support.programs import REFERENCE_BIN_DIRECTORY
 
 MONTHS = [f"{2025 + month // 12}-{month % 12 + 1:02}-01" for month in range(13)]
-LINES_PER_INVOICE = 20
-COLUMNS = """account_id bigint, billed_on date, invoice_id bigint, line_no integer,
-    product_code text NOT NULL, description text NOT NULL, quantity integer NOT NULL,
-    unit_price numeric(18,4) NOT NULL, amount numeric(18,4) NOT NULL,
-    currency varchar(3) NOT NULL, used_at timestamp NOT NULL,
-    PRIMARY KEY (account_id, billed_on, invoice_id, line_no)"""
 EXPORT_QUERY = "SELECT * FROM lines WHERE quantity > 0"
 REPORTS = {
     "One month by product": """SELECT product_code, count(*), sum(quantity), sum(amount) FROM lines

@@ -3,6 +3,8 @@
 
 A module links only modules above it in the table of docs/architecture.md, and includes only
 headers of the modules that it links, directly or through their PUBLIC dependencies.
+The emulator and the load generator include only `common`, so that they share no defect with
+the code that they check.
 """
 
 import re
@@ -62,5 +64,14 @@ def find_violations(root: Path) -> Iterator[str]:
                     yield f"{path.relative_to(root)}: {module} does not link the module of {header}"
 
 
+def find_tool_violations(root: Path) -> Iterator[str]:
+    """Skips subdirectories: tools/bench/archive writes the stored format directly."""
+    for path in sorted((root / "tools").glob("*/*.*")):
+        for header in INCLUDE_PATTERN.findall(path.read_text()):
+            if not header.startswith(("common/", f"{path.parent.name}/")):
+                yield f"{path.relative_to(root)}: a tool must not include {header}"
+
+
 if __name__ == "__main__":
-    sys.exit("\n".join(find_violations(Path(__file__).resolve().parent.parent)) or None)
+    repository = Path(__file__).resolve().parent.parent
+    sys.exit("\n".join([*find_violations(repository), *find_tool_violations(repository)]) or None)
