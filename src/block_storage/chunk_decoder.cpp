@@ -23,7 +23,7 @@ constexpr std::uint64_t kMaxDeltaBlockSize = 1 << 16;
 using PageBuffer = absl::FixedArray<char, 48 << 10>;
 using IntegerBuffer = absl::FixedArray<std::int64_t, 1024>;
 
-void require(bool condition, const char* message) {
+void check_input(bool condition, const char* message) {
   if (!condition) throw MalformedInput(message);
 }
 
@@ -48,15 +48,15 @@ PageHeader read_page_header(ByteReader& input) {
     }
     const std::size_t field_id = field_ids[depth] += tag >> 4;
     if ((tag & 0xf) == kStruct) {
-      require(++depth < field_ids.size(), "a page header is nested too deeply");
+      check_input(++depth < field_ids.size(), "a page header is nested too deeply");
       field_ids[depth] = 0;
     } else {
-      require((tag & 0xf) == kInt32 && field_id < fields[depth].size(),
-              "a page header has an unknown field");
+      check_input((tag & 0xf) == kInt32 && field_id < fields[depth].size(),
+                  "a page header has an unknown field");
       fields[depth][field_id] = static_cast<std::uint32_t>(input.read_zigzag());
     }
   }
-  require(fields[0][1] == 0, "a page is not a version 1 data page");
+  check_input(fields[0][1] == 0, "a page is not a version 1 data page");
   return {fields[0][2], fields[0][3], fields[1][1]};
 }
 
@@ -65,9 +65,9 @@ void decompress_page(std::string_view compressed, PageBuffer& page) {
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                                   ZSTD_freeDCtx);
   const std::size_t size = page.size() - kPagePaddingSize;
-  require(ZSTD_decompressDCtx(context.get(), page.data(), page.size(), compressed.data(),
-                              compressed.size()) == size,
-          "a page does not decompress");
+  check_input(ZSTD_decompressDCtx(context.get(), page.data(), page.size(), compressed.data(),
+                                  compressed.size()) == size,
+              "a page does not decompress");
   std::memset(page.data() + size, 0, kPagePaddingSize);
 }
 
@@ -120,10 +120,10 @@ void read_delta_values(ByteReader& page, IntegerBuffer& values) {
   const std::uint64_t block_size = page.read_varint();
   const std::uint64_t miniblock_count = page.read_varint();
   const std::uint64_t total_count = page.read_varint();
-  require(block_size <= kMaxDeltaBlockSize && miniblock_count > 0 &&
-              block_size / miniblock_count >= 8 && block_size / miniblock_count % 8 == 0 &&
-              count <= total_count,
-          "a delta header is invalid");
+  check_input(block_size <= kMaxDeltaBlockSize && miniblock_count > 0 &&
+                  block_size / miniblock_count >= 8 && block_size / miniblock_count % 8 == 0 &&
+                  count <= total_count,
+              "a delta header is invalid");
   const std::size_t miniblock_size = block_size / miniblock_count;
   values[0] = static_cast<std::int64_t>(page.read_zigzag());
   for (std::size_t index = 1; index < total_count;) {
@@ -131,7 +131,7 @@ void read_delta_values(ByteReader& page, IntegerBuffer& values) {
     for (const char width_byte : page.read_bytes(miniblock_count)) {
       if (index >= total_count) break;
       const std::size_t bit_width = static_cast<std::uint8_t>(width_byte);
-      require(bit_width <= 64, "a bit width exceeds 64");
+      check_input(bit_width <= 64, "a bit width exceeds 64");
       const char* packed = page.read_bytes(miniblock_size / 8 * bit_width).data();
       if (index < count) {
         (bit_width <= 56 ? add_deltas<std::uint64_t>
@@ -168,7 +168,7 @@ void append_strings(ByteReader& page, RowRange range, ColumnVector& column) {
     offset += static_cast<std::uint32_t>(lengths[index]);
     column.offsets.push_back(static_cast<std::uint32_t>(offset));
   }
-  require(offset <= std::numeric_limits<std::uint32_t>::max(), "the strings exceed 4 GiB");
+  check_input(offset <= std::numeric_limits<std::uint32_t>::max(), "the strings exceed 4 GiB");
   page.read_bytes(skipped_size);
   column.bytes.append(page.read_bytes(offset - column.bytes.size()));
 }
@@ -274,8 +274,8 @@ Result<ColumnVector> decode_column_chunk(std::string_view chunk, ChunkType type,
       const std::string_view compressed = input.read_bytes(header.compressed_size);
       const std::size_t end = std::min(rows.end, page_start + header.row_count);
       if (rows.first < end) {
-        require(header.uncompressed_size <= compressed.size() * kMaxCompressionRatio,
-                "a page has an impossible size");
+        check_input(header.uncompressed_size <= compressed.size() * kMaxCompressionRatio,
+                    "a page has an impossible size");
         PageBuffer page(header.uncompressed_size + kPagePaddingSize);
         decompress_page(compressed, page);
         append_rows(ByteReader({page.data(), header.uncompressed_size}), type,

@@ -47,20 +47,20 @@ void ManifestWriter::narrow_selection(const RowDelta& delta) {
   std::vector<std::size_t> indexes;
   // The last manifest takes what follows all keys, and the rows without a key.
   const std::span<const ManifestEntry> earlier = std::span(entries_).first(entries_.size() - 1);
-  const auto add_first_not = [&](auto precedes) {
+  const auto add_partition_point = [&](auto precedes) {
     indexes.push_back(static_cast<std::size_t>(std::ranges::partition_point(earlier, precedes) -
                                                earlier.begin()));
   };
   if (!delta.inserted.empty()) {
     for (const std::uint32_t row : {delta.inserted.front(), delta.inserted.back()}) {
       const std::string_view key = delta.new_rows->keys.get_bytes(row);
-      add_first_not(
+      add_partition_point(
           [&](const ManifestEntry& entry) { return key.empty() || entry.last_key < key; });
     }
   }
   if (!delta.deleted.empty()) {
     for (const std::uint64_t row : {delta.deleted.front(), delta.deleted.back()}) {
-      add_first_not(
+      add_partition_point(
           [&](const ManifestEntry& entry) { return entry.first_row + entry.row_count <= row; });
     }
   }

@@ -166,7 +166,7 @@ bool DiskCache::is_admitted(std::uint64_t key, std::size_t size) {
 }
 
 bool DiskCache::append_entry(std::uint64_t key, std::string_view bytes, std::uint8_t use_count) {
-  if (segments_.empty() || !segments_.back()->has_room(bytes.size(), segment_capacity_)) {
+  if (segments_.empty() || !segments_.back()->can_append(bytes.size(), segment_capacity_)) {
     add_segment(next_segment_number_);
   }
   Segment& segment = *segments_.back();

@@ -80,7 +80,7 @@ std::optional<SharedBytes> DiskSegment::read_entry(const Entry& entry, bool may_
   return SharedBytes(*std::move(bytes)).slice(kKeySize, entry.size);
 }
 
-bool DiskSegment::has_room(std::size_t size, std::uint64_t capacity) const {
+bool DiskSegment::can_append(std::size_t size, std::uint64_t capacity) const {
   return data_size_ + size <= capacity && entry_count_ < kMaxEntryCount;
 }
 

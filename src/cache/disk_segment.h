@@ -34,7 +34,7 @@ class DiskSegment {
   std::optional<SharedBytes> read_entry(const Entry& entry, bool may_block = true) const;
 
   /// Whether an entry of `size` bytes keeps the segment within `capacity`.
-  bool has_room(std::size_t size, std::uint64_t capacity) const;
+  bool can_append(std::size_t size, std::uint64_t capacity) const;
   /// Returns the entry's offset.
   std::optional<std::uint32_t> append_entry(std::uint64_t key, std::string_view bytes);
   /// Reads remain possible.

@@ -26,7 +26,7 @@ class HedgingTransport final : public HttpTransport {
   }
 
  private:
-  struct Race {
+  struct HedgedRead {
     HttpRequest request;
     std::atomic<int> pending_count = 1;
     AsyncValue<Result<HttpResponse>> response;
@@ -34,25 +34,25 @@ class HedgingTransport final : public HttpTransport {
 
   Task<Result<HttpResponse>> send_hedged(const HttpRequest& request) {
     const Executor executor = co_await asio::this_coro::executor;
-    const auto race = std::make_shared<Race>(request);
+    const auto read = std::make_shared<HedgedRead>(request);
     add_credit();
-    spawn_task(executor, run_attempt(race));
+    spawn_task(executor, run_attempt(read));
     if (options_.delay > Duration::zero()) {
-      co_await race->response.wait_until(make_deadline(options_.delay));
+      co_await read->response.wait_until(make_deadline(options_.delay));
     }
-    if (!race->response.is_set() && take_credit()) {
+    if (!read->response.is_set() && take_credit()) {
       hedge_count_.Increment();
-      ++race->pending_count;
-      spawn_task(executor, run_attempt(race));
+      ++read->pending_count;
+      spawn_task(executor, run_attempt(read));
     }
-    co_return co_await race->response.wait();
+    co_return co_await read->response.wait();
   }
 
-  Task<> run_attempt(std::shared_ptr<Race> race) {
-    Result<HttpResponse> response = co_await inner_->send_request(race->request);
-    const bool is_last = --race->pending_count == 0;
+  Task<> run_attempt(std::shared_ptr<HedgedRead> read) {
+    Result<HttpResponse> response = co_await inner_->send_request(read->request);
+    const bool is_last = --read->pending_count == 0;
     if (is_last || (response && response->status / 100 == 2)) {
-      race->response.set(std::move(response));
+      read->response.set(std::move(response));
     }
   }
 
