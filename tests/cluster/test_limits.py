@@ -312,8 +312,11 @@ def test_limits_objects_of_session(client, template, limit):
     assert get_sqlstate(client, template.format(limit)) == "54000"
 
 
+@pytest.mark.emulator
+@pytest.mark.timeout(900)
 @pytest.mark.parametrize("kind", ["USER", "SCHEMA"])
 def test_limits_users_and_schemas(client, kind):
+    """Slow, because each statement rewrites and uploads the whole list."""
     # The user admin and the schema public already exist.
     assert get_sqlstate(client, join_items(f"CREATE {kind} n{{}}", 9999, "; ")) == "00000"
     assert get_sqlstate(client, f"CREATE {kind} excess") == "54000"

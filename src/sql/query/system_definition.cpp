@@ -38,12 +38,18 @@ Result<SystemDefinition> decode_system_definition(std::string_view bytes) {
     return make_error(ErrorCode::kCorruptData, "cannot decode the users and schemas");
   }
   SystemDefinition definition{.schemas = {}, .next_user_id = {message.next_user_id()}};
+  // The names are sorted, so the hints avoid a search for each.
   for (const auto& user : message.users()) {
-    definition.users[std::string(user.name())] = {
-        {user.id()}, std::string(user.scram_verifier()), user.is_superuser(), user.can_login()};
+    definition.users.emplace_hint(definition.users.end(), user.name(),
+                                  UserDefinition{{user.id()},
+                                                 std::string(user.scram_verifier()),
+                                                 user.is_superuser(),
+                                                 user.can_login()});
   }
+  auto& schemas = definition.schemas;
   for (const auto& schema : message.schemas()) {
-    std::set<UserId>& creators = definition.schemas[std::string(schema.name())].creators;
+    std::set<UserId>& creators =
+        schemas.try_emplace(schemas.end(), std::string(schema.name()))->second.creators;
     for (const std::uint32_t creator : schema.creators()) creators.insert({creator});
   }
   return definition;
