@@ -48,6 +48,31 @@ machine. The minimums are comparable; the maximums show the noise.
 | The architecture page skipped the planner, the portal, the entry points of a write, the step from the log to the catalog and the `control` thread. It said that a commit always releases its locks early | Each step names its class or file |
 | About 45 classes said nothing of thread safety, nearly all of them parts of one session or statement | `CONTRIBUTING.md` states the default |
 
+## Second pass
+
+Another model that had written none of the code closed the findings that the first review left open.
+It also read the larger new files of the cache, the transport, the scan, the external sort and the
+memory budget, and searched all new lines for metaphors, unused names and repeated lines.
+
+| Finding | Change |
+|---|---|
+| The log stream ran on a second `Runtime`, so profiles showed its threads as `io` | `EventLoopGroup`; the threads are named `stream` |
+| `ReplicationNode` was also the follower's stream client | `StreamSubscriber` |
+| `row_group_slice` both selected and encoded rows | `row_selector` |
+| The UUID size, the name limit and four type predicates, each in two or more files | `schema/data_type.h` |
+| The tools could include any module | `check_modules.py` allows only `common`, except in `tools/bench/archive`, which writes the stored format |
+| Two threads could set the connection gauge out of order, which left it wrong until the next connection | It is incremented and decremented |
+| Each `CREATE USER` or `CREATE SCHEMA` decodes and rewrites the whole list, so 10,000 of them took 69 to 79 s on a busy machine | Decoding no longer searches for each name. The cost is still linear in the list for each statement, which the limit of 10,000 bounds |
+
+These were not worth their change. None of the alternatives was built or measured.
+
+| Finding | Why it stays |
+|---|---|
+| Slices and spill files each serialize columns | The slice format spends a varint on each value to be small, validates a peer's bytes, and limits a column to 1 MiB. The spill format is six array copies behind a checksum, for gigabytes. One codec would need both modes |
+| Lookups and `VALUES` lists each parse a literal, a parameter and a cast | Both already use `TokenCursor` for the terminals. The rest differs: `VALUES` accepts `NULL`, `DEFAULT` and 65,535 parameters, and converts by assignment as it parses. A lookup accepts typed literals and arrays, and binds by the rules of comparison later. A shared syntax would add a string for each of up to a million cells |
+| `SingleBatchStream` resembles `BufferedStream` | It has ten lines. `BufferedStream` holds a `std::deque`, which would add two allocations to every lookup |
+| Two tests of the pooled cache have six lines of the same shape | They are the ends and the starts of adjacent tests, and already call helpers |
+
 ## Examined and kept
 
 - No source file had more than 350 lines when the review began.
