@@ -37,7 +37,7 @@ bucket. The audit located these tests, and did not review each in full.
 | Promise | Test |
 |---|---|
 | No query waits for an upload | `test_no_query_waits_or_fails_during_a_slow_map_upload` |
-| No replica delays a change | `test_dead_and_frozen_replicas_do_not_delay_changes` |
+| No replica delays a change | `test_dead_and_paused_replicas_do_not_delay_changes` |
 | Cached queries continue in a store outage | `test_cached_queries_continue_while_the_store_is_down_for_a_minute` |
 | Only the stated assumption on clocks is needed | Three tests of clocks in `test_degraded_resources.py` |
 | A candidate refuses a store without conditional writes | `test_candidate_refuses_a_store_without_atomic_preconditions` |

@@ -126,7 +126,7 @@ def server(tmp_path):
             client.execute("CREATE TABLE items (name text PRIMARY KEY)")
             client.execute(f"INSERT INTO items SELECT g::text {SERIES}")
         # The memory of an ended statement is released in the background.
-        wait_until(lambda: read_reserved_memory(server) < 1 << 20)
+        wait_until(lambda: read_metric(server, "fenceline_query_memory_bytes") < 1 << 20)
         with ThreadPoolExecutor() as executor:
             enforcement = executor.submit(enforce_cap)
             yield server
