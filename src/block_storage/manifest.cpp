@@ -43,7 +43,8 @@ Result<ObjectReference> decode_relative_reference(const proto::ObjectReference& 
 }
 
 void encode_row_groups(const Block& block, proto::Block& message) {
-  proto::RowGroupList list;
+  google::protobuf::Arena arena;
+  proto::RowGroupList& list = *google::protobuf::Arena::Create<proto::RowGroupList>(&arena);
   for (const RowGroup& row_group : block.row_groups) {
     proto::RowGroup& group = *list.add_row_groups();
     group.set_offset(row_group.extent.offset);
@@ -55,7 +56,7 @@ void encode_row_groups(const Block& block, proto::Block& message) {
     group.set_summaries(row_group.summaries);
   }
   if (list.row_groups_size() <= kMaxUncompressedRowGroupCount) {
-    *message.mutable_row_groups() = std::move(list);
+    *message.mutable_row_groups() = list;
     return;
   }
   const std::string bytes = list.SerializeAsString();

@@ -8,6 +8,7 @@
 
 #include <bit>
 #include <map>
+#include <ranges>
 
 #include "common/checksum.h"
 
@@ -136,8 +137,24 @@ FileLayout make_layout(std::span<const ColumnDefinition> columns) {
   return {root, properties.build()};
 }
 
-void finish_file(arrow::io::BufferOutputStream& output, ParquetFile& file) {
-  file.bytes = output.Finish().ValueOrDie()->ToString();
+/// Appends to a string. Arrow's own buffer would have to be copied into one.
+class StringOutput final : public arrow::io::OutputStream {
+ public:
+  explicit StringOutput(std::string& bytes) : bytes_(bytes) {}
+
+  arrow::Status Close() override { return arrow::Status::OK(); }
+  bool closed() const override { return false; }
+  arrow::Result<std::int64_t> Tell() const override { return std::ssize(bytes_); }
+  arrow::Status Write(const void* data, std::int64_t size) override {
+    bytes_.append(static_cast<const char*>(data), static_cast<std::size_t>(size));
+    return arrow::Status::OK();
+  }
+
+ private:
+  std::string& bytes_;
+};
+
+void compute_group_checksums(ParquetFile& file) {
   for (RowGroup& group : file.row_groups) {
     group.extent.checksum = compute_checksum(
         std::string_view(file.bytes).substr(group.extent.offset, group.extent.size));
@@ -172,27 +189,27 @@ RowGroup copy_row_group(std::string_view file, const parquet::RowGroupMetaData& 
 ParquetFile encode_parquet(std::span<const ColumnDefinition> definitions,
                            std::span<const ColumnVector> columns,
                            std::span<const RowList> row_groups) {
-  const auto output = arrow::io::BufferOutputStream::Create().ValueOrDie();
-  const auto get_position = [&] { return static_cast<std::uint64_t>(output->Tell().ValueOrDie()); };
+  ParquetFile file;
+  const auto output = std::make_shared<StringOutput>(file.bytes);
   const FileLayout layout = make_layout(definitions);
   const auto writer = parquet::ParquetFileWriter::Open(output, layout.schema, layout.properties);
-  ParquetFile file;
   for (const RowList rows : row_groups) {
     parquet::RowGroupWriter& group_writer = *writer->AppendRowGroup();
-    RowGroup& group = file.row_groups.emplace_back(Extent{.offset = get_position()},
+    RowGroup& group = file.row_groups.emplace_back(Extent{.offset = file.bytes.size()},
                                                    static_cast<std::uint32_t>(rows.size()));
     for (const ColumnVector& column : columns) {
       parquet::ColumnWriter& column_writer = *group_writer.NextColumn();
       visit_physical_type(column_writer.type(),
                           [&]<typename T>(T) { write_chunk<T>(column_writer, column, rows); });
       column_writer.Close();
-      const std::uint64_t size = get_position() - group.extent.offset;
+      const std::uint64_t size = file.bytes.size() - group.extent.offset;
       group.chunk_sizes.push_back(static_cast<std::uint32_t>(size - group.extent.size));
       group.extent.size = size;
     }
   }
   writer->Close();
-  finish_file(*output, file);
+  file.bytes.shrink_to_fit();
+  compute_group_checksums(file);
   return file;
 }
 
@@ -219,18 +236,27 @@ ParquetFile splice_parquet(std::span<const ColumnDefinition> definitions,
   parquet::SchemaDescriptor schema;
   schema.Init(layout.schema);
   const auto footer = parquet::FileMetaDataBuilder::Make(&schema, layout.properties);
-  const auto output = arrow::io::BufferOutputStream::Create().ValueOrDie();
-  PARQUET_THROW_NOT_OK(output->Write(kMagic));
   std::map<const char*, std::shared_ptr<parquet::FileMetaData>> source_footers;
-  ParquetFile file;
+  std::vector<std::unique_ptr<parquet::RowGroupMetaData>> source_groups;
+  std::size_t capacity = 0;
   for (const RowGroupSource& source : sources) {
     std::shared_ptr<parquet::FileMetaData>& source_footer = source_footers[source.file.data()];
-    if (!source_footer) source_footer = parquet::ReadMetaData(open_buffer(source.file));
-    file.row_groups.push_back(copy_row_group(
-        source.file, *source_footer->RowGroup(static_cast<int>(source.ordinal)), *output, *footer));
+    if (!source_footer) {
+      source_footer = parquet::ReadMetaData(open_buffer(source.file));
+      // Larger offsets take more bytes in the new footer.
+      capacity += source_footer->size() + source_footer->size() / 4;
+    }
+    source_groups.push_back(source_footer->RowGroup(static_cast<int>(source.ordinal)));
+    capacity += static_cast<std::size_t>(source_groups.back()->total_compressed_size());
   }
-  parquet::WriteFileMetaData(*footer->Finish(), output.get());
-  finish_file(*output, file);
+  ParquetFile file;
+  file.bytes.reserve(capacity);
+  file.bytes += kMagic;
+  StringOutput output(file.bytes);
+  for (const auto& [source, group] : std::views::zip(sources, source_groups))
+    file.row_groups.push_back(copy_row_group(source.file, *group, output, *footer));
+  parquet::WriteFileMetaData(*footer->Finish(), &output);
+  compute_group_checksums(file);
   return file;
 }
 
