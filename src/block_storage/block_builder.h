@@ -17,7 +17,7 @@ struct EncodedBlock {
   Block block;
   /// Empty if the block keeps its file.
   std::string parquet_bytes;
-  /// Empty if the block needs no index.
+  /// Empty if the block needs no index, or keeps its index object.
   std::string index_bytes;
 };
 

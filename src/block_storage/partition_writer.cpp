@@ -1,8 +1,9 @@
 #include "block_storage/partition_writer.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 #include "block_storage/block_patch.h"
 #include "common/concurrency.h"
@@ -62,9 +63,18 @@ Task<Result<SharedBytes>> PartitionWriter::read_block(const Block& block) const 
   return services_.cache.read_uncached(block.object, {RequestClass::kUpload});
 }
 
-void PartitionWriter::discard_block(const Block& block) const {
-  services_.sink.discard_object({block.object});
-  if (block.index_object) services_.sink.discard_object({*block.index_object});
+void PartitionWriter::discard_replaced_objects(std::span<const Block> old_blocks,
+                                               std::span<const Block> new_blocks) const {
+  absl::flat_hash_set<ObjectId> live_objects;
+  for (const Block& block : new_blocks) {
+    live_objects.insert(block.object.id);
+    if (block.index_object) live_objects.insert(block.index_object->id);
+  }
+  for (const Block& block : old_blocks) {
+    if (!live_objects.contains(block.object.id)) services_.sink.discard_object({block.object});
+    if (block.index_object && !live_objects.contains(block.index_object->id))
+      services_.sink.discard_object({*block.index_object});
+  }
 }
 
 Task<Result<PartitionContent>> PartitionWriter::change_rows(
@@ -78,18 +88,13 @@ Task<Result<PartitionContent>> PartitionWriter::change_rows(
   manifests.narrow_selection(delta);
   CO_ASSIGN_OR_RETURN(const std::vector<Block> old_blocks, co_await manifests.load_blocks());
   const std::vector<BlockRewrite> rewrites = plan_rewrites(old_blocks, delta);
-  std::set<const Block*> kept_blocks;
   std::vector<Task<Result<std::vector<Block>>>> tasks;
-  for (const BlockRewrite& rewrite : rewrites) {
-    if (rewrite.keeps_block()) kept_blocks.insert(rewrite.blocks.front());
-    tasks.push_back(rewrite_blocks(rewrite));
-  }
+  tasks.reserve(rewrites.size());
+  for (const BlockRewrite& rewrite : rewrites) tasks.push_back(rewrite_blocks(rewrite));
   CO_ASSIGN_OR_RETURN(auto results, co_await await_all(std::move(tasks), kMaxConcurrentRewrites));
-  for (const Block& block : old_blocks) {
-    if (!kept_blocks.contains(&block)) discard_block(block);
-  }
   std::vector<Block> blocks;
   std::ranges::move(results | std::views::join, std::back_inserter(blocks));
+  discard_replaced_objects(old_blocks, blocks);
   co_return co_await manifests.replace_blocks(std::move(blocks));
 }
 

@@ -45,7 +45,9 @@ class PartitionWriter {
 
  private:
   Task<Result<SharedBytes>> read_block(const Block& block) const;
-  void discard_block(const Block& block) const;
+  /// Discards the objects of `old_blocks` that `new_blocks` do not reference.
+  void discard_replaced_objects(std::span<const Block> old_blocks,
+                                std::span<const Block> new_blocks) const;
   Task<Result<std::vector<Block>>> rewrite_blocks(const BlockRewrite& rewrite) const;
   Task<Result<std::vector<Block>>> write_merged_blocks(const BlockRewrite& rewrite) const;
   Task<Result<std::vector<Block>>> write_patched_block(const Block& block, RowDelta delta) const;

@@ -1,9 +1,11 @@
 """Row changes keep blocks large, indexes exact and values of any size intact."""
 
 import hashlib
+import random
 
 import pytest
 from support.statements import copy_in, expect_error
+from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -74,6 +76,86 @@ def test_small_changes_keep_keys_summaries_and_indexes_exact(own_cluster):
             (key * 1000,) for key in range(20000, 900000, 50000)
         ]
         assert client.execute("SELECT count(*) FROM t").fetchone() == (900000 + 999 - 7001 + 1,)
+
+
+def count_new_objects(cluster, client, sql, suffix):
+    initial_keys = set(cluster.store.list_keys())
+    client.execute(sql)
+    return sum(key.endswith(suffix) for key in set(cluster.store.list_keys()) - initial_keys)
+
+
+@pytest.mark.emulator
+def test_index_object_is_rewritten_only_if_a_row_group_gains_a_value_or_moves(own_cluster):
+    with own_cluster.connect() as client:
+        client.execute(
+            """CREATE TABLE t (id int PRIMARY KEY, code int, amount int); CREATE INDEX ON t (code);
+            INSERT INTO t SELECT g, g / 10, 0 FROM generate_series(0, 9999) g"""
+        )
+        for sql, expected_count in [
+            ("UPDATE t SET amount = 1 WHERE id IN (5, 5000)", 0),
+            ("DELETE FROM t WHERE id BETWEEN 20 AND 29", 0),
+            ("INSERT INTO t VALUES (20, 7)", 0),
+            ("UPDATE t SET code = 900 WHERE id = 20", 1),
+            ("UPDATE t SET code = NULL WHERE id = 20", 1),
+            ("DELETE FROM t WHERE id BETWEEN 1024 AND 2047", 1),
+            ("INSERT INTO t SELECT -g, 0 FROM generate_series(1, 100) g", 1),
+        ]:
+            assert count_new_objects(own_cluster, client, sql, ".index") == expected_count, sql
+
+
+def draw_small_change(generator):
+    first = generator.randrange(24000)
+    rows = f"id BETWEEN {first} AND {first + generator.choice([0, 4, 4, 40, 4200])}"
+    value = generator.choice(["NULL", "-1", first // 20, first // 2 % 7, generator.randrange(1200)])
+    column = generator.choice("ab")
+    return generator.choice(
+        [f"UPDATE t SET amount = amount + 1 WHERE {rows}"] * 3
+        + [f"UPDATE t SET {column} = {value} WHERE {rows}"] * 3
+        + [f"INSERT INTO t (id, {column}) VALUES ({first}, {value}) ON CONFLICT DO NOTHING"] * 2
+        + [
+            f"DELETE FROM t WHERE {rows} AND id % 5 <> 0",
+            f"INSERT INTO t VALUES ({first}, 0, 0, 0) ON CONFLICT (id) DO UPDATE SET a = {value}",
+            generator.choice(
+                ["DROP INDEX IF EXISTS t_b", "CREATE INDEX IF NOT EXISTS t_b ON t (b)"]
+            ),
+        ]
+    ), f"{column} IS NULL" if value == "NULL" else f"{column} = {value}"
+
+
+def test_random_small_changes_match_postgresql(start_cluster, postgres):
+    generator = random.Random(1)
+    cluster = start_cluster("--retention=0s", replicas=0)
+    with cluster.connect() as actual, postgres.connect() as expected:
+
+        def compare_statement(sql):
+            cursors = [connection.execute(sql) for connection in (actual, expected)]
+            results = [(c.statusmessage, c.description and c.fetchall()) for c in cursors]
+            assert results[0] == results[1], sql
+
+        compare_statement(
+            """DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, a int, b int, amount int);
+            CREATE INDEX t_a ON t (a); CREATE INDEX t_b ON t (b);
+            INSERT INTO t SELECT g * 2, g / 10, g % 7, 0 FROM generate_series(0, 11999) g"""
+        )
+        totals = "SELECT count(*), sum(id), sum(a), sum(b), sum(amount) FROM t"
+        for _ in range(15):
+            compare_statement("BEGIN")
+            for _ in range(10):
+                change, condition = draw_small_change(generator)
+                ending = generator.choice(["", "", "", "RELEASE s", "ROLLBACK TO s; RELEASE s"])
+                compare_statement(f"SAVEPOINT s; {change}; {ending}" if ending else change)
+                compare_statement(f"{totals} WHERE {condition}")
+            compare_statement(generator.choice(["COMMIT"] * 4 + ["ROLLBACK"]))
+            compare_statement(totals)
+
+    # Once the garbage is deleted, an object that was both garbage and reachable is missing.
+    def is_collected():
+        result = cluster.run_offline_command("verify")
+        assert result.returncode == 0, result.stdout + result.stderr
+        return "awaiting_collection=0" in result.stdout
+
+    wait_until(is_collected)
+    assert is_collected()
 
 
 @pytest.mark.uninstrumented(reason="shadow memory multiplies its several GiB of values")
