@@ -15,7 +15,7 @@ class ObjectSink {
   /// The transaction in the ID of each added object.
   virtual TransactionId get_transaction_id() const = 0;
 
-  /// Starts the upload, and suspends only if too many are in progress. The object is readable
+  /// Schedules the upload, and suspends only if too many are in progress. The object is readable
   /// through the cache at once.
   virtual Task<Result<ObjectReference>> add_object(ObjectKind kind, std::string bytes) = 0;
 

@@ -46,7 +46,7 @@ struct InsertBuffer::TableRows {
   TableRows(Transaction& transaction, TableState table)
       : version(table.version), changes(transaction, std::move(table), false) {}
 
-  /// Stays valid when `changes` writes, because a transaction deletes no object.
+  /// Stays valid when `changes` writes, because no object is released until the buffer is empty.
   const std::shared_ptr<const TableVersion> version;
   RowChanges changes;
   absl::flat_hash_set<EncodedKey> keys;

@@ -209,6 +209,11 @@ void Transaction::roll_back_to(const Savepoint& savepoint) {
   uploader_->roll_back(savepoint.mark);
 }
 
+void Transaction::release_replaced_objects() {
+  // The buffer checks keys in the version that preceded its own writes.
+  if (insert_buffer_.is_empty()) uploader_->release_replaced_objects();
+}
+
 /// Writes the pages and the version object that changed, and discards those that they replace.
 Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& work) {
   TableChange change{table};
@@ -279,6 +284,9 @@ Result<AsyncValue<Result<Lsn>>> Transaction::propose_changes(std::vector<TableCh
 
 Task<Result<std::optional<Lsn>>> Transaction::commit() {
   CO_RETURN_IF_ERROR(co_await insert_buffer_.flush_rows());
+  // Also if no table changed: a cursor WITH HOLD can read a table that was created and dropped.
+  const Executor executor = co_await asio::this_coro::executor;
+  uploader_->start_deferred_uploads(executor, 0);
   const auto get_version = [](const std::optional<TableState>& state) {
     return state ? state->version.get() : nullptr;
   };
@@ -298,7 +306,6 @@ Task<Result<std::optional<Lsn>>> Transaction::commit() {
     changes.push_back(std::move(change));
   }
   CO_ASSIGN_OR_RETURN(const auto decision, propose_changes(std::move(changes)));
-  const Executor executor = co_await asio::this_coro::executor;
   spawn_task(executor, report_uploads(manager_.log_, uploader_));
   co_return co_await decision.wait();
 }

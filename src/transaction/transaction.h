@@ -107,6 +107,9 @@ class Transaction {
   /// The insert buffer must be empty.
   Savepoint create_savepoint() const;
   void roll_back_to(const Savepoint& savepoint);
+  /// Spares the upload of blocks that this transaction wrote and then replaced. Call it only
+  /// between statements, and while no savepoint or cursor can read an earlier version of a table.
+  void release_replaced_objects();
 
   /// Returns nothing if nothing changed. Errors: kSerializationFailure; kCommitOutcomeUnknown.
   Task<Result<std::optional<Lsn>>> commit();

@@ -1,5 +1,9 @@
 #include "transaction/uploader.h"
 
+#include <algorithm>
+
+#include "common/assertion.h"
+
 namespace fenceline {
 namespace {
 
@@ -12,6 +16,8 @@ constexpr std::size_t kMaxStreamedManifestSize = 16 << 10;
 constexpr std::size_t kMaxCachedBlockSize = 2 << 20;
 /// So do the blocks of a transaction that changes few rows, which is likely to be repeated.
 constexpr std::size_t kMaxCachedTransactionSize = 8 << 20;
+constexpr std::size_t kMaxDeferredCount = 64;
+constexpr std::size_t kMaxDeferredSize = 32 << 20;
 
 }  // namespace
 
@@ -41,11 +47,41 @@ Task<Result<ObjectReference>> Uploader::add_object(ObjectKind kind, std::string 
       (object.bytes.size() <= kMaxCachedBlockSize || total_size_ <= kMaxCachedTransactionSize)) {
     cache_.insert_object(object);
   }
-  ++upload_count_;
-  upload_size_ += object.bytes.size();
   const Executor executor = co_await asio::this_coro::executor;
-  spawn_task(executor, upload_object(shared_from_this(), cache_.pin_object(object)));
+  if (defers_uploads_ && (kind == ObjectKind::kBlock || kind == ObjectKind::kIndex)) {
+    deferred_objects_.push_back(cache_.pin_object(object));
+    deferred_size_ += object.bytes.size();
+    start_deferred_uploads(executor, kMaxDeferredSize);
+  } else {
+    start_upload(executor, cache_.pin_object(object));
+  }
   co_return object.reference;
+}
+
+void Uploader::start_upload(const Executor& executor, CachePin object) {
+  ++upload_count_;
+  upload_size_ += object->bytes.size();
+  spawn_task(executor, upload_object(shared_from_this(), std::move(object)));
+}
+
+void Uploader::start_deferred_uploads(const Executor& executor, std::size_t max_size) {
+  while (deferred_size_ > max_size || deferred_objects_.size() > kMaxDeferredCount ||
+         !deferred_memory_.resize(deferred_size_)) {
+    deferred_size_ -= deferred_objects_.front()->bytes.size();
+    start_upload(executor, std::move(deferred_objects_.front()));
+    deferred_objects_.pop_front();
+  }
+}
+
+void Uploader::release_replaced_objects() {
+  for (; released_garbage_count_ < garbage_.size(); ++released_garbage_count_) {
+    const ObjectReference& replaced = garbage_[released_garbage_count_].object;
+    if (replaced.id.transaction != ticket_->id) continue;
+    defers_uploads_ = true;
+    const auto is_replaced = [&](const CachePin& pin) { return pin->reference.id == replaced.id; };
+    if (std::erase_if(deferred_objects_, is_replaced) > 0) deferred_size_ -= replaced.size;
+  }
+  deferred_memory_.shrink(deferred_size_);
 }
 
 Task<> Uploader::upload_object(std::shared_ptr<Uploader> self, CachePin object) {
@@ -63,11 +99,13 @@ Task<> Uploader::upload_object(std::shared_ptr<Uploader> self, CachePin object) 
 }
 
 Task<Status> Uploader::wait_for_uploads() {
+  FENCELINE_ASSERT(deferred_objects_.empty());
   while (upload_count_ > 0) co_await wait_for_progress();
   co_return status_;
 }
 
 void Uploader::roll_back(const Mark& mark) {
+  FENCELINE_ASSERT(mark.garbage_count >= released_garbage_count_);
   garbage_.resize(mark.garbage_count);
   for (std::size_t index = mark.object_count; index < objects_.size(); ++index) {
     garbage_.push_back({objects_[index]});

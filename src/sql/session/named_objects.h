@@ -57,6 +57,8 @@ class NamedObjects {
     return make_error(kind_.missing_error, "{} \"{}\" does not exist", kind_.noun, name);
   }
 
+  bool has_named_objects() const { return !entries_.empty(); }
+
   void remove(std::string_view name) {
     if (name.empty()) {
       unnamed_.reset();

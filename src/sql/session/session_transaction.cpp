@@ -83,7 +83,13 @@ Result<std::shared_ptr<Transaction>> SessionTransaction::get_writer(std::string_
     ASSIGN_OR_RETURN(writer_,
                      Transaction::begin(*services_.transactions, pinned_snapshot_, interruption_));
   }
+  release_replaced_objects();
   return writer_;
+}
+
+void SessionTransaction::release_replaced_objects() {
+  if (writer_ && savepoints_.empty() && !portals_.has_named_objects())
+    writer_->release_replaced_objects();
 }
 
 Task<Status> SessionTransaction::flush_inserts() {
@@ -99,6 +105,7 @@ Task<Status> SessionTransaction::confirm_status(Status status) {
 Task<Status> SessionTransaction::commit() {
   Status status;
   if (writer_) {
+    release_replaced_objects();
     const Result<std::optional<Lsn>> lsn = co_await writer_->commit();
     if (lsn) last_commit_lsn_ = lsn->value_or(last_commit_lsn_);
     if (!lsn) status = std::unexpected(lsn.error());
@@ -123,6 +130,7 @@ Status SessionTransaction::define_savepoint(std::string name) {
                       "a transaction cannot have more than {} unreleased savepoints",
                       kMaxSavepointCount);
   }
+  release_replaced_objects();
   NamedSavepoint savepoint{std::move(name), settings_.get_version(), next_portal_sequence_};
   savepoint.total_size = sizeof(savepoint);
   if (writer_) {

@@ -50,7 +50,8 @@ class SessionTransaction {
   Transaction* find_writer() const { return writer_.get(); }
   /// Errors: kReadOnlyTransaction, naming `command`.
   [[nodiscard]] Status check_writable(std::string_view command) const;
-  /// Begins the `Transaction` if there is none. A statement keeps the pointer while it uses it.
+  /// Begins the `Transaction` if there is none. A statement calls this once, before it reads or
+  /// writes rows, and keeps the pointer while it uses it.
   [[nodiscard]] Result<std::shared_ptr<Transaction>> get_writer(std::string_view command);
 
   /// See `InsertBuffer`.
@@ -86,6 +87,8 @@ class SessionTransaction {
   };
 
   Result<std::vector<NamedSavepoint>::iterator> find_savepoint(std::string_view name);
+  /// Called when a statement starts, which then is the only user of the unnamed portal.
+  void release_replaced_objects();
   void close_portals_from(std::uint64_t sequence);
   void end(bool is_commit);
 
