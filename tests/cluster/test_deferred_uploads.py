@@ -74,11 +74,17 @@ def test_more_blocks_than_can_be_deferred_are_all_uploaded(client):
 
 @pytest.mark.parametrize("drops_table", [False, True])
 def test_held_cursor_reads_a_replaced_block_after_the_commit(client, drops_table):
+    series_length = 1_000_000
     with client.transaction():
         create_table(client, "u")
         increment_amount(client, 4, "u")
-        client.execute("DECLARE c CURSOR WITH HOLD FOR SELECT amount FROM u WHERE id = 5000")
+        # The series exceeds what the cursor computes ahead, so it reads the table only later.
+        client.execute(
+            f"""DECLARE c CURSOR WITH HOLD FOR SELECT -g FROM generate_series(1, {series_length}) g
+            UNION ALL SELECT amount FROM u WHERE id = {ROW_COUNT}"""
+        )
         increment_amount(client, 4, "u")
         if drops_table:
             client.execute("DROP TABLE u")
-    assert client.execute("FETCH ALL c").fetchall() == [(4,)]
+    result = client.execute("FETCH ALL c").pgresult
+    assert (result.ntuples, result.get_value(series_length, 0)) == (series_length + 1, b"4")
