@@ -17,6 +17,10 @@ std::string summarize_blocks(std::span<const Block> blocks, const std::set<Colum
 std::optional<PartitionContent> make_inline_content(const TableDefinition& definition,
                                                     std::span<const Block> blocks) {
   if (blocks.size() > kMaxManifestBlockCount) return std::nullopt;
+  // The checksums alone, which do not compress, mostly rule it out before any encoding.
+  std::size_t row_group_count = 0;
+  for (const Block& block : blocks) row_group_count += block.row_groups.size();
+  if (row_group_count * sizeof(Checksum) > kMaxInlineManifestSize) return std::nullopt;
   PartitionContent content{.inline_manifest = encode_manifest(blocks, {})};
   if (content.inline_manifest.size() > kMaxInlineManifestSize) return std::nullopt;
   for (const Block& block : blocks) {
