@@ -71,7 +71,11 @@ void PartitionWriter::discard_replaced_objects(std::span<const Block> old_blocks
     if (block.index_object) live_objects.insert(block.index_object->id);
   }
   for (const Block& block : old_blocks) {
-    if (!live_objects.contains(block.object.id)) services_.sink.discard_object({block.object});
+    if (!live_objects.contains(block.object.id)) {
+      services_.sink.discard_object({block.object});
+      // The whole file was cached for this rewrite. Readers cache row groups separately.
+      services_.cache.erase_from_memory(block.object.get_extent());
+    }
     if (block.index_object && !live_objects.contains(block.index_object->id))
       services_.sink.discard_object({*block.index_object});
   }

@@ -2,6 +2,7 @@
 
 import hashlib
 import random
+from pathlib import Path
 
 import pytest
 from support.statements import copy_in, expect_error
@@ -217,3 +218,22 @@ def test_many_clauses_find_added_and_dropped_partitions(cluster, method):
         client.execute(f"{alter}; INSERT INTO {table} VALUES (8), (399)")
         with expect_error("23514"):
             client.execute(f"INSERT INTO {table} VALUES (398)")
+
+
+@pytest.mark.uninstrumented(reason="measures resident memory")
+def test_replaced_blocks_do_not_fill_the_memory_cache(start_cluster):
+    cluster = start_cluster("--memory-cache=2GiB", replicas=0)
+    status_path = Path(f"/proc/{cluster.get_status()['nodes'][0]['pid']}/status")
+    with cluster.connect() as client:
+        client.execute(
+            """CREATE TABLE t (id int PRIMARY KEY, amount int, note text);
+            INSERT INTO t SELECT g, 0, md5(g::text) FROM generate_series(1, 200000) g"""
+        )
+        resident_sizes_kib = []
+        for statement_count in (20, 150):
+            for _ in range(statement_count):
+                client.execute("UPDATE t SET amount = amount + 1 WHERE id = 1")
+            status = status_path.read_text()
+            resident_sizes_kib.append(int(status.partition("VmRSS:")[2].split()[0]))
+    # The 150 replaced blocks have 500 MiB.
+    assert resident_sizes_kib[1] - resident_sizes_kib[0] < 250 << 10
