@@ -42,7 +42,22 @@ Result<ObjectReference> decode_relative_reference(const proto::ObjectReference& 
   return object;
 }
 
-void encode_row_groups(const Block& block, proto::Block& message) {
+void set_compressed_row_groups(const Block& block, std::string frame, std::size_t size,
+                               proto::Block& message) {
+  proto::CompressedRowGroups& compressed = *message.mutable_compressed_row_groups();
+  compressed.set_frame(std::move(frame));
+  compressed.set_size(static_cast<std::uint32_t>(size));
+  compressed.set_row_count(block.get_row_count());
+  compressed.set_first_key(block.row_groups.front().first_key);
+  compressed.set_last_key(block.row_groups.back().last_key);
+}
+
+void encode_row_groups(const Block& block, const StoredBlocks& unchanged, proto::Block& message) {
+  if (const auto entry = unchanged.find(block.object.id);
+      entry != unchanged.end() && !entry->second->compressed_row_groups.empty()) {
+    return set_compressed_row_groups(block, entry->second->compressed_row_groups,
+                                     entry->second->row_groups_size, message);
+  }
   google::protobuf::Arena arena;
   proto::RowGroupList& list = *google::protobuf::Arena::Create<proto::RowGroupList>(&arena);
   for (const RowGroup& row_group : block.row_groups) {
@@ -60,12 +75,7 @@ void encode_row_groups(const Block& block, proto::Block& message) {
     return;
   }
   const std::string bytes = list.SerializeAsString();
-  proto::CompressedRowGroups& compressed = *message.mutable_compressed_row_groups();
-  compressed.set_frame(compress_bytes(bytes));
-  compressed.set_size(static_cast<std::uint32_t>(bytes.size()));
-  compressed.set_row_count(block.get_row_count());
-  compressed.set_first_key(block.row_groups.front().first_key);
-  compressed.set_last_key(block.row_groups.back().last_key);
+  set_compressed_row_groups(block, compress_bytes(bytes), bytes.size(), message);
 }
 
 Status decode_row_groups(const proto::RowGroupList& list, std::uint64_t next_row, Block& block) {
@@ -87,7 +97,8 @@ Status decode_row_groups(const proto::RowGroupList& list, std::uint64_t next_row
   return {};
 }
 
-void encode_block(const Block& block, const TransactionId& writer, proto::Block& message) {
+void encode_block(const Block& block, const TransactionId& writer, const StoredBlocks& unchanged,
+                  proto::Block& message) {
   encode_relative_reference(block.object, writer, *message.mutable_object());
   message.set_decoded_size(block.decoded_size);
   for (const ColumnId id : block.column_ids) message.add_column_ids(id.value);
@@ -97,7 +108,7 @@ void encode_block(const Block& block, const TransactionId& writer, proto::Block&
     encode_value(value, *constant.mutable_value());
   }
   message.set_summaries(pack_summaries(block.summaries));
-  encode_row_groups(block, message);
+  encode_row_groups(block, unchanged, message);
   if (block.index_object)
     encode_relative_reference(*block.index_object, writer, *message.mutable_index_object());
   for (const auto& [id, pages] : block.indexes) {
@@ -153,9 +164,10 @@ std::uint64_t Block::get_row_count() const {
   return row_count;
 }
 
-std::string encode_manifest(std::span<const Block> blocks, const TransactionId& writer) {
+std::string encode_manifest(std::span<const Block> blocks, const TransactionId& writer,
+                            const StoredBlocks& unchanged) {
   proto::Manifest message;
-  for (const Block& block : blocks) encode_block(block, writer, *message.add_blocks());
+  for (const Block& block : blocks) encode_block(block, writer, unchanged, *message.add_blocks());
   return encode_envelope(kManifestFormat, message);
 }
 

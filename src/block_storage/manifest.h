@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -74,9 +76,14 @@ struct Manifest {
   std::size_t memory_size = 0;
 };
 
+/// By the ID of the block's file.
+using StoredBlocks = absl::flat_hash_map<ObjectId, const ManifestBlock*>;
+
 /// `writer` is the transaction that stores the manifest, which the IDs of its own blocks then omit.
-/// It is empty for an inline manifest.
-std::string encode_manifest(std::span<const Block> blocks, const TransactionId& writer);
+/// It is empty for an inline manifest. A block that is in `unchanged` must have the row groups
+/// stored there, which are then not compressed again.
+std::string encode_manifest(std::span<const Block> blocks, const TransactionId& writer,
+                            const StoredBlocks& unchanged = {});
 [[nodiscard]] Result<Manifest> decode_manifest(const ObjectReference& object,
                                                std::string_view bytes);
 

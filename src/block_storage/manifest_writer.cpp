@@ -72,11 +72,22 @@ void ManifestWriter::narrow_selection(const RowDelta& delta) {
   end_ = std::ranges::max(indexes) + 1;
 }
 
-Task<Result<std::vector<Block>>> ManifestWriter::load_blocks() const {
-  return fenceline::load_blocks(cache_, get_selection());
+Task<Result<std::vector<Block>>> ManifestWriter::load_blocks() {
+  CO_ASSIGN_OR_RETURN(loaded_manifests_, co_await load_manifests(cache_, get_selection()));
+  co_return decompress_blocks(get_selection(), loaded_manifests_);
 }
 
-Task<Result<PartitionContent>> ManifestWriter::replace_blocks(std::vector<Block> blocks) const {
+StoredBlocks ManifestWriter::list_stored_blocks() const {
+  StoredBlocks blocks;
+  for (const auto& manifest : loaded_manifests_) {
+    for (const ManifestBlock& stored : manifest->blocks)
+      blocks.emplace(stored.block.object.id, &stored);
+  }
+  return blocks;
+}
+
+Task<Result<PartitionContent>> ManifestWriter::replace_blocks(std::vector<Block> blocks,
+                                                              StoredBlocks unchanged) const {
   for (const ManifestEntry& entry : get_selection()) {
     if (!entry.is_inline()) sink_.discard_object({entry.object});
   }
@@ -103,7 +114,7 @@ Task<Result<PartitionContent>> ManifestWriter::replace_blocks(std::vector<Block>
        count > 0; --count) {
     const std::span<const Block> part = remaining.first(remaining.size() / count);
     remaining = remaining.subspan(part.size());
-    std::string bytes = encode_manifest(part, sink_.get_transaction_id());
+    std::string bytes = encode_manifest(part, sink_.get_transaction_id(), unchanged);
     CO_ASSIGN_OR_RETURN(const ObjectReference object,
                         co_await sink_.add_object(ObjectKind::kManifest, std::move(bytes)));
     append_manifest_entry(definition_, object, part, content);

@@ -26,10 +26,14 @@ class ManifestWriter {
   void narrow_selection(const RowDelta& delta);
 
   /// Returns the blocks of the selected manifests.
-  Task<Result<std::vector<Block>>> load_blocks() const;
+  Task<Result<std::vector<Block>>> load_blocks();
+  /// Returns the stored form of the loaded blocks. It is valid as long as this writer.
+  StoredBlocks list_stored_blocks() const;
 
   /// Discards the selected manifests, and returns the content that has `blocks` in their place.
-  Task<Result<PartitionContent>> replace_blocks(std::vector<Block> blocks) const;
+  /// For `unchanged`, see `encode_manifest`.
+  Task<Result<PartitionContent>> replace_blocks(std::vector<Block> blocks,
+                                                StoredBlocks unchanged) const;
 
  private:
   std::span<const ManifestEntry> get_selection() const {
@@ -43,6 +47,7 @@ class ManifestWriter {
   ManifestEntries entries_;
   std::size_t first_ = 0;
   std::size_t end_;
+  ManifestList loaded_manifests_;
 };
 
 /// Appends the manifest `object`, which lists `blocks`, to `content`, and counts their rows and

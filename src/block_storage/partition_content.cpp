@@ -77,22 +77,33 @@ Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ObjectCache& cache, 
   co_return co_await cache.load_decoded<Manifest>(entry.object.get_extent(), options, decode);
 }
 
-Task<Result<std::vector<Block>>> load_blocks(ObjectCache& cache,
-                                             std::span<const ManifestEntry> entries,
-                                             RequestClass request_class) {
+Task<Result<ManifestList>> load_manifests(ObjectCache& cache,
+                                          std::span<const ManifestEntry> entries,
+                                          RequestClass request_class) {
   std::vector<Task<Result<std::shared_ptr<const Manifest>>>> loads;
   for (const ManifestEntry& entry : entries)
     loads.push_back(load_manifest(cache, entry, request_class));
-  CO_ASSIGN_OR_RETURN(const auto manifests,
-                      co_await await_all(std::move(loads), kMaxConcurrentReads));
+  co_return co_await await_all(std::move(loads), kMaxConcurrentReads);
+}
+
+Result<std::vector<Block>> decompress_blocks(std::span<const ManifestEntry> entries,
+                                             const ManifestList& manifests) {
   std::vector<Block> blocks;
   for (const auto& [entry, manifest] : std::views::zip(entries, manifests)) {
     for (const ManifestBlock& stored : manifest->blocks) {
-      CO_ASSIGN_OR_RETURN(blocks.emplace_back(), decompress_block(stored));
+      ASSIGN_OR_RETURN(blocks.emplace_back(), decompress_block(stored));
       for (RowGroup& group : blocks.back().row_groups) group.first_row += entry.first_row;
     }
   }
-  co_return blocks;
+  return blocks;
+}
+
+Task<Result<std::vector<Block>>> load_blocks(ObjectCache& cache,
+                                             std::span<const ManifestEntry> entries,
+                                             RequestClass request_class) {
+  CO_ASSIGN_OR_RETURN(const ManifestList manifests,
+                      co_await load_manifests(cache, entries, request_class));
+  co_return decompress_blocks(entries, manifests);
 }
 
 Result<std::vector<ObjectReference>> list_content_objects(const ContentView& content) {

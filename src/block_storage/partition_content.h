@@ -75,7 +75,18 @@ std::shared_ptr<const Manifest> find_manifest(ObjectCache& cache, const Manifest
 Task<Result<std::shared_ptr<const Manifest>>> load_manifest(
     ObjectCache& cache, ManifestEntry entry, RequestClass request_class = RequestClass::kMetadata);
 
-/// Returns the blocks of `entries`, with row ordinals that count from the start of the partition.
+using ManifestList = std::vector<std::shared_ptr<const Manifest>>;
+
+Task<Result<ManifestList>> load_manifests(ObjectCache& cache,
+                                          std::span<const ManifestEntry> entries,
+                                          RequestClass request_class = RequestClass::kMetadata);
+
+/// Returns the blocks of `manifests`, which are those of `entries`, with row ordinals that count
+/// from the start of the partition.
+[[nodiscard]] Result<std::vector<Block>> decompress_blocks(std::span<const ManifestEntry> entries,
+                                                           const ManifestList& manifests);
+
+/// Calls `load_manifests` and `decompress_blocks`.
 Task<Result<std::vector<Block>>> load_blocks(ObjectCache& cache,
                                              std::span<const ManifestEntry> entries,
                                              RequestClass request_class = RequestClass::kMetadata);

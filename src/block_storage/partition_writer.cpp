@@ -99,7 +99,9 @@ Task<Result<PartitionContent>> PartitionWriter::change_rows(
   std::vector<Block> blocks;
   std::ranges::move(results | std::views::join, std::back_inserter(blocks));
   discard_replaced_objects(old_blocks, blocks);
-  co_return co_await manifests.replace_blocks(std::move(blocks));
+  // A block with changed row groups has a new file.
+  StoredBlocks unchanged = manifests.list_stored_blocks();
+  co_return co_await manifests.replace_blocks(std::move(blocks), std::move(unchanged));
 }
 
 Task<Result<std::vector<Block>>> PartitionWriter::rewrite_blocks(
@@ -192,11 +194,11 @@ Task<Result<Block>> PartitionWriter::store_block(EncodedBlock encoded) const {
 }
 
 Task<Result<PartitionContent>> PartitionWriter::build_indexes(PartitionContent content) const {
-  const ManifestWriter manifests = edit_manifests(content);
+  ManifestWriter manifests = edit_manifests(content);
   CO_ASSIGN_OR_RETURN(std::vector<Block> blocks, co_await manifests.load_blocks());
   const auto start_block = [&](std::size_t index) { return reindex_block(blocks[index]); };
   CO_RETURN_IF_ERROR(co_await run_concurrently(blocks.size(), kMaxConcurrentRewrites, start_block));
-  co_return co_await manifests.replace_blocks(std::move(blocks));
+  co_return co_await manifests.replace_blocks(std::move(blocks), StoredBlocks());
 }
 
 Task<Status> PartitionWriter::reindex_block(Block& block) const {
@@ -211,18 +213,18 @@ Task<Status> PartitionWriter::reindex_block(Block& block) const {
 
 Task<Result<PartitionContent>> PartitionWriter::remove_unused_indexes(
     PartitionContent content) const {
-  const ManifestWriter manifests = edit_manifests(content);
+  ManifestWriter manifests = edit_manifests(content);
   CO_ASSIGN_OR_RETURN(std::vector<Block> blocks, co_await manifests.load_blocks());
-  co_return co_await manifests.replace_blocks(std::move(blocks));
+  co_return co_await manifests.replace_blocks(std::move(blocks), StoredBlocks());
 }
 
 Task<Result<PartitionContent>> PartitionWriter::adopt_content(PartitionContent content,
                                                               const TableDefinition& source) const {
   if (have_same_column_history(source, definition_)) co_return content;
-  const ManifestWriter manifests = edit_manifests(content);
+  ManifestWriter manifests = edit_manifests(content);
   CO_ASSIGN_OR_RETURN(std::vector<Block> blocks, co_await manifests.load_blocks());
   for (Block& block : blocks) rebind_columns(block, source, definition_);
-  co_return co_await manifests.replace_blocks(std::move(blocks));
+  co_return co_await manifests.replace_blocks(std::move(blocks), StoredBlocks());
 }
 
 }  // namespace fenceline
