@@ -134,7 +134,8 @@ def test_random_small_changes_match_postgresql(start_cluster, postgres):
             assert results[0] == results[1], sql
 
         compare_statement(
-            """DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, a int, b int, amount int);
+            """DROP TABLE IF EXISTS t;
+            CREATE TABLE t (id int PRIMARY KEY, a int, b int, amount int);
             CREATE INDEX t_a ON t (a); CREATE INDEX t_b ON t (b);
             INSERT INTO t SELECT g * 2, g / 10, g % 7, 0 FROM generate_series(0, 11999) g"""
         )
