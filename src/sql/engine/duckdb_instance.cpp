@@ -16,7 +16,7 @@
 #include "sql/dialect/duckdb_setup.h"
 #include "sql/engine/guarded_planning.h"
 #include "sql/engine/query_memory.h"
-#include "sql/engine/scan_function.h"
+#include "sql/engine/scan/scan_function.h"
 #include "sql/engine/session_functions.h"
 
 namespace fenceline {

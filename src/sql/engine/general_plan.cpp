@@ -6,8 +6,8 @@
 #include "sql/dialect/duckdb_conversion.h"
 #include "sql/engine/buffered_stream.h"
 #include "sql/engine/duckdb_instance.h"
-#include "sql/engine/row_modification.h"
 #include "sql/engine/session_functions.h"
+#include "sql/engine/write/row_modification.h"
 #include "sql/query/name_resolution.h"
 
 namespace fenceline {

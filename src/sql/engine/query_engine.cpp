@@ -7,9 +7,9 @@
 #include "common/concurrency.h"
 #include "sql/engine/duckdb_instance.h"
 #include "sql/engine/general_plan.h"
-#include "sql/engine/scan_function.h"
+#include "sql/engine/scan/scan_function.h"
 #include "sql/engine/session_functions.h"
-#include "sql/engine/values_insert.h"
+#include "sql/engine/write/values_insert.h"
 #include "sql/query/name_resolution.h"
 
 namespace fenceline {

@@ -1,4 +1,4 @@
-#include "sql/engine/scan_operator.h"
+#include "sql/engine/scan/scan_operator.h"
 
 #include <duckdb/execution/physical_operator.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
@@ -7,10 +7,10 @@
 
 #include "sql/dialect/duckdb_conversion.h"
 #include "sql/dialect/duckdb_errors.h"
-#include "sql/engine/join_filters.h"
-#include "sql/engine/morsel_reader.h"
-#include "sql/engine/scan_binding.h"
-#include "sql/engine/substring_filter.h"
+#include "sql/engine/scan/join_filters.h"
+#include "sql/engine/scan/morsel_reader.h"
+#include "sql/engine/scan/scan_binding.h"
+#include "sql/engine/scan/substring_filter.h"
 
 namespace fenceline {
 namespace {

@@ -1,4 +1,4 @@
-#include "sql/engine/filter_pushdown.h"
+#include "sql/engine/scan/filter_pushdown.h"
 
 #include <duckdb/planner/expression/bound_between_expression.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>

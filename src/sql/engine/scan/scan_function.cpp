@@ -1,4 +1,4 @@
-#include "sql/engine/scan_function.h"
+#include "sql/engine/scan/scan_function.h"
 
 #include <duckdb/function/table_function.hpp>
 #include <duckdb/main/config.hpp>
@@ -9,11 +9,11 @@
 
 #include "common/allocation_guard.h"
 #include "sql/dialect/duckdb_conversion.h"
-#include "sql/engine/filter_pushdown.h"
-#include "sql/engine/group_key_dictionary.h"
-#include "sql/engine/join_filters.h"
-#include "sql/engine/scan_binding.h"
-#include "sql/engine/scan_operator.h"
+#include "sql/engine/scan/filter_pushdown.h"
+#include "sql/engine/scan/group_key_dictionary.h"
+#include "sql/engine/scan/join_filters.h"
+#include "sql/engine/scan/scan_binding.h"
+#include "sql/engine/scan/scan_operator.h"
 
 namespace fenceline {
 namespace {

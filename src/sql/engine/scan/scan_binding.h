@@ -4,7 +4,7 @@
 
 #include "catalog/table_scan.h"
 #include "sql/engine/execution_state.h"
-#include "sql/engine/filter_pushdown.h"
+#include "sql/engine/scan/filter_pushdown.h"
 
 namespace fenceline {
 

@@ -1,4 +1,4 @@
-#include "sql/engine/row_modification.h"
+#include "sql/engine/write/row_modification.h"
 
 #include "sql/engine/buffered_stream.h"
 #include "sql/query/name_resolution.h"

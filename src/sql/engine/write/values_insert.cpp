@@ -1,11 +1,11 @@
-#include "sql/engine/values_insert.h"
+#include "sql/engine/write/values_insert.h"
 
 #include "common/concurrency.h"
 #include "common/metrics.h"
 #include "sql/engine/buffered_stream.h"
-#include "sql/engine/row_modification.h"
 #include "sql/engine/system_views.h"
-#include "sql/engine/values_list.h"
+#include "sql/engine/write/row_modification.h"
+#include "sql/engine/write/values_list.h"
 #include "sql/query/name_resolution.h"
 
 namespace fenceline {

@@ -1,4 +1,4 @@
-#include "sql/engine/values_list.h"
+#include "sql/engine/write/values_list.h"
 
 #include <absl/strings/numbers.h>
 

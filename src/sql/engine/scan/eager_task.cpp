@@ -1,4 +1,4 @@
-#include "sql/engine/eager_task.h"
+#include "sql/engine/scan/eager_task.h"
 
 #include <boost/asio/execution.hpp>
 #include <boost/asio/post.hpp>

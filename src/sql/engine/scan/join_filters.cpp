@@ -1,10 +1,10 @@
-#include "sql/engine/join_filters.h"
+#include "sql/engine/scan/join_filters.h"
 
 #include <duckdb/optimizer/join_filter_pushdown_optimizer.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 
-#include "sql/engine/filter_pushdown.h"
-#include "sql/engine/scan_function.h"
+#include "sql/engine/scan/filter_pushdown.h"
+#include "sql/engine/scan/scan_function.h"
 
 namespace fenceline {
 namespace {

@@ -1,8 +1,8 @@
-#include "sql/engine/morsel_reader.h"
+#include "sql/engine/scan/morsel_reader.h"
 
 #include <algorithm>
 
-#include "sql/engine/eager_task.h"
+#include "sql/engine/scan/eager_task.h"
 
 namespace fenceline {
 namespace {

@@ -1,4 +1,4 @@
-#include "sql/engine/substring_filter.h"
+#include "sql/engine/scan/substring_filter.h"
 
 #include <emmintrin.h>
 

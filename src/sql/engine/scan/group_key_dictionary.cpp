@@ -1,4 +1,4 @@
-#include "sql/engine/group_key_dictionary.h"
+#include "sql/engine/scan/group_key_dictionary.h"
 
 #include <algorithm>
 #include <array>
