@@ -21,7 +21,7 @@ Scenario generate_scenario(std::uint64_t seed) {
                      .message_delay_rate = draw_rate(0.02),
                      .reply_corruption_rate = draw_rate(0.1),
                      .crash_rate = draw_rate(0.1),
-                     .freeze_rate = draw_rate(0.1),
+                     .pause_rate = draw_rate(0.1),
                      .partition_rate = draw_rate(0.1),
                      .store_isolation_rate = draw_rate(0.1),
                      .join_rate = draw_rate(0.05),

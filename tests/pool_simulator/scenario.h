@@ -24,7 +24,7 @@ struct Faults {
 
   // Per 100 ms. Each affects one server, which may be the primary.
   double crash_rate = 0;
-  double freeze_rate = 0;
+  double pause_rate = 0;
   /// Its messages to some other servers are held.
   double partition_rate = 0;
   double store_isolation_rate = 0;
@@ -32,7 +32,7 @@ struct Faults {
   /// A replica gets a random subset of the members, which may exclude itself.
   double disagreement_rate = 0;
 
-  /// Bounds each stall, delay, freeze, partition, isolation and restart.
+  /// Bounds each stall, delay, pause, partition, isolation and restart.
   Duration max_duration = 3s;
 
   bool can_delay_store() const {

@@ -46,12 +46,12 @@ Server::Server(Environment& environment, Network& network, std::size_t index)
 }
 
 void Server::poll_tasks() {
-  if (is_frozen()) return;
+  if (is_paused()) return;
   context_.restart();
   context_.poll();
 }
 
-void Server::freeze_server(Duration duration) { resume_time_ = make_deadline(duration); }
+void Server::pause_server(Duration duration) { resume_time_ = make_deadline(duration); }
 
 void Server::stop_server(Duration notice_delay) {
   store_.isolate_client(24h);

@@ -19,11 +19,11 @@ class Server {
  public:
   Server(Environment& environment, Network& network, std::size_t index);
 
-  /// Runs what is ready, unless the server is frozen.
+  /// Runs what is ready, unless the server is paused.
   void poll_tasks();
   void start_read(std::uint32_t block_index, RequestClass request_class);
 
-  void freeze_server(Duration duration);
+  void pause_server(Duration duration);
   /// Its tasks run to their end, without a network or a store.
   void stop_server(Duration notice_delay);
   /// Overrides the membership from the stream, until it changes or `restore_members` is called.
@@ -32,7 +32,7 @@ class Server {
 
   std::size_t get_index() const { return index_; }
   bool is_running() const { return host_.is_connected(); }
-  bool is_frozen() const { return Clock::now() < resume_time_; }
+  bool is_paused() const { return Clock::now() < resume_time_; }
   bool is_idle() const { return context_.stopped(); }
   const Host& get_host() const { return host_; }
   StoreClient& get_store() { return store_; }

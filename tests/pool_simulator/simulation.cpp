@@ -49,7 +49,7 @@ class Simulation {
   std::vector<Server*> list_running_servers() {
     std::vector<Server*> running;
     for (Server& server : servers_) {
-      if (server.is_running() && !server.is_frozen()) running.push_back(&server);
+      if (server.is_running() && !server.is_paused()) running.push_back(&server);
     }
     return running;
   }
@@ -69,7 +69,7 @@ class Simulation {
       if (elapsed % kFaultInterval == Duration()) inject_faults();
       if (elapsed % kBlockInterval == Duration()) ++next_block_;
       for (Server& server : servers_) {
-        if (!server.is_running() || server.is_frozen() || !scheduler_.draw_chance(read_probability))
+        if (!server.is_running() || server.is_paused() || !scheduler_.draw_chance(read_probability))
           continue;
         const RequestClass request_class = scheduler_.draw_chance(scan_share) ? RequestClass::kScan
                                            : scheduler_.draw_chance(0.1) ? RequestClass::kMetadata
@@ -100,8 +100,8 @@ class Simulation {
       server.stop_server(scheduler_.draw_chance(0.5) ? duration : Duration());
       scheduler_.schedule_action(duration,
                                  [this, index = server.get_index()] { start_server(index); });
-    } else if (draw_fault(faults.freeze_rate, "freezes")) {
-      server.freeze_server(duration);
+    } else if (draw_fault(faults.pause_rate, "pauses")) {
+      server.pause_server(duration);
     } else if (draw_fault(faults.partition_rate, "partitions")) {
       for (const Server* receiver : running) {
         if (scheduler_.draw_chance(0.6))

@@ -182,7 +182,7 @@ TEST_F(CachePoolTest, evaluates_slices_at_owner_with_one_store_read) {
   EXPECT_EQ(nodes_[1]->store.get_read_count(), 1);
 }
 
-TEST_F(CachePoolTest, evaluates_slice_itself_if_owner_is_frozen_or_dead) {
+TEST_F(CachePoolTest, evaluates_slice_itself_if_owner_is_paused_or_dead) {
   start_client_and_owner({});
   wait_until([&] { return is_served_by_owner(); });
   std::promise<void> resume;
@@ -222,7 +222,7 @@ TEST_F(CachePoolTest, bypasses_dead_owner_until_it_restarts) {
   wait_until([&] { return is_served_by_owner(); });
 }
 
-TEST_F(CachePoolTest, bypasses_frozen_owner_and_sends_it_no_read_until_it_resumes) {
+TEST_F(CachePoolTest, bypasses_paused_owner_and_sends_it_no_read_until_it_resumes) {
   start_client_and_owner({});
   wait_until([&] { return is_served_by_owner(); });
   std::promise<void> resume;

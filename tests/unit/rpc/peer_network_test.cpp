@@ -188,7 +188,7 @@ TEST_F(PeerNetworkTest, refuses_plain_text_and_keeps_serving) {
   EXPECT_EQ(client_receiver_.wait_for_messages(1), Messages{"request"});
 }
 
-TEST_F(PeerNetworkTest, times_out_handshake_with_frozen_server) {
+TEST_F(PeerNetworkTest, times_out_handshake_with_paused_server) {
   server_loop_.stop();
   connect()->send_message("request");
   EXPECT_EQ(client_receiver_.wait_for_close(), Messages{});

@@ -94,7 +94,7 @@ TEST(Scenario, SwitchoverLeavesNoOutcomeUnknown) {
   EXPECT_EQ(totals["unknown_outcomes"], 0U);
 }
 
-TEST(Scenario, FrozenReplicasDelayNoCommit) {
+TEST(Scenario, PausedReplicasDelayNoCommit) {
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     SimulationResult result = run_simulation({.faults = {.replica_pause_rate = 0.2}}, seed);
     EXPECT_FALSE(result.violation) << "seed=" << seed << ": " << result.violation->message;
@@ -118,7 +118,7 @@ TEST(Scenario, LateWritesNeverRevealFailedChange) {
   EXPECT_GT(totals["takeovers"], kSeedCount);
 }
 
-TEST(Scenario, FrozenWriterResumesAfterTruncation) {
+TEST(Scenario, PausedWriterResumesAfterTruncation) {
   Statistics totals = run_scenario({.candidate_count = 3,
                                     .faults = {.slot_pause_rate = 0.15, .max_duration = 6s},
                                     .fault_duration = 15s});
