@@ -30,6 +30,8 @@ constexpr Seconds kRefillPeriod = 500ms;
 /// A lookup that would wait longer is refused.
 constexpr Duration kMaxLookupWait = 100ms;
 constexpr Duration kMaxScanWait = 30s;
+/// Above S3's p99.9 for a small read.
+constexpr Duration kCongestedLatency = 250ms;
 
 class AdmittingTransport final : public HttpTransport {
  public:
@@ -56,7 +58,10 @@ class AdmittingTransport final : public HttpTransport {
       delayed_request.emplace(request).options.deadline += Clock::now() - arrival_time;
     }
     const HttpRequest& admitted_request = delayed_request ? *delayed_request : request;
+    const TimePoint send_time = Clock::now();
     Result<HttpResponse> response = co_await inner_->send_request(admitted_request);
+    if (request_class == RequestClass::kLookup && Clock::now() - send_time > kCongestedLatency)
+      controller_.record_congestion();
     if (response && (response->status == 429 || response->status == 503))
       controller_.record_throttling();
     co_return response;
@@ -153,6 +158,11 @@ StoreUsage AdmissionController::measure_usage(TimePoint now) {
 void AdmissionController::record_throttling() {
   const std::scoped_lock lock(mutex_);
   usage_.is_throttled = true;
+}
+
+void AdmissionController::record_congestion() {
+  const std::scoped_lock lock(mutex_);
+  usage_.is_congested = true;
 }
 
 std::optional<Duration> AdmissionController::take_quota(RequestClass request_class, TimePoint now) {

@@ -38,6 +38,7 @@ class AdmissionController {
 
   StoreUsage measure_usage(TimePoint now);
   void record_throttling();
+  void record_congestion();
 
   /// Returns how long the request must wait. Errors: kThrottled if the wait would be too long.
   [[nodiscard]] Result<Duration> admit_request(RequestClass request_class, TimePoint now);

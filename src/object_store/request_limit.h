@@ -14,13 +14,16 @@ struct StoreUsage {
   bool has_refusals = false;
   /// The store answered 503.
   bool is_throttled = false;
+  /// The store took far longer than usual for a lookup's read, as when it queues requests.
+  bool is_congested = false;
 };
 
 /// The requests per second that the primary divides among the servers.
 ///
 /// It is the configured limit, unless lookups are being refused although the store throttles
-/// nothing. It then rises gradually, because a store may allow more than it guarantees. The first
-/// 503 returns it to the configured limit, for twice as long each time. Not thread-safe.
+/// nothing. It then rises gradually, because a store may allow more than it guarantees. It falls
+/// again while the store is congested. The first 503 returns it to the configured limit, for twice
+/// as long each time. Not thread-safe.
 class RequestLimit {
  public:
   explicit RequestLimit(double configured_limit)

@@ -157,6 +157,7 @@ void ReplicationNode::send_report() {
   report.set_demand(usage.demand);
   report.set_has_refusals(usage.has_refusals);
   report.set_is_throttled(usage.is_throttled);
+  report.set_is_congested(usage.is_congested);
   subscriber_->send_report(report);
 }
 

@@ -25,6 +25,7 @@ void StreamPublisher::handle_report(const std::shared_ptr<Channel>& channel,
   }
   reported_usage_.has_refusals |= report.has_refusals();
   reported_usage_.is_throttled |= report.is_throttled();
+  reported_usage_.is_congested |= report.is_congested();
   Follower& follower = followers_[channel];
   follower.report = std::move(report);
   follower.report_time = Clock::now();
@@ -83,6 +84,7 @@ StoreQuota StreamPublisher::send_heartbeats(SlotIndex next_slot, RequestLimit& r
   StoreUsage usage = std::exchange(reported_usage_, {});
   usage.has_refusals |= own_usage.has_refusals;
   usage.is_throttled |= own_usage.is_throttled;
+  usage.is_congested |= own_usage.is_congested;
   const std::vector<StoreQuota> quotas = divide_request_limit(
       request_limit.update_limit(usage, Clock::now()), demands, own_usage.reserved_usage);
   for (const auto& [entry, quota] : std::views::zip(followers_, quotas)) {

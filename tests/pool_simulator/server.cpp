@@ -138,6 +138,7 @@ Task<> Server::follow_primary() {
     report.set_demand(usage.demand);
     report.set_has_refusals(usage.has_refusals);
     report.set_is_throttled(usage.is_throttled);
+    report.set_is_congested(usage.is_congested);
     primary_channel_->send_message(report.SerializeAsString());
     co_await sleep_for(kTickInterval);
   }

@@ -28,6 +28,14 @@ TEST_F(RequestLimitTest, rises_only_while_lookups_are_refused) {
   EXPECT_EQ(run_for(1min, {}), 1000);
 }
 
+TEST_F(RequestLimitTest, falls_while_the_store_is_congested_although_lookups_are_refused) {
+  constexpr StoreUsage kCongested{.has_refusals = true, .is_congested = true};
+  const double raised_limit = run_for(4s, kOverloaded);
+  EXPECT_LT(run_for(2s, kCongested), raised_limit / 2);
+  EXPECT_EQ(run_for(10s, kCongested), 1000);
+  EXPECT_GT(run_for(2s, kOverloaded), 2000);
+}
+
 TEST_F(RequestLimitTest, holds_configured_limit_longer_after_each_throttling) {
   for (const Duration hold_period : {1min, 2min, 4min}) {
     EXPECT_GT(run_for(2s, kOverloaded), 1000);
