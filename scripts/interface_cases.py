@@ -193,14 +193,21 @@ def list_large_table_cases(engines: list[Engine], scale: int) -> Cases:
     row_count = 300_000 * scale
     for engine in engines:
         engine.load_lines(row_count)
-    ids = random.Random(0).sample(range(0, row_count, 5), 1000)
+    ids = random.Random(0).sample(range(0, row_count, 5), 10_000)
     unused_ids = {engine: iter(ids) for engine in engines}
 
     def change_rows(command: str, engine: Engine) -> Iterator[int]:
         for first in itertools.islice(unused_ids[engine], 20):
             yield engine.execute(f"{command} WHERE id BETWEEN {first} AND {first + 4}").rowcount
 
-    for command in ["UPDATE lines SET amount = amount + 1", "DELETE FROM lines"]:
+    def update_in_transaction(engine: Engine) -> list[int]:
+        with engine.connection.transaction():
+            return [count for _ in range(5) for count in change_rows(update, engine)]
+
+    update = "UPDATE lines SET amount = amount + 1"
+    name = f"100 × UPDATE of 5 rows in {row_count:,}, one transaction"
+    yield name, compare_answers(update_in_transaction)
+    for command in [update, "DELETE FROM lines"]:
         name = f"20 × {command.split()[0]} of 5 rows in {row_count:,}"
         yield name, compare_answers(partial(change_rows, command))
     for engine in engines:
