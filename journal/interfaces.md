@@ -68,7 +68,7 @@ without a format string took the export from 1,070–1,510 to 730–1,200 ms whe
 An `UPDATE` or `DELETE` of five rows takes 24 ms at any table size. It downloads, patches and uploads a
 block of 2.8 MB; of 28 ms of CPU, 18% is Parquet's footer code for 500 row groups, and 9% the SHA-256
 of the upload. Caching the blocks of a small transaction removes the download when a block changes
-again, but gained nothing measurable on a store without latency. Only delta files would remove the rest,
-and `storage-layout.md` gives the reason against them.
+again, but gained nothing measurable on a store without latency. `small-writes.md` continues from
+here.
 
 A committed single-row insert takes 4 ms: four PUT requests in two rounds, each synced by the emulator.
