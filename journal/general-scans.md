@@ -50,3 +50,16 @@ change beyond the noise.
 - The effect of reports on the lookups' p99 could not be resolved on the busy machine: the p99 without
   reports varied from 1.5 to 5.4 ms. If a quiet machine shows a ratio above 1.5, try a short scheduler
   slice for the I/O threads (`sched_setattr`). `SCHED_IDLE` for reports would starve them on a busy host.
+
+## Lookups beside reports
+
+Niceness gives a report a tenth of a contended core, but the scheduler still lets it finish its time
+slice, so a lookup that wakes waits for milliseconds. We changed the threads of one running server, five
+times in turn, on one core of a machine with other load. The figures are the lookups' p99 beside
+reports, which varied much less than their p99 alone.
+
+| Design | p99 (ms) | Decision |
+|---|---|---|
+| Reports at niceness 10 | 6.5–6.7 | Kept |
+| And a time slice of 100 µs for the other threads | 4.2–4.8 | Chosen. It changes no thread's share of the CPU |
+| Reports under `SCHED_IDLE` | 2.0–4.2 | Rejected. A report then gets 0.3% of a contended core, also while it holds a cache mutex that lookups need |

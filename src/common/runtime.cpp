@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -10,6 +12,23 @@ namespace fenceline {
 namespace {
 
 constexpr int kComputeNiceness = 10;
+
+/// Asks for the shortest time slice, with which the calling thread preempts a report when it wakes.
+/// Its share of the CPU stays the same. Linux before 6.12 ignores the request.
+void shorten_time_slice() {
+  // The kernel's `sched_attr`, which glibc before 2.41 does not declare.
+  struct {
+    std::uint32_t size = 48;
+    std::uint32_t policy = SCHED_OTHER;
+    std::uint64_t flags = 0;
+    std::int32_t niceness = getpriority(PRIO_PROCESS, 0);
+    std::uint32_t priority = 0;
+    std::uint64_t time_slice_ns = 100'000;
+    std::uint64_t deadline_ns = 0;
+    std::uint64_t period_ns = 0;
+  } attributes;
+  if (sched_getscheduler(0) == SCHED_OTHER) syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
 
 }  // namespace
 
@@ -23,8 +42,12 @@ EventLoop::EventLoop(std::string name, std::size_t thread_count, int niceness)
 void EventLoop::add_thread() {
   threads_.emplace_back([this] {
     pthread_setname_np(pthread_self(), name_.c_str());
-    // Linux applies this to the calling thread only.
-    if (niceness_ != 0) setpriority(PRIO_PROCESS, 0, niceness_);
+    // Linux applies both to the calling thread only.
+    if (niceness_ != 0) {
+      setpriority(PRIO_PROCESS, 0, niceness_);
+    } else {
+      shorten_time_slice();
+    }
     const auto work_guard = asio::make_work_guard(*context_);
     context_->run();
   });
