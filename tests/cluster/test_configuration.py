@@ -1,8 +1,10 @@
 """Options from a file and from variables, and the format of the log."""
 
+import ipaddress
 import json
 import re
 import subprocess
+from urllib.parse import urlsplit
 
 import pytest
 from support.programs import BIN_DIRECTORY, choose_loopback_host
@@ -70,9 +72,14 @@ def test_refuses_invalid_configuration(cluster, tmp_path, text, variables, expec
         (["--allow-plaintext-store"], "", True),
     ],
 )
-def test_requires_opt_in_for_plaintext_store(tmp_path, command, arguments, variable, is_allowed):
-    """--store is invalid, so that the command fails before it connects even if it is allowed."""
-    arguments = [command, "--store=invalid", "--endpoint=http://store.invalid", *arguments]
+def test_requires_opt_in_for_plaintext_store(
+    cluster, tmp_path, command, arguments, variable, is_allowed
+):
+    """--store is invalid, so that the command ends even if the endpoint is allowed."""
+    # The emulator's address as one integer, which the command does not recognize as loopback.
+    url = urlsplit(cluster.store_status["endpoint"])
+    endpoint = f"http://{int(ipaddress.ip_address(url.hostname))}:{url.port}"
+    arguments = [command, "--store=invalid", f"--endpoint={endpoint}", *arguments]
     if command == "serve":
         host = choose_loopback_host()
         arguments += ["--role=replica", f"--listen={host}:15433", f"--http-listen={host}:15480"]
