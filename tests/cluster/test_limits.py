@@ -22,6 +22,9 @@ from support.waiting import wait_until
 pytestmark = pytest.mark.uninstrumented(reason="sanitizers multiply the resident memory")
 
 MEMORY_CAP = 3 << 29
+DEFAULT_CONNECTION_LIMIT = 10_000
+_, FILE_LIMIT = resource.getrlimit(resource.RLIMIT_NOFILE)
+CONNECTION_LIMIT = min(DEFAULT_CONNECTION_LIMIT, FILE_LIMIT // 2)
 SERIES = "FROM generate_series(1, 100000) g"
 LARGE_QUERY = "SELECT length(repeat(repeat('x', 1000), 20000 + g)) FROM generate_series(1, 2) g"
 
@@ -112,7 +115,10 @@ def server(tmp_path):
     A resource limit would count the address space that the allocators reserve instead. Each test
     has its own server, since the allocators retain memory that earlier statements have freed.
     """
-    with Cluster(tmp_path / "cluster", "--query-memory=256MiB", replicas=0) as server:
+    options = ["--query-memory=256MiB"]
+    if CONNECTION_LIMIT < DEFAULT_CONNECTION_LIMIT:
+        options.append(f"--max-connections={CONNECTION_LIMIT}")
+    with Cluster(tmp_path / "cluster", *options, replicas=0) as server:
         process_id = server.get_status()["nodes"][0]["pid"]
         is_stopped = threading.Event()
 
@@ -365,20 +371,17 @@ def test_serves_others_while_clients_do_not_read(server):
 
 
 def test_limits_connections_with_open_transactions(server):
-    connection_limit = 10_000
-    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    assert file_limit > connection_limit + 1000, "raise the hard limit on open files"
-    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (FILE_LIMIT, FILE_LIMIT))
     query = b"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM items WHERE name = '1'\0"
     wait_until(lambda: read_metric(server, "fenceline_connections") == 0)
     with contextlib.ExitStack() as stack:
         streams = []
-        for _ in range(connection_limit):
+        for _ in range(CONNECTION_LIMIT):
             streams.append(stack.enter_context(open_session(server.get_dsn("candidate-1"))))
             assert exchange_messages(streams[-1], b"Q", query, b"Z") == b"T"
-        with pytest.raises(psycopg.OperationalError, match="max_connections=10000"):
+        with pytest.raises(psycopg.OperationalError, match=f"max_connections={CONNECTION_LIMIT}"):
             server.connect()
         for stream in streams[:10]:
             stream.close()
-        wait_until(lambda: read_metric(server, "fenceline_connections") < connection_limit - 5)
+        wait_until(lambda: read_metric(server, "fenceline_connections") < CONNECTION_LIMIT - 5)
         assert_serves_queries(server)
