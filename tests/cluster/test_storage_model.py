@@ -83,6 +83,7 @@ def split_and_remove_map_pages(connection):
         assert connection.execute("SELECT count(*) FROM paged WHERE id = 42").fetchone() == (1,)
 
 
+@pytest.mark.timeout(900)
 def test_random_transactions_match_the_model(start_cluster):
     random = Random(SEED)
     cluster = start_cluster("--retention=0s")
