@@ -95,6 +95,8 @@ def test_cached_queries_continue_while_the_store_is_down_for_a_minute(start_work
     cold_group, warm_group = workload.create_writer().group, workload.create_writer().group
     deployment.replicas[0].restart("--disk-cache=0")
     committing_writer, uploading_writer = workload.create_writer(), workload.create_writer()
+    # The standby reads through the replica's cache, so its reader must not warm `cold_group`.
+    cold_entry = workload.groups.pop(0)
     workload.start_readers([candidate.name for candidate in deployment.candidates])
     reader = workload.create_reader("replica-1")
     expected = warm_group.state.compute_answers()
@@ -128,6 +130,7 @@ def test_cached_queries_continue_while_the_store_is_down_for_a_minute(start_work
         "40001",
     ]
 
+    workload.groups.append(cold_entry)
     deployment.start_store()
     outcomes = [change.result().outcome for change in changes]
     assert outcomes == [Outcome.UNKNOWN_APPLIED, Outcome.FAILED]
