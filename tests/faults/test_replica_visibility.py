@@ -247,7 +247,8 @@ def test_paused_replica_replays_a_stream_of_changes_atomically(start_cluster, st
 
 
 def test_replica_never_writes_and_cached_query_sends_no_request(start_cluster, start_workload):
-    cluster = start_cluster(LONG_LEASE, replicas=2)
+    # Warming reads the partitions of past changes in the background, which the counter would see.
+    cluster = start_cluster(LONG_LEASE, "--warm-cache=false", replicas=2)
     workload = start_workload(cluster=cluster)
     writer = workload.create_writer()
     readers = [workload.create_reader(replica) for replica in REPLICAS]
