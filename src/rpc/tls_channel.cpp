@@ -119,8 +119,9 @@ Task<> TlsChannel::write_backlog(std::shared_ptr<TlsChannel> self) {
 
 asio::steady_timer TlsChannel::start_handshake_timer() {
   asio::steady_timer timer(executor_, kHandshakeTimeout);
-  timer.async_wait([self = shared_from_this()](boost::system::error_code error) {
-    if (!error) self->close();
+  // A canceled wait stays queued on this loop, so it must not own a channel that changes its loop.
+  timer.async_wait([channel = weak_from_this()](boost::system::error_code error) {
+    if (const auto self = error ? nullptr : channel.lock()) self->close();
   });
   return timer;
 }
