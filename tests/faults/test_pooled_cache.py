@@ -74,7 +74,8 @@ def test_owner_without_the_store_fails_no_read(start_workload):
 def test_owner_with_a_corrupt_disk_reads_the_store(start_workload):
     workload = start_workload(*POOL_OPTIONS, candidates=1, replicas=2)
     replica, owner = workload.cluster.replicas
-    writers = [workload.create_writer() for _ in range(4)]
+    # Ownership depends on the random addresses. Of this many tables, `owner` always owns several.
+    writers = [workload.create_writer() for _ in range(16)]
 
     def read_through_cold_replica():
         """Returns whether the owner has read the store for it."""
