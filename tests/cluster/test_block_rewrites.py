@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 from support.statements import copy_in, expect_error
-from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -126,6 +125,8 @@ def draw_small_change(generator):
 def test_random_small_changes_match_postgresql(start_cluster, postgres):
     generator = random.Random(1)
     cluster = start_cluster("--retention=0s", replicas=0)
+    if cluster.store:
+        cluster.store.set_listing_delay(0)
     with cluster.connect() as actual, postgres.connect() as expected:
 
         def compare_statement(sql):
@@ -150,14 +151,7 @@ def test_random_small_changes_match_postgresql(start_cluster, postgres):
             compare_statement(generator.choice(["COMMIT"] * 4 + ["ROLLBACK"]))
             compare_statement(totals)
 
-    # Once the garbage is deleted, an object that was both garbage and reachable is missing.
-    def is_collected():
-        result = cluster.run_offline_command("verify")
-        assert result.returncode == 0, result.stdout + result.stderr
-        return "awaiting_collection=0" in result.stdout
-
-    wait_until(is_collected)
-    assert is_collected()
+    cluster.wait_for_collection()
 
 
 @pytest.mark.uninstrumented(reason="shadow memory multiplies its several GiB of values")

@@ -9,7 +9,6 @@ import psycopg
 import pytest
 from support.statements import copy_in
 from support.storage_model import Model, StatementGenerator
-from support.waiting import wait_until
 
 pytestmark = pytest.mark.emulator
 SEED = int(os.environ.get("FENCELINE_MODEL_SEED", "1"))
@@ -99,12 +98,4 @@ def test_random_transactions_match_the_model(start_cluster):
                 model = run_transaction(primary, generator, model, random)
                 check_rows(random.choice([primary, replica]), model, random)
 
-    # Once the garbage is deleted, an object that was both garbage and reachable is missing.
-    def is_collected():
-        result = cluster.run_offline_command("verify")
-        assert result.returncode == 0, result.stdout + result.stderr
-        print(result.stdout)
-        return "awaiting_collection=0 orphans=0" in result.stdout
-
-    wait_until(is_collected)
-    assert is_collected()
+    cluster.wait_for_collection()

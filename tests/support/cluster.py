@@ -123,6 +123,19 @@ class Cluster:
             text=True,
         )
 
+    def wait_for_collection(self):
+        """Waits until only reachable objects remain. The store's listings must not be delayed."""
+
+        def is_collected():
+            result = self.run_offline_command("verify")
+            assert result.returncode == 0, result.stdout + result.stderr
+            print(result.stdout)
+            return "awaiting_collection=0 orphans=0" in result.stdout
+
+        wait_until(is_collected)
+        # Once the garbage is deleted, an object that was both garbage and reachable is missing.
+        assert is_collected()
+
     def send_signal(self, name, signal_number=signal.SIGKILL):
         """`name` may also be "store"."""
         os.kill(int((self.directory / name / "pid").read_text().split()[0]), signal_number)
