@@ -218,3 +218,30 @@ def test_sqlalchemy_writes_and_reads_a_reflected_table(dsns):
             accounts.c.is_active, accounts.c.account_id > 1
         )
         assert connection.execute(query).all() == [("n2",)]
+
+
+@pytest.mark.parametrize(
+    ("clauses", "parameters", "expected"),
+    [
+        ("WHERE table_name = 'first'", None, ["a"]),
+        ("p WHERE row_count = 0 AND p.table_name = %s", ["second"], ["b"]),
+        ("WHERE table_name = %s", [None], []),
+        ("WHERE table_name = 'first' OR table_name = 'second'", None, ["a", "b"]),
+        ("WHERE NOT table_name = 'first' AND partition_name = 'b'", None, ["b"]),
+        ("p (schema_name, other, partition_name, b, r, c, table_name) "
+         "WHERE table_name = 'filter_key'", None, ["a", "b"]),
+        ("WHERE table_name = 'first' AND "
+         "EXISTS (SELECT 1 FROM fenceline.partitions WHERE table_name = 'second')", None, ["a"]),
+    ],
+)  # fmt: skip
+def test_partitions_view_skips_only_tables_that_its_condition_excludes(
+    cluster, clauses, parameters, expected
+):
+    with cluster.connect() as connection, connection.transaction(force_rollback=True):
+        for table, partition in (("first", "a"), ("second", "b")):
+            connection.execute(
+                f"CREATE TABLE {table} (filter_key int) PARTITION BY LIST (filter_key);"
+                f"ALTER TABLE {table} ADD PARTITION {partition} FOR VALUES IN (1)"
+            )
+        query = f"SELECT partition_name FROM fenceline.partitions {clauses} ORDER BY 1"
+        assert [name for (name,) in connection.execute(query, parameters)] == expected

@@ -124,7 +124,7 @@ def test_unreadable_version_fails_only_its_table(start_cluster, start_workload, 
     assert reader.last_error.sqlstate == "40001"
     assert "40001" in psql.result().stderr
     assert psql.result().stdout == ""
-    for query in ("rows", "lookup"):
+    for query in QUERIES:
         assert reader.try_read(other_writer.group, query) is not None
 
     cluster.store.remove_all_faults()

@@ -25,6 +25,32 @@ auto catch_errors(std::string_view sql, auto translate) -> Result<decltype(trans
   }
 }
 
+void collect_required_values(const Expression& condition, std::vector<RequiredValue>& values) {
+  if (condition.kind == ExpressionKind::kAnd) {
+    for (const Expression& term : condition.arguments) collect_required_values(term, values);
+    return;
+  }
+  if (condition.kind != ExpressionKind::kOperator || condition.text != "=" ||
+      condition.arguments.size() != 2 || condition.arguments[0].kind != ExpressionKind::kColumn) {
+    return;
+  }
+  const std::string& column = condition.arguments[0].text;
+  const Expression& operand = condition.arguments[1];
+  if (operand.kind == ExpressionKind::kString) values.push_back({column, operand.text});
+  if (operand.kind == ExpressionKind::kParameter)
+    values.push_back({column, std::stoul(operand.text) - 1});
+}
+
+/// `query` must have been translated, which validates its parameter numbers.
+std::vector<RequiredValue> find_required_values(const Query& query) {
+  std::vector<RequiredValue> values;
+  if (query.where && query.with.tables.empty() && query.from.size() == 1 &&
+      query.from[0].kind == FromKind::kTable && query.from[0].column_aliases.empty()) {
+    collect_required_values(*query.where, values);
+  }
+  return values;
+}
+
 }  // namespace
 
 Status check_query_syntax(std::string_view sql) {
@@ -53,6 +79,7 @@ Result<TranslatedStatement> translate_statement(std::string_view sql,
     TranslatedStatement result{statement.kind, statement.explain_mode, std::move(query.sql)};
     result.has_row_ids = statement.kind == RelationUse::kDelete || !statement.assignments.empty();
     result.has_conflict_clause = statement.on_conflict.has_value();
+    if (is_select) result.required_values = find_required_values(statement.query);
     for (const DataType& type : state.parameter_types) {
       result.parameter_types.push_back(type);
       if (!is_unknown(type)) continue;

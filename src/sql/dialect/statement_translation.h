@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 #include "common/result.h"
@@ -61,6 +62,13 @@ struct TranslationContext {
 
 enum class ExplainMode : std::uint8_t { kNone, kPlan, kAnalyze };
 
+/// A condition `column = value` that every row read from a relation must satisfy.
+struct RequiredValue {
+  std::string column;
+  /// A string literal, or the index of a parameter.
+  std::variant<std::string, std::size_t> value;
+};
+
 struct TranslatedStatement {
   RelationUse kind = RelationUse::kSelect;
   ExplainMode explain_mode = ExplainMode::kNone;
@@ -75,6 +83,9 @@ struct TranslatedStatement {
   /// True for UPDATE, DELETE and INSERT with ON CONFLICT DO UPDATE.
   bool has_row_ids = false;
   bool has_conflict_clause = false;
+  /// For a SELECT from one relation, those among the terms of its WHERE. They do not apply to the
+  /// relations of subqueries, and `duckdb_sql` still checks them.
+  std::vector<RequiredValue> required_values;
 };
 
 /// Only parses what `translate_statement` translates.

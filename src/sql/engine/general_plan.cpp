@@ -49,19 +49,38 @@ ScanSource open_view(const ExecutionState& state, const SystemView& view) {
   return source;
 }
 
-Task<Status> load_partitioned_tables(ExecutionState& state) {
-  std::vector<QualifiedName> names;
+/// Returns nothing unless `statement` requires one string in `column`.
+std::optional<std::string> find_required_string(const TranslatedStatement& statement,
+                                                std::span<const Value> parameters,
+                                                std::string_view column) {
+  const auto found = std::ranges::find(statement.required_values, column, &RequiredValue::column);
+  if (found == statement.required_values.end()) return std::nullopt;
+  const auto* index = std::get_if<std::size_t>(&found->value);
+  const std::string* text = index != nullptr ? std::get_if<std::string>(&parameters[*index])
+                                             : &std::get<std::string>(found->value);
+  return text != nullptr ? std::optional(*text) : std::nullopt;
+}
+
+/// With `table_name`, reads no version of a table that has another name.
+Task<Status> load_partitioned_tables(ExecutionState& state, std::optional<std::string> table_name,
+                                     Executor executor) {
+  const auto list_entries = [&] {
+    std::vector<const TableEntry*> entries = list_tables(state.context);
+    std::erase_if(entries, [&](const TableEntry* entry) {
+      return table_name && entry->name.name != *table_name;
+    });
+    return entries;
+  };
+  const std::vector<const TableEntry*> entries = co_await run_on(executor, list_entries);
   std::vector<Task<Result<std::shared_ptr<const TableVersion>>>> loads;
-  for (const auto& [name, relation] : state.objects->relations) {
-    const TableSummary* table = relation.summary.get();
-    if (table == nullptr || table->definition->partition_method == PartitionMethod::kNone) continue;
-    names.push_back(name);
-    loads.push_back(load_version(state.context, table->entry));
-  }
+  loads.reserve(entries.size());
+  for (const TableEntry* entry : entries) loads.push_back(load_version(state.context, *entry));
   CO_ASSIGN_OR_RETURN(const auto versions,
                       co_await await_all(std::move(loads), kMaxConcurrentLoads));
-  for (std::size_t index = 0; index < names.size(); ++index)
-    state.partitioned_tables.emplace(names[index], versions[index]);
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    if (versions[index]->definition->partition_method != PartitionMethod::kNone)
+      state.partitioned_tables.emplace(entries[index]->name, versions[index]);
+  }
   co_return Status();
 }
 
@@ -155,8 +174,13 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
                           co_await open_table(context, relations_.dependencies[*index].name));
       state.sources.push_back(std::move(source));
     } else {
-      if (std::get<const SystemView*>(relation)->name == QualifiedName{"fenceline", "partitions"})
-        CO_RETURN_IF_ERROR(co_await load_partitioned_tables(state));
+      if (std::get<const SystemView*>(relation)->name == QualifiedName{"fenceline", "partitions"}) {
+        std::optional<std::string> table_name;
+        if (relations_.sources.size() == 1)
+          table_name = find_required_string(statement_, parameters, "table_name");
+        CO_RETURN_IF_ERROR(
+            co_await load_partitioned_tables(state, std::move(table_name), duckdb_.get_executor()));
+      }
       // A large catalog would delay the other connections of the I/O thread.
       const auto open = [&] { return open_view(state, *std::get<const SystemView*>(relation)); };
       ScanSource source = co_await run_on(duckdb_.get_executor(), open);

@@ -93,7 +93,7 @@ void add_replica_rows(const ExecutionState& state, ViewRows& rows) {
   }
 }
 
-/// Such a view works even while the store is unavailable.
+/// Such a view does not load the definition of every table.
 SystemView omit_catalog_objects(SystemView view) {
   view.needs_catalog_objects = false;
   return view;
@@ -107,10 +107,11 @@ std::vector<SystemView> declare_fenceline_views() {
                    "schema_name text, table_name text, table_id int8, definition_version int8, "
                    "partition_count int8, row_count int8, byte_count int8, version_key text",
                    add_table_rows),
-      declare_view({"fenceline", "partitions"}, 0,
-                   "schema_name text, table_name text, partition_name text, bounds text, row_count "
-                   "int8, byte_count int8, column_name text",
-                   add_partition_rows),
+      omit_catalog_objects(declare_view(
+          {"fenceline", "partitions"}, 0,
+          "schema_name text, table_name text, partition_name text, bounds text, row_count "
+          "int8, byte_count int8, column_name text",
+          add_partition_rows)),
       omit_catalog_objects(declare_view({"fenceline", "pending_changes"}, 0,
                                         "epoch int8, transaction_sequence int8, table_id int8, "
                                         "table_name text, definition_version int8",
