@@ -141,7 +141,8 @@ TEST_F(StoreFaults, accepts_correct_store_that_throttles_half_of_all_requests) {
   const auto start_check = [&](std::size_t index) {
     return index % 2 == 0 ? check_conditional_writes(*store_, *store_) : check_missing_key(*store_);
   };
-  expect_ok(run_task(run_concurrently(200, 200, start_check)));
+  // Each request has a deadline, which must not expire in the queue of a slow machine.
+  expect_ok(run_task(run_concurrently(200, 25, start_check)));
 }
 
 TEST_F(StoreFaults, does_not_refuse_correct_store_that_loses_replies) {
