@@ -37,9 +37,18 @@ def check_without_failures(workload):
 def test_lost_owner_is_bypassed_until_it_returns(start_workload, fault, recovery):
     workload = start_pool_workload(start_workload)
     replica, owner = workload.cluster.replicas
-    wait_for_peer_reads(replica)
-    getattr(owner, fault)()
-    wait_until(lambda: replica.get_metric(BYPASSES))
+
+    def provoke_bypass():
+        """Returns False if the primary removed the owner before the replica noticed the fault."""
+        wait_for_peer_reads(replica)
+        getattr(owner, fault)()
+        workload.wait_for_changes()
+        if replica.get_metric(BYPASSES):
+            return True
+        getattr(owner, recovery)()
+        return False
+
+    wait_until(provoke_bypass)
     workload.wait_for_changes()
     workload.wait_for_reads(replica.name, 30)
     getattr(owner, recovery)()
