@@ -120,6 +120,8 @@ Json build_latency_series(const RunRecord& record) {
     Json point = {{"second", series.size()}};
     point.update(count_outcomes(samples));
     point["lookups"] = summarize_lookups(samples);
+    point["next_10s_p99_ms"] =
+        summarize_lookups(select_arrivals(record.samples, time, time + kFaultWindow))["p99_ms"];
     series.push_back(std::move(point));
   }
   return series;
