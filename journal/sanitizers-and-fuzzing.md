@@ -46,7 +46,8 @@ One longer search for each fuzzer, of 75 s to 420 s, ran between 0.6 and 7.5 mil
 
 ## Bugs found
 
-ASan, UBSan and TSan reported no defect in our code, in the tests or in the fuzzers. Each bug below
+The sanitizers have reported one defect, in 1 of 20 runs of a unit test: a canceled timer kept a peer
+channel alive on the loop that it had left, beyond the destruction of its new loop. Each bug below
 violated a property that a fuzzer asserts, or was seen while writing such a property.
 
 | Property | Bug |

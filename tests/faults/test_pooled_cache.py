@@ -94,8 +94,13 @@ def test_owner_with_a_corrupt_disk_reads_the_store(start_workload):
         assert all(reader.try_read(writer.group, query) for writer in writers for query in QUERIES)
         return replica.get_metric(PEER_READS) and owner.get_metric(STORE_READS)
 
-    wait_until(read_through_cold_replica)
-    wait_until(lambda: sum(path.stat().st_size for path in list_cache_files(owner)) > 1000)
+    def fill_owner_disk():
+        """Reads that precede the replica's membership miss the owner, so the order must vary."""
+        workload.generator.shuffle(writers)
+        has_read = read_through_cold_replica()
+        return has_read and sum(path.stat().st_size for path in list_cache_files(owner)) > 1000
+
+    wait_until(fill_owner_disk)
     owner.kill()
     corrupt_bytes(list_cache_files(owner))
     owner.restart()

@@ -1,10 +1,10 @@
 """Statements and transactions that are open while their table changes or their blocks fail."""
 
+import contextlib
 import time
 
 import psycopg
 import pytest
-from faults.clients import fetch_value
 from faults.fault_steps import (
     EAGER_COLLECTION,
     LOG_KEYS,
@@ -46,7 +46,14 @@ def test_scan_that_loses_a_block_fails_instead_of_ending_early(start_workload, f
             with connection.cursor().copy("COPY large TO STDOUT") as copy:
                 list(copy)
         deployment.store.remove_all_faults()
-        assert fetch_value(connection, "SELECT count(note) FROM large") == ROW_COUNT
+
+        def try_count_rows():
+            """Returns None if the scan joined a read that the fault had already damaged."""
+            with contextlib.suppress(psycopg.errors.SerializationFailure):
+                return connection.execute("SELECT count(note) FROM large").fetchone()
+            return None
+
+        assert wait_until(try_count_rows) == (ROW_COUNT,)
 
 
 def test_open_cursor_on_a_replica_keeps_its_blocks_from_collection(start_workload):
