@@ -186,7 +186,11 @@ class Deployment:
     def stop(self):
         """Kills every process. Fails if one crashed."""
         processes = [*self.servers.values(), self.emulator]
-        crashed = [item.name for item in processes if item.process and item.process.poll()]
+        crashed = [
+            f"{item.name} with exit_code={item.process.returncode}"
+            for item in processes
+            if item.process and item.process.poll()
+        ]
         for process in processes:
             process.kill()
             print(f"--- {process.name}\n{process.read_log()[-2000:]}")
