@@ -54,12 +54,12 @@ A table version grew from about 10 KB to 36 KB, and the primary sends each to 41
 Smaller map pages would also have shrunk the stream, but make the first read of a table two requests
 in sequence.
 
-## What remains
+## What remained after the first round
 
 The p99 fell from 71 to 65 ms over three further runs, as the remaining manifests and index pages
 reached the pool. A miss crosses the tunnel three to five times, at 2 ms or more each.
 
-Not built, in the order of their expected gain:
+Not built then, in the order of their expected gain:
 
 - Having the owner evaluate the key range. A lookup now moves and decodes a 30 KB row group for 20 rows,
   which we expect to be what limits the load to 30,000/s. We did not profile that step.
@@ -85,3 +85,38 @@ so the comparison shows no gain.
 The store throttled nothing, so the likely cause is CPU: 1.2 ms for each query on a replica is 22 cores,
 before the client and the emulator. We did not profile it. Having the owner evaluate the key range would
 address this too.
+
+## Second round: reaching the targets
+
+Those three changes are in [owner-evaluation.md](owner-evaluation.md), [archive.md](archive.md) and
+[warming.md](warming.md). One run of each step on 40 replicas, with 15 or 20 s after the job:
+
+| Step | p50 (ms) | p99 (ms) | p99 at 45,000/s (ms) |
+|---|---|---|---|
+| Owners evaluate lookups; channels on the I/O threads; one client | 12 | 72 | 441 |
+| The same servers, four clients | 5.8 | 68 | 70–75 |
+| Batched requests, grouped partitions, warming of swapped partitions | 5.0 | 62 | |
+
+**Wrong guess: the replicas limited the load to 30,000/s.** The one client's network tunnel did. It also
+added 6 ms to every query at 18,000/s. We noticed it only because the p50 stayed at 10 to 20 ms on the
+`fast` store, with idle replicas. The first round's figures had the same flaw, so they understate that
+code, by an amount that we did not measure.
+
+**Hedging, rejected above by calculation, works without the delay.** A duplicate sent at once takes the
+p99 from 49 to 36 ms. It doubles the requests, so it is off; see [admission.md](admission.md).
+
+**A frozen replica** held one query in 40 for the client's whole attempt timeout, which no server can
+prevent. The client now stops sending to a replica that is silent for 0.5 s, as a load balancer would.
+That part of the gain after a freeze is the client's, not the server's.
+
+## 200 replicas: the limit that rose without end
+
+The first cold start at 60,000 queries/s refused 80% of the queries and did not recover. The request limit
+rises while the store sends no 503, and the emulator on `fast` sends none: its network queued the requests
+instead. Each waiting request holds a connection, the emulator ran out of file descriptors, and 98% of one
+replica's store requests failed. A lookup's read that takes over 250 ms now lowers the limit.
+
+We then warmed for two minutes on `s3`, and the fixed build carried 180,000/s from a pool that still needed
+0.029 requests per query. We did not repeat the start from empty caches, so the fix is confirmed only by
+that run and a unit test. The published `scale-out` figures are from that build, `9ccca7b` with this fix.
+A first run of it, with 20 s after the job, had a p99 of 52–60 ms.
