@@ -42,6 +42,8 @@ def test_lost_owner_is_bypassed_until_it_returns(start_workload, fault, recovery
         """Returns False if the primary removed the owner before the replica noticed the fault."""
         wait_for_peer_reads(replica)
         getattr(owner, fault)()
+        if fault == "pause_process":
+            return wait_until(lambda: replica.get_metric(BYPASSES))
         workload.wait_for_changes()
         if replica.get_metric(BYPASSES):
             return True

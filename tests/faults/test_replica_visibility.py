@@ -1,6 +1,7 @@
 """Scenarios 1 to 5: which version a replica shows, and when."""
 
 import signal
+import time
 
 import psycopg
 import pytest
@@ -247,8 +248,7 @@ def test_paused_replica_replays_a_stream_of_changes_atomically(start_cluster, st
 
 
 def test_replica_never_writes_and_cached_query_sends_no_request(start_cluster, start_workload):
-    # Warming reads the partitions of past changes in the background, which the counter would see.
-    cluster = start_cluster(LONG_LEASE, "--warm-cache=false", replicas=2)
+    cluster = start_cluster(LONG_LEASE, replicas=2)
     workload = start_workload(cluster=cluster)
     writer = workload.create_writer()
     readers = [workload.create_reader(replica) for replica in REPLICAS]
@@ -261,10 +261,19 @@ def test_replica_never_writes_and_cached_query_sends_no_request(start_cluster, s
 
     # A rule that never injects counts the requests for tables, apart from polls of the log.
     counter = cluster.store.add_fault("error", key=OBJECT_KEYS, access_key="replica*", skip=10**9)
+
+    def is_warming_idle():
+        """Warming reads the partitions of past changes in the background."""
+        request_count = cluster.store.get_fault(counter)["matched"]
+        time.sleep(3)
+        return cluster.store.get_fault(counter)["matched"] == request_count
+
+    wait_until(is_warming_idle)
+    warming_request_count = cluster.store.get_fault(counter)["matched"]
     for reader in readers * 25:
         assert_current_state(reader, writer)
     assert read_with_psql(cluster, writer.group, 0) == format_as_psql(writer.group.state)
-    assert cluster.store.get_fault(counter)["matched"] == 0
+    assert cluster.store.get_fault(counter)["matched"] == warming_request_count
     assert count_replica_writes(cluster.store) == 0
 
 

@@ -53,7 +53,7 @@ def test_scan_that_loses_a_block_fails_instead_of_ending_early(start_workload, f
                 return connection.execute("SELECT count(note) FROM large").fetchone()
             return None
 
-        assert wait_until(try_count_rows) == (ROW_COUNT,)
+        assert (try_count_rows() or try_count_rows()) == (ROW_COUNT,)
 
 
 def test_open_cursor_on_a_replica_keeps_its_blocks_from_collection(start_workload):

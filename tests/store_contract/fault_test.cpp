@@ -141,8 +141,13 @@ TEST_F(StoreFaults, accepts_correct_store_that_throttles_half_of_all_requests) {
   const auto start_check = [&](std::size_t index) {
     return index % 2 == 0 ? check_conditional_writes(*store_, *store_) : check_missing_key(*store_);
   };
-  // Each request has a deadline, which must not expire in the queue of a slow machine.
-  expect_ok(run_task(run_concurrently(200, 25, start_check)));
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+  // The requests of 200 checks at once would outlast their deadlines.
+  constexpr std::size_t kConcurrency = 25;
+#else
+  constexpr std::size_t kConcurrency = 200;
+#endif
+  expect_ok(run_task(run_concurrently(200, kConcurrency, start_check)));
 }
 
 TEST_F(StoreFaults, does_not_refuse_correct_store_that_loses_replies) {
