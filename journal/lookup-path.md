@@ -101,3 +101,23 @@ about 1,000 lookups each (`FENCELINE_TEST_SEED`). It found no wrong row. It did 
   as unconstrained numerics, so a fallback failed. The fallback now converts them. The engine still
   describes those columns with a type modifier where PostgreSQL has none.
 - A sum that exceeds 38 digits is error 22003 on both paths, where PostgreSQL answers.
+
+## Scaling to 8 cores
+
+Eight cores give 5.9 times the lookups of one. On a second machine it was 6.3 (46,000 and 288,000/s), and
+the CPU time of a lookup grew from 22 to 28 µs. In the two profiles, half of that growth is the kernel,
+mostly waking the clients, and about 1 µs is the memory cache's mutex and its entries.
+
+To separate our shared state from the machine, we ran three designs in turn, three times, while other
+work used most of the cores:
+
+| Design on 8 cores | Thousand lookups/s |
+|---|---|
+| One replica with 8 I/O threads | 126, 136, 152 |
+| The same, with each thread bound to one core | 281, 270, 245 |
+| Eight replicas of one thread, which share nothing, each bound to one core | 276, 277, 302 |
+
+Sharing nothing gains between 0 and 23% over bound threads, so a cache for each thread would not be worth
+its eight copies of the hot rows. Binding matters on a busy machine, where the scheduler presumably puts
+several of the threads on one core. The server does not bind its threads, because servers that share a
+machine would choose the same cores. Binding was not measured on an idle machine.
