@@ -79,3 +79,37 @@ Three further gaps were in the clients and the checker:
 
 One weakness remains: a lost connection is always a permitted error, so the record does not show a crash.
 The local runs check each process's exit status and log instead.
+
+## Results
+
+On one machine, the long run of the extended workload (1,206 faults) found no violation at aa15250.
+On separate machines, at the `pinebrook` load, the schedule of [guarantees.md](../docs/guarantees.md#on-separate-machines)
+ran three times. A violation of any promise in the first table would have been counted.
+
+| Commit | Takeovers | Recorded reads | Acknowledged changes | Benchmark queries | Violations, wrong or refused queries | Longest time without a recorded commit |
+|---|---|---|---|---|---|---|
+| aa2d6b0 | 10 | 22,103 | 2,272 | 8,464,262 | 0 | 41 s |
+| df67a2e, invalid | | 61,730 | 2,514 | 3,317,929 | 0 | |
+| df67a2e | 12 | 55,888 | 2,097 | 5,759,865 | 0 | 12 s |
+
+The second run does not count: its schedule started 160 s late, so the load covered only about three of the
+faults, and the recording about two thirds. The third started its clients from the schedule itself.
+The 17.5 GB bucket was not checked with `fenceline verify`, and the default retention of 10 minutes
+outlasts a run, so only the local runs test collection of what the faults leave.
+
+The first run had two findings, neither a wrong answer:
+
+| Finding | Cause | Change |
+|---|---|---|
+| After both candidates lost power, writers needed 41 s to resolve their unknown outcomes | They read `fenceline.partitions`, as the getting-started page advises. It loaded all 9,000 tables within the cold primary's quota, failed with 40001 until then, and made writes fail too | With `WHERE table_name = ...` it loads only that table. The same fault now costs 9 s, of which the candidates are off for 5 s. `test_unreadable_version_fails_only_its_table` fails without the change |
+| The benchmark's job stalled for 2 minutes after a power loss | Its connections awaited a reply from a machine that had closed none of them | The guarantees page tells clients to set `keepalives_idle`, and the later runs did |
+
+What remains slow:
+
+- A writer that is connected to a partitioned primary waits until the partition ends (12 s here), although
+  the successor took over after about 2 s.
+- Losing four cache disks, or cutting off ten replicas, exceeds the store's request limit. Lookups that miss
+  the cache then get 40001, and the p99 with retries is 3 to 12 s until a few seconds after the fault.
+- After all replicas lose power for 3 s, the p99 needs about 25 s to return to 60 ms.
+- While a tenth of the store's replies were corrupt, 379 `latest` reads and writes failed with 40001.
+- Other queries on `fenceline.partitions`, and all on the other catalogs, still load every table.

@@ -87,7 +87,24 @@ takeover, presumably because every request timed out, so the test makes one jump
 
 SIGKILL keeps the page cache and closes sockets, so one machine cannot test the emulator's `fdatasync`, a
 disk cache after a real power loss, or a peer that vanishes silently. `check_cluster.py` ran once, at commit
-72a0cc5, on seven virtual machines. It found no violation; [guarantees.md](../docs/guarantees.md) has the figures.
+72a0cc5, on seven virtual machines. It found no violation.
+
+The figures are from one run on seven virtual machines with 2 cores each: the emulator (`s3` profile), two
+candidates, three replicas and the clients. The servers have disk caches, TLS, `--retention 2s` and
+`--checkpoint-interval 8`. Faults are random for 260 s, and then overlap in a fixed schedule for 90 s.
+
+| Fault | Count |
+|---|---|
+| Power loss, which drops unsynced writes and closes no connection | 36: 12 each of the emulator, candidates and replicas. Twice it hits all six machines at once |
+| Freeze of a server or the emulator, for 3 to 14 s | 11 |
+| Network partition, for 4 to 12 s | 18, of which 13 are one-way |
+| Jump of a server's wall clock by an hour | 7 |
+
+| Takeovers | Reads | Acknowledged changes | Failed changes | Unknown outcomes, applied / discarded | Increments | Violations |
+|---|---|---|---|---|---|---|
+| 20 | 10,523 | 1,494 | 22 | 2 / 12 | 1,162 | 0 |
+
+No process exits on its own. After collection, `fenceline verify` finds no damaged object and no orphan.
 
 | Difference from the local run | Consequence |
 |---|---|
