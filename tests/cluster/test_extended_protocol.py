@@ -243,7 +243,8 @@ def test_disconnect_rolls_back_and_releases_the_lock(cluster, messages):
 @pytest.mark.parametrize(
     "messages",
     [
-        [make_query(f"SET statement_timeout = 1000; {LARGE_WRITE}")],
+        # The statement computes 200 MB before its first row.
+        [make_query(f"SET statement_timeout = 10000; {LARGE_WRITE}")],
         [make_query(f"SET statement_timeout = 1000; {COPY}")],
         [
             make_query("SET idle_in_transaction_session_timeout = 1000"),
@@ -252,12 +253,13 @@ def test_disconnect_rolls_back_and_releases_the_lock(cluster, messages):
         ],
     ],
 )
-@pytest.mark.uninstrumented(reason="the statement must send a row within its timeout of 1 s")
+@pytest.mark.uninstrumented(reason="the statement must send a row within its timeout")
 def test_timeout_releases_the_lock_of_a_stalled_client(cluster, messages):
     with cluster.connect() as other, connect_raw(cluster) as client:
         client.send_messages(messages)
-        wait_until(lambda: client.read_reply()[0] in b"GD")
-        other.execute("SET lock_timeout = '20s'")
+        while (reply := client.read_reply())[0] not in b"GD":
+            assert reply[0] != b"E", reply
+        other.execute("SET lock_timeout = '29s'")
         assert other.execute("DELETE FROM t").rowcount == 3
 
 
