@@ -7,7 +7,6 @@ import struct
 
 import psycopg
 import pytest
-from support.waiting import wait_until
 
 SYNC, FLUSH, COPY_DONE = (b"S", b""), (b"H", b""), (b"c", b"")
 
