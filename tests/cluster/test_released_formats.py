@@ -1,12 +1,11 @@
 """A database of each released storage format opens, whole, and accepts changes."""
 
-import os
 import subprocess
 
 import psycopg
 import pytest
+from support.cluster import ENVIRONMENT
 from support.format_fixture import (
-    CANDIDATE_KEYS,
     get_store_arguments,
     restore_fixture,
     run_fixture_script,
@@ -42,7 +41,7 @@ def test_opens_format_1(cluster, tmp_path):
         for command in ("verify", "reincarnate"):
             subprocess.run(
                 [BIN_DIRECTORY / "fenceline", command, *get_store_arguments(store)],
-                env={**os.environ, **CANDIDATE_KEYS, "AWS_SESSION_TOKEN": ""},
+                env=ENVIRONMENT,
                 check=True,
             )
         with start_candidate(store, tmp_path / "server") as server:

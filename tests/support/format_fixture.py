@@ -10,13 +10,13 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+from support.minio import KEYS
 from support.programs import BIN_DIRECTORY, REFERENCE_BIN_DIRECTORY
 from support.server import Server
 from support.store_emulator import BUCKET, StoreEmulator, create_s3_client
 from support.waiting import wait_until
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
-CANDIDATE_KEYS = {"AWS_ACCESS_KEY_ID": "candidate", "AWS_SECRET_ACCESS_KEY": "candidate-secret"}
 
 
 def get_store_arguments(store):
@@ -25,7 +25,7 @@ def get_store_arguments(store):
 
 def start_candidate(store, directory, *arguments):
     arguments = ["--role=candidate", *get_store_arguments(store), *arguments]
-    return Server(directory, *arguments, **CANDIDATE_KEYS)
+    return Server(directory, *arguments, **KEYS)
 
 
 def run_fixture_script(name, dsn):
