@@ -34,3 +34,4 @@ SELECT account_id, sum(sum(amount)) OVER (ORDER BY account_id), rank() OVER (ORD
 SELECT id FROM lines WHERE row_number() OVER () = 1;
 SELECT rank() FROM lines;
 SELECT sum(amount / quantity) FILTER (WHERE quantity <> 0), avg(100 / quantity) FILTER (WHERE quantity > 0), sum(coalesce(discount, 0)) FILTER (WHERE id < 3) FROM lines;
+SELECT id, sum(amount / 3) OVER w, stddev(amount) OVER w, max(rate / 7) OVER w, sum(weight) OVER w, min(paid_at - created_at) OVER w FROM lines WINDOW w AS (PARTITION BY account_id)

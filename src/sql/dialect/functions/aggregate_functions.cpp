@@ -93,19 +93,28 @@ struct FloatVariance {
   double squared_deviations = 0;
 };
 
-/// DuckDB moves the bytes of its states, so they only point to a `State`.
+/// DuckDB moves the bytes of its states, so they only point to a `State`. The vector must not be
+/// flattened: a window over whole partitions reuses one constant vector for every partition.
 template <typename State>
-State*& get_state_pointer(duckdb::Vector& states, std::size_t row) {
-  const bool is_constant = states.GetVectorType() == duckdb::VectorType::CONSTANT_VECTOR;
-  return *duckdb::FlatVector::GetDataUnsafe<State**>(states)[is_constant ? 0 : row];
-}
+class StateVector {
+ public:
+  StateVector(duckdb::Vector& states, std::size_t row_count) {
+    states.ToUnifiedFormat(row_count, format_);
+  }
 
-template <typename State>
-State& get_state(duckdb::Vector& states, std::size_t row) {
-  State*& state = get_state_pointer<State>(states, row);
-  if (state == nullptr) state = new State();
-  return *state;
-}
+  /// Null until `get_or_create` is called.
+  State*& get_pointer(std::size_t row) const {
+    return *reinterpret_cast<State***>(format_.data)[format_.sel->get_index(row)];
+  }
+  State& get_or_create(std::size_t row) const {
+    State*& state = get_pointer(row);
+    if (state == nullptr) state = new State();
+    return *state;
+  }
+
+ private:
+  duckdb::UnifiedVectorFormat format_;
+};
 
 /// `State` has the type `Input`, and the methods `add`, `merge` and `finish`.
 template <typename State>
@@ -116,29 +125,33 @@ void add_aggregate(FunctionRegistry& registry, const std::string& name) {
   AggregateFunction function(
       name, {type}, type, [](const AggregateFunction&) -> idx_t { return sizeof(State*); },
       [](const AggregateFunction&, duckdb::data_ptr_t state) { new (state) State*(nullptr); },
-      [](Vector inputs[], AggregateInputData&, idx_t, Vector& states, idx_t row_count) {
+      [](Vector inputs[], AggregateInputData&, idx_t, Vector& vector, idx_t row_count) {
         VectorReader<Input> values(inputs[0], row_count);
-        states.Flatten(row_count);
+        const StateVector<State> states(vector, row_count);
         for (idx_t row = 0; row < row_count; ++row) {
-          if (values.can_read(row)) get_state<State>(states, row).add(values.read(row));
+          if (values.can_read(row)) states.get_or_create(row).add(values.read(row));
         }
       },
-      [](Vector& sources, Vector& targets, AggregateInputData&, idx_t row_count) {
+      [](Vector& source_vector, Vector& target_vector, AggregateInputData&, idx_t row_count) {
+        const StateVector<State> sources(source_vector, row_count);
+        const StateVector<State> targets(target_vector, row_count);
         for (idx_t row = 0; row < row_count; ++row) {
-          const State* source = get_state_pointer<State>(sources, row);
-          if (source != nullptr) get_state<State>(targets, row).merge(*source);
+          const State* source = sources.get_pointer(row);
+          if (source != nullptr) targets.get_or_create(row).merge(*source);
         }
       },
-      [](Vector& states, AggregateInputData&, Vector& output, idx_t row_count, idx_t offset) {
+      [](Vector& vector, AggregateInputData&, Vector& output, idx_t row_count, idx_t offset) {
+        const StateVector<State> states(vector, row_count);
         for (idx_t row = 0; row < row_count; ++row) {
-          const State* state = get_state_pointer<State>(states, row);
+          const State* state = states.get_pointer(row);
           write_value(output, offset + row, state != nullptr ? state->finish() : std::nullopt);
         }
       },
       duckdb::FunctionNullHandling::DEFAULT_NULL_HANDLING);
-  function.destructor = [](Vector& states, AggregateInputData&, idx_t row_count) {
+  function.destructor = [](Vector& vector, AggregateInputData&, idx_t row_count) {
+    const StateVector<State> states(vector, row_count);
     for (idx_t row = 0; row < row_count; ++row) {
-      delete std::exchange(get_state_pointer<State>(states, row), nullptr);
+      delete std::exchange(states.get_pointer(row), nullptr);
     }
   };
   registry.aggregate_functions.push_back(std::move(function));
