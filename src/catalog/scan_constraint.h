@@ -35,6 +35,7 @@ class ScanConstraints {
   void add_value_list(ColumnId column, std::span<const Value> values);
   void add_inequality(ColumnId column, const Value& value);
   void add_not_null(ColumnId column) { intersect({column, {KeyRange()}}); }
+  void intersect(ColumnConstraint constraint);
 
   std::span<const ColumnConstraint> get_all() const { return constraints_; }
   const ColumnConstraint* find(ColumnId column) const;
@@ -48,8 +49,6 @@ class ScanConstraints {
   }
 
  private:
-  void intersect(ColumnConstraint constraint);
-
   std::vector<ColumnConstraint> constraints_;
 };
 

@@ -132,9 +132,8 @@ bool TableScan::enforces_constraint(ColumnId column) const {
                              [&](std::size_t position) { return columns_[position] == column; });
 }
 
-Task<Result<std::vector<RowGroupLocation>>> TableScan::select_row_groups(
-    std::span<const std::size_t> partitions) const {
-  const std::vector<ManifestCandidate> sources = select_manifests(partitions);
+Task<Result<std::vector<RowGroupLocation>>> TableScan::search_manifests(
+    std::vector<ManifestCandidate> sources) const {
   std::vector<std::shared_ptr<const Manifest>> manifests;
   manifests.reserve(sources.size());
   for (const ManifestCandidate& source : sources)
@@ -155,7 +154,7 @@ Task<Result<std::vector<RowGroupLocation>>> TableScan::select_row_groups(
   co_return locations;
 }
 
-std::vector<TableScan::ManifestCandidate> TableScan::select_manifests(
+std::vector<ManifestCandidate> TableScan::select_manifests(
     std::span<const std::size_t> partitions) const {
   std::vector<ManifestCandidate> candidates;
   candidates.reserve(partitions.size());
@@ -165,7 +164,8 @@ std::vector<TableScan::ManifestCandidate> TableScan::select_manifests(
       const bool has_key =
           entry.last_key.empty() ||
           !find_overlapping_ranges(key_ranges_.ranges, previous_key, entry.last_key).empty();
-      if (has_key && constraints_.may_match(entry.summaries)) candidates.push_back({index, entry});
+      if (has_key && constraints_.may_match(entry.summaries))
+        candidates.push_back({index, entry, previous_key});
       previous_key = entry.last_key;
     }
   }

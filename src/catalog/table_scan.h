@@ -28,6 +28,13 @@ struct RowGroupLocation {
   }
 };
 
+struct ManifestCandidate {
+  std::size_t partition_index = 0;
+  ManifestEntry entry;
+  /// The last key of the partition's previous manifest, or empty.
+  std::string_view previous_key;
+};
+
 /// Prunes and reads one table version, for the general path and the lookup path alike. It returns
 /// every row that matches the constraints, and may return others. Thread-safe.
 class TableScan {
@@ -52,7 +59,13 @@ class TableScan {
   /// Returns the row groups of `partitions` that their keys, summaries and indexes do not exclude,
   /// in order. Reads the manifests, and then the index pages, concurrently.
   Task<Result<std::vector<RowGroupLocation>>> select_row_groups(
-      std::span<const std::size_t> partitions) const;
+      std::span<const std::size_t> partitions) const {
+    return search_manifests(select_manifests(partitions));
+  }
+  /// The two steps of `select_row_groups`. The first reads nothing.
+  std::vector<ManifestCandidate> select_manifests(std::span<const std::size_t> partitions) const;
+  Task<Result<std::vector<RowGroupLocation>>> search_manifests(
+      std::vector<ManifestCandidate> sources) const;
 
   /// Reads concurrently. Each batch is narrowed to the key ranges, and refers to the cached
   /// columns.
@@ -64,11 +77,6 @@ class TableScan {
       std::span<const RowGroupLocation> locations) const;
 
  private:
-  struct ManifestCandidate {
-    std::size_t partition_index = 0;
-    ManifestEntry entry;
-  };
-
   /// A block that may hold matches, and the row groups that its index admits.
   struct BlockCandidate {
     std::size_t partition_index = 0;
@@ -80,7 +88,6 @@ class TableScan {
 
   void select_partitions();
   const ColumnConstraint* find_summarized_constraint() const;
-  std::vector<ManifestCandidate> select_manifests(std::span<const std::size_t> partitions) const;
   Status add_candidates(const ManifestCandidate& source,
                         const std::shared_ptr<const Manifest>& manifest,
                         std::vector<BlockCandidate>& candidates) const;

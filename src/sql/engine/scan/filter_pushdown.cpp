@@ -1,8 +1,10 @@
 #include "sql/engine/scan/filter_pushdown.h"
 
 #include <duckdb/planner/expression/bound_between_expression.hpp>
+#include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/expression/bound_comparison_expression.hpp>
+#include <duckdb/planner/expression/bound_conjunction_expression.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression/bound_operator_expression.hpp>
@@ -88,8 +90,6 @@ struct ConstraintBuilder {
   ScanConstraints& constraints;
 };
 
-}  // namespace
-
 void derive_constraints(const Expression& filter, const duckdb::LogicalGet& scan,
                         const TableDefinition& definition, ScanConstraints& constraints) {
   const ConstraintBuilder builder{scan, definition, constraints};
@@ -106,6 +106,44 @@ void derive_constraints(const Expression& filter, const duckdb::LogicalGet& scan
   } else if (filter.type == ExpressionType::COMPARE_IN) {
     builder.add_value_list(filter.Cast<duckdb::BoundOperatorExpression>());
   }
+}
+
+/// Returns the conditions that must all be true for `filter` to be true, or none.
+std::vector<const Expression*> list_required_conditions(const Expression& filter) {
+  std::vector<const Expression*> conditions;
+  if (filter.type == ExpressionType::CONJUNCTION_AND) {
+    for (const auto& child : filter.Cast<duckdb::BoundConjunctionExpression>().children)
+      conditions.push_back(child.get());
+  } else if (filter.type == ExpressionType::CASE_EXPR) {
+    // A comparison of rows is translated to `CASE WHEN a THEN b END`.
+    const auto& choice = filter.Cast<duckdb::BoundCaseExpression>();
+    if (choice.case_checks.size() == 1 &&
+        choice.else_expr->type == ExpressionType::VALUE_CONSTANT &&
+        choice.else_expr->Cast<duckdb::BoundConstantExpression>().value.IsNull()) {
+      conditions = {choice.case_checks[0].when_expr.get(), choice.case_checks[0].then_expr.get()};
+    }
+  }
+  return conditions;
+}
+
+}  // namespace
+
+Disjunction derive_disjunction(const Expression& filter, const duckdb::LogicalGet& scan,
+                               const TableDefinition& definition) {
+  Disjunction result;
+  if (filter.type == ExpressionType::CONJUNCTION_OR) {
+    result.terms.clear();
+    for (const auto& child : filter.Cast<duckdb::BoundConjunctionExpression>().children) {
+      std::ranges::move(derive_disjunction(*child, scan, definition).terms,
+                        std::back_inserter(result.terms));
+    }
+    result.limit_term_count();
+    return result;
+  }
+  derive_constraints(filter, scan, definition, result.terms.front());
+  for (const Expression* condition : list_required_conditions(filter))
+    result.intersect(derive_disjunction(*condition, scan, definition));
+  return result;
 }
 
 void derive_constraints(const duckdb::TableFilter& filter, const ColumnDefinition& column,

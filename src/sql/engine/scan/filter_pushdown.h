@@ -3,15 +3,16 @@
 #include <duckdb/planner/expression.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
-#include "catalog/scan_constraint.h"
+#include "sql/engine/scan/disjunction.h"
 
 namespace fenceline {
 
-/// Adds what `filter` implies about single columns of `scan` to `constraints`. They only prune:
-/// DuckDB still applies the filter.
-void derive_constraints(const duckdb::Expression& filter, const duckdb::LogicalGet& scan,
-                        const TableDefinition& definition, ScanConstraints& constraints);
+/// Returns what `filter` implies about single columns of `scan`. The result only prunes: DuckDB
+/// still applies the filter.
+Disjunction derive_disjunction(const duckdb::Expression& filter, const duckdb::LogicalGet& scan,
+                               const TableDefinition& definition);
 
+/// Adds what `filter` implies about `column` to `constraints`.
 void derive_constraints(const duckdb::TableFilter& filter, const ColumnDefinition& column,
                         ScanConstraints& constraints);
 

@@ -7,13 +7,10 @@
 namespace fenceline {
 namespace {
 
-constexpr std::size_t kPartitionsPerStep = 128;
 constexpr std::size_t kMaxReadAheadCount = 8;
 /// Under a small memory budget, morsels have fewer row groups, so that a write can hold its share
 /// too.
 constexpr std::size_t kBudgetPerRowGroup = 16 << 20;
-/// A scan of more row groups is a report, which yields to lookups at the store.
-constexpr std::size_t kMaxLookupRowGroupCount = 32;
 
 Task<Result<Morsel::Batches>> read_batches(const TableScan& scan,
                                            Result<std::vector<RowGroupLocation>> locations,
@@ -93,38 +90,16 @@ void MorselReader::extend_read_ahead() {
 
 Task<> MorselReader::run_read(std::shared_ptr<MorselReader> reader, Read read) {
   if (read.previous_claim) co_await read.previous_claim->wait();
-  Result<std::vector<RowGroupLocation>> locations = co_await reader->claim_row_groups();
-  const RequestClass request_class = reader->selected_count_ > kMaxLookupRowGroupCount
-                                         ? RequestClass::kScan
-                                         : RequestClass::kLookup;
+  const std::size_t max_count =
+      std::clamp<std::size_t>(get_memory_budget() / kBudgetPerRowGroup, 1, kRowGroupsPerMorsel);
+  Result<std::vector<RowGroupLocation>> locations =
+      co_await reader->queue_.take_row_groups(max_count);
+  const RequestClass request_class = reader->queue_.get_request_class();
+  reader->is_exhausted_ = reader->queue_.is_exhausted();
   read.claim->set();
   Result<Morsel::Batches> batches =
       co_await read_batches(reader->scan_, std::move(locations), request_class);
   read.morsel->complete_read(std::move(batches));
-}
-
-Task<Result<std::vector<RowGroupLocation>>> MorselReader::claim_row_groups() {
-  if (!remaining_partitions_) {
-    Status status;
-    if (scan_.can_apply_index_summary()) status = co_await scan_.apply_index_summary();
-    if (!status) locations_ = std::unexpected(std::move(status).error());
-    remaining_partitions_ = scan_.get_partitions();
-  }
-  std::span<const std::size_t>& partitions = *remaining_partitions_;
-  while (locations_ && next_location_ == locations_->size() && !partitions.empty()) {
-    const std::size_t count = std::min(kPartitionsPerStep, partitions.size());
-    locations_ = co_await scan_.select_row_groups(partitions.first(count));
-    partitions = partitions.subspan(count);
-    next_location_ = 0;
-    if (locations_) selected_count_ += locations_->size();
-  }
-  if (!locations_) co_return locations_;
-  const std::size_t max_count =
-      std::clamp<std::size_t>(get_memory_budget() / kBudgetPerRowGroup, 1, kRowGroupsPerMorsel);
-  const std::size_t count = std::min(max_count, locations_->size() - next_location_);
-  const auto claimed = std::span(*locations_).subspan(next_location_, count);
-  next_location_ += count;
-  co_return std::vector(std::move_iterator(claimed.begin()), std::move_iterator(claimed.end()));
 }
 
 }  // namespace fenceline

@@ -9,6 +9,7 @@
 #include "catalog/table_scan.h"
 #include "common/event.h"
 #include "common/memory_budget.h"
+#include "sql/engine/scan/row_group_queue.h"
 
 namespace fenceline {
 
@@ -45,7 +46,11 @@ class Morsel {
 class MorselReader : public std::enable_shared_from_this<MorselReader> {
  public:
   /// Reads that have to wait continue on `pool`.
-  MorselReader(TableScan scan, Executor pool) : scan_(std::move(scan)), pool_(std::move(pool)) {}
+  MorselReader(TableScan scan, const ScanBinding& binding, Executor pool)
+      : scan_(std::move(scan)), pool_(std::move(pool)), queue_(scan_, binding) {}
+
+  /// True if no later read will find a row group.
+  bool is_exhausted() const { return is_exhausted_; }
 
   /// Returns the next morsel, which is complete if its row groups are in memory.
   std::shared_ptr<Morsel> take_morsel();
@@ -60,7 +65,6 @@ class MorselReader : public std::enable_shared_from_this<MorselReader> {
   /// Requires `mutex_`.
   Read create_read();
   static Task<> run_read(std::shared_ptr<MorselReader> reader, Read read);
-  Task<Result<std::vector<RowGroupLocation>>> claim_row_groups();
 
   TableScan scan_;
   const Executor pool_;
@@ -71,11 +75,9 @@ class MorselReader : public std::enable_shared_from_this<MorselReader> {
   /// Set once the newest read has claimed its row groups. Null before the first read.
   std::shared_ptr<Event> last_claim_;
 
-  // Reads claim row groups one after another, and only the claiming read uses these.
-  std::optional<std::span<const std::size_t>> remaining_partitions_;
-  Result<std::vector<RowGroupLocation>> locations_;
-  std::size_t next_location_ = 0;
-  std::size_t selected_count_ = 0;
+  /// Reads claim row groups one after another, and only the claiming read uses this.
+  RowGroupQueue queue_;
+  std::atomic<bool> is_exhausted_ = false;
 };
 
 }  // namespace fenceline

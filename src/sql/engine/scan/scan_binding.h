@@ -5,6 +5,7 @@
 #include "catalog/table_scan.h"
 #include "sql/engine/execution_state.h"
 #include "sql/engine/scan/filter_pushdown.h"
+#include "sql/engine/scan/row_limit.h"
 
 namespace fenceline {
 
@@ -31,6 +32,10 @@ struct ScanBinding final : duckdb::TableFunctionData {
   ObjectCache& cache;
   const ScanSource& source;
   ScanConstraints constraints;
+  /// Of one filter. It can exclude row groups that `constraints` admit.
+  Disjunction disjunction;
+  /// Unless empty, the statement needs only the rows that one of these admits.
+  std::vector<std::shared_ptr<RowLimit>> limits;
   std::optional<RequiredSubstring> required_substring;
 };
 

@@ -12,6 +12,7 @@
 #include "sql/engine/scan/filter_pushdown.h"
 #include "sql/engine/scan/group_key_dictionary.h"
 #include "sql/engine/scan/join_filters.h"
+#include "sql/engine/scan/limit_pushdown.h"
 #include "sql/engine/scan/scan_binding.h"
 #include "sql/engine/scan/scan_operator.h"
 
@@ -44,7 +45,9 @@ void push_down_filters(ClientContext&, duckdb::LogicalGet& scan, duckdb::Functio
   auto& binding = data->Cast<ScanBinding>();
   if (!binding.source.table) return;
   for (const auto& filter : filters) {
-    derive_constraints(*filter, scan, *binding.source.table->definition, binding.constraints);
+    Disjunction disjunction = derive_disjunction(*filter, scan, *binding.source.table->definition);
+    add_constraints(binding.constraints, disjunction.merge_terms());
+    if (disjunction.terms.size() > 1) binding.disjunction = std::move(disjunction);
     if (auto substring = find_required_substring(*filter, scan))
       binding.required_substring = std::move(substring);
   }
@@ -95,6 +98,7 @@ unique_ptr<duckdb::BaseStatistics> find_statistics(ClientContext&, const duckdb:
 }
 
 void adapt_plan(duckdb::OptimizerExtensionInput& input, unique_ptr<duckdb::LogicalOperator>& plan) {
+  push_down_limit(plan, input.optimizer);
   for (auto& child : plan->children) adapt_plan(input, child);
   if (plan->type == duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY)
     encode_group_keys(plan->Cast<duckdb::LogicalAggregate>(), input.context);

@@ -94,13 +94,16 @@ class PhysicalScan final : public duckdb::PhysicalOperator {
       columns.push_back(source.table->definition->columns[index].id);
     ScanConstraints constraints = binding_.constraints;
     join_filters_.add_constraints(*source.table->definition, constraints);
-    shared->thread_count +=
-        binding_.estimate_row_count() / (kRowGroupsPerMorsel * STANDARD_VECTOR_SIZE);
+    for (const auto& limit : binding_.limits) limit->clear_rows();
     shared->reader = std::make_shared<MorselReader>(
-        TableScan(binding_.cache, source.table, columns, std::move(constraints)),
+        TableScan(binding_.cache, source.table, columns, std::move(constraints)), binding_,
         get_execution_state(context).read_executor);
     // This selects the row groups before other threads would have to wait for that.
     shared->first_morsel = shared->reader->take_morsel();
+    if (!shared->reader->is_exhausted()) {
+      shared->thread_count +=
+          binding_.estimate_row_count() / (kRowGroupsPerMorsel * STANDARD_VECTOR_SIZE);
+    }
     return shared;
   }
 

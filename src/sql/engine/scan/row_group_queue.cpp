@@ -1,0 +1,179 @@
+#include "sql/engine/scan/row_group_queue.h"
+
+#include <algorithm>
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxManifestsPerStep = 128;
+/// With a limit, a step takes this fraction of the row groups that were taken before it.
+constexpr std::size_t kRowGroupGrowthDivisor = 4;
+/// Bounds the memory if the bounds of many manifests overlap. The order then becomes approximate.
+constexpr std::size_t kMaxQueuedRowGroupCount = 16'384;
+/// A scan of more row groups is a report, which yields to lookups at the store.
+constexpr std::size_t kMaxLookupRowGroupCount = 32;
+
+Disjunction restrict_terms(Disjunction disjunction, const ScanConstraints& constraints) {
+  for (ScanConstraints& term : disjunction.terms) add_constraints(term, constraints);
+  return disjunction;
+}
+
+/// Whether the top of `left` exists and precedes that of `right`.
+bool precedes_top(const auto& left, const auto& right) {
+  return left.find_top() && (!right.find_top() || *left.find_top() <= *right.find_top());
+}
+
+RowId make_row_id(std::size_t partition_index, std::uint64_t row) {
+  return static_cast<RowId>(partition_index << kRowOrdinalBitCount | row);
+}
+
+}  // namespace
+
+template <typename T>
+void RowGroupQueue::Heap<T>::push_value(std::optional<SortKey> bound, RowId first_row, T value) {
+  if (!bound) return;
+  entries_.emplace_back(Priority(*std::move(bound), first_row), std::move(value));
+  std::ranges::push_heap(entries_, std::greater(), &Entry::first);
+}
+
+template <typename T>
+T RowGroupQueue::Heap<T>::pop_value() {
+  std::ranges::pop_heap(entries_, std::greater(), &Entry::first);
+  T value = std::move(entries_.back().second);
+  entries_.pop_back();
+  return value;
+}
+
+template <typename T>
+bool RowGroupQueue::Heap<T>::clear_if_excluded(const RowLimit& limit) {
+  if (entries_.empty() || !limit.excludes_keys(find_top()->first)) return false;
+  entries_.clear();
+  return true;
+}
+
+RowGroupQueue::RowGroupQueue(TableScan& scan, const ScanBinding& binding)
+    : scan_(scan),
+      cache_(binding.cache),
+      table_(binding.source.table),
+      bounds_(*table_->definition, restrict_terms(binding.disjunction, scan.get_constraints())),
+      limits_(binding.limits) {}
+
+Task<Result<std::vector<RowGroupLocation>>> RowGroupQueue::take_row_groups(std::size_t max_count) {
+  if (status_) status_ = co_await fill_queue();
+  CO_RETURN_IF_ERROR(Status(status_));
+  if (!limits_.empty())
+    max_count = std::min(max_count, 1 + taken_row_group_count_ / kRowGroupGrowthDivisor);
+  std::vector<RowGroupLocation> locations;
+  while (locations.size() < max_count && has_next_row_group()) {
+    locations.push_back(row_groups_.pop_value());
+    discard_excluded_rows();
+  }
+  taken_row_group_count_ += locations.size();
+  co_return locations;
+}
+
+bool RowGroupQueue::is_exhausted() const {
+  const bool needs_pass = pass_count_ == 0 || (has_skipped_rows_ && pass_count_ < limits_.size());
+  return !needs_pass && partitions_.size() + manifests_.size() + row_groups_.size() == 0;
+}
+
+RequestClass RowGroupQueue::get_request_class() const {
+  const std::size_t count = taken_row_group_count_ + (limits_.empty() ? row_groups_.size() : 0);
+  return count > kMaxLookupRowGroupCount ? RequestClass::kScan : RequestClass::kLookup;
+}
+
+/// Afterwards there is a next row group, or the queue is exhausted.
+Task<Status> RowGroupQueue::fill_queue() {
+  if (pass_count_ == 0 && scan_.can_apply_index_summary())
+    CO_RETURN_IF_ERROR(co_await scan_.apply_index_summary());
+  for (discard_excluded_rows(); !has_next_row_group() && !is_exhausted(); discard_excluded_rows()) {
+    if (partitions_.size() + manifests_.size() == 0) {
+      start_pass();
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(auto locations, co_await scan_.search_manifests(take_manifests()));
+    for (RowGroupLocation& location : locations) {
+      const RowGroup& group = *location.row_group;
+      std::optional<SortKey> bound = bounds_.compute_bound(
+          {group.summaries, {}, location.block->summaries, group.first_key, group.last_key},
+          get_order());
+      const RowId first_row = location.get_row_id(0);
+      row_groups_.push_value(std::move(bound), first_row, std::move(location));
+    }
+  }
+  co_return Status();
+}
+
+void RowGroupQueue::start_pass() {
+  ++pass_count_;
+  has_skipped_rows_ = false;
+  for (const std::size_t index : scan_.get_partitions())
+    partitions_.push_value(compute_partition_bound(index), make_row_id(index, 0), index);
+}
+
+bool RowGroupQueue::has_next_row_group() const {
+  return row_groups_.size() > kMaxQueuedRowGroupCount ||
+         (precedes_top(row_groups_, manifests_) && precedes_top(row_groups_, partitions_));
+}
+
+void RowGroupQueue::discard_excluded_rows() {
+  if (limits_.empty() || pass_count_ == 0) return;
+  const RowLimit& limit = *limits_[pass_count_ - 1];
+  has_skipped_rows_ |= partitions_.clear_if_excluded(limit);
+  has_skipped_rows_ |= manifests_.clear_if_excluded(limit);
+  has_skipped_rows_ |= row_groups_.clear_if_excluded(limit);
+}
+
+std::optional<SortKey> RowGroupQueue::compute_partition_bound(std::size_t index) const {
+  const ContentView content = table_->partitions.get_view(index).content;
+  // Only the blocks of an inline manifest have the summaries of the key columns.
+  if (!content.inline_manifest.empty() && !get_order().empty()) {
+    const auto manifest = find_manifest(cache_, content.list_manifests().front());
+    if (manifest && manifest->blocks.size() == 1) {
+      const ManifestBlock& stored = manifest->blocks.front();
+      return bounds_.compute_bound(
+          {{}, {}, stored.block.summaries, stored.first_key, stored.last_key}, get_order());
+    }
+  }
+  return bounds_.compute_bound({content.summaries}, get_order());
+}
+
+/// Replaces the first partition with its manifests.
+void RowGroupQueue::add_manifests() {
+  const SortKey partition_bound = partitions_.find_top()->first;
+  const std::size_t index = partitions_.pop_value();
+  const std::string_view summaries = table_->partitions.get_view(index).content.summaries;
+  for (const ManifestCandidate& manifest : scan_.select_manifests({&index, 1})) {
+    const ManifestEntry& entry = manifest.entry;
+    std::optional<SortKey> bound = partition_bound;
+    if (!entry.is_inline()) {
+      bound = bounds_.compute_bound(
+          {entry.summaries, summaries, {}, manifest.previous_key, entry.last_key}, get_order());
+    }
+    manifests_.push_value(std::move(bound), make_row_id(index, entry.first_row), manifest);
+  }
+}
+
+/// With a limit, each step takes as many as all earlier ones, so that little is read in vain.
+std::vector<ManifestCandidate> RowGroupQueue::take_manifests() {
+  const std::size_t max_count = limits_.empty()
+                                    ? kMaxManifestsPerStep
+                                    : std::min(kMaxManifestsPerStep, 1 + taken_manifest_count_);
+  std::vector<ManifestCandidate> taken;
+  while (taken.size() < max_count && partitions_.size() + manifests_.size() > 0) {
+    if (precedes_top(manifests_, partitions_)) {
+      taken.push_back(manifests_.pop_value());
+    } else {
+      add_manifests();
+    }
+    discard_excluded_rows();
+  }
+  taken_manifest_count_ += taken.size();
+  return taken;
+}
+
+std::span<const SortColumn> RowGroupQueue::get_order() const {
+  return limits_.empty() ? std::span<const SortColumn>() : limits_[pass_count_ - 1]->get_columns();
+}
+
+}  // namespace fenceline

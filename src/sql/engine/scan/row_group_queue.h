@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "catalog/table_scan.h"
+#include "sql/engine/scan/scan_binding.h"
+#include "sql/engine/scan/sort_bounds.h"
+
+namespace fenceline {
+
+/// Chooses the row groups that a scan reads next, and loads manifests only as they are needed.
+///
+/// Without a limit, the order is the stored one. With a limit, it is that of the lower bounds of
+/// the sort key, and ends at the first bound that the limit excludes. Several limits are served one
+/// after another, so a row group may then be returned once for each.
+class RowGroupQueue {
+ public:
+  /// `scan` must outlive this object, and `binding` need not.
+  RowGroupQueue(TableScan& scan, const ScanBinding& binding);
+
+  /// Returns none at the end. After an error, each call returns that error.
+  Task<Result<std::vector<RowGroupLocation>>> take_row_groups(std::size_t max_count);
+  /// True if `take_row_groups` would return none.
+  bool is_exhausted() const;
+  RequestClass get_request_class() const;
+
+ private:
+  /// Sets of rows, by the lower bound of their sort key and then in the stored order.
+  template <typename T>
+  class Heap {
+   public:
+    using Priority = std::pair<SortKey, RowId>;
+
+    std::size_t size() const { return entries_.size(); }
+    /// Returns null if the heap is empty.
+    const Priority* find_top() const { return size() == 0 ? nullptr : &entries_.front().first; }
+    /// Discards `value` if there is no `bound`.
+    void push_value(std::optional<SortKey> bound, RowId first_row, T value);
+    T pop_value();
+    /// Returns whether `limit` excluded the entries.
+    bool clear_if_excluded(const RowLimit& limit);
+
+   private:
+    using Entry = std::pair<Priority, T>;
+
+    std::vector<Entry> entries_;
+  };
+
+  Task<Status> fill_queue();
+  void start_pass();
+  bool has_next_row_group() const;
+  void discard_excluded_rows();
+  std::optional<SortKey> compute_partition_bound(std::size_t index) const;
+  void add_manifests();
+  std::vector<ManifestCandidate> take_manifests();
+  std::span<const SortColumn> get_order() const;
+
+  TableScan& scan_;
+  ObjectCache& cache_;
+  const std::shared_ptr<const TableVersion> table_;
+  const SortBounds bounds_;
+  const std::vector<std::shared_ptr<RowLimit>> limits_;
+
+  Status status_;
+  /// The number of passes that have started. There is one for each limit, or one in total.
+  std::size_t pass_count_ = 0;
+  /// Whether the current pass has skipped rows. If it ends without, no further pass is needed.
+  bool has_skipped_rows_ = false;
+  Heap<std::size_t> partitions_;
+  Heap<ManifestCandidate> manifests_;
+  Heap<RowGroupLocation> row_groups_;
+  std::size_t taken_manifest_count_ = 0;
+  std::size_t taken_row_group_count_ = 0;
+};
+
+}  // namespace fenceline
