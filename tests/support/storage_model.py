@@ -62,7 +62,9 @@ class StatementGenerator:
     def generate_statement(self, model):
         weights = {
             self.generate_copy: 5,
-            self.generate_insert: 4,
+            self.generate_insert: 6,
+            self.generate_insert_select: 1,
+            self.generate_upsert: 2 if self.has_key else 0,
             self.generate_update: 5,
             self.generate_key_update: 2,
             self.generate_delete: 4,
@@ -138,6 +140,26 @@ class StatementGenerator:
         sql = f"INSERT INTO {name} (id, part) VALUES {', '.join(map(str, keys))}"
         return Statement(sql, self.find_errors(model, name), len(keys))
 
+    def generate_insert_select(self, model, name, table):
+        source, ids = self.random.choice(TABLES), self.choose_id_range()
+        offset = self.random.randrange(MAX_ID)
+        rows = [(row[0] + offset, *row[1:]) for row in model.tables[source].rows if row[0] in ids]
+        table.rows += rows
+        columns = ", ".join([f"id + {offset}", "part", "payload", *dict(table.columns)])
+        sql = f"INSERT INTO {name} SELECT {columns} FROM {source} {format_condition(ids)}"
+        return Statement(sql, self.find_errors(model, name), len(rows))
+
+    def generate_upsert(self, model, name, table):
+        keys = {*self.choose_keys(model, table, 2), *(row[:2] for row in table.rows[-2:])}
+        rows = {key: (*key, None, *(default for _, default in table.columns)) for key in keys}
+        rows |= {
+            row[:2]: (*row[:2], None, *row[3:]) if row[:2] in keys else row for row in table.rows
+        }
+        table.rows = list(rows.values())
+        sql = f"""INSERT INTO {name} (id, part) VALUES {", ".join(map(str, sorted(keys)))}
+            ON CONFLICT (id, part) DO UPDATE SET payload = NULL"""
+        return Statement(sql, self.find_errors(model, name), len(keys))
+
     def change_rows(self, model, name, command, change_row):
         """`change_row` returns the new row, or None to delete it."""
         table, ids = model.tables[name], self.choose_id_range()
@@ -148,7 +170,7 @@ class StatementGenerator:
         table.rows = [row for row in table.rows if row[0] not in ids] + [
             *filter(None, changed_rows)
         ]
-        sql = f"{command} WHERE id >= {ids.start} AND id < {ids.stop}"
+        sql = f"{command} {format_condition(ids)}"
         return Statement(sql, self.find_errors(model, name), len(changed_rows))
 
     def generate_update(self, model, name, table):
@@ -244,3 +266,7 @@ class StatementGenerator:
 
 def format_value(value):
     return "NULL" if value is None else str(value)
+
+
+def format_condition(ids):
+    return f"WHERE id >= {ids.start} AND id < {ids.stop}"
