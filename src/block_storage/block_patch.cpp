@@ -6,6 +6,8 @@
 #include <deque>
 #include <ranges>
 
+#include "block_storage/parquet_splice.h"
+
 namespace fenceline {
 namespace {
 
@@ -48,7 +50,7 @@ class BlockPatch {
     const RowGroup& group = original_.row_groups[ordinal];
     if (delta.is_empty()) {
       result_.block.row_groups.push_back(group);
-      sources_.push_back({bytes_, ordinal});
+      sources_.push_back(bytes_);
       return {};
     }
     const TableDefinition& definition = reader_.get_definition();
@@ -72,12 +74,8 @@ class BlockPatch {
   }
 
   Result<EncodedBlock> finish() && {
-    const TableDefinition& definition = reader_.get_definition();
-    Block& block = result_.block;
-    ParquetFile file = splice_parquet(definition.columns, sources_);
-    for (const auto& [group, spliced] : std::views::zip(block.row_groups, file.row_groups))
-      group.extent = spliced.extent;
-    result_.parquet_bytes = std::move(file.bytes);
+    ASSIGN_OR_RETURN(result_.parquet_bytes, splice_parquet(reader_.get_definition().columns,
+                                                           result_.block.row_groups, sources_));
     if (!keeps_indexes_) RETURN_IF_ERROR(rebuild_indexes(reader_, result_.parquet_bytes, result_));
     return std::move(result_);
   }
@@ -105,9 +103,9 @@ class BlockPatch {
     const EncodedBlock& part =
         parts_.emplace_back(encode_rows(reader_.get_definition(), rows, row_list));
     Block& block = result_.block;
-    for (std::size_t ordinal = 0; ordinal < part.block.row_groups.size(); ++ordinal) {
-      block.row_groups.push_back(part.block.row_groups[ordinal]);
-      sources_.push_back({part.parquet_bytes, ordinal});
+    for (const RowGroup& group : part.block.row_groups) {
+      block.row_groups.push_back(group);
+      sources_.emplace_back(part.parquet_bytes);
     }
     block.decoded_size += part.block.decoded_size;
     // The bounds of deleted values remain, which only weakens pruning.
@@ -123,7 +121,7 @@ class BlockPatch {
   std::string_view bytes_;
   EncodedBlock result_;
   std::deque<EncodedBlock> parts_;
-  std::vector<RowGroupSource> sources_;
+  std::vector<std::string_view> sources_;
   const std::set<ColumnId> indexed_columns_ = reader_.get_definition().get_indexed_columns();
   /// An index and a summary may cover absent values. So they stay valid while each row group keeps
   /// its ordinal and gains no value of an indexed column.

@@ -31,6 +31,7 @@ struct PageHeader {
   std::uint64_t uncompressed_size = 0;
   std::uint64_t compressed_size = 0;
   std::uint64_t row_count = 0;
+  std::uint64_t encoding = 0;
 };
 
 /// Reads a PageHeader in Thrift's compact protocol. Without statistics it holds only integers and
@@ -57,7 +58,7 @@ PageHeader read_page_header(ByteReader& input) {
     }
   }
   check_input(fields[0][1] == 0, "a page is not a version 1 data page");
-  return {fields[0][2], fields[0][3], fields[1][1]};
+  return {fields[0][2], fields[0][3], fields[1][1], fields[1][2]};
 }
 
 /// Fills `page`, which includes the padding.
@@ -290,6 +291,22 @@ Result<ColumnVector> decode_column_chunk(std::string_view chunk, ChunkType type,
   }
   column.bytes.shrink_to_fit();
   return column;
+}
+
+Result<ChunkPages> read_chunk_pages(std::string_view chunk) {
+  ChunkPages pages{.uncompressed_size = chunk.size()};
+  try {
+    for (ByteReader input(chunk); input.get_remaining_size() > 0; ++pages.count) {
+      const PageHeader header = read_page_header(input);
+      input.read_bytes(header.compressed_size);
+      pages.uncompressed_size += header.uncompressed_size - header.compressed_size;
+      pages.encoding = header.encoding;
+    }
+  } catch (const MalformedInput& error) {
+    return make_error(ErrorCode::kCorruptData, "cannot read the pages of a column chunk: {}",
+                      error.what());
+  }
+  return pages;
 }
 
 }  // namespace fenceline

@@ -36,4 +36,16 @@ struct RowRange {
 [[nodiscard]] Result<ColumnVector> decode_column_chunk(std::string_view chunk, ChunkType type,
                                                        RowRange rows);
 
+/// What a Parquet footer states about the pages of a chunk, which all have one encoding.
+struct ChunkPages {
+  std::uint64_t count = 0;
+  /// A value of Parquet's `Encoding`.
+  std::uint64_t encoding = 0;
+  /// Includes the page headers.
+  std::uint64_t uncompressed_size = 0;
+};
+
+/// Reads only the page headers. Errors: kCorruptData.
+[[nodiscard]] Result<ChunkPages> read_chunk_pages(std::string_view chunk);
+
 }  // namespace fenceline

@@ -7,7 +7,6 @@
 #include <parquet/file_writer.h>
 
 #include <bit>
-#include <map>
 #include <ranges>
 
 #include "common/checksum.h"
@@ -19,7 +18,6 @@ using parquet::LogicalType;
 using parquet::Type;
 
 constexpr int kFixedLength = 16;
-constexpr std::string_view kMagic = "PAR1";
 
 parquet::schema::NodePtr make_schema_node(const std::string& name, const DataType& type) {
   const auto make_node = [&](Type::type physical, std::shared_ptr<const LogicalType> logical) {
@@ -154,36 +152,6 @@ class StringOutput final : public arrow::io::OutputStream {
   std::string& bytes_;
 };
 
-void compute_group_checksums(ParquetFile& file) {
-  for (RowGroup& group : file.row_groups) {
-    group.extent.checksum = compute_checksum(
-        std::string_view(file.bytes).substr(group.extent.offset, group.extent.size));
-  }
-}
-
-/// Appends the chunks of `source`, which lie in `file`, to `output` and to `footer`.
-RowGroup copy_row_group(std::string_view file, const parquet::RowGroupMetaData& source,
-                        arrow::io::OutputStream& output, parquet::FileMetaDataBuilder& footer) {
-  parquet::RowGroupMetaDataBuilder& builder = *footer.AppendRowGroup();
-  builder.set_num_rows(source.num_rows());
-  RowGroup group{{.offset = static_cast<std::uint64_t>(output.Tell().ValueOrDie())},
-                 static_cast<std::uint32_t>(source.num_rows())};
-  for (int column = 0; column < source.num_columns(); ++column) {
-    const std::unique_ptr<parquet::ColumnChunkMetaData> chunk = source.ColumnChunk(column);
-    const std::int64_t size = chunk->total_compressed_size();
-    std::map<parquet::Encoding::type, std::int32_t> page_counts;
-    for (const parquet::PageEncodingStats& pages : chunk->encoding_stats())
-      page_counts[pages.encoding] = pages.count;
-    builder.NextColumnChunk()->Finish(chunk->num_values(), 0, -1, output.Tell().ValueOrDie(), size,
-                                      chunk->total_uncompressed_size(), false, false, {},
-                                      page_counts);
-    PARQUET_THROW_NOT_OK(output.Write(file.data() + chunk->data_page_offset(), size));
-    group.extent.size += group.chunk_sizes.emplace_back(static_cast<std::uint32_t>(size));
-  }
-  builder.Finish(source.total_byte_size());
-  return group;
-}
-
 }  // namespace
 
 ParquetFile encode_parquet(std::span<const ColumnDefinition> definitions,
@@ -209,7 +177,10 @@ ParquetFile encode_parquet(std::span<const ColumnDefinition> definitions,
   }
   writer->Close();
   file.bytes.shrink_to_fit();
-  compute_group_checksums(file);
+  for (RowGroup& group : file.row_groups) {
+    group.extent.checksum = compute_checksum(
+        std::string_view(file.bytes).substr(group.extent.offset, group.extent.size));
+  }
   return file;
 }
 
@@ -228,36 +199,6 @@ std::vector<Extent> list_row_group_extents(const ObjectId& block, std::string_vi
     return {};
   }
   return extents;
-}
-
-ParquetFile splice_parquet(std::span<const ColumnDefinition> definitions,
-                           std::span<const RowGroupSource> sources) {
-  const FileLayout layout = make_layout(definitions);
-  parquet::SchemaDescriptor schema;
-  schema.Init(layout.schema);
-  const auto footer = parquet::FileMetaDataBuilder::Make(&schema, layout.properties);
-  std::map<const char*, std::shared_ptr<parquet::FileMetaData>> source_footers;
-  std::vector<std::unique_ptr<parquet::RowGroupMetaData>> source_groups;
-  std::size_t capacity = 0;
-  for (const RowGroupSource& source : sources) {
-    std::shared_ptr<parquet::FileMetaData>& source_footer = source_footers[source.file.data()];
-    if (!source_footer) {
-      source_footer = parquet::ReadMetaData(open_buffer(source.file));
-      // Larger offsets take more bytes in the new footer.
-      capacity += source_footer->size() + source_footer->size() / 4;
-    }
-    source_groups.push_back(source_footer->RowGroup(static_cast<int>(source.ordinal)));
-    capacity += static_cast<std::size_t>(source_groups.back()->total_compressed_size());
-  }
-  ParquetFile file;
-  file.bytes.reserve(capacity);
-  file.bytes += kMagic;
-  StringOutput output(file.bytes);
-  for (const auto& [source, group] : std::views::zip(sources, source_groups))
-    file.row_groups.push_back(copy_row_group(source.file, *group, output, *footer));
-  parquet::WriteFileMetaData(*footer->Finish(), &output);
-  compute_group_checksums(file);
-  return file;
 }
 
 }  // namespace fenceline

@@ -27,14 +27,4 @@ ParquetFile encode_parquet(std::span<const ColumnDefinition> definitions,
 /// Reads the footer of `file`, which is not verified. Returns no extent if it is malformed.
 std::vector<Extent> list_row_group_extents(const ObjectId& block, std::string_view file);
 
-/// A row group of a file that `encode_parquet` or `splice_parquet` has written.
-struct RowGroupSource {
-  std::string_view file;
-  std::size_t ordinal = 0;
-};
-
-/// Copies row groups with the types of `definitions` into a new file, without decoding them.
-ParquetFile splice_parquet(std::span<const ColumnDefinition> definitions,
-                           std::span<const RowGroupSource> sources);
-
 }  // namespace fenceline
