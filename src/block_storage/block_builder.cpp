@@ -125,8 +125,8 @@ std::size_t get_decoded_size(std::span<const ColumnVector> columns, RowList rows
   return size;
 }
 
-double get_fill_ratio(const Block& block) {
-  return compute_fill_ratio(block.object.size, block.decoded_size, block.get_row_count());
+double get_fill_ratio(const Block& block, std::uint64_t row_count) {
+  return compute_fill_ratio(block.object.size, block.decoded_size, row_count);
 }
 
 std::vector<RowList> divide_into_blocks(const TableDefinition& definition, const SortedRows& rows) {

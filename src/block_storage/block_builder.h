@@ -28,8 +28,8 @@ std::size_t get_decoded_size(std::span<const ColumnVector> columns);
 std::size_t get_decoded_size(std::span<const ColumnVector> columns, RowList rows);
 
 /// The size of `block` relative to its target: by stored size, decoded size or row count, whichever
-/// is the largest.
-double get_fill_ratio(const Block& block);
+/// is the largest. `block` may lack its row groups.
+double get_fill_ratio(const Block& block, std::uint64_t row_count);
 
 /// Divides `rows.order` into blocks with a fill ratio of up to about 1.
 std::vector<RowList> divide_into_blocks(const TableDefinition& definition, const SortedRows& rows);

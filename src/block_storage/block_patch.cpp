@@ -19,7 +19,7 @@ constexpr std::size_t kMaxInsertedSize = 1 << 20;
 std::vector<RowDelta> divide_delta(const Block& block, RowDelta delta) {
   std::vector<RowDelta> deltas;
   for (const RowGroup& next : block.row_groups | std::views::drop(1))
-    deltas.push_back(delta.take_before(&next));
+    deltas.push_back(delta.take_before(next.first_key, next.first_row));
   deltas.push_back(delta);
   return deltas;
 }
@@ -132,7 +132,7 @@ class BlockPatch {
 
 bool can_patch_block(const TableDefinition& definition, const Block& block, const RowDelta& delta) {
   if (!std::ranges::equal(block.column_ids, definition.columns, {}, {}, &ColumnDefinition::id) ||
-      get_fill_ratio(block) > kMaxPatchedFillRatio ||
+      get_fill_ratio(block, block.get_row_count()) > kMaxPatchedFillRatio ||
       get_decoded_size(delta.new_rows->columns, delta.inserted) > kMaxInsertedSize) {
     return false;
   }

@@ -14,7 +14,7 @@ namespace {
 constexpr StoredFormat kManifestFormat{"FLMA", "partition manifest"};
 /// The decoded size of a message, relative to its stored size.
 constexpr std::size_t kDecodedSizeFactor = 3;
-constexpr int kMaxUncompressedRowGroupCount = 16;
+constexpr std::size_t kMaxUncompressedRowGroupCount = 16;
 constexpr std::size_t kMaxRowGroupListSize = 64 << 20;
 
 struct DecompressedBlock {
@@ -42,24 +42,7 @@ Result<ObjectReference> decode_relative_reference(const proto::ObjectReference& 
   return object;
 }
 
-void set_compressed_row_groups(const Block& block, std::string frame, std::size_t size,
-                               proto::Block& message) {
-  proto::CompressedRowGroups& compressed = *message.mutable_compressed_row_groups();
-  compressed.set_frame(std::move(frame));
-  compressed.set_size(static_cast<std::uint32_t>(size));
-  compressed.set_row_count(block.get_row_count());
-  compressed.set_first_key(block.row_groups.front().first_key);
-  compressed.set_last_key(block.row_groups.back().last_key);
-}
-
-void encode_row_groups(const Block& block, const StoredBlocks& unchanged, proto::Block& message) {
-  if (const auto entry = unchanged.find(block.object.id);
-      entry != unchanged.end() && !entry->second->compressed_row_groups.empty()) {
-    return set_compressed_row_groups(block, entry->second->compressed_row_groups,
-                                     entry->second->row_groups_size, message);
-  }
-  google::protobuf::Arena arena;
-  proto::RowGroupList& list = *google::protobuf::Arena::Create<proto::RowGroupList>(&arena);
+void encode_row_groups(const Block& block, proto::RowGroupList& list) {
   for (const RowGroup& row_group : block.row_groups) {
     proto::RowGroup& group = *list.add_row_groups();
     group.set_offset(row_group.extent.offset);
@@ -70,12 +53,6 @@ void encode_row_groups(const Block& block, const StoredBlocks& unchanged, proto:
     group.set_last_key(row_group.last_key);
     group.set_summaries(row_group.summaries);
   }
-  if (list.row_groups_size() <= kMaxUncompressedRowGroupCount) {
-    *message.mutable_row_groups() = list;
-    return;
-  }
-  const std::string bytes = list.SerializeAsString();
-  set_compressed_row_groups(block, compress_bytes(bytes), bytes.size(), message);
 }
 
 Status decode_row_groups(const proto::RowGroupList& list, std::uint64_t next_row, Block& block) {
@@ -97,8 +74,8 @@ Status decode_row_groups(const proto::RowGroupList& list, std::uint64_t next_row
   return {};
 }
 
-void encode_block(const Block& block, const TransactionId& writer, const StoredBlocks& unchanged,
-                  proto::Block& message) {
+void encode_block(const ManifestBlock& stored, const TransactionId& writer, proto::Block& message) {
+  const Block& block = stored.block;
   encode_relative_reference(block.object, writer, *message.mutable_object());
   message.set_decoded_size(block.decoded_size);
   for (const ColumnId id : block.column_ids) message.add_column_ids(id.value);
@@ -108,7 +85,16 @@ void encode_block(const Block& block, const TransactionId& writer, const StoredB
     encode_value(value, *constant.mutable_value());
   }
   message.set_summaries(pack_summaries(block.summaries));
-  encode_row_groups(block, unchanged, message);
+  if (stored.compressed_row_groups.empty()) {
+    encode_row_groups(block, *message.mutable_row_groups());
+  } else {
+    proto::CompressedRowGroups& compressed = *message.mutable_compressed_row_groups();
+    compressed.set_frame(stored.compressed_row_groups);
+    compressed.set_size(stored.row_groups_size);
+    compressed.set_row_count(stored.row_count);
+    compressed.set_first_key(stored.first_key);
+    compressed.set_last_key(stored.last_key);
+  }
   if (block.index_object)
     encode_relative_reference(*block.index_object, writer, *message.mutable_index_object());
   for (const auto& [id, pages] : block.indexes) {
@@ -120,7 +106,7 @@ void encode_block(const Block& block, const TransactionId& writer, const StoredB
 
 /// Moves the compressed row groups out of `message`.
 Result<ManifestBlock> decode_block(proto::Block& message, const TransactionId& writer,
-                                   std::uint64_t& next_row) {
+                                   std::uint64_t first_row) {
   ManifestBlock stored{{.decoded_size = message.decoded_size()}};
   Block& block = stored.block;
   ASSIGN_OR_RETURN(block.object, decode_relative_reference(message.object(), writer));
@@ -139,12 +125,12 @@ Result<ManifestBlock> decode_block(proto::Block& message, const TransactionId& w
       }
     }
   }
-  stored.first_row = next_row;
+  stored.first_row = first_row;
   if (message.compressed_row_groups().frame().empty()) {
-    RETURN_IF_ERROR(decode_row_groups(message.row_groups(), next_row, block));
+    RETURN_IF_ERROR(decode_row_groups(message.row_groups(), first_row, block));
     stored.first_key = block.row_groups.front().first_key;
     stored.last_key = block.row_groups.back().last_key;
-    next_row += block.get_row_count();
+    stored.row_count = block.get_row_count();
     return stored;
   }
   proto::CompressedRowGroups& compressed = *message.mutable_compressed_row_groups();
@@ -152,7 +138,7 @@ Result<ManifestBlock> decode_block(proto::Block& message, const TransactionId& w
   stored.last_key = compressed.last_key();
   stored.compressed_row_groups = std::move(*compressed.mutable_frame());
   stored.row_groups_size = compressed.size();
-  next_row += compressed.row_count();
+  stored.row_count = compressed.row_count();
   return stored;
 }
 
@@ -164,10 +150,9 @@ std::uint64_t Block::get_row_count() const {
   return row_count;
 }
 
-std::string encode_manifest(std::span<const Block> blocks, const TransactionId& writer,
-                            const StoredBlocks& unchanged) {
+std::string encode_manifest(std::span<const ManifestBlock> blocks, const TransactionId& writer) {
   proto::Manifest message;
-  for (const Block& block : blocks) encode_block(block, writer, unchanged, *message.add_blocks());
+  for (const ManifestBlock& stored : blocks) encode_block(stored, writer, *message.add_blocks());
   return encode_envelope(kManifestFormat, message);
 }
 
@@ -181,6 +166,7 @@ Result<Manifest> decode_manifest(const ObjectReference& object, std::string_view
   for (proto::Block& block : *message.mutable_blocks()) {
     ASSIGN_OR_RETURN(manifest.blocks.emplace_back(),
                      decode_block(block, object.id.transaction, next_row));
+    next_row += manifest.blocks.back().row_count;
     compressed_size += manifest.blocks.back().compressed_row_groups.size();
   }
   manifest.memory_size = compressed_size + kDecodedSizeFactor * (bytes.size() - compressed_size) +
@@ -188,9 +174,31 @@ Result<Manifest> decode_manifest(const ObjectReference& object, std::string_view
   return manifest;
 }
 
+ManifestBlock compress_block(Block block) {
+  ManifestBlock stored{.first_key = block.row_groups.front().first_key,
+                       .last_key = block.row_groups.back().last_key,
+                       .row_count = block.get_row_count()};
+  if (block.row_groups.size() > kMaxUncompressedRowGroupCount) {
+    google::protobuf::Arena arena;
+    proto::RowGroupList& list = *google::protobuf::Arena::Create<proto::RowGroupList>(&arena);
+    encode_row_groups(block, list);
+    const std::string bytes = list.SerializeAsString();
+    stored.compressed_row_groups = compress_bytes(bytes);
+    stored.row_groups_size = static_cast<std::uint32_t>(bytes.size());
+    block.row_groups = std::vector<RowGroup>();
+  }
+  stored.block = std::move(block);
+  return stored;
+}
+
 Result<Block> decompress_block(const ManifestBlock& stored) {
   Block block = stored.block;
-  if (stored.compressed_row_groups.empty()) return block;
+  if (stored.compressed_row_groups.empty()) {
+    std::uint64_t next_row = stored.first_row;
+    for (RowGroup& group : block.row_groups)
+      group.first_row = std::exchange(next_row, next_row + group.row_count);
+    return block;
+  }
   if (stored.row_groups_size > kMaxRowGroupListSize) return make_malformed_error(block);
   const auto bytes = decompress_bytes(stored.compressed_row_groups, stored.row_groups_size);
   google::protobuf::Arena arena;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -59,6 +57,7 @@ struct ManifestBlock {
   EncodedKey first_key;
   EncodedKey last_key;
   std::uint64_t first_row = 0;
+  std::uint64_t row_count = 0;
   /// A Zstandard frame, unless the block has few row groups. A lookup decodes only one block's.
   std::string compressed_row_groups;
   std::uint32_t row_groups_size = 0;
@@ -76,18 +75,15 @@ struct Manifest {
   std::size_t memory_size = 0;
 };
 
-/// By the ID of the block's file.
-using StoredBlocks = absl::flat_hash_map<ObjectId, const ManifestBlock*>;
-
 /// `writer` is the transaction that stores the manifest, which the IDs of its own blocks then omit.
-/// It is empty for an inline manifest. A block that is in `unchanged` must have the row groups
-/// stored there, which are then not compressed again.
-std::string encode_manifest(std::span<const Block> blocks, const TransactionId& writer,
-                            const StoredBlocks& unchanged = {});
+/// It is empty for an inline manifest.
+std::string encode_manifest(std::span<const ManifestBlock> blocks, const TransactionId& writer);
 [[nodiscard]] Result<Manifest> decode_manifest(const ObjectReference& object,
                                                std::string_view bytes);
 
-/// Returns the block with its row groups.
+/// Leaves `first_row` at 0, because it is not stored.
+ManifestBlock compress_block(Block block);
+/// Returns the block with its row groups, whose row ordinals count from `stored.first_row`.
 [[nodiscard]] Result<Block> decompress_block(const ManifestBlock& stored);
 /// Like `decompress_block` for `manifest->blocks[index]`, through the cache.
 [[nodiscard]] Result<std::shared_ptr<const Block>> open_block(

@@ -8,24 +8,21 @@
 namespace fenceline {
 namespace {
 
-std::string summarize_blocks(std::span<const Block> blocks, const std::set<ColumnId>& columns) {
-  return pack_summaries(
-      merge_summaries(blocks | std::views::transform(&Block::summaries), columns));
-}
-
 /// Returns nothing if the manifest of `blocks` is too large.
 std::optional<PartitionContent> make_inline_content(const TableDefinition& definition,
-                                                    std::span<const Block> blocks) {
+                                                    std::span<const ManifestBlock> blocks) {
   if (blocks.size() > kMaxManifestBlockCount) return std::nullopt;
-  // The checksums alone, which do not compress, mostly rule it out before any encoding.
-  std::size_t row_group_count = 0;
-  for (const Block& block : blocks) row_group_count += block.row_groups.size();
-  if (row_group_count * sizeof(Checksum) > kMaxInlineManifestSize) return std::nullopt;
+  // The row groups alone mostly rule it out before any encoding.
+  std::size_t min_size = 0;
+  for (const ManifestBlock& stored : blocks)
+    min_size +=
+        stored.compressed_row_groups.size() + stored.block.row_groups.size() * sizeof(Checksum);
+  if (min_size > kMaxInlineManifestSize) return std::nullopt;
   PartitionContent content{.inline_manifest = encode_manifest(blocks, {})};
   if (content.inline_manifest.size() > kMaxInlineManifestSize) return std::nullopt;
-  for (const Block& block : blocks) {
-    content.row_count += block.get_row_count();
-    content.byte_count += block.object.size;
+  for (const ManifestBlock& stored : blocks) {
+    content.row_count += stored.row_count;
+    content.byte_count += stored.block.object.size;
   }
   content.summaries = summarize_blocks(blocks, definition.get_indexed_columns());
   return content;
@@ -33,15 +30,20 @@ std::optional<PartitionContent> make_inline_content(const TableDefinition& defin
 
 }  // namespace
 
+std::string summarize_blocks(std::span<const ManifestBlock> blocks,
+                             const std::set<ColumnId>& columns) {
+  const auto summary_lists = blocks | std::views::transform(&ManifestBlock::block) |
+                             std::views::transform(&Block::summaries);
+  return pack_summaries(merge_summaries(summary_lists, columns));
+}
+
 void append_manifest_entry(const TableDefinition& definition, const ObjectReference& object,
-                           std::span<const Block> blocks, PartitionContent& content) {
+                           std::span<const ManifestBlock> blocks, PartitionContent& content) {
   const std::string summaries = summarize_blocks(blocks, definition.get_indexed_columns());
-  ManifestEntry entry{.object = object,
-                      .last_key = blocks.back().row_groups.back().last_key,
-                      .summaries = summaries};
-  for (const Block& block : blocks) {
-    entry.row_count += block.get_row_count();
-    entry.byte_count += block.object.size;
+  ManifestEntry entry{.object = object, .last_key = blocks.back().last_key, .summaries = summaries};
+  for (const ManifestBlock& stored : blocks) {
+    entry.row_count += stored.row_count;
+    entry.byte_count += stored.block.object.size;
   }
   content.append_manifest(entry);
 }
@@ -72,27 +74,14 @@ void ManifestWriter::narrow_selection(const RowDelta& delta) {
   end_ = std::ranges::max(indexes) + 1;
 }
 
-Task<Result<std::vector<Block>>> ManifestWriter::load_blocks() {
-  CO_ASSIGN_OR_RETURN(loaded_manifests_, co_await load_manifests(cache_, get_selection()));
-  co_return decompress_blocks(get_selection(), loaded_manifests_);
-}
-
-StoredBlocks ManifestWriter::list_stored_blocks() const {
-  StoredBlocks blocks;
-  for (const auto& manifest : loaded_manifests_) {
-    for (const ManifestBlock& stored : manifest->blocks)
-      blocks.emplace(stored.block.object.id, &stored);
-  }
-  return blocks;
-}
-
-Task<Result<PartitionContent>> ManifestWriter::replace_blocks(std::vector<Block> blocks,
-                                                              StoredBlocks unchanged) const {
+Task<Result<PartitionContent>> ManifestWriter::replace_blocks(
+    std::vector<ManifestBlock> blocks) const {
   for (const ManifestEntry& entry : get_selection()) {
     if (!entry.is_inline()) sink_.discard_object({entry.object});
   }
-  for (Block& block : blocks) {
-    if (const auto unused = prune_indexes(definition_, block)) sink_.discard_object({*unused});
+  for (ManifestBlock& stored : blocks) {
+    if (const auto unused = prune_indexes(definition_, stored.block))
+      sink_.discard_object({*unused});
   }
   const std::set<ColumnId> columns = list_summarized_columns(definition_);
   std::vector<std::string> summary_lists{summarize_blocks(blocks, columns)};
@@ -109,12 +98,12 @@ Task<Result<PartitionContent>> ManifestWriter::replace_blocks(std::vector<Block>
   for (const ManifestEntry& entry : std::span(entries_).first(first_))
     content.append_manifest(entry);
   // Equal parts leave room for further blocks in each.
-  std::span<const Block> remaining = blocks;
+  std::span<const ManifestBlock> remaining = blocks;
   for (std::size_t count = (blocks.size() + kMaxManifestBlockCount - 1) / kMaxManifestBlockCount;
        count > 0; --count) {
-    const std::span<const Block> part = remaining.first(remaining.size() / count);
+    const std::span<const ManifestBlock> part = remaining.first(remaining.size() / count);
     remaining = remaining.subspan(part.size());
-    std::string bytes = encode_manifest(part, sink_.get_transaction_id(), unchanged);
+    std::string bytes = encode_manifest(part, sink_.get_transaction_id());
     CO_ASSIGN_OR_RETURN(const ObjectReference object,
                         co_await sink_.add_object(ObjectKind::kManifest, std::move(bytes)));
     append_manifest_entry(definition_, object, part, content);

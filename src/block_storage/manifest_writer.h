@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -26,14 +27,12 @@ class ManifestWriter {
   void narrow_selection(const RowDelta& delta);
 
   /// Returns the blocks of the selected manifests.
-  Task<Result<std::vector<Block>>> load_blocks();
-  /// Returns the stored form of the loaded blocks. It is valid as long as this writer.
-  StoredBlocks list_stored_blocks() const;
+  Task<Result<std::vector<ManifestBlock>>> load_blocks() const {
+    return load_manifest_blocks(cache_, get_selection());
+  }
 
   /// Discards the selected manifests, and returns the content that has `blocks` in their place.
-  /// For `unchanged`, see `encode_manifest`.
-  Task<Result<PartitionContent>> replace_blocks(std::vector<Block> blocks,
-                                                StoredBlocks unchanged) const;
+  Task<Result<PartitionContent>> replace_blocks(std::vector<ManifestBlock> blocks) const;
 
  private:
   std::span<const ManifestEntry> get_selection() const {
@@ -47,12 +46,15 @@ class ManifestWriter {
   ManifestEntries entries_;
   std::size_t first_ = 0;
   std::size_t end_;
-  ManifestList loaded_manifests_;
 };
+
+/// Returns the packed union of the summaries of `columns` in `blocks`.
+std::string summarize_blocks(std::span<const ManifestBlock> blocks,
+                             const std::set<ColumnId>& columns);
 
 /// Appends the manifest `object`, which lists `blocks`, to `content`, and counts their rows and
 /// bytes.
 void append_manifest_entry(const TableDefinition& definition, const ObjectReference& object,
-                           std::span<const Block> blocks, PartitionContent& content);
+                           std::span<const ManifestBlock> blocks, PartitionContent& content);
 
 }  // namespace fenceline

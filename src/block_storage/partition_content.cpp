@@ -86,24 +86,28 @@ Task<Result<ManifestList>> load_manifests(ObjectCache& cache,
   co_return co_await await_all(std::move(loads), kMaxConcurrentReads);
 }
 
-Result<std::vector<Block>> decompress_blocks(std::span<const ManifestEntry> entries,
-                                             const ManifestList& manifests) {
-  std::vector<Block> blocks;
+Task<Result<std::vector<ManifestBlock>>> load_manifest_blocks(
+    ObjectCache& cache, std::span<const ManifestEntry> entries, RequestClass request_class) {
+  CO_ASSIGN_OR_RETURN(const ManifestList manifests,
+                      co_await load_manifests(cache, entries, request_class));
+  std::vector<ManifestBlock> blocks;
   for (const auto& [entry, manifest] : std::views::zip(entries, manifests)) {
-    for (const ManifestBlock& stored : manifest->blocks) {
-      ASSIGN_OR_RETURN(blocks.emplace_back(), decompress_block(stored));
-      for (RowGroup& group : blocks.back().row_groups) group.first_row += entry.first_row;
-    }
+    for (const ManifestBlock& stored : manifest->blocks)
+      blocks.emplace_back(stored).first_row += entry.first_row;
   }
-  return blocks;
+  co_return blocks;
 }
 
 Task<Result<std::vector<Block>>> load_blocks(ObjectCache& cache,
                                              std::span<const ManifestEntry> entries,
                                              RequestClass request_class) {
-  CO_ASSIGN_OR_RETURN(const ManifestList manifests,
-                      co_await load_manifests(cache, entries, request_class));
-  co_return decompress_blocks(entries, manifests);
+  CO_ASSIGN_OR_RETURN(const std::vector<ManifestBlock> stored_blocks,
+                      co_await load_manifest_blocks(cache, entries, request_class));
+  std::vector<Block> blocks;
+  for (const ManifestBlock& stored : stored_blocks) {
+    CO_ASSIGN_OR_RETURN(blocks.emplace_back(), decompress_block(stored));
+  }
+  co_return blocks;
 }
 
 Result<std::vector<ObjectReference>> list_content_objects(const ContentView& content) {

@@ -81,12 +81,13 @@ Task<Result<ManifestList>> load_manifests(ObjectCache& cache,
                                           std::span<const ManifestEntry> entries,
                                           RequestClass request_class = RequestClass::kMetadata);
 
-/// Returns the blocks of `manifests`, which are those of `entries`, with row ordinals that count
-/// from the start of the partition.
-[[nodiscard]] Result<std::vector<Block>> decompress_blocks(std::span<const ManifestEntry> entries,
-                                                           const ManifestList& manifests);
+/// Returns the blocks of the manifests `entries`, with row ordinals that count from the start of
+/// the partition.
+Task<Result<std::vector<ManifestBlock>>> load_manifest_blocks(
+    ObjectCache& cache, std::span<const ManifestEntry> entries,
+    RequestClass request_class = RequestClass::kMetadata);
 
-/// Calls `load_manifests` and `decompress_blocks`.
+/// Like `load_manifest_blocks`, and decompresses each block.
 Task<Result<std::vector<Block>>> load_blocks(ObjectCache& cache,
                                              std::span<const ManifestEntry> entries,
                                              RequestClass request_class = RequestClass::kMetadata);

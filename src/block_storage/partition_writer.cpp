@@ -63,14 +63,14 @@ Task<Result<SharedBytes>> PartitionWriter::read_block(const Block& block) const 
   return services_.cache.read_uncached(block.object, {RequestClass::kUpload});
 }
 
-void PartitionWriter::discard_replaced_objects(std::span<const Block> old_blocks,
-                                               std::span<const Block> new_blocks) const {
+void PartitionWriter::discard_replaced_objects(std::span<const ManifestBlock> old_blocks,
+                                               std::span<const ManifestBlock> new_blocks) const {
   absl::flat_hash_set<ObjectId> live_objects;
-  for (const Block& block : new_blocks) {
+  for (const Block& block : new_blocks | std::views::transform(&ManifestBlock::block)) {
     live_objects.insert(block.object.id);
     if (block.index_object) live_objects.insert(block.index_object->id);
   }
-  for (const Block& block : old_blocks) {
+  for (const Block& block : old_blocks | std::views::transform(&ManifestBlock::block)) {
     if (!live_objects.contains(block.object.id)) {
       services_.sink.discard_object({block.object});
       // The whole file was cached for this rewrite. Readers cache row groups separately.
@@ -90,50 +90,53 @@ Task<Result<PartitionContent>> PartitionWriter::change_rows(
   const RowDelta delta{&rows, rows.order, deleted_rows};
   ManifestWriter manifests = edit_manifests(content);
   manifests.narrow_selection(delta);
-  CO_ASSIGN_OR_RETURN(const std::vector<Block> old_blocks, co_await manifests.load_blocks());
+  CO_ASSIGN_OR_RETURN(const std::vector<ManifestBlock> old_blocks,
+                      co_await manifests.load_blocks());
   const std::vector<BlockRewrite> rewrites = plan_rewrites(old_blocks, delta);
-  std::vector<Task<Result<std::vector<Block>>>> tasks;
+  std::vector<Task<Result<std::vector<ManifestBlock>>>> tasks;
   tasks.reserve(rewrites.size());
   for (const BlockRewrite& rewrite : rewrites) tasks.push_back(rewrite_blocks(rewrite));
   CO_ASSIGN_OR_RETURN(auto results, co_await await_all(std::move(tasks), kMaxConcurrentRewrites));
-  std::vector<Block> blocks;
+  std::vector<ManifestBlock> blocks;
   std::ranges::move(results | std::views::join, std::back_inserter(blocks));
   discard_replaced_objects(old_blocks, blocks);
-  // A block with changed row groups has a new file.
-  StoredBlocks unchanged = manifests.list_stored_blocks();
-  co_return co_await manifests.replace_blocks(std::move(blocks), std::move(unchanged));
+  co_return co_await manifests.replace_blocks(std::move(blocks));
 }
 
-Task<Result<std::vector<Block>>> PartitionWriter::rewrite_blocks(
+Task<Result<std::vector<ManifestBlock>>> PartitionWriter::rewrite_blocks(
     const BlockRewrite& rewrite) const {
   const RowDelta& delta = rewrite.delta;
   if (rewrite.keeps_block()) co_return std::vector(1, *rewrite.blocks.front());
   if (rewrite.blocks.empty() && delta.inserted.size() == delta.new_rows->order.size())
     co_return co_await write_blocks(*delta.new_rows);
+  std::vector<Block> old_blocks;
+  for (const ManifestBlock* stored : rewrite.blocks) {
+    CO_ASSIGN_OR_RETURN(old_blocks.emplace_back(), decompress_block(*stored));
+  }
   const bool is_patch =
-      rewrite.blocks.size() == 1 && can_patch_block(definition_, *rewrite.blocks.front(), delta);
+      old_blocks.size() == 1 && can_patch_block(definition_, old_blocks.front(), delta);
   std::size_t size = 0;
-  for (const Block* block : rewrite.blocks)
-    size += kRewriteCopyCount * (is_patch ? block->object.size : block->decoded_size);
+  for (const Block& block : old_blocks)
+    size += kRewriteCopyCount * (is_patch ? block.object.size : block.decoded_size);
   co_await services_.throttle.acquire_size(size);
-  Task<Result<std::vector<Block>>> writing =
-      is_patch ? write_patched_block(*rewrite.blocks.front(), delta) : write_merged_blocks(rewrite);
-  Result<std::vector<Block>> blocks = co_await std::move(writing);
+  Task<Result<std::vector<ManifestBlock>>> writing =
+      is_patch ? write_patched_block(old_blocks.front(), delta)
+               : write_merged_blocks(old_blocks, delta);
+  Result<std::vector<ManifestBlock>> blocks = co_await std::move(writing);
   services_.throttle.release_size(size);
   co_return blocks;
 }
 
-Task<Result<std::vector<Block>>> PartitionWriter::write_merged_blocks(
-    const BlockRewrite& rewrite) const {
-  const RowDelta& delta = rewrite.delta;
+Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_merged_blocks(
+    std::span<const Block> blocks, RowDelta delta) const {
   const Executor executor = services_.runtime.get_compute_executor();
   std::vector<ColumnVector> columns = make_empty_columns(definition_);
-  for (const Block* block : rewrite.blocks) {
-    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(*block));
+  for (const Block& block : blocks) {
+    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(block));
     const auto append_block = [&]() -> Status {
       ASSIGN_OR_RETURN(const auto stored,
-                       reader_.decode_row_groups(*block, block->row_groups, bytes.get_view()));
-      delta.append_surviving_rows(columns, stored, block->row_groups.front().first_row);
+                       reader_.decode_row_groups(block, block.row_groups, bytes.get_view()));
+      delta.append_surviving_rows(columns, stored, block.row_groups.front().first_row);
       return {};
     };
     CO_RETURN_IF_ERROR(co_await run_on(executor, append_block));
@@ -146,22 +149,23 @@ Task<Result<std::vector<Block>>> PartitionWriter::write_merged_blocks(
   co_return co_await write_blocks(rows);
 }
 
-Task<Result<std::vector<Block>>> PartitionWriter::write_patched_block(const Block& block,
-                                                                      RowDelta delta) const {
+Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_patched_block(
+    const Block& block, RowDelta delta) const {
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(block));
   const auto patch = [&] { return patch_block(reader_, block, bytes.get_view(), delta); };
   CO_ASSIGN_OR_RETURN(EncodedBlock encoded,
                       co_await run_on(services_.runtime.get_compute_executor(), patch));
-  std::vector<Block> blocks(1);
+  std::vector<ManifestBlock> blocks(1);
   CO_ASSIGN_OR_RETURN(blocks.front(), co_await store_block(std::move(encoded)));
   co_return blocks;
 }
 
-Task<Result<std::vector<Block>>> PartitionWriter::write_blocks(const SortedRows& rows) const {
+Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_blocks(
+    const SortedRows& rows) const {
   const auto divide = [&] { return divide_into_blocks(definition_, rows); };
   const std::vector<RowList> block_rows =
       co_await run_on(services_.runtime.get_compute_executor(), divide);
-  std::vector<Block> blocks(block_rows.size());
+  std::vector<ManifestBlock> blocks(block_rows.size());
   const auto start_write = [&](std::size_t index) {
     return write_block(rows, block_rows[index], blocks[index]);
   };
@@ -171,14 +175,14 @@ Task<Result<std::vector<Block>>> PartitionWriter::write_blocks(const SortedRows&
 }
 
 Task<Status> PartitionWriter::write_block(const SortedRows& rows, RowList block_rows,
-                                          Block& block) const {
+                                          ManifestBlock& stored) const {
   const auto encode = [&] { return encode_block(definition_, rows, block_rows); };
   EncodedBlock encoded = co_await run_on(services_.runtime.get_compute_executor(), encode);
-  CO_ASSIGN_OR_RETURN(block, co_await store_block(std::move(encoded)));
+  CO_ASSIGN_OR_RETURN(stored, co_await store_block(std::move(encoded)));
   co_return Status();
 }
 
-Task<Result<Block>> PartitionWriter::store_block(EncodedBlock encoded) const {
+Task<Result<ManifestBlock>> PartitionWriter::store_block(EncodedBlock encoded) const {
   ObjectSink& sink = services_.sink;
   if (!encoded.parquet_bytes.empty()) {
     CO_ASSIGN_OR_RETURN(
@@ -190,41 +194,46 @@ Task<Result<Block>> PartitionWriter::store_block(EncodedBlock encoded) const {
         encoded.block.index_object,
         co_await sink.add_object(ObjectKind::kIndex, std::move(encoded.index_bytes)));
   }
-  co_return std::move(encoded.block);
+  co_return compress_block(std::move(encoded.block));
 }
 
 Task<Result<PartitionContent>> PartitionWriter::build_indexes(PartitionContent content) const {
-  ManifestWriter manifests = edit_manifests(content);
-  CO_ASSIGN_OR_RETURN(std::vector<Block> blocks, co_await manifests.load_blocks());
+  const ManifestWriter manifests = edit_manifests(content);
+  CO_ASSIGN_OR_RETURN(std::vector<ManifestBlock> blocks, co_await manifests.load_blocks());
   const auto start_block = [&](std::size_t index) { return reindex_block(blocks[index]); };
   CO_RETURN_IF_ERROR(co_await run_concurrently(blocks.size(), kMaxConcurrentRewrites, start_block));
-  co_return co_await manifests.replace_blocks(std::move(blocks), StoredBlocks());
+  co_return co_await manifests.replace_blocks(std::move(blocks));
 }
 
-Task<Status> PartitionWriter::reindex_block(Block& block) const {
+Task<Status> PartitionWriter::reindex_block(ManifestBlock& stored) const {
+  CO_ASSIGN_OR_RETURN(Block block, decompress_block(stored));
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(block));
   if (block.index_object) services_.sink.discard_object({*block.index_object});
-  EncodedBlock encoded{block};
+  EncodedBlock encoded{std::move(block)};
   const auto build = [&] { return rebuild_indexes(reader_, bytes.get_view(), encoded); };
   CO_RETURN_IF_ERROR(co_await run_on(services_.runtime.get_compute_executor(), build));
-  CO_ASSIGN_OR_RETURN(block, co_await store_block(std::move(encoded)));
+  CO_ASSIGN_OR_RETURN(stored, co_await store_block(std::move(encoded)));
   co_return Status();
 }
 
 Task<Result<PartitionContent>> PartitionWriter::remove_unused_indexes(
     PartitionContent content) const {
-  ManifestWriter manifests = edit_manifests(content);
-  CO_ASSIGN_OR_RETURN(std::vector<Block> blocks, co_await manifests.load_blocks());
-  co_return co_await manifests.replace_blocks(std::move(blocks), StoredBlocks());
+  const ManifestWriter manifests = edit_manifests(content);
+  CO_ASSIGN_OR_RETURN(std::vector<ManifestBlock> blocks, co_await manifests.load_blocks());
+  co_return co_await manifests.replace_blocks(std::move(blocks));
 }
 
 Task<Result<PartitionContent>> PartitionWriter::adopt_content(PartitionContent content,
                                                               const TableDefinition& source) const {
   if (have_same_column_history(source, definition_)) co_return content;
-  ManifestWriter manifests = edit_manifests(content);
-  CO_ASSIGN_OR_RETURN(std::vector<Block> blocks, co_await manifests.load_blocks());
-  for (Block& block : blocks) rebind_columns(block, source, definition_);
-  co_return co_await manifests.replace_blocks(std::move(blocks), StoredBlocks());
+  const ManifestWriter manifests = edit_manifests(content);
+  CO_ASSIGN_OR_RETURN(std::vector<ManifestBlock> blocks, co_await manifests.load_blocks());
+  for (ManifestBlock& stored : blocks) {
+    CO_ASSIGN_OR_RETURN(Block block, decompress_block(stored));
+    rebind_columns(block, source, definition_);
+    stored = compress_block(std::move(block));
+  }
+  co_return co_await manifests.replace_blocks(std::move(blocks));
 }
 
 }  // namespace fenceline

@@ -46,15 +46,17 @@ class PartitionWriter {
  private:
   Task<Result<SharedBytes>> read_block(const Block& block) const;
   /// Discards the objects of `old_blocks` that `new_blocks` do not reference.
-  void discard_replaced_objects(std::span<const Block> old_blocks,
-                                std::span<const Block> new_blocks) const;
-  Task<Result<std::vector<Block>>> rewrite_blocks(const BlockRewrite& rewrite) const;
-  Task<Result<std::vector<Block>>> write_merged_blocks(const BlockRewrite& rewrite) const;
-  Task<Result<std::vector<Block>>> write_patched_block(const Block& block, RowDelta delta) const;
-  Task<Result<std::vector<Block>>> write_blocks(const SortedRows& rows) const;
-  Task<Status> write_block(const SortedRows& rows, RowList block_rows, Block& block) const;
-  Task<Status> reindex_block(Block& block) const;
-  Task<Result<Block>> store_block(EncodedBlock encoded) const;
+  void discard_replaced_objects(std::span<const ManifestBlock> old_blocks,
+                                std::span<const ManifestBlock> new_blocks) const;
+  Task<Result<std::vector<ManifestBlock>>> rewrite_blocks(const BlockRewrite& rewrite) const;
+  Task<Result<std::vector<ManifestBlock>>> write_merged_blocks(std::span<const Block> blocks,
+                                                               RowDelta delta) const;
+  Task<Result<std::vector<ManifestBlock>>> write_patched_block(const Block& block,
+                                                               RowDelta delta) const;
+  Task<Result<std::vector<ManifestBlock>>> write_blocks(const SortedRows& rows) const;
+  Task<Status> write_block(const SortedRows& rows, RowList block_rows, ManifestBlock& stored) const;
+  Task<Status> reindex_block(ManifestBlock& stored) const;
+  Task<Result<ManifestBlock>> store_block(EncodedBlock encoded) const;
   ManifestWriter edit_manifests(const PartitionContent& content) const {
     return {services_.cache, services_.sink, definition_, content.get_view()};
   }

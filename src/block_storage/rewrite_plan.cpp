@@ -18,23 +18,23 @@ void append_rewrite(std::vector<BlockRewrite>& rewrites, BlockRewrite rewrite) {
 }
 
 /// Whether `delta` only inserts rows after those of `block`. Rows without a key come last.
-bool is_append(const Block& block, const RowDelta& delta) {
-  const EncodedKey& last_key = block.row_groups.back().last_key;
+bool is_append(const ManifestBlock& block, const RowDelta& delta) {
+  const EncodedKey& last_key = block.last_key;
   return delta.deleted.empty() && !delta.inserted.empty() &&
          (last_key.empty() || delta.new_rows->keys.get_bytes(delta.inserted.front()) > last_key);
 }
 
 }  // namespace
 
-std::vector<BlockRewrite> plan_rewrites(std::span<const Block> blocks, RowDelta delta) {
+std::vector<BlockRewrite> plan_rewrites(std::span<const ManifestBlock> blocks, RowDelta delta) {
   std::vector<BlockRewrite> rewrites;
   if (blocks.empty()) append_rewrite(rewrites, {.delta = delta});
   for (std::size_t index = 0; index < blocks.size(); ++index) {
-    const Block& block = blocks[index];
-    const RowDelta own = delta.take_before(
-        index + 1 < blocks.size() ? &blocks[index + 1].row_groups.front() : nullptr);
-    const std::uint64_t row_count = block.get_row_count();
-    const double fill_ratio = get_fill_ratio(block);
+    const ManifestBlock& block = blocks[index];
+    const ManifestBlock* next = index + 1 < blocks.size() ? &blocks[index + 1] : nullptr;
+    const RowDelta own = next ? delta.take_before(next->first_key, next->first_row) : delta;
+    const std::uint64_t row_count = block.row_count;
+    const double fill_ratio = get_fill_ratio(block.block, row_count);
     const auto estimate_fill_ratio = [&](std::uint64_t new_row_count) {
       return fill_ratio * static_cast<double>(new_row_count) / static_cast<double>(row_count);
     };

@@ -12,7 +12,7 @@ struct BlockRewrite {
   bool keeps_block() const { return blocks.size() == 1 && delta.is_empty(); }
 
   /// Empty if only inserted rows result.
-  std::vector<const Block*> blocks;
+  std::vector<const ManifestBlock*> blocks;
   RowDelta delta;
   /// An estimate of the result, as by `get_fill_ratio`.
   double fill_ratio = 0;
@@ -21,6 +21,6 @@ struct BlockRewrite {
 /// Returns what becomes of a partition's `blocks`, in key order. A block that loses all its rows
 /// is omitted. Neighbours that would together fill at most half a block are merged, so that neither
 /// deletes nor small inserts leave a series of small blocks.
-std::vector<BlockRewrite> plan_rewrites(std::span<const Block> blocks, RowDelta delta);
+std::vector<BlockRewrite> plan_rewrites(std::span<const ManifestBlock> blocks, RowDelta delta);
 
 }  // namespace fenceline

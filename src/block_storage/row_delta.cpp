@@ -15,13 +15,11 @@ std::span<const T> take_prefix(std::span<const T>& values, auto predicate) {
 
 }  // namespace
 
-RowDelta RowDelta::take_before(const RowGroup* next) {
+RowDelta RowDelta::take_before(std::string_view key, std::uint64_t ordinal) {
   const auto is_inserted_before = [&](std::uint32_t row) {
-    return next == nullptr || new_rows->keys.get_bytes(row) < next->first_key;
+    return new_rows->keys.get_bytes(row) < key;
   };
-  const auto is_deleted_before = [&](std::uint64_t row) {
-    return next == nullptr || row < next->first_row;
-  };
+  const auto is_deleted_before = [&](std::uint64_t row) { return row < ordinal; };
   return {new_rows, take_prefix(inserted, is_inserted_before),
           take_prefix(deleted, is_deleted_before)};
 }

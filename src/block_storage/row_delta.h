@@ -13,8 +13,8 @@ namespace fenceline {
 struct RowDelta {
   bool is_empty() const { return inserted.empty() && deleted.empty(); }
 
-  /// Removes and returns the changes that precede the row group `next`, or all if it is null.
-  RowDelta take_before(const RowGroup* next);
+  /// Removes and returns the changes that precede the stored row with `key` and `ordinal`.
+  RowDelta take_before(std::string_view key, std::uint64_t ordinal);
   /// Includes everything up to the end of `later`, which was taken from the same delta.
   void extend(const RowDelta& later);
 

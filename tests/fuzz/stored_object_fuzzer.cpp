@@ -24,11 +24,11 @@ void check_round_trip(std::string_view bytes, auto decode, auto encode) {
   if (const auto decoded = decode(bytes)) FENCELINE_ASSERT(decode(encode(*decoded)));
 }
 
-Result<std::vector<Block>> decode_blocks(std::string_view bytes) {
+Result<std::vector<ManifestBlock>> decode_blocks(std::string_view bytes) {
   ASSIGN_OR_RETURN(const Manifest manifest, decode_manifest({}, bytes));
-  std::vector<Block> blocks;
+  std::vector<ManifestBlock> blocks;
   for (const ManifestBlock& stored : manifest.blocks) {
-    ASSIGN_OR_RETURN(blocks.emplace_back(), decompress_block(stored));
+    ASSIGN_OR_RETURN(blocks.emplace_back(), decompress_block(stored).transform(compress_block));
   }
   return blocks;
 }

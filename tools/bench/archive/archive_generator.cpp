@@ -156,19 +156,18 @@ class ArchiveGenerator {
   StoredObject encode_shared_manifest(std::size_t index) {
     auto& [key, content] = manifests_[index];
     const TransactionId writer{epoch_, kCommitSequence};
-    std::vector<Block> blocks;
+    std::vector<ManifestBlock> blocks;
     for (std::uint32_t ledger = key.first_block; blocks.size() < key.block_count; ++ledger) {
       const std::uint32_t counter = ArchiveLayout::get_block_counter(ledger, key.generation);
-      blocks.push_back(make_alias_block(definition_, files_[counter % kArchiveFileCount], ledger,
-                                        parse_date(key.period)));
-      blocks.back().object.id = {writer, counter, ObjectKind::kBlock};
+      blocks.push_back(compress_block(make_alias_block(
+          definition_, files_[counter % kArchiveFileCount], ledger, parse_date(key.period))));
+      blocks.back().block.object.id = {writer, counter, ObjectKind::kBlock};
     }
     const auto counter = static_cast<std::uint32_t>(kFirstManifestCounter + index);
     StoredObject object = make_stored_object({writer, counter, ObjectKind::kManifest},
                                              encode_manifest(blocks, writer));
     append_manifest_entry(definition_, object.reference, blocks, content);
-    content.summaries = pack_summaries(merge_summaries(
-        blocks | std::views::transform(&Block::summaries), list_summarized_columns(definition_)));
+    content.summaries = summarize_blocks(blocks, list_summarized_columns(definition_));
     return object;
   }
 
