@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "block_storage/block_patch.h"
-#include "common/concurrency.h"
 
 namespace fenceline {
 namespace {
@@ -86,7 +85,7 @@ Task<Result<PartitionContent>> PartitionWriter::change_rows(
     std::span<const std::uint64_t> deleted_rows) const {
   const auto sort = [&] { return sort_rows(definition_, std::move(inserted)); };
   CO_ASSIGN_OR_RETURN(const SortedRows rows,
-                      co_await run_on(services_.runtime.get_compute_executor(), sort));
+                      co_await services_.compute(get_decoded_size(inserted), sort));
   const RowDelta delta{&rows, rows.order, deleted_rows};
   ManifestWriter manifests = edit_manifests(content);
   manifests.narrow_selection(delta);
@@ -129,7 +128,6 @@ Task<Result<std::vector<ManifestBlock>>> PartitionWriter::rewrite_blocks(
 
 Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_merged_blocks(
     std::span<const Block> blocks, RowDelta delta) const {
-  const Executor executor = services_.runtime.get_compute_executor();
   std::vector<ColumnVector> columns = make_empty_columns(definition_);
   for (const Block& block : blocks) {
     CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(block));
@@ -139,13 +137,14 @@ Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_merged_blocks(
       delta.append_surviving_rows(columns, stored, block.row_groups.front().first_row);
       return {};
     };
-    CO_RETURN_IF_ERROR(co_await run_on(executor, append_block));
+    CO_RETURN_IF_ERROR(co_await services_.compute(block.decoded_size, append_block));
   }
   const auto merge = [&] {
     delta.append_inserted_rows(columns);
     return sort_rows(definition_, std::move(columns));
   };
-  CO_ASSIGN_OR_RETURN(const SortedRows rows, co_await run_on(executor, merge));
+  const std::size_t size = get_decoded_size(columns) + get_decoded_size(delta.new_rows->columns);
+  CO_ASSIGN_OR_RETURN(const SortedRows rows, co_await services_.compute(size, merge));
   co_return co_await write_blocks(rows);
 }
 
@@ -164,7 +163,7 @@ Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_blocks(
     const SortedRows& rows) const {
   const auto divide = [&] { return divide_into_blocks(definition_, rows); };
   const std::vector<RowList> block_rows =
-      co_await run_on(services_.runtime.get_compute_executor(), divide);
+      co_await services_.compute(get_decoded_size(rows.columns), divide);
   std::vector<ManifestBlock> blocks(block_rows.size());
   const auto start_write = [&](std::size_t index) {
     return write_block(rows, block_rows[index], blocks[index]);

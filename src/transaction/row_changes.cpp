@@ -136,8 +136,8 @@ Task<Status> RowChanges::write_sorted_rows() {
 Task<Status> RowChanges::write_rows(RowBuffer rows) {
   if (rows.partitions.empty()) co_return Status();
   const auto group = [&] { return rows.group_by_partition(); };
-  const std::vector<PartitionRows> groups =
-      co_await run_on(transaction_.get_writer_services().runtime.get_compute_executor(), group);
+  const WriterServices services = transaction_.get_writer_services();
+  const std::vector<PartitionRows> groups = co_await services.compute(rows.get_size(), group);
   const auto start_write = [&](std::size_t index) {
     return write_partition(groups[index].partition, rows, groups[index].rows);
   };
@@ -154,8 +154,8 @@ Task<Status> RowChanges::write_partition(std::size_t index, RowBuffer& rows, Row
     return has_all_rows ? std::move(rows.columns) : gather_rows(rows.columns, row_list);
   };
   const WriterServices services = transaction_.get_writer_services();
-  std::vector<ColumnVector> inserted =
-      co_await run_on(services.runtime.get_compute_executor(), prepare);
+  const std::size_t size = rows.get_size() + std::span(deleted_rows).size_bytes();
+  std::vector<ColumnVector> inserted = co_await services.compute(size, prepare);
   const PartitionWriter writer(services, *version_.definition);
   CO_ASSIGN_OR_RETURN(PartitionContent content,
                       co_await writer.change_rows(version_.partitions[index].content,
