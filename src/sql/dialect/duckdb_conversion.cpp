@@ -206,7 +206,9 @@ LogicalType to_duckdb_type(const DataType& type) {
     case kTimestampTz:
       return LogicalType::TIMESTAMP_TZ;
     case kInterval:
-      return LogicalType::INTERVAL;
+      // DuckDB's INTERVAL makes '1 month' and '30 days' one value, so its optimizer would compute
+      // only one of two expressions that differ in nothing else.
+      return LogicalType::HUGEINT;
     case kUuid:
       return LogicalType::UUID;
     case kBytea:

@@ -21,3 +21,7 @@ SELECT now() = current_timestamp, current_date = now()::date, localtimestamp = n
 SELECT billed_on + billed_on FROM lines;
 SELECT n, date_trunc('month', day), to_char(day, 'FMDay, DD Month YYYY'), extract(week FROM day), day + n / 70, day + INTERVAL '1 month', date_trunc('year', nullif(day, DATE '2027-01-01')) FROM (SELECT n, DATE '2026-01-30' + n / 100 * 7 AS day FROM generate_series(0, 5000) AS n) AS days WHERE n % 3 <> 1;
 SELECT id, (created_at, paid_at) OVERLAPS (DATE '2026-02-01', DATE '2026-03-15'), (billed_on, billed_on + 30) OVERLAPS (DATE '2026-02-04', NULL) FROM lines;
+-- Equal intervals with different fields are different operands.
+SELECT billed_on + INTERVAL '1 month', billed_on + INTERVAL '30 days', paid_at + INTERVAL '24 hours', paid_at + INTERVAL '1 day' FROM lines
+SELECT id, sum(amount) OVER (ORDER BY billed_on RANGE '1 month' PRECEDING), sum(amount) OVER (ORDER BY billed_on RANGE '30 days' PRECEDING) FROM lines
+SELECT (SELECT DATE '2026-01-31' + term) FROM (VALUES (INTERVAL '1 month'), ('30 days')) AS terms(term)

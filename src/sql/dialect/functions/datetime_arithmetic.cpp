@@ -240,6 +240,10 @@ void add_datetime_arithmetic(FunctionRegistry& registry) {
     }
     return offset;
   });
+  // A frame needs DuckDB's INTERVAL, which has the same layout. If the call were folded to such a
+  // constant, DuckDB would merge a window over '1 month' with one over '30 days'.
+  registry.scalar_functions.back().return_type = duckdb::LogicalType::INTERVAL;
+  registry.scalar_functions.back().stability = duckdb::FunctionStability::VOLATILE;
 }
 
 }  // namespace fenceline::dialect
