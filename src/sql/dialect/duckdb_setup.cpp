@@ -6,6 +6,7 @@
 #include <map>
 
 #include "sql/dialect/functions/function_registry.h"
+#include "sql/dialect/subquery_plans.h"
 
 namespace fenceline {
 namespace {
@@ -31,6 +32,7 @@ void register_postgres_functions(duckdb::DatabaseInstance& database) {
   for (const duckdb::AggregateFunction& function : registry.aggregate_functions) {
     loader.RegisterFunction(function);
   }
+  dialect::restrict_subquery_rewrites(database);
 }
 
 void set_execution_settings(duckdb::ClientContext& context, const ExecutionSettings& settings) {

@@ -11,7 +11,8 @@ class DatabaseInstance;
 
 namespace fenceline {
 
-/// Registers the functions that translated statements call. Call once for each database.
+/// Registers the functions that translated statements call, and the restrictions on their plans.
+/// Call once for each database.
 void register_postgres_functions(duckdb::DatabaseInstance& database);
 
 /// The session state that functions read.

@@ -35,3 +35,9 @@ SELECT id FROM lines WHERE row_number() OVER () = 1;
 SELECT rank() FROM lines;
 SELECT sum(amount / quantity) FILTER (WHERE quantity <> 0), avg(100 / quantity) FILTER (WHERE quantity > 0), sum(coalesce(discount, 0)) FILTER (WHERE id < 3) FROM lines;
 SELECT id, sum(amount / 3) OVER w, stddev(amount) OVER w, max(rate / 7) OVER w, sum(weight) OVER w, min(paid_at - created_at) OVER w FROM lines WINDOW w AS (PARTITION BY account_id)
+SELECT id, sum(id) OVER (ROWS UNBOUNDED PRECEDING), lag(id) OVER (), lead(id) OVER (), first_value(id) OVER () FROM (SELECT 1 AS id UNION ALL SELECT 2 UNION ALL SELECT 3) AS ids
+SELECT id, first_value(id) OVER (ROWS 1 PRECEDING), lag(id, 200, 3) OVER (), lead(id) OVER (), sum(id) OVER (ROWS CURRENT ROW) FROM (SELECT id FROM lines ORDER BY billed_on, id) AS ids
+SELECT a.id, a.name, l.billed_on - a.opened_on, count(*) FROM accounts a JOIN lines l ON l.account_id = a.id GROUP BY a.id, l.billed_on - a.opened_on
+-- A correlated query without input rows still has the group of the empty grouping set.
+SELECT id, (SELECT 1 FROM (SELECT sum(amount) FROM lines WHERE account_id = a.id * 2) AS total), (SELECT a.id FROM lines WHERE account_id = a.id * 2 HAVING true), (SELECT 1 IN (max(id), 1) FROM lines WHERE account_id = a.id * 2) FROM accounts a
+SELECT id, (SELECT grouping(quantity) FROM lines WHERE account_id = a.id * 2 GROUP BY ROLLUP (quantity) ORDER BY 1 DESC LIMIT 1) FROM accounts a

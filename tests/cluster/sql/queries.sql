@@ -81,3 +81,9 @@ SELECT count(*) FROM accounts ORDER BY sum(credit) / 3;
 SELECT id FROM accounts ORDER BY id OFFSET 9;
 SELECT CASE WHEN id > 1 THEN generate_series(1, 2) END FROM lines;
 SELECT coalesce(generate_series(1, 2), 0);
+-- Subqueries that are correlated through an inequality.
+SELECT id, EXISTS (SELECT FROM lines b WHERE b.account_id = a.account_id AND b.discount <> a.discount) FROM lines a
+SELECT id FROM lines a WHERE EXISTS (SELECT FROM lines b WHERE b.account_id = a.account_id AND b.discount IS DISTINCT FROM a.discount)
+SELECT id FROM accounts a WHERE id > ANY (SELECT account_id FROM lines WHERE account_id >= a.parent_id + 2)
+SELECT a.id, l.id FROM accounts a LEFT JOIN lines l ON l.account_id = a.id AND NOT EXISTS (SELECT FROM lines m WHERE m.account_id = a.id AND m.billed_on > l.billed_on)
+SELECT a.id, l.id FROM accounts a LEFT JOIN LATERAL (SELECT id FROM lines WHERE account_id = a.id ORDER BY id LIMIT 2) l ON a.is_active

@@ -152,16 +152,24 @@ std::vector<ScopeColumn> merge_columns(const FromItem& join, std::vector<ScopeCo
   return columns;
 }
 
+bool may_be_lateral(const FromItem& item) {
+  return item.is_lateral || item.kind == FromKind::kFunction;
+}
+
 TranslatedFrom translate_join(const FromItem& join, Scope& outer, ScopeTables preceding) {
   constexpr std::array<std::string_view, 4> kKeywords = {"INNER", "LEFT", "RIGHT", "FULL"};
   const TranslatedFrom left = translate_item(join.join_inputs[0], outer, preceding);
   preceding.insert(preceding.end(), left.tables.begin(), left.tables.end());
+  const std::size_t variable_count = outer.state.variable_count;
   const TranslatedFrom right = translate_item(join.join_inputs[1], outer, preceding);
+  const bool is_lateral =
+      may_be_lateral(join.join_inputs[1]) && outer.state.variable_count > variable_count;
   Scope scope = outer.make_child(left.tables);
   append_tables(scope.tables, right.tables);
+  const std::size_t alias_count = scope.state.alias_count;
   std::string condition = join.join_condition
-                              ? translate_condition(join.join_condition, scope, Clause::kFrom, "ON")
-                              : " ON true";
+                              ? translate_condition(join.join_condition, scope, Clause::kFrom, "")
+                              : " true";
   const auto result = std::make_shared<ScopeTable>(
       join.alias, merge_columns(join, take_visible_columns(left.tables),
                                 take_visible_columns(right.tables), condition));
@@ -169,8 +177,15 @@ TranslatedFrom translate_join(const FromItem& join, Scope& outer, ScopeTables pr
   // An alias hides the names of the inputs.
   if (!join.alias.empty()) scope.tables.clear();
   scope.tables.push_back(result);
-  return {fmt::format("({} {} JOIN {}{})", left.sql, kKeywords[std::to_underlying(join.join_kind)],
-                      right.sql, condition),
+  std::string right_sql = right.sql;
+  // DuckDB's outer joins accept few conditions with a subquery, or on a LATERAL item.
+  if (join.join_kind == JoinKind::kLeft && !right.alias.empty() &&
+      (is_lateral || scope.state.alias_count > alias_count)) {
+    right_sql = fmt::format("(SELECT * FROM {} WHERE{}) AS {}", right.sql,
+                            std::exchange(condition, " true"), right.alias);
+  }
+  return {fmt::format("({} {} JOIN {} ON{})", left.sql,
+                      kKeywords[std::to_underlying(join.join_kind)], right_sql, condition),
           std::move(scope.tables)};
 }
 
@@ -178,8 +193,7 @@ TranslatedFrom translate_join(const FromItem& join, Scope& outer, ScopeTables pr
 TranslatedFrom translate_item(const FromItem& item, Scope& outer, const ScopeTables& preceding) {
   if (item.kind == FromKind::kTable) return translate_table(item, outer);
   if (item.kind == FromKind::kJoin) return translate_join(item, outer, preceding);
-  Scope scope = outer.make_child(
-      item.is_lateral || item.kind == FromKind::kFunction ? preceding : ScopeTables());
+  Scope scope = outer.make_child(may_be_lateral(item) ? preceding : ScopeTables());
   if (item.kind == FromKind::kFunction) return translate_function(item, scope);
   return apply_alias(bind_query(translate_query(*item.subquery, scope), outer.state), item, "");
 }
@@ -206,7 +220,8 @@ TranslatedFrom bind_source(std::string_view source, std::vector<ScopeColumn> col
   }
   state.count_generated_bytes(source.size() + columns.size() * sizeof(ScopeColumn));
   return {fmt::format("{} AS {}({})", source, alias, names.empty() ? "c0" : names),
-          {std::make_shared<ScopeTable>("", std::move(columns))}};
+          {std::make_shared<ScopeTable>("", std::move(columns))},
+          alias};
 }
 
 TranslatedFrom bind_query(const TranslatedQuery& query, StatementState& state) {

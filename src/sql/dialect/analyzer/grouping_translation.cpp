@@ -53,8 +53,9 @@ std::string translate_item(const GroupingItem& item, bool has_grouping_sets, Sco
   return fmt::format("{}({})", kKeywords[std::to_underlying(item.kind)], fmt::join(parts, ", "));
 }
 
-/// Grouping by the primary key of a table determines its other columns.
-void add_dependent_columns(const ScopeTable& table, Scope& scope) {
+/// Grouping by the primary key of a table determines its other columns. One that occurs in another
+/// of `keys` becomes a key too, since that key is recognized by its text.
+void add_dependent_columns(const ScopeTable& table, Scope& scope, std::vector<std::string>& keys) {
   const auto is_grouped = [&](const ScopeColumn& column) {
     return std::ranges::contains(scope.grouped_expressions, column.value.sql,
                                  &GroupedExpression::sql);
@@ -66,8 +67,11 @@ void add_dependent_columns(const ScopeTable& table, Scope& scope) {
   if (!has_whole_key) return;
   for (const ScopeColumn& column : table.columns) {
     if (is_grouped(column)) continue;
-    scope.grouped_expressions.push_back(
-        {column.value.sql, "", fmt::format("first({})", column.value.sql)});
+    const std::string& sql = column.value.sql;
+    const bool is_key =
+        std::ranges::any_of(keys, [&](const std::string& key) { return key.contains(sql); });
+    if (is_key) keys.push_back(sql);
+    scope.grouped_expressions.push_back({sql, "", is_key ? sql : fmt::format("first({})", sql)});
   }
 }
 
@@ -87,7 +91,7 @@ std::string translate_group_by(std::span<const GroupingItem> items, Scope& scope
   for (const GroupingItem& item : items)
     parts.push_back(translate_item(item, set_count > 1, scope, translate_key));
   for (const auto& table : scope.tables) {
-    if (set_count == 1) add_dependent_columns(*table, scope);
+    if (set_count == 1) add_dependent_columns(*table, scope, parts);
   }
   return fmt::format(" GROUP BY {}", fmt::join(parts, ", "));
 }
@@ -111,7 +115,10 @@ TypedSql translate_grouping_call(const Expression& call, Scope& scope) {
     }
     keys.push_back(grouped->key_sql);
   }
-  return make_duckdb_cast(fmt::format("GROUPING({})", fmt::join(keys, ", ")), kIntegerType);
+  // In a correlated subquery without input rows, DuckDB gives NULL for the empty grouping set.
+  return make_duckdb_cast(fmt::format("coalesce(GROUPING({}), {})", fmt::join(keys, ", "),
+                                      (std::int64_t{1} << keys.size()) - 1),
+                          kIntegerType);
 }
 
 }  // namespace fenceline::dialect

@@ -103,13 +103,45 @@ TypedSql translate_between(const Expression& expression, Scope& scope) {
   return join_conditions(std::array{test_range(lower, upper), test_range(upper, lower)}, "OR");
 }
 
-TypedSql translate_in(const Expression& expression, Scope& scope) {
-  if (expression.arguments[0].kind != kRow) {
-    const std::vector<std::string> keys =
-        get_sql_list(make_comparison_keys(translate_expressions(expression.arguments, scope), "="));
-    return make_sql(kBooleanType, "({} IN ({}))", keys[0],
-                    fmt::join(std::span(keys).subspan(1), ", "));
+/// `values` are the operand and then the list.
+TypedSql make_in_list(Row values) {
+  const std::vector<std::string> keys = get_sql_list(make_comparison_keys(std::move(values), "="));
+  return make_sql(kBooleanType, "({} IN ({}))", keys[0],
+                  fmt::join(std::span(keys).subspan(1), ", "));
+}
+
+/// PostgreSQL gives a common type only to the constants of the list, and compares each other item
+/// by itself. That matters if the type of all `values` is real, or if they have none.
+TypedSql compare_with_list(Row values) {
+  const std::optional<DataType> type = find_common_type(get_types(values));
+  if (type && !has_id(*type, TypeId::kReal)) return make_in_list(std::move(values));
+  const TypedSql& operand = values[0];
+  Row conditions;
+  Row constants{operand};
+  for (const TypedSql& item : std::span(values).subspan(1)) {
+    item.is_constant ? constants.push_back(item)
+                     : conditions.push_back(make_comparison("=", operand, item));
   }
+  const std::span items = std::span(constants).subspan(1);
+  const std::optional<DataType> item_type = find_common_type(get_types(constants));
+  if (items.size() > 1 && item_type) {
+    for (TypedSql& item : items) {
+      item = coerce(std::move(item), *item_type);
+    }
+    // An operator compares a real with any other number in double precision.
+    if (has_id(*item_type, TypeId::kReal) && operand.type != *item_type &&
+        !is_unknown(operand.type))
+      constants[0] = coerce(operand, kDoubleType);
+    conditions.push_back(make_in_list(std::move(constants)));
+  } else {
+    for (const TypedSql& item : items) conditions.push_back(make_comparison("=", operand, item));
+  }
+  return join_conditions(conditions, "OR");
+}
+
+TypedSql translate_in(const Expression& expression, Scope& scope) {
+  if (expression.arguments[0].kind != kRow)
+    return compare_with_list(translate_expressions(expression.arguments, scope));
   const Row operand = translate_fields(expression.arguments[0], scope);
   Row conditions;
   std::size_t length = 0;

@@ -12,11 +12,7 @@ namespace {
 constexpr std::size_t kMaxSubqueryDepth = 10;
 
 void check_subquery_depth(const Scope& outer) {
-  std::size_t depth = 0;
-  for (const Scope* scope = &outer; scope != nullptr; scope = scope->parent) {
-    if (scope->clause != Clause::kFrom || !scope->tables.empty()) ++depth;
-  }
-  if (depth <= kMaxSubqueryDepth) return;
+  if (outer.count_enclosing_levels() <= kMaxSubqueryDepth) return;
   throw_error(ErrorCode::kStatementTooComplex,
               "subqueries in expressions or LATERAL are nested more than {} levels deep",
               kMaxSubqueryDepth);

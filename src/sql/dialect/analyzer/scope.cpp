@@ -112,6 +112,11 @@ bool Scope::match_grouped_expression(TypedSql& value) const {
   return true;
 }
 
+std::size_t Scope::count_enclosing_levels() const {
+  const std::size_t outer_count = parent != nullptr ? parent->count_enclosing_levels() : 0;
+  return outer_count + (clause != Clause::kFrom || !tables.empty() ? 1 : 0);
+}
+
 NamedQuery* Scope::find_named_query(std::string_view name) {
   const auto query = std::ranges::find(named_queries, name, &NamedQuery::name);
   if (query != named_queries.end()) return &*query;

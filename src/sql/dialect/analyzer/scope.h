@@ -101,6 +101,8 @@ struct Scope {
   /// Rewrites `value` to its form after grouping, and returns true, if GROUP BY determines it.
   bool match_grouped_expression(TypedSql& value) const;
   NamedQuery* find_named_query(std::string_view name);
+  /// Counts the levels, from this one outward, that a subquery within it may be correlated with.
+  std::size_t count_enclosing_levels() const;
 
   StatementState& state;
   Scope* parent = nullptr;

@@ -193,6 +193,15 @@ std::string SelectList::translate_distinct(const Query& query) {
   return fmt::format("DISTINCT ON ({}) ", fmt::join(keys, ", "));
 }
 
+/// Whether `query` has the form `(SELECT aggregate(...) ...)` in an expression.
+bool is_aggregate_subquery(const Query& query, const Scope& outer) {
+  if (outer.parent->clause == Clause::kFrom || !query.group_by.empty() ||
+      query.select_list.size() != 1)
+    return false;
+  const Expression& item = query.select_list[0].expression;
+  return item.kind == ExpressionKind::kFunction && is_aggregate(item.text) && !item.clauses;
+}
+
 }  // namespace
 
 TranslatedQuery translate_select(const Query& query, Scope& outer, UntypedOutputs untyped_outputs) {
@@ -211,7 +220,7 @@ TranslatedQuery translate_select(const Query& query, Scope& outer, UntypedOutput
       [&](const Expression& key) { return list.translate_group_key(key, has_grouping_sets); });
   std::vector<ScopeColumn> columns =
       list.translate_items(query.is_distinct ? UntypedOutputs::kResolve : untyped_outputs);
-  const std::string having = translate_condition(query.having, scope, Clause::kHaving, "HAVING");
+  std::string having = translate_condition(query.having, scope, Clause::kHaving, "HAVING");
   const std::string order_by = list.translate_order_and_limits(query);
   const std::string distinct = list.translate_distinct(query);
   if (scope.has_set_returning_calls && !query.distinct_on.empty()) {
@@ -219,6 +228,11 @@ TranslatedQuery translate_select(const Query& query, Scope& outer, UntypedOutput
   }
   const bool is_grouped = scope.has_aggregates || !query.group_by.empty() || query.having;
   if (is_grouped && scope.grouping_error) throw_error(*scope.grouping_error);
+  // In a correlated query, DuckDB omits the group of an empty input unless it sees a count. That is
+  // right only for a subquery whose value is an aggregate. Its optimizer removes this condition.
+  if (is_grouped && !is_aggregate_subquery(query, outer) && outer.count_enclosing_levels() > 0) {
+    having += fmt::format(" {} (count(*) = 0 OR true)", having.empty() ? "HAVING" : "AND");
+  }
   return {
       fmt::format("SELECT {}{}{}{}{}{}{}{}", distinct, format_select_list(columns),
                   from.sql.empty() ? "" : " FROM ", from.sql, where, group_by, having, order_by),

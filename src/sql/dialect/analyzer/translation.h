@@ -27,6 +27,8 @@ struct TranslatedQuery {
 struct TranslatedFrom {
   std::string sql;
   ScopeTables tables;
+  /// DuckDB's name of a single item; empty for a join.
+  std::string alias;
 };
 
 // expression_translation.cpp

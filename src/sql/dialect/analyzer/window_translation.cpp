@@ -50,6 +50,13 @@ Window resolve_window(Window window, std::span<const Window> definitions) {
   return base;
 }
 
+/// Whether DuckDB may compute a function over `window` with its streaming operator. That ignores
+/// the frame of first_value, and restarts lag, lead and running aggregates for each input of a
+/// UNION ALL and for the unmatched rows of a join. They get equivalent forms that it cannot stream.
+bool can_stream(const Window& window) {
+  return window.partition_by.empty() && window.order_by.empty();
+}
+
 bool has_offset(const FrameBound& bound) {
   return bound.kind == FrameBoundKind::kPreceding || bound.kind == FrameBoundKind::kFollowing;
 }
@@ -107,7 +114,11 @@ std::string translate_order_and_frame(const Window& window, Scope& scope) {
     throw_error(ErrorCode::kWindowingError, "GROUPS mode requires an ORDER BY clause");
   }
   const auto format_bound = [&](const FrameBound& bound) {
-    if (bound.kind == FrameBoundKind::kCurrentRow) return std::string("CURRENT ROW");
+    if (bound.kind == FrameBoundKind::kCurrentRow) {
+      const bool avoids_streaming =
+          can_stream(window) && frame.unit == "rows" && &bound == &frame.end;
+      return std::string(avoids_streaming ? "0 FOLLOWING" : "CURRENT ROW");
+    }
     return fmt::format(
         "{} {}", has_offset(bound) ? translate_offset(bound.offset, range_key, scope) : "UNBOUNDED",
         bound.kind < FrameBoundKind::kCurrentRow ? "PRECEDING" : "FOLLOWING");
@@ -160,8 +171,16 @@ TypedSql translate_window_function(const Expression& call, Scope& scope) {
     std::tie(arguments[0], arguments[2]) = std::tuple_cat(values);
   }
   if (!arguments.empty()) arguments[0] = resolve_unknown(std::move(arguments[0]));
+  std::string_view name = function.name;
+  if (can_stream(resolve_window(*call.clauses->window, scope.windows))) {
+    if (name == "first_value") name = "nth_value";
+    if (function.result_type == kUnknown && name != "last_value") {
+      if (arguments.size() == 1) arguments.push_back(make_number_constant("1"));
+      arguments[1] = make_null_unless({"pg_opaque_true()"}, arguments[1]);
+    }
+  }
   const std::string sql =
-      fmt::format("{}({}){}", call.text, fmt::join(get_sql_list(arguments), ", "), over);
+      fmt::format("{}({}){}", name, fmt::join(get_sql_list(arguments), ", "), over);
   return make_duckdb_cast(
       sql, function.result_type == kUnknown ? arguments[0].type : DataType{function.result_type});
 }
