@@ -22,6 +22,14 @@ constexpr double kReserveShare = 0.05;
 constexpr double kMinFillForScans = 0.5;
 constexpr double kMinFillForHedges = 0.75;
 
+// Between these shares of throttled responses, the usable share of a quota falls linearly from 1 to
+// kMinUsableShare. Below them, retries add little load.
+constexpr double kLowThrottledShare = 0.2;
+constexpr double kHighThrottledShare = 0.4;
+constexpr double kMinUsableShare = 0.1;
+/// The weight of one response in the moving average of the throttled share.
+constexpr double kResponseWeight = 1.0 / 32;
+
 constexpr double kMinRate = 1;
 /// With a shorter one, the quotas of 200 servers follow noise. See journal/admission.md.
 constexpr Seconds kDemandTimeConstant = 1s;
@@ -62,8 +70,7 @@ class AdmittingTransport final : public HttpTransport {
     Result<HttpResponse> response = co_await inner_->send_request(admitted_request);
     if (request_class == RequestClass::kLookup && Clock::now() - send_time > kCongestedLatency)
       controller_.record_congestion();
-    if (response && (response->status == 429 || response->status == 503))
-      controller_.record_throttling();
+    if (response) controller_.record_response(response->status == 429 || response->status == 503);
     co_return response;
   }
 
@@ -134,8 +141,8 @@ void AdmissionController::set_quota(const StoreQuota& quota) {
   static auto& gauge = get_gauge("fenceline_store_quota", "Store reads per second granted");
   gauge.Set(quota.rate);
   const std::scoped_lock lock(mutex_);
-  rate_ = std::max(kMinRate, quota.rate);
-  reads_.set_limits(rate_, std::max(1.0, quota.burst_size));
+  granted_rate_ = quota.rate;
+  reads_.set_limits(compute_read_rate(), std::max(1.0, quota.burst_size));
   metadata_reserve_.set_limits(quota.reserve_rate, quota.reserve_rate);
   collection_reserve_.set_limits(quota.reserve_rate, quota.reserve_rate);
 }
@@ -155,9 +162,18 @@ StoreUsage AdmissionController::measure_usage(TimePoint now) {
   return usage;
 }
 
-void AdmissionController::record_throttling() {
+double AdmissionController::compute_read_rate() const {
+  const double severity = std::clamp(
+      (throttled_share_ - kLowThrottledShare) / (kHighThrottledShare - kLowThrottledShare), 0.0,
+      1.0);
+  return std::max(kMinRate, granted_rate_ * std::lerp(1.0, kMinUsableShare, severity));
+}
+
+void AdmissionController::record_response(bool is_throttled) {
   const std::scoped_lock lock(mutex_);
-  usage_.is_throttled = true;
+  usage_.is_throttled |= is_throttled;
+  throttled_share_ = std::lerp(throttled_share_, is_throttled ? 1.0 : 0.0, kResponseWeight);
+  reads_.set_rate(compute_read_rate());
 }
 
 void AdmissionController::record_congestion() {
@@ -184,7 +200,7 @@ Result<Duration> AdmissionController::admit_request(RequestClass request_class, 
   if (const std::optional<Duration> wait = take_quota(request_class, now)) return *wait;
   usage_.has_refusals |= request_class < RequestClass::kScan;
   return make_error(ErrorCode::kThrottled, "this server has used its quota={:.0f} requests/s",
-                    rate_);
+                    compute_read_rate());
 }
 
 bool AdmissionController::admit_hedge(TimePoint now) {

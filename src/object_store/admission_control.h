@@ -29,7 +29,8 @@ struct StoreQuota {
 std::vector<StoreQuota> divide_request_limit(double request_limit, std::span<const double> demands,
                                              double reserved_usage);
 
-/// Keeps one server's reads within its quota. Thread-safe.
+/// Keeps one server's reads within its quota, or within a part of it while the store throttles
+/// many of that server's requests. Thread-safe.
 class AdmissionController {
  public:
   explicit AdmissionController(double initial_rate) { set_quota({initial_rate, initial_rate}); }
@@ -37,7 +38,7 @@ class AdmissionController {
   void set_quota(const StoreQuota& quota);
 
   StoreUsage measure_usage(TimePoint now);
-  void record_throttling();
+  void record_response(bool is_throttled);
   void record_congestion();
 
   /// Returns how long the request must wait. Errors: kThrottled if the wait would be too long.
@@ -49,6 +50,7 @@ class AdmissionController {
   class TokenBucket {
    public:
     void set_limits(double rate, double capacity);
+    void set_rate(double rate) { rate_ = rate; }
     /// Takes a token if `min_fill`, a share of the capacity, remains afterwards.
     bool take_token(TimePoint now, double min_fill = 0);
     /// Takes a token that arrives within `max_wait`, and returns the wait for it.
@@ -64,10 +66,13 @@ class AdmissionController {
     TimePoint refill_time_;
   };
 
+  double compute_read_rate() const;
   std::optional<Duration> take_quota(RequestClass request_class, TimePoint now);
 
   std::mutex mutex_;
-  double rate_ = 0;
+  double granted_rate_ = 0;
+  /// The moving average of the share of responses with status 503 or 429.
+  double throttled_share_ = 0;
   TokenBucket reads_;
   TokenBucket metadata_reserve_;
   TokenBucket collection_reserve_;

@@ -64,6 +64,21 @@ RC_GTEST_PROP(AdmissionController, never_schedules_more_than_quota_and_burst, ()
   }
 }
 
+TEST(AdmissionController, uses_a_tenth_of_its_quota_while_half_of_the_responses_are_throttled) {
+  // Every response of 200 whose index is a multiple of a period is throttled.
+  const auto count_lookups = [](const std::vector<int>& throttling_periods) {
+    AdmissionController controller(100);
+    for (const int period : throttling_periods) {
+      for (int index = 0; index < 200; ++index) controller.record_response(index % period == 0);
+    }
+    controller.set_quota({.rate = 100, .burst_size = 100});
+    return count_admissions(controller, {RequestClass::kLookup})[0];
+  };
+  EXPECT_NEAR(count_lookups({10}), 1110, 2);
+  EXPECT_NEAR(count_lookups({2}), 201, 2);
+  EXPECT_NEAR(count_lookups({2, 10}), 1110, 2);
+}
+
 TEST(AdmissionController, admits_log_and_uploads_during_overload) {
   AdmissionController controller(100);
   const auto counts = count_admissions(
