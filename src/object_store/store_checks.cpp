@@ -15,8 +15,11 @@ using namespace std::chrono_literals;
 constexpr std::size_t kRacerCount = 8;
 constexpr std::size_t kRoundCount = 3;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kRequestTimeout = 10s;
+/// Longer than the listing delay, and than a race: a deletion during one would allow two winners.
+constexpr Duration kProbeSweepInterval = kRequestTimeout + 2s;
 
-RequestOptions make_options() { return {RequestClass::kLog, make_deadline(10s)}; }
+RequestOptions make_options() { return {RequestClass::kLog, make_deadline(kRequestTimeout)}; }
 
 std::string generate_probe_key() {
   return std::string(kProbePrefix) + absl::BytesToHexString(generate_random_bytes(12));
@@ -87,9 +90,23 @@ Task<Status> check_conditional_writes(ObjectReader& reader, ObjectWriter& writer
     return run_round(reader, writer, keys[index]);
   };
   const Status status = co_await run_concurrently(kRoundCount, kRoundCount, start_round);
-  // A probe that stays behind is harmless.
+  // `delete_abandoned_probes` repeats a failed deletion.
   std::ignore = co_await writer.delete_objects(keys, make_options());
   co_return status;
+}
+
+Task<> delete_abandoned_probes(ObjectWriter& writer) {
+  std::vector<std::string> keys;
+  while (true) {
+    co_await sleep_for(kProbeSweepInterval);
+    if (!keys.empty())
+      std::ignore = co_await writer.delete_objects(std::exchange(keys, {}), make_options());
+    const Result<std::vector<ListedObject>> probes =
+        co_await writer.list_objects(std::string(kProbePrefix), "", make_options());
+    if (!probes) continue;
+    if (probes->empty()) co_return;
+    for (const ListedObject& probe : *probes) keys.push_back(probe.key);
+  }
 }
 
 }  // namespace fenceline

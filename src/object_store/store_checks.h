@@ -15,4 +15,8 @@ Task<Status> check_missing_key(ObjectReader& reader);
 /// Checks with racing writes that `If-None-Match` and `If-Match` each admit exactly one writer.
 Task<Status> check_conditional_writes(ObjectReader& reader, ObjectWriter& writer);
 
+/// Deletes the objects that interrupted runs of `check_conditional_writes` have left, on any
+/// candidate. Does not affect a check that is running. Retries until a listing shows none.
+Task<> delete_abandoned_probes(ObjectWriter& writer);
+
 }  // namespace fenceline

@@ -127,8 +127,10 @@ class Server {
     RETURN_IF_ERROR(retry_step("reach the store", [&] { return check_missing_key(*store_); }));
     if (!options_.replication.protocol.is_candidate) return {};
     writer_ = store_.get();
-    return retry_step("check the store",
-                      [&] { return check_conditional_writes(*store_, *writer_); });
+    RETURN_IF_ERROR(
+        retry_step("check the store", [&] { return check_conditional_writes(*store_, *writer_); }));
+    spawn_task(control_loop_.get_executor(), delete_abandoned_probes(*writer_));
+    return {};
   }
 
   Status join_cluster(const DatabaseIdentity& identity) {
