@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 100ms;
+constexpr Duration kLeaseWarningInterval = 10s;
 
 }  // namespace
 
@@ -59,10 +60,18 @@ Task<> ReplicationNode::run_effect(EffectId id, Effect effect) {
                            std::holds_alternative<DeleteTreeEffect>(effect);
   const auto* write = std::get_if<WriteEffect>(&effect);
   const bool is_lease_write = write != nullptr && write->key == kLeaseKey;
+  const auto* read = std::get_if<ReadEffect>(&effect);
+  const bool is_lease_request = is_lease_write || (read != nullptr && read->key == kLeaseKey);
   const SuspensionGuard::ClockReadings send_time = SuspensionGuard::read_clocks();
   const EffectResult result = co_await perform_effect(
       std::move(effect), services_.reader, services_.writer, options_.protocol.lease_period);
   if (is_deletion && !result) spdlog::warn("cannot delete garbage: {}", result.error().message);
+  if (is_lease_request && !result && result.error().code == ErrorCode::kTimeout &&
+      Clock::now() >= next_lease_warning_time_) {
+    next_lease_warning_time_ = make_deadline(kLeaseWarningInterval);
+    spdlog::warn("{}; the store must answer within a third of --lease-period",
+                 result.error().message);
+  }
   if (is_lease_write && result)
     suspension_guard_.record_renewal(send_time, options_.protocol.get_lease_validity());
   apply_event([&] { queue_.complete_effect(id, result); });

@@ -95,6 +95,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   StreamPublisher publisher_;
   RequestLimit request_limit_{options_.request_limit};
   std::optional<StreamSubscriber> subscriber_;
+  TimePoint next_lease_warning_time_;
 
   Event caught_up_;
   std::atomic<TimePoint> primary_expiry_;
