@@ -2,6 +2,7 @@
 
 import random
 import re
+import shutil
 import time
 
 from faults.deployment import KEY_PREFIX
@@ -19,6 +20,11 @@ EAGER_COLLECTION = ("--retention=0s", "--checkpoint-interval=4")
 def wait_for_fault(store, fault_id, counter="held", count=1):
     """Returns the rule once its `counter` has reached `count`."""
     return wait_until(lambda: (rule := store.get_fault(fault_id))[counter] >= count and rule)
+
+
+def add_request_counter(store, **selection):
+    """Returns a rule that injects nothing, and counts the selected requests as `matched`."""
+    return store.add_fault("error", skip=10**9, **selection)
 
 
 def count_requests(store, access_key="replica", method="GET"):
@@ -65,6 +71,13 @@ def count_takeovers(deployment):
     return sum(server.read_log().count("role=primary") for server in deployment.candidates)
 
 
+def restart_without_cache(server):
+    """Restarts `server` with an empty cache disk."""
+    server.kill()
+    shutil.rmtree(server.cache_directory, ignore_errors=True)
+    server.restart()
+
+
 def read_verification(deployment):
     """Returns the figures that `fenceline verify` prints, or None if it fails."""
     result = deployment.run_verify()
@@ -81,3 +94,8 @@ def wait_for_collection(deployment):
         return figures and figures["objects"] == len(deployment.list_keys("objects/"))
 
     wait_until(is_collected)
+
+
+def wait_for_idle_log(deployment):
+    """Waits until the collector has logged its last round, so the next slot is a change's."""
+    wait_until(lambda: (read_verification(deployment) or {}).get("awaiting_collection") == 0)

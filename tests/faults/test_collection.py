@@ -1,17 +1,19 @@
 """Scenarios 13 and 14, `fenceline verify`, and the size of the bucket."""
 
-import shutil
-
 import pytest
 from faults.deployment import KEY_PREFIX
 from faults.fault_steps import (
     EAGER_COLLECTION,
+    LOG_KEYS,
     OBJECT_KEYS,
     SHORT_LEASE,
+    add_request_counter,
     count_takeovers,
     read_verification,
+    restart_without_cache,
     wait_for_collection,
     wait_for_fault,
+    wait_for_idle_log,
 )
 from support.store_emulator import BUCKET, create_s3_client
 from support.waiting import wait_until
@@ -48,9 +50,7 @@ def test_exchanged_rows_survive_the_collection_of_their_staging_table(start_work
     assert old_keys - deployment.list_keys("objects/")
 
     workload.stop()
-    replica.kill()
-    shutil.rmtree(replica.cache_directory)
-    replica.restart()
+    restart_without_cache(replica)
     assert workload.create_reader(replica.name).read_state(group) == group.state.compute_answers()
     workload.check_history()
 
@@ -59,18 +59,20 @@ def test_bucket_ends_with_only_reachable_objects_and_fences(start_workload):
     workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION, replicas=1)
     deployment, store = workload.cluster, workload.cluster.store
     workload.start_all()
-    failed_deletions = store.add_fault("fail_delete_key", key=OBJECT_KEYS, probability=0.02)
+    failed_deletions = store.add_fault("fail_delete_key", probability=0.02)
     wait_for_fault(store, failed_deletions, "injected")
-    for method, action, discard in [
-        ("PUT", "hold_after", True),
-        ("PUT", "hold_before", False),
-        ("DELETE", "hold_before", True),
-        ("DELETE", "hold_after", True),
-        ("DELETE", "hold_before", False),
+    for method, key, action, discard in [
+        ("PUT", OBJECT_KEYS, "hold_after", True),
+        ("PUT", OBJECT_KEYS, "hold_before", False),
+        ("PUT", f"{KEY_PREFIX}snapshots/*", "hold_after", True),
+        ("DELETE", OBJECT_KEYS, "hold_before", True),
+        ("DELETE", OBJECT_KEYS, "hold_after", True),
+        ("DELETE", OBJECT_KEYS, "hold_before", False),
+        ("DELETE", LOG_KEYS, "hold_before", True),
     ]:
         workload.wait_for_changes()
         primary = deployment.wait_for_primary()
-        hold = store.add_fault(action, method=method, key=OBJECT_KEYS, access_key="candidate*")
+        hold = store.add_fault(action, method=method, key=key, access_key="candidate*")
         wait_for_fault(store, hold)
         primary.restart()
         deployment.wait_for_primary()
@@ -80,9 +82,23 @@ def test_bucket_ends_with_only_reachable_objects_and_fences(start_workload):
     # Listings stay delayed, and some deletions keep failing.
     wait_for_collection(deployment)
     wait_for_truncation_to_fences(deployment, tail_slot_count=4)
+    wait_until(lambda: not deployment.list_keys("probes/"))
     directories = {key.partition("/")[0] for key in deployment.list_keys()}
     assert directories == {"identity", "lease", "checkpoint", "log", "snapshots", "objects"}
     workload.check_history()
+
+
+def test_probes_of_a_candidate_that_crashed_at_start_up_are_deleted(start_workload):
+    deployment = start_workload(candidates=0, replicas=0).cluster
+    hold = deployment.store.add_fault("hold_before", method="DELETE")
+    candidate = deployment.add_server("candidate")
+    candidate.start()
+    wait_for_fault(deployment.store, hold)
+    candidate.kill()
+    deployment.store.remove_fault(hold, discard=True)
+    assert deployment.list_keys("probes/")
+    candidate.restart()
+    wait_until(lambda: not deployment.list_keys("probes/"))
 
 
 def test_bucket_and_start_up_stay_bounded_after_many_changes(start_workload):
@@ -101,11 +117,11 @@ def test_bucket_and_start_up_stay_bounded_after_many_changes(start_workload):
     assert len(deployment.list_keys("objects/")) <= 20
 
     replica.kill()
-    shutil.rmtree(replica.cache_directory)
-    requests = deployment.store.add_fault(
-        "error", key=OBJECT_KEYS, access_key="replica*", skip=10**9
-    )
-    replica.restart()
+    requests = add_request_counter(deployment.store, key=OBJECT_KEYS, access_key="replica*")
+    slot_reads = add_request_counter(deployment.store, key=LOG_KEYS, access_key="replica*")
+    restart_without_cache(replica)
+    # The log has had two slots for each row.
+    assert deployment.store.get_fault(slot_reads)["matched"] < row_count / 2
     with deployment.connect(replica.name) as connection:
         assert connection.execute("SELECT count(note) FROM events").fetchone() == (row_count,)
     assert deployment.store.get_fault(requests)["matched"] <= 20
@@ -140,7 +156,7 @@ def test_collection_continues_past_a_damaged_manifest(start_workload, damage_obj
         damage_object(create_s3_client(deployment.endpoint), KEY_PREFIX + manifest)
         connection.execute("DROP TABLE damaged")
         assert deployment.run_verify().returncode == 0
-        wait_until(lambda: read_verification(deployment)["awaiting_collection"] == 0)
+        wait_for_idle_log(deployment)
         connection.execute("DROP TABLE intact")
     wait_until(lambda: not deployment.list_keys("objects/") & {manifest, *intact_keys})
     blocks = {key for key in damaged_keys if key.endswith(".parquet")}

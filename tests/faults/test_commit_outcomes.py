@@ -1,5 +1,7 @@
 """Scenarios 6 to 9: a commit takes effect once or never, and its client is told the truth."""
 
+import contextlib
+import hashlib
 import itertools
 
 import psycopg
@@ -14,12 +16,15 @@ from faults.fault_steps import (
     add_commit_fault,
     count_takeovers,
     read_verification,
+    restart_without_cache,
     wait_for_collection,
     wait_for_fault,
+    wait_for_idle_log,
 )
 from faults.history import Outcome
-from faults.table_group import QUERIES
+from faults.table_group import QUERIES, format_add_partition
 from faults.workload import run_in_background
+from support.store_emulator import BUCKET, create_s3_client
 from support.waiting import wait_until
 
 
@@ -54,13 +59,23 @@ def prepare_compaction(writer):
     return writer.group.plan_insert_row(1)
 
 
-def kill_primary_at_request(deployment, writer, plan, action, request_index):
-    """Returns the change, and whether it reached the request of that index."""
+PREPARATIONS = (prepare_add, prepare_drop, prepare_exchange, prepare_copy, prepare_compaction)
+REQUEST_KEYS = {"GET": OBJECT_KEYS, "PUT": f"{KEY_PREFIX}@(objects|log)/*"}
+
+
+def kill_primary_at_request(deployment, writer, plan, action, method, request_index):
+    """Returns the change, and whether it reached the request of that method and index."""
+    if method == "GET":
+        # A warm primary would read nothing.
+        for candidate in deployment.candidates:
+            restart_without_cache(candidate)
+        writer.close()
     store, primary = deployment.store, deployment.wait_for_primary()
+    wait_until(writer.try_connect)
     hold = store.add_fault(
         action,
-        method="PUT",
-        key=f"{KEY_PREFIX}@(objects|log)/*",
+        method=method,
+        key=REQUEST_KEYS[method],
         access_key=primary.name,
         skip=request_index,
         count=1,
@@ -76,12 +91,12 @@ def kill_primary_at_request(deployment, writer, plan, action, request_index):
     return change.result(), is_killed
 
 
-def kill_primary_at_each_request(workload, writer, prepare_change, action):
+def kill_primary_at_each_request(workload, writer, prepare_change, action, method="PUT"):
     """Returns the outcomes of the interrupted changes."""
     outcomes = []
     while True:
         change, is_killed = kill_primary_at_request(
-            workload.cluster, writer, prepare_change(writer), action, len(outcomes)
+            workload.cluster, writer, prepare_change(writer), action, method, len(outcomes)
         )
         if is_killed:
             outcomes.append(change.outcome)
@@ -96,7 +111,7 @@ def test_primary_killed_at_each_store_request_leaves_old_or_new(start_workload):
     workload = start_workload("--lease-period=600ms", "--checkpoint-interval=16", replicas=1)
     deployment, writer = workload.cluster, workload.create_writer()
     workload.start_readers()
-    for prepare in (prepare_add, prepare_drop, prepare_exchange, prepare_copy, prepare_compaction):
+    for prepare in PREPARATIONS:
         outcomes_before = kill_primary_at_each_request(workload, writer, prepare, "hold_before")
         outcomes_after = kill_primary_at_each_request(workload, writer, prepare, "hold_after")
         # A change writes at least a version object, an INTENT and a COMMIT.
@@ -110,10 +125,63 @@ def test_primary_killed_at_each_store_request_leaves_old_or_new(start_workload):
     wait_for_collection(deployment)
 
 
+def test_cold_primary_killed_at_each_store_read_leaves_the_old_state(start_workload):
+    workload = start_workload("--lease-period=600ms", candidates=1, replicas=1)
+    writer = workload.create_writer()
+    workload.start_readers(["replica-1"])
+    for prepare in PREPARATIONS:
+        # A read changes nothing in the store, so a kill before it is the same as one after it.
+        outcomes = kill_primary_at_each_request(workload, writer, prepare, "hold_after", "GET")
+        assert set(outcomes) == {Outcome.UNKNOWN_DISCARDED}
+    workload.check_history()
+
+
+@pytest.mark.parametrize("object_kind", ["index", "summary"])
+def test_index_build_that_a_takeover_interrupts_is_completed_later(start_workload, object_kind):
+    workload = start_workload("--retention=0s", "--index-summary-interval=200ms", replicas=1)
+    deployment, store = workload.cluster, workload.cluster.store
+    hold = store.add_fault("hold_after", method="PUT", key=f"*.{object_kind}", count=1)
+    partitions = ", ".join(map(format_add_partition, range(8)))
+    with deployment.connect() as connection:
+        connection.execute(
+            "CREATE TABLE events (day int, id int, code text, PRIMARY KEY (day, id)) "
+            f"PARTITION BY RANGE (day); ALTER TABLE events {partitions};"
+            "INSERT INTO events SELECT i % 8, i, md5(i::text) FROM generate_series(1, 40000) i"
+        )
+
+    def try_create_index():
+        with contextlib.suppress(psycopg.OperationalError), deployment.connect() as connection:
+            return connection.execute("CREATE INDEX IF NOT EXISTS events_code ON events (code)")
+        return None
+
+    creation = run_in_background(wait_until, try_create_index)
+    held_key = wait_for_fault(store, hold)["last_request"].split()[-1]
+    deployment.wait_for_primary().restart()
+    store.remove_fault(hold, discard=True)
+    creation.result()
+    wait_until(lambda: not store.list_keys(held_key))
+    wait_until(lambda: any(key.endswith(".summary") for key in store.list_keys()))
+    wait_for_collection(deployment)
+    code = hashlib.md5(b"77").hexdigest()
+    for server in deployment.servers:
+        with deployment.connect(server) as connection:
+            assert fetch_value(connection, f"SELECT id FROM events WHERE code = '{code}'") == 77
+
+
+def measure_fastest_change(writer):
+    """Runs 120 partition changes. Unlike their total time, the minimum ignores other processes."""
+    preparations = [prepare_add, prepare_exchange, prepare_drop] * 40
+    changes = [writer.try_change(prepare_change(writer)) for prepare_change in preparations]
+    assert {change.outcome for change in changes} == {Outcome.ACKNOWLEDGED}
+    return min(change.end_time - change.start_time for change in changes)
+
+
 def test_dead_and_paused_replicas_do_not_delay_changes(start_workload):
     workload = start_workload(*EAGER_COLLECTION, LONG_LEASE, candidates=1, replicas=3)
     dead, paused, running = workload.cluster.replicas
     writer = workload.create_writer()
+    workload.start_readers([running.name])
+    undisturbed_duration = measure_fastest_change(writer)
     group, old_answers = writer.group, writer.group.state.compute_answers()
     workload.create_reader(paused.name).read_state(group, min_lsn=writer.last_lsn)
     connection = workload.cluster.connect(paused.name)
@@ -122,10 +190,9 @@ def test_dead_and_paused_replicas_do_not_delay_changes(start_workload):
         rows = cursor.fetchmany(1)
         dead.kill()
         paused.pause_process()
-        # Neither replica can answer before the job ends, so any wait for one would never end.
-        workload.start_readers([running.name])
-        for prepare_change in [prepare_add, prepare_exchange, prepare_drop] * 40:
-            assert writer.try_change(prepare_change(writer)).outcome is Outcome.ACKNOWLEDGED
+        # Neither replica can answer before the job ends, so a wait for one would never end, or
+        # would add its timeout to every change.
+        assert measure_fastest_change(writer) < 3 * undisturbed_duration + 0.05
         paused.resume_process()
         assert tuple(sorted(rows + cursor.fetchall())) == old_answers["rows"][1]
     dead.restart()
@@ -149,12 +216,37 @@ def test_write_whose_reply_is_lost_takes_effect_once(start_workload, key):
     assert not any(failure.is_write for failure in workload.history.failures)
 
 
-@pytest.mark.parametrize("action", ["late_write", "hold_before"])
-def test_commit_that_lands_after_its_read_back_is_not_reported_as_failed(start_workload, action):
-    workload = start_workload(candidates=1, replicas=1)
-    store, writer = workload.cluster.store, workload.create_writer()
+def prepare_isolated_commit(workload):
+    """Returns a writer, and an exchange whose records will be the next two slots."""
+    writer = workload.create_writer()
     workload.start_readers(["replica-1"], uses_consistency_settings=False)
     plan = prepare_exchange(writer)
+    wait_for_idle_log(workload.cluster)
+    return writer, plan
+
+
+def test_commit_whose_retry_gets_412_is_acknowledged_once(start_workload):
+    workload = start_workload("--lease-period=6s", candidates=1, replicas=1)
+    store, writer = workload.cluster.store, workload.create_writer()
+    workload.start_readers(["replica-1"], uses_consistency_settings=False)
+    plan, earlier_lsn = prepare_exchange(writer), writer.last_lsn
+    lost_reply = add_commit_fault(store, "lose_reply", count=1)
+    # Without a read-back, the primary must send the slot again.
+    read_outage = store.add_fault(
+        "error", status=403, method="GET", access_key="candidate-1", key=LOG_KEYS
+    )
+    change = run_in_background(writer.try_change, plan)
+    wait_for_fault(store, lost_reply, "matched", 2)
+    store.remove_fault(read_outage)
+    assert (change.result().outcome, writer.last_lsn) == (Outcome.ACKNOWLEDGED, earlier_lsn + 1)
+    workload.check_history()
+    assert count_takeovers(workload.cluster) == 1
+
+
+@pytest.mark.parametrize("action", ["late_write", "hold_before"])
+def test_commit_that_lands_after_its_read_back_is_not_reported_as_failed(start_workload, action):
+    workload = start_workload("--retention=0s", candidates=1, replicas=1)
+    store, (writer, plan) = workload.cluster.store, prepare_isolated_commit(workload)
     fault = add_commit_fault(store, action)
     read_back = store.add_fault(
         "hold_after", method="GET", key=LOG_KEYS, access_key="candidate-1", delay_ms=1
@@ -164,6 +256,31 @@ def test_commit_that_lands_after_its_read_back_is_not_reported_as_failed(start_w
     wait_for_fault(store, read_back, "injected")
     store.remove_all_faults()
     assert change.result().is_applied()
+    workload.check_history()
+    wait_for_collection(workload.cluster)
+
+
+def test_commit_that_lands_just_before_the_fence_is_kept(start_workload):
+    workload = start_workload("--retention=0s", replicas=1)
+    deployment, store = workload.cluster, workload.cluster.store
+    (primary, standby), (writer, plan) = deployment.candidates, prepare_isolated_commit(workload)
+    # This upload is never committed, so its deletion shows that the old epoch has been collected.
+    abandoned_key = "objects/00000001/0000000fffff/00000001.parquet"
+    create_s3_client(deployment.endpoint).put_object(Bucket=BUCKET, Key=KEY_PREFIX + abandoned_key)
+    late_write = add_commit_fault(store, "late_write")
+    fence = store.add_fault("hold_before", method="PUT", key=LOG_KEYS, access_key=standby.name)
+    change = run_in_background(writer.try_change, plan)
+    commit_key = wait_for_fault(store, late_write)["last_request"].split()[-1]
+    lease_outage = store.add_fault("error", key=f"{KEY_PREFIX}lease", access_key=primary.name)
+    wait_for_fault(store, fence)
+    store.remove_fault(late_write)
+    wait_until(lambda: store.list_keys(commit_key))
+    store.remove_fault(fence)
+    deployment.wait_for_primary(excluded=primary)
+    store.remove_fault(lease_outage)
+    assert change.result().is_applied()
+    wait_until(lambda: not deployment.list_keys(abandoned_key))
+    wait_for_collection(deployment)
     workload.check_history()
 
 

@@ -1,6 +1,7 @@
 """Scenarios 15 to 18: an overloaded or absent store, bad caches, clock jumps and power loss."""
 
 import math
+import resource
 import shutil
 import time
 
@@ -68,6 +69,34 @@ def test_half_of_all_requests_are_throttled_during_a_takeover(start_workload):
     workload.check_history()
 
 
+def measure_replica_request_rate(store):
+    start_time, start_count = time.monotonic(), count_requests(store)
+    time.sleep(2)
+    return (count_requests(store) - start_count) / (time.monotonic() - start_time)
+
+
+def test_request_rate_falls_while_half_of_all_requests_are_throttled(start_workload):
+    options = ("--memory-cache=0", "--disk-cache=0", "--store-request-limit=200")
+    workload = start_workload(LONG_LEASE, *options, candidates=1, replicas=1)
+    store = workload.cluster.store
+    workload.start_writers(1)
+
+    def start_lookups():
+        reader, group = workload.create_reader("replica-1"), workload.create_writer().group
+        workload.start_loop(reader, lambda _: reader.try_read(group, "lookup"), interval=0.5)
+
+    # These clients share no read and are mostly idle, so retries alone would double their requests.
+    for _ in range(20):
+        start_lookups()
+    wait_until(lambda: measure_replica_request_rate(store) > 50)
+    throttling = store.add_fault("error", status=503, probability=0.5)
+    wait_until(lambda: measure_replica_request_rate(store) < 25)
+    workload.wait_for_changes(3)
+    store.remove_fault(throttling)
+    wait_until(lambda: measure_replica_request_rate(store) > 50)
+    workload.check_history()
+
+
 def test_request_rate_falls_while_the_store_throttles(start_workload):
     workload = start_workload(LONG_LEASE, candidates=1, replicas=1)
     deployment, store = workload.cluster, workload.cluster.store
@@ -80,10 +109,8 @@ def test_request_rate_falls_while_the_store_throttles(start_workload):
     wait_until(lambda: len(workload.history.failures) >= len(writers))
 
     # The fast store refuses at once, so retries without a back-off would be thousands a second.
-    start_time, start_count = time.monotonic(), count_requests(store)
+    assert measure_replica_request_rate(store) < 100
     wait_for_fault(store, throttling, "injected", store.get_fault(throttling)["injected"] + 20)
-    time.sleep(2)
-    assert (count_requests(store) - start_count) / (time.monotonic() - start_time) < 100
     assert {failure.sqlstate for failure in workload.history.failures} == {"40001"}
     store.remove_fault(throttling)
     workload.check_history()
@@ -139,6 +166,25 @@ def test_cached_queries_continue_while_the_store_is_down_for_a_minute(start_work
     workload.check_history()
 
 
+@pytest.mark.parametrize("server_name", ["candidate-1", "replica-1"])
+def test_server_recovers_from_descriptor_exhaustion(start_workload, server_name):
+    workload = start_workload("--withhold-objects", candidates=1, replicas=1)
+    deployment, server = workload.cluster, workload.cluster.servers[server_name]
+    workload.start_all()
+    limits = resource.prlimit(server.process.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(server.process.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    # The server loses connections to the store, and can open no other.
+    disconnection = deployment.store.add_fault("disconnect", access_key=server_name, count=3)
+    wait_for_fault(deployment.store, disconnection, "injected")
+    connection = run_in_background(deployment.connect, server_name)
+    wait_until(lambda: "Too many open files" in server.read_log())
+    resource.prlimit(server.process.pid, resource.RLIMIT_NOFILE, limits)
+    connection.result().close()
+    workload.wait_for_changes()
+    workload.wait_for_reads(server_name)
+    workload.check_history()
+
+
 def fill_cache(workload, server, groups):
     server.restart()
     for group in groups:
@@ -171,6 +217,25 @@ def test_damaged_cache_disk_changes_no_answer(start_workload, damage_files):
     assert all(reader.try_read(writer.group, query) for query in QUERIES)
     workload.start_random_changes(writer)
     workload.start_readers()
+    workload.wait_for_changes()
+    workload.check_history()
+    assert workload.history.failures == []
+
+
+def truncate_files(paths):
+    for path in paths:
+        path.write_bytes(b"")
+
+
+@pytest.mark.parametrize("damage_files", [corrupt_bytes, truncate_files])
+def test_cache_disk_that_is_damaged_while_in_use_changes_no_answer(start_workload, damage_files):
+    workload = start_workload(*DISK_CACHE_OPTIONS, "--memory-cache=0", candidates=1, replicas=1)
+    (replica,), writer = workload.cluster.replicas, workload.create_writer()
+    workload.start_readers([replica.name], uses_consistency_settings=False)
+    wait_until(lambda: replica.get_metric('fenceline_cache_reads_total{tier="disk"}'))
+    damage_files(list_cache_files(replica))
+    workload.wait_for_reads(replica.name, 20)
+    workload.start_random_changes(writer)
     workload.wait_for_changes()
     workload.check_history()
     assert workload.history.failures == []
@@ -216,6 +281,20 @@ def test_wall_clock_jumps_break_no_promise(start_workload):
         workload.wait_for_changes(20)
     workload.check_history()
     assert count_takeovers(deployment) == 1
+
+
+def test_monotonic_clock_jumps_under_load_break_no_promise(start_workload):
+    workload = start_workload(*EAGER_COLLECTION, replicas=1, has_adjustable_clocks=True)
+    workload.start_writers()
+    workload.start_incrementers()
+    # A default read on the primary is the one operation that depends on clocks.
+    workload.start_readers(["replica-1"])
+    for offset in (3, 3600):
+        for server in workload.cluster.servers.values():
+            server.set_clock_offset("monotonic", offset)
+            workload.wait_for_changes()
+    workload.check_history()
+    wait_until(lambda: read_verification(workload.cluster))
 
 
 def test_writes_and_latest_reads_do_not_depend_on_monotonic_clocks(start_workload):

@@ -12,7 +12,9 @@ from faults.fault_steps import (
     LONG_LEASE,
     OBJECT_KEYS,
     SHORT_LEASE,
+    add_request_counter,
     list_slot_keys,
+    restart_without_cache,
     wait_for_fault,
     wait_for_truncation,
 )
@@ -71,7 +73,7 @@ def test_no_query_waits_or_fails_during_a_slow_map_upload(start_cluster, start_w
     for replica in REPLICAS:
         wait_for_change(workload.create_reader(replica), writer)
     cluster.store.set_profile("slow-map")
-    workload.start_readers(REPLICAS, uses_consistency_settings=False)
+    workload.start_readers(uses_consistency_settings=False)
 
     for plan_change in (
         lambda: group.plan_exchange_partition(1),
@@ -133,12 +135,50 @@ def test_unreadable_version_fails_only_its_table(start_cluster, start_workload, 
     workload.check_history()
 
 
+@pytest.mark.parametrize("object_kind", ["table", "map"])
+def test_cold_servers_serve_other_tables_while_a_version_is_unreadable(start_workload, object_kind):
+    workload = start_workload(candidates=1, replicas=1)
+    deployment, writer = workload.cluster, workload.create_writer()
+    group = writer.group
+    months = frozenset(range(100, 100 + PARTITION_COUNT))
+    statement = f"ALTER TABLE {group.lines_table} {', '.join(map(format_add_partition, months))}"
+    earlier_keys = deployment.list_keys("objects/")
+    writer.apply_change(group.make_plan([statement], months=group.state.months | months))
+    keys = [
+        key for key in deployment.list_keys("objects/") - earlier_keys if key.endswith(object_kind)
+    ]
+    fault = deployment.store.add_fault("corrupt_body", method="GET", key=f"*/@({'|'.join(keys)})")
+    workload.start_writers()
+    creation_entry = workload.groups.pop(0)
+    workload.start_readers()
+
+    # The candidate takes over again, and has never read that version.
+    for server in deployment.servers.values():
+        restart_without_cache(server)
+    workload.wait_for_changes()
+    for server in deployment.servers:
+        reader = workload.create_reader(server)
+        assert reader.try_read(group, "lookup") is None
+        assert reader.last_error.sqlstate == "40001"
+        workload.wait_for_reads(server)
+    writer.close()
+    assert writer.try_change(group.plan_drop_partition(1)).outcome is Outcome.FAILED
+    assert writer.last_error.sqlstate == "40001"
+
+    deployment.store.remove_fault(fault)
+    writer.apply_change(group.plan_drop_partition(1))
+    workload.groups.append(creation_entry)
+    workload.check_history()
+
+
 @pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])
 def test_recreated_partition_or_table_shows_no_old_row(start_cluster, start_workload, restarts):
     cluster = start_cluster(LONG_LEASE)
     workload = start_workload(cluster=cluster)
     writer = workload.create_writer()
     group = writer.group
+    workload.start_writers(1)
+    workload.start_readers()
     for plan_change in (lambda: group.plan_recreate_partition(1), group.plan_create_tables):
         reader = workload.create_reader("replica-1")
         assert_current_state(reader, writer)
@@ -171,6 +211,8 @@ def test_stopped_replica_serves_only_after_catching_up(start_workload, truncates
     cluster, (replica,) = workload.cluster, workload.cluster.replicas
     writer = workload.create_writer()
     assert_current_state(workload.create_reader(replica.name), writer)
+    workload.start_writers(1)
+    workload.start_readers()
     replica.kill()
 
     truncation = run_in_background(wait_for_truncation, cluster.store) if truncates else None
@@ -259,8 +301,7 @@ def test_replica_never_writes_and_cached_query_sends_no_request(start_cluster, s
     result = cluster.run_psql(f"TRUNCATE {writer.group.lines_table}", name="replica-1")
     assert "25006" in result.stderr
 
-    # A rule that never injects counts the requests for tables, apart from polls of the log.
-    counter = cluster.store.add_fault("error", key=OBJECT_KEYS, access_key="replica*", skip=10**9)
+    counter = add_request_counter(cluster.store, key=OBJECT_KEYS, access_key="replica*")
 
     def is_warming_idle():
         """Warming reads the partitions of past changes in the background."""

@@ -10,6 +10,7 @@ from faults.fault_steps import (
     LOG_KEYS,
     LONG_LEASE,
     SHORT_LEASE,
+    add_request_counter,
     wait_for_collection,
     wait_for_fault,
 )
@@ -68,7 +69,7 @@ def test_open_cursor_on_a_replica_keeps_its_blocks_from_collection(start_workloa
         with deployment.connect() as primary:
             primary.execute("DROP TABLE large")
         # Six renewals span several rounds of the collector.
-        renewals = deployment.store.add_fault("error", method="PUT", key="*/lease", skip=10**9)
+        renewals = add_request_counter(deployment.store, method="PUT", key="*/lease")
         wait_until(lambda: deployment.store.get_fault(renewals)["matched"] >= 6)
         assert len(cursor.fetchall()) == ROW_COUNT - 1
     wait_for_collection(deployment)

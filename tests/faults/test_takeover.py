@@ -1,5 +1,6 @@
 """Scenarios 10 to 12, planned switchover and latest reads: there is one primary."""
 
+import re
 import signal
 import time
 
@@ -11,6 +12,7 @@ from faults.fault_steps import (
     LONG_LEASE,
     SHORT_LEASE,
     add_commit_fault,
+    add_request_counter,
     count_takeovers,
     read_verification,
     wait_for_fault,
@@ -42,14 +44,23 @@ def check_after_resumption(workload, paused):
     wait_until(lambda: read_verification(workload.cluster))
 
 
-@pytest.mark.parametrize("held_key", ["log/*", "objects/*", "checkpoint", "lease"])
-def test_paused_primary_does_no_harm_after_its_successor_truncates(start_workload, held_key):
+@pytest.mark.parametrize(
+    ("method", "held_key"),
+    [
+        *(("PUT", key) for key in ("log/*", "objects/*", "snapshots/*", "checkpoint", "lease")),
+        *(("DELETE", key) for key in ("log/*", "objects/*", "snapshots/*")),
+    ],
+)
+def test_paused_primary_does_no_harm_after_its_successor_truncates(
+    start_workload, method, held_key
+):
     workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION)
     deployment, store = workload.cluster, workload.cluster.store
+    store.set_listing_delay(0)
     workload.start_all()
     primary = deployment.wait_for_primary()
     hold = store.add_fault(
-        "hold_before", method="PUT", key=KEY_PREFIX + held_key, access_key=primary.name
+        "hold_before", method=method, key=KEY_PREFIX + held_key, access_key=primary.name
     )
     pause_until_truncation(workload, primary, hold)
     check_after_resumption(workload, primary)
@@ -65,6 +76,10 @@ def test_paused_primary_does_not_acknowledge_a_commit_behind_the_checkpoint(star
     pause_until_truncation(workload, primary, hold)
     assert not change.result().is_applied()
     check_after_resumption(workload, primary)
+
+
+def list_primary_epochs(server):
+    return [int(epoch) for epoch in re.findall(r"role=primary epoch=(\d+)", server.read_log())]
 
 
 def test_takeover_slot_of_a_paused_candidate_is_never_applied(start_workload):
@@ -86,6 +101,7 @@ def test_takeover_slot_of_a_paused_candidate_is_never_applied(start_workload):
     primary.pause_process()
     takeover_key = wait_for_fault(store, takeover_hold)["last_request"].split()[-1]
     candidate.pause_process()
+    stale_epoch = max(list_primary_epochs(primary)) + 1
     # This replica's next slot is the contested one.
     lagging = deployment.replicas[0]
     lagging.pause_process()
@@ -102,6 +118,7 @@ def test_takeover_slot_of_a_paused_candidate_is_never_applied(start_workload):
         server.resume_process()
     workload.start_readers([candidate.name])
     check_after_resumption(workload, candidate)
+    assert stale_epoch not in list_primary_epochs(candidate)
 
 
 @pytest.mark.parametrize("directions", [["inbound"], ["outbound"], DIRECTIONS], ids="_".join)
@@ -112,7 +129,7 @@ def test_cut_between_candidates_causes_no_takeover(start_workload, directions):
     for candidate in deployment.candidates:
         candidate.proxy.block_traffic(directions)
     # Six renewals span more than the lease period.
-    renewals = deployment.store.add_fault("error", method="PUT", key="*/lease", skip=10**9)
+    renewals = add_request_counter(deployment.store, method="PUT", key="*/lease")
     wait_for_fault(deployment.store, renewals, "matched", 6)
     workload.wait_for_changes()
     workload.check_history()
@@ -135,6 +152,43 @@ def test_primary_that_loses_only_the_store_is_replaced_once(start_workload, acti
     check_after_resumption(workload, primary)
     assert standby.get_role() == "primary"
     assert count_takeovers(deployment) == 2
+
+
+def test_replicas_answer_every_read_during_repeated_takeovers(start_cluster, start_workload):
+    cluster = start_cluster(standbys=1, replicas=2, store_profile="s3")
+    workload = start_workload(cluster=cluster)
+    workload.start_writers()
+    replicas = ["replica-1", "replica-2"]
+    for replica in replicas:
+        for group, creation_lsn in workload.groups:
+            workload.create_reader(replica).read_state(group, min_lsn=creation_lsn)
+    workload.history.failures.clear()
+    workload.start_readers(replicas, uses_consistency_settings=False)
+    for _ in range(2):
+        workload.wait_for_changes(2)
+        primary = cluster.wait_for_primary()
+        # No standby can take over during this outage, so a read that waited for one would not end.
+        outage = cluster.store.add_fault("error", method="PUT", key="*/lease")
+        cluster.send_signal(primary)
+        for replica in replicas:
+            workload.wait_for_reads(replica)
+        cluster.store.remove_fault(outage)
+        # The writers find the successor through `target_session_attrs`.
+        workload.wait_for_changes(2)
+        cluster.start_node(primary)
+    workload.check_history()
+    assert [item for item in workload.history.failures if item.server in replicas] == []
+
+
+def test_primary_reports_a_store_that_is_too_slow_for_its_lease(start_workload):
+    workload = start_workload(candidates=1, replicas=1)
+    deployment, (primary,) = workload.cluster, workload.cluster.candidates
+    workload.start_all()
+    delay = deployment.store.add_fault("hold_before", delay_ms=1000)
+    wait_until(lambda: "a third of --lease-period" in primary.read_log())
+    wait_until(lambda: primary.get_role() == "standby")
+    deployment.store.remove_fault(delay)
+    check_after_resumption(workload, primary)
 
 
 def test_standby_delays_new_connections_during_its_takeover(start_workload):
@@ -180,6 +234,14 @@ def test_candidate_that_cannot_write_its_takeover_releases_the_lease(start_workl
     check_after_resumption(workload, candidate)
 
 
+def read_start_refusal(server):
+    """Starts `server`, which must exit with status 1. Returns its log."""
+    server.start()
+    assert server.process.wait(timeout=60) == 1
+    server.kill()
+    return server.read_log()
+
+
 @pytest.mark.parametrize(
     "fault",
     [{"action": "ignore_preconditions"}, {"action": "non_atomic_preconditions", "delay_ms": 1000}],
@@ -188,12 +250,23 @@ def test_candidate_that_cannot_write_its_takeover_releases_the_lease(start_workl
 def test_candidate_refuses_a_store_without_atomic_preconditions(start_workload, fault):
     deployment = start_workload(candidates=0, replicas=0).cluster
     deployment.store.add_fault(**fault)
-    candidate = deployment.add_server("candidate")
-    candidate.start()
-    assert candidate.process.wait(timeout=60) == 1
-    candidate.kill()
-    assert "does not enforce If-None-Match atomically" in candidate.read_log()
+    log = read_start_refusal(deployment.add_server("candidate"))
+    assert "does not enforce If-None-Match atomically" in log
     assert deployment.list_keys() == set()
+
+
+@pytest.mark.parametrize(
+    ("role", "method", "expected_message"),
+    [
+        ("candidate", "GET", "a missing key must give 404"),
+        ("replica", "GET", "a missing key must give 404"),
+        ("candidate", "PUT", "a candidate needs write permission"),
+    ],
+)
+def test_server_refuses_a_store_that_denies_access(start_workload, role, method, expected_message):
+    deployment = start_workload(candidates=0, replicas=0).cluster
+    deployment.store.add_fault("error", status=403, method=method)
+    assert expected_message in read_start_refusal(deployment.add_server(role))
 
 
 def test_planned_switchover_leaves_no_outcome_unknown(start_workload):
