@@ -89,7 +89,7 @@ ProcessCommand LocalCluster::make_server_command(const NodeLayout& node) const {
   }
   if (node.is_candidate) command.environment[kAdministratorPasswordVariable] = layout_.password;
   // The servers share this machine. Each replica gets its share of the cores.
-  const std::size_t core_share = get_core_count() / layout_.nodes.size();
+  const std::size_t core_share = read_core_count() / layout_.nodes.size();
   command.arguments.push_back(fmt::format("--io-threads={}", std::max<std::size_t>(core_share, 1)));
   if (!node.is_candidate) {
     command.arguments.push_back(

@@ -12,4 +12,8 @@ void raise_file_descriptor_limit();
 /// 2) if that is less. `root` contains proc/ and sys/.
 std::size_t read_memory_capacity(const std::filesystem::path& root = "/");
 
+/// Returns the number of cores that this process may run on, or the lowest CPU quota of its control
+/// groups, rounded up, if that is less.
+std::size_t read_core_count(const std::filesystem::path& root = "/");
+
 }  // namespace fenceline

@@ -1,16 +1,8 @@
 #include "server/server_options.h"
 
-#include <sched.h>
-
 #include "common/tcp_listener.h"
 
 namespace fenceline {
-
-std::size_t get_core_count() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return 1;
-  return static_cast<std::size_t>(CPU_COUNT(&cores));
-}
 
 std::size_t choose_query_memory_size(const ServerOptions& options, std::size_t memory_capacity) {
   if (options.query_memory_size != 0) return options.query_memory_size;

@@ -5,6 +5,7 @@
 
 #include "cache/object_cache.h"
 #include "common/network_address.h"
+#include "common/resource_limits.h"
 #include "object_store/s3_store.h"
 #include "replication/replication_node.h"
 
@@ -16,9 +17,6 @@ inline constexpr std::string_view kAdministratorName = "admin";
 inline constexpr const char* kAdministratorPasswordVariable = "FENCELINE_ADMIN_PASSWORD";
 inline constexpr const char* kHttpPasswordVariable = "FENCELINE_HTTP_PASSWORD";
 
-/// The number of cores that this process may use.
-std::size_t get_core_count();
-
 struct ServerOptions {
   S3Options store;
   CacheOptions cache;
@@ -29,8 +27,8 @@ struct ServerOptions {
   NetworkAddress http_address{"127.0.0.1", 0};
   std::string tls_certificate_file;
   std::string tls_key_file;
-  std::size_t io_thread_count = get_core_count();
-  std::size_t compute_thread_count = get_core_count();
+  std::size_t io_thread_count = read_core_count();
+  std::size_t compute_thread_count = read_core_count();
   /// The memory budget of all sessions, or 0 to derive it.
   std::size_t query_memory_size = 0;
   std::string spill_directory = "/var/tmp";

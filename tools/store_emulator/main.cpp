@@ -16,7 +16,7 @@ struct Options {
   std::filesystem::path directory;
   std::string listen_address = "127.0.0.1:9000";
   std::string profile_name = "s3";
-  unsigned thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
+  std::size_t thread_count = std::clamp(read_core_count() / 2, 1UZ, 8UZ);
 };
 
 Account load_account(const std::string& access_key, const char* secret_variable, bool can_write) {

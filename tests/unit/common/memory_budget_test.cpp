@@ -57,7 +57,7 @@ TEST_F(MemoryBudget, releases_once_after_shrinking_and_moving) {
   EXPECT_EQ(get_reserved_memory(), kMiB);
 }
 
-TEST(MemoryCapacity, is_the_lowest_limit_of_the_control_groups) {
+TEST(ResourceLimits, are_the_lowest_limits_of_the_control_groups) {
   const auto root = std::filesystem::path(testing::TempDir()) / fmt::format("cgroup-{}", getpid());
   const auto write_file = [&](const char* path, std::string_view text) {
     std::filesystem::create_directories((root / path).parent_path());
@@ -73,6 +73,17 @@ TEST(MemoryCapacity, is_the_lowest_limit_of_the_control_groups) {
   write_file("proc/self/cgroup", "5:cpu:/\n4:memory:/docker/1234\n");
   write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "7000\n");
   EXPECT_EQ(read_memory_capacity(root), 7000);
+
+  const std::size_t core_count = read_core_count(root);
+  write_file("proc/self/cgroup", "5:cpu,cpuacct:/docker/1234\n0::/service\n");
+  write_file("sys/fs/cgroup/service/cpu.max", "max 100000\n");
+  write_file("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_quota_us", "-1\n");
+  write_file("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_period_us", "100000\n");
+  EXPECT_EQ(read_core_count(root), core_count);
+  write_file("sys/fs/cgroup/service/cpu.max", "150000 100000\n");
+  EXPECT_EQ(read_core_count(root), std::min(core_count, 2UZ));
+  write_file("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_quota_us", "50000\n");
+  EXPECT_EQ(read_core_count(root), 1);
   std::filesystem::remove_all(root);
 }
 
