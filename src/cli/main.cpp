@@ -14,6 +14,10 @@ int main(int argc, char** argv) {
   program.set_version_flag("--version", FENCELINE_VERSION);
   program.option_defaults()->always_capture_default();
   program.require_subcommand(1);
+  // One line, because `cluster up` reports the last line of a server that fails to start.
+  program.failure_message([](const CLI::App*, const CLI::Error& error) {
+    return fmt::format("fenceline: {}; see --help\n", error.what());
+  });
   fenceline::add_serve_command(program);
   fenceline::add_cluster_commands(program);
   fenceline::add_transfer_commands(program);

@@ -87,7 +87,8 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
   serve.add_flag_callback(
       "--fetch-whole-blocks", [&options] { options.cache.divide_block = list_row_group_extents; },
       "Cache a whole block on a miss; for all replicas, if their disk caches hold all data");
-  serve.add_option("--cache-dir", options.cache.directory, "Directory of the disk cache");
+  serve.add_option("--cache-dir", options.cache.directory, "Directory of the disk cache")
+      ->default_str("~/.cache/fenceline/HOST:PORT with --disk-cache");
   add_choice_option(
       serve, "--slice-reads", options.cache.slice_reads,
       {{"auto", SliceReads::kAuto}, {"always", SliceReads::kAlways}, {"never", SliceReads::kNever}},
@@ -148,6 +149,13 @@ void add_protocol_options(CLI::App& serve, ReplicationOptions& options) {
       ->group("Testing");
 }
 
+/// Returns a directory of this user for the server at `sql_address`, or an empty path.
+std::filesystem::path get_default_cache_directory(const NetworkAddress& sql_address) {
+  const char* home = std::getenv("HOME");
+  if (home == nullptr || *home == '\0') return {};
+  return std::filesystem::path(home) / ".cache/fenceline" / format_as(sql_address);
+}
+
 std::string read_secret(const char* variable) {
   const char* value = std::getenv(variable);
   return value == nullptr ? "" : value;
@@ -169,6 +177,8 @@ void add_serve_command(CLI::App& program) {
     start_json_log(name.empty() ? format_as(options->sql_address) : name);
     if (serve.count("--disk-cache") == 0 && serve.count("--cache-dir") > 0)
       options->cache.disk_size = kDefaultDiskCacheSize;
+    if (options->cache.disk_size > 0 && options->cache.directory.empty())
+      options->cache.directory = get_default_cache_directory(options->sql_address);
     options->store.thread_count = options->compute_thread_count / 8 + 1;
     options->administrator_password = read_secret(kAdministratorPasswordVariable);
     options->http_password = read_secret(kHttpPasswordVariable);

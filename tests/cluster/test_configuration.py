@@ -118,3 +118,15 @@ def test_logs_one_json_object_for_each_event(cluster, tmp_path):
     assert {tuple(event) for event in events} == {("time", "level", "server", "message")}
     assert {event["server"] for event in events} == {name}
     assert "stopped" in [event["message"] for event in events]
+
+
+def test_disk_cache_has_a_default_directory(cluster, tmp_path):
+    arguments = ["--role=replica", "--disk-cache=64MiB", *get_store_arguments(cluster)]
+    with Server(tmp_path, *arguments, **REPLICA_KEYS) as server:
+        server.wait_until_ready()
+        assert (tmp_path / ".cache" / "fenceline" / f"{server.host}:15433").is_dir()
+
+
+def test_local_cluster_reports_an_invalid_server_option(start_cluster):
+    with pytest.raises(AssertionError, match='--log-delay: "50" is not a duration'):
+        start_cluster("--log-delay=50")
