@@ -54,6 +54,10 @@ def test_output_equals_that_of_postgres_and_loads_again(servers, options):
         ("FROM STDIN", b"1\ttoo long a text\t5\n"),
         ("FROM STDIN", b"1\ta\t5\n\n"),
         ("FROM STDIN", b""),
+        ("FROM STDIN CSV", b"1,a,5\n\n"),
+        ("FROM STDIN CSV", b",a,x\n"),
+        ("FROM STDIN CSV", b",a,5\n"),
+        ("FROM STDIN CSV", b"x,a,5,extra\n"),
         ("(note, id) FROM STDIN CSV", b'a"b,c"d,1\n"",2\n,3\n'),
         ("(id, note) FROM STDIN (FORMAT csv, FORCE_NULL (note))", b'1,""\n'),
         ("(id, note) FROM STDIN (FORMAT csv, FORCE_NOT_NULL *)", b"1,\n"),
@@ -68,7 +72,8 @@ def test_output_equals_that_of_postgres_and_loads_again(servers, options):
 def test_input_is_read_as_postgres_reads_it(servers, clause, data):
     def load_rows(server):
         server.execute(
-            "DROP TABLE IF EXISTS t; CREATE TABLE t (id int, note varchar(8), n int DEFAULT 6 * 7)"
+            "DROP TABLE IF EXISTS t;"
+            "CREATE TABLE t (id int NOT NULL, note varchar(8), n int DEFAULT 6 * 7)"
         )
         try:
             outcome = copy_in(server, f"COPY t {clause}", data)
@@ -78,6 +83,19 @@ def test_input_is_read_as_postgres_reads_it(servers, clause, data):
 
     actual, expected = map(load_rows, servers)
     assert actual == expected
+
+
+@pytest.mark.parametrize("line_end", [b"\n", b"\r\n"])
+def test_csv_may_end_with_the_marker_that_older_psql_sends(cluster, line_end):
+    marker = b"\\." + line_end
+    with cluster.connect() as connection, connection.transaction(force_rollback=True):
+        connection.execute("CREATE TABLE marked (id int, note text)")
+        for row_count in (0, 1, 300_000):
+            data = (b"1,note" + line_end) * row_count + marker
+            assert copy_in(connection, "COPY marked FROM STDIN CSV", data) == row_count
+        assert copy_in(connection, "COPY marked (note) FROM STDIN CSV", marker) == 1
+        with expect_error("22P02"):
+            copy_in(connection, "COPY marked FROM STDIN CSV", marker + b"1,note" + line_end)
 
 
 def test_many_chunks_keep_their_rows_and_evaluate_a_volatile_default_for_each(cluster):

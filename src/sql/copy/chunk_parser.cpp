@@ -1,6 +1,7 @@
 #include "sql/copy/chunk_parser.h"
 
 #include <cstdint>
+#include <optional>
 
 #include "common/byte_order.h"
 #include "common/utf8.h"
@@ -63,8 +64,10 @@ class ChunkParser {
                       format_.columns.size());
   }
 
+  /// As in PostgreSQL, extra fields are reported first, and a NULL in a NOT NULL column last.
   Status parse_line(FieldReader& reader) {
     FieldReader::Field field;
+    std::optional<std::size_t> violating_index;
     for (std::size_t index = 0; index < format_.columns.size(); ++index) {
       const CopyColumn& column = format_.columns[index];
       if (field.is_last_in_row) {
@@ -76,20 +79,32 @@ class ChunkParser {
                                ? !column.is_never_null
                                : column.has_quoted_nulls && field.text == format_.null_text;
       if (is_null) {
-        RETURN_IF_ERROR(append_null(index));
+        if (!column.is_nullable && !violating_index) violating_index = index;
+        result_.columns[index].append_null();
       } else if (Status status = append_parsed_text(result_.columns[index], column.type, field.text,
                                                     format_.value_options);
                  !status) [[unlikely]] {
-        failed_column_ = column.name;
         // The message quotes the field, so it must be valid text.
-        RETURN_IF_ERROR(validate_text(field.text));
+        if (Status validity = validate_text(field.text); !validity) status = std::move(validity);
+        RETURN_IF_ERROR(skip_to_line_end(reader, field, format_.columns.size() - index - 1));
+        failed_column_ = column.name;
         return status;
       }
     }
-    if (!field.is_last_in_row) {
-      return make_error(ErrorCode::kBadCopyFileFormat, "extra data after last expected column");
-    }
+    if (!field.is_last_in_row) return skip_to_line_end(reader, field, 0);
+    if (violating_index) return append_null(*violating_index);
     ++result_.row_count;
+    return {};
+  }
+
+  /// Fails if more than `max_field_count` fields follow `field`.
+  static Status skip_to_line_end(FieldReader& reader, FieldReader::Field field,
+                                 std::size_t max_field_count) {
+    for (std::size_t field_count = 0; !field.is_last_in_row; ++field_count) {
+      if (field_count == max_field_count)
+        return make_error(ErrorCode::kBadCopyFileFormat, "extra data after last expected column");
+      RETURN_IF_ERROR(reader.read_field(field));
+    }
     return {};
   }
 

@@ -20,6 +20,7 @@ Result<std::optional<std::string>> ChunkSplitter::append_data(std::string_view d
   buffer_.append(data);
   if (buffer_.size() < std::max(chunk_size_, kBinaryHeaderSize)) return std::nullopt;
   if (is_header_extension_incomplete()) return std::nullopt;
+  if (find_csv_end_marker() != kNotFound && buffer_.size() <= kMaxCopyRowSize) return std::nullopt;
   RETURN_IF_ERROR(remove_preamble());
   switch (format_.encoding) {
     case CopyEncoding::kText:
@@ -48,7 +49,21 @@ Result<std::optional<std::string>> ChunkSplitter::append_data(std::string_view d
 
 Result<std::string> ChunkSplitter::finish() {
   RETURN_IF_ERROR(remove_preamble());
+  buffer_.resize(std::min(buffer_.size(), find_csv_end_marker()));
   return std::move(buffer_);
+}
+
+std::size_t ChunkSplitter::find_csv_end_marker() const {
+  // With one column, the line is a valid row.
+  if (format_.encoding != CopyEncoding::kCsv || format_.columns.size() < 2 ||
+      format_.delimiter == '\\' || format_.delimiter == '.')
+    return kNotFound;
+  for (const std::string_view marker : {"\\.\n", "\\.\r\n"}) {
+    if (!buffer_.ends_with(marker)) continue;
+    const std::size_t offset = buffer_.size() - marker.size();
+    if (offset == 0 || buffer_[offset - 1] == '\n') return offset;
+  }
+  return kNotFound;
 }
 
 bool ChunkSplitter::is_header_extension_incomplete() const {

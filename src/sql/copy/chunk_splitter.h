@@ -31,6 +31,9 @@ class ChunkSplitter {
 
  private:
   bool is_header_extension_incomplete() const;
+  /// Returns the offset of a last line `\.`, with which psql before version 18 ends the CSV data of
+  /// a script, or npos.
+  std::size_t find_csv_end_marker() const;
   Status remove_preamble();
   void scan_text();
   void scan_csv();
