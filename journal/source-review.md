@@ -48,11 +48,10 @@ failed before it, except where the table says otherwise. Nothing ran against Ama
 
 - Redirects are not followed: the region must be configured. Requests are not adjusted for clock skew.
 - Listings do not ask for URL encoding, which matters only for control characters in the prefix.
-- A simple query is parsed in advance only if `COMMIT` or `END` precedes its last statement, since bulk
-  inserts would otherwise be parsed twice. In other queries, the statements before a syntax error
-  answer and are then rolled back, and a block that they began stays open as failed.
-- A suspended `RETURNING` or `FETCH` ends with its total row count; PostgreSQL counts the last Execute.
-- Describe of a statement gives its columns as of Parse, also in a failed block. Bind checks them.
+- A simple query is parsed in advance only if a statement before its last has an effect that a rollback
+  does not undo, since bulk inserts would otherwise be parsed twice. Any other is parsed after an error,
+  and undone if it has a syntax error. Results beyond 64 KiB have been sent by then.
+- Describe of a statement gives its columns as of Parse. Bind checks them.
 - Some malformed parameters get another SQLSTATE, the text of a `bytea` parameter is not checked for
   UTF-8, and statement names are not truncated to 63 bytes.
 - With `PARQUET_VERSION V2`, DuckDB 1.4 encodes `UINTEGER` 4294967295 as a 64-bit value in a 32-bit

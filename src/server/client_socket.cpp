@@ -152,6 +152,7 @@ Task<Status> ClientSocket::flush() {
     co_await asio::async_write(socket_, asio::buffer(output_) + size, capture_error(error));
   }
   output_.clear();
+  ++flush_count_;
   if (output_.capacity() > kMaxRetainedSize) output_.shrink_to_fit();
   output_memory_.shrink(output_.capacity());
   co_return make_status(error);

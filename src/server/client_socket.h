@@ -56,6 +56,8 @@ class ClientSocket {
   [[nodiscard]] Status reserve_output(std::size_t fallback_size);
   /// Sends all output. A client that does not read suspends its own statement.
   Task<Status> flush();
+  /// The number of times that `flush` has sent output.
+  std::uint64_t get_flush_count() const { return flush_count_; }
 
   /// Closes the socket at `deadline`, which makes `receive` and `flush` fail.
   void set_deadline(Deadline deadline);
@@ -76,6 +78,7 @@ class ClientSocket {
   std::size_t required_input_size_ = 0;
   MemoryReservation input_memory_{"a message"};
   std::string output_;
+  std::uint64_t flush_count_ = 0;
   MemoryReservation output_memory_{"result rows"};
 };
 

@@ -51,13 +51,15 @@ std::unexpected<Error> make_changed_result_error() {
   return make_error(ErrorCode::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
 }
 
-/// Without such a COMMIT, a later syntax error rolls everything back, so a query is parsed only
-/// once.
-bool has_early_commit(std::span<const std::string_view> statements) {
-  if (statements.empty()) return false;
-  return std::ranges::any_of(statements.first(statements.size() - 1), [](std::string_view text) {
+/// Whether a statement other than the last has an effect that a rollback does not undo.
+bool has_irreversible_statement(std::span<const std::string_view> statements) {
+  constexpr auto kKeywords = std::to_array<std::string_view>(
+      {"abort", "close", "commit", "copy", "deallocate", "discard", "end", "fetch", "move",
+       "prepare", "release", "rollback", "savepoint"});
+  return std::ranges::any_of(statements.first(statements.size() - 1), [&](std::string_view text) {
     const Token token = Lexer(text).read_token();
-    return token.is_keyword("commit") || token.is_keyword("end");
+    return std::ranges::any_of(kKeywords,
+                               [&](std::string_view keyword) { return token.is_keyword(keyword); });
   });
 }
 
@@ -183,12 +185,39 @@ Task<Status> QueryHandler::run_simple_query(std::string_view body) {
   session_.close_statement("");
   session_.close_portal("");
   if (statements.empty()) append_completion("");
-  if (has_early_commit(statements)) {
-    for (const std::string_view statement_text : statements) {
-      const Status status = co_await session_.check_syntax(statement_text);
-      if (!status) co_return locate_error(status.error(), sql, statement_text);
-    }
+  if (statements.size() < 2) co_return co_await run_statements(sql, statements);
+  if (has_irreversible_statement(statements)) {
+    CO_RETURN_IF_ERROR(co_await check_syntax(sql, statements));
+    co_return co_await run_statements(sql, statements);
   }
+
+  // PostgreSQL runs nothing if any statement has a syntax error. Undoing the statements after an
+  // error has the same effect, and a query that succeeds is parsed only once.
+  const bool was_idle = session_.get_transaction_status() == TransactionStatus::kIdle;
+  const std::size_t output_size = output_.size();
+  const std::uint64_t flush_count = socket_.get_flush_count();
+  const Status status = co_await run_statements(sql, statements);
+  // Class 08 is a lost connection or an unknown outcome, and class 57 a cancellation.
+  const std::string_view error_class = status ? "" : get_sqlstate(status.error().code).substr(0, 2);
+  if (status || error_class == "08" || error_class == "57") co_return status;
+  const Status syntax_status = co_await check_syntax(sql, statements);
+  if (syntax_status || syntax_status.error().code != ErrorCode::kSyntaxError) co_return status;
+  if (was_idle) session_.roll_back();
+  if (socket_.get_flush_count() == flush_count) output_.resize(output_size);
+  co_return syntax_status;
+}
+
+Task<Status> QueryHandler::check_syntax(std::string_view sql,
+                                        std::span<const std::string_view> statements) {
+  for (const std::string_view statement_text : statements) {
+    const Status status = co_await session_.check_syntax(statement_text);
+    if (!status) co_return locate_error(status.error(), sql, statement_text);
+  }
+  co_return Status();
+}
+
+Task<Status> QueryHandler::run_statements(std::string_view sql,
+                                          std::span<const std::string_view> statements) {
   for (const std::string_view& statement_text : statements) {
     auto statement = co_await session_.prepare(statement_text, std::vector<DataType>());
     if (!statement) co_return locate_error(statement.error(), sql, statement_text);
@@ -259,6 +288,7 @@ Status QueryHandler::describe_target(std::string_view body) {
     append_description(output_, portal->get_result_columns(), get_result_formats(*portal));
   } else {
     ASSIGN_OR_RETURN(const auto statement, session_.find_statement(target.name));
+    if (!statement->result_columns.empty()) RETURN_IF_ERROR(session_.check_not_failed());
     append_parameter_description(output_, statement->parameter_types);
     append_description(output_, statement->result_columns, {});
   }

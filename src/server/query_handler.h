@@ -33,6 +33,9 @@ class QueryHandler {
   Task<Result<pgwire::Frame>> read_frame(Deadline deadline);
   Task<Status> handle_message(const pgwire::Frame& frame);
   Task<Status> run_simple_query(std::string_view body);
+  /// `statements` are parts of `sql`.
+  Task<Status> check_syntax(std::string_view sql, std::span<const std::string_view> statements);
+  Task<Status> run_statements(std::string_view sql, std::span<const std::string_view> statements);
   Task<Status> parse_statement(std::string_view body);
   Task<Status> bind_portal(std::string_view body);
   Status describe_target(std::string_view body);

@@ -108,6 +108,16 @@ SCRIPTS = {
         *[make_parse("INSERT INTO t VALUES (7), (8) RETURNING 1"), make_bind()],
         *[make_execute("", 1), SYNC],
     ],
+    "suspended_portal_counts_the_last_rows": [
+        *[BEGIN, make_parse("INSERT INTO t VALUES (7), (8), (9) RETURNING 1"), make_bind()],
+        *[make_execute("", 1), make_execute(), make_execute(), SYNC],
+        *[make_query(f"DECLARE c CURSOR FOR {SELECT}"), make_parse("FETCH 4 c"), make_bind()],
+        *[make_execute("", 3), make_execute(), SYNC],
+    ],
+    "describe_in_failed_block": [
+        *[make_parse(SELECT, "rows"), make_parse("DELETE FROM t", "none"), SYNC, BEGIN],
+        *[make_query("SELEC"), make_describe(b"S", "none"), make_describe(b"S", "rows"), SYNC],
+    ],
     "portal_in_failed_block": [
         *[BEGIN, make_parse(SELECT), make_bind("", "p"), make_execute("p", 1), SYNC],
         *[make_query("SELEC"), make_parse(SELECT), SYNC, *make_run("ROLLBACK"), SYNC],
@@ -151,6 +161,19 @@ SCRIPTS = {
         make_query("BEGIN; DELETE FROM t; COMMIT; SELEC"),
         make_query("BEGIN; DELETE FROM t; END; SELECT 1 +"),
         make_query("BEGIN; DELETE FROM t WHERE id = 1; COMMIT; SELECT absent"),
+    ],
+    "syntax_error_prevents_every_statement": [
+        make_query(f"{SELECT}; SET app.name = 1; SELEC"),
+        make_query("BEGIN; DELETE FROM t; SELECT 1 +"),
+        make_query("INSERT INTO t VALUES (1); SELEC"),
+        make_query("SELECT 1; INSERT INTO t VALUES (1); SELECT 2"),
+        make_query("PREPARE p AS SELECT 1; SELEC"),
+        make_query("EXECUTE p"),
+        make_query("BEGIN; SAVEPOINT s; DELETE FROM t WHERE id = 1"),
+        make_query("SAVEPOINT s; SELEC"),
+        make_query("ROLLBACK; SELEC"),
+        make_query("SELECT 1; SELEC"),
+        make_query(f"ROLLBACK TO s; {SELECT}"),
     ],
     "portal_without_rows_runs_once": [
         *[*make_run("INSERT INTO t VALUES (4)"), make_execute(), SYNC],

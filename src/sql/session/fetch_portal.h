@@ -33,8 +33,9 @@ class FetchPortal final : public SessionPortal {
     co_return std::nullopt;
   }
 
-  std::string get_command_tag(std::uint64_t) const override {
-    return fmt::format("{} {}", returns_rows_ ? "FETCH" : "MOVE", row_count_);
+  std::string get_command_tag(std::uint64_t sent_row_count) const override {
+    return returns_rows_ ? fmt::format("FETCH {}", sent_row_count)
+                         : fmt::format("MOVE {}", row_count_);
   }
 
  private:

@@ -120,7 +120,8 @@ std::string QueryPortal::get_command_tag(std::uint64_t sent_row_count) const {
   std::string tag(get_command_name(kind));
   if (kind == QueryKind::kExplain) return tag;
   tag.append(kind == QueryKind::kInsert ? " 0 " : " ");
-  const fmt::format_int count(kind == QueryKind::kSelect ? sent_row_count : affected_row_count_);
+  const bool has_sent_rows = kind == QueryKind::kSelect || !get_result_columns().empty();
+  const fmt::format_int count(has_sent_rows ? sent_row_count : affected_row_count_);
   tag.append(count.data(), count.size());
   return tag;
 }

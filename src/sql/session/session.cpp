@@ -45,6 +45,8 @@ TransactionStatus Session::get_transaction_status() const {
   return state_->transaction.get_status();
 }
 
+Status Session::check_not_failed() const { return state_->transaction.check_not_failed(); }
+
 Deadline Session::get_idle_deadline() const {
   const auto timeout = state_->settings.get_current()->idle_in_transaction_timeout;
   if (timeout.count() == 0 || get_transaction_status() == TransactionStatus::kIdle)
@@ -114,5 +116,7 @@ void Session::abort_statement() {
   state_->activity.finish();
   state_->transaction.abort();
 }
+
+void Session::roll_back() { state_->transaction.roll_back(); }
 
 }  // namespace fenceline

@@ -46,6 +46,8 @@ class Session {
   /// Valid until the next statement.
   const FormatOptions& get_format_options() const;
   TransactionStatus get_transaction_status() const;
+  /// Errors: kInFailedTransaction.
+  [[nodiscard]] Status check_not_failed() const;
   /// When to end a connection that stays idle from now on (idle_in_transaction_session_timeout).
   Deadline get_idle_deadline() const;
   /// When statement_timeout ends the statement in progress.
@@ -85,6 +87,8 @@ class Session {
   Task<Status> finish_implicit_transaction();
   /// Rolls back an implicit transaction, or marks the transaction block as failed.
   void abort_statement();
+  /// Rolls back, and ends the transaction block if there is one.
+  void roll_back();
 
  private:
   std::unique_ptr<SessionState> state_;
