@@ -42,6 +42,7 @@ test-clients: build
 	@command -v javac >/dev/null && test -f "$${JDBC_DRIVER:-/usr/share/java/postgresql.jar}" || \
 	  { apt-get update -q && apt-get install -qy default-jdk-headless libpostgresql-jdbc-java; }
 	@command -v chromium >/dev/null || { apt-get update -q && apt-get install -qy chromium; }
+	@scripts/install-environment environments/python-clients.yml .deps/python-clients
 	npm install --prefix tests/clients --silent --no-package-lock --no-audit --ignore-scripts
 	FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin pytest tests/clients
 

@@ -43,6 +43,7 @@ constexpr auto kTypeDescriptions = std::to_array<TypeDescription>({
     {kRegtype, 0, "regtype", "regtype", 4},
     {kRegnamespace, 0, "regnamespace", "regnamespace", 4},
     {kRecord, 0, "record", "record", -1},
+    {kVoid, 0, "void", "void", 4},
 });
 
 /// PostgreSQL adds the size of a variable-length header to each type modifier.

@@ -43,6 +43,7 @@ enum class TypeId : std::uint16_t {
   kRegtype = 2206,       ///< As kRegproc
   kRegnamespace = 4089,  ///< As kRegproc
   kRecord = 2249,        ///< Bytes; only within a statement
+  kVoid = 2278,          ///< Bytes, empty
 };
 
 /// How values are held in memory. Follows the order of the alternatives of `Value`.

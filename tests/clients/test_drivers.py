@@ -1,4 +1,4 @@
-"""The JDBC driver and node-postgres observe what they observe with PostgreSQL."""
+"""JDBC, node-postgres, asyncpg and psycopg2 observe what they observe with PostgreSQL."""
 
 import os
 import subprocess
@@ -10,6 +10,7 @@ from psycopg.conninfo import conninfo_to_dict
 from support.client_schema import create_schema
 
 DIRECTORY = Path(__file__).parent
+PYTHON = DIRECTORY.parents[1] / ".deps/python-clients/bin/python"
 JDBC_DRIVER = os.environ.get("JDBC_DRIVER", "/usr/share/java/postgresql.jar")
 
 
@@ -41,13 +42,20 @@ def test_jdbc_matches_postgres(servers, scenario, options):
     assert run_jdbc(servers[0]) == run_jdbc(servers[1])
 
 
-def test_node_postgres_matches_postgres(servers):
-    def run_node(server):
+@pytest.mark.parametrize(
+    "command",
+    [
+        ["node", DIRECTORY / "node_client.mjs"],
+        [PYTHON, DIRECTORY / "python_client.py", "asyncpg"],
+        [PYTHON, DIRECTORY / "python_client.py", "psycopg2"],
+    ],
+    ids=["node-postgres", "asyncpg", "psycopg2"],
+)
+def test_driver_matches_postgres(servers, command):
+    def run_driver(server):
         variables = {
             f"PG{key.upper()}": server[key] for key in ("host", "port", "user", "password")
         }
-        return run_client(
-            ["node", DIRECTORY / "node_client.mjs"], PGDATABASE=server["dbname"], **variables
-        )
+        return run_client(command, PGDATABASE=server["dbname"], **variables)
 
-    assert run_node(servers[0]) == run_node(servers[1])
+    assert run_driver(servers[0]) == run_driver(servers[1])

@@ -3,12 +3,14 @@
 #include <duckdb/execution/expression_executor_state.hpp>
 #include <duckdb/function/scalar_function.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
+#include <thread>
 
 #include "catalog/catalog_snapshot.h"
 #include "schema/array_text.h"
 #include "sql/dialect/duckdb_conversion.h"
 #include "sql/dialect/duckdb_errors.h"
 #include "sql/dialect/functions/function_catalog.h"
+#include "sql/dialect/functions/interruption.h"
 #include "sql/engine/execution_state.h"
 #include "sql/query/name_resolution.h"
 
@@ -43,6 +45,16 @@ Value get_current_schemas(const FunctionCall& call) {
   return join_array_text(schemas);
 }
 
+Value sleep_for_seconds(const FunctionCall& call) {
+  const std::chrono::duration<double> duration(std::get<double>(call.arguments[0]));
+  const TimePoint start_time = Clock::now();
+  while (duration > Clock::now() - start_time) {
+    dialect::check_interruption();
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  return "";
+}
+
 std::vector<SessionFunction> declare_session_functions() {
   using Call = const FunctionCall&;
   return {
@@ -72,6 +84,9 @@ std::vector<SessionFunction> declare_session_functions() {
       {"current_catalog() name", get_database_name},
       {"current_setting(text) text", get_current_setting},
       {"current_setting(text, bool) text", get_current_setting},
+      {.declaration = "pg_sleep(float8) void", .evaluate = sleep_for_seconds, .is_volatile = true},
+      // Connection pools call it to reset a session, which cannot hold an advisory lock.
+      {"pg_advisory_unlock_all() void", [](Call) -> Value { return ""; }},
   };
 }
 
@@ -109,7 +124,7 @@ void call_function(const SessionFunction& function, const FunctionSignature& sig
                    duckdb::DataChunk& input, duckdb::ExpressionState& state,
                    duckdb::Vector& output) {
   const ExecutionState& execution = get_execution_state(state.GetContext());
-  const bool is_constant = input.AllConstant();
+  const bool is_constant = input.AllConstant() && !function.is_volatile;
   for (duckdb::idx_t row = 0; row < (is_constant ? 1 : input.size()); ++row) {
     FunctionCall call{execution.context, execution.objects.get()};
     for (const DataType& type : signature.argument_types) {
@@ -137,6 +152,10 @@ void register_session_functions(duckdb::DatabaseInstance& database) {
         std::bind_front(call_function, table.functions[index], std::cref(signature)));
     scalar.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
     scalar.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
+    if (table.functions[index].is_volatile) {
+      scalar.stability = duckdb::FunctionStability::VOLATILE;
+      scalar.function = dialect::make_interruptible(scalar.function);
+    }
     loader.RegisterFunction(scalar);
   }
 }

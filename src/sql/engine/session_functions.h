@@ -39,6 +39,8 @@ struct SessionFunction {
   Value (*evaluate)(const FunctionCall&);
   /// If true, the result is NULL, without a call, when an argument is NULL.
   bool is_strict = true;
+  /// If true, it is called for each row, never during planning, and may use `check_interruption`.
+  bool is_volatile = false;
 };
 
 /// In catalog/.

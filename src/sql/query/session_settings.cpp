@@ -146,6 +146,8 @@ Result<std::string> normalize_flag(std::string_view text) {
   return parse_flag(text).transform(format_flag);
 }
 
+Result<std::string> keep_text(std::string_view text) { return std::string(text); }
+
 Result<std::string> normalize_application_name(std::string_view text) {
   std::string name(text.substr(0, kMaxNameSize));
   std::ranges::replace_if(name, std::not_fn(absl::ascii_isprint), '?');
@@ -177,6 +179,7 @@ std::vector<SettingDefinition> define_settings() {
                     format_isolation_level)},
       {"default_transaction_read_only", "Whether each new transaction is read-only.",
        access_field(&Settings::is_read_only_by_default, parse_flag, format_flag)},
+      define_choice("default_tablespace", "The tablespace of new tables.", ""),
       define_choice("extra_float_digits", "Each value selects the shortest exact text.", "1|2|3"),
       {"fenceline.min_lsn", "The log position that each statement waits for.",
        access_field(&Settings::min_lsn, parse_lsn, [](Lsn lsn) { return fmt::to_string(lsn); })},
@@ -186,6 +189,7 @@ std::vector<SettingDefinition> define_settings() {
        access_duration(&Settings::replay_timeout)},
       {"idle_in_transaction_session_timeout", "The longest idle time within a transaction.",
        access_duration(&Settings::idle_in_transaction_timeout)},
+      define_choice("idle_session_timeout", "The longest idle time outside a transaction.", "0"),
       {"in_hot_standby",
        "Whether the server is a replica or a standby.",
        {[](const Settings& settings) { return format_flag(settings.is_hot_standby); }}},
@@ -198,8 +202,10 @@ std::vector<SettingDefinition> define_settings() {
       define_choice("lc_messages", "The language of messages.", "C|C.UTF-8|en_US.UTF-8"),
       {"lock_timeout", "The longest wait for a table lock.",
        access_duration(&Settings::lock_timeout)},
+      define_text("maintenance_work_mem", kIgnored, "64MB", keep_text),
       define_text("max_identifier_length", "The longest name, in bytes.", "63"),
       define_text("max_index_keys", "The most columns of an index.", "32"),
+      define_text("max_parallel_workers_per_gather", kIgnored, "2", keep_text),
       define_choice("password_encryption", "The stored form of passwords.", "scram-sha-256"),
       define_choice("plan_cache_mode", kIgnored, "auto|force_generic_plan|force_custom_plan"),
       define_text("row_security", kIgnored, "on", normalize_flag),
@@ -226,6 +232,8 @@ std::vector<SettingDefinition> define_settings() {
        access_field(&Settings::is_read_only, &Settings::is_transaction_read_only, parse_flag,
                     format_flag)},
       define_choice("transaction_timeout", "The longest duration of a transaction.", "0"),
+      define_text("work_mem", kIgnored, "4MB", keep_text),
+      define_choice("xmloption", kIgnored, "content|document"),
   };
 }
 

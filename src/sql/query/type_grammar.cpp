@@ -25,7 +25,6 @@ constexpr auto kTypeKeywords = std::to_array<std::pair<std::string_view, std::st
 });
 
 std::optional<std::string> consume_base_name(TokenCursor& cursor) {
-  if (cursor.accept("pg_catalog", ".")) return cursor.consume_label();
   if (cursor.accept("double", "precision")) return "float8";
   if (cursor.accept("character", "varying") || cursor.accept("char", "varying")) return "varchar";
   for (const auto& [keyword, name] : kTypeKeywords) {
@@ -33,6 +32,7 @@ std::optional<std::string> consume_base_name(TokenCursor& cursor) {
   }
   std::optional<std::string> name = cursor.consume_identifier();
   if (!name || !cursor.accept(".")) return name;
+  if (name == "pg_catalog") return cursor.consume_label();
   return cursor.consume_label().transform(
       [&](const std::string& label) { return *name + "." + label; });
 }

@@ -19,8 +19,6 @@ using PortalPointer = std::shared_ptr<SessionPortal>;
 /// The memory of a parsed statement other than a query, for each byte of its text.
 constexpr std::size_t kSyntaxTreeFactor = 16;
 
-const std::vector<ResultColumn> kSetConfigColumns{{"set_config", {TypeId::kText}}};
-
 bool starts_query(const Token& token) {
   constexpr std::array<std::string_view, 8> kKeywords{"select", "with",   "insert",  "update",
                                                       "delete", "values", "explain", "table"};
@@ -49,8 +47,8 @@ Result<std::shared_ptr<StatementBody>> parse_body(std::string_view text,
 
   const Token first_token = Lexer(sql).read_token();
   if (starts_query(first_token)) {
-    if (std::optional<std::string> arguments = utility::rewrite_set_config(sql)) {
-      return make_body(SetConfigQuery{{*std::move(arguments), parameter_types}});
+    if (const auto rewrite = utility::rewrite_set_config(sql)) {
+      return make_body(SetConfigQuery{{rewrite->sql, parameter_types}, rewrite->columns});
     }
     return make_body(PlannedQuery(std::string(sql), parameter_types));
   }
@@ -72,19 +70,22 @@ PlannedQuery* find_query(StatementBody* body) {
 Task<Result<CommandResult>> execute_set_config(SessionState& session,
                                                std::shared_ptr<QueryPortal> arguments) {
   CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> row, co_await arguments->fetch_batch(1));
-  const auto is_null_argument = [&](std::size_t index) {
-    return !row || row->columns[index]->is_null(row->offset);
-  };
-  if (is_null_argument(0))
+  std::vector<Value> values(arguments->get_result_columns().size());
+  for (std::size_t index = 0; row && index < values.size(); ++index)
+    values[index] = row->columns[index]->get_value(row->offset);
+  const std::span<const Value> last_values = std::span(values).last(3);
+  const auto* name = std::get_if<std::string>(&last_values[0]);
+  if (name == nullptr)
     co_return make_error(ErrorCode::kNullValueNotAllowed, "SET requires parameter name");
-  const std::string name(row->columns[0]->get_bytes(row->offset));
   std::optional<std::string_view> value;
-  if (!is_null_argument(1)) value = row->columns[1]->get_bytes(row->offset);
-  CO_RETURN_IF_ERROR(
-      assign_setting(session, name, value, row->columns[2]->integers[row->offset] != 0));
+  if (!is_null(last_values[1])) value = std::get<std::string>(last_values[1]);
+  const bool is_local = last_values[2] == Value(std::int64_t{1});
+  CO_RETURN_IF_ERROR(assign_setting(session, *name, value, is_local));
   CO_ASSIGN_OR_RETURN(const SettingValue setting,
-                      get_setting(*session.settings.get_current(), name));
-  co_return CommandResult{"SELECT 1", make_text_rows({{setting.value}})};
+                      get_setting(*session.settings.get_current(), *name));
+  values.resize(values.size() - last_values.size());
+  values.emplace_back(setting.value);
+  co_return CommandResult{"SELECT 1", make_text_rows({values})};
 }
 
 Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statement& statement) {
@@ -108,9 +109,9 @@ Task<Status> plan_statement(SessionState& session, PlannedQuery& query,
   CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context());
   CO_RETURN_IF_ERROR(co_await query.update_plan(session, context));
   statement.parameter_types = query.get_plan()->get_parameter_types();
-  statement.result_columns = std::holds_alternative<SetConfigQuery>(*statement.body)
-                                 ? kSetConfigColumns
-                                 : query.get_plan()->get_result_columns();
+  const auto* set_config = std::get_if<SetConfigQuery>(statement.body.get());
+  statement.result_columns =
+      set_config ? set_config->columns : query.get_plan()->get_result_columns();
   co_return Status();
 }
 
@@ -155,7 +156,7 @@ Task<Result<PortalPointer>> bind_command(SessionState& session, StatementPointer
     const std::shared_ptr<PlannedQuery> query(statement->body, &set_config->arguments);
     CO_ASSIGN_OR_RETURN(auto arguments,
                         co_await QueryPortal::bind(session, query, std::move(parameters)));
-    co_return std::make_shared<CommandPortal>(session, statement, kSetConfigColumns,
+    co_return std::make_shared<CommandPortal>(session, statement, set_config->columns,
                                               execute_set_config(session, std::move(arguments)));
   }
   co_return std::make_shared<CommandPortal>(session, statement, statement->result_columns,

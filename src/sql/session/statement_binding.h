@@ -17,7 +17,9 @@ namespace fenceline {
 
 /// `SELECT set_config(...)`, the one query that changes the session.
 struct SetConfigQuery {
+  /// See `utility::SetConfigRewrite`.
   PlannedQuery arguments;
+  std::vector<ResultColumn> columns;
 };
 
 struct StatementBody : std::variant<PlannedQuery, SetConfigQuery, utility::Statement,

@@ -1,5 +1,7 @@
 #include "sql/session/utility_statement.h"
 
+#include <fmt/ranges.h>
+
 #include "sql/query/grammar.h"
 #include "sql/session/utility_grammar.h"
 
@@ -53,15 +55,23 @@ constexpr auto statement = build<Statement>(
     unsupported("call|cluster|comment|do|import foreign schema|listen|load|lock|merge|notify|"
                 "reassign owned|refresh materialized view|reindex|security label"));
 
-struct SetConfigCall {
+struct SettingCall {
+  std::string function;
   std::vector<std::string> arguments;
+  std::optional<std::string> alias;
 };
 
-constexpr auto set_config_argument = expression[append(&SetConfigCall::arguments)];
-constexpr auto set_config_call =
-    build<SetConfigCall>("select"_k >> -"pg_catalog ."_k >> "set_config"_k >>
-                         parenthesized(set_config_argument >> ","_k >> set_config_argument >>
-                                       ","_k >> set_config_argument));
+struct SettingCalls {
+  std::vector<SettingCall> calls;
+};
+
+constexpr auto setting_call = build<SettingCall>(
+    -"pg_catalog ."_k >> one_of("current_setting|set_config")[store(&SettingCall::function)] >>
+    parenthesized(comma_separated(expression[append(&SettingCall::arguments)])) >>
+    -("as"_k >> label[store(&SettingCall::alias)]));
+
+constexpr auto setting_calls =
+    build<SettingCalls>("select"_k >> comma_separated(setting_call[append(&SettingCalls::calls)]));
 
 }  // namespace
 
@@ -69,16 +79,31 @@ Result<Statement> parse_statement(std::string_view sql, std::span<const Token> t
   return parse_all(statement, sql, tokens);
 }
 
-std::optional<std::string> rewrite_set_config(std::string_view sql) {
+std::optional<SetConfigRewrite> rewrite_set_config(std::string_view sql) {
   Lexer lexer(sql);
   lexer.read_token();
   const Token second = lexer.read_token();
-  if (!second.is_keyword("set_config") && !second.is_keyword("pg_catalog")) return std::nullopt;
-  const Result<SetConfigCall> call = read_tokens(sql).and_then(
-      [&](const std::vector<Token>& tokens) { return parse_all(set_config_call, sql, tokens); });
-  if (!call) return std::nullopt;
-  return fmt::format("SELECT CAST({} AS text), CAST({} AS text), CAST({} AS boolean)",
-                     call->arguments[0], call->arguments[1], call->arguments[2]);
+  if (!second.is_keyword("set_config") && !second.is_keyword("current_setting") &&
+      !second.is_keyword("pg_catalog"))
+    return std::nullopt;
+  const Result<SettingCalls> query = read_tokens(sql).and_then(
+      [&](const std::vector<Token>& tokens) { return parse_all(setting_calls, sql, tokens); });
+  if (!query) return std::nullopt;
+  SetConfigRewrite rewrite{"SELECT "};
+  for (const SettingCall& call : query->calls) {
+    const std::vector<std::string>& arguments = call.arguments;
+    rewrite.columns.push_back({call.alias.value_or(call.function), {TypeId::kText}});
+    if (call.function == "current_setting") {
+      rewrite.sql += fmt::format("current_setting({}), ", fmt::join(arguments, ", "));
+    } else if (&call == &query->calls.back() && arguments.size() == 3) {
+      rewrite.sql += fmt::format("CAST({} AS text), CAST({} AS text), CAST({} AS boolean)",
+                                 arguments[0], arguments[1], arguments[2]);
+      return rewrite;
+    } else {
+      break;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace fenceline::utility

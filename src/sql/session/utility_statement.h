@@ -10,6 +10,7 @@
 
 #include "common/result.h"
 #include "schema/data_type.h"
+#include "schema/result_column.h"
 #include "sql/query/lexer.h"
 
 /// The syntax trees of the statements that act on the session itself.
@@ -108,7 +109,13 @@ using Statement = std::variant<Set, ResetAll, Show, Begin, EndTransaction, Defin
 [[nodiscard]] Result<Statement> parse_statement(std::string_view sql,
                                                 std::span<const Token> tokens);
 
-/// If `sql` is `SELECT set_config(name, value, is_local)`, returns a query for the three arguments.
-std::optional<std::string> rewrite_set_config(std::string_view sql);
+struct SetConfigRewrite {
+  /// A query for all but the last of `columns`, and then for the three arguments of set_config.
+  std::string sql;
+  std::vector<ResultColumn> columns;
+};
+
+/// Returns nothing unless `sql` selects any calls of current_setting, and then one of set_config.
+std::optional<SetConfigRewrite> rewrite_set_config(std::string_view sql);
 
 }  // namespace fenceline::utility

@@ -47,6 +47,12 @@ SHOW app.tenant
 SELECT set_config('app.tenant', 'a' || 'b', false)
 SELECT pg_catalog.set_config('app.tenant', 'local', true)
 SELECT current_setting('app.tenant')
+SELECT current_setting('app.tenant') AS old, current_setting('a.b', true), set_config('app.tenant', 'c', false) AS new
+SELECT set_config('app.tenant', NULL, NULL)
+SELECT pg_advisory_unlock_all(), pg_sleep(0.01), pg_sleep(-1), pg_sleep(NULL), 1::"pg_catalog"."int8"
+SET work_mem = '64MB'; SET idle_session_timeout = 0; SET default_tablespace = ''; SET xmloption = content
+SHOW work_mem
+SET statement_timeout = 50; SELECT pg_sleep(600)
 RESET app.tenant
 SHOW app.tenant
 DISCARD ALL

@@ -49,6 +49,7 @@ constexpr auto kTypeProperties = std::to_array<TypeProperties>({
     {kRegtype, 'N', "regtypein", 2220},
     {kRegnamespace, 'N', "regnamespacein", 4084},
     {kRecord, 'P', "record_in", 2290},
+    {kVoid, 'P', "void_in", 2298},
 });
 constexpr TypeProperties kArrayProperties{kUnknown, 'A', "array_in", 750};
 
@@ -65,7 +66,7 @@ void add_type_row(ViewRows& rows, const DataType& type, const TypeProperties& pr
       {{"oid", get_type_oid(type)},
        {"typname", fmt::format("{}{}", type.is_array ? "_" : "", description.internal_name)},
        {"typlen", type.is_array ? -1 : description.size},
-       {"typtype", type.id == kUnknown || type.id == kRecord ? "p" : "b"},
+       {"typtype", type.id == kUnknown || properties.category == 'P' ? "p" : "b"},
        {"typcategory", std::string(1, properties.category)},
        {"typelem", get_element_oid(type)},
        {"typarray", type.is_array ? 0 : description.array_oid},

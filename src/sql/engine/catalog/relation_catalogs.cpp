@@ -137,7 +137,8 @@ std::vector<SystemView> declare_relation_catalogs() {
   std::vector<SystemView> views = {
       declare_view(
           {"pg_catalog", "pg_class"}, 1259,
-          "oid oid, relname name, relnamespace oid, reloftype oid, relowner oid, relam oid, "
+          "oid oid, relname name, relnamespace oid, reltype oid, reloftype oid, relowner oid, "
+          "relam oid, "
           "reltablespace oid, relpages int4, reltuples float4, reltoastrelid oid, relhasindex "
           "bool, relisshared bool, relpersistence char=p, relkind char, relnatts int2, relchecks "
           "int2, relhasrules bool, relhastriggers bool, relhassubclass bool, relrowsecurity bool, "

@@ -69,6 +69,8 @@ std::vector<SystemView> declare_empty_catalogs() {
                    "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
       declare_view({"pg_catalog", "pg_enum"}, 3501,
                    "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
+      declare_view({"pg_catalog", "pg_range"}, 3541,
+                   "rngtypid oid, rngsubtype oid, rngmultitypid oid"),
       declare_view({"pg_catalog", "pg_sequence"}, 2224,
                    "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, "
                    "seqmin int8, seqcache int8, seqcycle bool"),

@@ -1,0 +1,8 @@
+# The Python drivers that `make test-clients` runs. Installed into .deps/python-clients.
+channels:
+  - conda-forge
+  - nodefaults
+dependencies:
+  - python=3.13
+  - asyncpg=0.31
+  - psycopg2=2.9
