@@ -5,16 +5,15 @@
 #include <duckdb/main/config.hpp>
 #include <duckdb/main/pending_query_result.hpp>
 #include <duckdb/main/stream_query_result.hpp>
-#include <duckdb/parallel/task_scheduler.hpp>
 #include <duckdb/parser/sql_statement.hpp>
 
 #include "common/allocation_guard.h"
 #include "common/assertion.h"
-#include "common/concurrency.h"
 #include "sql/dialect/duckdb_conversion.h"
 #include "sql/dialect/duckdb_errors.h"
 #include "sql/dialect/duckdb_setup.h"
 #include "sql/engine/guarded_planning.h"
+#include "sql/engine/parallel_workers.h"
 #include "sql/engine/query_memory.h"
 #include "sql/engine/scan/scan_function.h"
 #include "sql/engine/session_functions.h"
@@ -34,17 +33,13 @@ constexpr std::size_t kParseTreeSizeFactor = 8;
 /// A fetch collects batches up to this size, which spreads the cost of its thread switches.
 constexpr std::size_t kTargetFetchSize = 512 << 10;
 constexpr Duration kInterruptionCheckInterval = std::chrono::milliseconds(20);
-/// After this long, a statement lets the other statements have its thread.
-constexpr Duration kTimeSlice = std::chrono::milliseconds(2);
-/// DuckDB does not signal when its own threads finish a task. A statement that has nothing to run
-/// polls: continuously for `kSpinTime`, and then at growing intervals.
-constexpr Duration kSpinTime = std::chrono::microseconds(300);
-constexpr Duration kMaxPollInterval = std::chrono::milliseconds(10);
 
 std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   FENCELINE_ASSERT(duckdb::DuckDB::LibraryVersion() == kDuckDbVersion);
   duckdb::DBConfig config;
   config.options.maximum_threads = options.thread_count;
+  // All threads are ours. See parallel_workers.h.
+  config.options.external_threads = options.thread_count;
   limit_query_memory(config);
   config.options.use_temporary_directory = false;
   config.options.enable_external_access = false;
@@ -80,25 +75,27 @@ std::vector<std::size_t> measure_rows(duckdb::DataChunk& chunk) {
   return sizes;
 }
 
+bool is_last_batch(const Result<std::optional<RowBatch>>& batch) { return !batch || !*batch; }
+
 }  // namespace
 
-DuckDbInstance::DuckDbInstance(const EngineOptions& options) : threads_(options.thread_count) {
-  // DuckDB's own threads inherit the priority of the thread that opens it.
-  const auto open = [&] { return open_database(options); };
-  database_ = block_on(get_executor(), run_on(get_executor(), open));
-}
+DuckDbInstance::DuckDbInstance(const EngineOptions& options)
+    : database_(open_database(options)), threads_(options.thread_count) {}
 
 class DuckDbStream::Query {
  public:
-  Query(duckdb::DuckDB& database, DuckDbRequest request)
-      : connection_(database),
+  Query(DuckDbInstance& instance, DuckDbRequest request)
+      : instance_(instance),
         request_(std::move(request)),
+        signal_(request_.state->progress_signal),
         planning_guard_("planning", request_.state->context.interruption.get()) {}
 
   /// Thread-safe.
   void interrupt() {
     is_interrupted_ = true;
-    connection_.Interrupt();
+    signal_->notify_driver();
+    const std::scoped_lock lock(connection_mutex_);
+    if (connection_) connection_->Interrupt();
   }
 
   static Task<> fetch_batches(std::shared_ptr<Query> query, AsyncValue<Batches> result) {
@@ -108,21 +105,22 @@ class DuckDbStream::Query {
     } catch (const std::exception& exception) {
       batches.emplace_back(std::unexpected(translate_exception(duckdb::ErrorData(exception))));
     }
+    const bool has_ended = is_last_batch(batches.back());
     result.set(std::move(batches));
+    if (has_ended) query->close_connection();
   }
 
  private:
-  enum class Progress : std::uint8_t { kHasRows, kComplete, kRunnable, kIdle };
+  enum class Progress : std::uint8_t { kHasRows, kComplete, kIncomplete };
 
   /// Appends at least one element, or throws. Holds no thread while the statement waits.
   Task<> collect_batches(Batches& batches) {
-    ProgressSignal& signal = *request_.state->progress_signal;
-    TimePoint slice_end = Clock::now() + kTimeSlice;
-    TimePoint last_progress_time = Clock::now();
+    if (!connection_ && !is_interrupted_) start();
+    TimePoint slice_end = Clock::now() + QueryThreads::kTimeSlice;
     previous_fetch_size_ = std::exchange(fetch_size_, 0);
     while (fetch_size_ < kTargetFetchSize) {
+      const std::shared_ptr<Event> changed = signal_->get_next_event();
       if (is_interrupted_) throw duckdb::InterruptException();
-      const std::shared_ptr<Event> resumed = signal.get_next_event();
       const Progress progress = run_step();
       if (progress == Progress::kComplete) {
         batches.emplace_back(std::nullopt);
@@ -133,38 +131,34 @@ class DuckDbStream::Query {
         fetch_size_ += batch.get_memory_size();
         batches.emplace_back(std::move(batch));
       }
-      const TimePoint now = Clock::now();
-      if (progress != Progress::kIdle) last_progress_time = now;
-      const Duration idle_time = now - last_progress_time;
-      const bool awaits_read = progress == Progress::kIdle && signal.has_suspension();
-      if (!awaits_read && idle_time < kSpinTime && now < slice_end) continue;
+      // The end of any task, also on this thread, sets the event.
+      const bool is_idle = progress == Progress::kIncomplete && !changed->is_set();
+      if (!is_idle && Clock::now() < slice_end) continue;
+      if (!is_idle) request_.state->is_large = true;
       if (!batches.empty()) co_return;
-      if (progress == Progress::kIdle) {
-        const Duration interval =
-            awaits_read ? kMaxPollInterval : std::min(idle_time / 4, kMaxPollInterval);
-        const bool is_resumed = co_await resumed->wait(now + interval);
-        if (is_resumed) last_progress_time = Clock::now();
+      if (is_idle) {
+        co_await changed->wait();
       } else {
         co_await yield_executor();
       }
-      slice_end = Clock::now() + kTimeSlice;
+      slice_end = Clock::now() + QueryThreads::kTimeSlice;
     }
   }
 
   /// Runs part of one task, and never waits.
   Progress run_step() {
     if (next_row_ < row_sizes_.size()) return Progress::kHasRows;
+    if (request_.state->is_large) workers_->start_workers(1);
     if (!result_) {
-      if (!pending_) start();
       const duckdb::PendingExecutionResult state = pending_->ExecuteTask();
       if (pending_->HasError()) pending_->ThrowError();
-      if (!duckdb::PendingQueryResult::IsResultReady(state)) return get_task_progress();
+      if (!duckdb::PendingQueryResult::IsResultReady(state)) return Progress::kIncomplete;
       result_ = pending_->Execute();
     }
     if (!result_->HasError() && result_->type == duckdb::QueryResultType::STREAM_RESULT) {
       const auto state = result_->Cast<duckdb::StreamQueryResult>().ExecuteTask();
       if (!result_->HasError() && !duckdb::StreamQueryResult::IsChunkReady(state))
-        return get_task_progress();
+        return Progress::kIncomplete;
     }
     if (!result_->HasError()) chunk_ = result_->FetchRaw();
     if (result_->HasError()) result_->ThrowError();
@@ -174,33 +168,45 @@ class DuckDbStream::Query {
     return Progress::kHasRows;
   }
 
-  Progress get_task_progress() const {
-    duckdb::ClientContext& context = *connection_.context;
-    const std::size_t task_count =
-        duckdb::TaskScheduler::GetScheduler(context).GetTaskCountForProducer(
-            context.GetExecutor().GetToken());
-    return task_count > 0 ? Progress::kRunnable : Progress::kIdle;
-  }
-
   void start() {
+    auto connection = std::make_unique<duckdb::Connection>(instance_.get_database());
+    {
+      const std::scoped_lock lock(connection_mutex_);
+      connection_ = std::move(connection);
+    }
     grant_small_statement_allowance();
-    prepare_guarded_planning(*connection_.context);
+    prepare_guarded_planning(*connection_->context);
     get_or_throw(planning_guard_.call_function([&] { pending_ = plan_query(); }));
     if (pending_->HasError()) pending_->ThrowError();
+    workers_ = ParallelWorkers::attach_to_executor(connection_->context->GetExecutor(),
+                                                   instance_.get_threads(), signal_);
+  }
+
+  /// Afterwards any thread can destroy this object quickly.
+  void close_connection() {
+    std::unique_lock lock(connection_mutex_);
+    const std::unique_ptr<duckdb::Connection> connection = std::move(connection_);
+    lock.unlock();
+    // DuckDB runs the remaining tasks before it ends a query.
+    if (connection) connection->Interrupt();
+    chunk_.reset();
+    result_.reset();
+    pending_.reset();
+    request_ = {};
   }
 
   duckdb::unique_ptr<duckdb::PendingQueryResult> plan_query() {
     const StatementContext& context = request_.state->context;
-    connection_.context->config.streaming_buffer_size = kStreamingBufferSize;
-    connection_.context->registered_state->Insert(ExecutionState::kKey, request_.state);
+    connection_->context->config.streaming_buffer_size = kStreamingBufferSize;
+    connection_->context->registered_state->Insert(ExecutionState::kKey, request_.state);
     set_execution_settings(
-        *connection_.context,
+        *connection_->context,
         {context.settings->format_options, absl::ToUnixMicros(context.transaction_start_time),
          absl::ToUnixMicros(context.statement_start_time)});
     // The parse tree comes from malloc, which the guard does not see.
     MemoryReservation parse_tree("parsing");
     get_or_throw(parse_tree.resize(kParseTreeSizeFactor * request_.sql.size()));
-    auto statements = connection_.ExtractStatements(request_.sql);
+    auto statements = connection_->ExtractStatements(request_.sql);
     parse_tree.shrink(0);
     FENCELINE_ASSERT(statements.size() == 1);
     duckdb::case_insensitive_map_t<duckdb::BoundParameterData> values;
@@ -208,7 +214,7 @@ class DuckDbStream::Query {
       values.emplace(name,
                      duckdb::BoundParameterData(request_.parameters.at(std::stoul(name) - 1)));
     }
-    return connection_.PendingQuery(std::move(statements[0]), values, true);
+    return connection_->PendingQuery(std::move(statements[0]), values, true);
   }
 
   Result<RowBatch> convert_next_rows() {
@@ -235,8 +241,13 @@ class DuckDbStream::Query {
     return batch;
   }
 
-  duckdb::Connection connection_;
+  DuckDbInstance& instance_;
+  /// Guards the pointer `connection_` against `interrupt`.
+  std::mutex connection_mutex_;
+  std::unique_ptr<duckdb::Connection> connection_;
   DuckDbRequest request_;
+  const std::shared_ptr<ProgressSignal> signal_;
+  std::shared_ptr<ParallelWorkers> workers_;
   AllocationGuard planning_guard_;
   /// Covers this fetch and the previous one, whose rows are being sent.
   MemoryReservation batch_memory_{"result rows"};
@@ -253,10 +264,11 @@ class DuckDbStream::Query {
 DuckDbStream::DuckDbStream(DuckDbInstance& instance, DuckDbRequest request,
                            const StatementContext& context)
     : executor_(instance.get_executor()),
-      query_(std::make_shared<Query>(instance.get_database(), std::move(request))),
+      query_(std::make_shared<Query>(instance, std::move(request))),
       context_(context) {}
 
 DuckDbStream::~DuckDbStream() {
+  if (has_ended_) return;
   // Ending a query waits for its tasks, which the session's thread must not do.
   query_->interrupt();
   asio::post(executor_, [query = std::move(query_)] {});
@@ -267,7 +279,6 @@ void DuckDbStream::start_fetch() {
 }
 
 Task<Result<std::optional<RowBatch>>> DuckDbStream::fetch_batch() {
-  const auto is_last = [](const Batches::value_type& batch) { return !batch || !*batch; };
   while (true) {
     if (Status status = context_.check_interrupts(); !status) {
       query_->interrupt();
@@ -279,9 +290,10 @@ Task<Result<std::optional<RowBatch>>> DuckDbStream::fetch_batch() {
     if (!batches) continue;
     batches_ = *std::move(batches);
     next_batches_.reset();
-    if (!is_last(batches_.back())) start_fetch();
+    has_ended_ = is_last_batch(batches_.back());
+    if (!has_ended_) start_fetch();
   }
-  if (is_last(batches_.front())) co_return batches_.front();
+  if (is_last_batch(batches_.front())) co_return batches_.front();
   Batches::value_type batch = std::move(batches_.front());
   batches_.pop_front();
   co_return batch;

@@ -24,6 +24,7 @@ class DuckDbInstance {
 
   duckdb::DuckDB& get_database() { return *database_; }
   Executor get_executor() const { return threads_.get_executor(); }
+  const QueryThreads& get_threads() const { return threads_; }
   CatalogCache& get_catalog_cache() { return catalog_cache_; }
   Executor get_read_executor() const { return threads_.get_read_executor(); }
 
@@ -62,6 +63,8 @@ class DuckDbStream final : public RowStream {
   std::shared_ptr<Query> query_;
   const StatementContext& context_;
   Batches batches_;
+  /// Whether the last element has been received.
+  bool has_ended_ = false;
   /// The result of the fetch in progress.
   std::optional<AsyncValue<Batches>> next_batches_;
 };

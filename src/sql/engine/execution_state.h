@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <duckdb/main/client_context.hpp>
 #include <duckdb/main/client_context_state.hpp>
 #include <memory>
@@ -24,12 +25,15 @@ struct ScanSource {
   MemoryReservation view_memory{"a system view"};
 };
 
-/// What our DuckDB functions can see of the statement that calls them. Immutable while it runs.
+/// What our DuckDB functions can see of the statement that calls them. Immutable while it runs,
+/// except for `is_large`.
 struct ExecutionState final : duckdb::ClientContextState {
   static constexpr const char* kKey = "fenceline_execution";
 
   ExecutionState(EngineServices engine_services, StatementContext statement_context)
       : services(engine_services), context(std::move(statement_context)) {}
+
+  void OnTaskStop(duckdb::ClientContext&) override { progress_signal->notify_driver(); }
 
   EngineServices services;
   /// Also pins the statement's snapshot.
@@ -43,6 +47,8 @@ struct ExecutionState final : duckdb::ClientContextState {
   /// Where a read continues after it has waited.
   Executor read_executor;
   const std::shared_ptr<ProgressSignal> progress_signal = std::make_shared<ProgressSignal>();
+  /// Set once the statement is known to be large enough for several threads.
+  mutable std::atomic<bool> is_large = false;
 };
 
 inline const ExecutionState& get_execution_state(duckdb::ClientContext& context) {

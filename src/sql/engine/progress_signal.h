@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <mutex>
 
@@ -8,28 +7,22 @@
 
 namespace fenceline {
 
-/// Tells the task that drives a statement that a suspended part of it can continue. Thread-safe.
+/// Tells the coroutine that drives a statement that the statement's state has changed. Thread-safe.
 class ProgressSignal {
  public:
-  /// Returns an event that is set when the next suspension ends.
+  /// Returns an event that the next `notify_driver` sets.
   std::shared_ptr<Event> get_next_event() {
     const std::scoped_lock lock(mutex_);
     if (!event_) event_ = std::make_shared<Event>();
     return event_;
   }
 
-  bool has_suspension() const { return suspension_count_ > 0; }
-
-  void begin_suspension() { ++suspension_count_; }
-
-  void end_suspension() {
-    --suspension_count_;
+  void notify_driver() {
     const std::scoped_lock lock(mutex_);
     if (event_) std::exchange(event_, nullptr)->set();
   }
 
  private:
-  std::atomic<int> suspension_count_ = 0;
   std::mutex mutex_;
   std::shared_ptr<Event> event_;
 };

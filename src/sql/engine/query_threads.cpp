@@ -16,7 +16,9 @@ constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(100);
 }  // namespace
 
 QueryThreads::QueryThreads(std::size_t core_count)
-    : loop_("query", std::max(core_count, kMinThreadCount), kNiceness),
+    : worker_count_(core_count - 1),
+      worker_loop_("query-worker", worker_count_, kNiceness),
+      loop_("query", std::max(core_count, kMinThreadCount), kNiceness),
       read_loop_("query-read", core_count, kNiceness),
       monitor_(
           [this](const std::stop_token& stop_token) { add_threads_while_blocked(stop_token); }) {}

@@ -11,6 +11,9 @@ namespace fenceline {
 /// their end, so threads are added while work waits for one. Thread-safe.
 class QueryThreads {
  public:
+  /// After this long, a statement lets the other statements have its thread.
+  static constexpr Duration kTimeSlice = std::chrono::milliseconds(2);
+
   explicit QueryThreads(std::size_t core_count);
 
   /// Calls into DuckDB.
@@ -18,10 +21,16 @@ class QueryThreads {
   /// Continues scans' reads. It is separate because DuckDB busy-waits for those of a recursive
   /// query.
   Executor get_read_executor() const { return read_loop_.get_executor(); }
+  /// Runs the further tasks of large statements. No statement depends on these threads.
+  Executor get_worker_executor() const { return worker_loop_.get_executor(); }
+  std::size_t get_worker_count() const { return worker_count_; }
 
  private:
   void add_threads_while_blocked(const std::stop_token& stop_token);
 
+  const std::size_t worker_count_;
+  /// Stops after `loop_`, whose statements wait for the tasks on it.
+  EventLoop worker_loop_;
   EventLoop loop_;
   EventLoop read_loop_;
   std::jthread monitor_;

@@ -95,7 +95,7 @@ Task<> MorselReader::run_read(std::shared_ptr<MorselReader> reader, Read read) {
   Result<std::vector<RowGroupLocation>> locations =
       co_await reader->queue_.take_row_groups(max_count);
   const RequestClass request_class = reader->queue_.get_request_class();
-  reader->is_exhausted_ = reader->queue_.is_exhausted();
+  if (!read.previous_claim) reader->remaining_count_ = reader->queue_.estimate_remaining_count();
   read.claim->set();
   Result<Morsel::Batches> batches =
       co_await read_batches(reader->scan_, std::move(locations), request_class);

@@ -49,8 +49,8 @@ class MorselReader : public std::enable_shared_from_this<MorselReader> {
   MorselReader(TableScan scan, const ScanBinding& binding, Executor pool)
       : scan_(std::move(scan)), pool_(std::move(pool)), queue_(scan_, binding) {}
 
-  /// True if no later read will find a row group.
-  bool is_exhausted() const { return is_exhausted_; }
+  /// Of the row groups after the first morsel. See `RowGroupQueue::estimate_remaining_count`.
+  std::size_t estimate_remaining_count() const { return remaining_count_; }
 
   /// Returns the next morsel, which is complete if its row groups are in memory.
   std::shared_ptr<Morsel> take_morsel();
@@ -77,7 +77,7 @@ class MorselReader : public std::enable_shared_from_this<MorselReader> {
 
   /// Reads claim row groups one after another, and only the claiming read uses this.
   RowGroupQueue queue_;
-  std::atomic<bool> is_exhausted_ = false;
+  std::atomic<std::size_t> remaining_count_ = queue_.estimate_remaining_count();
 };
 
 }  // namespace fenceline

@@ -72,6 +72,11 @@ Task<Result<std::vector<RowGroupLocation>>> RowGroupQueue::take_row_groups(std::
   co_return locations;
 }
 
+std::size_t RowGroupQueue::estimate_remaining_count() const {
+  if (pass_count_ > 0 && partitions_.size() + manifests_.size() == 0) return row_groups_.size();
+  return count_rows(*table_, scan_.get_partitions()) / STANDARD_VECTOR_SIZE;
+}
+
 bool RowGroupQueue::is_exhausted() const {
   const bool needs_pass = pass_count_ == 0 || (has_skipped_rows_ && pass_count_ < limits_.size());
   return !needs_pass && partitions_.size() + manifests_.size() + row_groups_.size() == 0;

@@ -21,8 +21,9 @@ class RowGroupQueue {
 
   /// Returns none at the end. After an error, each call returns that error.
   Task<Result<std::vector<RowGroupLocation>>> take_row_groups(std::size_t max_count);
-  /// True if `take_row_groups` would return none.
-  bool is_exhausted() const;
+  /// Returns the number of row groups that are left. Until all manifests are loaded, it is an
+  /// estimate from the size of the partitions.
+  std::size_t estimate_remaining_count() const;
   RequestClass get_request_class() const;
 
  private:
@@ -47,6 +48,7 @@ class RowGroupQueue {
     std::vector<Entry> entries_;
   };
 
+  bool is_exhausted() const;
   Task<Status> fill_queue();
   void start_pass();
   bool has_next_row_group() const;

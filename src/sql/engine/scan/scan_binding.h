@@ -9,6 +9,14 @@
 
 namespace fenceline {
 
+inline std::uint64_t count_rows(const TableVersion& table,
+                                std::span<const std::size_t> partitions) {
+  std::uint64_t row_count = 0;
+  for (const std::size_t index : partitions)
+    row_count += table.partitions.get_view(index).content.row_count;
+  return row_count;
+}
+
 /// What DuckDB's planner has established about one scan.
 struct ScanBinding final : duckdb::TableFunctionData {
   ScanBinding(ObjectCache& object_cache, const ScanSource& scan_source)
@@ -21,12 +29,7 @@ struct ScanBinding final : duckdb::TableFunctionData {
 
   std::uint64_t estimate_row_count() const {
     if (!source.table) return source.view_rows.row_count;
-    const TableScan scan = create_scan({});
-    std::uint64_t row_count = 0;
-    for (const std::size_t index : scan.get_partitions()) {
-      row_count += source.table->partitions.get_view(index).content.row_count;
-    }
-    return row_count;
+    return count_rows(*source.table, create_scan({}).get_partitions());
   }
 
   ObjectCache& cache;

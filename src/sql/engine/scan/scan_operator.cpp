@@ -100,10 +100,10 @@ class PhysicalScan final : public duckdb::PhysicalOperator {
         get_execution_state(context).read_executor);
     // This selects the row groups before other threads would have to wait for that.
     shared->first_morsel = shared->reader->take_morsel();
-    if (!shared->reader->is_exhausted()) {
-      shared->thread_count +=
-          binding_.estimate_row_count() / (kRowGroupsPerMorsel * STANDARD_VECTOR_SIZE);
-    }
+    const std::size_t row_group_count = shared->reader->estimate_remaining_count();
+    shared->thread_count += row_group_count / kRowGroupsPerMorsel;
+    if (shared->thread_count > 1 && binding_.limits.empty())
+      get_execution_state(context).is_large = true;
     return shared;
   }
 
@@ -137,11 +137,9 @@ class PhysicalScan final : public duckdb::PhysicalOperator {
       const auto& signal = get_execution_state(context.client).progress_signal;
       const auto resume = [task = input.interrupt_state, signal] {
         task.Callback();
-        signal->end_suspension();
+        signal->notify_driver();
       };
-      signal->begin_suspension();
       if (local.morsel->add_callback(resume)) return SourceResultType::BLOCKED;
-      signal->end_suspension();
     }
     fill_chunk(local.batches.front(), output);
     return SourceResultType::HAVE_MORE_OUTPUT;
