@@ -31,6 +31,21 @@ def test_concurrent_increments_lose_no_update(cluster, connections):
     assert connections[0].execute("SELECT a.total, b.total FROM a, b").fetchall() == [(40, 40)]
 
 
+def test_select_for_update_holds_its_lock_until_the_commit(cluster, connections):
+    def increment_counter(_):
+        with cluster.connect() as connection:
+            for _ in range(10):
+                with connection.transaction():
+                    (total,) = connection.execute("SELECT total FROM a FOR UPDATE").fetchone()
+                    connection.execute("UPDATE a SET total = %s", [total + 1])
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(increment_counter, range(4)))
+    assert connections[0].execute("SELECT total FROM a").fetchall() == [(40,)]
+    with cluster.connect_after(connections[0]) as replica, expect_error("25006"):
+        replica.execute("SELECT total FROM a WHERE id = 1 FOR UPDATE")
+
+
 def test_lock_wait_ends_by_timeout_or_cancel_and_blocks_no_reader(connections):
     holder, waiter = connections
     holder.execute("BEGIN; TRUNCATE a")

@@ -94,7 +94,9 @@ def assert_same_results(connections, statements, time_zone="UTC"):
         assert execute_simple(fenceline, sql) == execute_simple(reference, sql), sql
 
 
-@pytest.mark.parametrize("topic", ["numerics", "aggregates", "queries", "strings", "row_changes"])
+@pytest.mark.parametrize(
+    "topic", ["numerics", "aggregates", "queries", "strings", "row_changes", "merges"]
+)
 def test_statements_match_postgres(connections, topic):
     assert_same_results(connections, read_statements(topic))
 

@@ -71,13 +71,17 @@ Result<TranslatedStatement> translate_statement(std::string_view sql,
                          kBaseSqlLength + kMaxExpansionFactor * sql.size()};
     Scope scope{state};
     const bool is_select = statement.kind == RelationUse::kSelect;
-    TranslatedQuery query = is_select ? translate_query(statement.query, scope)
-                                      : translate_row_change(statement, scope);
+    const bool is_merge = statement.kind == RelationUse::kMerge;
+    TranslatedQuery query = is_select  ? translate_query(statement.query, scope)
+                            : is_merge ? translate_merge(statement, scope)
+                                       : translate_row_change(statement, scope);
+    if (statement.locked_tables) resolve_locked_table(statement, query, state);
     if (is_select && query.columns.empty()) throw_unsupported("a result without columns");
     state.count_generated_bytes(query.sql.size());
 
     TranslatedStatement result{statement.kind, statement.explain_mode, std::move(query.sql)};
-    result.has_row_ids = statement.kind == RelationUse::kDelete || !statement.assignments.empty();
+    result.has_row_ids =
+        is_merge || statement.kind == RelationUse::kDelete || !statement.assignments.empty();
     result.has_conflict_clause = statement.on_conflict.has_value();
     if (is_select) result.required_values = find_required_values(statement.query);
     for (const DataType& type : state.parameter_types) {

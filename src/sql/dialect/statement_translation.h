@@ -34,9 +34,11 @@ struct Relation {
   /// a row change also has the BIGINT column or virtual column `rowid`.
   std::string duckdb_sql;
   std::vector<RelationColumn> columns;
+  std::string primary_key_name;
 };
 
-enum class RelationUse : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
+/// kMerge is only the kind of a statement, whose target is resolved for each of its actions.
+enum class RelationUse : std::uint8_t { kSelect, kInsert, kUpdate, kDelete, kMerge };
 
 /// One overload of a scalar function.
 struct FunctionSignature {
@@ -50,7 +52,8 @@ struct FunctionSignature {
 
 struct TranslationContext {
   /// Called for each table reference that is not a WITH query. `schema` is empty if the name is
-  /// unqualified. A write target whose columns the statement reads is also resolved with kSelect.
+  /// unqualified. A write target whose columns the statement reads is also resolved with kSelect,
+  /// and the table that FOR UPDATE locks with kUpdate.
   std::function<Result<Relation>(const std::string& schema, const std::string& name, RelationUse)>
       resolve_relation;
   /// Extends the allowlist. CURRENT_USER and the like call the function of that name, and so does a
@@ -74,13 +77,14 @@ struct TranslatedStatement {
   ExplainMode explain_mode = ExplainMode::kNone;
   /// A SELECT whose parameters are a subset of $1, $2, ... It yields, in this order:
   /// if `has_row_ids`, the `rowid` of each replaced or deleted row, once, or NULL for a new row;
-  /// for INSERT and UPDATE, every column of the new row, cast to the column's type;
+  /// for INSERT, UPDATE and MERGE, every column of the new row, cast to the column's type;
+  /// for MERGE, a BOOLEAN that is false if the row is only deleted;
   /// then `result_columns`.
   std::string duckdb_sql;
   std::vector<DataType> parameter_types;
   /// The select list, or the RETURNING list.
   std::vector<ResultColumn> result_columns;
-  /// True for UPDATE, DELETE and INSERT with ON CONFLICT DO UPDATE.
+  /// True for UPDATE, DELETE, MERGE and INSERT with ON CONFLICT DO UPDATE.
   bool has_row_ids = false;
   bool has_conflict_clause = false;
   /// For a SELECT from one relation, those among the terms of its WHERE. They do not apply to the
@@ -91,7 +95,8 @@ struct TranslatedStatement {
 /// Only parses what `translate_statement` translates.
 [[nodiscard]] Status check_query_syntax(std::string_view sql);
 
-/// Translates one SELECT, VALUES, TABLE, INSERT, UPDATE or DELETE, with optional WITH and EXPLAIN.
+/// Translates one SELECT, VALUES, TABLE, INSERT, UPDATE, DELETE or MERGE, with optional WITH and
+/// EXPLAIN.
 /// Errors have PostgreSQL's codes; kFeatureNotSupported for valid SQL outside the supported subset.
 [[nodiscard]] Result<TranslatedStatement> translate_statement(std::string_view sql,
                                                               const TranslationContext& context);

@@ -27,6 +27,8 @@ QueryKind get_query_kind(const TranslatedStatement& statement) {
       return QueryKind::kUpdate;
     case RelationUse::kDelete:
       return QueryKind::kDelete;
+    case RelationUse::kMerge:
+      return QueryKind::kMerge;
   }
   std::unreachable();
 }
@@ -144,10 +146,11 @@ std::vector<DataType> GeneralPlan::get_output_types() const {
   if (kind_ == QueryKind::kExplain) return {kTextType, kTextType};
   std::vector<DataType> types;
   if (statement_.has_row_ids) types.push_back({TypeId::kBigint});
-  if (kind_ == QueryKind::kInsert || kind_ == QueryKind::kUpdate) {
+  if (kind_ != QueryKind::kSelect && kind_ != QueryKind::kDelete) {
     for (const ColumnDefinition& column : get_write_target()->definition->columns)
       types.push_back(column.type);
   }
+  if (kind_ == QueryKind::kMerge) types.push_back({TypeId::kBoolean});
   for (const ResultColumn& column : statement_.result_columns) types.push_back(column.type);
   return types;
 }
@@ -195,7 +198,7 @@ Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start(const StatementConte
                                                             std::span<const Value> parameters) {
   CO_ASSIGN_OR_RETURN(DuckDbRequest request, co_await create_request(context, parameters));
   auto stream = std::make_unique<DuckDbStream>(duckdb_, std::move(request), context);
-  if (kind_ == QueryKind::kSelect) co_return stream;
+  if (kind_ == QueryKind::kSelect && !relations_.write_target) co_return stream;
   if (kind_ == QueryKind::kExplain) co_return co_await format_explanation(*stream);
   co_return co_await modify_rows(*this, statement_.has_row_ids, *stream, context);
 }

@@ -56,6 +56,7 @@ class RelationResolver {
     relations.sources.emplace_back(relations.dependencies.size());
     relations.dependencies.push_back(
         {table_name, entry->id, definition, get_required_privilege(use)});
+    relation.primary_key_name = definition->primary_key_name;
     for (const ColumnDefinition& column : definition->columns) {
       relation.columns.push_back({column.name, column.type, column.default_expression,
                                   std::ranges::contains(definition->primary_key, column.id)});

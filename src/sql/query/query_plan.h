@@ -28,7 +28,7 @@ struct TableDependency {
 };
 
 /// Selects the command tag.
-enum class QueryKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete, kExplain };
+enum class QueryKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete, kMerge, kExplain };
 
 /// One execution of a plan. Used from the session's thread. Destroying it, which happens only
 /// while no call is in progress, abandons the execution.
@@ -44,7 +44,8 @@ class RowStream {
   virtual std::uint64_t get_affected_row_count() const = 0;
 };
 
-/// An executable SELECT, VALUES, INSERT, UPDATE, DELETE or EXPLAIN. Used from one session's thread.
+/// An executable SELECT, VALUES, INSERT, UPDATE, DELETE, MERGE or EXPLAIN. Used from one session's
+/// thread.
 ///
 /// The session starts it for as long as each dependency's name resolves to the same table with an
 /// equal `TableDefinition`, and search_path and the time zone are unchanged. A plan must therefore
@@ -58,7 +59,7 @@ class QueryPlan {
   /// Empty if the statement returns no rows.
   virtual const std::vector<ResultColumn>& get_result_columns() const = 0;
   virtual const std::vector<TableDependency>& get_table_dependencies() const = 0;
-  /// The dependency that the statement changes, or null.
+  /// The dependency that the statement changes or, with FOR UPDATE, only locks; or null.
   virtual const TableDependency* get_write_target() const = 0;
   /// Whether it inserts rows that depend on no stored row.
   virtual bool is_blind_insert() const { return false; }

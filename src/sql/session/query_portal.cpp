@@ -10,8 +10,8 @@ namespace fenceline {
 namespace {
 
 std::string_view get_command_name(QueryKind kind) {
-  constexpr std::array<std::string_view, 5> kNames{"SELECT", "INSERT", "UPDATE", "DELETE",
-                                                   "EXPLAIN"};
+  constexpr std::array<std::string_view, 6> kNames{"SELECT", "INSERT", "UPDATE",
+                                                   "DELETE", "MERGE",  "EXPLAIN"};
   return kNames[std::to_underlying(kind)];
 }
 
@@ -79,8 +79,10 @@ Task<Status> QueryPortal::start_read_of_own_changes() {
 
 Task<Status> QueryPortal::execute_write() {
   has_started_ = true;
-  CO_ASSIGN_OR_RETURN(writer_,
-                      session_.transaction.get_writer(get_command_name(plan_->get_kind())));
+  const QueryKind kind = plan_->get_kind();
+  CO_ASSIGN_OR_RETURN(writer_, session_.transaction.get_writer(kind == QueryKind::kSelect
+                                                                   ? "SELECT FOR UPDATE"
+                                                                   : get_command_name(kind)));
   context_.transaction = writer_.get();
   if (!plan_->is_blind_insert()) CO_RETURN_IF_ERROR(co_await session_.transaction.flush_inserts());
   const TableDependency& target = *plan_->get_write_target();

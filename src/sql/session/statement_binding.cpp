@@ -20,8 +20,8 @@ using PortalPointer = std::shared_ptr<SessionPortal>;
 constexpr std::size_t kSyntaxTreeFactor = 16;
 
 bool starts_query(const Token& token) {
-  constexpr std::array<std::string_view, 8> kKeywords{"select", "with",   "insert",  "update",
-                                                      "delete", "values", "explain", "table"};
+  constexpr std::array<std::string_view, 9> kKeywords{
+      "select", "with", "insert", "update", "merge", "delete", "values", "explain", "table"};
   return token.is_symbol("(") || std::ranges::any_of(kKeywords, [&](std::string_view keyword) {
            return token.is_keyword(keyword);
          });

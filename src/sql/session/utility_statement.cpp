@@ -52,7 +52,7 @@ constexpr auto supported_statement = choose<Statement>(
 
 constexpr auto statement = build<Statement>(
     supported_statement[store_node] |
-    unsupported("call|cluster|comment|do|import foreign schema|listen|load|lock|merge|notify|"
+    unsupported("call|cluster|comment|do|import foreign schema|listen|load|lock|notify|"
                 "reassign owned|refresh materialized view|reindex|security label"));
 
 struct SettingCall {

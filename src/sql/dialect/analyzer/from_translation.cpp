@@ -12,20 +12,6 @@ constexpr std::size_t kMaxTableCount = 128;
 
 TranslatedFrom translate_item(const FromItem& item, Scope& outer, const ScopeTables& preceding);
 
-void append_tables(ScopeTables& tables, const ScopeTables& added) {
-  for (const auto& table : added) {
-    if (!table->name.empty() && std::ranges::contains(tables, table->name, &ScopeTable::name)) {
-      throw_error(ErrorCode::kDuplicateAlias, "table name \"{}\" specified more than once",
-                  table->name);
-    }
-    tables.push_back(table);
-  }
-  if (tables.size() > kMaxTableCount) {
-    throw_error(ErrorCode::kStatementTooComplex, "a query has more than {} FROM items and joins",
-                kMaxTableCount);
-  }
-}
-
 TranslatedFrom apply_alias(TranslatedFrom from, const FromItem& item,
                            const std::string& default_name) {
   ScopeTable& table = *from.tables[0];
@@ -199,6 +185,20 @@ TranslatedFrom translate_item(const FromItem& item, Scope& outer, const ScopeTab
 }
 
 }  // namespace
+
+void append_tables(ScopeTables& tables, const ScopeTables& added) {
+  for (const auto& table : added) {
+    if (!table->name.empty() && std::ranges::contains(tables, table->name, &ScopeTable::name)) {
+      throw_error(ErrorCode::kDuplicateAlias, "table name \"{}\" specified more than once",
+                  table->name);
+    }
+    tables.push_back(table);
+  }
+  if (tables.size() > kMaxTableCount) {
+    throw_error(ErrorCode::kStatementTooComplex, "a query has more than {} FROM items and joins",
+                kMaxTableCount);
+  }
+}
 
 void translate_from(std::span<const FromItem> items, Scope& outer, TranslatedFrom& from) {
   for (const FromItem& item : items) {

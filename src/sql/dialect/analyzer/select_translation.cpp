@@ -236,7 +236,7 @@ TranslatedQuery translate_select(const Query& query, Scope& outer, UntypedOutput
   return {
       fmt::format("SELECT {}{}{}{}{}{}{}{}", distinct, format_select_list(columns),
                   from.sql.empty() ? "" : " FROM ", from.sql, where, group_by, having, order_by),
-      std::move(columns)};
+      std::move(columns), is_grouped};
 }
 
 TranslatedQuery sort_and_limit(const TranslatedQuery& input, const Query& query, Scope& outer) {

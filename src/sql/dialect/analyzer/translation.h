@@ -21,6 +21,7 @@ struct TranslatedQuery {
   /// Each value is the expression within `sql`; only its type is of use outside, unless it is
   /// unknown.
   std::vector<ScopeColumn> columns;
+  bool is_grouped = false;
 };
 
 /// A FROM clause or one of its items.
@@ -81,6 +82,8 @@ std::string translate_group_by(std::span<const GroupingItem> items, Scope& scope
 TypedSql translate_grouping_call(const Expression& call, Scope& scope);
 
 // from_translation.cpp
+/// Throws kDuplicateAlias.
+void append_tables(ScopeTables& tables, const ScopeTables& added);
 /// Appends `items` to `from`. `outer` is the scope around the query.
 void translate_from(std::span<const FromItem> items, Scope& outer, TranslatedFrom& from);
 /// Gives `source`, whose result has `columns`, a new alias.
@@ -117,6 +120,14 @@ TranslatedQuery combine_queries(const Query& operation, const TranslatedQuery& l
                                 const TranslatedQuery& right, StatementState& state);
 TranslatedQuery coerce_outputs(const TranslatedQuery& query, std::span<const DataType> types,
                                StatementState& state);
+
+// merge_translation.cpp
+TranslatedQuery translate_merge(const Statement& statement, Scope& outer);
+
+// row_locking.cpp
+/// Resolves the table that the FOR UPDATE of `statement` locks, as the target of the statement.
+void resolve_locked_table(const Statement& statement, const TranslatedQuery& query,
+                          StatementState& state);
 
 // row_change_translation.cpp
 /// The columns of the result are those of RETURNING.

@@ -231,14 +231,16 @@ CommonTable parse_common_table(QueryCursor& cursor) {
 
 Query parse_query(QueryCursor& cursor) {
   const QueryCursor::NestingGuard guard(cursor);
-  return parse_query_after(cursor, parse_with_clause(cursor));
+  Query query = parse_query_after(cursor, parse_with_clause(cursor));
+  if (cursor.matches("for"))
+    throw_unsupported("a row locking clause in a subquery", cursor.get_byte_position());
+  return query;
 }
 
 Query parse_query_after(QueryCursor& cursor, WithClause with) {
   Query query = parse_set_operations(cursor, false);
   if (query.order_by.empty()) query.order_by = parse_order_by(cursor);
   parse_row_limits(cursor, query);
-  if (cursor.matches("for")) throw_unsupported("a row locking clause", cursor.get_byte_position());
   if (with.tables.empty()) return query;
   if (!query.with.tables.empty()) {
     throw_error(ErrorCode::kSyntaxError, "multiple WITH clauses not allowed");
@@ -271,7 +273,7 @@ FromItem parse_from_item(QueryCursor& cursor) {
 }
 
 FromItem parse_table_name(QueryCursor& cursor) {
-  cursor.reject_keywords({"only"});
+  cursor.accept("only");
   const std::uint32_t position = cursor.get_byte_position();
   TableName table = cursor.take_table_name();
   return {.position = position, .schema = std::move(table.schema), .name = std::move(table.name)};

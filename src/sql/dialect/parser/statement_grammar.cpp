@@ -1,3 +1,5 @@
+#include <set>
+
 #include "sql/dialect/parser/grammar.h"
 #include "sql/dialect/statement_error.h"
 
@@ -33,13 +35,24 @@ ExplainMode parse_explain(QueryCursor& cursor) {
   return is_analyzed ? ExplainMode::kAnalyze : ExplainMode::kPlan;
 }
 
-void parse_assignment(QueryCursor& cursor, std::vector<Assignment>& assignments) {
+/// `subqueries` is null where no subquery can be assigned to several columns.
+void parse_assignment(QueryCursor& cursor, std::vector<Assignment>& assignments,
+                      std::vector<AssignedSubquery>* subqueries) {
   const bool is_row = cursor.matches("(");
   const std::vector<std::string> columns =
       is_row ? parse_name_list(cursor) : std::vector{cursor.take_identifier()};
   cursor.expect("=");
   Expression value = parse_expression(cursor);
   if (!is_row) return assignments.push_back({columns[0], std::move(value)});
+  if (value.kind == ExpressionKind::kScalarSubquery && subqueries != nullptr) {
+    const std::string table_name = '\0' + std::to_string(subqueries->size());
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      assignments.push_back(
+          {columns[index],
+           {ExpressionKind::kColumn, value.position, std::to_string(index), {}, table_name}});
+    }
+    return subqueries->push_back({table_name, std::move(value), columns.size()});
+  }
   if (value.kind != ExpressionKind::kRow) {
     throw_unsupported("a multiple-column assignment from anything but a row", value.position);
   }
@@ -52,24 +65,31 @@ void parse_assignment(QueryCursor& cursor, std::vector<Assignment>& assignments)
   }
 }
 
-void parse_set_clause(QueryCursor& cursor, Statement& statement) {
+std::vector<Assignment> parse_set_clause(QueryCursor& cursor,
+                                         std::vector<AssignedSubquery>* subqueries = nullptr) {
+  std::vector<Assignment> assignments;
   cursor.expect("set");
   do {
-    parse_assignment(cursor, statement.assignments);
+    parse_assignment(cursor, assignments, subqueries);
   } while (cursor.accept(","));
+  return assignments;
 }
 
 void parse_conflict_clause(QueryCursor& cursor, Statement& statement) {
   ConflictClause& clause = statement.on_conflict.emplace();
-  if (cursor.matches("(")) clause.key_columns = parse_name_list(cursor);
-  cursor.reject_keywords({"on", "where"});
+  if (cursor.accept("on", "constraint")) {
+    clause.constraint_name = cursor.take_identifier();
+  } else if (cursor.matches("(")) {
+    clause.key_columns = parse_name_list(cursor);
+  }
+  cursor.reject_keywords({"where"});
   if (cursor.accept("do", "nothing")) return;
   cursor.expect("do", "update");
-  if (clause.key_columns.empty()) {
+  if (!clause.has_target()) {
     throw_error(ErrorCode::kSyntaxError,
                 "ON CONFLICT DO UPDATE requires the columns of the primary key");
   }
-  parse_set_clause(cursor, statement);
+  statement.assignments = parse_set_clause(cursor);
   if (cursor.accept("where")) clause.update_condition = parse_expression(cursor);
 }
 
@@ -90,13 +110,18 @@ void parse_insert(QueryCursor& cursor, Statement& statement) {
   if (cursor.accept("on", "conflict")) parse_conflict_clause(cursor, statement);
 }
 
-void parse_update_or_delete(QueryCursor& cursor, Statement& statement, RelationUse kind) {
+void parse_target(QueryCursor& cursor, Statement& statement, RelationUse kind) {
   statement.kind = kind;
   statement.target = parse_table_name(cursor);
   if (cursor.accept("as") || (cursor.has_identifier() && !cursor.matches("set"))) {
     statement.target.alias = cursor.take_identifier();
   }
-  if (kind == RelationUse::kUpdate) parse_set_clause(cursor, statement);
+}
+
+void parse_update_or_delete(QueryCursor& cursor, Statement& statement, RelationUse kind) {
+  parse_target(cursor, statement, kind);
+  if (kind == RelationUse::kUpdate)
+    statement.assignments = parse_set_clause(cursor, &statement.assigned_subqueries);
   if (cursor.accept(kind == RelationUse::kUpdate ? "from" : "using")) {
     statement.query.from = cursor.parse_list(parse_from_item);
   }
@@ -104,12 +129,74 @@ void parse_update_or_delete(QueryCursor& cursor, Statement& statement, RelationU
   if (cursor.accept("where")) statement.query.where = parse_expression(cursor);
 }
 
+MergeAction parse_merge_action(QueryCursor& cursor) {
+  MergeAction action;
+  if (!cursor.accept("matched")) {
+    cursor.expect("not", "matched");
+    action.match =
+        cursor.accept("by", "source") ? MergeMatch::kTargetOnly : MergeMatch::kSourceOnly;
+    if (action.match == MergeMatch::kSourceOnly) cursor.accept("by", "target");
+  }
+  if (cursor.accept("and")) action.condition = parse_expression(cursor);
+  cursor.expect("then");
+  if (cursor.accept("do", "nothing")) return action;
+  if (action.match != MergeMatch::kSourceOnly) {
+    action.kind = RelationUse::kDelete;
+    if (cursor.accept("delete")) return action;
+    cursor.expect("update");
+    action.kind = RelationUse::kUpdate;
+    action.assignments = parse_set_clause(cursor);
+    return action;
+  }
+  cursor.expect("insert");
+  action.kind = RelationUse::kInsert;
+  if (cursor.accept("default", "values")) return action;
+  if (cursor.matches("(")) action.insert_columns = parse_name_list(cursor);
+  cursor.reject_keywords({"overriding"});
+  cursor.expect("values");
+  action.insert_values = cursor.parse_in_parentheses(parse_expression_list);
+  return action;
+}
+
+void parse_merge(QueryCursor& cursor, Statement& statement) {
+  parse_target(cursor, statement, RelationUse::kMerge);
+  cursor.expect("using");
+  statement.query.from.push_back(parse_from_item(cursor));
+  cursor.expect("on");
+  statement.query.where = parse_expression(cursor);
+  cursor.expect("when");
+  std::set<MergeMatch> exhausted_matches;
+  do {
+    const MergeAction& action = statement.merge_actions.emplace_back(parse_merge_action(cursor));
+    if (exhausted_matches.contains(action.match)) {
+      throw_error(ErrorCode::kSyntaxError,
+                  "unreachable WHEN clause specified after unconditional WHEN clause");
+    }
+    if (!action.condition) exhausted_matches.insert(action.match);
+  } while (cursor.accept("when"));
+  cursor.reject_keywords({"returning"});
+}
+
+/// Returns the names that follow OF.
+std::vector<std::string> parse_locking_clause(QueryCursor& cursor) {
+  if (!cursor.accept("share") && !cursor.accept("key", "share")) {
+    cursor.accept("no", "key");
+    cursor.expect("update");
+  }
+  std::vector<std::string> names;
+  if (cursor.accept("of"))
+    names = cursor.parse_list([](QueryCursor& inner) { return inner.take_identifier(); });
+  cursor.reject_keywords({"nowait", "skip", "for", "limit", "offset", "fetch"});
+  return names;
+}
+
 }  // namespace
 
 Statement parse_statement(QueryCursor& cursor) {
   Statement statement{.explain_mode = parse_explain(cursor), .with = parse_with_clause(cursor)};
-  cursor.reject_keywords({"merge"});
-  if (cursor.accept("insert", "into")) {
+  if (cursor.accept("merge", "into")) {
+    parse_merge(cursor, statement);
+  } else if (cursor.accept("insert", "into")) {
     parse_insert(cursor, statement);
   } else if (cursor.accept("update")) {
     parse_update_or_delete(cursor, statement, RelationUse::kUpdate);
@@ -117,6 +204,7 @@ Statement parse_statement(QueryCursor& cursor) {
     parse_update_or_delete(cursor, statement, RelationUse::kDelete);
   } else {
     statement.query = parse_query_after(cursor, std::exchange(statement.with, {}));
+    if (cursor.accept("for")) statement.locked_tables = parse_locking_clause(cursor);
   }
   if (statement.kind != RelationUse::kSelect && cursor.accept("returning")) {
     statement.returning = cursor.parse_list(parse_select_item);

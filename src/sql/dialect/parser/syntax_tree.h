@@ -182,24 +182,52 @@ struct Assignment {
   Expression value;
 };
 
+/// The right side of `SET (a, b) = (SELECT ...)`. The assignments refer to its columns by their
+/// zero-based indexes, as those of `table_name`, which no statement can spell.
+struct AssignedSubquery {
+  std::string table_name;
+  Expression subquery;
+  std::size_t column_count = 0;
+};
+
+enum class MergeMatch : std::uint8_t { kBoth, kSourceOnly, kTargetOnly };
+
+/// A WHEN clause of MERGE.
+struct MergeAction {
+  MergeMatch match = MergeMatch::kBoth;
+  std::optional<Expression> condition;
+  /// Absent for DO NOTHING.
+  std::optional<RelationUse> kind;
+  std::vector<Assignment> assignments;
+  std::vector<std::string> insert_columns;
+  std::vector<Expression> insert_values;
+};
+
 /// ON CONFLICT. DO UPDATE has its assignments in the statement, and DO NOTHING has none.
 struct ConflictClause {
+  bool has_target() const { return !key_columns.empty() || !constraint_name.empty(); }
+
   std::vector<std::string> key_columns;
+  std::string constraint_name;
   std::optional<Expression> update_condition;
 };
 
 struct Statement {
   RelationUse kind = RelationUse::kSelect;
   ExplainMode explain_mode = ExplainMode::kNone;
-  /// The whole of a SELECT, or the rows of an INSERT. For UPDATE and DELETE only `from` and `where`
-  /// are set.
+  /// The whole of a SELECT, or the rows of an INSERT. For UPDATE, DELETE and MERGE only `from` and
+  /// `where` are set.
   Query query;
+  /// For FOR UPDATE and its variants, the names that follow OF.
+  std::optional<std::vector<std::string>> locked_tables;
 
   WithClause with;
   FromItem target;
   std::vector<std::string> insert_columns;
   std::optional<ConflictClause> on_conflict;
   std::vector<Assignment> assignments;
+  std::vector<AssignedSubquery> assigned_subqueries;
+  std::vector<MergeAction> merge_actions;
   std::vector<SelectItem> returning;
 };
 

@@ -15,6 +15,18 @@ RowBatch select_columns(const RowBatch& batch, std::size_t first, std::size_t co
   return {{columns.begin(), columns.end()}, batch.offset, batch.row_count};
 }
 
+/// Copies the rows of `batch` for which `flags` is true.
+RowBatch select_flagged_rows(const RowBatch& batch, const ColumnVector& flags) {
+  std::vector<std::uint32_t> rows;
+  for (std::uint32_t row = 0; row < batch.row_count; ++row) {
+    if (flags.integers[row] != 0) rows.push_back(row);
+  }
+  std::vector<ColumnVector> columns;
+  for (const auto& column : batch.columns)
+    columns.emplace_back(column->physical_type).append_rows(*column, rows);
+  return make_row_batch(std::move(columns));
+}
+
 Result<TableState> get_target(const QueryPlan& plan, const StatementContext& context) {
   ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, plan.get_write_target()->name));
   return TableState{*entry, context.transaction->find_version(entry->id)};
@@ -27,10 +39,12 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan, bool
                                                      const StatementContext& context) {
   InsertBuffer& insert_buffer = context.transaction->get_insert_buffer();
   const std::size_t row_id_count = has_row_ids ? 1 : 0;
-  const std::size_t new_column_count = plan.get_kind() == QueryKind::kDelete
+  const QueryKind kind = plan.get_kind();
+  const std::size_t new_column_count = kind == QueryKind::kDelete || kind == QueryKind::kSelect
                                            ? 0
                                            : plan.get_write_target()->definition->columns.size();
-  const std::size_t first_returned = row_id_count + new_column_count;
+  const std::size_t first_returned =
+      row_id_count + new_column_count + (kind == QueryKind::kMerge ? 1 : 0);
   std::optional<RowChanges> changes;
   auto result = std::make_unique<BufferedStream>();
   std::size_t returned_size = 0;
@@ -44,7 +58,10 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan, bool
       returned_size += result->batches.back().get_memory_size();
       CO_RETURN_IF_ERROR(result->memory.resize(returned_size));
     }
+    if (kind == QueryKind::kSelect) continue;
     RowBatch new_rows = select_columns(*batch, row_id_count, new_column_count);
+    if (kind == QueryKind::kMerge)
+      new_rows = select_flagged_rows(new_rows, *batch->columns[first_returned - 1]);
     if (plan.is_blind_insert() && result->affected_row_count <= kMaxBufferedRowCount) {
       CO_ASSIGN_OR_RETURN(TableState table, get_target(plan, context));
       CO_RETURN_IF_ERROR(co_await insert_buffer.insert_rows(std::move(table), std::move(new_rows)));
@@ -59,7 +76,7 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan, bool
       const ColumnVector& row_ids = *batch->columns[0];
       if (!row_ids.is_null(row)) CO_RETURN_IF_ERROR(changes->delete_row(row_ids.integers[row]));
     }
-    if (new_column_count > 0)
+    if (new_column_count > 0 && new_rows.row_count > 0)
       CO_RETURN_IF_ERROR(co_await changes->insert_rows(std::move(new_rows)));
   }
   if (changes) CO_RETURN_IF_ERROR(co_await changes->finish());
