@@ -86,3 +86,31 @@ def test_selective_join_reads_few_row_groups(start_cluster, column):
             join_size = get_downloaded_size() - initial_size
             replica.execute("SELECT max(code) FROM lines")
             assert join_size * 5 < get_downloaded_size() - initial_size
+
+
+@pytest.mark.emulator
+@pytest.mark.parametrize("condition", ["l.id = 5000", "l.invoice = 40"])
+def test_join_starts_from_the_rows_that_a_key_selects(start_cluster, condition):
+    """`lines` is much larger than `accounts`, but the condition leaves few of its rows."""
+    cluster = start_cluster("--warm-cache=false")
+
+    def get_downloaded_size():
+        return cluster.store.get_statistics()["bytes"]["replica"]["downloaded"]
+
+    with cluster.connect() as writer:
+        writer.execute("""
+            CREATE TABLE lines (id int PRIMARY KEY, invoice int, account int);
+            CREATE INDEX ON lines (invoice);
+            INSERT INTO lines SELECT g, g / 20, g / 20 + 7 FROM generate_series(0, 299999) g;
+            CREATE TABLE accounts (account int PRIMARY KEY, name text);
+            INSERT INTO accounts SELECT g, md5(g::text) FROM generate_series(0, 29999) g""")
+        with cluster.connect_after(writer) as replica:
+            initial_size = get_downloaded_size()
+            rows = replica.execute(
+                f"""SELECT DISTINCT name = md5((invoice + 7)::text)
+                FROM lines l JOIN accounts USING (account) WHERE {condition}"""
+            ).fetchall()
+            assert rows == [(True,)]
+            join_size = get_downloaded_size() - initial_size
+            replica.execute("SELECT max(name) FROM accounts")
+            assert join_size * 5 < get_downloaded_size() - initial_size

@@ -34,6 +34,15 @@ constexpr std::size_t kParseTreeSizeFactor = 8;
 constexpr std::size_t kTargetFetchSize = 512 << 10;
 constexpr Duration kInterruptionCheckInterval = std::chrono::milliseconds(20);
 
+/// DuckDB otherwise parses the default of a setting at each use, 5% of a small statement's time.
+void store_default_settings(duckdb::DBConfig& config) {
+  for (const duckdb::ConfigurationOption& option : duckdb::DBConfig::GetOptions()) {
+    duckdb::Value value;
+    if (option.default_value != nullptr && config.TryGetCurrentSetting(option.name, value))
+      config.options.set_variables.emplace(option.name, std::move(value));
+  }
+}
+
 std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   FENCELINE_ASSERT(duckdb::DuckDB::LibraryVersion() == kDuckDbVersion);
   duckdb::DBConfig config;
@@ -50,6 +59,7 @@ std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   // Statements take turns on the threads, and every runnable task is in the queue.
   config.options.scheduler_process_partial = true;
   config.SetOptionByName("dynamic_or_filter_threshold", duckdb::Value::UBIGINT(kMaxJoinFilterSize));
+  store_default_settings(config);
   config.options.lock_configuration = true;
   auto database = std::make_unique<duckdb::DuckDB>(nullptr, &config);
   prepare_guarded_planning(*database->instance);
@@ -107,7 +117,10 @@ class DuckDbStream::Query {
     }
     const bool has_ended = is_last_batch(batches.back());
     result.set(std::move(batches));
-    if (has_ended) query->close_connection();
+    if (!has_ended) co_return;
+    // The session's thread may destroy the rest.
+    query->close_connection();
+    query->request_ = {};
   }
 
  private:
@@ -115,7 +128,7 @@ class DuckDbStream::Query {
 
   /// Appends at least one element, or throws. Holds no thread while the statement waits.
   Task<> collect_batches(Batches& batches) {
-    if (!connection_ && !is_interrupted_) start();
+    if (!workers_) co_await start_execution();
     TimePoint slice_end = Clock::now() + QueryThreads::kTimeSlice;
     previous_fetch_size_ = std::exchange(fetch_size_, 0);
     while (fetch_size_ < kTargetFetchSize) {
@@ -168,21 +181,35 @@ class DuckDbStream::Query {
     return Progress::kHasRows;
   }
 
-  void start() {
+  Task<> start_execution() {
+    open_connection();
+    const RowEstimator& estimator = request_.state->row_estimator;
+    if (estimator.has_provisional_estimate()) {
+      close_connection();
+      for (auto changed = signal_->get_next_event(); estimator.is_reading() && !is_interrupted_;
+           changed = signal_->get_next_event()) {
+        co_await changed->wait();
+      }
+      open_connection();
+    }
+    workers_ = ParallelWorkers::attach_to_executor(connection_->context->GetExecutor(),
+                                                   instance_.get_threads(), signal_);
+  }
+
+  /// Also plans the query.
+  void open_connection() {
     auto connection = std::make_unique<duckdb::Connection>(instance_.get_database());
     {
       const std::scoped_lock lock(connection_mutex_);
       connection_ = std::move(connection);
     }
+    if (is_interrupted_) throw duckdb::InterruptException();
     grant_small_statement_allowance();
     prepare_guarded_planning(*connection_->context);
     get_or_throw(planning_guard_.call_function([&] { pending_ = plan_query(); }));
     if (pending_->HasError()) pending_->ThrowError();
-    workers_ = ParallelWorkers::attach_to_executor(connection_->context->GetExecutor(),
-                                                   instance_.get_threads(), signal_);
   }
 
-  /// Afterwards any thread can destroy this object quickly.
   void close_connection() {
     std::unique_lock lock(connection_mutex_);
     const std::unique_ptr<duckdb::Connection> connection = std::move(connection_);
@@ -192,7 +219,6 @@ class DuckDbStream::Query {
     chunk_.reset();
     result_.reset();
     pending_.reset();
-    request_ = {};
   }
 
   duckdb::unique_ptr<duckdb::PendingQueryResult> plan_query() {

@@ -12,6 +12,7 @@
 #include "sql/engine/catalog/catalog_objects.h"
 #include "sql/engine/progress_signal.h"
 #include "sql/engine/query_engine.h"
+#include "sql/engine/scan/row_estimator.h"
 
 namespace fenceline {
 
@@ -26,7 +27,7 @@ struct ScanSource {
 };
 
 /// What our DuckDB functions can see of the statement that calls them. Immutable while it runs,
-/// except for `is_large`.
+/// except for the mutable members.
 struct ExecutionState final : duckdb::ClientContextState {
   static constexpr const char* kKey = "fenceline_execution";
 
@@ -49,6 +50,8 @@ struct ExecutionState final : duckdb::ClientContextState {
   const std::shared_ptr<ProgressSignal> progress_signal = std::make_shared<ProgressSignal>();
   /// Set once the statement is known to be large enough for several threads.
   mutable std::atomic<bool> is_large = false;
+  /// Only for planning.
+  mutable RowEstimator row_estimator;
 };
 
 inline const ExecutionState& get_execution_state(duckdb::ClientContext& context) {

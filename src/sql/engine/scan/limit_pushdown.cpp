@@ -167,7 +167,7 @@ void push_down_extrema(duckdb::LogicalAggregate& aggregate, ScanBinding& scan,
 void fold_row_count(unique_ptr<LogicalOperator>& plan, duckdb::Binder& binder) {
   const ScanBinding* scan = find_table_binding(*plan->children[0]);
   if (scan == nullptr || !scan->constraints.get_all().empty()) return;
-  const auto row_count = static_cast<std::int64_t>(scan->estimate_row_count());
+  const auto row_count = static_cast<std::int64_t>(scan->count_partition_rows());
   duckdb::vector<unique_ptr<Expression>> values(plan->expressions.size());
   for (auto& value : values)
     value = duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value::BIGINT(row_count));

@@ -27,13 +27,15 @@ struct ScanBinding final : duckdb::TableFunctionData {
     return {cache, source.table, columns, constraints};
   }
 
-  std::uint64_t estimate_row_count() const {
+  std::uint64_t count_partition_rows() const {
     if (!source.table) return source.view_rows.row_count;
     return count_rows(*source.table, create_scan({}).get_partitions());
   }
 
   ObjectCache& cache;
   const ScanSource& source;
+  /// Identifies the scan in its plan. Set together with `constraints`.
+  std::size_t table_index = 0;
   ScanConstraints constraints;
   /// Of one filter. It can exclude row groups that `constraints` admit.
   Disjunction disjunction;

@@ -44,6 +44,7 @@ void push_down_filters(ClientContext&, duckdb::LogicalGet& scan, duckdb::Functio
                        duckdb::vector<unique_ptr<duckdb::Expression>>& filters) {
   auto& binding = data->Cast<ScanBinding>();
   if (!binding.source.table) return;
+  binding.table_index = scan.table_index;
   for (const auto& filter : filters) {
     Disjunction disjunction = derive_disjunction(*filter, scan, *binding.source.table->definition);
     add_constraints(binding.constraints, disjunction.merge_terms());
@@ -115,9 +116,10 @@ void register_scan_function(duckdb::DatabaseInstance& database) {
   function.projection_pushdown = true;
   function.pushdown_complex_filter = push_down_filters;
   function.statistics = find_statistics;
-  function.cardinality = [](ClientContext&, const duckdb::FunctionData* data) {
+  function.cardinality = [](ClientContext& context, const duckdb::FunctionData* data) {
+    const ExecutionState& state = get_execution_state(context);
     return duckdb::make_uniq<duckdb::NodeStatistics>(
-        data->Cast<ScanBinding>().estimate_row_count());
+        state.row_estimator.estimate_row_count(data->Cast<ScanBinding>(), state));
   };
   duckdb::ExtensionLoader(database, "fenceline").RegisterFunction(function);
   // The function is only planned. Once DuckDB has optimized the plan, our operator replaces it.
