@@ -56,7 +56,7 @@ def test_only_an_owner_or_a_superuser_changes_definitions(cluster):
                 "UPDATE guarded SET id = 1 RETURNING id",
                 "UPDATE guarded SET id = 1 RETURNING old.id",
                 "SELECT id FROM guarded FOR UPDATE",
-                "MERGE INTO guarded g USING work.own ON true WHEN MATCHED THEN UPDATE SET id = g.id",
+                "MERGE INTO guarded USING (SELECT) ON id = 1 WHEN MATCHED THEN UPDATE SET id = 2",
                 "MERGE INTO guarded USING work.own ON true WHEN MATCHED THEN DELETE",
                 "GRANT ALL ON guarded TO job",
                 "CREATE TABLE public.own (id int)",

@@ -95,7 +95,7 @@ def assert_same_results(connections, statements, time_zone="UTC"):
 
 
 @pytest.mark.parametrize(
-    "topic", ["numerics", "aggregates", "queries", "strings", "row_changes", "merges"]
+    "topic", ["numerics", "aggregates", "queries", "strings", "row_changes", "merges", "json"]
 )
 def test_statements_match_postgres(connections, topic):
     assert_same_results(connections, read_statements(topic))

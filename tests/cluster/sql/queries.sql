@@ -87,3 +87,6 @@ SELECT id FROM lines a WHERE EXISTS (SELECT FROM lines b WHERE b.account_id = a.
 SELECT id FROM accounts a WHERE id > ANY (SELECT account_id FROM lines WHERE account_id >= a.parent_id + 2)
 SELECT a.id, l.id FROM accounts a LEFT JOIN lines l ON l.account_id = a.id AND NOT EXISTS (SELECT FROM lines m WHERE m.account_id = a.id AND m.billed_on > l.billed_on)
 SELECT a.id, l.id FROM accounts a LEFT JOIN LATERAL (SELECT id FROM lines WHERE account_id = a.id ORDER BY id LIMIT 2) l ON a.is_active
+SELECT num_nulls(amount, discount, NULL), num_nonnulls(note, 1) FROM lines
+SELECT (ARRAY[1, 2, 3, 4])[quantity:3], (ARRAY['a', 'b', 'c'])[:quantity], (string_to_array(note, ','))[2:], (ARRAY[rate])[quantity - 2:quantity - 1] FROM lines
+SELECT id, (account_id, quantity) = (SELECT account_id, quantity FROM lines WHERE id = 3), (id, rate) < (SELECT 50, credit FROM accounts WHERE id = quantity) FROM lines

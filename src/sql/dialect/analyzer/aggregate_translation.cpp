@@ -3,6 +3,7 @@
 
 #include "sql/dialect/analyzer/comparison.h"
 #include "sql/dialect/analyzer/decimal_arithmetic.h"
+#include "sql/dialect/analyzer/json_translation.h"
 #include "sql/dialect/analyzer/translation.h"
 
 namespace fenceline::dialect {
@@ -10,12 +11,37 @@ namespace {
 
 using enum TypeId;
 
-constexpr auto kAggregateNames = std::to_array<std::string_view>(
-    {"any_value", "array_agg",  "avg",         "bit_and",         "bit_or",
-     "bit_xor",   "bool_and",   "bool_or",     "count",           "every",
-     "max",       "min",        "mode",        "percentile_cont", "percentile_disc",
-     "stddev",    "stddev_pop", "stddev_samp", "string_agg",      "sum",
-     "var_pop",   "var_samp",   "variance"});
+constexpr auto kAggregateNames = std::to_array<std::string_view>({"any_value",
+                                                                  "array_agg",
+                                                                  "avg",
+                                                                  "bit_and",
+                                                                  "bit_or",
+                                                                  "bit_xor",
+                                                                  "bool_and",
+                                                                  "bool_or",
+                                                                  "count",
+                                                                  "every",
+                                                                  "json_agg",
+                                                                  "json_object_agg",
+                                                                  "max",
+                                                                  "min",
+                                                                  "mode",
+                                                                  "percentile_cont",
+                                                                  "percentile_disc",
+                                                                  "stddev",
+                                                                  "stddev_pop",
+                                                                  "stddev_samp",
+                                                                  "string_agg",
+                                                                  "sum",
+                                                                  "var_pop",
+                                                                  "var_samp",
+                                                                  "variance"});
+
+constexpr auto kRegressionNames = std::to_array<std::string_view>(
+    {"corr", "covar_pop", "covar_samp", "regr_avgx", "regr_avgy", "regr_count", "regr_intercept",
+     "regr_r2", "regr_slope", "regr_sxx", "regr_sxy", "regr_syy"});
+
+bool is_regression(std::string_view name) { return std::ranges::contains(kRegressionNames, name); }
 
 /// A sum of decimals with more integer digits than this is unconstrained. Any other is a decimal of
 /// 38 digits, and an error if it exceeds them.
@@ -49,6 +75,7 @@ class AggregateCall {
   TypedSql translate_sum(const TypedSql& value) const;
   TypedSql translate_average();
   TypedSql translate_dispersion() const;
+  TypedSql translate_regression() const;
   TypedSql translate_extremum() const;
   TypedSql translate_string_aggregation();
   TypedSql translate_ordered_set();
@@ -95,8 +122,14 @@ AggregateCall::AggregateCall(const Expression& call, Scope& scope)
 
 void AggregateCall::translate_arguments(const Expression& call, Scope& scope) {
   const ClauseGuard guard(scope, clauses_.window ? Clause::kWindow : Clause::kAggregate);
-  if (name_ == "count" && call.arguments.size() == 1 &&
-      call.arguments[0].kind == ExpressionKind::kRow) {
+  const bool counts_values = name_ == "count" && call.arguments.size() == 1;
+  if (name_.starts_with("json_")) {
+    arguments_.push_back(translate_json_aggregate_input(call, scope));
+  } else if (const auto row = counts_values && !clauses_.is_distinct
+                                  ? scope.resolve_whole_row(call.arguments[0])
+                                  : std::nullopt) {
+    arguments_.push_back(make_null_unless(row->is_present, row->is_present));
+  } else if (counts_values && call.arguments[0].kind == ExpressionKind::kRow) {
     std::vector<std::string> keys;
     for (const TypedSql& field : translate_expressions(call.arguments[0].arguments, scope)) {
       keys.push_back(make_sort_key(field));
@@ -119,10 +152,11 @@ void AggregateCall::translate_arguments(const Expression& call, Scope& scope) {
       coerce_argument(translate_expression(*clauses_.filter, scope), kBooleanType, "FILTER");
   filter_sql_ = fmt::format(" FILTER (WHERE {})", filter.sql);
   // DuckDB also evaluates the argument, which may fail, for the rows that the filter rejects.
-  const bool has_aggregated_argument = !clauses_.is_within_group && !arguments_.empty();
-  if (has_aggregated_argument && call.arguments[0].kind != ExpressionKind::kColumn &&
-      !arguments_[0].is_constant) {
-    arguments_[0] = make_null_unless(filter, std::move(arguments_[0]));
+  for (std::size_t index = 0; !clauses_.is_within_group && index < arguments_.size(); ++index) {
+    const bool is_column = call.arguments[index].kind == ExpressionKind::kColumn &&
+                           arguments_[index].type != kJsonType;
+    if (!is_column && !arguments_[index].is_constant)
+      arguments_[index] = make_null_unless(filter, std::move(arguments_[index]));
   }
 }
 
@@ -183,6 +217,18 @@ TypedSql AggregateCall::translate_dispersion() const {
           type};
 }
 
+TypedSql AggregateCall::translate_regression() const {
+  const auto is_number = [](const TypedSql& value) {
+    return can_cast(value.type, kDoubleType, CastContext::kImplicit);
+  };
+  if (arguments_.size() != 2 || !std::ranges::all_of(arguments_, is_number)) throw_undefined();
+  const std::string pair = fmt::format("{}, {}", coerce(arguments_[0], kDoubleType).sql,
+                                       coerce(arguments_[1], kDoubleType).sql);
+  const std::string result = apply(fmt::format("pg_{}", name_), pair);
+  if (name_ != "regr_count") return {result, kDoubleType};
+  return make_duckdb_cast(fmt::format("coalesce({}, 0)", result), kBigintType);
+}
+
 TypedSql AggregateCall::translate_extremum() const {
   const DataType& type = arguments_[0].type;
   const TypedSql value =
@@ -222,19 +268,25 @@ TypedSql AggregateCall::translate_ordered_set() {
       throw_unsupported("mode of an interval or a numeric of varying scale");
     return {apply("mode", value.sql), value.type};
   }
-  if (fraction.type.is_array) throw_unsupported("an array of percentiles");
-  const std::string fraction_sql = coerce(fraction, kDoubleType).sql;
   const std::string list =
-      fmt::format("list_filter({}, lambda element: element IS NOT NULL)", apply("list", value.sql));
-  if (is_continuous) return make_sql(value.type, "pg_percentile_cont({}, {})", list, fraction_sql);
-  return make_duckdb_cast(
-      fmt::format("list_extract({0}, pg_percentile_index(len({0}), {1}))", list, fraction_sql),
-      value.type);
+      fmt::format("list_filter({}, lambda input: input IS NOT NULL)", apply("list", value.sql));
+  const auto select_percentile = [&](const TypedSql& position) {
+    const std::string position_sql = coerce(position, kDoubleType).sql;
+    if (is_continuous)
+      return make_sql(value.type, "pg_percentile_cont({}, {})", list, position_sql);
+    return make_duckdb_cast(
+        fmt::format("list_extract({0}, pg_percentile_index(len({0}), {1}))", list, position_sql),
+        value.type);
+  };
+  if (!fraction.type.is_array) return select_percentile(fraction);
+  return make_null_unless(make_sql(kBooleanType, "(len({}) > 0)", list),
+                          transform_elements(fraction, select_percentile));
 }
 
 TypedSql AggregateCall::translate() {
   if (clauses_.is_within_group) return translate_ordered_set();
   if (name_ == "string_agg") return translate_string_aggregation();
+  if (is_regression(name_)) return translate_regression();
   if (name_ == "count" && clauses_.has_star) return {apply("count", "*"), kBigintType};
   if (name_ == "count" && arguments_.empty()) {
     throw_error(ErrorCode::kWrongObjectType,
@@ -263,16 +315,19 @@ TypedSql AggregateCall::translate() {
                          : name_.starts_with("bit_")
                              ? resolve_argument({kSmallint, kInteger, kBigint})
                              : resolve_unknown(arguments_[0]);
-  if (name_ != "array_agg")
+  if (name_ != "array_agg" && !name_.starts_with("json_"))
     return {apply(name_ == "every" ? "bool_and" : name_, value.sql), value.type};
+  if (clauses_.is_distinct && value.type == kJsonType)
+    throw_unsupported("DISTINCT of rows, arrays or JSON in an aggregate");
   sort_distinct_values(value);
-  return {apply("list", value.sql), get_array_type(value.type)};
+  const TypedSql array{apply("list", value.sql), get_array_type(value.type)};
+  return name_ == "array_agg" ? array : finish_json_aggregate(name_, array);
 }
 
 }  // namespace
 
 bool is_aggregate(std::string_view function_name) {
-  return std::ranges::contains(kAggregateNames, function_name);
+  return std::ranges::contains(kAggregateNames, function_name) || is_regression(function_name);
 }
 
 TypedSql translate_aggregate(const Expression& call, Scope& scope) {

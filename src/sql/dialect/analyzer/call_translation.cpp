@@ -2,6 +2,7 @@
 
 #include "sql/dialect/analyzer/comparison.h"
 #include "sql/dialect/analyzer/decimal_arithmetic.h"
+#include "sql/dialect/analyzer/json_translation.h"
 #include "sql/dialect/analyzer/translation.h"
 #include "sql/dialect/functions/calendar.h"
 #include "sql/dialect/functions/function_catalog.h"
@@ -13,28 +14,6 @@ std::string make_text_list(std::span<const TypedSql> values) {
   std::vector<std::string> texts;
   for (const TypedSql& value : values) texts.push_back(make_output_text(value).sql);
   return fmt::format("CAST([{}] AS VARCHAR[])", fmt::join(texts, ", "));
-}
-
-/// Returns a DuckDB expression of the JSON text of `value`, or NULL.
-std::string make_json_text(TypedSql value) {
-  value = resolve_unknown(std::move(value));
-  if (has_id(value.type, TypeId::kJson)) return value.sql;
-  if (!is_string(value.type) && !is_integer(value.type) && value.type != kBooleanType) {
-    throw_unsupported(fmt::format("conversion of {} to JSON", value.type), value.position);
-  }
-  return fmt::format("CAST(to_json({}) AS VARCHAR)", value.sql);
-}
-
-/// `arguments` are keys and values in turn.
-TypedSql make_json_object(std::span<const TypedSql> arguments) {
-  std::vector<std::string> members;
-  for (std::size_t index = 0; index < arguments.size(); index += 2) {
-    members.push_back(fmt::format(
-        "coalesce({}, error('null value not allowed for object key')), ' : ', coalesce({}, 'null')",
-        make_json_text(coerce(arguments[index], kTextType, CastContext::kAssignment)),
-        make_json_text(arguments[index + 1])));
-  }
-  return make_sql({TypeId::kJson}, "concat('{{', {}, '}}')", fmt::join(members, ", ', ', "));
 }
 
 /// Translates the functions that accept arguments of any type.
@@ -54,7 +33,13 @@ std::optional<TypedSql> translate_variadic(std::string_view name,
     return make_sql(kTextType, "pg_join({}, {}, NULL)", make_text_list(arguments.subspan(1)),
                     get_text(0));
   }
-  if (name == "json_build_object" && arguments.size() % 2 == 0) return make_json_object(arguments);
+  if (name == "num_nulls" || name == "num_nonnulls") {
+    const std::string texts = make_text_list(arguments);
+    return make_duckdb_cast(
+        fmt::format("{}list_count({})",
+                    name == "num_nulls" ? fmt::format("{} - ", arguments.size()) : "", texts),
+        kIntegerType);
+  }
   if (name == "format") {
     return make_sql(kTextType, "pg_format({}, {})", get_text(0),
                     make_text_list(arguments.subspan(1)));
@@ -179,7 +164,10 @@ TypedSql translate_call(const Expression& call, Scope& scope) {
   if (is_aggregate(name)) return translate_aggregate(call, scope);
   if (is_window_function(name)) return translate_window_function(call, scope);
   if (name == "grouping") return translate_grouping_call(call, scope);
-  TypedSql result = call_function(name, translate_expressions(call.arguments, scope), scope.state);
+  std::optional<TypedSql> json = translate_json_call(call, scope);
+  TypedSql result =
+      json ? *std::move(json)
+           : call_function(name, translate_expressions(call.arguments, scope), scope.state);
   if (call.clauses) {
     throw_error_at(call.position, ErrorCode::kWrongObjectType,
                    "{} is not an aggregate function or a window function", name);

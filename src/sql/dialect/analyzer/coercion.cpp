@@ -1,6 +1,7 @@
 #include "sql/dialect/analyzer/coercion.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "common/assertion.h"
 #include "schema/object_identifier.h"
@@ -22,6 +23,10 @@ TypedSql assign_type(const TypedSql& value, const DataType& target) {
   const Result<Value> parsed = parse_text(target, *value.literal, {});
   if (!parsed) throw_error_at(value.position, parsed.error().code, "{}", parsed.error().message);
   if (target == kNumericType) return make_numeric_constant(*value.literal);
+  if (has_id(target, kJson) && !nlohmann::json::accept(*value.literal)) {
+    throw_error_at(value.position, ErrorCode::kInvalidTextRepresentation,
+                   "invalid input syntax for type json");
+  }
   // The time zone is that of the session that executes the statement.
   return target.id == kTimestampTz ? make_input(value, target) : make_constant(target, *parsed);
 }

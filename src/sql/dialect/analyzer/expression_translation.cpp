@@ -53,7 +53,10 @@ TypedSql translate_array(const Expression& expression, Scope& scope,
 
 TypedSql translate_subscript(const Expression& expression, Scope& scope) {
   std::vector<TypedSql> operands = translate_expressions(expression.arguments, scope);
-  if (is_vector(operands[0].type)) {
+  const bool is_slice = operands.size() == 3;
+  if (expression.arguments[0].kind == kSubscript)
+    throw_unsupported("a repeated subscript", expression.position);
+  if (is_vector(operands[0].type) && !is_slice) {
     operands = {call_function("unnest", {operands[0]}, scope.state),
                 call_function("+", {operands[1], make_number_constant("1")}, scope.state)};
   }
@@ -63,6 +66,12 @@ TypedSql translate_subscript(const Expression& expression, Scope& scope) {
                    operands[0].type);
   }
   const TypedSql index = coerce_argument(operands[1], kIntegerType, "a subscript");
+  if (is_slice) {
+    const std::string slice =
+        fmt::format("list_slice({}, pg_slice_bound({}), pg_slice_bound({}))", operands[0].sql,
+                    index.sql, coerce_argument(operands[2], kIntegerType, "a subscript").sql);
+    return with_type_modifier(make_duckdb_cast(slice, operands[0].type), operands[0].type_modifier);
+  }
   return with_type_modifier(
       make_duckdb_cast(fmt::format("list_extract({}, greatest({}, 0))", operands[0].sql, index.sql),
                        get_element_type(operands[0].type)),
@@ -81,7 +90,9 @@ TypedSql translate_cast(const Expression& expression, Scope& scope) {
   if (is_oid_alias(*type)) {
     return call_function(syntax.name, {translate_expression(operand, scope)}, scope.state);
   }
-  if (type->id == TypeId::kBpchar || type->id == TypeId::kJson || type->id == TypeId::kUnknown) {
+  const bool is_json_literal = has_id(*type, TypeId::kJson) && operand.kind == kString;
+  if (type->id == TypeId::kBpchar || (type->id == TypeId::kJson && !is_json_literal) ||
+      type->id == TypeId::kUnknown) {
     throw_unsupported(fmt::format("a cast to {}", *type), expression.position);
   }
   TypedSql value = operand.kind == kArray && type->is_array

@@ -160,6 +160,11 @@ TranslatedFrom translate_join(const FromItem& join, Scope& outer, ScopeTables pr
       join.alias, merge_columns(join, take_visible_columns(left.tables),
                                 take_visible_columns(right.tables), condition));
   rename_columns(result->columns, join.column_aliases, join.alias);
+  const bool is_full = join.join_kind == JoinKind::kFull;
+  for (const auto& table : left.tables)
+    table->is_nullable |= is_full || join.join_kind == JoinKind::kRight;
+  for (const auto& table : right.tables)
+    table->is_nullable |= is_full || join.join_kind == JoinKind::kLeft;
   // An alias hides the names of the inputs.
   if (!join.alias.empty()) scope.tables.clear();
   scope.tables.push_back(result);

@@ -152,25 +152,44 @@ TypedSql translate_in(const Expression& expression, Scope& scope) {
   return join_conditions(conditions, "OR");
 }
 
+/// Returns the subquery of `expression` as a FROM item, and its columns.
+std::pair<std::string, Row> bind_subquery(const Expression& expression, std::size_t column_count,
+                                          Scope& scope) {
+  TranslatedFrom from =
+      bind_query(translate_subquery(expression, scope, column_count), scope.state);
+  Row fields;
+  for (const ScopeColumn& column : from.tables[0]->columns) fields.push_back(column.value);
+  return {std::move(from.sql), std::move(fields)};
+}
+
 TypedSql compare_with_subquery(const Expression& expression, Scope& scope) {
   const Row left = translate_fields(expression.arguments[0], scope);
-  const TranslatedFrom from =
-      bind_query(translate_subquery(expression, scope, left.size()), scope.state);
-  Row right;
-  for (const ScopeColumn& column : from.tables[0]->columns) right.push_back(column.value);
+  const auto [from_sql, right] = bind_subquery(expression, left.size(), scope);
   const bool is_any = expression.kind == kAny;
   if (left.size() == 1 && is_comparison_operator(expression.text)) {
     const std::vector<std::string> keys =
         get_sql_list(make_comparison_keys({left[0], right[0]}, expression.text));
     return make_sql(kBooleanType, "({} {} {} (SELECT {} FROM {}))", keys[0], expression.text,
-                    is_any ? "ANY" : "ALL", keys[1], from.sql);
+                    is_any ? "ANY" : "ALL", keys[1], from_sql);
   }
   // The first row with the deciding result decides; otherwise an unknown result does.
   return make_sql(kBooleanType,
                   "CASE WHEN EXISTS (SELECT 1 FROM {0} WHERE {1}{2}) THEN {3} "
                   "WHEN NOT EXISTS (SELECT 1 FROM {0} WHERE {2} IS NULL) THEN NOT {3} END",
-                  from.sql, is_any ? "" : "NOT ",
+                  from_sql, is_any ? "" : "NOT ",
                   compare_rows(expression.text, left, right, scope.state).sql, is_any);
+}
+
+TypedSql compare_with_row(const Expression& expression, Scope& scope) {
+  const Row left = translate_fields(expression.arguments[0], scope);
+  const Expression& right = expression.arguments.back();
+  if (expression.arguments.size() != 2 || (right.kind != kRow && right.kind != kScalarSubquery))
+    throw_unsupported("a row value in this position", expression.position);
+  if (right.kind == kRow)
+    return compare_rows(expression.text, left, translate_fields(right, scope), scope.state);
+  const auto [from_sql, fields] = bind_subquery(right, left.size(), scope);
+  return make_sql(kBooleanType, "(SELECT {} FROM {})",
+                  compare_rows(expression.text, left, fields, scope.state).sql, from_sql);
 }
 
 TypedSql compare_with_array(const Expression& expression, Scope& scope) {
@@ -233,12 +252,7 @@ TypedSql translate_predicate(const Expression& expression, Scope& scope) {
       return expression.subquery ? compare_with_subquery(expression, scope)
                                  : compare_with_array(expression, scope);
     default:
-      if (expression.arguments.size() != 2 || expression.arguments[1].kind != kRow) {
-        throw_unsupported("a row value in this position", expression.position);
-      }
-      const Row left = translate_fields(expression.arguments[0], scope);
-      return compare_rows(expression.text, left, translate_fields(expression.arguments[1], scope),
-                          scope.state);
+      return compare_with_row(expression, scope);
   }
 }
 

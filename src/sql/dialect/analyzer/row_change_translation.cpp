@@ -53,7 +53,7 @@ ChangedRows translate_insert(const Statement& statement, const ChangeTarget& tab
 /// Lets RETURNING read `columns` as `name`, unless the statement already uses that name.
 void add_row_version(ChangedRows& rows, const std::string& name, std::vector<ScopeColumn> columns) {
   if (std::ranges::contains(rows.tables, name, &ScopeTable::name)) return;
-  rows.tables.push_back(std::make_shared<ScopeTable>(name, std::move(columns), false));
+  rows.tables.push_back(std::make_shared<ScopeTable>(name, std::move(columns), false, false, true));
   rows.row_versions.push_back(rows.tables.back());
 }
 

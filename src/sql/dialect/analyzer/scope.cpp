@@ -66,6 +66,35 @@ TypedSql Scope::resolve_column(const Expression& reference) {
                  reference.text);
 }
 
+std::optional<WholeRow> Scope::resolve_whole_row(const Expression& reference) {
+  const bool is_name = reference.kind == ExpressionKind::kColumn && reference.qualifier.empty();
+  if (!is_name && reference.kind != ExpressionKind::kStar) return std::nullopt;
+  for (const Scope* scope = this; is_name && scope != nullptr; scope = scope->parent) {
+    if (scope->has_column(reference.text)) return std::nullopt;
+  }
+  const std::string& name = is_name ? reference.text : reference.qualifier;
+  for (Scope* scope = this; scope != nullptr; scope = scope->parent) {
+    const auto table = std::ranges::find(scope->tables, name, &ScopeTable::name);
+    if (table == scope->tables.end()) {
+      ++scope->outer_reference_count;
+      continue;
+    }
+    (*table)->is_read = true;
+    WholeRow row{(*table)->columns, {"true", kBooleanType}};
+    for (ScopeColumn& column : row.columns)
+      column.value = scope->use_column(column, reference.position);
+    if (!(*table)->is_nullable) return row;
+    const auto key = std::ranges::find_if(row.columns, &ScopeColumn::is_in_primary_key);
+    if (key == row.columns.end()) {
+      throw_unsupported("a whole row without a primary key on the nullable side of an outer join",
+                        reference.position);
+    }
+    row.is_present = make_sql(kBooleanType, "({} IS NOT NULL)", key->value.sql);
+    return row;
+  }
+  return std::nullopt;
+}
+
 bool Scope::has_column(std::string_view name) const {
   return std::ranges::any_of(tables, [&](const auto& table) {
     return table->has_visible_columns &&

@@ -48,8 +48,17 @@ struct ScopeTable {
   /// False for the input of a join, whose columns need a qualifier.
   bool has_visible_columns = true;
   bool is_read = false;
+  /// Whether an outer join can replace its row with NULL.
+  bool is_nullable = false;
 };
 using ScopeTables = std::vector<std::shared_ptr<ScopeTable>>;
+
+/// A reference to a row of a FROM item, as in `count(t.*)` or `to_json(t)`.
+struct WholeRow {
+  std::vector<ScopeColumn> columns;
+  /// False where an outer join has replaced the row with NULL.
+  TypedSql is_present;
+};
 
 /// A query that WITH has named.
 struct NamedQuery {
@@ -92,6 +101,8 @@ struct Scope {
 
   /// Throws kUndefinedColumn, kAmbiguousColumn or kUndefinedTable.
   TypedSql resolve_column(const Expression& reference);
+  /// Returns nothing if `reference` is any other expression.
+  std::optional<WholeRow> resolve_whole_row(const Expression& reference);
   /// Whether a FROM item of this level has the column `name`.
   bool has_column(std::string_view name) const;
   /// Returns the columns of `*` or `table.*`, not yet checked with `use_column`.

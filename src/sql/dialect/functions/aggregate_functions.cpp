@@ -93,6 +93,46 @@ struct FloatVariance {
   double squared_deviations = 0;
 };
 
+/// The same recurrence for pairs.
+struct RegressionSums {
+  void add(double y, double x) {
+    const double previous_count = count++;
+    sum_x += x;
+    sum_y += y;
+    const double deviation_x = x * count - sum_x;
+    const double deviation_y = y * count - sum_y;
+    // The deviations of the first pair are 0, or NaN if a value is not finite.
+    const double scale = previous_count > 0 ? 1 / (count * previous_count) : 0;
+    xx += deviation_x * deviation_x * scale;
+    yy += deviation_y * deviation_y * scale;
+    xy += deviation_x * deviation_y * scale;
+  }
+  void merge(const RegressionSums& other) {
+    if (count > 0 && other.count > 0) {
+      const double difference_x = sum_x / count - other.sum_x / other.count;
+      const double difference_y = sum_y / count - other.sum_y / other.count;
+      const double weight = count * other.count / (count + other.count);
+      xx += weight * difference_x * difference_x;
+      yy += weight * difference_y * difference_y;
+      xy += weight * difference_x * difference_y;
+    }
+    count += other.count;
+    sum_x += other.sum_x;
+    sum_y += other.sum_y;
+    xx += other.xx;
+    yy += other.yy;
+    xy += other.xy;
+  }
+
+  double count = 0;
+  double sum_x = 0;
+  double sum_y = 0;
+  /// The sums of the products of the deviations from the means.
+  double xx = 0;
+  double yy = 0;
+  double xy = 0;
+};
+
 /// DuckDB moves the bytes of its states, so they only point to a `State`. The vector must not be
 /// flattened: a window over whole partitions reuses one constant vector for every partition.
 template <typename State>
@@ -116,20 +156,28 @@ class StateVector {
   duckdb::UnifiedVectorFormat format_;
 };
 
-/// `State` has the type `Input`, and the methods `add`, `merge` and `finish`.
-template <typename State>
+/// `State` has the type `Input`, and the methods `add`, `merge` and `finish`. `add` takes one or
+/// two arguments of that type.
+template <typename State, std::size_t ArgumentCount = 1>
 void add_aggregate(FunctionRegistry& registry, const std::string& name) {
   using duckdb::AggregateFunction, duckdb::AggregateInputData, duckdb::idx_t, duckdb::Vector;
   using Input = State::Input;
   const duckdb::LogicalType type = to_duckdb_type(SqlTraits<Input>::kType);
   AggregateFunction function(
-      name, {type}, type, [](const AggregateFunction&) -> idx_t { return sizeof(State*); },
+      name, duckdb::vector<duckdb::LogicalType>(ArgumentCount, type), type,
+      [](const AggregateFunction&) -> idx_t { return sizeof(State*); },
       [](const AggregateFunction&, duckdb::data_ptr_t state) { new (state) State*(nullptr); },
       [](Vector inputs[], AggregateInputData&, idx_t, Vector& vector, idx_t row_count) {
-        VectorReader<Input> values(inputs[0], row_count);
+        VectorReader<Input> first(inputs[0], row_count);
+        VectorReader<Input> last(inputs[ArgumentCount - 1], row_count);
         const StateVector<State> states(vector, row_count);
         for (idx_t row = 0; row < row_count; ++row) {
-          if (values.can_read(row)) states.get_or_create(row).add(values.read(row));
+          if (!first.can_read(row) || !last.can_read(row)) continue;
+          if constexpr (ArgumentCount == 1) {
+            states.get_or_create(row).add(first.read(row));
+          } else {
+            states.get_or_create(row).add(first.read(row), last.read(row));
+          }
         }
       },
       [](Vector& source_vector, Vector& target_vector, AggregateInputData&, idx_t row_count) {
@@ -161,6 +209,47 @@ template <Dispersion Kind>
 void add_dispersion(FunctionRegistry& registry, const std::string& name) {
   add_aggregate<NumericVariance<Kind>>(registry, "pg_numeric_" + name);
   add_aggregate<FloatVariance<Kind>>(registry, "pg_float8_" + name);
+}
+
+/// `Finish` computes the result from the sums of at least one pair.
+template <typename Finish>
+void add_regression(FunctionRegistry& registry, const std::string& name, Finish) {
+  struct State : RegressionSums {
+    using Input [[maybe_unused]] = double;
+    std::optional<double> finish() const { return Finish()(*this); }
+  };
+  add_aggregate<State, 2>(registry, "pg_" + name);
+}
+
+std::optional<double> divide_unless_zero(double dividend, double divisor) {
+  return divisor != 0 ? std::optional(dividend / divisor) : std::nullopt;
+}
+
+void add_regressions(FunctionRegistry& registry) {
+  using Sums = const RegressionSums&;
+  add_regression(registry, "regr_count", [](Sums sums) { return sums.count; });
+  add_regression(registry, "regr_avgx", [](Sums sums) { return sums.sum_x / sums.count; });
+  add_regression(registry, "regr_avgy", [](Sums sums) { return sums.sum_y / sums.count; });
+  add_regression(registry, "regr_sxx", [](Sums sums) { return sums.xx; });
+  add_regression(registry, "regr_syy", [](Sums sums) { return sums.yy; });
+  add_regression(registry, "regr_sxy", [](Sums sums) { return sums.xy; });
+  add_regression(registry, "covar_pop", [](Sums sums) { return sums.xy / sums.count; });
+  add_regression(registry, "covar_samp",
+                 [](Sums sums) { return divide_unless_zero(sums.xy, sums.count - 1); });
+  add_regression(registry, "corr", [](Sums sums) {
+    return divide_unless_zero(sums.xy, std::sqrt(sums.xx * sums.yy));
+  });
+  add_regression(registry, "regr_slope",
+                 [](Sums sums) { return divide_unless_zero(sums.xy, sums.xx); });
+  add_regression(registry, "regr_intercept", [](Sums sums) {
+    return divide_unless_zero(sums.sum_x * sums.xy, sums.xx).transform([&](double product) {
+      return (sums.sum_y - product) / sums.count;
+    });
+  });
+  add_regression(registry, "regr_r2", [](Sums sums) {
+    return sums.xx != 0 && sums.yy == 0 ? 1
+                                        : divide_unless_zero(sums.xy * sums.xy, sums.xx * sums.yy);
+  });
 }
 
 /// Returns the zero-based position of `fraction` among `count` sorted values.
@@ -197,6 +286,7 @@ void add_aggregate_functions(FunctionRegistry& registry) {
   add_dispersion<{.is_sample = false, .is_deviation = false}>(registry, "var_pop");
   add_dispersion<{.is_sample = true, .is_deviation = true}>(registry, "stddev_samp");
   add_dispersion<{.is_sample = false, .is_deviation = true}>(registry, "stddev_pop");
+  add_regressions(registry);
   registry.add_internal("pg_percentile_cont", interpolate_percentile<double>);
   registry.add_internal("pg_percentile_cont", interpolate_percentile<Interval>);
   registry.add_internal("pg_percentile_index", [](std::int64_t count, double fraction) {

@@ -175,8 +175,15 @@ void add_timestamp_operators(FunctionRegistry& registry) {
   registry.add("+", [](Settings settings, Interval step, TimestampTz value) {
     return add_in_session_zone(settings, value, step);
   });
-  registry.add("-", [](Settings settings, TimestampTz value, Interval step) {
-    return add_in_session_zone(settings, value, -step);
+  for (const std::string_view name : {"-", "date_subtract"}) {
+    registry.add(name, [](Settings settings, TimestampTz value, Interval step) {
+      return add_in_session_zone(settings, value, -step);
+    });
+  }
+  registry.add("date_add", add_in_session_zone);
+  registry.add("date_add", add_interval_in_zone);
+  registry.add("date_subtract", [](TimestampTz value, Interval step, absl::TimeZone zone) {
+    return add_interval_in_zone(value, -step, zone);
   });
   registry.add("-", subtract_timestamps<Timestamp>);
   registry.add("-", subtract_timestamps<TimestampTz>);

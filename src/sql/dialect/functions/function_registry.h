@@ -112,6 +112,7 @@ void add_datetime_parsing(FunctionRegistry& registry);
 void add_decimal_functions(FunctionRegistry& registry);
 void add_float_functions(FunctionRegistry& registry);
 void add_integer_functions(FunctionRegistry& registry);
+void add_json_functions(FunctionRegistry& registry);
 void add_number_formatting(FunctionRegistry& registry);
 void add_numeric_functions(FunctionRegistry& registry);
 void add_numeric_power_functions(FunctionRegistry& registry);

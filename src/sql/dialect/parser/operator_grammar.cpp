@@ -208,8 +208,13 @@ Expression parse_postfix(QueryCursor& cursor, Expression operand, std::uint32_t 
   if (cursor.accept("::")) return make_cast(std::move(operand), cursor.take_type(), position);
   cursor.expect("[");
   std::vector<Expression> arguments = make_arguments(std::move(operand));
-  if (!cursor.matches(":")) arguments.push_back(parse_expression(cursor));
-  if (cursor.matches(":")) throw_unsupported("an array slice", position);
+  const auto parse_bound = [&](std::string_view terminator, std::int32_t omitted_bound) {
+    arguments.push_back(cursor.matches(terminator)
+                            ? Expression{kNumber, position, std::to_string(omitted_bound)}
+                            : parse_expression(cursor));
+  };
+  parse_bound(":", 1);
+  if (cursor.accept(":")) parse_bound("]", std::numeric_limits<std::int32_t>::max());
   cursor.expect("]");
   return make_expression(kSubscript, position, "", std::move(arguments));
 }

@@ -38,7 +38,7 @@ enum class ExpressionKind : std::uint8_t {
   kExists,          ///< `subquery`
   kScalarSubquery,  ///< `subquery`
   kArray,           ///< The elements, or `subquery`
-  kSubscript,       ///< The array and the index
+  kSubscript,       ///< The array, and the index or the two bounds of a slice
   kRow,             ///< The fields
   kCase,            ///< Pairs of condition and result, then the ELSE result
   kSimpleCase,      ///< The operand, pairs of value and result, then the ELSE result

@@ -1,0 +1,53 @@
+// The JSON text of strings and timestamps.
+
+#include "sql/dialect/functions/function_registry.h"
+
+namespace fenceline::dialect {
+namespace {
+
+std::string quote_json_string(std::string_view text) {
+  constexpr std::string_view kEscapedCharacters = "\"\\\b\f\n\r\t";
+  constexpr std::string_view kEscapeLetters = "\"\\bfnrt";
+  std::string json = "\"";
+  for (const char character : text) {
+    if (const std::size_t index = kEscapedCharacters.find(character); index != text.npos) {
+      json += {'\\', kEscapeLetters[index]};
+    } else if (static_cast<unsigned char>(character) < ' ') {
+      json += fmt::format("\\u{:04x}", int{character});
+    } else {
+      json += character;
+    }
+  }
+  return json + '"';
+}
+
+/// Converts the output text of a timestamp to ISO 8601, where an offset always has minutes.
+std::string format_json_timestamp(std::string_view output_text) {
+  constexpr std::size_t kHourOffsetLength = 3;
+  std::string text(output_text);
+  if (const std::size_t separator = text.find(' '); separator != text.npos) {
+    text[separator] = 'T';
+    const std::size_t offset = text.find_first_of("+-", separator);
+    if (offset != text.npos && !text.substr(offset).contains(':'))
+      text.insert(offset + kHourOffsetLength, ":00");
+  }
+  return quote_json_string(text);
+}
+
+}  // namespace
+
+void add_json_functions(FunctionRegistry& registry) {
+  registry.add_internal("pg_json_string", quote_json_string);
+  registry.add_internal("pg_json_timestamp", format_json_timestamp);
+  // NaN and the infinities are strings.
+  registry.add_internal("pg_json_float", [](std::string_view text) {
+    return text.ends_with('N') || text.ends_with('y') ? quote_json_string(text) : std::string(text);
+  });
+  registry.add_internal("pg_json_key", [](std::optional<std::string_view> json) {
+    if (!json)
+      throw_error(ErrorCode::kNullValueNotAllowed, "null value not allowed for object key");
+    return json->starts_with('"') ? std::string(*json) : quote_json_string(*json);
+  });
+}
+
+}  // namespace fenceline::dialect
