@@ -1,10 +1,13 @@
 """Runs fenceline-bench, at a reduced size, against a real cluster."""
 
 import concurrent.futures
+import contextlib
 import json
 import subprocess
 
 import pytest
+from faults.tcp_proxy import TcpProxy
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from support.programs import BIN_DIRECTORY
 
 pytestmark = pytest.mark.emulator
@@ -56,6 +59,22 @@ def test_fails_when_rows_are_missing(loaded_cluster):
     report = get_report(loaded_cluster, "run", "--seed=2", *RUN_OPTIONS, expected_status=1)
     assert report["answers"]["wrong"] > 0
     assert "no version gives these rows" in report["answers"]["messages"][0]
+
+
+def test_fails_when_a_replica_ignores_min_lsn(start_cluster):
+    cluster = start_cluster("--log-delay=300ms")
+    get_report(cluster, "load", *DATA_OPTIONS)
+    replica = conninfo_to_dict(cluster.dsns["replica-1"])
+    host = replica["host"]
+    with contextlib.closing(TcpProxy((host, 0), (host, int(replica["port"])))) as proxy:
+        # A custom setting, which has no effect.
+        proxy.rewrite_inbound_data = lambda data: data.replace(b"fenceline.min", b"discarded.min")
+        replica_dsn = make_conninfo(**{**replica, "port": proxy.listener.getsockname()[1]})
+        addresses = ["--primary-dsn", cluster.primary_dsn, "--replica-dsn", replica_dsn]
+        options = [option for option in RUN_OPTIONS if not option.startswith("--store-profile")]
+        result = run_bench("run", *addresses, *options)
+    assert result.returncode == 1, result.stderr + result.stdout
+    assert "stale rows" in result.stdout
 
 
 def test_takes_explicit_addresses_and_prints_a_summary(cluster):

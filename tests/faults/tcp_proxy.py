@@ -16,6 +16,7 @@ class TcpProxy:
         self.is_open = {direction: threading.Event() for direction in DIRECTIONS}
         self.corrupts_outbound_data = False
         self.corruption_count = 0
+        self.rewrite_inbound_data = bytes
         self.restore_traffic()
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
@@ -56,6 +57,8 @@ class TcpProxy:
                 if direction == "outbound" and self.corrupts_outbound_data:
                     data[-1] ^= 1
                     self.corruption_count += 1
+                if direction == "inbound":
+                    data = self.rewrite_inbound_data(data)
                 destination.sendall(data)
         self.is_open[direction].wait()
         with contextlib.suppress(OSError):
