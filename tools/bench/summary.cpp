@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "bench/run_record.h"
+
 namespace fenceline::bench {
 namespace {
 
@@ -67,8 +71,11 @@ void print_run_summary(const Json& report) {
                get("/job_and_after/lookups/p99_ms"), get("/job_and_after/p99_ratio_to_steady"));
   print_figure("Store requests per query", "{:.3f}",
                get("/job_and_after/store_requests_per_query"));
-  print_figure("Highest rate with p99 <= 100 ms", "{:.0f}/s of those tried",
-               get("/highest_sustained_rate"));
+  const auto is_rate_step = [](const Json& phase) { return phase["name"] == kRateStepPhase; };
+  if (std::ranges::any_of(report["phases"], is_rate_step)) {
+    print_figure("Highest rate with p99 <= 100 ms", "{:.0f}/s of those tried",
+                 get("/highest_sustained_rate"));
+  }
   if (report.contains("job")) print_job_figures(report);
   fmt::println("\n{}: {:.0f} queries, {:.0f} wrong, {:.0f} failed, {:.0f} refused (seed {})",
                report["answers"]["passed"] ? "PASSED" : "FAILED", get("/answers/queries"),
