@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/redirect_error.hpp>
-#include <boost/asio/system_executor.hpp>
 
 namespace fenceline {
 namespace {
@@ -52,7 +52,9 @@ Result<tcp::endpoint> start_tcp_listener(const Executor& executor, const Network
 
 bool is_loopback_address(const NetworkAddress& address) {
   try {
-    return resolve_address(asio::system_executor(), address).address().is_loopback();
+    // asio::system_executor would start two threads for each core, with no signal blocked.
+    asio::io_context context;
+    return resolve_address(context.get_executor(), address).address().is_loopback();
   } catch (const boost::system::system_error&) {
     return false;
   }

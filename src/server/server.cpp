@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <thread>
 
 #include "block_storage/slice_evaluation.h"
 #include "cache/cache_pool.h"
@@ -28,6 +29,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kStartRetryDelay = 200ms;
+constexpr Duration kFirstWarningDelay = 1s;
+constexpr Duration kWarningInterval = 5s;
 constexpr Duration kStepDownTimeout = 10s;
 constexpr Duration kDrainTimeout = 5s;
 /// The share of the store's limit that a server uses before the primary grants it a quota.
@@ -49,12 +52,14 @@ sigset_t get_control_signals() {
   std::_Exit(0);
 }
 
-/// Waits during start-up, when there is nothing to finish before the process ends.
-void wait_or_exit(Duration duration) {
+/// Handles signals during start-up, when there is nothing to finish before the process ends.
+void exit_on_signal(const std::stop_token& stop_token) {
   const sigset_t signals = get_control_signals();
-  const timespec timeout = absl::ToTimespec(absl::FromChrono(duration));
-  const int signal_number = sigtimedwait(&signals, nullptr, &timeout);
-  if (signal_number == SIGTERM || signal_number == SIGINT) exit_process();
+  const timespec timeout = absl::ToTimespec(absl::Milliseconds(10));
+  while (!stop_token.stop_requested()) {
+    const int signal_number = sigtimedwait(&signals, nullptr, &timeout);
+    if (signal_number == SIGTERM || signal_number == SIGINT) exit_process();
+  }
 }
 
 bool is_transient(const Error& error) {
@@ -71,6 +76,7 @@ class Server {
   explicit Server(const ServerOptions& options) : options_(options) {}
 
   Status start() {
+    std::jthread signal_thread(exit_on_signal);
     RETURN_IF_ERROR(start_listeners());
     RETURN_IF_ERROR(open_store());
     ASSIGN_OR_RETURN(const DatabaseIdentity identity, retry_step("read the database identity", [&] {
@@ -83,6 +89,7 @@ class Server {
     // The members can arrive before the tables.
     if (warmer_ && has_members_) warmer_->start_loading_tables();
     RETURN_IF_ERROR(retry_step("find a user", [&] { return wait_for_first_user(); }));
+    signal_thread = {};
     sql_listener_->open_sessions(*services_, identity.peer_secret);
     spdlog::info("ready: listen={} lsn={} query_memory={}MiB", options_.sql_address,
                  catalog_->get_snapshot()->get_lsn(), get_memory_budget() >> 20);
@@ -103,11 +110,15 @@ class Server {
   template <typename StartTask>
   auto retry_step(std::string_view purpose, StartTask start_task)
       -> decltype(run_task(start_task())) {
+    TimePoint warning_time = make_deadline(kFirstWarningDelay);
     for (int attempt = 0;; ++attempt) {
       auto result = run_task(start_task());
       if (result || !is_transient(result.error())) return result;
-      if (attempt % 25 == 5) spdlog::warn("cannot {} yet: {}", purpose, result.error().message);
-      wait_or_exit(std::min(kStartRetryDelay, Duration(20ms) * (attempt + 1)));
+      if (Clock::now() >= warning_time) {
+        spdlog::warn("cannot {} yet: {}", purpose, result.error().message);
+        warning_time = make_deadline(kWarningInterval);
+      }
+      std::this_thread::sleep_for(std::min(kStartRetryDelay, Duration(20ms) * (attempt + 1)));
     }
   }
 

@@ -1,15 +1,19 @@
 """Authentication, TLS, limits and life cycle of the server."""
 
 import json
+import re
+import signal
+import socket
 import subprocess
+from pathlib import Path
 
 import psycopg
 import pytest
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from support.certificates import create_certificate
-from support.programs import BIN_DIRECTORY
+from support.programs import BIN_DIRECTORY, choose_loopback_host
 from support.raw_client import open_session
-from support.server import fetch_url
+from support.server import REPLICA_KEYS, Server, fetch_url
 
 
 @pytest.mark.parametrize("name", ["candidate-1", "replica-1"])
@@ -129,3 +133,21 @@ def test_explains_missing_cluster(tmp_path):
     command = [BIN_DIRECTORY / "fenceline", "cluster", "status", "--dir", tmp_path]
     result = subprocess.run(command, capture_output=True, text=True)
     assert (result.returncode, "holds no cluster" in result.stderr) == (1, True)
+
+
+@pytest.mark.uninstrumented(reason="a sanitizer has its own threads and signal masks")
+def test_every_thread_blocks_the_control_signals(cluster):
+    """Such a signal would end the process if the main thread were not waiting for one."""
+    process_id = cluster.get_status()["nodes"][0]["pid"]
+    for thread in Path(f"/proc/{process_id}/task").iterdir():
+        blocked_mask = int(re.search(r"SigBlk:\s*(\w+)", (thread / "status").read_text())[1], 16)
+        assert thread.name == str(process_id) or blocked_mask >> (signal.SIGUSR1 - 1) & 1
+
+
+def test_stops_cleanly_while_the_store_does_not_answer(tmp_path):
+    with socket.create_server((choose_loopback_host(), 0)) as store:
+        endpoint = "--endpoint=http://{}:{}".format(*store.getsockname())
+        arguments = ["--role=replica", "--store=s3://fenceline/database", endpoint]
+        with Server(tmp_path, *arguments, **REPLICA_KEYS) as server, store.accept()[0]:
+            server.process.terminate()
+            assert server.process.wait(timeout=120) == 0
