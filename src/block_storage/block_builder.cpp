@@ -129,6 +129,11 @@ double get_fill_ratio(const Block& block, std::uint64_t row_count) {
   return compute_fill_ratio(block.object.size, block.decoded_size, row_count);
 }
 
+std::size_t estimate_row_group_count(const Block& block) {
+  return std::max(block.get_row_count() / kRowsPerGroup, block.decoded_size / kMaxGroupTextSize) +
+         1;
+}
+
 std::vector<RowList> divide_into_blocks(const TableDefinition& definition, const SortedRows& rows) {
   RowList remaining = rows.order;
   const std::size_t decoded_size = get_decoded_size(rows.columns);

@@ -31,6 +31,9 @@ std::size_t get_decoded_size(std::span<const ColumnVector> columns, RowList rows
 /// is the largest. `block` may lack its row groups.
 double get_fill_ratio(const Block& block, std::uint64_t row_count);
 
+/// About the number of row groups that the rows of `block` would fill.
+std::size_t estimate_row_group_count(const Block& block);
+
 /// Divides `rows.order` into blocks with a fill ratio of up to about 1.
 std::vector<RowList> divide_into_blocks(const TableDefinition& definition, const SortedRows& rows);
 

@@ -13,6 +13,8 @@ namespace {
 
 /// A fuller block is rewritten, which divides it.
 constexpr double kMaxPatchedFillRatio = 1.25;
+/// So is a block with this many times the row groups that its rows need, which merges them.
+constexpr std::size_t kMaxRowGroupExcess = 4;
 constexpr std::size_t kMaxInsertedSize = 1 << 20;
 
 /// Returns the changes to each row group of `block`.
@@ -133,6 +135,7 @@ class BlockPatch {
 bool can_patch_block(const TableDefinition& definition, const Block& block, const RowDelta& delta) {
   if (!std::ranges::equal(block.column_ids, definition.columns, {}, {}, &ColumnDefinition::id) ||
       get_fill_ratio(block, block.get_row_count()) > kMaxPatchedFillRatio ||
+      block.row_groups.size() > kMaxRowGroupExcess * estimate_row_group_count(block) ||
       get_decoded_size(delta.new_rows->columns, delta.inserted) > kMaxInsertedSize) {
     return false;
   }

@@ -91,3 +91,20 @@ def test_duckdb_reads_a_block_with_copied_row_groups(cluster, tmp_path):
 
     query = "SELECT note, count(*), sum(id) FROM {blocks} GROUP BY note ORDER BY note"
     assert query_with_duckdb(tmp_path, query) == ["new|1|5000", "old|9998|49999999"]
+
+
+def test_row_groups_that_deletes_made_small_are_merged(cluster, tmp_path):
+    group_size, group_count = 1024, 40
+    row_count = group_size * group_count
+    with cluster.connect() as client:
+        client.execute(
+            f"""CREATE TABLE thinned (id bigint PRIMARY KEY);
+            INSERT INTO thinned SELECT generate_series(0, {row_count - 1})"""
+        )
+        for first in range(0, row_count, group_size):
+            old_keys = cluster.store.list_keys().keys()
+            client.execute(f"DELETE FROM thinned WHERE id > {first} AND id < {first + group_size}")
+    (path,) = download_new_blocks(cluster, old_keys, tmp_path)
+
+    query = f"SELECT num_rows, num_row_groups <= 8 FROM parquet_file_metadata('{path}')"
+    assert query_with_duckdb(tmp_path, query) == [f"{group_count}|true"]
