@@ -44,7 +44,9 @@ Transaction::Transaction(TransactionManager& manager, std::shared_ptr<Transactio
       interruption_(interruption),
       throttle_(get_write_memory_size() / 2) {}
 
-Transaction::~Transaction() {
+Transaction::~Transaction() { release_all_locks(); }
+
+void Transaction::release_all_locks() {
   release_locks(locked_names_);
   release_locks(locked_dependencies_);
 }

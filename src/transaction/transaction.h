@@ -66,6 +66,9 @@ class Transaction {
       const Interruption& interruption);
   ~Transaction();
 
+  /// Lets other transactions proceed before this one is destroyed. No other call may follow.
+  void release_all_locks();
+
   /// Like `CatalogSnapshot::find_relation`, with this transaction's changes applied.
   const TableEntry* find_relation(const CatalogSnapshot& snapshot, const QualifiedName& name) const;
   /// Returns null unless this transaction has locked the table.

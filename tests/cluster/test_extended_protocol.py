@@ -186,6 +186,12 @@ SCRIPTS = {
         *[make_query("SAVEPOINT s"), make_execute("p"), SYNC],
         *[make_query("ROLLBACK TO s"), make_execute("p"), SYNC],
     ],
+    "rollback_releases_the_lock_of_an_older_portal": [
+        *[BEGIN, make_query("SET LOCAL lock_timeout = '20s'")],
+        *[make_parse("INSERT INTO t VALUES (7), (8) RETURNING 1"), make_bind("", "p"), SYNC],
+        *[make_query("SAVEPOINT s"), make_execute("p", 1), SYNC, make_query("ROLLBACK TO s")],
+        make_query("INSERT INTO t VALUES (9)"),
+    ],
     "failed_cursor_cannot_resume": [
         make_query("BEGIN; DECLARE c CURSOR FOR SELECT 1 / (id - 1) FROM t; SAVEPOINT s"),
         *[make_parse("FETCH c"), make_bind(), make_execute(), SYNC],

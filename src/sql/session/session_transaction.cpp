@@ -87,6 +87,12 @@ Result<std::shared_ptr<Transaction>> SessionTransaction::get_writer(std::string_
   return writer_;
 }
 
+void SessionTransaction::discard_writer() {
+  // A portal that is older than a savepoint survives a rollback to it, and can share the writer.
+  if (writer_) writer_->release_all_locks();
+  writer_.reset();
+}
+
 void SessionTransaction::release_replaced_objects() {
   if (writer_ && savepoints_.empty() && !portals_.has_named_objects())
     writer_->release_replaced_objects();
@@ -120,7 +126,7 @@ void SessionTransaction::abort() {
   // Nothing can keep the changes after the last savepoint, so their locks are released early.
   close_portals_from(savepoints_.empty() ? first_portal_sequence_
                                          : savepoints_.back().next_portal_sequence);
-  if (savepoints_.empty() || !savepoints_.back().changes) writer_.reset();
+  if (savepoints_.empty() || !savepoints_.back().changes) discard_writer();
 }
 
 Status SessionTransaction::define_savepoint(std::string name) {
@@ -162,7 +168,7 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
   if (savepoint->changes) {
     writer_->roll_back_to(*savepoint->changes);
   } else {
-    writer_.reset();
+    discard_writer();
   }
   settings_.restore(savepoint->settings);
   savepoints_.erase(savepoint + 1, savepoints_.end());
@@ -198,7 +204,7 @@ void SessionTransaction::end(bool is_commit) {
   settings_.end_transaction(is_commit);
   savepoints_ = std::vector<NamedSavepoint>();
   savepoint_memory_.shrink(0);
-  writer_.reset();
+  discard_writer();
   pinned_snapshot_.reset();
   has_taken_snapshot_ = false;
   start_time_.reset();

@@ -87,6 +87,7 @@ class SessionTransaction {
   };
 
   Result<std::vector<NamedSavepoint>::iterator> find_savepoint(std::string_view name);
+  void discard_writer();
   /// Called when a statement starts, which then is the only user of the unnamed portal.
   void release_replaced_objects();
   void close_portals_from(std::uint64_t sequence);
