@@ -48,7 +48,7 @@ Task<Result<ObjectReference>> Uploader::add_object(ObjectKind kind, std::string 
     cache_.insert_object(object);
   }
   const Executor executor = co_await asio::this_coro::executor;
-  if (defers_uploads_ && (kind == ObjectKind::kBlock || kind == ObjectKind::kIndex)) {
+  if (defers_uploads_ && kind >= ObjectKind::kManifest && kind <= ObjectKind::kIndex) {
     deferred_objects_.push_back(cache_.pin_object(object));
     deferred_size_ += object.bytes.size();
     start_deferred_uploads(executor, kMaxDeferredSize);
@@ -75,9 +75,12 @@ void Uploader::start_deferred_uploads(const Executor& executor, std::size_t max_
 
 void Uploader::release_replaced_objects() {
   for (; released_garbage_count_ < garbage_.size(); ++released_garbage_count_) {
-    const ObjectReference& replaced = garbage_[released_garbage_count_].object;
-    if (replaced.id.transaction != ticket_->id) continue;
+    const Garbage& garbage = garbage_[released_garbage_count_];
+    const ObjectReference& replaced = garbage.object;
+    // The collector reads the object of recursive garbage.
+    if (replaced.id.transaction != ticket_->id || garbage.is_recursive) continue;
     defers_uploads_ = true;
+    cache_.erase_from_memory(replaced.get_extent());
     const auto is_replaced = [&](const CachePin& pin) { return pin->reference.id == replaced.id; };
     if (std::erase_if(deferred_objects_, is_replaced) > 0) deferred_size_ -= replaced.size;
   }

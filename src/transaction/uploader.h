@@ -15,8 +15,8 @@ namespace fenceline {
 /// list. Used from one single-threaded executor.
 ///
 /// A transaction that has replaced one of its own blocks is likely to do so again. Its newest
-/// blocks and indexes are then deferred: they stay in memory until `start_deferred_uploads` uploads
-/// them or `release_replaced_objects` releases them.
+/// blocks, indexes and manifests are then deferred: they stay in memory until
+/// `start_deferred_uploads` uploads them or `release_replaced_objects` releases them.
 class Uploader final : public ObjectSink, public std::enable_shared_from_this<Uploader> {
  public:
   struct Mark {

@@ -5,7 +5,8 @@ import contextlib
 import pytest
 from support.statements import expect_error
 
-ROW_COUNT = 5000
+# The manifest of so many rows is not inline.
+ROW_COUNT = 20000
 
 
 @pytest.fixture
@@ -48,7 +49,7 @@ def test_only_the_first_two_and_the_last_version_are_uploaded(own_cluster, clien
             with client.transaction() if uses_savepoints else contextlib.nullcontext():
                 increment_amount(client, 1)
     new_keys = set(own_cluster.store.list_keys()) - initial_keys
-    for suffix in (".parquet", ".index"):
+    for suffix in (".parquet", ".index", ".manifest"):
         assert sum(key.endswith(suffix) for key in new_keys) == 3
     assert fetch_total(client) == 20
 
@@ -62,6 +63,18 @@ def test_rollback_to_a_savepoint_restores_a_deferred_block(client):
             increment_amount(client, 4)
             client.execute("INSERT INTO t VALUES (1, 0)")
     assert fetch_total(client) == 4
+
+
+@pytest.mark.emulator
+def test_truncated_partition_with_a_deferred_manifest_is_collected(start_cluster):
+    cluster = start_cluster("--retention=0s", replicas=0)
+    cluster.store.set_listing_delay(0)
+    with cluster.connect() as client:
+        create_table(client, "t")
+        with client.transaction():
+            increment_amount(client, 4)
+            client.execute("TRUNCATE t")
+    cluster.wait_for_collection()
 
 
 def test_more_blocks_than_can_be_deferred_are_all_uploaded(client):
