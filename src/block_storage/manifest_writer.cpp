@@ -8,6 +8,9 @@
 namespace fenceline {
 namespace {
 
+/// A manifest below this size lists few row groups.
+constexpr std::size_t kMinManifestSize = 4 << 10;
+
 /// Returns nothing if the manifest of `blocks` is too large.
 std::optional<PartitionContent> make_inline_content(const TableDefinition& definition,
                                                     std::span<const ManifestBlock> blocks) {
@@ -72,6 +75,8 @@ void ManifestWriter::narrow_selection(const RowDelta& delta) {
   }
   first_ = std::ranges::min(indexes);
   end_ = std::ranges::max(indexes) + 1;
+  if (first_ > 0 && entries_[first_ - 1].object.size < kMinManifestSize) --first_;
+  if (end_ < entries_.size() && entries_[end_].object.size < kMinManifestSize) ++end_;
 }
 
 Task<Result<PartitionContent>> ManifestWriter::replace_blocks(

@@ -23,7 +23,8 @@ class ManifestWriter {
         entries_(content.list_manifests()),
         end_(entries_.size()) {}
 
-  /// Selects the manifests from the first to the last that `delta` changes.
+  /// Selects the manifests from the first to the last that `delta` changes, and a small neighbour
+  /// on each side, so that deletes leave no series of small manifests and blocks.
   void narrow_selection(const RowDelta& delta);
 
   /// Returns the blocks of the selected manifests.

@@ -1,0 +1,65 @@
+#include "block_storage/manifest_writer.h"
+
+#include <gtest/gtest.h>
+
+#include "common/concurrency.h"
+#include "support/memory_object_store.h"
+#include "support/result_matchers.h"
+
+namespace fenceline {
+namespace {
+
+constexpr TransactionId kWriter{Epoch{1}, 1};
+
+class ManifestWriterTest : public testing::Test, public ObjectSink {
+ protected:
+  TransactionId get_transaction_id() const override { return kWriter; }
+  Task<Result<ObjectReference>> add_object(ObjectKind kind, std::string bytes) override {
+    const StoredObject object = make_stored_object({kWriter, ++counter_, kind}, std::move(bytes));
+    store_.put_object(object);
+    co_return object.reference;
+  }
+  void discard_object(const Garbage& /*garbage*/) override {}
+
+  /// Each row is a row group, and each block has 10 rows.
+  void append_manifest(std::size_t block_count) {
+    std::vector<ManifestBlock> blocks;
+    while (blocks.size() < block_count) {
+      const RowGroup group{.extent = {.checksum = Checksum{1}}, .row_count = 1};
+      blocks.push_back(compress_block({.object = {{kWriter, ++counter_, ObjectKind::kBlock}},
+                                       .row_groups = std::vector(10, group)}));
+    }
+    const ObjectReference object = expect_ok(
+        run_to_completion(add_object(ObjectKind::kManifest, encode_manifest(blocks, kWriter))));
+    append_manifest_entry(definition_, object, blocks, content_);
+  }
+
+  /// Writes the manifests that a deletion of `row` replaces, and returns the row count of each.
+  std::vector<std::uint64_t> rewrite_manifests(std::uint64_t row) {
+    ManifestWriter writer(cache_, *this, definition_, content_.get_view());
+    writer.narrow_selection({.deleted = {&row, 1}});
+    std::vector<ManifestBlock> blocks = expect_ok(run_to_completion(writer.load_blocks()));
+    content_ = expect_ok(run_to_completion(writer.replace_blocks(std::move(blocks))));
+    std::vector<std::uint64_t> row_counts;
+    for (const ManifestEntry& entry : content_.get_view().list_manifests())
+      row_counts.push_back(entry.row_count);
+    return row_counts;
+  }
+
+ private:
+  MemoryObjectStore store_;
+  ObjectCache cache_{store_, nullptr, {}};
+  TableDefinition definition_;
+  PartitionContent content_;
+  std::uint32_t counter_ = 0;
+};
+
+TEST_F(ManifestWriterTest, merges_small_neighbours_and_keeps_large_ones) {
+  for (const std::size_t block_count : {1, 1, 40, 1, 41}) append_manifest(block_count);
+  EXPECT_EQ(rewrite_manifests(20), (std::vector<std::uint64_t>{10, 420, 410}));
+  EXPECT_EQ(rewrite_manifests(430), (std::vector<std::uint64_t>{10, 420, 410}));
+  EXPECT_EQ(rewrite_manifests(429), (std::vector<std::uint64_t>{430, 410}));
+}
+
+}  // namespace
+}  // namespace fenceline
