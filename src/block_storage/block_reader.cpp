@@ -146,8 +146,11 @@ Task<Result<RowBatch>> BlockReader::read_row_group(const Block& block, const Row
                                                    Placement placement,
                                                    std::span<const ColumnId> columns,
                                                    RequestOptions options) const {
-  CO_ASSIGN_OR_RETURN(const SharedBytes bytes,
-                      co_await cache_.read_placed_extent(row_group.extent, placement, options));
+  std::optional<SharedBytes> bytes = cache_.find_part(block.object, row_group.extent);
+  if (!bytes) {
+    CO_ASSIGN_OR_RETURN(bytes,
+                        co_await cache_.read_placed_extent(row_group.extent, placement, options));
+  }
   const auto cached = cache_.find_decoded<DecodedRowGroup>(row_group.extent);
   DecodedRowGroup decoded = cached ? *cached : DecodedRowGroup();
   decoded.columns.resize(block.column_ids.size());
@@ -155,7 +158,7 @@ Task<Result<RowBatch>> BlockReader::read_row_group(const Block& block, const Row
     const std::optional<std::uint32_t> position = find_position(block, column);
     if (!position || decoded.columns[*position]) continue;
     CO_ASSIGN_OR_RETURN(ColumnVector values,
-                        decode_column(block, row_group, column, bytes.get_view()));
+                        decode_column(block, row_group, column, bytes->get_view()));
     decoded.columns[*position] = std::make_shared<ColumnVector>(std::move(values));
   }
   const auto extended = cache_.insert_decoded(row_group.extent, std::move(decoded));

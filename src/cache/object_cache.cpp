@@ -87,6 +87,15 @@ std::optional<SharedBytes> ObjectCache::find_in_memory(const Extent& extent) {
   return pinned->second->bytes.slice(extent.offset, extent.size);
 }
 
+std::optional<SharedBytes> ObjectCache::find_part(const ObjectReference& object,
+                                                  const Extent& part) {
+  static auto& read_count = get_read_counter("memory");
+  const auto cached = get_memory_tier(part).find({object.get_extent()});
+  if (!cached || part.offset + part.size > object.size) return std::nullopt;
+  read_count.Increment();
+  return static_cast<const SharedBytes*>(cached.get())->slice(part.offset, part.size);
+}
+
 void ObjectCache::insert_in_memory(const Extent& extent, const SharedBytes& bytes,
                                    bool skips_probation) {
   get_memory_tier(extent).insert({extent}, std::make_shared<const SharedBytes>(bytes), bytes.size(),

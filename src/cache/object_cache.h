@@ -102,6 +102,9 @@ class ObjectCache {
   /// Reads a whole object that is about to be replaced, without caching it.
   Task<Result<SharedBytes>> read_uncached(ObjectReference object, RequestOptions options);
 
+  /// Returns `part` of `object` if all of that is in memory, as a block that was just written is.
+  std::optional<SharedBytes> find_part(const ObjectReference& object, const Extent& part);
+
   /// Caches an object that arrived by other means. Ignores it if it fails verification.
   void insert_object(const StoredObject& object);
 

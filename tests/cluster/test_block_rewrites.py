@@ -103,6 +103,19 @@ def test_index_object_is_rewritten_only_if_a_row_group_gains_a_value_or_moves(ow
             assert count_new_objects(own_cluster, client, sql, ".index") == expected_count, sql
 
 
+@pytest.mark.emulator
+def test_repeated_updates_read_nothing_from_the_store(own_cluster):
+    with own_cluster.connect() as client:
+        client.execute(
+            """CREATE TABLE t (id int PRIMARY KEY, amount int);
+            INSERT INTO t SELECT g, 0 FROM generate_series(0, 9999) g"""
+        )
+        for key in range(0, 10000, 1000):
+            client.execute(f"UPDATE t SET amount = 1 WHERE id = {key}")
+    requests = own_cluster.store.get_statistics()["requests_by_class"]["candidate"]["parquet"]
+    assert requests.get("GET", 0) == 0
+
+
 def draw_small_change(generator):
     first = generator.randrange(24000)
     rows = f"id BETWEEN {first} AND {first + generator.choice([0, 4, 4, 40, 4200])}"
