@@ -42,8 +42,13 @@ struct DeleteTreeEffect {
 struct TimerEffect {
   Duration delay;
 };
-using Effect =
-    std::variant<ReadEffect, WriteEffect, ListEffect, DeleteEffect, DeleteTreeEffect, TimerEffect>;
+/// Work that can take longer than a lease period. It runs on another thread, and may outlive the
+/// state machine that requested it.
+struct ComputeEffect {
+  std::function<void()> work;
+};
+using Effect = std::variant<ReadEffect, WriteEffect, ListEffect, DeleteEffect, DeleteTreeEffect,
+                            TimerEffect, ComputeEffect>;
 
 struct EffectOutput {
   /// Of a read.

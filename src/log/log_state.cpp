@@ -32,17 +32,19 @@ Result<Commit> apply_commit(LogState& state, const proto::LogRecord& record) {
   }
   state.epochs[state.get_epoch()].committed_sequences.insert(record.transaction_sequence());
   if (record.garbage_size() > 0) {
-    proto::GarbageBatch& batch = state.garbage.emplace_back();
+    proto::GarbageBatch batch;
     batch.set_lsn(state.lsn.value);
     *batch.mutable_objects() = record.garbage();
+    state.garbage.append_batch(batch);
   }
   return commit;
 }
 
 void apply_abandon(LogState& state, std::uint64_t sequence) {
-  proto::GarbageBatch& batch = state.garbage.emplace_back();
+  proto::GarbageBatch batch;
   batch.set_abandoned_epoch(state.get_epoch().value);
   batch.set_abandoned_sequence(sequence);
+  state.garbage.append_batch(batch);
 }
 
 }  // namespace
@@ -77,9 +79,7 @@ Result<std::vector<Commit>> LogState::apply_slot(const proto::LogSlot& slot,
         epochs[Epoch{slot.epoch()}].takeover_slot = slot.index();
         break;
       case proto::LogRecord::COLLECTED:
-        for (auto count = record.collected_count(); count > 0 && !garbage.empty(); --count) {
-          garbage.pop_front();
-        }
+        garbage.remove_batches(record.collected_count());
         break;
       default:
         return make_error(ErrorCode::kCorruptData, "log slot={} has a record of unknown type={}",
@@ -131,7 +131,7 @@ Checkpoint encode_checkpoint(const LogState& state) {
     encode_change({id, {}, entry}, *snapshot.add_tables());
   for (const auto& [sequence, intent] : state.pending_intents)
     *snapshot.add_pending_intents() = intent;
-  snapshot.mutable_garbage()->Add(state.garbage.begin(), state.garbage.end());
+  state.garbage.encode_batches(snapshot);
   for (const auto& [epoch, epoch_state] : state.epochs) {
     proto::EpochState& message = *snapshot.add_epochs();
     message.set_epoch(epoch.value);
@@ -149,7 +149,7 @@ Checkpoint encode_checkpoint(const LogState& state) {
 
 Result<LogState> decode_checkpoint(const Checkpoint& checkpoint) {
   const auto& [pointer, bytes] = checkpoint;
-  ASSIGN_OR_RETURN(const auto snapshot, decode_log_object<proto::LogSnapshot>(bytes));
+  ASSIGN_OR_RETURN(auto snapshot, decode_log_object<proto::LogSnapshot>(bytes));
   if (compute_checksum(bytes.get_view()).value != pointer.snapshot_checksum()) {
     return make_error(ErrorCode::kCorruptData, "{} does not match the checkpoint",
                       format_snapshot_key(pointer));
@@ -163,7 +163,7 @@ Result<LogState> decode_checkpoint(const Checkpoint& checkpoint) {
   for (const proto::LogRecord& intent : snapshot.pending_intents()) {
     state.pending_intents.emplace(intent.transaction_sequence(), intent);
   }
-  state.garbage.assign(snapshot.garbage().begin(), snapshot.garbage().end());
+  ASSIGN_OR_RETURN(state.garbage, GarbageQueue::decode_batches(snapshot));
   for (const proto::EpochState& epoch : snapshot.epochs()) {
     state.epochs[Epoch{epoch.epoch()}] = {
         epoch.takeover_slot(),

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <deque>
+#include <absl/container/btree_set.h>
+
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
+#include "log/garbage_queue.h"
 #include "log/log_format.h"
 
 namespace fenceline {
@@ -21,11 +22,12 @@ struct EpochState {
   SlotIndex takeover_slot = 0;
   /// Each lower sequence is committed, or is listed as garbage.
   std::uint64_t lowest_open_sequence = 0;
-  /// The committed sequences from `lowest_open_sequence` on.
-  std::set<std::uint64_t> committed_sequences;
+  /// The committed sequences from `lowest_open_sequence` on. An idle transaction lets it grow.
+  absl::btree_set<std::uint64_t> committed_sequences;
 };
 
 /// The result of applying the log's slots in order. Every server computes the same state.
+/// A copy is much cheaper than `encode_checkpoint`, and may be used on another thread.
 struct LogState {
   /// Whether `slot` is the successor of the last applied slot.
   bool is_next_slot(const proto::LogSlot& slot) const;
@@ -51,8 +53,7 @@ struct LogState {
   std::map<TableId, TableEntry> tables;
   /// The INTENT records of the current epoch that have no COMMIT or ABORT yet, by sequence.
   std::map<std::uint64_t, proto::LogRecord> pending_intents;
-  /// Oldest first.
-  std::deque<proto::GarbageBatch> garbage;
+  GarbageQueue garbage;
   std::map<Epoch, EpochState> epochs;
 };
 

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+
 #include "catalog/object_graph.h"
 #include "common/concurrency.h"
 #include "maintenance/stored_log.h"
@@ -31,8 +33,28 @@ class Verifier {
     co_return Status();
   }
 
+  /// `slots` were listed before the log was read, so the reader must have passed all of them.
+  Task<Status> verify_log(const std::vector<ListedObject>& slots) {
+    if (!slots.empty() && parse_slot_index(slots.back().key) >= state_.next_slot) {
+      report.problems.push_back(
+          fmt::format("the log lacks {}, but continues to {}; any commits after lsn={} are lost",
+                      format_slot_key(state_.next_slot), slots.back().key, state_.lsn));
+    }
+    for (const auto& [epoch, epoch_state] : state_.epochs) {
+      const std::string key = format_slot_key(epoch_state.takeover_slot);
+      if (std::ranges::binary_search(slots, key, {}, &ListedObject::key)) continue;
+      // A listing omits recent objects.
+      const auto content = co_await reader_.read_object(key, make_options());
+      if (content) continue;
+      if (content.error().code != ErrorCode::kNotFound) co_return std::unexpected(content.error());
+      report.problems.push_back(fmt::format("the log lacks {}, the fence of epoch={}", key, epoch));
+    }
+    co_return Status();
+  }
+
   Task<Status> find_garbage() {
-    for (const proto::GarbageBatch& batch : state_.garbage) {
+    for (std::size_t index = 0; index < state_.garbage.size(); ++index) {
+      const proto::GarbageBatch batch = state_.garbage.get_batch(index);
       abandoned_.insert({Epoch{batch.abandoned_epoch()}, batch.abandoned_sequence()});
       for (const proto::Garbage& garbage : batch.objects()) {
         CO_ASSIGN_OR_RETURN(const ObjectReference object, decode_reference(garbage.object()));
@@ -99,10 +121,13 @@ class Verifier {
 
 Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister) {
   const RequestOptions listing_options{RequestClass::kCollection};
+  CO_ASSIGN_OR_RETURN(const auto slots,
+                      co_await lister.list_objects(std::string(kSlotPrefix), "", listing_options));
   CO_ASSIGN_OR_RETURN(const LogState state, co_await read_stored_log(reader));
   CO_ASSIGN_OR_RETURN(const auto objects, co_await lister.list_objects("", "", listing_options));
   Verifier verifier(reader, state);
   verifier.report = {state.lsn, state.tables.size()};
+  CO_RETURN_IF_ERROR(co_await verifier.verify_log(slots));
   CO_RETURN_IF_ERROR(co_await verifier.verify_tables());
   CO_RETURN_IF_ERROR(co_await verifier.find_garbage());
   for (const ListedObject& object : objects) verifier.classify_key(object.key);

@@ -13,7 +13,8 @@ struct VerificationReport {
   std::size_t table_count = 0;
   std::size_t object_count = 0;
   std::uint64_t byte_count = 0;
-  /// One for each referenced object that is missing or does not match its checksum.
+  /// One for each referenced object that is missing or does not match its checksum, for each
+  /// missing fence, and for a gap in the log.
   std::vector<std::string> problems;
   /// The listed objects that the log has recorded as garbage.
   std::size_t garbage_count = 0;

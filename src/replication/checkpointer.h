@@ -18,11 +18,12 @@ class Checkpointer {
  private:
   void wait_for_next_round();
   bool is_checkpoint_due() const;
-  void write_snapshot();
+  void start_checkpoint();
+  void write_snapshot(const Checkpoint& checkpoint);
   void advance_pointer(const proto::CheckpointPointer& pointer);
   void truncate_log();
   void delete_superseded_objects(std::string_view prefix, std::function<void()> continuation);
-  bool is_superseded(std::string_view key) const;
+  std::vector<std::string> select_superseded_keys(const std::vector<std::string>& keys) const;
 
   Effects effects_;
   const ProtocolOptions& options_;

@@ -61,8 +61,8 @@ bool CommitPipeline::is_superseded() const {
   return is_fenced_ || lease_.get_epoch() != epoch_ || log_.get_state().get_epoch() != epoch_;
 }
 
-void CommitPipeline::open_transaction(std::uint64_t sequence) {
-  open_transactions_.try_emplace(sequence);
+void CommitPipeline::open_transaction(std::uint64_t sequence, Lsn begin_lsn) {
+  open_transactions_.try_emplace(sequence, begin_lsn);
   next_sequence_ = sequence + 1;
 }
 
@@ -79,6 +79,16 @@ void CommitPipeline::close_transaction(std::uint64_t sequence, bool has_objects)
 void CommitPipeline::propose_commit(CommitProposal proposal) {
   open_transactions_.at(proposal.sequence).is_proposed = true;
   pending_.push_back({std::move(proposal), effects_.get_time() + options_.commit_timeout});
+  if (const GarbageQueue& garbage = log_.get_state().garbage;
+      garbage.get_byte_count() >= options_.max_garbage_queue_size) {
+    reject_proposal(pending_.back(),
+                    make_error(ErrorCode::kProgramLimitExceeded,
+                               "the transaction was not committed: the garbage of {} transactions "
+                               "awaits collection, and its list has reached the limit of {} bytes; "
+                               "commit less often, lower --retention, or look for failed deletions "
+                               "in the primary's log",
+                               garbage.size(), options_.max_garbage_queue_size));
+  }
   write_next_slot();
 }
 
@@ -97,6 +107,11 @@ void CommitPipeline::record_collection(std::uint64_t batch_count,
   write_next_slot();
 }
 
+void CommitPipeline::reject_proposal(Pending& pending, const std::unexpected<Error>& error) {
+  pending.upload_status = error;
+  decide(pending.proposal, error);
+}
+
 /// Enforces the commit timeout, and resumes appending after a late renewal of the lease.
 void CommitPipeline::poll() {
   for (Pending& pending : pending_) {
@@ -105,8 +120,7 @@ void CommitPipeline::poll() {
       decide(pending.proposal,
              make_unknown_outcome_error("the store did not confirm its log slot"));
     } else {
-      pending.upload_status = make_abort_error("the commit timeout expired");
-      decide(pending.proposal, std::unexpected(pending.upload_status->error()));
+      reject_proposal(pending, make_abort_error("the commit timeout expired"));
     }
   }
   write_next_slot();
@@ -162,7 +176,7 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
       add_abort_record(slot, proposal, pending.upload_status->error().message);
       continue;
     }
-    if (proposal.sequence < lowest_isolated_sequence_ ||
+    if (open_transactions_.at(proposal.sequence).begin_lsn < late_commit_lsn_ ||
         !std::ranges::all_of(proposal.changes, has_current_base)) {
       add_abort_record(slot, proposal, "a concurrent change failed or timed out");
       continue;
@@ -203,7 +217,7 @@ void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcom
   publish_(bytes, objects);
   for (Pending& pending : pending_) {
     if (!pending.lsn) continue;
-    if (!pending.proposal.on_decision) lowest_isolated_sequence_ = next_sequence_;
+    if (!pending.proposal.on_decision) late_commit_lsn_ = *pending.lsn;
     decide(pending.proposal, *pending.lsn);
   }
   pending_.remove_if([](const Pending& pending) { return pending.phase == Phase::kDecisionSent; });

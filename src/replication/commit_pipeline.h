@@ -21,7 +21,7 @@ struct CommitProposal {
   /// The metadata objects that travel to the replicas with the intent.
   std::vector<StoredObject> streamed_objects;
   /// Called once. Errors: kSerializationFailure if the change will never appear;
-  /// kCommitOutcomeUnknown.
+  /// kProgramLimitExceeded, likewise; kCommitOutcomeUnknown.
   std::function<void(const Result<Lsn>&)> on_decision;
 };
 
@@ -47,8 +47,9 @@ class CommitPipeline {
   bool is_writing() const { return write_time_.has_value(); }
   bool is_idle() const { return pending_.empty() && !is_writing(); }
 
-  /// Each call is for a higher sequence than the one before.
-  void open_transaction(std::uint64_t sequence);
+  /// Each call is for a higher sequence than the one before. The transaction sees every commit up
+  /// to `begin_lsn`.
+  void open_transaction(std::uint64_t sequence, Lsn begin_lsn);
   /// Reports that a transaction uploads and proposes nothing more. Unless it commits, its objects
   /// become garbage.
   void close_transaction(std::uint64_t sequence, bool has_objects);
@@ -73,11 +74,14 @@ class CommitPipeline {
   };
 
   struct OpenTransaction {
+    Lsn begin_lsn;
     /// Whether it has a proposal without a COMMIT or an ABORT.
     bool is_proposed = false;
     bool is_closed = false;
   };
 
+  /// Answers the client at once. The next slot has the ABORT.
+  static void reject_proposal(Pending& pending, const std::unexpected<Error>& error);
   void poll();
   void write_next_slot();
   void add_transaction_records(proto::LogSlot& slot);
@@ -95,9 +99,9 @@ class CommitPipeline {
   std::optional<TimePoint> write_time_;
   std::uint64_t next_sequence_ = 0;
   /// A client that gets an unknown outcome releases its locks, although its commit may still
-  /// appear. Whatever was begun before that commit is settled may have missed it, and must not
-  /// commit.
-  std::uint64_t lowest_isolated_sequence_ = 0;
+  /// appear. This is the last commit that did. A transaction that began before it may have missed
+  /// it, and must not commit.
+  Lsn late_commit_lsn_;
   /// The transactions without a COMMIT or an ABANDON, by sequence.
   std::map<std::uint64_t, OpenTransaction> open_transactions_;
   std::vector<std::uint64_t> abandoned_sequences_;

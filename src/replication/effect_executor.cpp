@@ -49,10 +49,15 @@ struct EffectExecutor {
   }
 
   Task<EffectResult> operator()(const DeleteEffect& deletion) const {
-    CO_ASSIGN_OR_RETURN(const auto failed_keys,
-                        co_await writer->delete_objects(deletion.keys, make_collection_options()));
-    if (failed_keys.empty()) co_return EffectOutput();
-    co_return make_error(ErrorCode::kUnavailable, "cannot delete {}", failed_keys.front());
+    // Keys fail singly, so a large deletion may never succeed in one attempt.
+    for (std::vector<std::string> keys = deletion.keys; !keys.empty();) {
+      const std::size_t key_count = keys.size();
+      CO_ASSIGN_OR_RETURN(
+          keys, co_await writer->delete_objects(std::move(keys), make_collection_options()));
+      if (keys.size() >= key_count)
+        co_return make_error(ErrorCode::kUnavailable, "cannot delete {}", keys.front());
+    }
+    co_return EffectOutput();
   }
 
   Task<EffectResult> operator()(const DeleteTreeEffect& deletion) const {
@@ -65,6 +70,11 @@ struct EffectExecutor {
 
   Task<EffectResult> operator()(const TimerEffect& timer) const {
     co_await sleep_for(timer.delay);
+    co_return EffectOutput();
+  }
+
+  Task<EffectResult> operator()(const ComputeEffect& computation) const {
+    computation.work();
     co_return EffectOutput();
   }
 

@@ -37,32 +37,32 @@ void GarbageCollector::wait_for_next_round() {
 bool GarbageCollector::is_collectable(const proto::GarbageBatch& batch, Duration age) const {
   // An upload that timed out has the retention period to land, and must then appear in listings.
   if (batch.abandoned_epoch() != 0) return age >= options_.retention + options_.listing_delay;
-  const bool is_pinned = oldest_pinned_lsn_.value < batch.lsn();
+  // A reader must not fill the queue, which would stop commits.
+  const bool is_pinned =
+      oldest_pinned_lsn_.value < batch.lsn() &&
+      log_.get_state().garbage.get_byte_count() < options_.max_garbage_queue_size / 2;
   return age >= options_.retention + (is_pinned ? options_.max_retention_extension : Duration());
 }
 
 void GarbageCollector::start_round() {
-  const LogState& state = log_.get_state();
   // A successor collects too, after which `batch_times_` no longer matches the log state.
   if (!checkpointer_.has_claimed_checkpoint() || effects_.get_time() >= pipeline_.get_expiry()) {
     return wait_for_next_round();
   }
-  batch_times_.resize(state.garbage.size(), waited_time_);
-  std::size_t batch_count = 0;
-  while (batch_count < std::min(state.garbage.size(), kMaxBatchesPerRound) &&
-         is_collectable(state.garbage[batch_count], waited_time_ - batch_times_[batch_count])) {
-    ++batch_count;
-  }
-  round_batch_count_ = batch_count;
-  add_batch_steps(batch_count);
+  batch_times_.resize(log_.get_state().garbage.size(), waited_time_);
+  steps_ = std::exchange(failed_steps_, {});
+  if (steps_.empty()) add_batch_steps();
   add_epoch_steps();
   run_steps();
 }
 
-void GarbageCollector::add_batch_steps(std::size_t batch_count) {
+void GarbageCollector::add_batch_steps() {
+  const GarbageQueue& queue = log_.get_state().garbage;
+  const std::size_t max_batch_count = std::min(queue.size(), kMaxBatchesPerRound);
   DeleteEffect deletion;
-  for (std::size_t index = 0; index < batch_count; ++index) {
-    const proto::GarbageBatch& batch = log_.get_state().garbage[index];
+  for (round_batch_count_ = 0; round_batch_count_ < max_batch_count; ++round_batch_count_) {
+    const proto::GarbageBatch batch = queue.get_batch(round_batch_count_);
+    if (!is_collectable(batch, waited_time_ - batch_times_[round_batch_count_])) break;
     if (batch.abandoned_epoch() != 0) {
       const TransactionId abandoned{Epoch{batch.abandoned_epoch()}, batch.abandoned_sequence()};
       steps_.push_back(
@@ -86,13 +86,15 @@ void GarbageCollector::add_batch_steps(std::size_t batch_count) {
 void GarbageCollector::add_epoch_steps() {
   for (auto& [epoch, sweep] : epoch_sweeps_) {
     if (!sweep.start_if_due(effects_.get_time())) continue;
-    const EpochState& state = log_.get_state().epochs.at(epoch);
-    const TransactionId lowest_open{epoch, state.lowest_open_sequence};
-    steps_.push_back(make_sweep_step(
-        {format_key_prefix(epoch), format_key_prefix(lowest_open)}, [state](const ObjectId& id) {
-          return id.transaction.sequence >= state.lowest_open_sequence &&
-                 !state.committed_sequences.contains(id.transaction.sequence);
-        }));
+    const TransactionId lowest_open{epoch, log_.get_state().epochs.at(epoch).lowest_open_sequence};
+    const auto is_uncommitted = [=, this](const ObjectId& id) {
+      const auto& committed = log_.get_state().epochs.at(epoch).committed_sequences;
+      return id.transaction >= lowest_open && !committed.contains(id.transaction.sequence);
+    };
+    const Step step =
+        make_sweep_step({format_key_prefix(epoch), format_key_prefix(lowest_open)}, is_uncommitted);
+    // A failed sweep waits for its schedule, and does not hold up the batches.
+    steps_.emplace_back([step](const auto& finish) { step([finish](bool) { finish(true); }); });
   }
 }
 
@@ -104,13 +106,15 @@ GarbageCollector::Step GarbageCollector::make_effect_step(Effect effect) {
 }
 
 /// Corruption in transit ends, so an object counts as damaged only if its tree keeps failing.
+bool GarbageCollector::is_tree_damaged(const ObjectId& root) const {
+  const auto corruption = corruption_times_.find(root);
+  return corruption != corruption_times_.end() &&
+         waited_time_ - corruption->second >= std::max(options_.retention, kMinCorruptionPeriod);
+}
+
 GarbageCollector::Step GarbageCollector::make_tree_step(const ObjectReference& root) {
-  const auto corruption = corruption_times_.find(root.id);
-  const bool is_damaged =
-      corruption != corruption_times_.end() &&
-      waited_time_ - corruption->second >= std::max(options_.retention, kMinCorruptionPeriod);
   return [=, this](const std::function<void(bool)>& finish) {
-    effects_.request_effect(DeleteTreeEffect{root, is_damaged},
+    effects_.request_effect(DeleteTreeEffect{root, is_tree_damaged(root.id)},
                             [=, this](const EffectResult& result) {
                               if (result) {
                                 corruption_times_.erase(root.id);
@@ -140,15 +144,14 @@ GarbageCollector::Step GarbageCollector::make_sweep_step(
 void GarbageCollector::run_steps() {
   for (; running_step_count_ < kMaxRunningSteps && !steps_.empty(); steps_.pop_front()) {
     ++running_step_count_;
-    steps_.front()([this](bool has_succeeded) {
-      // Deletion is idempotent, so the next round repeats all batches of a failed one.
-      if (!has_succeeded) round_batch_count_ = 0;
+    steps_.front()([this, step = steps_.front()](bool has_succeeded) {
+      if (!has_succeeded) failed_steps_.push_back(step);
       --running_step_count_;
       run_steps();
     });
   }
   if (running_step_count_ > 0) return;
-  if (round_batch_count_ == 0) return wait_for_next_round();
+  if (round_batch_count_ == 0 || !failed_steps_.empty()) return wait_for_next_round();
   pipeline_.record_collection(round_batch_count_, [this] {
     batch_times_.erase(batch_times_.begin(),
                        batch_times_.begin() + static_cast<std::ptrdiff_t>(round_batch_count_));

@@ -26,9 +26,10 @@ class GarbageCollector {
   void wait_for_next_round();
   void start_round();
   bool is_collectable(const proto::GarbageBatch& batch, Duration age) const;
-  void add_batch_steps(std::size_t batch_count);
+  void add_batch_steps();
   void add_epoch_steps();
   Step make_effect_step(Effect effect);
+  bool is_tree_damaged(const ObjectId& root) const;
   Step make_tree_step(const ObjectReference& root);
   Step make_sweep_step(ListEffect listing, std::function<bool(const ObjectId&)> is_garbage);
   void run_steps();
@@ -49,7 +50,10 @@ class GarbageCollector {
   std::map<Epoch, SweepSchedule> epoch_sweeps_;
 
   std::deque<Step> steps_;
+  /// The next round repeats only these, so that a large round need not succeed all at once.
+  std::deque<Step> failed_steps_;
   std::size_t running_step_count_ = 0;
+  /// The batches that are deleted once all steps have succeeded.
   std::size_t round_batch_count_ = 0;
 };
 

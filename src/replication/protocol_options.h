@@ -20,6 +20,9 @@ struct ProtocolOptions {
   Duration retention = std::chrono::minutes(10);
   /// How much longer a statement or a lagging replica can keep such an object.
   Duration max_retention_extension = std::chrono::hours(1);
+  /// Commits are refused while the serialized garbage queue has this many bytes. Each server holds
+  /// it in memory, and each snapshot contains it.
+  std::size_t max_garbage_queue_size = 256 << 20;
   /// An upper bound on how long a new object stays out of listings.
   Duration listing_delay = std::chrono::seconds(10);
   /// The number of slots between checkpoints.

@@ -15,25 +15,29 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 100ms;
-constexpr Duration kLeaseWarningInterval = 10s;
+constexpr Duration kWarningInterval = 10s;
+
+Task<EffectResult> await_on(Executor executor, Task<EffectResult> task) {
+  return asio::co_spawn(executor, std::move(task), asio::use_awaitable);
+}
 
 }  // namespace
 
 ReplicationNode::ReplicationNode(ReplicationOptions options, IncarnationId incarnation,
                                  ReplicationServices services)
     : options_(std::move(options)), services_(std::move(services)) {
-  subscriber_.emplace(loop_.get_executor(), services_.network, services_.cache, options_.log_delay,
+  subscriber_.emplace(get_executor(), services_.network, services_.cache, options_.log_delay,
                       std::bind_front(&ReplicationNode::handle_stream_message, this));
   services_.network.add_service(PeerService::kLogStream,
                                 std::bind_front(&ReplicationNode::accept_follower, this));
   post_event([this, incarnation] {
     node_.emplace(queue_, options_.protocol, incarnation, static_cast<ProtocolObserver&>(*this));
-    spawn_task(loop_.get_executor(), run_ticks());
+    spawn_task(get_executor(), run_ticks());
   });
 }
 
 void ReplicationNode::post_event(std::function<void()> event) {
-  asio::post(loop_.get_executor(), [this, event = std::move(event)] { apply_event(event); });
+  asio::post(get_executor(), [this, event = std::move(event)] { apply_event(event); });
 }
 
 void ReplicationNode::apply_event(const std::function<void()>& event) {
@@ -42,8 +46,8 @@ void ReplicationNode::apply_event(const std::function<void()>& event) {
   node_->finish_event();
   publish_state();
   for (auto& [id, effect] : queue_.take_effects()) {
-    asio::post(loop_.get_executor(), [this, id, effect = std::move(effect)] {
-      spawn_task(loop_.get_executor(), run_effect(id, effect));
+    asio::post(get_executor(), [this, id, effect = std::move(effect)] {
+      spawn_task(get_executor(), run_effect(id, effect));
     });
   }
 }
@@ -56,25 +60,39 @@ void ReplicationNode::post_to_pipeline(Epoch epoch, std::function<void(CommitPip
 }
 
 Task<> ReplicationNode::run_effect(EffectId id, Effect effect) {
-  const bool is_deletion = std::holds_alternative<DeleteEffect>(effect) ||
-                           std::holds_alternative<DeleteTreeEffect>(effect);
   const auto* write = std::get_if<WriteEffect>(&effect);
   const bool is_lease_write = write != nullptr && write->key == kLeaseKey;
-  const auto* read = std::get_if<ReadEffect>(&effect);
-  const bool is_lease_request = is_lease_write || (read != nullptr && read->key == kLeaseKey);
+  const bool is_snapshot_work = std::holds_alternative<ComputeEffect>(effect) ||
+                                (write != nullptr && write->key.starts_with(kSnapshotPrefix));
   const SuspensionGuard::ClockReadings send_time = SuspensionGuard::read_clocks();
-  const EffectResult result = co_await perform_effect(
-      std::move(effect), services_.reader, services_.writer, options_.protocol.lease_period);
-  if (is_deletion && !result) spdlog::warn("cannot delete garbage: {}", result.error().message);
-  if (is_lease_request && !result && result.error().code == ErrorCode::kTimeout &&
-      Clock::now() >= next_lease_warning_time_) {
-    next_lease_warning_time_ = make_deadline(kLeaseWarningInterval);
-    spdlog::warn("{}; the store must answer within a third of --lease-period",
-                 result.error().message);
-  }
+  Task<EffectResult> task =
+      perform_effect(effect, services_.reader, services_.writer, options_.protocol.lease_period);
+  if (is_snapshot_work) task = await_on(get_snapshot_executor(), std::move(task));
+  const EffectResult result = co_await std::move(task);
+  if (!result) log_failure(effect, result.error());
   if (is_lease_write && result)
     suspension_guard_.record_renewal(send_time, options_.protocol.get_lease_validity());
   apply_event([&] { queue_.complete_effect(id, result); });
+}
+
+void ReplicationNode::log_failure(const Effect& effect, const Error& error) {
+  const auto warn = [&](std::string_view operation, std::string_view advice = "") {
+    TimePoint& next_time = next_warning_times_[operation];
+    if (Clock::now() < next_time) return;
+    next_time = make_deadline(kWarningInterval);
+    spdlog::warn("cannot {}: {}{}", operation, error.message, advice);
+  };
+  const auto* read = std::get_if<ReadEffect>(&effect);
+  const auto* write = std::get_if<WriteEffect>(&effect);
+  if (read == nullptr && write == nullptr) return warn("delete garbage");
+  const std::string& key = read != nullptr ? read->key : write->key;
+  if (key == kLeaseKey && error.code == ErrorCode::kTimeout)
+    return warn("reach the lease", "; the store must answer within a third of --lease-period");
+  // `run_ticks` reports failed reads, and a failed precondition is a step of the protocol.
+  if (read != nullptr || error.code == ErrorCode::kPreconditionFailed) return;
+  warn(key == kLeaseKey             ? "write the lease"
+       : key.starts_with(kSlotPrefix) ? "append to the log"
+                                      : "write a checkpoint");
 }
 
 /// Makes the protocol's state visible to other threads.
@@ -217,7 +235,7 @@ Task<Status> ReplicationNode::wait_until_caught_up(Deadline deadline) {
   const bool is_caught_up = co_await caught_up_.wait(deadline);
   if (is_caught_up) co_return Status();
   const auto get_status = [this] { return node_->get_read_status(); };
-  CO_RETURN_IF_ERROR(co_await run_on(loop_.get_executor(), get_status));
+  CO_RETURN_IF_ERROR(co_await run_on(get_executor(), get_status));
   co_return make_error(ErrorCode::kTimeout, "the log is not yet read to its end");
 }
 
@@ -233,6 +251,7 @@ Task<> ReplicationNode::step_down(Deadline deadline) {
 }
 
 Result<std::shared_ptr<TransactionTicket>> ReplicationNode::begin_transaction() {
+  const Lsn begin_lsn = services_.catalog.get_snapshot()->get_lsn();
   const std::scoped_lock lock(mutex_);
   if (get_role() != ServerRole::kPrimary) {
     return make_error(ErrorCode::kReadOnlyTransaction,
@@ -243,8 +262,8 @@ Result<std::shared_ptr<TransactionTicket>> ReplicationNode::begin_transaction() 
   ++last_transaction_.sequence;
   const TransactionId id = last_transaction_;
   // Posted under the lock, so that the pipeline sees the sequences in order.
-  post_to_pipeline(id.epoch, [id](CommitPipeline* pipeline) {
-    if (pipeline != nullptr) pipeline->open_transaction(id.sequence);
+  post_to_pipeline(id.epoch, [id, begin_lsn](CommitPipeline* pipeline) {
+    if (pipeline != nullptr) pipeline->open_transaction(id.sequence, begin_lsn);
   });
   return std::shared_ptr<TransactionTicket>(
       new TransactionTicket{id}, [this](TransactionTicket* ticket) {

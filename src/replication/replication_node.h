@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -72,12 +73,17 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   void publish_slot(const SharedBytes& slot, const std::vector<StoredObject>& objects) override;
   void follow_primary(const std::string& address) override;
 
+  Executor get_executor() const { return loops_.get_executor(0); }
+  Executor get_snapshot_executor() const { return loops_.get_executor(1); }
+
   /// Runs `event` on this node's thread, and then performs the effects that it requested.
   void post_event(std::function<void()> event);
   void apply_event(const std::function<void()>& event);
   /// Like `post_event`, and passes the pipeline of `epoch`, or null if that term has ended.
   void post_to_pipeline(Epoch epoch, std::function<void(CommitPipeline*)> event);
   Task<> run_effect(EffectId id, Effect effect);
+  /// Limits the rate of warnings for each kind of operation.
+  void log_failure(const Effect& effect, const Error& error);
   Task<> run_ticks();
   void publish_state();
   void send_report();
@@ -95,7 +101,8 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   StreamPublisher publisher_;
   RequestLimit request_limit_{options_.request_limit};
   std::optional<StreamSubscriber> subscriber_;
-  TimePoint next_lease_warning_time_;
+  /// By the name of the operation, which is a literal.
+  std::map<std::string_view, TimePoint> next_warning_times_;
 
   Event caught_up_;
   std::atomic<TimePoint> primary_expiry_;
@@ -109,7 +116,8 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   std::vector<ReplicaStatus> replicas_;
   std::vector<PendingChange> pending_changes_;
 
-  EventLoop loop_{"replication"};
+  /// The protocol's thread, and one that encodes and signs snapshots.
+  EventLoopGroup loops_{"replication", 2};
 };
 
 }  // namespace fenceline

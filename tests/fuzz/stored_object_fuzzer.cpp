@@ -3,6 +3,8 @@
 
 #include "block_storage/block_index.h"
 #include "block_storage/manifest.pb.h"
+#include "catalog/index_summary.h"
+#include "catalog/index_summary.pb.h"
 #include "catalog/table_version.h"
 #include "catalog/table_version.pb.h"
 #include "common/checksum.h"
@@ -43,7 +45,9 @@ std::string encode_page_records(const PartitionPage& page) {
 }
 
 void check_log(FuzzedDataProvider& provider) {
-  Checkpoint checkpoint{.snapshot = encode_log_object(make_message<proto::LogSnapshot>(provider))};
+  auto snapshot = make_message<proto::LogSnapshot>(provider);
+  snapshot.add_garbage(make_message<proto::GarbageBatch>(provider).SerializeAsString());
+  Checkpoint checkpoint{.snapshot = encode_log_object(snapshot)};
   checkpoint.pointer.set_snapshot_checksum(compute_checksum(checkpoint.snapshot.get_view()).value);
   Result<LogState> state = decode_checkpoint(checkpoint);
   while (state && provider.remaining_bytes() > 0) {
@@ -64,7 +68,7 @@ void check_unstructured_bytes(const std::string& bytes) {
 
 void check_input(std::string_view input) {
   FuzzedDataProvider provider = make_provider(input);
-  switch (provider.ConsumeIntegralInRange(0, 6)) {
+  switch (provider.ConsumeIntegralInRange(0, 7)) {
     case 0:
       return check_log(provider);
     case 1:
@@ -86,6 +90,9 @@ void check_input(std::string_view input) {
         find_ordinals(*page, provider.ConsumeRemainingBytesAsString(), ordinals);
       }
       return;
+    case 6:
+      return check_round_trip(make_object<proto::IndexSummary>(provider, "FLIS"),
+                              decode_index_summary, encode_index_summary);
     default:
       return check_unstructured_bytes(provider.ConsumeRemainingBytesAsString());
   }

@@ -45,6 +45,7 @@ Scenario generate_scenario(std::uint64_t seed) {
                      .step_down_rate = draw_rate(0.1),
                      .slow_upload_rate = draw_rate(0.2),
                      .max_duration = 500ms + random.draw_duration(4s)};
+  if (random.draw_chance(0.1)) protocol.max_garbage_queue_size = 100 + random.draw_index(2000);
   return scenario;
 }
 

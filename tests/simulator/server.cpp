@@ -8,6 +8,7 @@ namespace {
 
 constexpr IncarnationId kIncarnation{7};
 constexpr Duration kTickInterval = 200ms;
+constexpr Duration kMaxComputeDuration = 50ms;
 constexpr double kMaxClockDrift = 0.04;
 
 void apply_changes(std::span<const TableChange> changes, CatalogSnapshot& snapshot) {
@@ -86,6 +87,13 @@ void Server::perform_effect(EffectId id, Effect effect) {
   if (const auto* timer = std::get_if<TimerEffect>(&effect)) {
     return post_event(Scheduler::scale_duration(timer->delay, 1 / clock_rate_),
                       [complete] { complete({}); });
+  }
+  if (const auto* computation = std::get_if<ComputeEffect>(&effect)) {
+    return post_event(environment_.scheduler.draw_duration(kMaxComputeDuration),
+                      [complete, work = computation->work] {
+                        work();
+                        complete({});
+                      });
   }
   if (std::holds_alternative<WriteEffect>(effect) && get_key(effect).starts_with(kSlotPrefix) &&
       environment_.scheduler.draw_chance(environment_.faults.slot_pause_rate)) {

@@ -81,6 +81,7 @@ EffectResult Store::apply_request(std::string_view sender, const Effect& effect)
   static constexpr std::array kOperations = {"GET", "PUT", "LIST", "DELETE", "DELETE TREE"};
   EffectResult result =
       std::visit(absl::Overload{[](const TimerEffect&) { return EffectResult(); },
+                                [](const ComputeEffect&) { return EffectResult(); },
                                 [this](const auto& request) { return apply_effect(request); }},
                  effect);
   environment_.trace_event("{} {} {}{}", sender, kOperations.at(effect.index()), get_key(effect),

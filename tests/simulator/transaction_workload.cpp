@@ -14,7 +14,7 @@ void TransactionWorkload::start_transaction() {
   if (!server_.is_primary()) return;
   CommitPipeline& pipeline = server_.get_node().get_term()->pipeline;
   if (last_id_.epoch != pipeline.get_epoch()) last_id_ = {pipeline.get_epoch()};
-  pipeline.open_transaction(++last_id_.sequence);
+  pipeline.open_transaction(++last_id_.sequence, server_.get_snapshot()->lsn);
   // Transactions are therefore proposed out of sequence.
   const bool is_delayed = environment_.scheduler.draw_chance(0.2);
   server_.post_event(is_delayed ? environment_.scheduler.draw_duration(500ms) : Duration(),

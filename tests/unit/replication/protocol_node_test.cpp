@@ -1,0 +1,193 @@
+#include "replication/protocol_node.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "common/concurrency.h"
+#include "replication/effect_executor.h"
+#include "support/memory_object_store.h"
+#include "support/result_matchers.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Fails each key of a deletion with the probability `failure_rate`.
+class PartiallyDeletingWriter final : public ObjectWriter {
+ public:
+  explicit PartiallyDeletingWriter(ObjectWriter& store) : store_(store) {}
+
+  Task<Result<EntityTag>> write_object(std::string key, SharedBytes bytes, WriteCondition condition,
+                                       RequestOptions options) override {
+    return store_.write_object(std::move(key), std::move(bytes), std::move(condition), options);
+  }
+  Task<Result<std::vector<ListedObject>>> list_objects(std::string prefix, std::string start_after,
+                                                       RequestOptions options) override {
+    return store_.list_objects(std::move(prefix), std::move(start_after), options);
+  }
+  Task<Result<std::vector<std::string>>> delete_objects(std::vector<std::string> keys,
+                                                        RequestOptions options) override {
+    std::vector<std::string> deleted_keys;
+    std::vector<std::string> failed_keys;
+    for (const std::string& key : keys)
+      (std::bernoulli_distribution(failure_rate)(random_) ? failed_keys : deleted_keys)
+          .push_back(key);
+    CO_RETURN_IF_ERROR(co_await store_.delete_objects(deleted_keys, options));
+    co_return failed_keys;
+  }
+
+  double failure_rate = 0;
+
+ private:
+  ObjectWriter& store_;
+  std::mt19937_64 random_{1};
+};
+
+/// Runs one candidate in virtual time, with the production executor of effects.
+class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
+ protected:
+  using Decision = std::shared_ptr<std::optional<Result<Lsn>>>;
+
+  void start_primary() {
+    node_.emplace(queue_, options_, IncarnationId{1}, static_cast<ProtocolObserver&>(*this));
+    run_for(1s);
+    ASSERT_GT(node_->get_primary_expiry(), now_);
+  }
+
+  void run_for(Duration duration) {
+    const TimePoint end = now_ + duration;
+    while (true) {
+      node_->finish_event();
+      for (const auto& [id, effect] : queue_.take_effects())
+        running_.emplace(now_ + get_latency(effect), std::pair(id, effect));
+      if (running_.begin()->first > end) return queue_.set_time(now_ = end);
+      const auto next = running_.extract(running_.begin());
+      const auto& [id, effect] = next.mapped();
+      queue_.set_time(now_ = next.key());
+      queue_.complete_effect(id,
+                             std::holds_alternative<TimerEffect>(effect)
+                                 ? EffectResult()
+                                 : run_to_completion(perform_effect(effect, store_, &writer_, 1s)));
+    }
+  }
+
+  const LogState& get_state() { return node_->get_log().get_state(); }
+  CommitPipeline& get_pipeline() { return node_->get_term()->pipeline; }
+
+  /// Creates a table, in a transaction that began at `begin_lsn`.
+  Decision propose_commit(Lsn begin_lsn, std::vector<Garbage> garbage = {}) {
+    const TableId table{++last_sequence_};
+    const auto decision = std::make_shared<Decision::element_type>();
+    get_pipeline().open_transaction(last_sequence_, begin_lsn);
+    get_pipeline().propose_commit({last_sequence_,
+                                   {{table, {}, TableEntry{table}}},
+                                   std::move(garbage),
+                                   {},
+                                   [=](const Result<Lsn>& result) { *decision = result; }});
+    get_pipeline().finish_uploads(last_sequence_, {});
+    get_pipeline().close_transaction(last_sequence_, false);
+    return decision;
+  }
+
+  /// Stores `object_count` blocks, and commits them as garbage.
+  Result<Lsn> commit_garbage(std::uint32_t object_count, bool is_recursive = false) {
+    std::vector<Garbage> garbage;
+    for (std::uint32_t counter = 0; counter < object_count; ++counter) {
+      const StoredObject block =
+          make_stored_object({{Epoch{1}, last_sequence_}, counter, ObjectKind::kBlock}, "block");
+      store_.put_object(block);
+      garbage.push_back({block.reference, is_recursive});
+    }
+    const Decision decision = propose_commit(get_state().lsn, std::move(garbage));
+    run_for(100ms);
+    return decision->value();
+  }
+
+  std::size_t count_objects() {
+    return expect_ok(run_to_completion(store_.list_objects("objects/", "", {}))).size();
+  }
+
+  ProtocolOptions options_{.writer_id = 1, .is_candidate = true, .retention = 10s};
+  MemoryObjectStore store_;
+  PartiallyDeletingWriter writer_{store_};
+  Duration slot_write_latency_ = 10ms;
+  Duration compute_duration_{};
+  EffectQueue queue_;
+  std::optional<ProtocolNode> node_;
+  TimePoint now_;
+
+ private:
+  Duration get_latency(const Effect& effect) const {
+    if (const auto* timer = std::get_if<TimerEffect>(&effect)) return timer->delay;
+    if (std::holds_alternative<ComputeEffect>(effect)) return compute_duration_;
+    const auto* write = std::get_if<WriteEffect>(&effect);
+    return write != nullptr && write->key.starts_with(kSlotPrefix) ? slot_write_latency_ : 1ms;
+  }
+
+  void handle_slot(const LogState&, std::span<const Commit>) override {}
+  void handle_reset(const LogState&) override {}
+  void publish_slot(const SharedBytes&, const std::vector<StoredObject>&) override {}
+  void follow_primary(const std::string&) override {}
+
+  std::multimap<TimePoint, std::pair<EffectId, Effect>> running_;
+  std::uint64_t last_sequence_ = 0;
+};
+
+TEST_F(ProtocolNodeTest, commits_and_keeps_lease_while_snapshot_is_encoded) {
+  compute_duration_ = 10 * options_.lease_period;
+  start_primary();
+  run_for(compute_duration_ / 2);
+  expect_ok(commit_garbage(1));
+  EXPECT_FALSE(node_->get_term()->checkpointer.has_claimed_checkpoint());
+  run_for(compute_duration_);
+  EXPECT_TRUE(node_->get_term()->checkpointer.has_claimed_checkpoint());
+  EXPECT_EQ(get_state().get_epoch(), Epoch{1});
+}
+
+TEST_F(ProtocolNodeTest, completes_large_collection_while_single_keys_keep_failing) {
+  start_primary();
+  writer_.failure_rate = 0.05;
+  node_->get_term()->collector.set_oldest_pinned_lsn(Lsn{2});
+  expect_ok(commit_garbage(1000));
+  expect_ok(commit_garbage(1000, true));
+  run_for(3 * options_.retention);
+  EXPECT_EQ(count_objects(), 0);
+  EXPECT_EQ(get_state().garbage.size(), 0);
+}
+
+TEST_F(ProtocolNodeTest, refuses_commits_at_garbage_limit_and_resumes_despite_pinned_snapshot) {
+  options_.max_garbage_queue_size = 1000;
+  start_primary();
+  node_->get_term()->collector.set_oldest_pinned_lsn(Lsn{0});
+  expect_ok(commit_garbage(100));
+  EXPECT_EQ(get_error_code(commit_garbage(0)), ErrorCode::kProgramLimitExceeded);
+  EXPECT_EQ(get_state().lsn, Lsn{1});
+  EXPECT_EQ(count_objects(), 100);
+  run_for(2 * options_.retention);
+  EXPECT_EQ(count_objects(), 0);
+  expect_ok(commit_garbage(1));
+  run_for(2 * options_.retention);
+  EXPECT_EQ(count_objects(), 1) << "a small queue respects the pinned snapshot";
+}
+
+TEST_F(ProtocolNodeTest, aborts_transaction_that_began_before_commit_with_unknown_outcome) {
+  options_.commit_timeout = 3s;
+  start_primary();
+  slot_write_latency_ = 2s;
+  const Decision late = propose_commit(Lsn{0});
+  run_for(5s);
+  ASSERT_EQ(get_error_code(late->value()), ErrorCode::kCommitOutcomeUnknown);
+  ASSERT_EQ(get_state().lsn, Lsn{1});
+  slot_write_latency_ = 10ms;
+  // A session begins on its own thread, so the pipeline can learn of it after that commit.
+  const Decision stale = propose_commit(Lsn{0});
+  const Decision current = propose_commit(Lsn{1});
+  run_for(1s);
+  EXPECT_EQ(get_error_code(stale->value()), ErrorCode::kSerializationFailure);
+  EXPECT_EQ(expect_ok(current->value()), Lsn{2});
+}
+
+}  // namespace
+}  // namespace fenceline
