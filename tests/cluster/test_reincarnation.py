@@ -111,6 +111,17 @@ def test_refuses_a_log_with_a_gap(database):
     assert database.read_objects() == objects
 
 
+@pytest.mark.parametrize("slot_index", [0, -2], ids=["fence", "gap"])
+def test_verify_reports_a_missing_slot(database, slot_index):
+    database.stop_servers()
+    assert database.cluster.run_offline_command("verify").returncode == 0
+    missing_key = database.list_keys("log/")[slot_index]
+    database.s3.delete_object(Bucket=BUCKET, Key=missing_key)
+    result = database.cluster.run_offline_command("verify")
+    assert result.returncode == 1
+    assert f"damaged: the log lacks {missing_key.removeprefix('database/')}" in result.stdout
+
+
 def test_completes_an_interrupted_run(database):
     database.stop_servers()
     identity = database.read_objects()["database/identity"]
