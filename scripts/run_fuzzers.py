@@ -12,12 +12,16 @@ from pathlib import Path
 
 TESTS_DIRECTORY = Path(__file__).resolve().parent.parent / "tests"
 RUN_COUNTS = {
+    "column_chunk": 100_000,
     "copy": 100_000,
+    "import": 10_000,
+    "pattern": 20_000,
     "peer_message": 30_000,
     "query": 30_000,
     "statement": 50_000,
     "stored_object": 50_000,
     "value_format": 30_000,
+    "values_list": 50_000,
     "wire_protocol": 300_000,
 }
 SQL_SEED_PATTERNS = {"query": "cluster/sql/*.sql", "statement": "cluster/statement_scripts/*.sql"}
