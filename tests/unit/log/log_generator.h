@@ -1,33 +1,16 @@
 #pragma once
 
-#include <rapidcheck.h>
-
-#include <limits>
 #include <vector>
 
 #include "log/log_state.h"
+#include "support/property.h"
 
 namespace fenceline {
 
-template <typename Integer>
-Integer draw_integer(Integer limit = std::numeric_limits<Integer>::max()) {
-  return *rc::gen::resize(100, rc::gen::inRange<Integer>(0, limit));
-}
-
-inline ObjectReference draw_reference() {
-  const TransactionId transaction{Epoch{draw_integer<std::uint32_t>()},
-                                  draw_integer<std::uint64_t>()};
-  return {
-      {transaction, draw_integer<std::uint32_t>(), static_cast<ObjectKind>(1 + draw_integer(5))},
-      draw_integer<std::uint64_t>(),
-      Checksum{draw_integer<std::uint64_t>()}};
-}
-
 inline TableEntry draw_entry(TableId id) {
-  const auto name = rc::gen::container<std::string>(rc::gen::inRange<char>(' ', '~'));
   return {id,
-          {*name, *name},
-          *rc::gen::resize(3, rc::gen::container<std::vector<std::string>>(name)),
+          {draw_name(), draw_name()},
+          draw_list(0, 3, draw_name),
           DefinitionVersion{draw_integer<std::uint64_t>()},
           draw_reference()};
 }

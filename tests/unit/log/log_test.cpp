@@ -1,22 +1,12 @@
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <ranges>
 
 #include "unit/log/log_generator.h"
 
 namespace fenceline {
 namespace {
-
-/// Runs `property` from a fixed seed.
-void check_property(const auto& property) {
-  rc::detail::TestParams parameters;
-  parameters.seed = 1;
-  parameters.maxSuccess = 200;
-  const auto result = rc::detail::checkTestable(property, rc::detail::TestMetadata(), parameters);
-  std::ostringstream message;
-  rc::detail::printResultMessage(result, message);
-  EXPECT_TRUE(result.template is<rc::detail::SuccessResult>()) << message.str();
-}
 
 Result<std::vector<Commit>> apply_slot(LogState& state, const proto::LogSlot& slot) {
   return state.apply_slot(slot, encode_log_object(slot));
@@ -67,6 +57,52 @@ TEST(LogFormat, RejectsDamagedSlots) {
     std::string damaged(bytes.get_view());
     damaged[offset] = static_cast<char>(damaged[offset] ^ (1 << draw_integer(8)));
     RC_ASSERT(!decode_log_object<proto::LogSlot>(SharedBytes(damaged)).has_value());
+  });
+}
+
+TEST(LogFormat, ObjectKeysSortAndParseById) {
+  check_property([] {
+    const ObjectId first = draw_reference().id;
+    ObjectId second = draw_reference().id;
+    if (draw_boolean()) second.transaction.epoch = first.transaction.epoch;
+    if (draw_boolean()) second.transaction.sequence = first.transaction.sequence;
+    RC_ASSERT((format_object_key(first) < format_object_key(second)) == (first < second));
+    RC_ASSERT(format_object_key(second).starts_with(format_key_prefix(first.transaction)) ==
+              (first.transaction == second.transaction));
+    RC_ASSERT(parse_object_key(format_object_key(first)).value() == first);
+  });
+}
+
+TEST(GarbageQueue, BehavesLikeDequeAndLeavesCopiesUnchanged) {
+  check_property([] {
+    const auto list_lsns = [](const GarbageQueue& queue) {
+      std::deque<std::uint64_t> lsns;
+      std::size_t byte_count = 0;
+      while (lsns.size() < queue.size()) {
+        const proto::GarbageBatch batch = queue.get_batch(lsns.size());
+        lsns.push_back(batch.lsn());
+        byte_count += batch.ByteSizeLong();
+      }
+      RC_ASSERT(queue.get_byte_count() == byte_count);
+      return lsns;
+    };
+    GarbageQueue queue;
+    std::deque<std::uint64_t> model;
+    proto::GarbageBatch batch;
+    for (int step = 0; step < 4; ++step) {
+      const auto [copy, copied_model] = std::pair(queue, model);
+      for (int count = draw_integer(600); count > 0; --count) {
+        batch.set_lsn(model.emplace_back(batch.lsn() + 1));
+        queue.append_batch(batch);
+      }
+      const std::ptrdiff_t removed_count = draw_integer(600);
+      queue.remove_batches(removed_count);
+      model.erase(model.begin(), model.begin() + std::min(removed_count, std::ssize(model)));
+      RC_ASSERT(list_lsns(queue) == model && list_lsns(copy) == copied_model);
+    }
+    proto::LogSnapshot snapshot;
+    queue.encode_batches(snapshot);
+    RC_ASSERT(list_lsns(GarbageQueue::decode_batches(snapshot).value()) == model);
   });
 }
 

@@ -1,0 +1,179 @@
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+#include "block_storage/block_index.h"
+#include "block_storage/partition_content.h"
+#include "block_storage/row_group_slice.h"
+#include "support/value_generator.h"
+
+namespace fenceline {
+namespace {
+
+ColumnId draw_column_id() { return {draw_integer<std::uint32_t>()}; }
+
+/// Some objects belong to `writer`, and some blocks have enough row groups to be compressed.
+Block draw_block(const TransactionId& writer) {
+  const auto draw_object = [&](ObjectKind kind) {
+    ObjectReference object = draw_reference(kind);
+    if (writer != TransactionId() && draw_boolean()) object.id.transaction = writer;
+    return object;
+  };
+  Block block{draw_object(ObjectKind::kBlock), draw_list(1, 3, draw_column_id)};
+  for (const ColumnId id : draw_list(0, 2, draw_column_id))
+    block.constants[id] = draw_value(draw_column_type());
+  block.summaries = draw_list(0, 2, [] {
+    return ColumnSummary{draw_column_id(), draw_bytes(), draw_bytes(), draw_boolean()};
+  });
+  block.row_groups = draw_list(1, 20, [&] {
+    RowGroup group{draw_extent(block.object.id),
+                   draw_integer<std::uint32_t>(),
+                   {},
+                   draw_bytes(),
+                   draw_bytes(),
+                   0,
+                   draw_bytes()};
+    group.extent.size = 0;
+    while (group.chunk_sizes.size() < block.column_ids.size())
+      group.extent.size += group.chunk_sizes.emplace_back(draw_integer<std::uint32_t>());
+    return group;
+  });
+  if (draw_boolean()) {
+    block.index_object = draw_object(ObjectKind::kIndex);
+    block.indexes[draw_column_id()] =
+        draw_list(1, 3, [&] { return draw_extent(block.index_object->id); });
+  }
+  block.decoded_size = draw_integer<std::uint64_t>();
+  return block;
+}
+
+bool are_equal(const Block& left, const Block& right) {
+  const auto tie_group = [](const RowGroup& group) {
+    return std::tie(group.extent, group.row_count, group.chunk_sizes, group.first_key,
+                    group.last_key, group.first_row, group.summaries);
+  };
+  const auto tie_summary = [](const ColumnSummary& summary) {
+    return std::tie(summary.column, summary.minimum, summary.maximum, summary.has_null);
+  };
+  const auto tie_block = [](const Block& block) {
+    return std::tie(block.object, block.column_ids, block.constants, block.index_object,
+                    block.indexes, block.decoded_size);
+  };
+  return tie_block(left) == tie_block(right) &&
+         std::ranges::equal(left.summaries, right.summaries, {}, tie_summary, tie_summary) &&
+         std::ranges::equal(left.row_groups, right.row_groups, {}, tie_group, tie_group);
+}
+
+TEST(BlockFormat, round_trips_manifests) {
+  check_property([] {
+    // An inline manifest has no ID.
+    const ObjectReference object =
+        draw_boolean() ? draw_reference(ObjectKind::kManifest) : ObjectReference();
+    std::vector<Block> blocks = draw_list(1, 3, [&] { return draw_block(object.id.transaction); });
+    const std::string bytes = encode_manifest(blocks, object.id.transaction);
+    const Manifest manifest = decode_manifest(object, bytes).value();
+    RC_ASSERT(manifest.blocks.size() == blocks.size());
+    StoredBlocks unchanged;
+    std::uint64_t next_row = 0;
+    for (const auto& [stored, block] : std::views::zip(manifest.blocks, blocks)) {
+      for (RowGroup& group : block.row_groups)
+        group.first_row = std::exchange(next_row, next_row + group.row_count);
+      RC_ASSERT(are_equal(decompress_block(stored).value(), block));
+      RC_ASSERT(stored.first_key == block.row_groups.front().first_key);
+      RC_ASSERT(stored.last_key == block.row_groups.back().last_key);
+      unchanged[block.object.id] = &stored;
+    }
+    RC_ASSERT(encode_manifest(blocks, object.id.transaction, unchanged) == bytes);
+  });
+}
+
+TEST(BlockFormat, round_trips_manifest_lists) {
+  check_property([] {
+    const std::vector<std::string> keys = draw_list(1, 5, draw_bytes);
+    PartitionContent content;
+    std::vector<ManifestEntry> entries;
+    for (const std::string& key : keys) {
+      content.append_manifest(entries.emplace_back(
+          draw_reference(ObjectKind::kManifest), "", draw_integer<std::uint32_t>(),
+          draw_integer<std::uint32_t>(), key, keys.front(), content.row_count));
+    }
+    const auto tie_entry = [](const ManifestEntry& entry) {
+      return std::tie(entry.object, entry.inline_bytes, entry.row_count, entry.byte_count,
+                      entry.last_key, entry.summaries, entry.first_row);
+    };
+    RC_ASSERT(
+        std::ranges::equal(content.get_view().list_manifests(), entries, {}, tie_entry, tie_entry));
+  });
+}
+
+TEST(BlockFormat, finds_each_occurrence_in_index_pages) {
+  check_property([] {
+    // Up to three pages.
+    const auto value_count = draw_integer<std::size_t>(5000);
+    const auto ordinal_step = draw_integer<std::size_t>(kMaxIndexOrdinalCount);
+    const std::string prefix = draw_bytes();
+    const auto get_value = [&](std::size_t index) { return prefix + std::to_string(index / 2); };
+    std::vector<IndexOccurrence> occurrences;
+    for (std::size_t index = 0; index < value_count; ++index) {
+      occurrences.emplace_back(hash_index_value(get_value(index)),
+                               index * ordinal_step % kMaxIndexOrdinalCount);
+    }
+    std::vector<IndexPage> pages;
+    std::vector<Extent> extents;
+    for (const std::string& bytes : encode_index_pages(occurrences)) {
+      extents.push_back({.offset = pages.size()});
+      pages.push_back(decode_index_page(bytes).value());
+    }
+    std::size_t match_count = 0;
+    for (std::size_t index = 0; index < value_count; ++index) {
+      const EncodedKey value = get_value(index);
+      std::vector<std::size_t> ordinals;
+      find_ordinals(pages[select_index_page(extents, value).offset], value, ordinals);
+      if (!std::ranges::contains(ordinals, occurrences[index].second)) RC_FAIL(value);
+      match_count += ordinals.size();
+    }
+    // Each value occurs twice, and hashes rarely collide.
+    RC_ASSERT(match_count <= 3 * value_count);
+  });
+}
+
+TEST(BlockFormat, round_trips_columns_through_parquet_and_slices) {
+  check_property([] {
+    const std::size_t row_count = 1 + draw_integer<std::size_t>(70);
+    std::vector<ColumnDefinition> definitions;
+    std::vector<ColumnVector> columns;
+    for (const DataType& type : draw_list(1, 3, draw_column_type)) {
+      definitions.push_back({.name = std::to_string(columns.size()), .type = type});
+      columns.push_back(draw_column(type, row_count));
+    }
+    std::vector<std::uint32_t> rows(row_count);
+    std::ranges::iota(rows, 0U);
+    ParquetFile file = encode_parquet(definitions, columns, std::array{RowList(rows)});
+    if (draw_boolean()) file = splice_parquet(definitions, std::array{RowGroupSource{file.bytes}});
+    const RowGroup& group = file.row_groups.front();
+    const std::string bytes = file.bytes.substr(group.extent.offset, group.extent.size);
+    RC_ASSERT(verify_extent(group.extent, bytes).has_value());
+
+    std::vector<ChunkLocation> chunks;
+    std::size_t offset = 0;
+    for (const auto& [definition, size] : std::views::zip(definitions, group.chunk_sizes))
+      chunks.push_back(
+          {std::exchange(offset, offset + size), size, get_chunk_type(definition.type)});
+    const std::string request = encode_slice_request(row_count, chunks, {});
+    const RowBatch slice =
+        decode_slice(evaluate_slice_request(bytes, request).value(), chunks).value();
+    const std::size_t first = draw_integer(row_count);
+    const RowRange range{first, first + 1 + draw_integer(row_count - first)};
+    for (const auto& [column, chunk, sliced] : std::views::zip(columns, chunks, slice.columns)) {
+      RC_ASSERT((list_values(*sliced) == list_values(column)));
+      ColumnVector expected(column.physical_type);
+      expected.append_range(column, range.first, range.size());
+      const auto decoded =
+          decode_column_chunk(bytes.substr(chunk.offset, chunk.size), chunk.type, range);
+      RC_ASSERT((list_values(decoded.value()) == list_values(expected)));
+    }
+  });
+}
+
+}  // namespace
+}  // namespace fenceline

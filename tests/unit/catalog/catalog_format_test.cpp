@@ -1,0 +1,147 @@
+#include <algorithm>
+#include <ranges>
+
+#include "catalog/index_summary.h"
+#include "catalog/object_graph.h"
+#include "catalog/table_version.h"
+#include "support/value_generator.h"
+
+namespace fenceline {
+namespace {
+
+TableDefinition draw_definition() {
+  TableDefinition definition;
+  definition.columns = draw_list(1, 6, [&] {
+    // A gap stands for a dropped column.
+    const ColumnId id{definition.next_column_id.value + draw_integer(2U)};
+    definition.next_column_id = id.get_next();
+    const DataType type = draw_column_type();
+    return ColumnDefinition{id, draw_name(), type, draw_boolean(), draw_name(), draw_value(type)};
+  });
+  const auto draw_column_id = [&] {
+    return definition.columns[draw_integer(definition.columns.size())].id;
+  };
+  definition.primary_key = draw_list(0, 3, draw_column_id);
+  definition.primary_key_name = draw_name();
+  definition.partition_method = static_cast<PartitionMethod>(draw_integer(3));
+  if (definition.partition_method != PartitionMethod::kNone)
+    definition.partition_column = draw_column_id();
+  definition.indexes = draw_list(
+      0, 3, [&] { return IndexDefinition{draw_name(), draw_list(1, 3, draw_column_id)}; });
+  definition.owner = {draw_integer<std::uint32_t>()};
+  definition.grants = draw_list(0, 3, [] {
+    return Grant{UserId{draw_integer<std::uint32_t>()},
+                 static_cast<std::uint8_t>(draw_integer(32))};
+  });
+  return definition;
+}
+
+Partition draw_partition() {
+  Partition partition{draw_bytes(),
+                      {draw_bytes()},
+                      draw_list(0, 3, draw_bytes),
+                      {draw_integer<std::uint64_t>(), draw_integer<std::uint64_t>(), draw_bytes()}};
+  if (draw_boolean()) partition.bounds.upper = draw_bytes() + '\1';
+  PartitionContent& content = partition.content;
+  (draw_boolean() ? content.inline_manifest : content.manifest_list) = draw_bytes();
+  return partition;
+}
+
+PartitionPage make_page(const std::vector<Partition>& partitions) {
+  std::string records;
+  for (const Partition& partition : partitions) records += encode_partition(partition);
+  return PartitionPage(records);
+}
+
+bool has_partitions(const PartitionMap& map, const std::vector<Partition>& expected) {
+  const auto tie_fields = [](const Partition& partition) {
+    const PartitionContent& content = partition.content;
+    return std::tie(partition.name, partition.bounds.lower, partition.bounds.upper,
+                    partition.list_values, content.row_count, content.byte_count, content.summaries,
+                    content.inline_manifest, content.manifest_list);
+  };
+  std::vector<Partition> actual;
+  while (actual.size() < map.size()) actual.push_back(map[actual.size()]);
+  return std::ranges::equal(actual, expected, {}, tie_fields, tie_fields);
+}
+
+TEST(CatalogFormat, round_trips_partition_pages) {
+  check_property([] {
+    const std::vector<Partition> partitions = draw_list(1, 5, draw_partition);
+    const auto page = std::make_shared<PartitionPage>(
+        decode_partition_page(encode_partition_page(make_page(partitions))).value());
+    RC_ASSERT(has_partitions(PartitionMap({page}), partitions));
+  });
+}
+
+TEST(CatalogFormat, round_trips_table_versions) {
+  check_property([] {
+    const std::vector<Partition> partitions = draw_list(1, 3, draw_partition);
+    const std::vector<ObjectReference> references =
+        draw_list(0, 2, [] { return draw_reference(ObjectKind::kPartitionMapPage); });
+    std::vector<std::shared_ptr<const PartitionPage>> pages;
+    for (const ObjectReference& reference : references) {
+      PartitionPage page = make_page(partitions);
+      page.reference = reference;
+      pages.push_back(std::make_shared<PartitionPage>(std::move(page)));
+    }
+    if (pages.empty()) pages.push_back(std::make_shared<PartitionPage>(make_page(partitions)));
+    TableVersion version{std::make_shared<TableDefinition>(draw_definition()), PartitionMap(pages)};
+    for (const ColumnId column : version.definition->get_indexed_columns())
+      version.index_summaries[column] = draw_reference(ObjectKind::kIndexSummary);
+    version.table_id = {draw_integer<std::uint64_t>()};
+
+    const StoredTableVersion stored = decode_table_version(encode_table_version(version)).value();
+    RC_ASSERT((*stored.version.definition == *version.definition));
+    RC_ASSERT(stored.version.index_summaries == version.index_summaries);
+    RC_ASSERT(stored.version.table_id == version.table_id);
+    RC_ASSERT(stored.pages == references);
+    RC_ASSERT(has_partitions(stored.version.partitions,
+                             references.empty() ? partitions : std::vector<Partition>()));
+  });
+}
+
+IndexSummary draw_summary() {
+  IndexSummary summary;
+  for (int count = draw_integer(4); count > 0; --count) {
+    SummarySegment segment{draw_reference(ObjectKind::kIndex)};
+    segment.pages = draw_list(1, 3, [&] { return draw_extent(segment.object.id); });
+    segment.blocks = draw_list(1, 4, [] {
+      return BlockColumn(draw_reference(ObjectKind::kBlock).id, draw_integer<std::uint32_t>());
+    });
+    segment.row_count = draw_integer<std::uint64_t>();
+    segment.is_full = draw_boolean();
+    summary.add_segment(std::move(segment));
+    const auto block_count = static_cast<std::uint32_t>(summary.block_ordinals.size());
+    const auto ordinals = draw_list(0, 6, [&] { return draw_integer(block_count); });
+    summary.contents[draw_integer<std::uint64_t>()] = {{ordinals.begin(), ordinals.end()},
+                                                       draw_boolean()};
+  }
+  return summary;
+}
+
+TEST(CatalogFormat, round_trips_index_summaries_and_lists_their_segments_as_children) {
+  check_property([] {
+    const IndexSummary summary = draw_summary();
+    const StoredObject object =
+        make_stored_object({.kind = ObjectKind::kIndexSummary}, encode_index_summary(summary));
+    const IndexSummary decoded = decode_index_summary(object.bytes.get_view()).value();
+    const auto tie_fields = [](const SummarySegment& segment) {
+      return std::tie(segment.object, segment.pages, segment.blocks, segment.row_count,
+                      segment.is_full);
+    };
+    RC_ASSERT(std::ranges::equal(decoded.segments, summary.segments, {}, tie_fields, tie_fields));
+    RC_ASSERT(decoded.block_ordinals == summary.block_ordinals);
+    RC_ASSERT(decoded.contents.size() == summary.contents.size());
+    for (const auto& [identity, covered] : summary.contents) {
+      RC_ASSERT(decoded.contents.at(identity).block_ordinals == covered.block_ordinals);
+      RC_ASSERT(decoded.contents.at(identity).has_constant_block == covered.has_constant_block);
+    }
+    RC_ASSERT(
+        std::ranges::equal(list_child_objects(object.reference, object.bytes.get_view()).value(),
+                           summary.segments, {}, {}, &SummarySegment::object));
+  });
+}
+
+}  // namespace
+}  // namespace fenceline
