@@ -124,7 +124,12 @@ inline write_slot(content) {
       if
       :: CAN_CREATE(next_slot) -> create_slot(next_slot, content); seen = content; break
       :: create_slot(next_slot, content) /* 412, or the reply is lost. */
-      :: HAS_LATE_WRITES && late_content == ABSENT -> late_index = next_slot; late_content = content
+      :: HAS_LATE_WRITES && late_content == ABSENT ->
+#ifdef WITHOUT_OUTCOME_BEFORE_COLLECTION
+        uploaded_slot[epoch] = 0;
+#endif
+        late_index = next_slot;
+        late_content = content
       fi
     }
 #ifdef WITHOUT_READ_BACK
@@ -149,9 +154,13 @@ inline write_slot(content) {
     :: else -> outcome = (seen == content -> WRITTEN : REJECTED)
     fi;
     seen = 0;
+#ifdef WITHOUT_DURABILITY_BEFORE_STREAM
+    /* Followers have applied the slot, whatever its outcome. */
+    assert(is_in_log(next_slot, content));
+#endif
     if
     :: outcome == WRITTEN ->
-      /* A commit is acknowledged here. */
+      /* The slot is streamed, and a commit is acknowledged. */
       assert(is_in_log(next_slot, content));
       next_slot++
     :: outcome == REJECTED && !IS_TAKEOVER(content) ->
@@ -164,12 +173,15 @@ inline write_slot(content) {
 
 /*
  * GarbageCollector: deletes each object of an earlier epoch that is not committed as far as this
- * server knows. A replaced object is unreferenced in every later state, so it is left out.
+ * server knows.
  */
 inline collect_garbage() {
   assert(!deletes_live_object);
   for (other_epoch : 1 .. epoch - 1) { uploaded_slot[other_epoch] = 0 }
 }
+
+/* Deletes the object that the commit in slot `index` replaces. `live_slot` only increases. */
+inline delete_replaced_object(index) { assert(live_slot >= index) }
 
 active [EPOCH_COUNT] proctype Candidate() {
 #define FINISH uploaded_slot[epoch] = 0; next_slot = 0; outcome = 0; goto finished
@@ -213,8 +225,12 @@ active [EPOCH_COUNT] proctype Candidate() {
     write_slot(COMMIT(epoch));
     atomic {
       if
-      :: outcome == WRITTEN -> outcome = 0
-      :: else -> FINISH
+      :: outcome == WRITTEN -> outcome = 0; delete_replaced_object(next_slot - 1)
+      :: else ->
+#ifdef WITHOUT_COMMIT_BEFORE_COLLECTION
+        delete_replaced_object(next_slot);
+#endif
+        FINISH
       fi
     }
   od;
@@ -232,6 +248,12 @@ active proctype Reader() {
   :: atomic {
       select (index : 0 .. SLOT_COUNT);
       seen = slots[index];
+#ifdef WITHOUT_RETRY_AFTER_FAILED_READ
+      if
+      :: seen = ABSENT
+      :: skip
+      fi;
+#endif
       /* A read that agrees with the log cannot mislead. */
       if
       :: index > history_length || is_in_log(index, seen) -> index = 0; seen = 0
