@@ -48,6 +48,7 @@ void check_input(std::string_view input) {
   const RowRange rows{provider.ConsumeIntegralInRange<std::size_t>(0, end - 1), end};
   const std::string content = provider.ConsumeRemainingBytesAsString();
   std::ignore = decode_column_chunk(content, type, rows);
+  std::ignore = read_chunk_pages(content);
 
   const std::string page = encode_page(content, page_row_count);
   const Result<ColumnVector> part = decode_column_chunk(page + page, type, rows);

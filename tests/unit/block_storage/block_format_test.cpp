@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "block_storage/block_index.h"
+#include "block_storage/parquet_splice.h"
 #include "block_storage/partition_content.h"
 #include "block_storage/row_group_slice.h"
 #include "support/value_generator.h"
@@ -70,10 +71,11 @@ TEST(BlockFormat, round_trips_manifests) {
     const ObjectReference object =
         draw_boolean() ? draw_reference(ObjectKind::kManifest) : ObjectReference();
     std::vector<Block> blocks = draw_list(1, 3, [&] { return draw_block(object.id.transaction); });
-    const std::string bytes = encode_manifest(blocks, object.id.transaction);
+    std::vector<ManifestBlock> compressed;
+    std::ranges::transform(blocks, std::back_inserter(compressed), compress_block);
+    const std::string bytes = encode_manifest(compressed, object.id.transaction);
     const Manifest manifest = decode_manifest(object, bytes).value();
     RC_ASSERT(manifest.blocks.size() == blocks.size());
-    StoredBlocks unchanged;
     std::uint64_t next_row = 0;
     for (const auto& [stored, block] : std::views::zip(manifest.blocks, blocks)) {
       for (RowGroup& group : block.row_groups)
@@ -81,9 +83,9 @@ TEST(BlockFormat, round_trips_manifests) {
       RC_ASSERT(are_equal(decompress_block(stored).value(), block));
       RC_ASSERT(stored.first_key == block.row_groups.front().first_key);
       RC_ASSERT(stored.last_key == block.row_groups.back().last_key);
-      unchanged[block.object.id] = &stored;
+      RC_ASSERT(stored.row_count == block.get_row_count());
     }
-    RC_ASSERT(encode_manifest(blocks, object.id.transaction, unchanged) == bytes);
+    RC_ASSERT(encode_manifest(manifest.blocks, object.id.transaction) == bytes);
   });
 }
 
@@ -149,7 +151,8 @@ TEST(BlockFormat, round_trips_columns_through_parquet_and_slices) {
     std::vector<std::uint32_t> rows(row_count);
     std::ranges::iota(rows, 0U);
     ParquetFile file = encode_parquet(definitions, columns, std::array{RowList(rows)});
-    if (draw_boolean()) file = splice_parquet(definitions, std::array{RowGroupSource{file.bytes}});
+    const std::array<std::string_view, 1> sources = {file.bytes};
+    RC_ASSERT(splice_parquet(definitions, file.row_groups, sources).value() == file.bytes);
     const RowGroup& group = file.row_groups.front();
     const std::string bytes = file.bytes.substr(group.extent.offset, group.extent.size);
     RC_ASSERT(verify_extent(group.extent, bytes).has_value());
