@@ -24,11 +24,14 @@ namespace ip = boost::asio::ip;
 
 constexpr std::string_view kLayoutFileName = "cluster.json";
 
-/// Finds free ports below the range that the kernel assigns to outgoing connections, so that they
+/// Finds free ports outside the range that the kernel assigns to outgoing connections, so that they
 /// are still free when a node restarts.
 class PortAllocator {
  public:
-  explicit PortAllocator(ip::address address) : address_(std::move(address)) {}
+  explicit PortAllocator(ip::address address) : address_(std::move(address)) {
+    std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_outgoing_port_ >>
+        last_outgoing_port_;
+  }
 
   /// Returns false if `port` is in use or already claimed.
   bool claim_port(std::uint16_t port) {
@@ -40,14 +43,21 @@ class PortAllocator {
   }
 
   std::uint16_t allocate_port(std::uint16_t preferred_port) {
-    std::uniform_int_distribution<std::uint16_t> distribution(20000, 32000);
-    std::uint16_t port = preferred_port;
-    while (port == 0 || !claim_port(port)) port = distribution(random_);
-    return port;
+    if (preferred_port != 0 && claim_port(preferred_port)) return preferred_port;
+    // The kernel's range may leave no port.
+    constexpr int kMaxAttemptCount = 1000;
+    std::uniform_int_distribution<std::uint16_t> distribution(20000, 65535);
+    for (int attempt = 0;; ++attempt) {
+      const std::uint16_t port = distribution(random_);
+      const bool is_outgoing = port >= first_outgoing_port_ && port <= last_outgoing_port_;
+      if ((!is_outgoing || attempt >= kMaxAttemptCount) && claim_port(port)) return port;
+    }
   }
 
  private:
   ip::address address_;
+  int first_outgoing_port_ = 32768;
+  int last_outgoing_port_ = 60999;
   boost::asio::io_context context_;
   std::random_device random_;
   std::set<std::uint16_t> claimed_ports_;
