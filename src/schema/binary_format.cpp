@@ -18,6 +18,8 @@ namespace {
 
 using enum TypeId;
 
+const FormatOptions kUnusedOptions;
+
 /// PostgreSQL counts from 2000-01-01.
 constexpr std::int64_t kEpochOffsetDays = 10'957;
 constexpr std::int64_t kEpochOffsetMicroseconds = kEpochOffsetDays * kMicrosecondsPerDay;
@@ -152,7 +154,6 @@ ValueWriter find_binary_writer(const DataType& type) {
 
 void append_binary(std::string& output, const DataType& type, const ColumnVector& column,
                    std::size_t row) {
-  static const FormatOptions kUnusedOptions;
   if (const ValueWriter write = find_binary_writer(type)) {
     return append_written(
         output, [&](char* target) { return write(target, type, column, row, kUnusedOptions); });
@@ -192,6 +193,26 @@ void append_binary(std::string& output, const DataType& type, const ColumnVector
 }
 
 Status append_parsed_binary(ColumnVector& column, const DataType& type, std::string_view bytes) {
+  // The most frequent types need no `Value`.
+  const TypeId id = type.is_array ? kUnknown : type.id;
+  if (is_text_type(id)) return append_parsed_text(column, type, bytes, kUnusedOptions);
+  if (id == kBigint && bytes.size() == sizeof(std::int64_t)) {
+    column.integers.push_back(load_big_endian<std::int64_t>(bytes.data()));
+    return {};
+  }
+  if (id == kInteger && bytes.size() == sizeof(std::int32_t)) {
+    column.integers.push_back(load_big_endian<std::int32_t>(bytes.data()));
+    return {};
+  }
+  if (id == kNumeric && type.precision != 0) {
+    if (const std::optional<Int128> value =
+            read_decimal_binary(bytes, type.precision, type.scale)) {
+      column.physical_type == PhysicalType::kInteger
+          ? column.integers.push_back(static_cast<std::int64_t>(*value))
+          : column.wide_integers.push_back(*value);
+      return {};
+    }
+  }
   return parse_binary(type, bytes).transform([&](const Value& value) {
     column.append_value(value);
   });

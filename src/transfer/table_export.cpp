@@ -23,6 +23,9 @@ namespace {
 using OutputStream = std::shared_ptr<arrow::io::OutputStream>;
 
 constexpr std::int64_t kBufferSize = 1 << 20;
+/// With the library's limit, a column of distinct values fills a dictionary for most of a row
+/// group.
+constexpr std::int64_t kMaxDictionarySize = 64 << 10;
 
 Result<std::uint64_t> write_csv(SqlClient& client, const std::string& table,
                                 const OutputStream& output) {
@@ -59,6 +62,7 @@ Result<std::uint64_t> write_parquet(SqlClient& client, const std::string& table,
     if (!writer) {
       const auto properties = parquet::WriterProperties::Builder()
                                   .compression(arrow::Compression::ZSTD)
+                                  ->dictionary_pagesize_limit(kMaxDictionarySize)
                                   ->enable_page_checksum()
                                   ->build();
       ASSIGN_OR_RETURN(

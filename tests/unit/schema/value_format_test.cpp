@@ -1,5 +1,6 @@
 #include <rapidcheck.h>
 
+#include "common/byte_order.h"
 #include "schema/binary_format.h"
 #include "schema/datetime_text.h"
 #include "schema/key_encoding.h"
@@ -102,6 +103,28 @@ TEST(ValueFormat, round_trips_random_values) {
     for (const auto& [type, value] : cases) {
       RC_ASSERT(bool{expect_ok(parse_text(type, format_text(type, value, {}), {})) == value});
       RC_ASSERT(bool{round_trip_binary(type, value) == value});
+    }
+  }));
+}
+
+TEST(ValueFormat, appends_the_binary_numeric_that_it_parses) {
+  EXPECT_TRUE(rc::check([] {
+    const auto draw = [](int low, int high) {
+      return *rc::gen::resize(100, rc::gen::inRange(low, high + 1));
+    };
+    for (int iteration = 0; iteration < 200; ++iteration) {
+      const auto precision = static_cast<std::uint8_t>(draw(1, kMaxNumericPrecision));
+      const DataType type{kNumeric, precision, static_cast<std::uint8_t>(draw(0, precision))};
+      const int group_count = draw(0, 10);
+      std::string bytes;
+      for (const int field : {group_count, draw(-4, 9), draw(0, 1) << 14, draw(0, type.scale + 1)})
+        append_big_endian(bytes, static_cast<std::int16_t>(field));
+      for (int index = 0; index < group_count; ++index)
+        append_big_endian(bytes, static_cast<std::int16_t>(draw(0, 10'100)));
+      ColumnVector column(type.get_physical_type());
+      const Result<Value> expected = parse_binary(type, bytes);
+      RC_ASSERT(append_parsed_binary(column, type, bytes).has_value() == expected.has_value());
+      RC_ASSERT(bool{!expected || column.get_value(0) == *expected});
     }
   }));
 }
