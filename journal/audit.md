@@ -32,14 +32,15 @@ each error with its SQLSTATE. "Rule" names a member of `Rule` in `history_checke
 ## Promises that need a scenario of their own
 
 A random record cannot attribute a wait to one of several overlapping faults, and does not show the
-bucket. The audit located these tests, and did not review each in full.
+bucket. A [second review](fault-testing.md#review-of-each-scenarios-clauses) compared the tests in
+`tests/faults` with each clause of their scenarios. The last four rows were only located.
 
 | Promise | Test |
 |---|---|
 | No query waits for an upload | `test_no_query_waits_or_fails_during_a_slow_map_upload` |
 | No replica delays a change | `test_dead_and_paused_replicas_do_not_delay_changes` |
 | Cached queries continue in a store outage | `test_cached_queries_continue_while_the_store_is_down_for_a_minute` |
-| Only the stated assumption on clocks is needed | Three tests of clocks in `test_degraded_resources.py` |
+| Only the stated assumption on clocks is needed | Four tests of clocks in `test_degraded_resources.py` |
 | A candidate refuses a store without conditional writes | `test_candidate_refuses_a_store_without_atomic_preconditions` |
 | Collection deletes nothing live and leaves no orphan | `test_collection.py`, and the end of each local random run |
 | Privileges apply on replicas and to cached plans | `test_privileges.py` |

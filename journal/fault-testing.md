@@ -33,6 +33,37 @@ The random schedule found no violation. It first ran after the simulator's findi
 The long run was repeated with the same seeds at commit 36ff1cb, after later changes to storage and the
 cache, and again found none.
 
+## Review of each scenario's clauses
+
+A model that wrote none of the code compared every clause of the 18 scenarios with what the tests assert,
+and then injected faults into `fenceline cluster` with its default timeouts. Each fix has a test that fails without it.
+
+| Bug | Why no test saw it | Fix |
+|---|---|---|
+| Under 503 for half of all requests, the request rate did not fall. 16 mostly idle clients raised a replica's from 66 to 110 requests/s, and 48 busy ones kept the cluster's at 1,130 of 1,270. The back-off delays only retries, and the limit never fell below the configured one | The rate was checked only with every request refused, against a fixed bound | A server uses less of its quota while over 20% of its responses are 503, down to a tenth. The same loads give 11 and 350 requests/s, and recover in 2 to 4 s. Cold lookups beyond that get 40001 |
+| A candidate that died during its start-up check left three objects in `probes/` for ever | No test killed a starting server and then listed the bucket | Each candidate lists `probes/` after its start, and deletes what it saw 12 s earlier. An immediate deletion could give another candidate's race two winners |
+| With 700 ms added to every request, the cluster had no primary, and logged nothing | Stalls were either short or endless | A warning that names `--lease-period`. The timeout of a third of a period stays: it lets a renewal survive one stalled request |
+
+Lowering the primary's limit after each 503 was rejected without a trial: followers report only whether they
+saw one, so 1% of 503s would act like 50%, and no quota is sent during a takeover.
+
+These faults, each tried once or a few times on the `s3` profile, found no defect:
+
+| Fault | Result |
+|---|---|
+| A kill of the primary: idle, after 100,000 changes with the default retention, or with the store's limit exhausted | The next change after 2.5 to 3.0 s (18 trials). After 5.5 to 5.8 s on `slow-map`, whose upload takes 3 s |
+| A kill under that overload and 503 for half of all requests | The next change after 3.7 s |
+| Six kills in 15 s; four switchovers; a kill or freeze of every process | Only documented errors |
+| The emulator killed for 3 or 200 s, frozen for 70 s, or answering only 503, 403 or corrupt bodies | No cached query on a running replica failed. Writes resumed within 1.5 s |
+| A kill, freeze or switchover during a COPY of 1.5 million rows, CREATE INDEX or a summary build | Nothing partial; no orphan after collection |
+| A dead and a frozen replica, and changes of 8,000 partitions | A median of 0.42 to 0.45 s a change, against 0.41 s |
+| A full, read-only or deleted cache directory; a full log disk | Right answers |
+| A full or missing spill directory | 53100 or 58030, which name the directory |
+| A full disk under the emulator | It aborts with the cause, and loses nothing that it confirmed |
+| No free descriptor in a server or the emulator | Open sessions continue, and new ones wait |
+
+A single stalled upload is not retried, so its transaction fails after 20 s and delays a switchover as long.
+
 ## Four known defects
 
 | Defect | Fix | Rejected |
