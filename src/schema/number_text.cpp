@@ -256,6 +256,12 @@ char* write_decimal_text(char* target, Int128 unscaled, int scale) {
 }
 
 void append_decimal_text(std::string& output, Int128 unscaled, int scale) {
+  if (scale > kMaxNumericPrecision) [[unlikely]] {
+    const std::string text = fmt::to_string(unscaled);
+    if (unscaled < 0) output += '-';
+    return append_digits_with_point(output, text.substr(unscaled < 0 ? 1 : 0),
+                                    static_cast<std::size_t>(scale));
+  }
   append_written(output, [&](char* target) { return write_decimal_text(target, unscaled, scale); });
 }
 

@@ -39,8 +39,9 @@ inline char* write_integer_text(char* target, std::int64_t value) {
 void append_float_text(std::string& output, TypeId type, double value);
 [[nodiscard]] Result<double> parse_float(TypeId type, std::string_view text);
 
-/// Writes `unscaled` / 10^`scale` with `scale` fraction digits.
+/// Writes `unscaled` / 10^`scale` with `scale` fraction digits, at most kMaxNumericPrecision.
 char* write_decimal_text(char* target, Int128 unscaled, int scale);
+/// Appends the same text, for any `scale` that is not negative.
 void append_decimal_text(std::string& output, Int128 unscaled, int scale);
 /// Returns the value times 10^scale, rounded half away from zero.
 [[nodiscard]] Result<Int128> parse_decimal(std::string_view text, int precision, int scale);
