@@ -18,7 +18,7 @@ constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(100);
 QueryThreads::QueryThreads(std::size_t core_count)
     : worker_count_(core_count - 1),
       worker_loop_("query-worker", worker_count_, kNiceness),
-      loop_("query", std::max(core_count, kMinThreadCount), kNiceness),
+      pool_("query", std::max(core_count, kMinThreadCount), kNiceness),
       read_loop_("query-read", core_count, kNiceness),
       monitor_(
           [this](const std::stop_token& stop_token) { add_threads_while_blocked(stop_token); }) {}
@@ -30,7 +30,7 @@ void QueryThreads::add_threads_while_blocked(const std::stop_token& stop_token) 
     asio::post(get_executor(), [has_run] { *has_run = true; });
     std::this_thread::sleep_for(kMaxQueueDelay);
     if (*has_run) continue;
-    loop_.add_thread();
+    pool_.add_thread();
     ++added_count;
   }
 }

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/runtime.h"
+#include "sql/engine/lifo_thread_pool.h"
 
 namespace fenceline {
 
@@ -17,7 +18,7 @@ class QueryThreads {
   explicit QueryThreads(std::size_t core_count);
 
   /// Calls into DuckDB.
-  Executor get_executor() const { return loop_.get_executor(); }
+  Executor get_executor() const { return executor_; }
   /// Continues scans' reads. It is separate because DuckDB busy-waits for those of a recursive
   /// query.
   Executor get_read_executor() const { return read_loop_.get_executor(); }
@@ -29,9 +30,10 @@ class QueryThreads {
   void add_threads_while_blocked(const std::stop_token& stop_token);
 
   const std::size_t worker_count_;
-  /// Stops after `loop_`, whose statements wait for the tasks on it.
+  /// Stops after `pool_`, whose statements wait for the tasks on it.
   EventLoop worker_loop_;
-  EventLoop loop_;
+  LifoThreadPool pool_;
+  const Executor executor_ = pool_.get_executor();
   EventLoop read_loop_;
   std::jthread monitor_;
 };
