@@ -156,6 +156,9 @@ def test_cached_catalogs_follow_rows_definitions_and_the_search_path(cluster):
         for sql, own_row, other_row in [
             ("CREATE TABLE cached (a int)", ("cached", 0, 1), ("cached", 0, 1)),
             ("INSERT INTO cached VALUES (1)", ("cached", 1, 1), ("cached", 1, 1)),
+            ("BEGIN; INSERT INTO cached VALUES (2)", ("cached", 2, 1), ("cached", 1, 1)),
+            ("ALTER TABLE cached RENAME TO other", None, ("cached", 1, 1)),
+            ("ROLLBACK", ("cached", 1, 1), ("cached", 1, 1)),
             ("BEGIN; ALTER TABLE cached ADD b int", ("cached", 1, 2), ("cached", 1, 1)),
             ("ROLLBACK; BEGIN; DELETE FROM cached", ("cached", 0, 1), ("cached", 1, 1)),
             ("ALTER TABLE cached ADD c int; COMMIT", ("cached", 0, 2), ("cached", 0, 2)),

@@ -41,6 +41,8 @@ struct ExecutionState final : duckdb::ClientContextState {
   StatementContext context;
   /// Null unless the statement reads a system view or calls a catalog function.
   std::shared_ptr<const CatalogObjects> objects;
+  /// Null if `objects` is.
+  std::shared_ptr<const TableSummaries> summaries;
   /// Empty unless the statement reads fenceline.partitions.
   std::map<QualifiedName, std::shared_ptr<const TableVersion>> partitioned_tables;
   /// Indexed by the argument of the scan function.

@@ -43,10 +43,14 @@ ScanSource open_view(const ExecutionState& state, const SystemView& view) {
   };
   if (view.lifetime == RowLifetime::kStatement) {
     source.view_rows = compute_rows();
-  } else {
-    ViewRowCache& cache = view.lifetime == RowLifetime::kCommit ? *state.objects->commit_rows
-                                                                : *state.objects->definition_rows;
-    source.view_rows = cache.get_rows(view, compute_rows);
+    return source;
+  }
+  source.view_rows = state.objects->definition_rows->get_rows(view, compute_rows);
+  if (view.update_rows != nullptr) {
+    source.view_rows = state.summaries->view_rows.get_rows(view, [&] {
+      view.update_rows(state, view, source.view_rows);
+      return source.view_rows;
+    });
   }
   return source;
 }
@@ -168,8 +172,10 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
   ExecutionState& state = *request.state;
   state.read_executor = duckdb_.get_read_executor();
   if (needs_catalog_objects(statement_, relations_)) {
-    CO_ASSIGN_OR_RETURN(state.objects, co_await duckdb_.get_catalog_cache().load_objects(
-                                           context, duckdb_.get_executor()));
+    CO_ASSIGN_OR_RETURN(const auto catalog, co_await duckdb_.get_catalog_cache().load_entry(
+                                                context, duckdb_.get_executor()));
+    state.objects = catalog->objects;
+    state.summaries = catalog->summaries;
   }
   for (const auto& relation : relations_.sources) {
     if (const std::size_t* index = std::get_if<std::size_t>(&relation)) {

@@ -126,7 +126,7 @@ void call_function(const SessionFunction& function, const FunctionSignature& sig
   const ExecutionState& execution = get_execution_state(state.GetContext());
   const bool is_constant = input.AllConstant() && !function.is_volatile;
   for (duckdb::idx_t row = 0; row < (is_constant ? 1 : input.size()); ++row) {
-    FunctionCall call{execution.context, execution.objects.get()};
+    FunctionCall call{execution.context, execution.objects.get(), execution.summaries.get()};
     for (const DataType& type : signature.argument_types) {
       call.arguments.push_back(from_duckdb_value(type, input.GetValue(call.arguments.size(), row)));
     }

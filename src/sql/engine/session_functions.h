@@ -15,6 +15,7 @@ class DatabaseInstance;
 namespace fenceline {
 
 struct CatalogObjects;
+struct TableSummaries;
 
 /// The inputs of one evaluation.
 struct FunctionCall {
@@ -27,8 +28,9 @@ struct FunctionCall {
   }
 
   const StatementContext& context;
-  /// May be null, except for the functions of `declare_catalog_functions`.
+  /// Both may be null, except for the functions of `declare_catalog_functions`.
   const CatalogObjects* objects;
+  const TableSummaries* summaries;
   std::vector<Value> arguments;
 };
 

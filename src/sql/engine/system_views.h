@@ -16,8 +16,8 @@ namespace fenceline {
 struct ExecutionState;
 class ViewRows;
 
-/// What can change the rows of a view: any statement, any commit, or only DDL.
-enum class RowLifetime : std::uint8_t { kStatement, kCommit, kDefinitions };
+/// What can change the rows of a view: any statement, or only DDL.
+enum class RowLifetime : std::uint8_t { kStatement, kDefinitions };
 
 /// A relation whose rows are computed when a statement starts, or are the result of a query.
 struct SystemView {
@@ -34,6 +34,8 @@ struct SystemView {
   /// A SELECT that reads only system views.
   std::string query;
   RowLifetime lifetime = RowLifetime::kStatement;
+  /// Optional, with `RowLifetime::kDefinitions`. Replaces the columns that any commit can change.
+  void (*update_rows)(const ExecutionState&, const SystemView&, RowBatch&) = nullptr;
 };
 
 /// Collects the rows of one view.

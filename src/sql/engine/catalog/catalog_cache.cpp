@@ -33,28 +33,20 @@ std::shared_ptr<const TableSummary> find_summary(const StatementContext& context
   if (context.transaction && context.transaction->find_version(entry.id)) return nullptr;
   const auto found = std::ranges::lower_bound(
       summaries, entry.id, {}, [](const auto& summary) { return summary->entry.id; });
-  return found != summaries.end() && (*found)->entry.version == entry.version ? *found : nullptr;
+  return found != summaries.end() && (*found)->entry == entry ? *found : nullptr;
 }
 
 bool have_same_definitions(const Summaries& left, const Summaries& right) {
   return std::ranges::equal(left, right, [](const auto& first, const auto& second) {
-    return first->entry.id == second->entry.id &&
-           first->entry.definition_version == second->entry.definition_version;
+    return first == second ||
+           (first->entry.id == second->entry.id && first->entry.name == second->entry.name &&
+            *first->definition == *second->definition);
   });
 }
 
 }  // namespace
 
-struct CatalogCache::Entry {
-  Lsn lsn;
-  std::shared_ptr<const SystemDefinition> system;
-  std::vector<std::string> search_schemas;
-  /// In the order of their IDs.
-  Summaries tables;
-  std::shared_ptr<const CatalogObjects> objects;
-};
-
-Task<Result<std::shared_ptr<const CatalogObjects>>> CatalogCache::load_objects(
+Task<Result<std::shared_ptr<const CatalogCache::Entry>>> CatalogCache::load_entry(
     const StatementContext& context, Executor executor) {
   std::shared_ptr<const Entry> previous;
   {
@@ -63,39 +55,52 @@ Task<Result<std::shared_ptr<const CatalogObjects>>> CatalogCache::load_objects(
   }
   Entry next{context.snapshot->get_lsn(), context.authorization->system,
              get_search_schemas(context)};
-  const bool is_comparable = context.transaction == nullptr && next.system == previous->system;
-  if (is_comparable && next.lsn == previous->lsn && next.search_schemas == previous->search_schemas)
-    co_return previous->objects;
-
-  // The session's thread is suspended, so other threads may read its transaction.
-  const auto list_entries = [&] {
-    std::vector<const TableEntry*> entries = list_tables(context);
-    std::ranges::sort(entries, {}, &TableEntry::id);
-    return entries;
-  };
-  const std::vector<const TableEntry*> entries = co_await run_on(executor, list_entries);
-  std::vector<std::size_t> missing;
-  for (const TableEntry* entry : entries) {
-    next.tables.push_back(find_summary(context, previous->tables, *entry));
-    if (!next.tables.back()) missing.push_back(next.tables.size() - 1);
+  const bool has_same_system = next.system == previous->system;
+  const bool has_same_path = next.search_schemas == previous->search_schemas;
+  if (context.transaction == nullptr && next.lsn == previous->lsn && has_same_system &&
+      has_same_path) {
+    co_return previous;
   }
+
+  const auto summaries = std::make_shared<TableSummaries>();
+  Summaries& tables = summaries->tables;
+  next.summaries = summaries;
+  std::vector<const TableEntry*> entries;
+  // The session's thread is suspended, so other threads may read its transaction.
+  const auto list_missing = [&] {
+    entries = list_tables(context);
+    std::ranges::sort(entries, {}, &TableEntry::id);
+    std::vector<std::size_t> missing;
+    for (const TableEntry* entry : entries) {
+      tables.push_back(find_summary(context, previous->summaries->tables, *entry));
+      if (!tables.back()) missing.push_back(tables.size() - 1);
+    }
+    return missing;
+  };
+  const std::vector<std::size_t> missing = co_await run_on(executor, list_missing);
   const auto start_load = [&](std::size_t index) {
-    return load_summary(context, *entries[missing[index]], next.tables[missing[index]]);
+    return load_summary(context, *entries[missing[index]], tables[missing[index]]);
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(missing.size(), kMaxConcurrentLoads, start_load));
 
   const auto collect = [&] {
-    const std::shared_ptr<CatalogObjects> objects = collect_catalog_objects(context, next.tables);
-    objects->definition_rows = is_comparable && have_same_definitions(next.tables, previous->tables)
-                                   ? previous->objects->definition_rows
-                                   : std::make_shared<ViewRowCache>();
-    next.objects = objects;
+    const bool is_unchanged =
+        has_same_system && have_same_definitions(tables, previous->summaries->tables);
+    if (is_unchanged && has_same_path) {
+      next.objects = previous->objects;
+    } else {
+      const std::shared_ptr<CatalogObjects> objects = collect_catalog_objects(context, *summaries);
+      objects->definition_rows =
+          is_unchanged ? previous->objects->definition_rows : std::make_shared<ViewRowCache>();
+      next.objects = objects;
+    }
+    auto entry = std::make_shared<const Entry>(std::move(next));
     if (context.transaction == nullptr) {
       const std::scoped_lock lock(mutex_);
-      entry_ = std::make_shared<const Entry>(std::move(next));
+      entry_ = entry;
     }
     previous.reset();
-    return objects;
+    return entry;
   };
   co_return co_await run_on(executor, collect);
 }

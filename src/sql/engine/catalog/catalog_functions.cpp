@@ -193,15 +193,15 @@ Value check_table_privilege(Call call) {
   if (relation == nullptr) return Null();
   std::uint8_t held = 0;
   if (relation->kind == RelationKind::kView) held = kSelectPrivilege;
-  if (relation->summary) held = get_privileges(user, *relation->summary->definition);
+  if (relation->definition) held = get_privileges(user, *relation->definition);
   return make_boolean((held & parse_privileges(call.get_text(table_index + 1))) != 0);
 }
 
 /// Indexes are stored within the blocks of their table, so they have no size of their own.
 Value get_table_size(Call call) {
   const CatalogRelation* table = resolve_relation(call);
-  return table != nullptr && table->summary
-             ? Value(static_cast<std::int64_t>(table->summary->byte_count))
+  return table != nullptr && table->definition
+             ? Value(static_cast<std::int64_t>(call.summaries->get_summary(*table).byte_count))
              : Value();
 }
 

@@ -55,19 +55,20 @@ class ObjectCollector {
     add_relation(std::move(relation));
   }
 
-  void add_table(const std::shared_ptr<const TableSummary>& summary) {
-    const TableEntry& entry = summary->entry;
-    const TableDefinition& definition = *summary->definition;
+  void add_table(const TableSummary& summary, std::size_t summary_index) {
+    const TableEntry& entry = summary.entry;
+    const TableDefinition& definition = *summary.definition;
     const auto owner = objects_->user_names.find(definition.owner);
     const CatalogRelation& table = add_relation(
         {assign_oid(fmt::format("table {}", entry.id.value)), entry.name, RelationKind::kTable,
          owner == objects_->user_names.end() ? kFirstSuperuserOid
                                              : objects_->users.at(owner->second),
-         definition.columns, summary});
+         definition.columns, summary.definition, summary_index});
     if (!definition.primary_key.empty()) {
-      add_index(table, {definition.primary_key_name, definition.primary_key}).is_primary_key = true;
+      add_index(entry.id, table, {definition.primary_key_name, definition.primary_key})
+          .is_primary_key = true;
     }
-    for (const IndexDefinition& index : definition.indexes) add_index(table, index);
+    for (const IndexDefinition& index : definition.indexes) add_index(entry.id, table, index);
   }
 
   std::shared_ptr<CatalogObjects> get_objects() const { return objects_; }
@@ -86,15 +87,15 @@ class ObjectCollector {
     return added;
   }
 
-  CatalogRelation& add_index(const CatalogRelation& table, const IndexDefinition& index) {
-    CatalogRelation relation{
-        assign_oid(fmt::format("index {} {}", table.summary->entry.id.value, index.name)),
-        {table.name.schema, index.name},
-        RelationKind::kIndex,
-        table.owner};
+  CatalogRelation& add_index(TableId table_id, const CatalogRelation& table,
+                             const IndexDefinition& index) {
+    CatalogRelation relation{assign_oid(fmt::format("index {} {}", table_id.value, index.name)),
+                             {table.name.schema, index.name},
+                             RelationKind::kIndex,
+                             table.owner};
     relation.table = table.oid;
     for (const ColumnId id : index.columns) {
-      const std::size_t column_index = table.summary->definition->get_column_index(id);
+      const std::size_t column_index = table.definition->get_column_index(id);
       relation.key.push_back(static_cast<int>(column_index) + 1);
       relation.columns.push_back(
           {id, table.columns[column_index].name, table.columns[column_index].type});
@@ -142,12 +143,13 @@ RowBatch ViewRowCache::get_rows(const SystemView& view,
   return rows_.at(&view);
 }
 
-std::shared_ptr<CatalogObjects> collect_catalog_objects(
-    const StatementContext& context, std::span<const std::shared_ptr<const TableSummary>> tables) {
+std::shared_ptr<CatalogObjects> collect_catalog_objects(const StatementContext& context,
+                                                        const TableSummaries& summaries) {
   ObjectCollector collector(context);
   for (const SystemView& view : get_system_views()) collector.add_view(view);
   // On a collision the older table keeps its OID.
-  for (const auto& table : tables) collector.add_table(table);
+  for (std::size_t index = 0; index < summaries.tables.size(); ++index)
+    collector.add_table(*summaries.tables[index], index);
   return collector.get_objects();
 }
 

@@ -54,13 +54,27 @@ struct CatalogRelation {
   std::vector<ColumnDefinition> columns;
 
   /// Null unless this is a table.
-  std::shared_ptr<const TableSummary> summary;
+  std::shared_ptr<const TableDefinition> definition;
+  /// Tables only. Its index in `TableSummaries::tables`.
+  std::size_t summary_index = 0;
 
   /// Indexes only. `key` has the `attnum` in the table of each column.
   Oid table = 0;
   std::vector<int> key;
   /// The constraint of a primary key has the same OID as its index.
   bool is_primary_key = false;
+};
+
+/// The part of the catalogs that changes with the rows of tables.
+struct TableSummaries {
+  const TableSummary& get_summary(const CatalogRelation& table) const {
+    return *tables[table.summary_index];
+  }
+
+  /// In the order of their IDs.
+  std::vector<std::shared_ptr<const TableSummary>> tables;
+  /// For the views that have `SystemView::update_rows`.
+  mutable ViewRowCache view_rows;
 };
 
 /// The schemas, users and relations that one statement sees, with their OIDs. Immutable once
@@ -87,13 +101,11 @@ struct CatalogObjects {
   /// Starts with pg_catalog.
   std::vector<std::string> search_path;
   absl::flat_hash_map<Oid, const CatalogRelation*> relations_by_oid;
-  /// For `RowLifetime::kCommit` and `RowLifetime::kDefinitions`.
-  std::shared_ptr<ViewRowCache> commit_rows = std::make_shared<ViewRowCache>();
+  /// For `RowLifetime::kDefinitions`. Shared by the objects of all search paths.
   std::shared_ptr<ViewRowCache> definition_rows;
 };
 
-/// `tables` are in the order of their IDs.
-std::shared_ptr<CatalogObjects> collect_catalog_objects(
-    const StatementContext& context, std::span<const std::shared_ptr<const TableSummary>> tables);
+std::shared_ptr<CatalogObjects> collect_catalog_objects(const StatementContext& context,
+                                                        const TableSummaries& summaries);
 
 }  // namespace fenceline

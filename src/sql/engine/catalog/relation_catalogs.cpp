@@ -21,7 +21,7 @@ auto list_relations(const ExecutionState& state) {
 
 /// Returns the privileges as an array of PostgreSQL's aclitem, or NULL if only the owner has any.
 Value format_access_list(const CatalogObjects& objects, const CatalogRelation& relation) {
-  if (!relation.summary || relation.summary->definition->grants.empty()) return Null();
+  if (!relation.definition || relation.definition->grants.empty()) return Null();
   constexpr std::array<std::pair<Privilege, char>, 5> kCodes = {{{kInsertPrivilege, 'a'},
                                                                  {kSelectPrivilege, 'r'},
                                                                  {kUpdatePrivilege, 'w'},
@@ -37,7 +37,7 @@ Value format_access_list(const CatalogObjects& objects, const CatalogRelation& r
     items.emplace_back(fmt::format("{}={}/{}", grantee, codes, owner));
   };
   add_item(owner, kAllPrivileges);
-  for (const Grant& grant : relation.summary->definition->grants) {
+  for (const Grant& grant : relation.definition->grants) {
     const auto user = objects.user_names.find(grant.grantee);
     if (grant.grantee == kPublicUserId) add_item("", grant.privileges);
     if (user != objects.user_names.end())
@@ -50,19 +50,30 @@ void add_class_rows(const ExecutionState& state, ViewRows& rows) {
   for (const CatalogRelation& relation : list_relations(state)) {
     const bool is_table = relation.kind == RelationKind::kTable;
     const Oid method = relation.kind == RelationKind::kIndex ? kIndexMethodOid : 0;
-    rows.add_row(
-        {{"oid", relation.oid},
-         {"relname", relation.name.name},
-         {"relnamespace", state.objects->schemas.at(relation.name.schema)},
-         {"relowner", relation.owner},
-         {"relam", is_table ? kTableMethodOid : method},
-         {"reltuples", is_table ? double{static_cast<float>(relation.summary->row_count)} : -1.0},
-         {"relhasindex", is_table && !relation.summary->entry.index_names.empty()},
-         {"relkind", std::string(1, std::to_underlying(relation.kind))},
-         {"relnatts", relation.columns.size()},
-         {"relreplident", is_table ? "d" : "n"},
-         {"relacl", format_access_list(*state.objects, relation)}});
+    rows.add_row({{"oid", relation.oid},
+                  {"relname", relation.name.name},
+                  {"relnamespace", state.objects->schemas.at(relation.name.schema)},
+                  {"relowner", relation.owner},
+                  {"relam", is_table ? kTableMethodOid : method},
+                  {"relhasindex",
+                   is_table && !state.summaries->get_summary(relation).entry.index_names.empty()},
+                  {"relkind", std::string(1, std::to_underlying(relation.kind))},
+                  {"relnatts", relation.columns.size()},
+                  {"relreplident", is_table ? "d" : "n"},
+                  {"relacl", format_access_list(*state.objects, relation)}});
   }
+}
+
+void set_tuple_counts(const ExecutionState& state, const SystemView& view, RowBatch& rows) {
+  auto counts = std::make_shared<ColumnVector>(PhysicalType::kDouble);
+  for (const CatalogRelation& relation : list_relations(state)) {
+    const float count = relation.definition
+                            ? static_cast<float>(state.summaries->get_summary(relation).row_count)
+                            : -1;
+    counts->append_value(double{count});
+  }
+  const auto column = std::ranges::find(view.columns, "reltuples", &ResultColumn::name);
+  rows.columns[column - view.columns.begin()] = std::move(counts);
 }
 
 void add_attribute_rows(const ExecutionState& state, ViewRows& rows) {
@@ -174,8 +185,8 @@ std::vector<SystemView> declare_relation_catalogs() {
                    add_access_method_rows),
   };
   for (SystemView& view : views) {
-    view.lifetime =
-        view.add_rows == add_class_rows ? RowLifetime::kCommit : RowLifetime::kDefinitions;
+    view.lifetime = RowLifetime::kDefinitions;
+    if (view.add_rows == add_class_rows) view.update_rows = set_tuple_counts;
   }
   return views;
 }
