@@ -61,7 +61,7 @@ std::optional<std::size_t> find_column_index(const Expression& expression,
 struct ConstraintBuilder {
   const ColumnDefinition* find_column(const Expression& expression) const {
     const std::optional<std::size_t> index = find_column_index(expression, scan);
-    return index && *index < definition.columns.size() ? &definition.columns[*index] : nullptr;
+    return index && *index < columns.size() ? &columns[*index] : nullptr;
   }
 
   void add_comparison(const Expression& left, Comparison comparison,
@@ -86,13 +86,13 @@ struct ConstraintBuilder {
   }
 
   const duckdb::LogicalGet& scan;
-  const TableDefinition& definition;
+  std::span<const ColumnDefinition> columns;
   ScanConstraints& constraints;
 };
 
 void derive_constraints(const Expression& filter, const duckdb::LogicalGet& scan,
-                        const TableDefinition& definition, ScanConstraints& constraints) {
-  const ConstraintBuilder builder{scan, definition, constraints};
+                        std::span<const ColumnDefinition> columns, ScanConstraints& constraints) {
+  const ConstraintBuilder builder{scan, columns, constraints};
   if (const std::optional<Comparison> comparison = find_comparison(filter.type)) {
     const auto& operands = filter.Cast<duckdb::BoundComparisonExpression>();
     builder.add_comparison(*operands.left, *comparison, *operands.right);
@@ -129,20 +129,20 @@ std::vector<const Expression*> list_required_conditions(const Expression& filter
 }  // namespace
 
 Disjunction derive_disjunction(const Expression& filter, const duckdb::LogicalGet& scan,
-                               const TableDefinition& definition) {
+                               std::span<const ColumnDefinition> columns) {
   Disjunction result;
   if (filter.type == ExpressionType::CONJUNCTION_OR) {
     result.terms.clear();
     for (const auto& child : filter.Cast<duckdb::BoundConjunctionExpression>().children) {
-      std::ranges::move(derive_disjunction(*child, scan, definition).terms,
+      std::ranges::move(derive_disjunction(*child, scan, columns).terms,
                         std::back_inserter(result.terms));
     }
     result.limit_term_count();
     return result;
   }
-  derive_constraints(filter, scan, definition, result.terms.front());
+  derive_constraints(filter, scan, columns, result.terms.front());
   for (const Expression* condition : list_required_conditions(filter))
-    result.intersect(derive_disjunction(*condition, scan, definition));
+    result.intersect(derive_disjunction(*condition, scan, columns));
   return result;
 }
 

@@ -10,7 +10,7 @@ namespace fenceline {
 /// Returns what `filter` implies about single columns of `scan`. The result only prunes: DuckDB
 /// still applies the filter.
 Disjunction derive_disjunction(const duckdb::Expression& filter, const duckdb::LogicalGet& scan,
-                               const TableDefinition& definition);
+                               std::span<const ColumnDefinition> columns);
 
 /// Adds what `filter` implies about `column` to `constraints`.
 void derive_constraints(const duckdb::TableFilter& filter, const ColumnDefinition& column,

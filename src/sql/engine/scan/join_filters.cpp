@@ -74,15 +74,14 @@ JoinFilters::JoinFilters(duckdb::PhysicalPlanGenerator& planner, const duckdb::L
                       .Cast<duckdb::PhysicalTableScan>();
 }
 
-void JoinFilters::add_constraints(const TableDefinition& definition,
+void JoinFilters::add_constraints(std::span<const ColumnDefinition> columns,
                                   ScanConstraints& constraints) const {
   if (!filters_ || !filters_->HasFilters()) return;
   const auto filters = filters_->GetFinalTableFilters(*description_, nullptr);
   if (!filters) return;
   for (const auto& [position, filter] : filters->filters) {
     const std::size_t index = description_->column_ids[position].GetPrimaryIndex();
-    if (index < definition.columns.size())
-      derive_constraints(*filter, definition.columns[index], constraints);
+    if (index < columns.size()) derive_constraints(*filter, columns[index], constraints);
   }
 }
 

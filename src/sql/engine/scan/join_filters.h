@@ -19,7 +19,8 @@ class JoinFilters {
   JoinFilters(duckdb::PhysicalPlanGenerator& planner, const duckdb::LogicalGet& scan);
 
   /// Adds the filters of the joins that have read their smaller input.
-  void add_constraints(const TableDefinition& definition, ScanConstraints& constraints) const;
+  void add_constraints(std::span<const ColumnDefinition> columns,
+                       ScanConstraints& constraints) const;
 
  private:
   duckdb::shared_ptr<duckdb::DynamicTableFilterSet> filters_;

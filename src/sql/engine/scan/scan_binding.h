@@ -20,7 +20,17 @@ inline std::uint64_t count_rows(const TableVersion& table,
 /// What DuckDB's planner has established about one scan.
 struct ScanBinding final : duckdb::TableFunctionData {
   ScanBinding(ObjectCache& object_cache, const ScanSource& scan_source)
-      : cache(object_cache), source(scan_source) {}
+      : cache(object_cache), source(scan_source) {
+    if (source.table) return;
+    for (const DataType& type : source.column_types) {
+      const ColumnId id{static_cast<std::uint32_t>(view_columns.size() + 1)};
+      view_columns.push_back({.id = id, .type = type});
+    }
+  }
+
+  std::span<const ColumnDefinition> get_columns() const {
+    return source.table ? source.table->definition->columns : view_columns;
+  }
 
   /// Requires `source.table`.
   TableScan create_scan(std::span<const ColumnId> columns) const {
@@ -34,6 +44,8 @@ struct ScanBinding final : duckdb::TableFunctionData {
 
   ObjectCache& cache;
   const ScanSource& source;
+  /// Gives the columns of a view the IDs that `constraints` need.
+  std::vector<ColumnDefinition> view_columns;
   /// Identifies the scan in its plan. Set together with `constraints`.
   std::size_t table_index = 0;
   ScanConstraints constraints;

@@ -43,12 +43,12 @@ unique_ptr<duckdb::FunctionData> bind_scan(ClientContext& context,
 void push_down_filters(ClientContext&, duckdb::LogicalGet& scan, duckdb::FunctionData* data,
                        duckdb::vector<unique_ptr<duckdb::Expression>>& filters) {
   auto& binding = data->Cast<ScanBinding>();
-  if (!binding.source.table) return;
   binding.table_index = scan.table_index;
   for (const auto& filter : filters) {
-    Disjunction disjunction = derive_disjunction(*filter, scan, *binding.source.table->definition);
+    Disjunction disjunction = derive_disjunction(*filter, scan, binding.get_columns());
     add_constraints(binding.constraints, disjunction.merge_terms());
     if (disjunction.terms.size() > 1) binding.disjunction = std::move(disjunction);
+    if (!binding.source.table) continue;
     if (auto substring = find_required_substring(*filter, scan))
       binding.required_substring = std::move(substring);
   }

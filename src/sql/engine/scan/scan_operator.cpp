@@ -11,6 +11,7 @@
 #include "sql/engine/scan/morsel_reader.h"
 #include "sql/engine/scan/scan_binding.h"
 #include "sql/engine/scan/substring_filter.h"
+#include "sql/engine/scan/view_pruning.h"
 
 namespace fenceline {
 namespace {
@@ -81,8 +82,11 @@ class PhysicalScan final : public duckdb::PhysicalOperator {
       ClientContext& context) const override {
     const ScanSource& source = binding_.source;
     auto shared = duckdb::make_uniq<SharedScan>();
+    ScanConstraints constraints = binding_.constraints;
+    join_filters_.add_constraints(binding_.get_columns(), constraints);
     if (!source.table) {
-      RowBatch rows{.row_count = source.view_rows.row_count};
+      RowBatch rows = prune_view_rows(source.view_rows, binding_.get_columns(), constraints);
+      rows.columns.clear();
       for (const std::size_t index : column_indexes_)
         rows.columns.push_back(source.view_rows.columns[index]);
       shared->first_morsel = std::make_shared<Morsel>();
@@ -92,8 +96,6 @@ class PhysicalScan final : public duckdb::PhysicalOperator {
     std::vector<ColumnId> columns;
     for (const std::size_t index : column_indexes_)
       columns.push_back(source.table->definition->columns[index].id);
-    ScanConstraints constraints = binding_.constraints;
-    join_filters_.add_constraints(*source.table->definition, constraints);
     for (const auto& limit : binding_.limits) limit->clear_rows();
     shared->reader = std::make_shared<MorselReader>(
         TableScan(binding_.cache, source.table, columns, std::move(constraints)), binding_,
