@@ -6,6 +6,7 @@ that measures it on one engine. Lower figures are better.
 
 import contextlib
 import itertools
+import os
 import random
 import subprocess
 import time
@@ -18,6 +19,8 @@ from typing import Any
 import psycopg
 import sqlalchemy
 from benchmark_peers import check_equal
+from lookup_workloads import DAILY, MONTHLY
+from small_queries import QUERIES, format_example, format_script, load_tables, run_pgbench
 from support.programs import BIN_DIRECTORY, REFERENCE_BIN_DIRECTORY
 
 COLUMNS = "id bigint PRIMARY KEY, account_id bigint, note text, amount numeric(18,4)"
@@ -61,6 +64,11 @@ class Engine:
     def analyze_tables(self) -> None:
         if self.is_postgres:
             self.execute("VACUUM ANALYZE")
+
+    def get_cpu_seconds(self) -> float:
+        """Of the server, and of its children that have exited."""
+        fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
+        return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
 
     def measure_memory_mib(self) -> float:
         """Sums the proportional set sizes of the server and its children."""
@@ -252,6 +260,33 @@ def list_join_cases(engines: list[Engine], scale: int) -> Cases:
         yield f"{name}, {row_count:,} rows", compare_queries(ordered)
 
 
+def list_small_query_cases(engines: list[Engine], scale: int) -> Cases:
+    """Each figure is the mean of one client's executions in one second."""
+    table = MONTHLY if scale == 1 else DAILY
+    load_tables([table], *(engine.connection for engine in engines))
+    for engine in engines:
+        engine.execute(f"SELECT * FROM {table.name} ORDER BY amount LIMIT 1")
+
+    def measure_latency(query: str, protocol: str, engine: Engine) -> float:
+        return run_pgbench(engine.dsn, format_script(query, table, protocol), protocol)[1]
+
+    def measure_cpu(query: str, engine: Engine) -> float:
+        start_seconds = engine.get_cpu_seconds()
+        count, _ = run_pgbench(engine.dsn, format_script(query, table, "prepared"), "prepared")
+        time.sleep(0.1)  # PostgreSQL's backend exits.
+        return (engine.get_cpu_seconds() - start_seconds) / count * 1e6
+
+    for index, (name, query) in enumerate(QUERIES.items()):
+        compare = compare_queries([format_example(query, table, seed) for seed in (3, 4)])
+        for engine in engines:
+            compare(engine)
+        case = f"{name}, {table.partition_count:,} partitions"
+        yield f"{case}, µs", partial(measure_latency, query, "prepared")
+        if index < 2:
+            yield f"{case}, µs, not prepared", partial(measure_latency, query, "simple")
+            yield f"{case}, µs of CPU", partial(measure_cpu, query)
+
+
 def add_partitions(engine: Engine, table: str, count: int) -> None:
     bounds = [f"FOR VALUES FROM ({n}) TO ({n + 1})" for n in range(count)]
     if engine.is_postgres:
@@ -311,13 +346,18 @@ def list_catalog_cases(engines: list[Engine], scale: int) -> Cases:
         engine.analyze_tables()
     columns = """SELECT table_name, column_name, data_type FROM information_schema.columns
         WHERE table_schema = 'public'"""
+    describe_table = compare_queries([f"{columns} AND table_name = 't7' ORDER BY 1, 2"])
+
+    def describe_after_commit(engine: Engine) -> float:
+        engine.execute("DELETE FROM t1; INSERT INTO t1 VALUES (1)")
+        return describe_table(engine)
+
     for name, measure in {
         "psql `\\dt`": compare_answers(lambda engine: [engine.run_psql("\\dt")]),
         "psql `\\d table`": compare_answers(lambda engine: [engine.run_psql("\\d t7")]),
         "`information_schema.columns`, all": compare_queries([f"{columns} ORDER BY 1, 2"]),
-        "`information_schema.columns`, one table": compare_queries(
-            [f"{columns} AND table_name = 't7' ORDER BY 1, 2"]
-        ),
+        "`information_schema.columns`, one table": describe_table,
+        "The same after a commit": describe_after_commit,
         "SQLAlchemy reflects one table": compare_answers(lambda e: reflect_tables(e, "t7")),
         "SQLAlchemy reflects every tenth table": compare_answers(lambda e: reflect_tables(e, "0")),
     }.items():
@@ -378,6 +418,7 @@ GROUPS: dict[str, Callable[[list[Engine], int], Cases]] = {
     "inserts": list_insert_cases,
     "large-table": list_large_table_cases,
     "joins": list_join_cases,
+    "small-queries": list_small_query_cases,
     "definitions": list_definition_cases,
     "catalogs": list_catalog_cases,
     "transfers": list_transfer_cases,

@@ -10,7 +10,8 @@ COLUMNS = """account bigint, day integer, code text, score integer, label text, 
 ROWS = """INSERT INTO lines SELECT account, day, 'c' || n,
       CASE WHEN day / 10 <> 2 THEN nullif((account * 7 + n) % 500, 3) - 250 END,
       repeat('l', CASE day / 10 WHEN 3 THEN 300 ELSE 1 END) || nullif(account % 90, 80),
-      CASE account WHEN 17 THEN 'NaN' WHEN 18 THEN '-0' ELSE (account - 150 + day) / 4.0::float8 END,
+      CASE account WHEN 17 THEN 'NaN' WHEN 18 THEN '-0'
+        ELSE (account - 150 + day) / 4.0::float8 END,
       account * 100.25 - day
     FROM generate_series(-3, 296) account, generate_series(0, 49, 3) day, generate_series(1, 12) n
     WHERE day >= 10 OR account % 50 = 0"""
