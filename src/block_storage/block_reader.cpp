@@ -68,13 +68,20 @@ std::vector<ChunkLocation> BlockReader::locate_chunks(const Block& block, const 
   return chunks;
 }
 
-bool BlockReader::can_slice(const Block& block, std::span<const ColumnId> columns,
-                            const RowSelector& selector) {
+std::optional<SliceRequest> BlockReader::make_slice_request(const Block& block,
+                                                            const RowGroup& row_group,
+                                                            std::span<const ColumnId> columns,
+                                                            const RowSelector& selector) const {
   const auto is_stored = [&](std::size_t position) {
     return std::ranges::contains(block.column_ids, columns[position]);
   };
-  return std::ranges::all_of(selector.key_positions, is_stored) &&
-         (selector.filter_values.empty() || is_stored(selector.filter_position));
+  if (!std::ranges::all_of(selector.key_positions, is_stored) ||
+      (!selector.filter_values.empty() && !is_stored(selector.filter_position))) {
+    return std::nullopt;
+  }
+  SliceRequest request{locate_chunks(block, row_group, columns)};
+  request.encoded = encode_slice_request(row_group.row_count, request.chunks, selector);
+  return request;
 }
 
 std::optional<RowBatch> BlockReader::convert_slice(const Block& block,
@@ -93,26 +100,22 @@ std::optional<RowBatch> BlockReader::convert_slice(const Block& block,
 
 std::optional<RowBatch> BlockReader::find_slice(const Block& block, const RowGroup& row_group,
                                                 std::span<const ColumnId> columns,
-                                                const RowSelector& selector) const {
-  const std::vector<ChunkLocation> chunks = locate_chunks(block, row_group, columns);
-  const std::optional<SharedBytes> slice = cache_.find_slice(
-      row_group.extent, encode_slice_request(row_group.row_count, chunks, selector));
+                                                const SliceRequest& request) const {
+  const std::optional<SharedBytes> slice = cache_.find_slice(row_group.extent, request.encoded);
   if (!slice) return std::nullopt;
-  return convert_slice(block, columns, chunks, slice->get_view());
+  return convert_slice(block, columns, request.chunks, slice->get_view());
 }
 
 Task<Result<std::optional<RowBatch>>> BlockReader::read_slice(const Block& block,
                                                               const RowGroup& row_group,
                                                               Placement placement,
                                                               std::span<const ColumnId> columns,
-                                                              const RowSelector& selector) const {
-  const std::vector<ChunkLocation> chunks = locate_chunks(block, row_group, columns);
-  std::string request = encode_slice_request(row_group.row_count, chunks, selector);
+                                                              SliceRequest request) const {
   const RequestOptions options{RequestClass::kLookup};
   CO_ASSIGN_OR_RETURN(const SharedBytes slice,
                       co_await cache_.read_slice(evaluate_slice, row_group.extent, placement,
-                                                 std::move(request), options));
-  co_return convert_slice(block, columns, chunks, slice.get_view());
+                                                 std::move(request.encoded), options));
+  co_return convert_slice(block, columns, request.chunks, slice.get_view());
 }
 
 std::optional<RowBatch> BlockReader::select_columns(const Block& block, const RowGroup& row_group,

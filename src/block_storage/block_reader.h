@@ -10,6 +10,13 @@
 
 namespace fenceline {
 
+/// Selects rows and columns of one row group.
+struct SliceRequest {
+  std::vector<ChunkLocation> chunks;
+  /// See `encode_slice_request`.
+  std::string encoded;
+};
+
 /// Reads columns of one table version's blocks. Its arguments must outlive it. Thread-safe.
 class BlockReader {
  public:
@@ -27,21 +34,22 @@ class BlockReader {
                                         Placement placement, std::span<const ColumnId> columns,
                                         RequestOptions options) const;
 
-  /// Whether `find_slice` and `read_slice` accept these arguments.
-  static bool can_slice(const Block& block, std::span<const ColumnId> columns,
-                        const RowSelector& selector);
+  /// Returns nothing if `selector` needs a column that the block does not store.
+  std::optional<SliceRequest> make_slice_request(const Block& block, const RowGroup& row_group,
+                                                 std::span<const ColumnId> columns,
+                                                 const RowSelector& selector) const;
 
   /// Returns nothing unless the slice is cached.
   std::optional<RowBatch> find_slice(const Block& block, const RowGroup& row_group,
                                      std::span<const ColumnId> columns,
-                                     const RowSelector& selector) const;
+                                     const SliceRequest& request) const;
 
   /// Returns the selected rows, which the server that caches `row_group` decodes. Returns nothing
   /// if they are too large or its reply is malformed. Takes at most one ranged GET.
   Task<Result<std::optional<RowBatch>>> read_slice(const Block& block, const RowGroup& row_group,
                                                    Placement placement,
                                                    std::span<const ColumnId> columns,
-                                                   const RowSelector& selector) const;
+                                                   SliceRequest request) const;
 
   /// Decodes one column from the bytes of `row_group`, without the cache.
   [[nodiscard]] Result<ColumnVector> decode_column(const Block& block, const RowGroup& row_group,

@@ -47,7 +47,6 @@ Task<Result<std::vector<std::size_t>>> read_ordinals(ObjectCache& cache, Extent 
                                                      EncodedKey value) {
   const RequestOptions options{RequestClass::kLookup};
   std::vector<std::size_t> ordinals;
-  if (find_cached_ordinals(cache, page, value, ordinals)) co_return ordinals;
   if (cache.prefers_slices()) {
     CO_ASSIGN_OR_RETURN(const SharedBytes slice,
                         co_await cache.read_slice(evaluate_slice, page, get_default_placement(page),

@@ -18,7 +18,8 @@ namespace fenceline {
                                         const EncodedKey& value,
                                         std::vector<std::size_t>& ordinals);
 
-/// Returns the ordinals at which `value` may occur. Takes at most one ranged GET.
+/// Returns the ordinals at which `value` may occur. Takes at most one ranged GET. Call
+/// `find_cached_ordinals` first.
 Task<Result<std::vector<std::size_t>>> read_ordinals(ObjectCache& cache, Extent page,
                                                      EncodedKey value);
 

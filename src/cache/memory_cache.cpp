@@ -46,7 +46,7 @@ void MemoryCache::insert(const CacheKey& key, std::shared_ptr<const void> value,
   }
 }
 
-/// The entry stays in its queue without a value, until it is evicted or replaced.
+/// The entry stays in its queue without a value, until it is evicted, replaced or removed.
 void MemoryCache::erase(const CacheKey& key) {
   Shard& shard = get_shard(key);
   std::shared_ptr<const void> value;
@@ -59,6 +59,21 @@ void MemoryCache::erase(const CacheKey& key) {
   if (entry.is_on_probation) shard.probation_size -= released_size;
   entry.use_count = 0;
   entry.value.swap(value);
+  if (++shard.erasure_count > shard.entries.size() / 2) shard.remove_erased_entries();
+}
+
+void MemoryCache::Shard::remove_erased_entries() {
+  const auto remove_if_erased = [this](const CacheKey& key) {
+    const Entry& entry = entries.at(key);
+    if (entry.value) return false;
+    size -= entry.size;
+    if (entry.is_on_probation) probation_size -= entry.size;
+    entries.erase(key);
+    return true;
+  };
+  std::erase_if(probation_queue, remove_if_erased);
+  std::erase_if(main_queue, remove_if_erased);
+  erasure_count = 0;
 }
 
 /// Examines the oldest entry of one queue, and either evicts it or moves it to the main queue.

@@ -55,6 +55,7 @@ class MemoryCache {
 
   struct alignas(64) Shard {
     void evict_entry(std::size_t capacity);
+    void remove_erased_entries();
 
     mutable std::mutex mutex;
     absl::flat_hash_map<CacheKey, Entry> entries;
@@ -65,6 +66,8 @@ class MemoryCache {
     absl::flat_hash_set<std::size_t> ghosts;
     std::size_t size = 0;
     std::size_t probation_size = 0;
+    /// Since the last `remove_erased_entries`.
+    std::size_t erasure_count = 0;
   };
 
   Shard& get_shard(const CacheKey& key) {

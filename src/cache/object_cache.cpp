@@ -68,11 +68,8 @@ ObjectCache::ObjectCache(ObjectReader& store, CachePool* pool, const CacheOption
 
 ObjectCache::~ObjectCache() = default;
 
-/// The cache evicts only to make room, so once it is full it stays full.
 void ObjectCache::update_slice_preference() {
-  if (slice_threshold_ && !prefers_slices() && memory_.get_size() >= *slice_threshold_) {
-    prefers_slices_ = true;
-  }
+  if (slice_threshold_) prefers_slices_ = memory_.get_size() >= *slice_threshold_;
 }
 
 std::optional<SharedBytes> ObjectCache::find_in_memory(const Extent& extent) {
@@ -127,6 +124,7 @@ bool ObjectCache::has_in_memory(const Extent& extent) {
 void ObjectCache::erase_from_memory(const Extent& extent) {
   get_memory_tier(extent).erase({extent});
   get_memory_tier(extent).erase({extent, kDecodedVariant});
+  if (&get_memory_tier(extent) == &memory_) update_slice_preference();
 }
 
 CachePin ObjectCache::pin_object(StoredObject object) {
@@ -191,34 +189,42 @@ Task<Result<SharedBytes>> ObjectCache::read_slice(SliceFunction evaluate, Extent
                                                   RequestOptions options) {
   static auto& peer_count = get_slice_counter("peer");
   static auto& local_count = get_slice_counter("local");
-  std::optional<Result<SharedBytes>> slice;
-  if (const auto selected = select_placement(extent, placement);
-      selected && !find_in_memory(extent)) {
-    slice = co_await pool_->read_from_owner(extent, *selected, options.request_class, request);
+  std::optional<SharedBytes> bytes = find_in_memory(extent);
+  if (const auto selected = bytes ? std::nullopt : select_placement(extent, placement)) {
+    std::optional<Result<SharedBytes>> slice =
+        co_await pool_->read_from_owner(extent, *selected, options.request_class, request);
+    if (slice) {
+      peer_count.Increment();
+      if (*slice) insert_slice(extent, std::move(request), **slice);
+      co_return make_retryable(*std::move(slice));
+    }
   }
-  (slice ? peer_count : local_count).Increment();
-  if (!slice) {
-    slice = co_await read_slice_locally(evaluate, extent, std::move(request), options);
-  } else if (*slice) {
-    insert_slice(extent, std::move(request), **slice);
+  local_count.Increment();
+  if (!bytes) {
+    CO_ASSIGN_OR_RETURN(bytes, make_retryable(co_await join_read(extent, options, std::nullopt)));
   }
-  co_return make_retryable(*std::move(slice));
+  co_return make_retryable(compute_slice(evaluate, extent, *bytes, std::move(request)));
 }
 
 /// The owner caches the slice too, because it sees the requests of every server.
 Task<Result<SharedBytes>> ObjectCache::read_slice_locally(SliceFunction evaluate, Extent extent,
                                                           std::string request,
                                                           RequestOptions options) {
-  static auto& evaluation_count =
-      get_counter("fenceline_cache_slice_evaluations_total", "Slices computed from an extent");
   if (std::optional<SharedBytes> cached = find_cached_slice(extent, request))
     co_return *std::move(cached);
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_locally(extent, options));
-  CO_ASSIGN_OR_RETURN(std::string result, evaluate(extent, bytes.get_view(), request));
+  co_return compute_slice(evaluate, extent, bytes, std::move(request));
+}
+
+Result<SharedBytes> ObjectCache::compute_slice(SliceFunction evaluate, const Extent& extent,
+                                               const SharedBytes& bytes, std::string request) {
+  static auto& evaluation_count =
+      get_counter("fenceline_cache_slice_evaluations_total", "Slices computed from an extent");
+  ASSIGN_OR_RETURN(std::string result, evaluate(extent, bytes.get_view(), request));
   evaluation_count.Increment();
   const SharedBytes slice(std::move(result));
   insert_slice(extent, std::move(request), slice);
-  co_return slice;
+  return slice;
 }
 
 Task<Result<SharedBytes>> ObjectCache::read_uncached(ObjectReference object,

@@ -91,7 +91,7 @@ class ObjectCache {
   std::optional<SharedBytes> find_slice(const Extent& extent, std::string_view request);
 
   /// Has `request`, which is not empty, evaluated on the server that caches `extent`, and caches
-  /// the result. The caller validates the result. Errors: as for `read_extent`.
+  /// the result. Call `find_slice` first, and validate the result. Errors: as for `read_extent`.
   Task<Result<SharedBytes>> read_slice(SliceFunction evaluate, Extent extent, Placement placement,
                                        std::string request, RequestOptions options);
 
@@ -137,7 +137,8 @@ class ObjectCache {
         extent.object.kind <= ObjectKind::kManifest && extent.object.transaction != TransactionId();
     get_memory_tier(extent).insert({extent, kDecodedVariant}, shared, shared->get_memory_size(),
                                    skips_probation);
-    update_slice_preference();
+    // An insertion evicts only to make room, so it leaves a full cache full.
+    if (!prefers_slices()) update_slice_preference();
     return shared;
   }
 
@@ -177,6 +178,9 @@ class ObjectCache {
   static CacheKey make_slice_key(const Extent& extent, std::string_view request);
   void update_slice_preference();
   std::optional<SharedBytes> find_cached_slice(const Extent& extent, std::string_view request);
+  /// Caches the result.
+  Result<SharedBytes> compute_slice(SliceFunction evaluate, const Extent& extent,
+                                    const SharedBytes& bytes, std::string request);
   void insert_slice(const Extent& extent, std::string request, const SharedBytes& slice);
   /// Returns nothing if there is no pool, or if the disk tier has `extent`.
   std::optional<Placement> select_placement(const Extent& extent, Placement placement) const;

@@ -19,20 +19,20 @@ constexpr std::size_t kMaxUnindexedRowGroupCount = 2;
 /// Decoding a larger row group would delay the other connections of its owner's I/O thread.
 constexpr std::size_t kMaxSlicedRowGroupSize = 1 << 20;
 
-/// Fills the slots that the cache left empty with the results of `load(index)`.
-template <typename Slot, typename Load>
-Task<Status> load_missing(std::vector<Slot>& slots, Load load) {
-  std::vector<decltype(load(0))> loads;
-  for (std::size_t index = 0; index < slots.size(); ++index) {
-    if (!slots[index]) loads.push_back(load(index));
-  }
-  if (loads.empty()) co_return Status();
+/// Fills the slots that the cache left empty with the results of `loads`, which has one for each.
+template <typename Slot, typename Value>
+Task<Status> load_missing(std::vector<Slot>& slots, std::vector<Task<Result<Value>>> loads) {
   CO_ASSIGN_OR_RETURN(auto values, co_await await_all(std::move(loads), kMaxConcurrentReads));
   auto value = values.begin();
   for (Slot& slot : slots) {
     if (!slot) slot = std::move(*value++);
   }
   co_return Status();
+}
+
+/// Whether `constraint` is an equality or a short list, whose values can be probed one by one.
+bool has_few_points(const ColumnConstraint& constraint) {
+  return constraint.has_only_points && constraint.ranges.size() <= kMaxIndexProbeCount;
 }
 
 void remove_duplicates(std::vector<std::size_t>& values) {
@@ -64,8 +64,8 @@ TableScan::TableScan(ObjectCache& cache, std::shared_ptr<const TableVersion> tab
 void TableScan::select_filter() {
   for (const ColumnConstraint& constraint : constraints_.get_all()) {
     const auto column = std::ranges::find(columns_, constraint.column);
-    if (!constraint.has_only_points || constraint.ranges.size() > kMaxIndexProbeCount ||
-        column == columns_.end() || enforces_constraint(constraint.column)) {
+    if (!has_few_points(constraint) || column == columns_.end() ||
+        enforces_constraint(constraint.column)) {
       continue;
     }
     // Many rows of a partition have the same value in its partition column.
@@ -107,8 +107,8 @@ const ColumnConstraint* TableScan::find_summarized_constraint() const {
   if (partitions_.size() <= kMaxProbedPartitionCount) return nullptr;
   for (const auto& [column, summary] : table_->index_summaries) {
     const ColumnConstraint* constraint = constraints_.find(column);
-    if (constraint != nullptr && constraint->has_only_points &&
-        constraint->ranges.size() <= std::min(partitions_.size(), kMaxIndexProbeCount)) {
+    if (constraint != nullptr && has_few_points(*constraint) &&
+        constraint->ranges.size() <= partitions_.size()) {
       return constraint;
     }
   }
@@ -136,10 +136,12 @@ Task<Result<std::vector<RowGroupLocation>>> TableScan::search_manifests(
     std::vector<ManifestCandidate> sources) const {
   std::vector<std::shared_ptr<const Manifest>> manifests;
   manifests.reserve(sources.size());
-  for (const ManifestCandidate& source : sources)
-    manifests.push_back(find_manifest(cache_, source.entry));
-  const auto load = [&](std::size_t index) { return load_manifest(cache_, sources[index].entry); };
-  CO_RETURN_IF_ERROR(co_await load_missing(manifests, load));
+  std::vector<Task<Result<std::shared_ptr<const Manifest>>>> loads;
+  for (const ManifestCandidate& source : sources) {
+    if (!manifests.emplace_back(find_manifest(cache_, source.entry)))
+      loads.push_back(load_manifest(cache_, source.entry));
+  }
+  if (!loads.empty()) CO_RETURN_IF_ERROR(co_await load_missing(manifests, std::move(loads)));
 
   std::vector<BlockCandidate> candidates;
   for (const auto& [source, manifest] : std::views::zip(sources, manifests)) {
@@ -195,8 +197,7 @@ const ColumnConstraint* TableScan::select_index(const Block& block) const {
   if (!key_positions_.empty() && constraints_.find(columns_[key_positions_[0]])->has_only_points)
     return nullptr;
   for (const ColumnConstraint& constraint : constraints_.get_all()) {
-    if (!constraint.has_only_points || constraint.ranges.size() > kMaxIndexProbeCount ||
-        !block.indexes.contains(constraint.column)) {
+    if (!has_few_points(constraint) || !block.indexes.contains(constraint.column)) {
       continue;
     }
     const auto match_count = static_cast<std::size_t>(std::ranges::count_if(
@@ -263,40 +264,39 @@ Task<Result<std::vector<RowBatch>>> TableScan::read_batches(
     bool uses_slices) const {
   std::vector<std::optional<RowBatch>> slots;
   slots.reserve(locations.size());
+  std::vector<Task<Result<RowBatch>>> loads;
   for (const RowGroupLocation& location : locations) {
-    slots.push_back(find_batch(location, uses_slices));
+    std::optional<RowBatch>& slot = slots.emplace_back(find_batch(location));
+    if (slot) continue;
+    std::optional<SliceRequest> request = uses_slices ? make_slice_request(location) : std::nullopt;
+    if (request)
+      slot = reader_.find_slice(*location.block, *location.row_group, columns_, *request);
+    if (!slot) loads.push_back(read_batch(location, request_class, std::move(request)));
   }
-  const auto load = [&](std::size_t index) {
-    return read_batch(locations[index], request_class, uses_slices);
-  };
-  CO_RETURN_IF_ERROR(co_await load_missing(slots, load));
+  if (!loads.empty()) CO_RETURN_IF_ERROR(co_await load_missing(slots, std::move(loads)));
   std::vector<RowBatch> batches;
   batches.reserve(slots.size());
   for (std::optional<RowBatch>& slot : slots) batches.push_back(*std::move(slot));
   co_return batches;
 }
 
-std::optional<RowBatch> TableScan::find_batch(const RowGroupLocation& location,
-                                              bool uses_slices) const {
+std::optional<RowBatch> TableScan::find_batch(const RowGroupLocation& location) const {
   const RowGroup& row_group = *location.row_group;
-  if (std::optional<RowBatch> batch =
-          reader_.find_row_group(*location.block, row_group, columns_)) {
-    return narrow_batch(row_group, *std::move(batch));
-  }
-  const auto selector = uses_slices ? make_slice_selector(location) : std::nullopt;
-  if (!selector) return std::nullopt;
-  return reader_.find_slice(*location.block, row_group, columns_, *selector);
+  std::optional<RowBatch> batch = reader_.find_row_group(*location.block, row_group, columns_);
+  if (!batch) return std::nullopt;
+  return narrow_batch(row_group, *std::move(batch));
 }
 
 Task<Result<RowBatch>> TableScan::read_batch(const RowGroupLocation& location,
-                                             RequestClass request_class, bool uses_slices) const {
+                                             RequestClass request_class,
+                                             std::optional<SliceRequest> slice_request) const {
   const RowGroup& row_group = *location.row_group;
   const Placement placement =
       compute_placement(*table_, location.partition_index, row_group, location.manifest_first_row);
-  if (const auto selector = uses_slices ? make_slice_selector(location) : std::nullopt) {
-    CO_ASSIGN_OR_RETURN(
-        std::optional<RowBatch> slice,
-        co_await reader_.read_slice(*location.block, row_group, placement, columns_, *selector));
+  if (slice_request) {
+    CO_ASSIGN_OR_RETURN(std::optional<RowBatch> slice,
+                        co_await reader_.read_slice(*location.block, row_group, placement, columns_,
+                                                    *std::move(slice_request)));
     if (slice) co_return *std::move(slice);
   }
   const RequestOptions options{request_class};
@@ -319,12 +319,11 @@ RowSelector TableScan::make_selector(const RowGroup& row_group) const {
   return selector;
 }
 
-std::optional<RowSelector> TableScan::make_slice_selector(const RowGroupLocation& location) const {
+std::optional<SliceRequest> TableScan::make_slice_request(const RowGroupLocation& location) const {
   if (location.row_group->extent.size > kMaxSlicedRowGroupSize) return std::nullopt;
   const RowSelector selector = make_selector(*location.row_group);
   if (selector.key_positions.empty() && selector.filter_values.empty()) return std::nullopt;
-  if (!BlockReader::can_slice(*location.block, columns_, selector)) return std::nullopt;
-  return selector;
+  return reader_.make_slice_request(*location.block, *location.row_group, columns_, selector);
 }
 
 RowBatch TableScan::narrow_batch(const RowGroup& row_group, RowBatch batch) const {

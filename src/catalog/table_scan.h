@@ -98,14 +98,14 @@ class TableScan {
   void select_filter();
   RowSelector make_selector(const RowGroup& row_group) const;
   /// Returns nothing if the row group should be read whole.
-  std::optional<RowSelector> make_slice_selector(const RowGroupLocation& location) const;
+  std::optional<SliceRequest> make_slice_request(const RowGroupLocation& location) const;
   RowBatch narrow_batch(const RowGroup& row_group, RowBatch batch) const;
   Task<Result<std::vector<RowBatch>>> read_batches(std::span<const RowGroupLocation> locations,
                                                    RequestClass request_class,
                                                    bool uses_slices) const;
-  std::optional<RowBatch> find_batch(const RowGroupLocation& location, bool uses_slices) const;
+  std::optional<RowBatch> find_batch(const RowGroupLocation& location) const;
   Task<Result<RowBatch>> read_batch(const RowGroupLocation& location, RequestClass request_class,
-                                    bool uses_slices) const;
+                                    std::optional<SliceRequest> slice_request) const;
 
   ObjectCache& cache_;
   std::shared_ptr<const TableVersion> table_;

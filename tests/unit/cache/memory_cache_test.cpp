@@ -25,7 +25,7 @@ void scan_entries(MemoryCache& cache, std::uint32_t first_index, std::uint32_t c
 
 TEST(MemoryCache, erase_releases_value_and_allows_insert) {
   MemoryCache cache(kCapacity);
-  access_entry(cache, 1);
+  scan_entries(cache, 0, 100);
   const std::weak_ptr<const void> value = cache.find(make_key(1));
   const std::size_t size = cache.get_size();
   cache.erase(make_key(1));
@@ -34,6 +34,18 @@ TEST(MemoryCache, erase_releases_value_and_allows_insert) {
   EXPECT_FALSE(access_entry(cache, 1));
   EXPECT_TRUE(access_entry(cache, 1));
   EXPECT_EQ(cache.get_size(), size);
+}
+
+TEST(MemoryCache, does_not_accumulate_erased_entries) {
+  MemoryCache cache(kCapacity);
+  scan_entries(cache, 0, 100);
+  const std::size_t size = cache.get_size();
+  for (std::uint32_t index = 100; index < 10'000; ++index) {
+    access_entry(cache, index, index % 3 == 0);
+    cache.erase(make_key(index));
+  }
+  EXPECT_LT(cache.get_size(), 2 * size);
+  for (std::uint32_t index = 0; index < 100; ++index) EXPECT_TRUE(cache.find(make_key(index)));
 }
 
 RC_GTEST_PROP(MemoryCache, stays_within_capacity_and_returns_value_of_key, ()) {
@@ -47,6 +59,7 @@ RC_GTEST_PROP(MemoryCache, stays_within_capacity_and_returns_value_of_key, ()) {
       RC_ASSERT(*static_cast<const CacheKey*>(value.get()) == key);
     }
     cache.insert(key, std::make_shared<CacheKey>(key), size, skips_probation);
+    if (size % 4 == 0) cache.erase(make_key(size % 256, variant));
     RC_ASSERT(cache.get_size() <= capacity);
   }
 }
