@@ -45,12 +45,12 @@ void add_commit_record(proto::LogSlot& slot, const CommitProposal& proposal) {
 }  // namespace
 
 CommitPipeline::CommitPipeline(EffectQueue& queue, const ProtocolOptions& options, LogReader& log,
-                               const LeaseKeeper& lease, Publish publish)
+                               const LeaseKeeper& lease, SlotPublisher& publisher)
     : effects_(queue),
       options_(options),
       log_(log),
       lease_(lease),
-      publish_(std::move(publish)),
+      publisher_(publisher),
       epoch_(log.get_state().get_epoch()) {
   poll();
 }
@@ -146,6 +146,17 @@ void CommitPipeline::write_next_slot() {
   write_time_ = effects_.get_time();
   const SharedBytes bytes = encode_log_object(slot);
   write_slot(effects_, slot, bytes, std::bind_front(&CommitPipeline::handle_outcome, this, bytes));
+  publish_objects();
+}
+
+/// Their transfer overlaps the slot's write, so it does not delay the commits in that slot.
+void CommitPipeline::publish_objects() {
+  std::vector<StoredObject> objects;
+  for (Pending& pending : pending_) {
+    std::ranges::move(std::exchange(pending.proposal.streamed_objects, {}),
+                      std::back_inserter(objects));
+  }
+  if (!objects.empty()) publisher_.publish_objects(objects);
 }
 
 void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
@@ -207,14 +218,7 @@ void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcom
     return fail_transactions(outcome == SlotOutcome::kRejected);
   }
   log_.add_durable_slot(bytes);
-  std::vector<StoredObject> objects;
-  // They travel with the intent, so that their transfer does not delay the commit's visibility.
-  for (Pending& pending : pending_) {
-    if (pending.phase == Phase::kQueued) continue;
-    std::ranges::move(std::exchange(pending.proposal.streamed_objects, {}),
-                      std::back_inserter(objects));
-  }
-  publish_(bytes, objects);
+  publisher_.publish_slot(bytes);
   for (Pending& pending : pending_) {
     if (!pending.lsn) continue;
     if (!pending.proposal.on_decision) late_commit_lsn_ = *pending.lsn;

@@ -18,22 +18,30 @@ struct CommitProposal {
   /// then commits after that one, possibly in the same slot, or aborts with it.
   std::vector<TableChange> changes;
   std::vector<Garbage> garbage;
-  /// The metadata objects that travel to the replicas with the intent.
+  /// The metadata objects that travel to the replicas ahead of the intent.
   std::vector<StoredObject> streamed_objects;
   /// Called once. Errors: kSerializationFailure if the change will never appear;
   /// kProgramLimitExceeded, likewise; kCommitOutcomeUnknown.
   std::function<void(const Result<Lsn>&)> on_decision;
 };
 
+/// Takes what the primary sends to its followers.
+class SlotPublisher {
+ public:
+  virtual ~SlotPublisher() = default;
+
+  /// The write of the slot with the intents of `objects` has started.
+  virtual void publish_objects(const std::vector<StoredObject>& objects) = 0;
+  /// `slot` is durable and applied.
+  virtual void publish_slot(const SharedBytes& slot) = 0;
+};
+
 /// Appends one primary's records to the log, one slot at a time. Deterministic; performs no I/O.
 class CommitPipeline {
  public:
-  /// Called for each slot once it is durable and applied.
-  using Publish = std::function<void(const SharedBytes&, const std::vector<StoredObject>&)>;
-
   /// `log` has just applied this primary's TAKEOVER.
   CommitPipeline(EffectQueue& queue, const ProtocolOptions& options, LogReader& log,
-                 const LeaseKeeper& lease, Publish publish);
+                 const LeaseKeeper& lease, SlotPublisher& publisher);
   /// Fails the transactions that are undecided.
   ~CommitPipeline();
 
@@ -84,6 +92,7 @@ class CommitPipeline {
   static void reject_proposal(Pending& pending, const std::unexpected<Error>& error);
   void poll();
   void write_next_slot();
+  void publish_objects();
   void add_transaction_records(proto::LogSlot& slot);
   void add_abort_record(proto::LogSlot& slot, CommitProposal& proposal, std::string_view cause);
   void handle_outcome(const SharedBytes& bytes, SlotOutcome outcome);
@@ -93,7 +102,7 @@ class CommitPipeline {
   const ProtocolOptions& options_;
   LogReader& log_;
   const LeaseKeeper& lease_;
-  Publish publish_;
+  SlotPublisher& publisher_;
   Epoch epoch_;
   bool is_fenced_ = false;
   std::optional<TimePoint> write_time_;

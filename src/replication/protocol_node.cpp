@@ -21,8 +21,8 @@ constexpr std::size_t kMaxAssumedServerCount = 100;
 
 }  // namespace
 
-ProtocolNode::Term::Term(ProtocolNode& node, CommitPipeline::Publish publish)
-    : pipeline(node.queue_, node.options_, node.log_, *node.lease_, std::move(publish)),
+ProtocolNode::Term::Term(ProtocolNode& node)
+    : pipeline(node.queue_, node.options_, node.log_, *node.lease_, node.observer_),
       checkpointer(node.queue_, node.options_, node.log_),
       collector(node.queue_, node.options_, node.log_, checkpointer, pipeline) {}
 
@@ -91,8 +91,7 @@ void ProtocolNode::take_over(Epoch epoch) {
       log_.add_durable_slot(bytes);
       if (log_.get_state().get_epoch() != epoch) return;
       is_caught_up_ = true;
-      term_ = std::make_unique<Term>(*this,
-                                     std::bind_front(&ProtocolObserver::publish_slot, &observer_));
+      term_ = std::make_unique<Term>(*this);
     });
   });
 }

@@ -11,10 +11,8 @@
 namespace fenceline {
 
 /// What a `ProtocolNode` tells its driver, in addition to the changes of the log state.
-class ProtocolObserver : public LogObserver {
+class ProtocolObserver : public LogObserver, public SlotPublisher {
  public:
-  /// The primary has a durable slot for its followers.
-  virtual void publish_slot(const SharedBytes& slot, const std::vector<StoredObject>& objects) = 0;
   /// The stream is silent, and the lease names this address.
   virtual void follow_primary(const std::string& address) = 0;
 };
@@ -26,7 +24,7 @@ class ProtocolNode {
  public:
   /// The state machines that exist while this server is the primary of one epoch.
   struct Term {
-    Term(ProtocolNode& node, CommitPipeline::Publish publish);
+    explicit Term(ProtocolNode& node);
 
     CommitPipeline pipeline;
     Checkpointer checkpointer;

@@ -159,11 +159,13 @@ ChannelHandlers ReplicationNode::accept_follower(const std::shared_ptr<Channel>&
           }};
 }
 
-void ReplicationNode::publish_slot(const SharedBytes& slot,
-                                   const std::vector<StoredObject>& objects) {
-  const SlotIndex index = node_->get_log().get_state().next_slot - 1;
-  publisher_.publish_slot(index, slot,
-                          options_.withholds_objects ? std::vector<StoredObject>() : objects);
+void ReplicationNode::publish_objects(const std::vector<StoredObject>& objects) {
+  if (!options_.withholds_objects)
+    publisher_.publish_objects(node_->get_log().get_state().next_slot, objects);
+}
+
+void ReplicationNode::publish_slot(const SharedBytes& slot) {
+  publisher_.publish_slot(node_->get_log().get_state().next_slot - 1, slot);
 }
 
 void ReplicationNode::follow_primary(const std::string& address) {

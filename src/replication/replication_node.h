@@ -70,7 +70,8 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
  private:
   void handle_slot(const LogState& state, std::span<const Commit> commits) override;
   void handle_reset(const LogState& state) override;
-  void publish_slot(const SharedBytes& slot, const std::vector<StoredObject>& objects) override;
+  void publish_objects(const std::vector<StoredObject>& objects) override;
+  void publish_slot(const SharedBytes& slot) override;
   void follow_primary(const std::string& address) override;
 
   Executor get_executor() const { return loops_.get_executor(0); }

@@ -36,10 +36,14 @@ void StreamPublisher::close_all() {
   *this = {};
 }
 
-void StreamPublisher::publish_slot(SlotIndex index, const SharedBytes& slot,
-                                   const std::vector<StoredObject>& objects) {
+void StreamPublisher::publish_slot(SlotIndex index, const SharedBytes& slot) {
   proto::StreamMessage message;
   message.set_slot(slot.get_view());
+  publish_message(index, message);
+}
+
+void StreamPublisher::publish_objects(SlotIndex index, const std::vector<StoredObject>& objects) {
+  proto::StreamMessage message;
   std::size_t streamed_size = 0;
   for (const StoredObject& object : objects) {
     if ((streamed_size += object.bytes.size()) > kMaxStreamedSize) break;
@@ -47,6 +51,10 @@ void StreamPublisher::publish_slot(SlotIndex index, const SharedBytes& slot,
     encode_reference(object.reference, *streamed.mutable_reference());
     streamed.set_compressed_content(compress_bytes(object.bytes.get_view()));
   }
+  publish_message(index, message);
+}
+
+void StreamPublisher::publish_message(SlotIndex index, const proto::StreamMessage& message) {
   const SharedBytes& bytes =
       recent_messages_.emplace_back(index, message.SerializeAsString()).second;
   for (const auto& [channel, follower] : followers_) channel->send_shared_message(bytes);

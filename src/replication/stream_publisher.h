@@ -15,7 +15,7 @@
 
 namespace fenceline {
 
-/// The bytes of objects that travel with one slot. Followers discover further ones in the store.
+/// The bytes of objects that precede one slot. Followers discover further ones in the store.
 inline constexpr std::size_t kMaxStreamedSize = 16 << 20;
 
 /// The primary's side of the stream. It never waits for a follower. Not thread-safe.
@@ -27,8 +27,9 @@ class StreamPublisher {
   /// Disconnects the followers, which then look for the primary again.
   void close_all();
 
-  void publish_slot(SlotIndex index, const SharedBytes& slot,
-                    const std::vector<StoredObject>& objects);
+  /// `index` is that of the slot with their intents, which is published afterwards.
+  void publish_objects(SlotIndex index, const std::vector<StoredObject>& objects);
+  void publish_slot(SlotIndex index, const SharedBytes& slot);
 
   /// Sends each follower a heartbeat with its share of `request_limit`, and returns the primary's.
   StoreQuota send_heartbeats(SlotIndex next_slot, RequestLimit& request_limit,
@@ -43,6 +44,7 @@ class StreamPublisher {
     bool knows_membership = false;
   };
 
+  void publish_message(SlotIndex index, const proto::StreamMessage& message);
   void update_membership();
 
   std::map<std::shared_ptr<Channel>, Follower> followers_;

@@ -58,7 +58,7 @@ Task<> StreamSubscriber::receive_message(std::string bytes) {
       insert_streamed_object(cache_, {*reference, SharedBytes(*std::move(content))});
     }
   }
-  on_message_(message);
+  if (message.has_heartbeat() || !message.slot().empty()) on_message_(message);
 }
 
 }  // namespace fenceline

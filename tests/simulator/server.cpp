@@ -240,17 +240,23 @@ void Server::follow_primary(const std::string& address) {
   });
 }
 
-void Server::publish_slot(const SharedBytes& slot, const std::vector<StoredObject>& objects) {
+void Server::publish_objects(const std::vector<StoredObject>& objects) {
+  if (environment_.scenario.withholds_objects) return;
   std::vector<const ModelObject*> streamed;
-  for (const StoredObject& object : objects) {
-    if (environment_.scenario.withholds_objects) break;
+  streamed.reserve(objects.size());
+  for (const StoredObject& object : objects)
     streamed.push_back(environment_.objects.get_object(object.reference));
-  }
   visit_followers([&](Server& follower) {
-    send_message(follower, [&follower, slot, streamed] {
+    send_message(follower, [&follower, streamed] {
       for (const ModelObject* object : streamed) follower.cache[object->key] = object;
-      follower.get_node().get_log().add_durable_slot(slot);
     });
+  });
+}
+
+void Server::publish_slot(const SharedBytes& slot) {
+  visit_followers([&](Server& follower) {
+    send_message(follower,
+                 [&follower, slot] { follower.get_node().get_log().add_durable_slot(slot); });
   });
 }
 

@@ -66,7 +66,8 @@ class Server final : private ProtocolObserver {
 
   void handle_slot(const LogState& state, std::span<const Commit> commits) override;
   void handle_reset(const LogState& state) override;
-  void publish_slot(const SharedBytes& slot, const std::vector<StoredObject>& objects) override;
+  void publish_objects(const std::vector<StoredObject>& objects) override;
+  void publish_slot(const SharedBytes& slot) override;
   void follow_primary(const std::string& address) override;
 
   Duration get_true_time() const { return environment_.scheduler.get_time(); }

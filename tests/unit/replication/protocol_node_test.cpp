@@ -128,7 +128,8 @@ class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
 
   void handle_slot(const LogState&, std::span<const Commit>) override {}
   void handle_reset(const LogState&) override {}
-  void publish_slot(const SharedBytes&, const std::vector<StoredObject>&) override {}
+  void publish_objects(const std::vector<StoredObject>&) override {}
+  void publish_slot(const SharedBytes&) override {}
   void follow_primary(const std::string&) override {}
 
   std::multimap<TimePoint, std::pair<EffectId, Effect>> running_;
