@@ -146,23 +146,28 @@ std::optional<SharedBytes> DiskCache::read(const Extent& extent, bool may_block)
   return std::nullopt;
 }
 
-void DiskCache::write(const Extent& extent, std::string_view bytes) {
+void DiskCache::write(const Extent& extent, std::string_view bytes, bool skips_admission) {
   // A size of 0 marks the end of a segment.
   if (bytes.empty() || bytes.size() > std::min(capacity_ / 8, kMaxSegmentSize)) return;
   const std::uint64_t key = compute_key(extent);
   const std::scoped_lock lock(write_mutex_);
   // A miss on metadata precedes another miss, and metadata is small, so it stays longer.
   const bool is_metadata = extent.object.kind != ObjectKind::kBlock;
-  if (index_.find_entry(key) || !(is_metadata || is_admitted(key, bytes.size()))) return;
+  if (index_.find_entry(key) || !(is_metadata || skips_admission || is_admitted(key, bytes.size())))
+    return;
   if (!append_entry(key, bytes, is_metadata ? DiskLocation::kMaxUseCount : 0)) evict_segment();
   enforce_limits();
 }
 
+void DiskCache::demote_entry(const Extent& extent) { index_.reset_use_count(compute_key(extent)); }
+
+bool DiskCache::has_unused_space(std::uint64_t size) const {
+  return size_ + size + 2 * segment_capacity_ <= capacity_ &&
+         entry_count_ < kMaxEntryCount / 32 * 31;
+}
+
 bool DiskCache::is_admitted(std::uint64_t key, std::size_t size) {
-  // The space that an eviction frees does not count as unused.
-  const bool has_unused_space =
-      size_ + size + 2 * segment_capacity_ <= capacity_ && entry_count_ < kMaxEntryCount / 32 * 31;
-  return has_unused_space || !miss_history_ || miss_history_->record_miss(key, size);
+  return has_unused_space(size) || !miss_history_ || miss_history_->record_miss(key, size);
 }
 
 bool DiskCache::append_entry(std::uint64_t key, std::string_view bytes, std::uint8_t use_count) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <deque>
 #include <filesystem>
 #include <memory>
@@ -33,7 +34,12 @@ class DiskCache {
 
   /// Drops an entry that is not admitted, or larger than an eighth of the capacity. If the disk is
   /// full or fails, drops the entry and evicts a segment, so that later writes find room.
-  void write(const Extent& extent, std::string_view bytes);
+  void write(const Extent& extent, std::string_view bytes, bool skips_admission = false);
+
+  /// Lets the next eviction of its segment drop the entry, unless it is read before that.
+  void demote_entry(const Extent& extent);
+  /// Whether `size` more bytes displace nothing. The space that an eviction frees does not count.
+  bool has_unused_space(std::uint64_t size) const;
 
  private:
   class Segment;
@@ -50,13 +56,14 @@ class DiskCache {
   std::uint64_t capacity_;
   std::uint64_t segment_capacity_;
   DiskIndex index_;
+  /// Only writers change these two.
+  std::atomic<std::uint64_t> size_ = 0;
+  std::atomic<std::uint64_t> entry_count_ = 0;
 
   /// Serializes writers, and guards the members up to the next mutex.
   std::mutex write_mutex_;
   /// Oldest first.
   std::deque<std::shared_ptr<Segment>> segments_;
-  std::uint64_t size_ = 0;
-  std::uint64_t entry_count_ = 0;
   std::uint64_t next_segment_number_ = 0;
   std::uint32_t next_segment_id_ = 0;
   /// Null for `kFirstMiss`.

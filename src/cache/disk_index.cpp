@@ -74,6 +74,13 @@ void DiskIndex::record_use(std::uint64_t key) {
   }
 }
 
+void DiskIndex::reset_use_count(std::uint64_t key) {
+  Shard& shard = shards_[get_shard_index(key)];
+  const std::scoped_lock lock(shard.mutex);
+  for (std::uint64_t& entry : find_range(shard.entries, key))
+    entry -= unpack_entry(entry).use_count;
+}
+
 void DiskIndex::set_entry(std::uint64_t key, DiskLocation location) {
   Shard& shard = shards_[get_shard_index(key)];
   const std::scoped_lock lock(shard.mutex);

@@ -19,11 +19,11 @@ Task<std::optional<SharedBytes>> DiskTier::read(Extent extent) {
   co_return co_await run_on(read_loop_.get_executor(), read_entry);
 }
 
-void DiskTier::start_write(const Extent& extent, SharedBytes bytes) {
+void DiskTier::start_write(const Extent& extent, SharedBytes bytes, bool skips_admission) {
   if (queued_write_size_ >= kMaxQueuedWriteSize) return;
   queued_write_size_ += bytes.size();
-  asio::post(write_loop_.get_executor(), [this, extent, bytes = std::move(bytes)] {
-    cache_.write(extent, bytes.get_view());
+  asio::post(write_loop_.get_executor(), [this, extent, skips_admission, bytes = std::move(bytes)] {
+    cache_.write(extent, bytes.get_view(), skips_admission);
     queued_write_size_ -= bytes.size();
   });
 }

@@ -14,10 +14,12 @@ class DiskTier {
       : cache_(std::move(directory), capacity, admission) {}
 
   bool contains(const Extent& extent) const { return cache_.contains(extent); }
+  bool has_unused_space(std::uint64_t size) const { return cache_.has_unused_space(size); }
+  void demote_entry(const Extent& extent) { cache_.demote_entry(extent); }
   Task<std::optional<SharedBytes>> read(Extent extent);
 
   /// Drops the entry if the disk is too far behind.
-  void start_write(const Extent& extent, SharedBytes bytes);
+  void start_write(const Extent& extent, SharedBytes bytes, bool skips_admission = false);
 
  private:
   static constexpr std::size_t kReadThreadCount = 4;

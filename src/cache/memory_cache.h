@@ -42,6 +42,7 @@ class MemoryCache {
   void erase(const CacheKey& key);
 
   std::size_t get_size() const;
+  std::size_t get_capacity() const { return shard_capacity_ * kShardCount; }
 
  private:
   static constexpr std::size_t kShardCount = 16;

@@ -104,16 +104,42 @@ void ObjectCache::insert_object(const StoredObject& object) {
   if (verify_extent(extent, object.bytes.get_view())) insert_in_memory(extent, object.bytes, true);
 }
 
-bool ObjectCache::is_owner(const Extent& extent) const {
-  return pool_ == nullptr || pool_->is_owner(get_default_placement(extent));
+bool ObjectCache::is_owner(const Extent& extent, Placement placement) const {
+  return pool_ == nullptr || pool_->is_owner(resolve_placement(extent, placement));
 }
 
-Task<Status> ObjectCache::prefetch_extent(Extent extent, Placement placement,
-                                          RequestOptions options) {
-  const std::optional<Placement> selected = select_placement(extent, placement);
-  if (pool_ == nullptr || (selected && pool_->is_owner(*selected)))
-    CO_RETURN_IF_ERROR(co_await read_locally(extent, options));
+Task<Status> ObjectCache::prefetch_extents(std::span<const Extent> extents,
+                                           RequestClass request_class) {
+  static auto& prefetch_count =
+      get_counter("fenceline_cache_prefetches_total", "Extents read ahead of their first lookup");
+  const Extent& first = extents.front();
+  const ByteRange range{first.offset, extents.back().offset + extents.back().size - first.offset};
+  const RequestOptions options{request_class, make_deadline(kStoreTimeout)};
+  CO_ASSIGN_OR_RETURN(const SharedBytes content,
+                      co_await store_.read_range(format_object_key(first.object), range, options));
+  for (const Extent& extent : extents) {
+    // A slice of `content` would keep all of it in memory.
+    const SharedBytes bytes(
+        std::string(content.get_view().substr(extent.offset - first.offset, extent.size)));
+    if (!verify_extent(extent, bytes.get_view())) continue;
+    if (disk_) disk_->start_write(extent, bytes, true);
+    if (!disk_ || !prefers_slices()) insert_in_memory(extent, bytes, !disk_);
+    prefetch_count.Increment();
+  }
   co_return Status();
+}
+
+bool ObjectCache::has_locally(const Extent& extent) {
+  return (disk_ && disk_->contains(extent)) || has_in_memory(extent);
+}
+
+bool ObjectCache::has_unused_space(std::uint64_t size) const {
+  if (disk_) return disk_->has_unused_space(size);
+  return memory_.get_size() + size <= memory_.get_capacity() / 8 * 7;
+}
+
+void ObjectCache::demote_extent(const Extent& extent) {
+  if (disk_) disk_->demote_entry(extent);
 }
 
 bool ObjectCache::has_in_memory(const Extent& extent) {
@@ -141,6 +167,10 @@ CachePin ObjectCache::pin_object(StoredObject object) {
 std::optional<Placement> ObjectCache::select_placement(const Extent& extent,
                                                        Placement placement) const {
   if (pool_ == nullptr || (disk_ && disk_->contains(extent))) return std::nullopt;
+  return resolve_placement(extent, placement);
+}
+
+Placement ObjectCache::resolve_placement(const Extent& extent, Placement placement) const {
   if (divide_block_ != nullptr && extent.object.kind == ObjectKind::kBlock)
     return Placement{compute_checksum(format_object_key(extent.object)).value};
   return uses_placements_ ? placement : get_default_placement(extent);

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 
 #include "cache/disk_admission.h"
 #include "cache/memory_cache.h"
@@ -109,10 +110,21 @@ class ObjectCache {
   void insert_object(const StoredObject& object);
 
   /// Whether the other replicas ask this server for `extent`.
-  bool is_owner(const Extent& extent) const;
+  bool is_owner(const Extent& extent) const {
+    return is_owner(extent, get_default_placement(extent));
+  }
+  bool is_owner(const Extent& extent, Placement placement) const;
 
-  /// Caches `extent` if this server is its owner.
-  Task<Status> prefetch_extent(Extent extent, Placement placement, RequestOptions options);
+  /// Reads `extents`, which are in ascending order in one object, with one store request, and
+  /// caches them even if that displaces others. Skips an extent that fails verification.
+  Task<Status> prefetch_extents(std::span<const Extent> extents, RequestClass request_class);
+
+  /// Whether a read of `extent` probably needs neither a peer nor the store.
+  bool has_locally(const Extent& extent);
+  /// Whether prefetching `size` bytes displaces nothing.
+  bool has_unused_space(std::uint64_t size) const;
+  /// Makes the disk tier forget the past reads of `extent`, so that it is evicted early.
+  void demote_extent(const Extent& extent);
 
   /// Both cover the bytes of `extent` and its decoded form.
   bool has_in_memory(const Extent& extent);
@@ -182,6 +194,8 @@ class ObjectCache {
   Result<SharedBytes> compute_slice(SliceFunction evaluate, const Extent& extent,
                                     const SharedBytes& bytes, std::string request);
   void insert_slice(const Extent& extent, std::string request, const SharedBytes& slice);
+  /// Applies the options that override `placement`.
+  Placement resolve_placement(const Extent& extent, Placement placement) const;
   /// Returns nothing if there is no pool, or if the disk tier has `extent`.
   std::optional<Placement> select_placement(const Extent& extent, Placement placement) const;
   std::optional<SharedBytes> find_in_memory(const Extent& extent);

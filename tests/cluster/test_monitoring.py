@@ -6,16 +6,10 @@ import urllib.error
 import urllib.request
 
 import pytest
-from support.server import REPLICA_KEYS, Server, fetch_url, get_store_arguments
+from support.server import REPLICA_KEYS, Server, fetch_metrics, fetch_url, get_store_arguments
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.emulator
-
-
-def fetch_metrics(http_url):
-    lines = fetch_url(http_url + "/metrics").splitlines()
-    samples = (line.rpartition(" ") for line in lines if not line.startswith("#"))
-    return {name: float(value) for name, _, value in samples}
 
 
 def test_counts_latency_of_simple_and_extended_requests(cluster):

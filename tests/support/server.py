@@ -18,6 +18,12 @@ def fetch_url(url):
         return response.read().decode()
 
 
+def fetch_metrics(http_url):
+    lines = fetch_url(http_url + "/metrics").splitlines()
+    samples = (line.rpartition(" ") for line in lines if not line.startswith("#"))
+    return {name: float(value) for name, _, value in samples}
+
+
 def get_store_arguments(cluster):
     return ["--store", cluster.store_status["url"], "--endpoint", cluster.store_status["endpoint"]]
 

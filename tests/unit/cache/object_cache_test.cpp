@@ -62,6 +62,35 @@ TEST_F(ObjectCacheTest, reads_each_range_from_store_once) {
   EXPECT_EQ(store_.get_read_count(), 2);
 }
 
+TEST_F(ObjectCacheTest, prefetches_extents_with_one_request_and_skips_corrupt_one) {
+  const auto make_extent = [&](std::uint64_t offset) {
+    return Extent{extent_.object, offset, 50,
+                  compute_checksum(object_.bytes.slice(offset, 50).get_view())};
+  };
+  std::vector<Extent> extents = {make_extent(100), make_extent(150), make_extent(900)};
+  ++extents[1].checksum.value;
+  expect_ok(block_on(loop_.get_executor(), cache_->prefetch_extents(extents, RequestClass::kScan)));
+  EXPECT_EQ(expect_ok(read_extent(extents[0])), object_.bytes.slice(100, 50));
+  EXPECT_EQ(expect_ok(read_extent(extents[2])), object_.bytes.slice(900, 50));
+  EXPECT_FALSE(cache_->has_locally(extents[1]));
+  EXPECT_EQ(store_.get_read_count(), 1);
+}
+
+TEST_F(ObjectCacheTest, prefers_slices_only_while_memory_is_nearly_full) {
+  struct Decoded {
+    std::size_t size = 2 << 20;
+    std::size_t get_memory_size() const { return size; }
+  };
+  cache_.emplace(store_, nullptr, CacheOptions{.memory_size = 64 << 20});
+  Extent extent = extent_;
+  while (!cache_->prefers_slices()) {
+    ASSERT_LT(++extent.checksum.value - extent_.checksum.value, 32);
+    cache_->insert_decoded(extent, Decoded());
+  }
+  cache_->erase_from_memory(extent);
+  EXPECT_FALSE(cache_->prefers_slices());
+}
+
 TEST_F(ObjectCacheTest, merges_concurrent_misses_and_applies_deadline_to_each) {
   hold_store_reads();
   for (int index = 0; index < 10; ++index) abandon_read(RequestClass::kLookup);
