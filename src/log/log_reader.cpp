@@ -82,6 +82,13 @@ void LogReader::check_truncation(SlotIndex index, std::function<void()> if_not_t
 
 void LogReader::load_snapshot(const proto::CheckpointPointer& pointer) {
   effects_.read_object(format_snapshot_key(pointer), [=, this](const EffectResult& result) {
+    if (is_absent(result)) {
+      // The next checkpoint deletes this snapshot.
+      return read_checkpoint(effects_, [=, this](const auto& current, const EntityTag&) {
+        if (current && current->next_slot() > pointer.next_slot()) return load_snapshot(*current);
+        finish_pass(std::unexpected(result.error()));
+      });
+    }
     if (!result) return finish_pass(std::unexpected(result.error()));
     Result<LogState> state = decode_checkpoint({pointer, result->bytes});
     if (!state) return finish_pass(std::unexpected(state.error()));

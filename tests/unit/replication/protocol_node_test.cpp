@@ -136,14 +136,16 @@ class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
   std::uint64_t last_sequence_ = 0;
 };
 
-TEST_F(ProtocolNodeTest, commits_and_keeps_lease_while_snapshot_is_encoded) {
-  compute_duration_ = 10 * options_.lease_period;
+TEST_F(ProtocolNodeTest, commits_but_deletes_nothing_while_first_snapshot_is_encoded) {
+  compute_duration_ = 4 * options_.retention;
   start_primary();
-  run_for(compute_duration_ / 2);
+  node_->get_term()->collector.set_oldest_pinned_lsn(Lsn{1});
+  run_for(options_.retention);
   expect_ok(commit_garbage(1));
-  EXPECT_FALSE(node_->get_term()->checkpointer.has_claimed_checkpoint());
+  run_for(2 * options_.retention);
+  EXPECT_EQ(count_objects(), 1);
   run_for(compute_duration_);
-  EXPECT_TRUE(node_->get_term()->checkpointer.has_claimed_checkpoint());
+  EXPECT_EQ(count_objects(), 0);
   EXPECT_EQ(get_state().get_epoch(), Epoch{1});
 }
 
