@@ -15,7 +15,8 @@ Arrow, protobuf and absl come as shared libraries without instrumentation.
 | absl's sanitizer macros are undefined | They add fields to hash tables, and poison memory that the library then uses | No detection of invalidated iterators |
 | Asio's recycling of frames is off | A recycled frame hides a use after free | |
 | Reports go to a directory that must stay empty | No test examines the exit status of the store emulator or of a killed server | |
-| Stored objects are generated field by field | A mutation of their bytes never passes the checksum | Parquet's own page decoder is not fuzzed |
+| Stored objects are generated field by field | A mutation of their bytes never passes the checksum | |
+| `pattern_fuzzer` runs SQL functions in DuckDB | The parsers of templates and regular expressions are reachable only as functions | No leak check: the leak detector cannot see into DuckDB's allocator |
 
 `make sanitize` leaves out `tests/faults`, and the tests marked `uninstrumented`: they depend on
 real-time leases and timeouts, or on memory size. It also leaves out the 5,000 simulator seeds, which take 115 s
@@ -43,6 +44,9 @@ not position-independent, because absl seeds its hashes with an address. Repeate
 the same coverage and corpus size. A change to a parser changes the inputs, so it can expose an older bug.
 
 One longer search for each fuzzer, of 75 s to 420 s, ran between 0.6 and 7.5 million inputs.
+Four fuzzers came later: column chunks, CSV imports, VALUES lists, and patterns. A second search of all
+eleven, of 240 s to 300 s each, ran between 83,000 (imports, which write files) and 5.9 million inputs,
+and found nothing.
 
 ## Bugs found
 
