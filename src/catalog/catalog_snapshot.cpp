@@ -16,7 +16,7 @@ std::vector<const TableEntry*> CatalogSnapshot::list_tables() const {
     if (!shard) continue;
     for (const auto& [id, entry] : *shard) tables.push_back(entry.get());
   }
-  std::ranges::sort(tables, {}, &TableEntry::name);
+  std::ranges::sort(tables, {}, &TableEntry::id);
   return tables;
 }
 

@@ -20,7 +20,7 @@ class CatalogSnapshot {
   const TableEntry* find_relation(const QualifiedName& name) const { return by_name_.find(name); }
   const TableEntry* find_table(TableId id) const { return by_id_.find(id); }
 
-  /// Sorted by name.
+  /// Sorted by ID.
   std::vector<const TableEntry*> list_tables() const;
 
   /// Returns the next snapshot, which shares all untouched shards with this one.
