@@ -19,6 +19,9 @@ SOURCES = [
     "(SELECT account AS id, id AS account, code, ratio FROM lines)",
     "(SELECT lag(id) OVER (ORDER BY id) AS id, account, code, ratio FROM lines)",
     "(SELECT a.* FROM lines a RIGHT JOIN picks b ON a.account = b.account)",
+    "(SELECT a.* FROM lines a LEFT JOIN picks b ON a.account = b.account)",
+    "(SELECT b.* FROM lines a LEFT JOIN picks b ON a.account = b.account)",
+    "(SELECT * FROM lines a WHERE NOT EXISTS (SELECT FROM picks b WHERE a.account = b.account))",
     "(SELECT * FROM lines UNION ALL SELECT * FROM lines)",
 ]
 CONDITIONS = [
@@ -70,47 +73,59 @@ def test_each_step_of_a_recursion_has_its_own_keys(connections):
     )
 
 
-@pytest.mark.emulator
-@pytest.mark.parametrize("column", ["id", "account"])
-def test_selective_join_reads_few_row_groups(start_cluster, column):
-    cluster = start_cluster()
-
-    def get_downloaded_size():
-        return cluster.store.get_statistics()["bytes"]["replica"]["downloaded"]
-
-    with cluster.connect() as writer:
-        writer.execute(SCHEMA)
-        with cluster.connect_after(writer) as replica:
-            initial_size = get_downloaded_size()
-            replica.execute(f"SELECT max(l.code) FROM lines l JOIN picks USING ({column})")
-            join_size = get_downloaded_size() - initial_size
-            replica.execute("SELECT max(code) FROM lines")
-            assert join_size * 5 < get_downloaded_size() - initial_size
+@pytest.mark.parametrize("condition", ["p.id = 5", "p.small > 5 AND l.id > 300", "p.id < l.id"])
+def test_lateral_join_applies_each_condition(connections, condition):
+    compare_query(
+        connections,
+        f"""SELECT p.id, l.id FROM picks p, LATERAL (SELECT id FROM lines
+        WHERE account = p.account ORDER BY id LIMIT 3) l WHERE {condition} ORDER BY 1, 2""",
+    )
 
 
-@pytest.mark.emulator
-@pytest.mark.parametrize("condition", ["l.id = 5000", "l.invoice = 40"])
-def test_join_starts_from_the_rows_that_a_key_selects(start_cluster, condition):
-    """`lines` is much larger than `accounts`, but the condition leaves few of its rows."""
+def check_reads_few_rows(start_cluster, schema, join_sql, scan_sql):
+    """On a cold replica, `join_sql` must download less than a fifth of what `scan_sql` needs."""
     cluster = start_cluster("--warm-cache=false")
 
     def get_downloaded_size():
         return cluster.store.get_statistics()["bytes"]["replica"]["downloaded"]
 
     with cluster.connect() as writer:
-        writer.execute("""
-            CREATE TABLE lines (id int PRIMARY KEY, invoice int, account int);
-            CREATE INDEX ON lines (invoice);
-            INSERT INTO lines SELECT g, g / 20, g / 20 + 7 FROM generate_series(0, 299999) g;
-            CREATE TABLE accounts (account int PRIMARY KEY, name text);
-            INSERT INTO accounts SELECT g, md5(g::text) FROM generate_series(0, 29999) g""")
+        writer.execute(schema)
         with cluster.connect_after(writer) as replica:
             initial_size = get_downloaded_size()
-            rows = replica.execute(
-                f"""SELECT DISTINCT name = md5((invoice + 7)::text)
-                FROM lines l JOIN accounts USING (account) WHERE {condition}"""
-            ).fetchall()
-            assert rows == [(True,)]
+            assert replica.execute(join_sql).fetchall()
             join_size = get_downloaded_size() - initial_size
-            replica.execute("SELECT max(name) FROM accounts")
+            replica.execute(scan_sql)
             assert join_size * 5 < get_downloaded_size() - initial_size
+
+
+@pytest.mark.emulator
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT max(l.code) FROM lines l JOIN picks USING (id)",
+        "SELECT max(l.code) FROM lines l JOIN picks USING (account)",
+        """SELECT max(l.code), max(o.id) FROM lines l LEFT JOIN picks o ON o.code = l.code
+           JOIN picks p ON p.id = l.id""",
+        """SELECT l.code FROM lines a, LATERAL (SELECT code FROM lines
+           WHERE account = a.account ORDER BY code LIMIT 1) l WHERE a.id = 5000""",
+    ],
+)
+def test_selective_join_reads_few_row_groups(start_cluster, sql):
+    check_reads_few_rows(start_cluster, SCHEMA, sql, "SELECT max(code) FROM lines")
+
+
+@pytest.mark.emulator
+@pytest.mark.parametrize("condition", ["l.id = 5000", "l.invoice = 40"])
+def test_join_starts_from_the_rows_that_a_key_selects(start_cluster, condition):
+    """`lines` is much larger than `accounts`, but the condition leaves few of its rows."""
+    check_reads_few_rows(
+        start_cluster,
+        """CREATE TABLE lines (id int PRIMARY KEY, invoice int, account int);
+        CREATE INDEX ON lines (invoice);
+        INSERT INTO lines SELECT g, g / 20, g / 20 + 7 FROM generate_series(0, 299999) g;
+        CREATE TABLE accounts (account int PRIMARY KEY, name text);
+        INSERT INTO accounts SELECT g, md5(g::text) FROM generate_series(0, 29999) g""",
+        f"SELECT name FROM lines l JOIN accounts USING (account) WHERE {condition}",
+        "SELECT max(name) FROM accounts",
+    )

@@ -2,6 +2,7 @@
 
 #include <duckdb/optimizer/join_filter_pushdown_optimizer.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
+#include <duckdb/planner/operator/logical_filter.hpp>
 
 #include "sql/engine/scan/filter_pushdown.h"
 #include "sql/engine/scan/scan_function.h"
@@ -27,9 +28,7 @@ bool is_inner_or_semi_join(const LogicalOperator& plan) {
 /// Returns the filter set of the scan whose rows reach `plan` each by itself, or null.
 const duckdb::DynamicTableFilterSet* find_prunable_scan(const LogicalOperator& plan) {
   if (is_scan(plan)) return plan.Cast<duckdb::LogicalGet>().dynamic_filters.get();
-  const bool passes_rows =
-      plan.type == LOGICAL_PROJECTION || plan.type == LOGICAL_FILTER || is_inner_or_semi_join(plan);
-  return passes_rows ? find_prunable_scan(*plan.children[0]) : nullptr;
+  return streams_first_input(plan) ? find_prunable_scan(*plan.children[0]) : nullptr;
 }
 
 /// DuckDB chooses further scans, but a filter below a LIMIT or a DISTINCT ON would change the
@@ -55,6 +54,36 @@ void remove_unsafe_filters(LogicalOperator& plan, bool is_repeated) {
 }
 
 }  // namespace
+
+bool streams_first_input(const LogicalOperator& plan) {
+  if (plan.type == LOGICAL_PROJECTION || plan.type == LOGICAL_FILTER) return true;
+  using enum duckdb::JoinType;
+  constexpr std::array kJoinTypes = {INNER, LEFT, SEMI, ANTI, MARK};
+  return plan.type == LOGICAL_COMPARISON_JOIN &&
+         std::ranges::contains(kJoinTypes, plan.Cast<duckdb::LogicalComparisonJoin>().join_type);
+}
+
+void push_filters_below_lateral_joins(LogicalOperator& plan) {
+  LogicalOperator* join = plan.type == LOGICAL_FILTER ? plan.children[0].get() : nullptr;
+  if (join != nullptr && join->type == LOGICAL_DELIM_JOIN &&
+      join->Cast<duckdb::LogicalJoin>().join_type == JoinType::INNER) {
+    std::unordered_set<duckdb::idx_t> outer_tables;
+    duckdb::LogicalJoin::GetTableReferences(*join->children[0], outer_tables);
+    auto filter = duckdb::make_uniq<duckdb::LogicalFilter>();
+    for (const auto& condition : plan.expressions) {
+      std::unordered_set<duckdb::idx_t> tables;
+      duckdb::LogicalJoin::GetExpressionBindings(*condition, tables);
+      const auto is_outer = [&](duckdb::idx_t table) { return outer_tables.contains(table); };
+      if (!condition->IsVolatile() && std::ranges::all_of(tables, is_outer))
+        filter->expressions.push_back(condition->Copy());
+    }
+    if (!filter->expressions.empty()) {
+      filter->children.push_back(std::move(join->children[0]));
+      join->children[0] = std::move(filter);
+    }
+  }
+  for (const auto& child : plan.children) push_filters_below_lateral_joins(*child);
+}
 
 void plan_join_filters(duckdb::Optimizer& optimizer, LogicalOperator& plan) {
   // Set before the optimizer runs, this flag would oblige the scan to enforce WHERE conditions.

@@ -10,6 +10,13 @@
 /// themselves if they are few, then prune the scan of the larger one.
 namespace fenceline {
 
+/// Whether each output row of `plan` depends on one row of its first input, and on no other.
+bool streams_first_input(const duckdb::LogicalOperator& plan);
+
+/// Copies the conditions on the outer input of a lateral join below that join, which DuckDB does
+/// only for outer joins. The subquery then runs for fewer rows. `plan` is not yet optimized.
+void push_filters_below_lateral_joins(duckdb::LogicalOperator& plan);
+
 /// Connects the joins of an optimized plan to the scans that they may prune.
 void plan_join_filters(duckdb::Optimizer& optimizer, duckdb::LogicalOperator& plan);
 

@@ -6,7 +6,6 @@
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
-#include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_dummy_scan.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_limit.hpp>
@@ -15,6 +14,7 @@
 
 #include "block_storage/block_builder.h"
 #include "sql/dialect/duckdb_conversion.h"
+#include "sql/engine/scan/join_filters.h"
 #include "sql/engine/scan/scan_binding.h"
 #include "sql/engine/scan/scan_function.h"
 
@@ -30,15 +30,6 @@ using enum duckdb::LogicalOperatorType;
 constexpr std::size_t kMaxRowCount = 10'000;
 /// Each `min` or `max` can take a pass over the table.
 constexpr std::size_t kMaxAggregateCount = 4;
-
-/// Whether each output row of `plan` depends on one row of its first input, and on no other.
-bool streams_first_input(const LogicalOperator& plan) {
-  if (plan.type == LOGICAL_PROJECTION || plan.type == LOGICAL_FILTER) return true;
-  using enum duckdb::JoinType;
-  constexpr std::array kJoinTypes = {INNER, LEFT, SEMI, ANTI, MARK};
-  return plan.type == LOGICAL_COMPARISON_JOIN &&
-         std::ranges::contains(kJoinTypes, plan.Cast<duckdb::LogicalComparisonJoin>().join_type);
-}
 
 ScanBinding* find_table_binding(LogicalOperator& plan) {
   if (!is_scan(plan)) return nullptr;

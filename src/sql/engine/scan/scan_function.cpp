@@ -122,12 +122,16 @@ void register_scan_function(duckdb::DatabaseInstance& database) {
         state.row_estimator.estimate_row_count(data->Cast<ScanBinding>(), state));
   };
   duckdb::ExtensionLoader(database, "fenceline").RegisterFunction(function);
+  auto& extension = duckdb::DBConfig::GetConfig(database).optimizer_extensions.emplace_back();
+  extension.pre_optimize_function = [](auto&, unique_ptr<duckdb::LogicalOperator>& plan) {
+    push_filters_below_lateral_joins(*plan);
+  };
   // The function is only planned. Once DuckDB has optimized the plan, our operator replaces it.
-  duckdb::DBConfig::GetConfig(database).optimizer_extensions.emplace_back().optimize_function =
-      [](duckdb::OptimizerExtensionInput& input, unique_ptr<duckdb::LogicalOperator>& plan) {
-        plan_join_filters(input.optimizer, *plan);
-        adapt_plan(input, plan);
-      };
+  extension.optimize_function = [](duckdb::OptimizerExtensionInput& input,
+                                   unique_ptr<duckdb::LogicalOperator>& plan) {
+    plan_join_filters(input.optimizer, *plan);
+    adapt_plan(input, plan);
+  };
 }
 
 bool is_scan(const duckdb::LogicalOperator& plan) {
