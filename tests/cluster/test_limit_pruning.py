@@ -144,7 +144,7 @@ def test_reads_few_row_groups(start_cluster):
     with cluster.connect() as connection:
         create_fenceline_tables(connection)
         connection.execute(
-            """INSERT INTO lines (account, day, code) SELECT account, day, 'c'
+            """INSERT INTO lines (account, day, code) SELECT account, day, md5(account || '/' || day)
             FROM generate_series(300, 9000) account, generate_series(12, 42, 2) day"""
         )
     cluster.stop()
@@ -169,4 +169,5 @@ def test_reads_few_row_groups(start_cluster):
             connection.execute(sql)
             sizes[sql] = get_downloaded_size() - initial_size
     *selective_sizes, scan_size = sizes.values()
-    assert max(selective_sizes) * 5 < scan_size, sizes
+    print(sizes)
+    assert max(selective_sizes) * 5 < scan_size

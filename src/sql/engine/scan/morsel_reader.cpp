@@ -76,7 +76,7 @@ std::shared_ptr<Morsel> MorselReader::take_morsel() {
 }
 
 void MorselReader::extend_read_ahead() {
-  if (get_reserved_memory() > get_memory_budget() / 2) return;
+  if (!allows_read_ahead_ || get_reserved_memory() > get_memory_budget() / 2) return;
   std::vector<Read> reads;
   {
     const std::scoped_lock lock(mutex_);
@@ -96,6 +96,7 @@ Task<> MorselReader::run_read(std::shared_ptr<MorselReader> reader, Read read) {
       co_await reader->queue_.take_row_groups(max_count);
   const RequestClass request_class = reader->queue_.get_request_class();
   if (!read.previous_claim) reader->remaining_count_ = reader->queue_.estimate_remaining_count();
+  reader->allows_read_ahead_ = reader->queue_.allows_read_ahead();
   read.claim->set();
   Result<Morsel::Batches> batches =
       co_await read_batches(reader->scan_, std::move(locations), request_class);

@@ -78,6 +78,7 @@ class MorselReader : public std::enable_shared_from_this<MorselReader> {
   /// Reads claim row groups one after another, and only the claiming read uses this.
   RowGroupQueue queue_;
   std::atomic<std::size_t> remaining_count_ = queue_.estimate_remaining_count();
+  std::atomic<bool> allows_read_ahead_ = queue_.allows_read_ahead();
 };
 
 }  // namespace fenceline

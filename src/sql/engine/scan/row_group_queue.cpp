@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kMaxManifestsPerStep = 128;
 /// With a limit, a step takes this fraction of the row groups that were taken before it.
 constexpr std::size_t kRowGroupGrowthDivisor = 4;
+/// With a limit, the number of row groups that are taken before any is read ahead.
+constexpr std::size_t kMinCountForReadAhead = 8;
 /// Bounds the memory if the bounds of many manifests overlap. The order then becomes approximate.
 constexpr std::size_t kMaxQueuedRowGroupCount = 16'384;
 /// A scan of more row groups is a report, which yields to lookups at the store.
@@ -85,6 +87,10 @@ bool RowGroupQueue::is_exhausted() const {
 RequestClass RowGroupQueue::get_request_class() const {
   const std::size_t count = taken_row_group_count_ + (limits_.empty() ? row_groups_.size() : 0);
   return count > kMaxLookupRowGroupCount ? RequestClass::kScan : RequestClass::kLookup;
+}
+
+bool RowGroupQueue::allows_read_ahead() const {
+  return limits_.empty() || taken_row_group_count_ >= kMinCountForReadAhead;
 }
 
 /// Afterwards there is a next row group, or the queue is exhausted.

@@ -25,6 +25,8 @@ class RowGroupQueue {
   /// estimate from the size of the partitions.
   std::size_t estimate_remaining_count() const;
   RequestClass get_request_class() const;
+  /// False while a limit is likely to end the scan within the next few row groups.
+  bool allows_read_ahead() const;
 
  private:
   /// Sets of rows, by the lower bound of their sort key and then in the stored order.
