@@ -144,7 +144,8 @@ def test_reads_few_row_groups(start_cluster):
     with cluster.connect() as connection:
         create_fenceline_tables(connection)
         connection.execute(
-            """INSERT INTO lines (account, day, code) SELECT account, day, md5(account || '/' || day)
+            """INSERT INTO lines (account, day, code)
+            SELECT account, day, md5(account || '/' || day)
             FROM generate_series(300, 9000) account, generate_series(12, 42, 2) day"""
         )
     cluster.stop()
