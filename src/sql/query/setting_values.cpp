@@ -31,11 +31,21 @@ constexpr std::array<DurationUnit, 7> kDurationUnits{{{"d", 86'400'000},
                                                       {"us", 0.001}}};
 constexpr int kMaxOffsetHours = 15;
 
-/// Reads `[name][+-]hours[:minutes]`, and returns the minutes west of UTC.
+std::string format_offset(int minutes) {
+  std::string text = fmt::format("{}{:02}", minutes < 0 ? '-' : '+', std::abs(minutes) / 60);
+  if (minutes % 60 != 0) text += fmt::format(":{:02}", std::abs(minutes) % 60);
+  return text;
+}
+
+}  // namespace
+
 std::optional<int> parse_posix_offset(std::string_view text) {
   const std::size_t start =
       text.starts_with('<') ? text.find('>') + 1 : text.find_first_of("+-0123456789");
-  if (start >= text.size()) return std::nullopt;
+  if (start >= text.size() || text.contains('/') || text.ends_with(':') ||
+      text.find_first_not_of("0123456789:", start + 1) != text.npos) {
+    return std::nullopt;
+  }
   const std::pair<std::string_view, std::string_view> parts =
       absl::StrSplit(text.substr(start), absl::MaxSplits(':', 1));
   int hours = 0;
@@ -48,14 +58,6 @@ std::optional<int> parse_posix_offset(std::string_view text) {
   }
   return hours * 60 + (parts.first.starts_with('-') ? -minutes : minutes);
 }
-
-std::string format_offset(int minutes) {
-  std::string text = fmt::format("{}{:02}", minutes < 0 ? '-' : '+', std::abs(minutes) / 60);
-  if (minutes % 60 != 0) text += fmt::format(":{:02}", std::abs(minutes) % 60);
-  return text;
-}
-
-}  // namespace
 
 std::optional<bool> parse_boolean_setting(std::string_view text) {
   const Result<Value> value = parse_text({TypeId::kBoolean}, text, {});
@@ -121,7 +123,7 @@ std::optional<NamedTimeZone> parse_time_zone_setting(std::string_view text) {
                          absl::FixedTimeZone(minutes * 60)};
   }
   if (const auto zone = find_time_zone(text)) return NamedTimeZone{zone->name(), *zone};
-  if (const auto minutes = parse_posix_offset(text); minutes && !text.contains('/')) {
+  if (const auto minutes = parse_posix_offset(text)) {
     return NamedTimeZone{absl::AsciiStrToUpper(text), absl::FixedTimeZone(-*minutes * 60)};
   }
   return std::nullopt;

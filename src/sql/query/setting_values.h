@@ -21,6 +21,9 @@ std::string format_duration_setting(std::chrono::milliseconds duration);
 std::optional<std::vector<std::string>> parse_name_list(std::string_view text);
 std::string format_name_list(const std::vector<std::string>& names);
 
+/// Reads `[name][+-]hours[:minutes]`, and returns the minutes west of UTC.
+std::optional<int> parse_posix_offset(std::string_view text);
+
 struct NamedTimeZone {
   std::string name;
   absl::TimeZone zone;

@@ -26,3 +26,4 @@ SELECT billed_on + INTERVAL '1 month', billed_on + INTERVAL '30 days', paid_at +
 SELECT id, sum(amount) OVER (ORDER BY billed_on RANGE '1 month' PRECEDING), sum(amount) OVER (ORDER BY billed_on RANGE '30 days' PRECEDING) FROM lines
 SELECT (SELECT DATE '2026-01-31' + term) FROM (VALUES (INTERVAL '1 month'), ('30 days')) AS terms(term)
 SELECT date_add(paid_at, '1 month', 'Europe/Berlin'), date_subtract(paid_at, '30 days', 'America/New_York'), date_add(paid_at, '1 day'), date_subtract(paid_at, '1 day') FROM lines
+SELECT paid_at AT TIME ZONE '+02', created_at AT TIME ZONE 'UTC-05:30', (billed_on, INTERVAL '1 month') OVERLAPS (created_at, paid_at), (created_at, created_at) OVERLAPS (billed_on, INTERVAL '9 days') FROM lines

@@ -90,3 +90,9 @@ SELECT a.id, l.id FROM accounts a LEFT JOIN LATERAL (SELECT id FROM lines WHERE 
 SELECT num_nulls(amount, discount, NULL), num_nonnulls(note, 1) FROM lines
 SELECT (ARRAY[1, 2, 3, 4])[quantity:3], (ARRAY['a', 'b', 'c'])[:quantity], (string_to_array(note, ','))[2:], (ARRAY[rate])[quantity - 2:quantity - 1] FROM lines
 SELECT id, (account_id, quantity) = (SELECT account_id, quantity FROM lines WHERE id = 3), (id, rate) < (SELECT 50, credit FROM accounts WHERE id = quantity) FROM lines
+SELECT quantity FROM lines ORDER BY quantity DESC NULLS LAST FETCH FIRST 3 ROWS WITH TIES
+SELECT count(*), sum(id) FROM (SELECT id FROM lines ORDER BY discount / 3 FETCH FIRST 45 ROWS WITH TIES) AS ids
+SELECT count(*) FROM lines GROUP BY account_id ORDER BY 1 OFFSET 2 FETCH NEXT ROW WITH TIES
+SELECT quantity FROM lines UNION ALL SELECT id FROM accounts ORDER BY 1 OFFSET 3 FETCH FIRST 0 ROWS WITH TIES
+SELECT a.id, l.id FROM accounts a, LATERAL (SELECT id FROM lines WHERE account_id = a.id ORDER BY discount DESC FETCH FIRST 2 ROWS WITH TIES) AS l
+SELECT id FROM lines FETCH FIRST 2 ROWS WITH TIES

@@ -1,6 +1,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "sql/dialect/analyzer/comparison.h"
 #include "sql/dialect/analyzer/translation.h"
@@ -16,7 +17,7 @@ class SelectList {
   /// Translates an expression of GROUP BY, where an input column precedes an item of its name.
   TypedSql translate_group_key(const Expression& expression, bool has_grouping_sets);
   std::vector<ScopeColumn> translate_items(UntypedOutputs untyped_outputs);
-  /// Returns the clauses from ORDER BY on. Follows `translate_items`.
+  /// Returns the clauses from QUALIFY on. Follows `translate_items`.
   std::string translate_order_and_limits(const Query& query);
   /// Follows `translate_order_and_limits`.
   std::string translate_distinct(const Query& query);
@@ -37,6 +38,8 @@ class SelectList {
   std::string translate_row_count(const std::optional<Expression>& expression,
                                   std::string_view keyword, ErrorCode code);
   std::string get_sort_key(const Item& item) const;
+  /// The rank of a row in the order of `query`, for WITH TIES.
+  std::string make_rank(const Query& query) const;
 
   Scope& scope_;
   std::vector<Item> items_;
@@ -166,7 +169,27 @@ std::string SelectList::translate_order_and_limits(const Query& query) {
       translate_row_count(query.offset, "OFFSET", ErrorCode::kInvalidRowCountInOffset);
   const std::string limit =
       translate_row_count(query.limit, "LIMIT", ErrorCode::kInvalidRowCountInLimit);
-  return fmt::format("{} LIMIT {}{}", order, limit, query.offset ? " OFFSET " + offset : "");
+  const std::string offset_clause = query.offset ? " OFFSET " + offset : "";
+  if (!query.keeps_ties) return fmt::format("{} LIMIT {}{}", order, limit, offset_clause);
+  return fmt::format(" QUALIFY coalesce({0} > 0 AND {1} - coalesce({2}, 0) <= {0}, true){3}{4}",
+                     limit, make_rank(query), offset, order, offset_clause);
+}
+
+std::string SelectList::make_rank(const Query& query) const {
+  std::vector<std::string> keys;
+  for (const auto& [key, item] : std::views::zip(order_keys_, query.order_by)) {
+    std::size_t position = 0;
+    const std::string& sql =
+        absl::SimpleAtoi(key, &position) ? items_[position - 1].column.value.sql : key;
+    if ((query.kind == QueryKind::kSelect && query.is_distinct) || scope_.has_set_returning_calls ||
+        sql.contains(" OVER (") || is_volatile(sql)) {
+      throw_unsupported(
+          "WITH TIES with DISTINCT, a set-returning function, or sorting by a window or random "
+          "function");
+    }
+    keys.push_back(format_sort_item(sql, item));
+  }
+  return fmt::format("rank() OVER (ORDER BY {})", fmt::join(keys, ", "));
 }
 
 std::string SelectList::translate_distinct(const Query& query) {

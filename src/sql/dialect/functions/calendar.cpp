@@ -12,6 +12,7 @@
 #include "schema/time_zone.h"
 #include "sql/dialect/rounding.h"
 #include "sql/dialect/statement_error.h"
+#include "sql/query/setting_values.h"
 
 namespace fenceline::dialect {
 namespace {
@@ -90,6 +91,7 @@ DateUnit parse_date_unit(std::string_view name) {
 absl::TimeZone parse_time_zone(std::string_view name) {
   if (const auto time_zone = find_time_zone_abbreviation(name)) return *time_zone;
   if (const auto time_zone = find_time_zone(name)) return *time_zone;
+  if (const auto minutes = parse_posix_offset(name)) return absl::FixedTimeZone(-*minutes * 60);
   if (name.find_first_of("0123456789") != name.npos) {
     throw_unsupported(fmt::format("the POSIX time zone \"{}\"", name));
   }

@@ -131,6 +131,33 @@ std::optional<bool> test_overlap(std::optional<T> start, std::optional<T> end,
   return *start == *other_start;
 }
 
+/// `end` is a `T`, or the length of the period.
+template <typename T, typename End>
+std::optional<T> get_period_end(Settings settings, std::optional<T> start, std::optional<End> end) {
+  if constexpr (std::is_same_v<T, End>) {
+    return end;
+  } else if constexpr (std::is_same_v<T, Timestamp>) {
+    return start && end ? std::optional(add_interval(*start, *end)) : std::nullopt;
+  } else {
+    return start && end ? std::optional(add_in_session_zone(settings, *start, *end)) : std::nullopt;
+  }
+}
+
+template <typename T, typename End, typename OtherEnd>
+std::optional<bool> test_periods(Settings settings, std::optional<T> start, std::optional<End> end,
+                                 std::optional<T> other_start, std::optional<OtherEnd> other_end) {
+  return test_overlap(start, get_period_end(settings, start, end), other_start,
+                      get_period_end(settings, other_start, other_end));
+}
+
+template <typename T>
+void add_overlaps(FunctionRegistry& registry) {
+  registry.add("overlaps", test_overlap<T>);
+  registry.add("overlaps", test_periods<T, T, Interval>);
+  registry.add("overlaps", test_periods<T, Interval, T>);
+  registry.add("overlaps", test_periods<T, Interval, Interval>);
+}
+
 int get_direction(Interval step) { return (get_length(step) > 0) - (get_length(step) < 0); }
 
 Array<TimestampTz> generate_in_zone(TimestampTz start, TimestampTz stop, Interval step,
@@ -204,8 +231,8 @@ void add_datetime_arithmetic(FunctionRegistry& registry) {
   add_date_operators(registry);
   add_timestamp_operators(registry);
   add_interval_operators(registry);
-  registry.add("overlaps", test_overlap<Timestamp>);
-  registry.add("overlaps", test_overlap<TimestampTz>);
+  add_overlaps<Timestamp>(registry);
+  add_overlaps<TimestampTz>(registry);
   registry.add("justify_hours", justify_hours);
   registry.add("justify_days", justify_days);
   registry.add("justify_interval", justify_interval);
@@ -229,7 +256,6 @@ void add_datetime_arithmetic(FunctionRegistry& registry) {
                [](Settings settings, TimestampTz start, TimestampTz stop, Interval step) {
                  return generate_in_zone(start, stop, step, settings.format_options.time_zone);
                });
-  // DuckDB compares intervals field by field after a partial normalization.
   registry.add_internal("pg_interval_key", [](Interval interval) {
     const auto key = std::byteswap(static_cast<UInt128>(get_length(interval)) ^ UInt128{1} << 127);
     return Bytea{{reinterpret_cast<const char*>(&key), sizeof(key)}};

@@ -118,8 +118,12 @@ void add_constructors(FunctionRegistry& registry) {
                              make_timestamp_from_fields(year, month, day, hour, minute, seconds));
   });
   registry.add("make_timestamptz", [](Field year, Field month, Field day, Field hour, Field minute,
-                                      double seconds, absl::TimeZone time_zone) {
-    return to_utc(make_timestamp_from_fields(year, month, day, hour, minute, seconds), time_zone);
+                                      double seconds, std::string_view zone_name) {
+    // Only this function would count such an offset eastwards.
+    if (zone_name.find_first_of("+-0123456789") == 0)
+      throw_unsupported("a numeric time zone in make_timestamptz");
+    return to_utc(make_timestamp_from_fields(year, month, day, hour, minute, seconds),
+                  parse_time_zone(zone_name));
   });
   registry.add("make_interval", [](Field years, Field months, Field weeks, Field days, Field hours,
                                    Field minutes, double seconds) {

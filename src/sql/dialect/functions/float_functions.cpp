@@ -56,6 +56,22 @@ double raise_to_power(double base, double exponent) {
   return check_range(std::pow(base, exponent), has_infinity, has_infinity || base == 0);
 }
 
+std::int32_t find_bucket(double value, double low, double high, std::int32_t bucket_count) {
+  if (bucket_count <= 0 || std::isnan(value) || !std::isfinite(low) || !std::isfinite(high) ||
+      low == high) {
+    throw_error(ErrorCode::kInvalidArgumentForWidthBucket,
+                "count must be greater than zero, the operand must not be NaN, and the bounds must "
+                "be finite and differ");
+  }
+  if (low > high) return find_bucket(-value, -low, -high, bucket_count);
+  if (value < low) return 0;
+  if (value >= high) return narrow_integer<std::int32_t>(std::int64_t{bucket_count} + 1);
+  // Halving keeps a range that would overflow finite.
+  const double divisor = std::isinf(high - low) ? 2 : 1;
+  const double fraction = (value / divisor - low / divisor) / (high / divisor - low / divisor);
+  return std::min(static_cast<std::int32_t>(bucket_count * fraction), bucket_count - 1) + 1;
+}
+
 double get_square_root(double value) {
   check_square_root_argument(value);
   return std::sqrt(value);
@@ -106,6 +122,7 @@ void add_float_functions(FunctionRegistry& registry) {
   registry.add("ceiling", [](double value) { return std::ceil(value); });
   registry.add("sign", [](double value) -> double { return (value > 0) - (value < 0); });
   for (const std::string_view name : {"^", "pow", "power"}) registry.add(name, raise_to_power);
+  registry.add("width_bucket", find_bucket);
   registry.add("sqrt", get_square_root);
   registry.add("|/", get_square_root);
   registry.add("cbrt", [](double value) { return std::cbrt(value); });

@@ -203,8 +203,11 @@ void parse_row_limits(QueryCursor& cursor, Query& query) {
       query.limit = Expression{ExpressionKind::kNumber, 0, "1"};
       if (!cursor.matches_any({"row", "rows"})) query.limit = parse_operand(cursor);
       if (!accept_rows()) cursor.throw_syntax_error();
-      if (cursor.matches("with")) throw_unsupported("WITH TIES", cursor.get_byte_position());
-      cursor.expect("only");
+      query.keeps_ties = cursor.accept("with", "ties");
+      if (!query.keeps_ties) cursor.expect("only");
+      if (query.keeps_ties && query.order_by.empty())
+        throw_error(ErrorCode::kSyntaxError,
+                    "WITH TIES cannot be specified without ORDER BY clause");
     } else if (!query.offset && cursor.accept("offset")) {
       query.offset = parse_expression(cursor);
       accept_rows();

@@ -175,6 +175,7 @@ struct Query {
   std::vector<SortItem> order_by;
   std::optional<Expression> limit;
   std::optional<Expression> offset;
+  bool keeps_ties = false;
 };
 
 struct Assignment {
