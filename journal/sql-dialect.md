@@ -84,3 +84,40 @@ files of PostgreSQL's regression suite, run on both systems.
 Remaining differences that the regression suite shows: `min` of `0` and `-0` as floats, and the one
 interval whose fields PostgreSQL reserves for infinity. Some statements that PostgreSQL rejects are
 answered, such as a set-returning function inside CASE.
+
+## A second comparison, by query shape
+
+The first random queries varied expressions over one table. New generators
+then varied what those did not: about 130,000 queries of random structure (joins, correlated
+subqueries, grouping sets, windows, set operations), 8,000 row changes, 15,000 subqueries correlated
+through inequalities, 37,000 filters on partitioned and indexed tables with every column type and
+operands of other types, and 100,000 function calls on boundary values. The generators are not in
+the repository; each finding is a line in `tests/cluster/sql/`. Pruning and the lookup path gave no
+wrong answer. Reading the fixes that DuckDB made after 1.4.3 suggested several of the shapes.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| `sum(a / b) OVER (PARTITION BY c)` crashed the server | Our aggregates flattened a constant state vector that DuckDB reuses for each partition | Read the states in any vector format |
+| `power(0.1, 100.0)` crashed the server | A scale above 45 overran a stack buffer of 48 bytes | A separate path for large scales |
+| `d + '1 month'` and `d + '30 days'` in one query gave one result | DuckDB's INTERVAL makes them equal, and its optimizer merges equal expressions | Intervals travel as HUGEINT |
+| `EXISTS` correlated through `<>` or `IS DISTINCT FROM` was wrong for NULL | DuckDB's deliminator changes the comparison | `subquery_plans.cpp` hides the operands from it |
+| A correlated `> ANY` matched too many rows | A semijoin that hashes its left input marks all rows of a key | Such a join stays a mark join |
+| A correlated `ROLLUP` or `HAVING` lost the group of an empty input | DuckDB keeps it only if it sees a count | A count in `HAVING` that the optimizer removes |
+| `lag(x) OVER ()` and running sums restarted in a `UNION ALL`; `first_value` ignored its frame | DuckDB's streaming window operator | Equivalent forms that it does not stream |
+| `x IN (0.1::real, 1)` compared in `real` | One common type for the operand and the list | PostgreSQL's rule |
+
+DuckDB 1.4.4 fixes the semijoin and the restarts, but conda-forge offered only 1.4.3 and 1.5.1, and
+the scan is written against the internals of 1.4.
+
+Two fixes had a cost, measured on 2 million rows on a loaded shared machine, three runs each:
+
+- A self-join through `EXISTS (... y.account = x.account AND y.k <> x.k)` went from 116-124 ms to
+  461-608 ms, since it keeps the duplicate elimination.
+- Moving every `LEFT JOIN` condition with a subquery into a `LATERAL` filter made two joins that
+  already worked 7 and 15 times slower (40-46 to 292-366 ms, 3-4 to 45-48 ms). Only the conditions
+  that DuckDB refuses are moved now.
+
+Left as they are: the type modifier of a `CASE` or `COALESCE` that PostgreSQL folds to one branch,
+the type of `pg_typeof` (text), one digit of scale in some powers of ten with a fractional exponent,
+and float aggregates that overflow to infinity instead of failing. A few row comparisons with a
+correlated set operation or `RIGHT JOIN` fail in DuckDB's planner with `XX000`.

@@ -96,3 +96,4 @@ SELECT count(*) FROM lines GROUP BY account_id ORDER BY 1 OFFSET 2 FETCH NEXT RO
 SELECT quantity FROM lines UNION ALL SELECT id FROM accounts ORDER BY 1 OFFSET 3 FETCH FIRST 0 ROWS WITH TIES
 SELECT a.id, l.id FROM accounts a, LATERAL (SELECT id FROM lines WHERE account_id = a.id ORDER BY discount DESC FETCH FIRST 2 ROWS WITH TIES) AS l
 SELECT id FROM lines FETCH FIRST 2 ROWS WITH TIES
+SELECT a.id, l.id FROM accounts a LEFT JOIN lines l ON l.account_id=a.id AND l.id IN (SELECT max(id) FROM lines WHERE account_id=a.id)

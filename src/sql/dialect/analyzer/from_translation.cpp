@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "sql/dialect/analyzer/comparison.h"
 #include "sql/dialect/analyzer/translation.h"
@@ -142,6 +143,43 @@ bool may_be_lateral(const FromItem& item) {
   return item.is_lateral || item.kind == FromKind::kFunction;
 }
 
+/// Whether a LEFT JOIN of DuckDB accepts `term`, which has a subquery and makes `uses`: it reads
+/// only the right input, or is a comparison whose subqueries read one input.
+bool is_native_join_term(const Expression& term, std::span<const ColumnUse> uses,
+                         const ScopeTable& right) {
+  const auto is_right = [&](const ColumnUse& use) {
+    return std::ranges::any_of(right.columns,
+                               [&](const ScopeColumn& column) { return &column == use.column; });
+  };
+  auto correlated = uses | std::views::filter(&ColumnUse::is_in_subquery);
+  return std::ranges::all_of(uses, is_right) ||
+         (term.kind == ExpressionKind::kOperator && is_comparison_operator(term.text) &&
+          (std::ranges::all_of(correlated, is_right) ||
+           std::ranges::none_of(correlated, is_right)));
+}
+
+struct JoinCondition {
+  std::string sql = "true";
+  bool is_native = true;
+};
+
+JoinCondition translate_join_condition(const Expression& condition, const ScopeTable& right,
+                                       Scope& scope) {
+  JoinCondition result;
+  std::vector<TypedSql> terms;
+  for (const Expression& term : condition.kind == ExpressionKind::kAnd
+                                    ? std::span(condition.arguments)
+                                    : std::span(&condition, 1)) {
+    const std::size_t alias_count = scope.state.alias_count;
+    scope.column_uses.clear();
+    terms.push_back(coerce_argument(translate_expression(term, scope), kBooleanType, "JOIN/ON"));
+    if (scope.state.alias_count > alias_count)
+      result.is_native &= is_native_join_term(term, scope.column_uses, right);
+  }
+  result.sql = join_conditions(terms, "AND").sql;
+  return result;
+}
+
 TranslatedFrom translate_join(const FromItem& join, Scope& outer, ScopeTables preceding) {
   constexpr std::array<std::string_view, 4> kKeywords = {"INNER", "LEFT", "RIGHT", "FULL"};
   const TranslatedFrom left = translate_item(join.join_inputs[0], outer, preceding);
@@ -152,10 +190,9 @@ TranslatedFrom translate_join(const FromItem& join, Scope& outer, ScopeTables pr
       may_be_lateral(join.join_inputs[1]) && outer.state.variable_count > variable_count;
   Scope scope = outer.make_child(left.tables);
   append_tables(scope.tables, right.tables);
-  const std::size_t alias_count = scope.state.alias_count;
-  std::string condition = join.join_condition
-                              ? translate_condition(join.join_condition, scope, Clause::kFrom, "")
-                              : " true";
+  auto [condition, is_native] =
+      join.join_condition ? translate_join_condition(*join.join_condition, *right.tables[0], scope)
+                          : JoinCondition();
   const auto result = std::make_shared<ScopeTable>(
       join.alias, merge_columns(join, take_visible_columns(left.tables),
                                 take_visible_columns(right.tables), condition));
@@ -169,13 +206,13 @@ TranslatedFrom translate_join(const FromItem& join, Scope& outer, ScopeTables pr
   if (!join.alias.empty()) scope.tables.clear();
   scope.tables.push_back(result);
   std::string right_sql = right.sql;
-  // DuckDB's outer joins accept few conditions with a subquery, or on a LATERAL item.
-  if (join.join_kind == JoinKind::kLeft && !right.alias.empty() &&
-      (is_lateral || scope.state.alias_count > alias_count)) {
-    right_sql = fmt::format("(SELECT * FROM {} WHERE{}) AS {}", right.sql,
-                            std::exchange(condition, " true"), right.alias);
+  // DuckDB's outer joins accept few conditions on a LATERAL item. A filter within one may be
+  // any condition, but is slower.
+  if (join.join_kind == JoinKind::kLeft && !right.alias.empty() && (is_lateral || !is_native)) {
+    right_sql = fmt::format("(SELECT * FROM {} WHERE {}) AS {}", right.sql,
+                            std::exchange(condition, "true"), right.alias);
   }
-  return {fmt::format("({} {} JOIN {} ON{})", left.sql,
+  return {fmt::format("({} {} JOIN {} ON {})", left.sql,
                       kKeywords[std::to_underlying(join.join_kind)], right_sql, condition),
           std::move(scope.tables)};
 }

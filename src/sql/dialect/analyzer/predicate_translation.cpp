@@ -12,17 +12,6 @@ namespace {
 using enum ExpressionKind;
 using Row = std::vector<TypedSql>;
 
-TypedSql join_conditions(std::span<const TypedSql> conditions, std::string_view keyword) {
-  // The time that DuckDB takes to plan is quadratic in their number.
-  constexpr std::size_t kMaxConditionCount = 10'000;
-  if (conditions.size() > kMaxConditionCount) {
-    throw_error(ErrorCode::kStatementTooComplex, "{} joins more than {} conditions", keyword,
-                kMaxConditionCount);
-  }
-  const std::string separator = fmt::format(" {} ", keyword);
-  return make_sql(kBooleanType, "({})", fmt::join(get_sql_list(conditions), separator));
-}
-
 /// Treats a value that is not a row as a row of one field.
 Row translate_fields(const Expression& expression, Scope& scope) {
   if (expression.kind == kRow) return translate_expressions(expression.arguments, scope);
@@ -220,6 +209,17 @@ TypedSql compare_with_array(const Expression& expression, Scope& scope) {
 }
 
 }  // namespace
+
+TypedSql join_conditions(std::span<const TypedSql> conditions, std::string_view keyword) {
+  // The time that DuckDB takes to plan is quadratic in their number.
+  constexpr std::size_t kMaxConditionCount = 10'000;
+  if (conditions.size() > kMaxConditionCount) {
+    throw_error(ErrorCode::kStatementTooComplex, "{} joins more than {} conditions", keyword,
+                kMaxConditionCount);
+  }
+  const std::string separator = fmt::format(" {} ", keyword);
+  return make_sql(kBooleanType, "({})", fmt::join(get_sql_list(conditions), separator));
+}
 
 TypedSql translate_predicate(const Expression& expression, Scope& scope) {
   switch (expression.kind) {

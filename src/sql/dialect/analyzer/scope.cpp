@@ -54,6 +54,7 @@ void StatementState::count_generated_bytes(std::size_t byte_count) {
 TypedSql Scope::resolve_column(const Expression& reference) {
   for (Scope* scope = this; scope != nullptr; scope = scope->parent) {
     if (const ScopeColumn* column = find_column(scope->tables, reference)) {
+      if (scope->clause == Clause::kFrom) scope->column_uses.push_back({column, scope != this});
       return scope->use_column(*column, reference.position);
     }
     ++scope->outer_reference_count;

@@ -95,6 +95,11 @@ struct GroupedExpression {
   std::string grouped_sql;
 };
 
+struct ColumnUse {
+  const ScopeColumn* column;
+  bool is_in_subquery;
+};
+
 /// The names that one query level defines, and the state of its translation.
 struct Scope {
   Scope make_child(ScopeTables child_tables = {}) { return {state, this, std::move(child_tables)}; }
@@ -130,6 +135,8 @@ struct Scope {
   /// References to columns of this level, and from within it to those of outer levels.
   std::size_t local_reference_count = 0;
   std::size_t outer_reference_count = 0;
+  /// The references to columns of this level in a join condition.
+  std::vector<ColumnUse> column_uses;
 };
 
 /// Sets the clause of a scope for its lifetime.

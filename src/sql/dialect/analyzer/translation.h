@@ -45,6 +45,8 @@ TranslatedQuery translate_subquery(const Expression& expression, Scope& scope,
 
 // predicate_translation.cpp: AND, OR, NOT, IS, BETWEEN, IN, ANY, ALL and comparisons of rows.
 TypedSql translate_predicate(const Expression& expression, Scope& scope);
+/// `keyword` is "AND" or "OR".
+TypedSql join_conditions(std::span<const TypedSql> conditions, std::string_view keyword);
 
 // conditional_translation.cpp
 TypedSql translate_case(const Expression& expression, Scope& scope);
