@@ -62,6 +62,8 @@ These faults, each tried once or a few times on the `s3` profile, found no defec
 | A full disk under the emulator | It aborts with the cause, and loses nothing that it confirmed |
 | No free descriptor in a server or the emulator | Open sessions continue, and new ones wait |
 
+The long random run passed before these fixes (seeds 7100 to 7108, 1,355 faults) and after them (7200 to 7208).
+
 A single stalled upload is not retried, so its transaction fails after 20 s and delays a switchover as long.
 
 ## Four known defects
