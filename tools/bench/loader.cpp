@@ -7,6 +7,8 @@
 namespace fenceline::bench {
 namespace {
 
+/// On few cores, generating rows would otherwise delay the threads that time the lookups.
+constexpr int kLoaderNiceness = 10;
 // A transaction ends once it reaches one of these.
 constexpr std::uint64_t kRowsPerTransaction = 250'000;
 constexpr std::size_t kTablesPerTransaction = 12;
@@ -93,10 +95,12 @@ Task<Status> execute_list(Connection& connection, const Dataset& dataset,
 
 Status execute_lists(const Dataset& dataset, const std::vector<TransactionList>& lists,
                      const LoadOptions& options) {
-  return run_on_connections(options.primary_dsn, options.connection_count, lists.size(),
-                            [&](Connection& connection, std::size_t index) {
-                              return execute_list(connection, dataset, lists[index], options);
-                            });
+  return run_on_connections(
+      options.primary_dsn, options.connection_count, lists.size(),
+      [&](Connection& connection, std::size_t index) {
+        return execute_list(connection, dataset, lists[index], options);
+      },
+      kLoaderNiceness);
 }
 
 std::string format_definition(const Dataset& dataset, std::uint32_t table) {

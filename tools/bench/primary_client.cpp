@@ -36,12 +36,13 @@ Result<Integer> parse_integer(std::string_view rows) {
 
 Status run_on_connections(const std::string& dsn, std::size_t connection_count,
                           std::size_t task_count,
-                          const std::function<Task<Status>(Connection&, std::size_t)>& start_task) {
+                          const std::function<Task<Status>(Connection&, std::size_t)>& start_task,
+                          int niceness) {
   std::atomic<std::size_t> next_index = 0;
   std::once_flag error_flag;
   Status first_error;
   const auto run_tasks = [&] {
-    EventLoop loop("primary-client");
+    EventLoop loop("primary-client", 1, niceness);
     Connection connection(loop.get_executor(), dsn);
     for (std::size_t index = next_index++; index < task_count; index = next_index++) {
       if (Status status = block_on(loop.get_executor(), start_task(connection, index)); !status) {

@@ -17,7 +17,8 @@ inline constexpr Duration kPrimaryTimeout = std::chrono::minutes(2);
 /// task, and returns the first error.
 Status run_on_connections(const std::string& dsn, std::size_t connection_count,
                           std::size_t task_count,
-                          const std::function<Task<Status>(Connection&, std::size_t)>& start_task);
+                          const std::function<Task<Status>(Connection&, std::size_t)>& start_task,
+                          int niceness = 0);
 
 /// Repeats `start_attempt` after each retryable error, on a new connection, for long enough that a
 /// standby can take over.
