@@ -57,3 +57,28 @@ Each segment has a second file with 12 bytes for each entry, which start-up and 
 call. 65 million entries load in 6.6 s from the page cache, with a peak of 782 MiB that includes 64 MiB
 of miss history. That leaves little of the 1 GiB that a replica may use beyond its caches, so count the
 index as part of the cache when sizing. Use counts are not saved.
+
+## The floor of `small`
+
+A model with the benchmark's popularities, whose cache holds the row groups with the most reads per byte
+and no metadata, gives these floors. The measured runs had 5 MiB of memory on each replica, and no job.
+
+| Disk cache of each of 3 replicas | Floor: requests per query, p99 (ms) | Measured |
+|---|---|---|
+| 20 MiB, the profile's | 0.44, 84 | 0.44–0.50, 89–95 |
+| 25 MiB | 0.22, 70 | 0.23, 80 (one run) |
+| 40 MiB | 0.025, 35 | 0.061, 56 (one run, still warming) |
+
+The profile lies on a steep part of the curve. Its 12-month totals touch half of the data, the pool holds
+30%, and such a query waits for the slowest of several requests. `--hedge-share 1` gives 57 ms.
+
+If memory extended the disk without loss, the second row would be the floor. We tried to get there by keeping
+12% or 18% of the row groups only in memory, and caching no slices. That gave 0.45–0.47 requests per query
+and no better p99, and caching no slices alone gave 0.51 (one run each). Probably the decoded manifests, which
+every replica needs, fill most of 5 MiB; we did not measure that. It was not kept.
+
+## Erased entries
+
+An erased entry of the memory cache kept 224 bytes until its eviction. The tier for table versions rarely
+evicts, so every commit added such entries, up to the tier's 768 MiB. A shard now removes them after as many
+erasures as half its entries.

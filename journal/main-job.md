@@ -120,3 +120,42 @@ We then warmed for two minutes on `s3`, and the fixed build carried 180,000/s fr
 0.029 requests per query. We did not repeat the start from empty caches, so the fix is confirmed only by
 that run and a unit test. The published `scale-out` figures are from that build, `9ccca7b` with this fix.
 A first run of it, with 20 s after the job, had a p99 of 52–60 ms.
+
+## Visibility
+
+An intent's objects traveled in the message of its slot. During the job, a slot holds the intents of some
+changes and the commits of others, so each commit waited for the compression, transfer and decoding of a dozen
+table versions. The primary now sends the objects when it starts to write the slot, about 100 ms earlier.
+
+With 40 replicas at 500 queries/s on one 8-core virtual machine, and 900 tables of 120 partitions, in 16 runs
+of each version on three such machines:
+
+| Acknowledgement to visibility, p99 | Median (ms) | Range (ms) | Runs within 70 ms |
+|---|---|---|---|
+| Objects with the slot | 72 | 62–122 | 7 |
+| Objects ahead of the slot | 65 | 59–82 | 12 |
+
+The second version also has the new warming. The bytes are the same, so on 200 replicas the primary's network
+may still be the limit; that was not measured. Not built: sending a version as a difference from its base, which
+would remove most of the bytes. A follower need not have the base, so the version's owner would need a full copy.
+
+## The p99 when the pool holds all data
+
+A tenth of `pinebrook` on 4 replicas, with all processes on one 8-core virtual machine, and with the pool
+filled by uniform lookups until no query missed. Three runs on each of three machines of the same model:
+
+| Machine | p50 (ms) | p99 (ms) |
+|---|---|---|
+| 1 | 0.38–0.42 | 0.92–1.26 |
+| 2 | 0.67–0.82 | 2.15–2.42 |
+| 3 | 0.77–0.91 | 1.99–2.36 |
+
+So the machine decides whether the target of 2 ms is met. The tail is the 12-month totals, which are 15% of the
+queries and have a p50 of 1.3 ms on the slower machines. On machine 3, lookups that hit in memory have a p99 of
+0.8 ms. The replicas' profile is flat: 29% kernel, 10% mimalloc, 7% Zstandard, and no function of ours above 1%.
+
+Two guesses were wrong, and the server is unchanged:
+
+- **Reports delay the lookups.** Without them, the p99 on machine 3 was 2.2 ms.
+- **Waking an idle virtual core is slow, so polling would help.** With an idle-priority busy loop on each core,
+  the p50 fell by about 10%, and the p99 nearly doubled.

@@ -29,10 +29,59 @@ changes far more of this profile's data than of `pinebrook`'s, so the effects th
 | | Whole blocks | 1.01–1.05 | 0.96–1.00 | 0.97–1.03 | 136–152 |
 
 Where misses are rare, warming removes the spike: the p99 in the job equals the 47–49 ms before it. Where
-most queries miss anyway, it gains nothing and adds about 10% to the requests. It is on, because a cluster
-that meets its latency target is in the first case.
+most queries miss anyway, this first version gained nothing and added about 10% to the requests. The next
+section has the cause.
 
 Whole-block reads win only if nothing is evicted. They are off.
+
+## Warming into a full cache
+
+The comparison with the baseline showed 1.01 store requests per query during the job, against 0.80.
+The emulator's counts by object class put the whole difference in the replicas' reads of row groups:
+0.92 per query with warming and 0.64 without, at the same p99.
+
+Warming and the second-miss admission were built apart, and canceled each other. A warmed row group was
+its own first miss, so the full disk rejected it. It left the memory cache's probation queue within a
+fraction of a second, and its first lookup read it again. Meanwhile the replaced row groups kept their use
+counts, and with them their disk space for up to three more evictions.
+
+These runs have the 5 replicas and 790 MB of that comparison, on 8-core virtual machines. The p99 varies by
+3 ms between runs and machines; the counts are stable.
+
+| Variant | Runs | Requests per query: job | job and after | p99, job and after (ms) |
+|---|---|---|---|---|
+| Before | 4 | 1.00–1.04 | 0.68–0.70 | 97–99 |
+| No warming | 1 | 0.76 | 0.60 | 97 |
+| **All four changes** | 7 | 0.57–0.64 | 0.47–0.49 | 90–97 |
+| Without admitting warmed row groups at once | 1 | 0.68 | 0.51 | 103 |
+| Without demoting the replaced ones | 1 | 0.69 | 0.55 | 94 |
+| Without ranges: one request for each row group | 1 | 0.72 | 0.52 | 92 |
+| Without selection: every incoming partition is warmed | 3 | 0.66–0.71 | 0.51–0.53 | 95–97 |
+| Rejected: an added partition is warmed if the preceding one is cached | 3 | 0.67–0.70 | 0.52–0.54 | 94–99 |
+
+Selection needs no statistics, because a placement does not depend on a partition's content: the owner
+of a new row group is the owner of the one that it replaces, and its cache shows whether that is popular.
+The benchmark never queries a month that its own run has added, which favors selection and counts against
+the last row. An application that moves all its traffic to a new partition at once gets the misses that
+it would get without warming.
+
+| Other set-ups: before, then after | Requests per query, job and after | p99, job and after (ms) |
+|---|---|---|
+| `small`, three alternating runs | 0.67–0.69, 0.55–0.59 | 98–101, 95–98 |
+| A tenth of `pinebrook`, three runs in sequence on different machines | 0.064–0.067, 0.060–0.064 | 48–52, 50–52 |
+| The same, during the job only | 0.17–0.18, 0.13–0.14 | 53–59, 52–57 |
+
+## One transaction of 600 changes
+
+The reports of the three `pinebrook` runs show two causes of their p99 of 88–214 ms. The commit took 101 to
+186 ms to become visible, and one query in ten waits for that: all its table versions went to 41 followers
+with the intent. And the second after it had 3,350 to 3,930 store requests, more than the quota, because
+warming and lookups both read the same row groups. Warming also ignored all but 256 of the changed tables.
+
+The changes above and [the earlier stream](main-job.md#visibility) address all three. We did not repeat the
+run on 40 machines. With a tenth of the data on 4 replicas at 4,500 queries/s, in eight runs each, the 2 s
+after the commit went from 0.080–0.132 to 0.048–0.080 requests per query, and from a p99 of 55–77 ms
+(median 59) to 50–63 ms (median 52).
 
 ## Table versions
 
