@@ -60,6 +60,9 @@ Result<DataType> resolve_type(const TypeSyntax& syntax) {
   } else if (type.id == TypeId::kVarchar) {
     return make_error(ErrorCode::kInvalidParameterValue, "modifier {} is out of range for type {}",
                       first, name);
+  } else if (type.id == TypeId::kBpchar) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "type character({0}) is not supported; use varchar({0})", first);
   } else if (!is_timestamp || first != kTimestampPrecision) {
     return make_error(ErrorCode::kFeatureNotSupported, "modifier {} is not supported for type {}",
                       first, name);
