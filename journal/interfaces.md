@@ -63,6 +63,26 @@ The remaining 2.5 to 4 ms of a small join do not depend on the table's size, and
 Encoding Parquet's columns in parallel was not measured by itself. Parsing binary numerics
 without a format string took the export from 1,070–1,510 to 730–1,200 ms when its client had all cores.
 
+A profile of the Parquet export then showed the client as the limit. It turned each binary numeric
+into text and parsed that, built a `Value` for each field, and filled a 1 MiB dictionary for columns
+of distinct values, which took most of a row group. Three runs each, at load 30:
+
+| 3 million rows | Client CPU (s) | Wall time (s) | File (MB) |
+|---|---|---|---|
+| Before | 2.12–2.26 | 1.35–1.65 | 23.5 |
+| Integers, numerics and text decoded directly | 1.58–1.69 | 1.03–1.30 | |
+| And dictionaries of at most 64 KiB | 1.11–1.23 | 0.72–1.02 | 16.1 |
+
+A column with more than about 8,000 distinct 8-byte values in a row group, which repeat, may now
+compress worse; that was not measured. What remains is flat: zstd 17%, and 80 ms of dynamic linking.
+
+## Connections
+
+A login costs the server 0.27 ms of CPU when logins follow each other, and 0.7 ms through psycopg, of
+5 ms in all. The client's PBKDF2 with 4,096 iterations takes 4 ms, for PostgreSQL too. Of the server's
+share, 59% is the kernel and no function of ours exceeds 1%, so nothing was changed. Fewer iterations
+would be faster, and weaken the stored verifiers.
+
 ## Not solved
 
 An `UPDATE` or `DELETE` of five rows takes 24 ms at any table size. It downloads, patches and uploads a
