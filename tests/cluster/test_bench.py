@@ -61,6 +61,23 @@ def test_fails_when_rows_are_missing(loaded_cluster):
     assert "no version gives these rows" in report["answers"]["messages"][0]
 
 
+@pytest.mark.uninstrumented(reason="replicas must keep up")
+def test_fails_when_a_partition_mixes_two_generations(loaded_cluster):
+    tables = [f"lines_{number}" for number in range(1, 7)]
+    with loaded_cluster.connect() as primary:
+        for table in tables:
+            primary.execute(f"CREATE TABLE old_{table} (LIKE {table})")
+            primary.execute(f"INSERT INTO old_{table} SELECT * FROM {table} WHERE line_no = 1")
+        get_report(loaded_cluster, "run", "--seed=2", *RUN_OPTIONS)
+        for table in tables:
+            primary.execute(f"""UPDATE {table} new SET amount = old.amount FROM old_{table} old
+                WHERE (new.account_id, new.billed_on, new.invoice_id, new.line_no)
+                    = (old.account_id, old.billed_on, old.invoice_id, old.line_no)""")
+    report = get_report(loaded_cluster, "run", "--seed=3", *RUN_OPTIONS, expected_status=1)
+    assert "no version gives these rows" in report["answers"]["messages"][0]
+
+
+@pytest.mark.uninstrumented(reason="a query must arrive within the log delay")
 def test_fails_when_a_replica_ignores_min_lsn(start_cluster):
     cluster = start_cluster("--log-delay=300ms")
     get_report(cluster, "load", *DATA_OPTIONS)
