@@ -4,7 +4,7 @@ An `UPDATE` of five rows replaces a block of up to 4 MB and its manifest, and to
 in PostgreSQL. The stored format was already fixed, so this entry covers what could go without a change
 to it.
 
-## What each change gains
+## First round: what each change gains
 
 The table has the columns of `scripts/benchmark_interfaces.py`, in one partition. Each statement updates
 five adjacent rows at a random key. The figures are the primary's CPU milliseconds per statement:
@@ -45,14 +45,46 @@ ahead. It now reads the table after a million other rows, and fails without eith
 when it was gone. Each new block entered the memory cache and no replaced one left it, so 150 updates
 took 525 MiB of new pages.
 
+## Second round: the footer and the manifest
+
+Six clusters, one for each row, ran at the same time and took turns with each batch, because separate
+runs differed by a factor of two at this load (16 to 36 on 32 cores). The figures are the primary's CPU
+milliseconds per statement: medians and ranges of nine batches. A batch has 25 committed updates, a
+transaction of 100 (30 with 30 million rows), or 800 committed single-row inserts from 16 clients. Each
+row includes the changes above it.
+
+| Change | Committed | In one transaction | The same, 30 million rows | Concurrent inserts |
+|---|---|---|---|---|
+| None | 24.0 (22.4–28.0) | 16.7 (15.6–18.0) | 39 (28–42) | 2.6 (2.3–2.8) |
+| Write the footer's row group list directly, and keep the copied checksums | 17.2 (16.0–21.2) | 9.1 (8.2–10.0) | 29 (26–40) | 2.5 (2.2–2.9) |
+| Decompress only the replaced blocks' row groups | 16.0 (14.8–18.0) | 7.3 (6.7–7.8) | 18 (15–25) | 2.4 (2.2–2.8) |
+| Sort up to 32 KiB without a thread switch | 16.4 (15.2–18.0) | 7.4 (6.8–8.0) | 20 (17–23) | 2.0 (1.8–2.4) |
+| Defer manifests too | 16.8 (14.8–18.4) | 6.8 (6.0–8.2) | 17 (15–18) | 2.0 (1.8–2.6) |
+| Read a row group from its cached file | 15.2 (14.0–16.8) | 7.0 (6.1–7.3) | 15 (12–17) | 2.0 (1.7–2.4) |
+
+The last two changes are within the noise of CPU time. They are kept for their request counts, which
+tests check: 20 updates in a transaction upload 3 manifests instead of 20, and 10 committed updates of
+one block make no GET instead of 11. The elapsed time of a concurrent insert fell from 1.9 to 1.5 ms with
+the third change, because those thread switches happened under the table's lock.
+
+**Footer.** The first round rejected a Thrift writer of our own, because other tools must read its
+output. But the footer needs no parsing: the manifest has every offset and size, and the page headers
+have the rest. The library still writes the schema, as the footer of a file without rows. A unit test
+requires that the result equals the library's file byte for byte, for every type.
+
+**Merging.** A review of this path found that copied row groups never merged: deleting all but one row
+of each of 40 row groups left 40 row groups. A block with four times the row groups that it needs is now
+rewritten. After 10,000 single-row inserts in random order a table has 17 row groups, and after 9,900
+single-row deletes it has 4. Small manifests likewise merge into a neighbour that changes.
+
 ## What remains
 
 | Cost | Share | Why it stays |
 |---|---|---|
-| Parquet's footer, parsed and built through Thrift objects for 2,000 column chunks | About 40% in a transaction | Only our own Thrift writer would avoid it, and other tools must be able to read its output |
-| SHA-256 and transfer of the block | About 20% of a committed statement, and its wait for the store | Delta files would avoid it; see `storage-layout.md` |
-| Decoding the row groups of all blocks of a manifest | Grows up to 64 blocks | The rewrite plan takes decoded blocks |
-| DuckDB's planning and execution | 2 to 3 ms | |
+| DuckDB's planning and execution | 2 to 3 ms | The lookup path evaluates no expressions and returns no row IDs |
+| Copying the block, its footer, and two passes of XXH3 | About 2 ms | A deferred block could stay a list of row groups until its upload, but every reader takes a file |
+| SHA-256 and transfer of the block | About 35% of a committed statement, and its wait for the store | Delta files would avoid it; see `storage-layout.md` |
+| Encoding one row group for each concurrent insert, under the table's lock | Not isolated | The writers would have to share one rewrite, and so one outcome |
 
 The floor of this format is one PUT of the block: 50 ms for 4 MB at S3's 85 MB/s, before latency.
 Buffering updates as rows, like inserts, would need every scan to merge the buffer, and was not tried.
