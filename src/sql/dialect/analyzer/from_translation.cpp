@@ -87,7 +87,9 @@ TranslatedFrom translate_function(const FromItem& item, Scope& scope) {
   for (ScopeColumn& column : query.columns)
     column.name = takes_alias ? item.alias : item.function.text;
   if (item.has_ordinality) query.columns.push_back({"ordinality", {"", kBigintType}});
-  return apply_alias(bind_query(query, scope.state), item, item.function.text);
+  TranslatedFrom from = bind_query(query, scope.state);
+  from.tables[0]->is_scalar = query.columns.size() == 1;
+  return apply_alias(std::move(from), item, item.function.text);
 }
 
 std::vector<ScopeColumn> take_visible_columns(const ScopeTables& tables) {

@@ -80,6 +80,7 @@ std::optional<WholeRow> Scope::resolve_whole_row(const Expression& reference) {
       ++scope->outer_reference_count;
       continue;
     }
+    if ((*table)->is_scalar) return std::nullopt;
     (*table)->is_read = true;
     WholeRow row{(*table)->columns, {"true", kBooleanType}};
     for (ScopeColumn& column : row.columns)

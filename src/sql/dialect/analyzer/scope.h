@@ -50,6 +50,8 @@ struct ScopeTable {
   bool is_read = false;
   /// Whether an outer join can replace its row with NULL.
   bool is_nullable = false;
+  /// For a function with one column, whose name denotes that value instead of a row.
+  bool is_scalar = false;
 };
 using ScopeTables = std::vector<std::shared_ptr<ScopeTable>>;
 
