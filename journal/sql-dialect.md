@@ -88,7 +88,7 @@ answered, such as a set-returning function inside CASE.
 ## A second comparison, by query shape
 
 The first random queries varied expressions over one table. New generators
-then varied what those did not: about 130,000 queries of random structure (joins, correlated
+then varied what those did not: about 160,000 queries of random structure (joins, correlated
 subqueries, grouping sets, windows, set operations), 8,000 row changes, 15,000 subqueries correlated
 through inequalities, 37,000 filters on partitioned and indexed tables with every column type and
 operands of other types, and 100,000 function calls on boundary values. The generators are not in
@@ -99,6 +99,7 @@ wrong answer. Reading the fixes that DuckDB made after 1.4.3 suggested several o
 |---|---|---|
 | `sum(a / b) OVER (PARTITION BY c)` crashed the server | Our aggregates flattened a constant state vector that DuckDB reuses for each partition | Read the states in any vector format |
 | `power(0.1, 100.0)` crashed the server | A scale above 45 overran a stack buffer of 48 bytes | A separate path for large scales |
+| `GROUP BY` and `DISTINCT` returned some groups twice, for example above a `ROLLUP` | After a chunk with one constant key, DuckDB puts a thread's later groups into wrong hash partitions | `duckdb_partitioning.cpp` replaces that function of the library |
 | `d + '1 month'` and `d + '30 days'` in one query gave one result | DuckDB's INTERVAL makes them equal, and its optimizer merges equal expressions | Intervals travel as HUGEINT |
 | `EXISTS` correlated through `<>` or `IS DISTINCT FROM` was wrong for NULL | DuckDB's deliminator changes the comparison | `subquery_plans.cpp` hides the operands from it |
 | A correlated `> ANY` matched too many rows | A semijoin that hashes its left input marks all rows of a key | Such a join stays a mark join |
@@ -106,8 +107,11 @@ wrong answer. Reading the fixes that DuckDB made after 1.4.3 suggested several o
 | `lag(x) OVER ()` and running sums restarted in a `UNION ALL`; `first_value` ignored its frame | DuckDB's streaming window operator | Equivalent forms that it does not stream |
 | `x IN (0.1::real, 1)` compared in `real` | One common type for the operand and the list | PostgreSQL's rule |
 
-DuckDB 1.4.4 fixes the semijoin and the restarts, but conda-forge offered only 1.4.3 and 1.5.1, and
-the scan is written against the internals of 1.4.
+DuckDB 1.4.4 fixes the semijoin and the restarts, and 1.5 the partitioning, but conda-forge offered
+only 1.4.3 and 1.5.1, and the scan is written against the internals of 1.4. The partitioning is
+replaced by symbol interposition, because flattening the keys in the plan would not reach the hash
+tables of `DISTINCT` aggregates and of correlated subqueries. It appeared in only one of the
+random queries, so defects of this kind may remain.
 
 Two fixes had a cost, measured on 2 million rows on a loaded shared machine, three runs each:
 

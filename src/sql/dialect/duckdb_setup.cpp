@@ -5,6 +5,7 @@
 #include <duckdb/main/extension/extension_loader.hpp>
 #include <map>
 
+#include "sql/dialect/duckdb_partitioning.h"
 #include "sql/dialect/functions/function_registry.h"
 #include "sql/dialect/subquery_plans.h"
 
@@ -22,6 +23,7 @@ ExecutionSettings& get_stored_settings(duckdb::ClientContext& context) {
 }  // namespace
 
 void register_postgres_functions(duckdb::DatabaseInstance& database) {
+  dialect::check_duckdb_version();
   const dialect::FunctionRegistry& registry = dialect::get_function_registry();
   duckdb::ExtensionLoader loader(database, "postgres_dialect");
   std::map<std::string, duckdb::ScalarFunctionSet> overloads;

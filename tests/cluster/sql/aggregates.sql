@@ -44,3 +44,5 @@ SELECT id, (SELECT grouping(quantity) FROM lines WHERE account_id = a.id * 2 GRO
 SELECT corr(amount, quantity), covar_pop(amount, id), covar_samp(amount, id), regr_slope(amount, id), regr_intercept(amount, id), regr_r2(amount, id), regr_count(amount, id), regr_avgx(amount, id), regr_avgy(amount, id), regr_sxx(score, id), regr_syy(score, id), regr_sxy(score, id) FROM lines GROUP BY account_id
 SELECT corr(id, 1), regr_r2(1, id), regr_slope(id, 1), covar_samp(id, id) FILTER (WHERE id = 1), regr_count(id, NULL), corr(id, 10 / quantity) FILTER (WHERE quantity <> 0) FROM lines
 SELECT percentile_cont(ARRAY[0.9, NULL, 0.5]) WITHIN GROUP (ORDER BY amount), percentile_disc(ARRAY[0, 0.25]) WITHIN GROUP (ORDER BY discount) FROM lines GROUP BY quantity
+-- The total is a chunk with one constant key, which must not affect how later keys are partitioned.
+SELECT id, count(*) FROM (SELECT id FROM lines GROUP BY ROLLUP (quantity, id) UNION ALL SELECT id FROM lines) AS ids GROUP BY id
