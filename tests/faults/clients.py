@@ -255,6 +255,20 @@ class Incrementer(Client):
         if receipt:
             counter.receipt_outcomes[receipt] = outcome
 
+    def try_increment_under_lock(self, _generator):
+        """It computes the value itself, so only FOR UPDATE prevents a lost update."""
+        if not self.try_connect():
+            return
+        counter, statement = self.history.counter, None
+        with self.record_failure(is_write=True):
+            self.connection.execute("BEGIN")
+            value = fetch_value(self.connection, "SELECT value FROM counter FOR UPDATE") + 1
+            statement = f"UPDATE counter SET value = {value}; COMMIT"
+            self.connection.execute(statement)
+            counter.acknowledged_values.append(value)
+        if statement and self.last_error is not None and is_outcome_unknown(self.last_error):
+            counter.unknown_statements.append(statement)
+
     def try_read_final_state(self):
         """It commits first, so that no earlier increment can take effect later."""
         counter = self.history.counter

@@ -7,7 +7,7 @@ routed under the wrong request gives a wrong answer.
 import collections
 from dataclasses import dataclass
 
-from faults.table_group import Row, State, TableGroup, format_add_partition
+from faults.table_group import Row, State, TableGroup, format_add_partition, make_row
 
 ACCOUNT_COUNT = 2500
 # The months that change. Empty partitions separate them, so they are on different map pages.
@@ -44,6 +44,10 @@ QUERIES = {
     **{f"note_{key}": format_lookup("month, note", f"account_id = {key}") for key in ACCOUNTS},
     **{f"invoice_{key}": format_lookup(TOTALS, f"invoice_id = {key}") for key in INVOICES},
 }
+
+
+def format_assignments(source):
+    return ", ".join(f"{name} = {source}.{name}" for name in ("generation", "invoice_id", "note"))
 
 
 def compute_totals(rows):
@@ -106,7 +110,72 @@ class LargeTableGroup(TableGroup):
         statement = f"ALTER TABLE {self.lines_table} {', '.join(actions)}"
         return self.make_plan([statement], months=self.state.months ^ frozenset(months))
 
+    def select_accounts(self, month, accounts):
+        return {row for row in self.state.select_month(month) if row.account_id in accounts}
+
+    def generate_replacements(self, month):
+        """Returns a new row for each of ACCOUNTS, and the stored rows without their keys."""
+        generation = next(self.generations)
+        rows = [make_row(account, month, generation) for account in ACCOUNTS]
+        return rows, self.state.lines - self.select_accounts(month, ACCOUNTS)
+
+    def plan_upsert_rows(self, month):
+        rows, other_rows = self.generate_replacements(month)
+        statement = (
+            f"{self.format_insert(*rows)} ON CONFLICT (account_id, month) "
+            f"DO UPDATE SET {format_assignments('excluded')}"
+        )
+        return self.make_plan([statement], lines=other_rows | set(rows))
+
+    def plan_merge_rows(self, month):
+        """Deletes the first of ACCOUNTS if it exists, and updates or inserts the other rows."""
+        rows, other_rows = self.generate_replacements(month)
+        columns, source_columns = ", ".join(Row._fields), ", ".join(f"s.{c}" for c in Row._fields)
+        statement = (
+            f"MERGE INTO {self.lines_table} t "
+            f"USING (VALUES {', '.join(str(tuple(row)) for row in rows)}) s ({columns}) "
+            "ON t.account_id = s.account_id AND t.month = s.month "
+            f"WHEN MATCHED AND s.account_id = {ACCOUNTS[0]} THEN DELETE "
+            f"WHEN MATCHED THEN UPDATE SET {format_assignments('s')} "
+            f"WHEN NOT MATCHED THEN INSERT ({columns}) VALUES ({source_columns})"
+        )
+        kept_rows = rows[1:] if self.select_accounts(month, ACCOUNTS[:1]) else rows
+        return self.make_plan([statement], lines=other_rows | set(kept_rows))
+
+    def plan_update_rows_repeatedly(self, month):
+        """The server defers the upload of the objects that a later statement may replace."""
+        generation = next(self.generations)
+        *kept, rolled_back, last = (
+            f"UPDATE {self.lines_table} SET generation = {generation} "
+            f"WHERE month = {month} AND account_id = {account}"
+            for account in ACCOUNTS
+        )
+        statements = [*kept, "SAVEPOINT s", rolled_back, "ROLLBACK TO s", "RELEASE s", last]
+        old_rows = self.select_accounts(month, (*ACCOUNTS[:-2], ACCOUNTS[-1]))
+        new_rows = {row._replace(generation=generation) for row in old_rows}
+        return self.make_plan(statements, lines=self.state.lines - old_rows | new_rows)
+
+    def plan_shrink_row_group(self, month):
+        """The server merges what remains of the second row group with a neighbour."""
+        accounts = range(1025, 2040)
+        statement = (
+            f"DELETE FROM {self.lines_table} "
+            f"WHERE month = {month} AND account_id BETWEEN {accounts[0]} AND {accounts[-1]}"
+        )
+        deleted_rows = self.select_accounts(month, accounts)
+        return self.make_plan([statement], lines=self.state.lines - deleted_rows)
+
     def plan_random_change(self, generator):
         if generator.random() < 0.1:
             return self.plan_toggle_partitions(generator.choice(EMPTY_MONTH_RANGES))
+        month = generator.choice(self.months)
+        if month in self.state.months and generator.random() < 0.4:
+            return generator.choice(
+                [
+                    self.plan_upsert_rows,
+                    self.plan_merge_rows,
+                    self.plan_update_rows_repeatedly,
+                    self.plan_shrink_row_group,
+                ]
+            )(month)
         return super().plan_random_change(generator)

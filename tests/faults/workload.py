@@ -120,12 +120,14 @@ class Workload:
         self.wait_for_changes()
 
     def start_extended(self):
-        """Runs the clients of `start_all`, and also large tables and every read mode."""
+        """Runs the clients of `start_all`, and also large tables, locks and every read mode."""
         self.start_writers()
         self.start_random_changes(self.create_writer(LargeTableGroup))
         self.start_reconnecting_writer()
         self.start_incrementers()
         self.start_readers(modes=MIXED_READ_MODES)
+        client = Incrementer(self.cluster, self.history)
+        self.start_loop(client, client.try_increment_under_lock)
         self.wait_for_changes()
 
     def wait_for_changes(self, change_count=10):
