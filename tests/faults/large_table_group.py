@@ -93,6 +93,8 @@ class LargeTableGroup(TableGroup):
     months = MONTHS
     initial_months = (*MONTHS[:2], *PERMANENT_MONTHS)
     initial_empty_months = (*EMPTY_MONTH_RANGES[0], *EMPTY_MONTH_RANGES[1])
+    # Their bounds make the manifest of a full partition too large for the partition map.
+    indexed_columns = ("invoice_id", "generation", "note")
 
     def generate_rows(self, month):
         first, *others = sorted(super().generate_rows(month))

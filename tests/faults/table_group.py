@@ -84,6 +84,7 @@ class TableGroup:
     months = (1, 2, 3, 4)
     initial_months = months[:2]
     initial_empty_months = ()
+    indexed_columns = ("invoice_id",)
 
     def __init__(self, name):
         self.name = name
@@ -122,7 +123,10 @@ class TableGroup:
             "generation bigint NOT NULL, invoice_id bigint, note text, tag_0 bigint DEFAULT 0, "
             "PRIMARY KEY (account_id, month)) PARTITION BY RANGE (month)",
             f"ALTER TABLE {self.lines_table} {', '.join(map(format_add_partition, months))}",
-            f"CREATE INDEX {self.name}_invoice ON {self.lines_table} (invoice_id)",
+            *(
+                f"CREATE INDEX {self.name}_{column} ON {self.lines_table} ({column})"
+                for column in self.indexed_columns
+            ),
             self.format_create_staging(),
             Copy(self.lines_table, rows),
         ]

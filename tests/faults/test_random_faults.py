@@ -27,6 +27,8 @@ def test_random_faults_break_no_promise(start_workload, seed):
     workload.wait_for_changes()
     workload.check_history()
     wait_for_collection(workload.cluster)
+    request_counts = workload.cluster.store.get_statistics()["requests_by_class"]["candidate"]
+    assert all(request_counts[kind]["PUT"] for kind in ("map", "manifest", "index"))
 
     figures = {
         "faults": schedule.fault_counts.total(),
