@@ -105,6 +105,7 @@ wrong answer. Reading the fixes that DuckDB made after 1.4.3 suggested several o
 | A correlated `> ANY` matched too many rows | A semijoin that hashes its left input marks all rows of a key | Such a join stays a mark join |
 | A correlated `ROLLUP` or `HAVING` lost the group of an empty input | DuckDB keeps it only if it sees a count | A count in `HAVING` that the optimizer removes |
 | `lag(x) OVER ()` and running sums restarted in a `UNION ALL`; `first_value` ignored its frame | DuckDB's streaming window operator | Equivalent forms that it does not stream |
+| A `RANGE` frame that ends at `0 PRECEDING` or starts at `0 FOLLOWING` omitted peers | DuckDB searches from the row instead of its peer group | `CURRENT ROW` for a literal, `0A000` for a computed zero |
 | `x IN (0.1::real, 1)` compared in `real` | One common type for the operand and the list | PostgreSQL's rule |
 
 DuckDB 1.4.4 fixes the semijoin and the restarts, and 1.5 the partitioning, but conda-forge offered

@@ -46,3 +46,5 @@ SELECT corr(id, 1), regr_r2(1, id), regr_slope(id, 1), covar_samp(id, id) FILTER
 SELECT percentile_cont(ARRAY[0.9, NULL, 0.5]) WITHIN GROUP (ORDER BY amount), percentile_disc(ARRAY[0, 0.25]) WITHIN GROUP (ORDER BY discount) FROM lines GROUP BY quantity
 -- The total is a chunk with one constant key, which must not affect how later keys are partitioned.
 SELECT id, count(*) FROM (SELECT id FROM lines GROUP BY ROLLUP (quantity, id) UNION ALL SELECT id FROM lines) AS ids GROUP BY id
+SELECT id, count(*) OVER (ORDER BY quantity RANGE BETWEEN 2 PRECEDING AND 0 PRECEDING), count(*) OVER (ORDER BY discount DESC RANGE BETWEEN 0.0 FOLLOWING AND 1 FOLLOWING), count(*) OVER (ORDER BY billed_on RANGE BETWEEN INTERVAL '0 days' FOLLOWING AND '9 days' FOLLOWING) FROM lines
+SELECT id, count(*) OVER (ORDER BY billed_on RANGE BETWEEN '1 month' PRECEDING AND '1 day' PRECEDING), count(*) OVER (ORDER BY score RANGE BETWEEN 0.5 FOLLOWING AND 2 FOLLOWING), count(*) OVER (ORDER BY rate RANGE BETWEEN 1 PRECEDING AND 0.01 PRECEDING), count(*) OVER (ORDER BY quantity RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING) FROM lines

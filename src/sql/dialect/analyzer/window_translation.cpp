@@ -75,8 +75,26 @@ TypedSql prepare_range_key(const TypedSql& key) {
   throw_unsupported(fmt::format("RANGE with an offset on type {}", key.type));
 }
 
-std::string translate_offset(const Expression& expression, const std::optional<TypedSql>& range_key,
-                             Scope& scope) {
+bool is_zero_constant(const TypedSql& value) {
+  const std::string text = value.input_text.value_or(std::nullopt).value_or("");
+  return text.contains('0') && text.find_first_of("123456789") == text.npos;
+}
+
+/// Makes `offset_sql`, the final form of the RANGE offset `offset`, fail if that is zero.
+std::string reject_zero_offset(const TypedSql& offset, std::string_view offset_sql) {
+  const TypedSql is_nonzero = make_comparison("<>", offset, {.sql = "'0'", .literal = "0"});
+  const Error error{ErrorCode::kFeatureNotSupported,
+                    "a computed RANGE offset of zero is not supported here; use CURRENT ROW"};
+  return fmt::format("CASE WHEN {} = 1 THEN {} END",
+                     make_minimum_check(make_duckdb_cast(is_nonzero.sql, kBigintType), 1, error),
+                     offset_sql);
+}
+
+/// Returns nothing for CURRENT ROW. `is_inner` holds for a FOLLOWING start and a PRECEDING end,
+/// where DuckDB omits peers of the current row if a RANGE offset is zero.
+std::optional<std::string> translate_offset(const Expression& expression,
+                                            const std::optional<TypedSql>& range_key, bool is_inner,
+                                            Scope& scope) {
   TypedSql offset = translate_in_clause(expression, scope, Clause::kLimit);
   const Error negative{ErrorCode::kInvalidWindowFrameOffset, "frame offset must not be negative"};
   if (is_null_literal(offset))
@@ -94,10 +112,13 @@ std::string translate_offset(const Expression& expression, const std::optional<T
     throw_unsupported(fmt::format("a RANGE offset of type {} on type {}", offset.type, key_type),
                       expression.position);
   }
+  if (is_inner && is_zero_constant(offset)) return std::nullopt;
   offset = coerce(std::move(offset), type);
-  if (is_time)
-    return fmt::format("pg_check_frame_offset({}, {})", offset.sql, key_type.id == kTimestampTz);
-  return is_integer(type) ? make_minimum_check(offset, 0, negative) : offset.sql;
+  const std::string sql = is_time ? fmt::format("pg_check_frame_offset({}, {})", offset.sql,
+                                                key_type.id == kTimestampTz)
+                          : is_integer(type) ? make_minimum_check(offset, 0, negative)
+                                             : offset.sql;
+  return is_inner ? reject_zero_offset(offset, sql) : sql;
 }
 
 std::string translate_order_and_frame(const Window& window, Scope& scope) {
@@ -119,9 +140,13 @@ std::string translate_order_and_frame(const Window& window, Scope& scope) {
           can_stream(window) && frame.unit == "rows" && &bound == &frame.end;
       return std::string(avoids_streaming ? "0 FOLLOWING" : "CURRENT ROW");
     }
-    return fmt::format(
-        "{} {}", has_offset(bound) ? translate_offset(bound.offset, range_key, scope) : "UNBOUNDED",
-        bound.kind < FrameBoundKind::kCurrentRow ? "PRECEDING" : "FOLLOWING");
+    const bool is_preceding = bound.kind < FrameBoundKind::kCurrentRow;
+    const std::optional<std::string> offset =
+        has_offset(bound) ? translate_offset(bound.offset, range_key,
+                                             is_preceding == (&bound == &frame.end), scope)
+                          : "UNBOUNDED";
+    if (!offset) return std::string("CURRENT ROW");
+    return fmt::format("{} {}", *offset, is_preceding ? "PRECEDING" : "FOLLOWING");
   };
   const std::string order =
       range_key ? " ORDER BY " + format_sort_item(range_key->sql, window.order_by[0])
