@@ -159,3 +159,9 @@ Two guesses were wrong, and the server is unchanged:
 - **Reports delay the lookups.** Without them, the p99 on machine 3 was 2.2 ms.
 - **Waking an idle virtual core is slow, so polling would help.** With an idle-priority busy loop on each core,
   the p50 fell by about 10%, and the p99 nearly doubled.
+
+## Two cores
+
+On two cores, `small` had a p99 of 300–830 ms while the staging tables loaded. Part of that was the client's: its
+32 threads that generate rows starved the one that times the lookups. With those threads at niceness 10, four runs
+gave 105, 118, 125 and 547 ms. Both cores are saturated in that phase.

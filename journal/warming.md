@@ -70,6 +70,11 @@ it would get without warming.
 | `small`, three alternating runs | 0.67–0.69, 0.55–0.59 | 98–101, 95–98 |
 | A tenth of `pinebrook`, three runs in sequence on different machines | 0.064–0.067, 0.060–0.064 | 48–52, 50–52 |
 | The same, during the job only | 0.17–0.18, 0.13–0.14 | 53–59, 52–57 |
+| With `--popularity-period 10` and 30 s after the job, two runs | 0.077–0.078, 0.072–0.074 | 52–54, 52 |
+| With UUID keys and random invoice numbers, likewise | 0.091–0.096, 0.087–0.090 | 58–61, 59–62 |
+
+In the last row, the p99 during the job alone rose from 64–66 to 67–69 ms. Probably that is because every
+invoice lookup probes an added partition until a summary covers it, and a full cache no longer warms it.
 
 ## One transaction of 600 changes
 
