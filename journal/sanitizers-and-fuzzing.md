@@ -18,9 +18,10 @@ Arrow, protobuf and absl come as shared libraries without instrumentation.
 | Stored objects are generated field by field | A mutation of their bytes never passes the checksum | |
 | `pattern_fuzzer` runs SQL functions in DuckDB | The parsers of templates and regular expressions are reachable only as functions | No leak check: the leak detector cannot see into DuckDB's allocator |
 
-`make sanitize` leaves out `tests/faults`, and the tests marked `uninstrumented`: they depend on
-real-time leases and timeouts, or on memory size. It also leaves out the 5,000 simulator seeds, which take 115 s
-under ASan.
+`make sanitize` leaves out the tests marked `uninstrumented`, which depend on timeouts or on memory size,
+and the 5,000 simulator seeds, which take 115 s under ASan. At first it also left out `tests/faults`, on the
+guess that instrumented servers would lose their leases. They do not: all 150 tests passed unchanged, in
+121 s under ASan and 139 s under TSan.
 
 ## False reports of ThreadSanitizer
 
