@@ -67,6 +67,17 @@ tests check: 20 updates in a transaction upload 3 manifests instead of 20, and 1
 one block make no GET instead of 11. The elapsed time of a concurrent insert fell from 1.9 to 1.5 ms with
 the third change, because those thread switches happened under the table's lock.
 
+On a separate machine, `scripts/benchmark_interfaces.py` gave these elapsed milliseconds in three
+alternating runs. Five other benchmarks shared its disk, and the newer commit also has unrelated changes.
+
+| Case | Before | After | PostgreSQL |
+|---|---|---|---|
+| 100 updates in one transaction | 1,150–1,266 | 418–477 | 27–35 |
+| 20 committed updates | 438–493 | 319–345 | 11–21 |
+| 20 committed deletes | 446–489 | 291–323 | 11–27 |
+| 500 committed inserts | 1,648–1,735 | 1,466–1,548 | 252–360 |
+| 3,200 committed inserts from 16 clients | 4,433–4,575 | 3,511–4,028 | 783–894 |
+
 **Footer.** The first round rejected a Thrift writer of our own, because other tools must read its
 output. But the footer needs no parsing: the manifest has every offset and size, and the page headers
 have the rest. The library still writes the schema, as the footer of a file without rows. A unit test
