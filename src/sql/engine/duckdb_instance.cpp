@@ -151,7 +151,7 @@ class DuckDbStream::Query {
       if (!batches.empty()) co_return;
       if (is_idle) {
         co_await changed->wait();
-      } else {
+      } else if (instance_.get_threads().has_queued_statements()) {
         co_await yield_executor();
       }
       slice_end = Clock::now() + QueryThreads::kTimeSlice;

@@ -24,7 +24,7 @@ class DuckDbInstance {
 
   duckdb::DuckDB& get_database() { return *database_; }
   Executor get_executor() const { return threads_.get_executor(); }
-  const QueryThreads& get_threads() const { return threads_; }
+  QueryThreads& get_threads() { return threads_; }
   CatalogCache& get_catalog_cache() { return catalog_cache_; }
   Executor get_read_executor() const { return threads_.get_read_executor(); }
 

@@ -53,6 +53,11 @@ LifoThreadPool::~LifoThreadPool() {
 
 Executor LifoThreadPool::get_executor() { return PoolExecutor{this}; }
 
+bool LifoThreadPool::has_queued_functions() const {
+  const std::scoped_lock lock(mutex_);
+  return !functions_.empty();
+}
+
 void LifoThreadPool::add_thread() {
   threads_.emplace_back([this, &wake_up = wake_ups_.emplace_back()] {
     pthread_setname_np(pthread_self(), name_.c_str());

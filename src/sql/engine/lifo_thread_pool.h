@@ -24,6 +24,9 @@ class LifoThreadPool final : public asio::execution_context {
   ~LifoThreadPool();
 
   Executor get_executor();
+  /// Whether functions wait for a thread. Unless they do, yielding only moves work to a colder
+  /// core.
+  bool has_queued_functions() const;
   /// Not concurrently with itself.
   void add_thread();
 
@@ -36,7 +39,7 @@ class LifoThreadPool final : public asio::execution_context {
   const std::string name_;
   const int niceness_;
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::deque<std::move_only_function<void()>> functions_;
   std::vector<std::condition_variable*> idle_threads_;
   bool is_stopped_ = false;

@@ -25,16 +25,15 @@ class ParallelWorkers::EndObserver final : public duckdb::Event {
 };
 
 std::shared_ptr<ParallelWorkers> ParallelWorkers::attach_to_executor(
-    duckdb::Executor& executor, const QueryThreads& threads,
-    std::shared_ptr<ProgressSignal> signal) {
+    duckdb::Executor& executor, QueryThreads& threads, std::shared_ptr<ProgressSignal> signal) {
   auto workers = std::make_shared<ParallelWorkers>(executor.GetToken(), threads, std::move(signal));
   executor.AddEvent(duckdb::make_shared_ptr<EndObserver>(executor, workers));
   return workers;
 }
 
-ParallelWorkers::ParallelWorkers(duckdb::ProducerToken& queue, const QueryThreads& threads,
+ParallelWorkers::ParallelWorkers(duckdb::ProducerToken& queue, QueryThreads& threads,
                                  std::shared_ptr<ProgressSignal> signal)
-    : pool_(threads.get_worker_executor()),
+    : pool_(threads.get_worker_pool()),
       max_worker_count_(threads.get_worker_count()),
       signal_(std::move(signal)),
       queue_(&queue) {}
@@ -54,7 +53,7 @@ void ParallelWorkers::start_workers(std::size_t reserved_count) {
 }
 
 void ParallelWorkers::post_worker() {
-  asio::post(pool_, [workers = shared_from_this()] { workers->run_worker(); });
+  asio::post(pool_.get_executor(), [workers = shared_from_this()] { workers->run_worker(); });
 }
 
 void ParallelWorkers::run_worker() {
@@ -71,7 +70,7 @@ void ParallelWorkers::run_worker() {
       --busy_count_;
     }
     signal_->notify_driver();
-    if (Clock::now() >= slice_end) return post_worker();
+    if (Clock::now() >= slice_end && pool_.has_queued_functions()) return post_worker();
   }
 }
 

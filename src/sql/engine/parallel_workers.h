@@ -16,10 +16,9 @@ class ParallelWorkers : public std::enable_shared_from_this<ParallelWorkers> {
  public:
   /// `executor` is running. The object stops using it when the statement ends.
   static std::shared_ptr<ParallelWorkers> attach_to_executor(
-      duckdb::Executor& executor, const QueryThreads& threads,
-      std::shared_ptr<ProgressSignal> signal);
+      duckdb::Executor& executor, QueryThreads& threads, std::shared_ptr<ProgressSignal> signal);
 
-  ParallelWorkers(duckdb::ProducerToken& queue, const QueryThreads& threads,
+  ParallelWorkers(duckdb::ProducerToken& queue, QueryThreads& threads,
                   std::shared_ptr<ProgressSignal> signal);
 
   /// Starts a worker for each queued task except `reserved_count`, as far as there are threads.
@@ -33,7 +32,7 @@ class ParallelWorkers : public std::enable_shared_from_this<ParallelWorkers> {
   /// Returns null, and ends the calling worker, if no task is queued.
   duckdb::shared_ptr<duckdb::Task> take_task();
 
-  const Executor pool_;
+  LifoThreadPool& pool_;
   const std::size_t max_worker_count_;
   const std::shared_ptr<ProgressSignal> signal_;
 

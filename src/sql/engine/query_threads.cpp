@@ -17,7 +17,7 @@ constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(100);
 
 QueryThreads::QueryThreads(std::size_t core_count)
     : worker_count_(core_count - 1),
-      worker_loop_("query-worker", worker_count_, kNiceness),
+      worker_pool_("query-worker", worker_count_, kNiceness),
       pool_("query", std::max(core_count, kMinThreadCount), kNiceness),
       read_loop_("query-read", core_count, kNiceness),
       monitor_(

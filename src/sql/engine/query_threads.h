@@ -12,18 +12,19 @@ namespace fenceline {
 /// their end, so threads are added while work waits for one. Thread-safe.
 class QueryThreads {
  public:
-  /// After this long, a statement lets the other statements have its thread.
+  /// After this long, a statement lets any waiting statement have its thread.
   static constexpr Duration kTimeSlice = std::chrono::milliseconds(2);
 
   explicit QueryThreads(std::size_t core_count);
 
   /// Calls into DuckDB.
   Executor get_executor() const { return executor_; }
+  bool has_queued_statements() const { return pool_.has_queued_functions(); }
   /// Continues scans' reads. It is separate because DuckDB busy-waits for those of a recursive
   /// query.
   Executor get_read_executor() const { return read_loop_.get_executor(); }
   /// Runs the further tasks of large statements. No statement depends on these threads.
-  Executor get_worker_executor() const { return worker_loop_.get_executor(); }
+  LifoThreadPool& get_worker_pool() { return worker_pool_; }
   std::size_t get_worker_count() const { return worker_count_; }
 
  private:
@@ -31,7 +32,7 @@ class QueryThreads {
 
   const std::size_t worker_count_;
   /// Stops after `pool_`, whose statements wait for the tasks on it.
-  EventLoop worker_loop_;
+  LifoThreadPool worker_pool_;
   LifoThreadPool pool_;
   const Executor executor_ = pool_.get_executor();
   EventLoop read_loop_;
