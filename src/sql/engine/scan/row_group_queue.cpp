@@ -32,14 +32,35 @@ RowId make_row_id(std::size_t partition_index, std::uint64_t row) {
 }  // namespace
 
 template <typename T>
+bool RowGroupQueue::Heap<T>::is_top_sorted() const {
+  return !sorted_.empty() && (entries_.empty() || sorted_.front().first <= entries_.front().first);
+}
+
+template <typename T>
+auto RowGroupQueue::Heap<T>::find_top() const -> const Priority* {
+  if (size() == 0) return nullptr;
+  return is_top_sorted() ? &sorted_.front().first : &entries_.front().first;
+}
+
+template <typename T>
 void RowGroupQueue::Heap<T>::push_value(std::optional<SortKey> bound, RowId first_row, T value) {
   if (!bound) return;
-  entries_.emplace_back(Priority(*std::move(bound), first_row), std::move(value));
+  Priority priority(*std::move(bound), first_row);
+  if (sorted_.empty() || sorted_.back().first <= priority) {
+    sorted_.emplace_back(std::move(priority), std::move(value));
+    return;
+  }
+  entries_.emplace_back(std::move(priority), std::move(value));
   std::ranges::push_heap(entries_, std::greater(), &Entry::first);
 }
 
 template <typename T>
 T RowGroupQueue::Heap<T>::pop_value() {
+  if (is_top_sorted()) {
+    T value = std::move(sorted_.front().second);
+    sorted_.pop_front();
+    return value;
+  }
   std::ranges::pop_heap(entries_, std::greater(), &Entry::first);
   T value = std::move(entries_.back().second);
   entries_.pop_back();
@@ -48,7 +69,8 @@ T RowGroupQueue::Heap<T>::pop_value() {
 
 template <typename T>
 bool RowGroupQueue::Heap<T>::clear_if_excluded(const RowLimit& limit) {
-  if (entries_.empty() || !limit.excludes_keys(find_top()->first)) return false;
+  if (size() == 0 || !limit.excludes_keys(find_top()->first)) return false;
+  sorted_.clear();
   entries_.clear();
   return true;
 }
@@ -58,7 +80,8 @@ RowGroupQueue::RowGroupQueue(TableScan& scan, const ScanBinding& binding)
       cache_(binding.cache),
       table_(binding.source.table),
       bounds_(*table_->definition, restrict_terms(binding.disjunction, scan.get_constraints())),
-      limits_(binding.limits) {}
+      limits_(binding.limits),
+      uses_bounds_(!limits_.empty() || binding.disjunction.terms.size() > 1) {}
 
 Task<Result<std::vector<RowGroupLocation>>> RowGroupQueue::take_row_groups(std::size_t max_count) {
   if (status_) status_ = co_await fill_queue();
@@ -105,9 +128,8 @@ Task<Status> RowGroupQueue::fill_queue() {
     CO_ASSIGN_OR_RETURN(auto locations, co_await scan_.search_manifests(take_manifests()));
     for (RowGroupLocation& location : locations) {
       const RowGroup& group = *location.row_group;
-      std::optional<SortKey> bound = bounds_.compute_bound(
-          {group.summaries, {}, location.block->summaries, group.first_key, group.last_key},
-          get_order());
+      std::optional<SortKey> bound = compute_bound(
+          {group.summaries, {}, location.block->summaries, group.first_key, group.last_key});
       const RowId first_row = location.get_row_id(0);
       row_groups_.push_value(std::move(bound), first_row, std::move(location));
     }
@@ -135,6 +157,10 @@ void RowGroupQueue::discard_excluded_rows() {
   has_skipped_rows_ |= row_groups_.clear_if_excluded(limit);
 }
 
+std::optional<SortKey> RowGroupQueue::compute_bound(const RowSetMetadata& rows) const {
+  return uses_bounds_ ? bounds_.compute_bound(rows, get_order()) : SortKey();
+}
+
 std::optional<SortKey> RowGroupQueue::compute_partition_bound(std::size_t index) const {
   const ContentView content = table_->partitions.get_view(index).content;
   // Only the blocks of an inline manifest have the summaries of the key columns.
@@ -142,11 +168,10 @@ std::optional<SortKey> RowGroupQueue::compute_partition_bound(std::size_t index)
     const auto manifest = find_manifest(cache_, content.list_manifests().front());
     if (manifest && manifest->blocks.size() == 1) {
       const ManifestBlock& stored = manifest->blocks.front();
-      return bounds_.compute_bound(
-          {{}, {}, stored.block.summaries, stored.first_key, stored.last_key}, get_order());
+      return compute_bound({{}, {}, stored.block.summaries, stored.first_key, stored.last_key});
     }
   }
-  return bounds_.compute_bound({content.summaries}, get_order());
+  return compute_bound({content.summaries});
 }
 
 /// Replaces the first partition with its manifests.
@@ -158,8 +183,8 @@ void RowGroupQueue::add_manifests() {
     const ManifestEntry& entry = manifest.entry;
     std::optional<SortKey> bound = partition_bound;
     if (!entry.is_inline()) {
-      bound = bounds_.compute_bound(
-          {entry.summaries, summaries, {}, manifest.previous_key, entry.last_key}, get_order());
+      bound =
+          compute_bound({entry.summaries, summaries, {}, manifest.previous_key, entry.last_key});
     }
     manifests_.push_value(std::move(bound), make_row_id(index, entry.first_row), manifest);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -35,9 +36,9 @@ class RowGroupQueue {
    public:
     using Priority = std::pair<SortKey, RowId>;
 
-    std::size_t size() const { return entries_.size(); }
+    std::size_t size() const { return sorted_.size() + entries_.size(); }
     /// Returns null if the heap is empty.
-    const Priority* find_top() const { return size() == 0 ? nullptr : &entries_.front().first; }
+    const Priority* find_top() const;
     /// Discards `value` if there is no `bound`.
     void push_value(std::optional<SortKey> bound, RowId first_row, T value);
     T pop_value();
@@ -47,6 +48,10 @@ class RowGroupQueue {
    private:
     using Entry = std::pair<Priority, T>;
 
+    bool is_top_sorted() const;
+
+    /// The entries that arrived in order, as all do without a limit, and a heap of the others.
+    std::deque<Entry> sorted_;
     std::vector<Entry> entries_;
   };
 
@@ -55,6 +60,7 @@ class RowGroupQueue {
   void start_pass();
   bool has_next_row_group() const;
   void discard_excluded_rows();
+  std::optional<SortKey> compute_bound(const RowSetMetadata& rows) const;
   std::optional<SortKey> compute_partition_bound(std::size_t index) const;
   void add_manifests();
   std::vector<ManifestCandidate> take_manifests();
@@ -65,6 +71,8 @@ class RowGroupQueue {
   const std::shared_ptr<const TableVersion> table_;
   const SortBounds bounds_;
   const std::vector<std::shared_ptr<RowLimit>> limits_;
+  /// False if `bounds_` can neither order nor exclude what `scan_` selects.
+  const bool uses_bounds_;
 
   Status status_;
   /// The number of passes that have started. There is one for each limit, or one in total.
