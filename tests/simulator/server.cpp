@@ -63,7 +63,7 @@ void Server::post_event(Duration delay, Event event) {
   environment_.scheduler.schedule_action(
       delay, [this, generation = generation_, event = std::move(event)] mutable {
         if (!process_ || generation != generation_) return;
-        if (get_true_time() >= pause_end_) return apply_event(std::move(event));
+        if (!is_paused()) return apply_event(std::move(event));
         // After a pause, the events that are due run in any order.
         post_event(pause_end_ - get_true_time() + environment_.scheduler.draw_duration(5ms),
                    std::move(event));
@@ -97,7 +97,7 @@ void Server::perform_effect(EffectId id, Effect effect) {
   }
   if (std::holds_alternative<WriteEffect>(effect) && get_key(effect).starts_with(kSlotPrefix) &&
       environment_.scheduler.draw_chance(environment_.faults.slot_pause_rate)) {
-    pause_process();
+    inject_pause();
     return post_event({}, [=, this] { send_request(effect, complete); });
   }
   send_request(std::move(effect), complete);
@@ -140,16 +140,18 @@ void Server::inject_step_faults() {
                                      [this] { start_process(); });
   }
   if (scheduler.draw_chance(faults.pause_rate + (is_candidate_ ? 0 : faults.replica_pause_rate)))
-    pause_process();
+    inject_pause();
   if (scheduler.draw_chance(faults.clock_jump_rate)) {
     environment_.count_event("clock_jumps");
     clock_origin_ += environment_.draw_fault_duration();
   }
 }
 
-void Server::pause_process() {
-  if (get_true_time() < pause_end_) return;
-  const Duration duration = environment_.draw_fault_duration();
+void Server::inject_pause() {
+  if (!is_paused()) pause_process(environment_.draw_fault_duration());
+}
+
+void Server::pause_process(Duration duration) {
   environment_.trace_event("{} pauses for {} ms", name_, duration / 1ms);
   environment_.count_event("pauses");
   pause_end_ = get_true_time() + duration;

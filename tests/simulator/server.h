@@ -28,7 +28,10 @@ class Server final : private ProtocolObserver {
 
   const std::string& get_name() const { return name_; }
   bool is_running() const { return process_ != nullptr; }
+  void start_process();
   void stop_process() { process_ = nullptr; }
+  void pause_process(Duration duration);
+  bool is_paused() const { return get_true_time() < pause_end_; }
 
   /// Runs `event` in the current process after `delay`, or when a pause has ended.
   void post_event(Duration delay, Event event);
@@ -72,11 +75,10 @@ class Server final : private ProtocolObserver {
 
   Duration get_true_time() const { return environment_.scheduler.get_time(); }
   TimePoint get_local_time() const;
-  void start_process();
   void apply_event(Event event);
   void perform_effect(EffectId id, Effect effect);
   void inject_step_faults();
-  void pause_process();
+  void inject_pause();
   void install_snapshot(const LogState& state, CatalogSnapshot snapshot);
   void check_promises();
   void run_tick();

@@ -1,7 +1,7 @@
 #include "simulator/simulation.h"
 
+#include "simulator/cluster.h"
 #include "simulator/query_workload.h"
-#include "simulator/transaction_workload.h"
 
 namespace fenceline::simulator {
 namespace {
@@ -14,23 +14,15 @@ class Simulation {
  public:
   Simulation(const Scenario& scenario, std::uint64_t seed, const ServerBehavior& behavior,
              bool is_traced)
-      : environment_(scenario, seed), behavior_(behavior) {
+      : cluster_(scenario, seed, behavior), behavior_(behavior) {
     environment_.is_traced = is_traced;
-    while (servers_.size() < scenario.candidate_count + scenario.replica_count) {
-      servers_.push_back(std::make_unique<Server>(environment_, store_, behavior, servers_));
-      workloads_.emplace_back(environment_, behavior, *servers_.back());
-    }
-  }
-
-  ~Simulation() {
-    for (const auto& server : servers_) server->stop_process();
   }
 
   SimulationResult run() {
     Checker& checker = environment_.checker;
     const Duration fault_end = environment_.scenario.fault_duration;
     run_clients();
-    run_until(fault_end, [] { return false; });
+    cluster_.run_until(fault_end, [] { return false; });
 
     environment_.trace_event("the faults stop");
     environment_.faults = {};
@@ -39,14 +31,14 @@ class Simulation {
     const Duration deadline = fault_end + kConvergenceTimeout;
     const Lsn fault_end_lsn = checker.get_lsn();
     const auto has_committed = [&] { return checker.get_acknowledged_lsn() > fault_end_lsn; };
-    run_until(deadline, has_committed);
+    cluster_.run_until(deadline, has_committed);
     checker.expect(has_committed(), Promise::kConvergence, "commits do not resume");
 
     are_clients_running_ = false;
     std::optional<std::string> divergence;
     do {
-      run_until(scheduler_.get_time() + kConvergenceCheckInterval, [] { return false; });
-      divergence = find_divergence();
+      cluster_.run_until(scheduler_.get_time() + kConvergenceCheckInterval, [] { return false; });
+      divergence = cluster_.find_divergence();
     } while (divergence && scheduler_.get_time() < deadline && !checker.get_violation());
     checker.expect(!divergence, Promise::kConvergence, "{}", divergence.value_or(""));
 
@@ -57,20 +49,16 @@ class Simulation {
   }
 
  private:
-  void run_until(Duration deadline, const auto& is_finished) {
-    while (scheduler_.get_time() < deadline && !environment_.checker.get_violation() &&
-           !is_finished()) {
-      scheduler_.run_next_action();
-    }
+  Server& choose_server() {
+    return *cluster_.servers[scheduler_.draw_index(cluster_.servers.size())];
   }
-
-  Server& choose_server() { return *servers_[scheduler_.draw_index(servers_.size())]; }
 
   void run_clients() {
     if (!are_clients_running_) return;
     // Each candidate gets the request, so that one that wrongly acts as the primary shows it.
     for (std::size_t index = 0; index < environment_.scenario.candidate_count; ++index) {
-      servers_[index]->post_event({}, [this, index] { workloads_[index].start_transaction(); });
+      cluster_.servers[index]->post_event(
+          {}, [this, index] { cluster_.workloads[index].start_transaction(); });
     }
     Server& reader = choose_server();
     reader.post_event({}, [this, &reader] { start_query(environment_, behavior_, reader); });
@@ -90,7 +78,7 @@ class Simulation {
     };
     if (scheduler_.draw_chance(faults.store_outage_rate)) {
       environment_.count_event("store_outages");
-      store_.start_outage();
+      cluster_.store.start_outage();
     }
     if (scheduler_.draw_chance(faults.store_isolation_rate)) {
       isolate(server.store_isolation_end, server.slot_isolation_end);
@@ -108,31 +96,10 @@ class Simulation {
     }
   }
 
-  std::optional<std::string> find_divergence() const {
-    const Checker& checker = environment_.checker;
-    if (store_.has_pending_write()) return "the servers do not stop writing";
-    for (std::size_t index = 0; index < servers_.size(); ++index) {
-      Server& server = *servers_[index];
-      if (!server.is_running() || !server.get_node().is_caught_up() ||
-          server.get_snapshot()->lsn != checker.get_lsn()) {
-        return fmt::format("{} does not reach lsn={}", server.get_name(), checker.get_lsn());
-      }
-      if (workloads_[index].has_pending_commit()) {
-        return fmt::format("{} leaves a commit undecided", server.get_name());
-      }
-    }
-    return checker.find_bucket_difference().transform([&](const std::string& key) {
-      return fmt::format("the bucket {} {}", environment_.bucket.contains(key) ? "keeps" : "lacks",
-                         key);
-    });
-  }
-
-  Environment environment_;
+  Cluster cluster_;
+  Environment& environment_ = cluster_.environment;
   Scheduler& scheduler_ = environment_.scheduler;
   const ServerBehavior& behavior_;
-  Store store_{environment_};
-  std::vector<std::unique_ptr<Server>> servers_;
-  std::deque<TransactionWorkload> workloads_;
   bool are_clients_running_ = true;
 };
 

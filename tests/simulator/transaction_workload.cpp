@@ -10,19 +10,20 @@ constexpr int kMaxUploadAttemptCount = 3;
 
 }  // namespace
 
-void TransactionWorkload::start_transaction() {
+void TransactionWorkload::start_transaction(Script script) {
   if (!server_.is_primary()) return;
   CommitPipeline& pipeline = server_.get_node().get_term()->pipeline;
   if (last_id_.epoch != pipeline.get_epoch()) last_id_ = {pipeline.get_epoch()};
   pipeline.open_transaction(++last_id_.sequence, server_.get_snapshot()->lsn);
   // Transactions are therefore proposed out of sequence.
   const bool is_delayed = environment_.scheduler.draw_chance(0.2);
-  server_.post_event(is_delayed ? environment_.scheduler.draw_duration(500ms) : Duration(),
-                     [this, id = last_id_] { write_changes(id); });
+  server_.post_event(
+      is_delayed ? environment_.scheduler.draw_duration(500ms) : Duration(),
+      [this, id = last_id_, script = std::move(script)] { write_changes(id, script); });
 }
 
-std::map<std::string, std::optional<TableEntry>> TransactionWorkload::choose_tables() {
-  std::map<std::string, std::optional<TableEntry>> tables;
+TableStates TransactionWorkload::choose_tables() {
+  TableStates tables;
   for (std::size_t count = 1 + environment_.scheduler.draw_index(3); count > 0; --count) {
     tables[fmt::format("t{}", environment_.scheduler.draw_index(kTableNameCount))];
   }
@@ -40,9 +41,10 @@ std::map<std::string, std::optional<TableEntry>> TransactionWorkload::choose_tab
   return tables;
 }
 
-void TransactionWorkload::write_changes(TransactionId id) {
-  const auto transaction =
-      std::make_shared<Transaction>(id, build_random_change(environment_, id, choose_tables()));
+void TransactionWorkload::write_changes(TransactionId id, const Script& script) {
+  ChangeBuilder builder(environment_, id);
+  script ? script(builder) : builder.change_randomly(choose_tables());
+  const auto transaction = std::make_shared<Transaction>(id, builder.take_change());
   const std::vector<const ModelObject*>& objects = transaction->change.new_objects;
   transaction->running_upload_count = objects.size();
   const bool is_slow = environment_.scheduler.draw_chance(environment_.faults.slow_upload_rate);
@@ -53,7 +55,7 @@ void TransactionWorkload::write_changes(TransactionId id) {
   }
   CommitPipeline* pipeline = server_.find_pipeline(id.epoch);
   if (pipeline == nullptr || transaction->change.results.empty() ||
-      environment_.scheduler.draw_chance(0.1)) {
+      (!script && environment_.scheduler.draw_chance(0.1))) {
     environment_.count_event("rollbacks");
     transaction->is_decided = true;
     return release_if_finished(*transaction);

@@ -11,24 +11,27 @@ namespace fenceline::simulator {
 /// intent is appended, and is sometimes rolled back.
 class TransactionWorkload {
  public:
+  using Script = std::function<void(ChangeBuilder&)>;
+
   TransactionWorkload(Environment& environment, const ServerBehavior& behavior, Server& server)
       : environment_(environment), behavior_(behavior), server_(server) {}
 
   /// Call it within an event of the server. Does nothing unless the server is the primary.
-  void start_transaction();
+  /// With a `script`, the transaction makes that change instead of a random one, and no rollback.
+  void start_transaction(Script script = {});
   bool has_pending_commit() const { return !pending_.empty(); }
 
  private:
   struct Transaction {
     TransactionId id;
-    RandomChange change;
+    ModelChange change;
     std::size_t running_upload_count = 0;
     bool is_decided = false;
   };
   using TransactionPointer = std::shared_ptr<Transaction>;
 
-  std::map<std::string, std::optional<TableEntry>> choose_tables();
-  void write_changes(TransactionId id);
+  TableStates choose_tables();
+  void write_changes(TransactionId id, const Script& script);
   void upload_object(const TransactionPointer& transaction, const ModelObject* object,
                      int attempt_count);
   void report_uploads(const Transaction& transaction, const Status& status);
