@@ -25,6 +25,7 @@ in flight.
   growing while half of the memory budget is in use.
 - **The statement is a coroutine** that runs DuckDB's tasks in slices of 2 ms. DuckDB does not signal
   that its own threads have finished, so an idle statement polls, at intervals of up to 10 ms.
+  [Small queries](small-queries.md) replaced those threads and the polling.
 - **The next rows are computed while the previous ones are sent**, about 512 KiB at a time.
 
 ## Results
