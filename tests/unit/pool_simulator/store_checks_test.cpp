@@ -1,0 +1,169 @@
+// Runs a candidate's start-up check against simulated stores, in virtual time.
+
+#include "object_store/store_checks.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/io_context.hpp>
+#include <set>
+
+#include "pool_simulator/virtual_time.h"
+#include "support/memory_object_store.h"
+#include "support/result_matchers.h"
+
+namespace fenceline::pool_simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kSeedCount = 100;
+constexpr Duration kMaxLatency = 20ms;
+constexpr Duration kPollInterval = 100us;
+constexpr std::array<std::string_view, 2> kPreconditions = {"If-None-Match", "If-Match"};
+
+struct StoreBehavior {
+  /// One of `kPreconditions`, or empty for a correct store.
+  std::string_view defective_precondition;
+  /// The time between its check and the write. Without a value, the store does not check it.
+  std::optional<Duration> race_window;
+  /// Per write. Half of the errors come after the write has taken effect.
+  double error_rate = 0;
+};
+
+/// Gives each write and its reply a random latency.
+class SimulatedWriter final : public ObjectWriter {
+ public:
+  SimulatedWriter(MemoryObjectStore& store, simulator::Scheduler& scheduler,
+                  const StoreBehavior& behavior)
+      : store_(store), scheduler_(scheduler), behavior_(behavior) {}
+
+  /// The writes that took effect although their precondition was false.
+  std::size_t get_violation_count() const { return violation_count_; }
+
+  Task<Result<EntityTag>> write_object(std::string key, SharedBytes bytes, WriteCondition condition,
+                                       RequestOptions) override {
+    co_await sleep_for(scheduler_.draw_duration(kMaxLatency));
+    if (scheduler_.draw_chance(behavior_.error_rate / 2))
+      co_return make_error(ErrorCode::kThrottled, "the store throttles key={}", key);
+    const Result<EntityTag> result = co_await apply_write(key, bytes, condition);
+    co_await sleep_for(scheduler_.draw_duration(kMaxLatency));
+    if (scheduler_.draw_chance(behavior_.error_rate / 2))
+      co_return make_error(ErrorCode::kTimeout, "the reply for key={} is lost", key);
+    co_return result;
+  }
+
+  Task<Result<std::vector<std::string>>> delete_objects(std::vector<std::string> keys,
+                                                        RequestOptions options) override {
+    return store_.delete_objects(std::move(keys), options);
+  }
+
+  Task<Result<std::vector<ListedObject>>> list_objects(std::string prefix, std::string start_after,
+                                                       RequestOptions options) override {
+    return store_.list_objects(std::move(prefix), std::move(start_after), options);
+  }
+
+ private:
+  Task<Result<EntityTag>> apply_write(std::string key, SharedBytes bytes,
+                                      WriteCondition condition) {
+    const bool is_defective =
+        behavior_.defective_precondition == kPreconditions[condition.must_be_absent ? 0 : 1];
+    if (is_defective && behavior_.race_window) {
+      const Result<ObjectContent> current = co_await store_.read_object(key, {});
+      if (current && condition.expected_entity_tag != current->entity_tag)
+        co_return make_error(ErrorCode::kPreconditionFailed, "precondition on key={} failed", key);
+      co_await sleep_for(*behavior_.race_window);
+    }
+    const Result<EntityTag> result = co_await store_.write_object(key, bytes, condition, {});
+    if (result || !is_defective) co_return result;
+    ++violation_count_;
+    co_return co_await store_.write_object(key, bytes, {}, {});
+  }
+
+  MemoryObjectStore& store_;
+  simulator::Scheduler& scheduler_;
+  const StoreBehavior behavior_;
+  std::size_t violation_count_ = 0;
+};
+
+struct CheckResult {
+  Status status;
+  std::size_t violation_count = 0;
+};
+
+Task<> run_check(simulator::Scheduler& scheduler, StoreBehavior behavior, CheckResult& result) {
+  MemoryObjectStore store;
+  SimulatedWriter writer(store, scheduler, behavior);
+  result.status = co_await check_conditional_writes(store, writer);
+  result.violation_count = writer.get_violation_count();
+  const auto remaining_objects = co_await store.list_objects("", "", {});
+  EXPECT_EQ(remaining_objects->size(), 0U);
+}
+
+/// Returns one result for each seed.
+std::vector<CheckResult> simulate_checks(const StoreBehavior& behavior) {
+  std::vector<CheckResult> results(kSeedCount);
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    simulator::Scheduler scheduler(seed);
+    run_in_virtual_time(scheduler, [&] {
+      asio::io_context context;
+      spawn_task(context.get_executor(), run_check(scheduler, behavior, results[seed]));
+      for (context.poll(); !context.stopped(); context.poll()) {
+        scheduler.schedule_action(kPollInterval, [] {});
+        scheduler.run_next_action();
+      }
+    });
+  }
+  return results;
+}
+
+/// Requires a refusal that names the precondition if and only if the store violated it during the
+/// check. Returns the number of refusals.
+std::uint64_t count_refusals(const StoreBehavior& behavior) {
+  std::uint64_t refusal_count = 0;
+  for (std::uint64_t seed = 0; const auto& [status, violation_count] : simulate_checks(behavior)) {
+    SCOPED_TRACE(fmt::format("seed={} precondition={}", seed++, behavior.defective_precondition));
+    const bool is_refused = get_error_code(status) == ErrorCode::kObjectNotInPrerequisiteState;
+    EXPECT_EQ(is_refused, violation_count > 0);
+    if (!is_refused) continue;
+    ++refusal_count;
+    EXPECT_THAT(status.error().message, testing::HasSubstr(behavior.defective_precondition));
+  }
+  return refusal_count;
+}
+
+TEST(store_checks, accepts_a_correct_store) {
+  for (const CheckResult& result : simulate_checks({})) expect_ok(result.status);
+}
+
+TEST(store_checks, reports_only_transient_errors_for_a_correct_store_that_loses_replies) {
+  std::set<std::optional<ErrorCode>> error_codes;
+  for (const CheckResult& result : simulate_checks({.error_rate = 0.3}))
+    error_codes.insert(get_error_code(result.status));
+  EXPECT_THAT(error_codes, testing::ElementsAre(std::nullopt, ErrorCode::kUnavailable));
+}
+
+TEST(store_checks, refuses_a_store_that_ignores_a_precondition) {
+  for (const std::string_view precondition : kPreconditions)
+    EXPECT_EQ(count_refusals({precondition}), kSeedCount);
+}
+
+TEST(store_checks, never_accepts_a_store_that_ignores_a_precondition_and_loses_replies) {
+  for (const std::string_view precondition : kPreconditions) {
+    for (const CheckResult& result : simulate_checks({precondition, std::nullopt, 0.3}))
+      EXPECT_FALSE(result.status) << "precondition=" << precondition;
+  }
+}
+
+TEST(store_checks, refuses_a_store_that_checks_a_precondition_non_atomically) {
+  for (const std::string_view precondition : kPreconditions)
+    EXPECT_EQ(count_refusals({precondition, kMaxLatency / 2}), kSeedCount);
+}
+
+// Two writes reach a short race window together only by chance.
+TEST(store_checks, refuses_a_store_with_a_short_race_window_whenever_writes_overlap) {
+  for (const std::string_view precondition : kPreconditions)
+    EXPECT_GT(count_refusals({precondition, kMaxLatency / 20}), kSeedCount / 3);
+}
+
+}  // namespace
+}  // namespace fenceline::pool_simulator
