@@ -66,6 +66,9 @@ def get_ids(connection, table):
         ("23502", "COPY lines FROM STDIN CSV", "9,2026-01-02,1\n10,2026-01-02,\n"),
         ("23505", "COPY lines FROM STDIN CSV", "9,2026-01-02,1\n9,2026-01-02,2\n"),
         ("0A000", "ALTER TABLE lines ADD UNIQUE (amount)", None),
+        ("0A000", "DELETE FROM ONLY lines", None),
+        ("0A000", "INSERT INTO staging SELECT * FROM ONLY lines", None),
+        ("42809", "TRUNCATE ONLY staging, ONLY lines", None),
     ],
 )
 def test_refused_change_has_its_sqlstate_and_changes_nothing(connection, sqlstate, sql, copy_data):

@@ -17,9 +17,12 @@ constexpr auto drop_table = build<DropTable>(
     "drop table"_k >> flag("if exists"_k, &DropTable::if_exists) >>
     comma_separated(table_name[append(&DropTable::names)]) >> -"cascade|restrict"_k);
 
+constexpr auto truncate_target = build<TruncateTarget>(
+    flag("only"_k, &TruncateTarget::has_only_keyword) >> table_name[store(&TruncateTarget::name)]);
+
 constexpr auto truncate_table =
     build<TruncateTable>("truncate"_k >> -"table"_k >>
-                         comma_separated(-"only"_k >> table_name[append(&TruncateTable::names)]) >>
+                         comma_separated(truncate_target[append(&TruncateTable::targets)]) >>
                          -"restart identity|continue identity"_k >> -"cascade|restrict"_k);
 
 // The order of an index does not affect any result.

@@ -52,8 +52,13 @@ struct DropTable {
   bool if_exists = false;
 };
 
+struct TruncateTarget {
+  TableName name;
+  bool has_only_keyword = false;
+};
+
 struct TruncateTable {
-  std::vector<TableName> names;
+  std::vector<TruncateTarget> targets;
 };
 
 struct CreateIndex {

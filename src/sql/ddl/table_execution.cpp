@@ -135,9 +135,14 @@ Task<Status> execute(Environment& environment, const DropTable& statement) {
 }
 
 Task<Status> execute(Environment& environment, const TruncateTable& statement) {
-  for (const TableName& name : statement.names) {
+  for (const TruncateTarget& target : statement.targets) {
     CO_ASSIGN_OR_RETURN(const TableState table,
-                        co_await lock_table(environment.context, name, kTruncatePrivilege));
+                        co_await lock_table(environment.context, target.name, kTruncatePrivilege));
+    if (target.has_only_keyword &&
+        table.version->definition->partition_method != PartitionMethod::kNone) {
+      co_return make_error(ErrorCode::kWrongObjectType,
+                           "cannot truncate the partitioned table \"{}\" with ONLY", target.name);
+    }
     TableEditor editor(environment.get_transaction(), table);
     for (std::size_t index = 0; index < editor.get_partitions().size(); ++index)
       editor.truncate_partition(index);

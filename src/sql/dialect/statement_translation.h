@@ -35,6 +35,7 @@ struct Relation {
   std::string duckdb_sql;
   std::vector<RelationColumn> columns;
   std::string primary_key_name;
+  bool is_partitioned = false;
 };
 
 /// kMerge is only the kind of a statement, whose target is resolved for each of its actions.

@@ -57,6 +57,7 @@ class RelationResolver {
     relations.dependencies.push_back(
         {table_name, entry->id, definition, get_required_privilege(use)});
     relation.primary_key_name = definition->primary_key_name;
+    relation.is_partitioned = definition->partition_method != PartitionMethod::kNone;
     for (const ColumnDefinition& column : definition->columns) {
       relation.columns.push_back({column.name, column.type, column.default_expression,
                                   std::ranges::contains(definition->primary_key, column.id)});

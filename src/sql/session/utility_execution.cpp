@@ -184,7 +184,7 @@ Execution declare_cursor(SessionState& session, const utility::DeclareCursor& de
                                                  std::move(parameters)));
   if (!cursor->is_read()) {
     co_return make_error(ErrorCode::kFeatureNotSupported,
-                         "DECLARE CURSOR must not contain data-modifying statements");
+                         "DECLARE CURSOR must not contain a row change or a row locking clause");
   }
   cursor->is_holdable = declare.is_holdable;
   CO_RETURN_IF_ERROR(session.transaction.add_portal(declare.name, std::move(cursor)));

@@ -286,6 +286,9 @@ TranslatedFrom bind_relation(const Relation& relation, const FromItem& item,
 Relation resolve_relation(const FromItem& item, RelationUse use, StatementState& state) {
   Result<Relation> relation = state.context.resolve_relation(item.schema, item.name, use);
   if (!relation) relation.error().position = item.position;
+  // In PostgreSQL, ONLY excludes the partitions, and so every row.
+  if (relation && relation->is_partitioned && item.has_only_keyword)
+    throw_unsupported("ONLY with a partitioned table", item.position);
   return get_or_throw(std::move(relation));
 }
 

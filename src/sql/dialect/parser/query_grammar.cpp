@@ -276,10 +276,13 @@ FromItem parse_from_item(QueryCursor& cursor) {
 }
 
 FromItem parse_table_name(QueryCursor& cursor) {
-  cursor.accept("only");
+  const bool has_only_keyword = cursor.accept("only");
   const std::uint32_t position = cursor.get_byte_position();
   TableName table = cursor.take_table_name();
-  return {.position = position, .schema = std::move(table.schema), .name = std::move(table.name)};
+  return {.position = position,
+          .schema = std::move(table.schema),
+          .name = std::move(table.name),
+          .has_only_keyword = has_only_keyword};
 }
 
 std::vector<std::string> parse_name_list(QueryCursor& cursor) {

@@ -179,6 +179,7 @@ void parse_merge(QueryCursor& cursor, Statement& statement) {
 
 /// Returns the names that follow OF.
 std::vector<std::string> parse_locking_clause(QueryCursor& cursor) {
+  cursor.reject_keywords({"read"});
   if (!cursor.accept("share") && !cursor.accept("key", "share")) {
     cursor.accept("no", "key");
     cursor.expect("update");
@@ -207,6 +208,7 @@ Statement parse_statement(QueryCursor& cursor) {
     if (cursor.accept("for")) statement.locked_tables = parse_locking_clause(cursor);
   }
   if (statement.kind != RelationUse::kSelect && cursor.accept("returning")) {
+    cursor.reject_keywords({"with"});
     statement.returning = cursor.parse_list(parse_select_item);
   }
   cursor.accept(";");

@@ -113,6 +113,7 @@ struct FromItem {
 
   std::string schema;
   std::string name;
+  bool has_only_keyword = false;
 
   std::shared_ptr<const Query> subquery;
   bool is_lateral = false;
