@@ -6,11 +6,13 @@ from pathlib import Path
 
 import pytest
 from psycopg.pq import DiagnosticField, ExecStatus
+from support.query_structure import generate_schema, generate_structured_query
 from support.random_sql import generate_query
 
 SQL_DIRECTORY = Path(__file__).parent / "sql"
 RANDOM_QUERY_COUNT = 300
 RANDOM_REGEX_COUNT = 1000
+LARGE_ROW_COUNT = 10_000
 INTERVAL_OID = 1186
 TIME_ZONES = ["UTC", "America/New_York"]
 
@@ -32,6 +34,13 @@ PARAMETERIZED_QUERIES = [
     ("UPDATE accounts SET credit = $1, name = $2 WHERE id = $3", ["1.005", "x", "0"]),
     ("INSERT INTO accounts SELECT $1, $2 WHERE $3", ["99", "x", "false"]),
     ("SELECT $2", ["a", "b"]),
+]
+REFUSED_QUERIES = [
+    "SELECT sum(id) OVER (ORDER BY id ROWS BETWEEN 4 FOLLOWING AND 1 FOLLOWING EXCLUDE TIES) "
+    "FROM accounts",
+    "SELECT (SELECT min(id) FROM lines GROUP BY GROUPING SETS (a.id, id) HAVING a.id = id) "
+    "FROM accounts a",
+    "SELECT (WITH w AS (SELECT a.id + random() AS x) SELECT (SELECT x FROM w)) FROM accounts a",
 ]
 
 
@@ -121,6 +130,31 @@ def test_random_queries_match_postgres(connections, time_zone):
         assert execute_simple(fenceline, sql) in expected_results, sql
 
 
+@pytest.fixture(scope="module")
+def structure_connections(connections):
+    for connection, is_partitioned in zip(connections, (True, False), strict=True):
+        for statement in generate_schema(LARGE_ROW_COUNT, is_partitioned):
+            connection.execute(statement)
+    connections[1].execute("ANALYZE")
+    return connections
+
+
+@pytest.mark.parametrize(("is_large", "query_count"), [(False, 300), (True, 40)])
+def test_random_query_structures_match_postgres_or_are_refused(
+    structure_connections, is_large, query_count
+):
+    fenceline, reference = structure_connections
+    refusal_count = 0
+    for seed in range(query_count):
+        sql = generate_structured_query(seed, is_large)
+        result = execute_simple(fenceline, sql)
+        if result == {"sqlstate": b"0A000"}:
+            refusal_count += 1
+        else:
+            assert result == execute_simple(reference, sql), sql
+    assert refusal_count < query_count / 5
+
+
 @pytest.mark.parametrize("last_code", ["'ab  '", "'abc'", "1 + 1"])
 def test_long_values_lists_match_postgres(connections, last_code):
     texts = ["NULL", "'NULL'", "''", "' {\"a\\,'' '", "'é'", "1.50", "true"]
@@ -139,6 +173,17 @@ def test_long_values_lists_match_postgres(connections, last_code):
         + ", ".join(f"({index}.{index}, '{index}', ARRAY[{index}])" for index in range(40)),
     ]
     assert_same_results(connections, statements, "America/New_York")
+
+
+@pytest.mark.parametrize("sql", REFUSED_QUERIES)
+def test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan(connections, cluster, sql):
+    fenceline, reference = connections
+    assert "sqlstate" not in execute_simple(reference, sql)
+    assert execute_simple(fenceline, sql) == {"sqlstate": b"0A000"}
+    with cluster.connect() as other:
+        assert_same_results(
+            (other, reference), ["SELECT region, count(*) FROM accounts GROUP BY 1"]
+        )
 
 
 def test_parameter_types_and_results_match_postgres(connections):

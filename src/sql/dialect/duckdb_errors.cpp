@@ -19,11 +19,17 @@ struct KnownMessage {
   std::string_view message;
 };
 
+/// For the internal errors of DuckDB's planner on some deeply nested subqueries.
+constexpr std::string_view kDecorrelationFailure =
+    "this combination of correlated subqueries is not supported";
+
 constexpr std::array kKnownMessages = std::to_array<KnownMessage>({
     {"More than one row returned by a subquery", ErrorCode::kCardinalityViolation,
      "more than one row returned by a subquery used as an expression"},
     {"Max expression depth limit", ErrorCode::kStatementTooComplex,
      "expression is nested too deeply"},
+    {"Failed to bind column reference", ErrorCode::kFeatureNotSupported, kDecorrelationFailure},
+    {"vector::_M_range_check", ErrorCode::kFeatureNotSupported, kDecorrelationFailure},
     {"of INT16", ErrorCode::kNumericValueOutOfRange, "smallint out of range"},
     {"of INT32", ErrorCode::kNumericValueOutOfRange, "integer out of range"},
     {"of INT64", ErrorCode::kNumericValueOutOfRange, "bigint out of range"},

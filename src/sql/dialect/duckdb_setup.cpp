@@ -7,6 +7,7 @@
 
 #include "sql/dialect/duckdb_partitioning.h"
 #include "sql/dialect/functions/function_registry.h"
+#include "sql/dialect/optimizer_corrections.h"
 #include "sql/dialect/subquery_plans.h"
 
 namespace fenceline {
@@ -35,6 +36,7 @@ void register_postgres_functions(duckdb::DatabaseInstance& database) {
     loader.RegisterFunction(function);
   }
   dialect::restrict_subquery_rewrites(database);
+  dialect::register_optimizer_corrections(database);
 }
 
 void set_execution_settings(duckdb::ClientContext& context, const ExecutionSettings& settings) {

@@ -48,3 +48,15 @@ SELECT percentile_cont(ARRAY[0.9, NULL, 0.5]) WITHIN GROUP (ORDER BY amount), pe
 SELECT id, count(*) FROM (SELECT id FROM lines GROUP BY ROLLUP (quantity, id) UNION ALL SELECT id FROM lines) AS ids GROUP BY id
 SELECT id, count(*) OVER (ORDER BY quantity RANGE BETWEEN 2 PRECEDING AND 0 PRECEDING), count(*) OVER (ORDER BY discount DESC RANGE BETWEEN 0.0 FOLLOWING AND 1 FOLLOWING), count(*) OVER (ORDER BY billed_on RANGE BETWEEN INTERVAL '0 days' FOLLOWING AND '9 days' FOLLOWING) FROM lines
 SELECT id, count(*) OVER (ORDER BY billed_on RANGE BETWEEN '1 month' PRECEDING AND '1 day' PRECEDING), count(*) OVER (ORDER BY score RANGE BETWEEN 0.5 FOLLOWING AND 2 FOLLOWING), count(*) OVER (ORDER BY rate RANGE BETWEEN 1 PRECEDING AND 0.01 PRECEDING), count(*) OVER (ORDER BY quantity RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING) FROM lines
+SELECT id, count(*) OVER (ORDER BY id ROWS BETWEEN 3 FOLLOWING AND 1 FOLLOWING), count(*) FILTER (WHERE is_active) OVER (ORDER BY id RANGE BETWEEN 1 PRECEDING AND 4 PRECEDING), count(*) FILTER (WHERE is_active) OVER (ORDER BY id) FROM accounts
+SELECT sum(id) OVER (ORDER BY id ROWS NULL::integer PRECEDING) FROM accounts
+SELECT sum(id) OVER (ORDER BY opened_on RANGE nullif(INTERVAL '1 day', '1 day') PRECEDING) FROM accounts
+SELECT sum(1e308::float8) FROM accounts
+SELECT sum(3e38::real) FROM accounts GROUP BY region
+SELECT avg(1e308::float8) OVER (ORDER BY id) FROM accounts
+SELECT stddev(id * 1e200::float8) FROM accounts
+SELECT covar_pop(id, id * 1e200::float8) FROM accounts
+SELECT sum(x), avg(x), var_pop(x), regr_sxx(x, x), regr_avgx(1, x) FROM (VALUES (1::float8), ('Infinity'), (2)) t (x)
+SELECT id, sum(id) OVER (PARTITION BY region, region), sum(id) OVER (PARTITION BY region, is_active) FROM accounts
+SELECT count(DISTINCT joined) FROM (SELECT string_agg(repeat((n / 10)::text, 4), ',') OVER (PARTITION BY n / 10) AS joined FROM generate_series(1, 30000) n) t
+SELECT id, string_agg(note, nullif(id % 3, 0)::text) OVER (ORDER BY id ROWS 40 PRECEDING) FROM lines

@@ -97,3 +97,11 @@ SELECT quantity FROM lines UNION ALL SELECT id FROM accounts ORDER BY 1 OFFSET 3
 SELECT a.id, l.id FROM accounts a, LATERAL (SELECT id FROM lines WHERE account_id = a.id ORDER BY discount DESC FETCH FIRST 2 ROWS WITH TIES) AS l
 SELECT id FROM lines FETCH FIRST 2 ROWS WITH TIES
 SELECT a.id, l.id FROM accounts a LEFT JOIN lines l ON l.account_id=a.id AND l.id IN (SELECT max(id) FROM lines WHERE account_id=a.id)
+SELECT id, parent_id = nullif(id / 4, 1) OR (parent_id IS NULL AND nullif(id / 4, 1) IS NULL) FROM accounts
+SELECT count(*) FILTER (WHERE NOT (a.region = b.region OR (a.region IS NULL AND b.region IS NULL))) FROM accounts a JOIN accounts b ON a.parent_id = b.parent_id OR (a.parent_id IS NULL AND b.parent_id IS NULL)
+SELECT count(*) FROM generate_series(1, 1500) x, generate_series(1, 1500) y WHERE y BETWEEN x - 2 AND x + 2 AND y % 5 >= x % 4 AND y % 3 <= x % 7
+SELECT id, (SELECT count(*) FROM (SELECT id FROM lines WHERE account_id = a.id ORDER BY id OFFSET 2) t), (SELECT max(id) FROM (SELECT id FROM lines WHERE account_id = a.id ORDER BY id LIMIT 3 OFFSET 2) t) FROM accounts a
+WITH RECURSIVE regions AS (SELECT region FROM accounts UNION SELECT 'north'), both_sides AS (SELECT * FROM regions UNION ALL (SELECT * FROM regions UNION SELECT 'x')) SELECT * FROM both_sides
+SELECT a.id, t.* FROM accounts a, LATERAL (WITH own AS (SELECT * FROM lines WHERE account_id = a.id), later AS (SELECT * FROM own WHERE id > 20) SELECT id, EXISTS (SELECT FROM later WHERE later.note = own.note AND later.id < own.id) FROM own) t
+SELECT id, (WITH RECURSIVE path AS (SELECT a.id UNION ALL SELECT id / 2 FROM path WHERE id > 1) SELECT sum((SELECT count(*) FROM path q WHERE q.id < p.id)) FROM path p) FROM accounts a
+SELECT count(*) FROM (SELECT floor(random() * 4) AS bucket FROM generate_series(1, 5000) GROUP BY 1) t WHERE bucket < 2

@@ -72,6 +72,7 @@ class AggregateCall {
       order_sql_ = " ORDER BY " + format_sort_item(value.sql, {});
   }
 
+  TypedSql translate_row_count() const;
   TypedSql translate_sum(const TypedSql& value) const;
   TypedSql translate_average();
   TypedSql translate_dispersion() const;
@@ -171,6 +172,13 @@ TypedSql AggregateCall::resolve_argument(std::initializer_list<TypeId> types) co
   return type == kNumericType ? coerce_to_numeric(arguments_[0]) : coerce(arguments_[0], type);
 }
 
+TypedSql AggregateCall::translate_row_count() const {
+  if (!clauses_.window) return {apply("count", "*"), kBigintType};
+  // DuckDB's count(*) visits every row of each frame to apply a filter, and is negative for a frame
+  // that ends before it starts.
+  return make_sql(kBigintType, "greatest({}, 0)", apply("count", clauses_.filter ? "true" : "*"));
+}
+
 TypedSql AggregateCall::translate_sum(const TypedSql& value) const {
   const DataType& type = value.type;
   if (is_integer(type)) {
@@ -178,7 +186,6 @@ TypedSql AggregateCall::translate_sum(const TypedSql& value) const {
     return type.id == kBigint ? cast_decimal(sum, make_decimal_type(kMaxNumericPrecision, 0))
                               : make_duckdb_cast(sum.sql, kBigintType);
   }
-  if (type.id == kDouble) return {apply("sum", value.sql), type};
   const TypedSql& decimal = get_fastest_form(value);
   if (!is_decimal(decimal.type) ||
       decimal.type.precision - decimal.type.scale > kMaxSummedIntegerDigits ||
@@ -250,9 +257,10 @@ TypedSql AggregateCall::translate_string_aggregation() {
   if (arguments_.size() != 2 || !std::ranges::all_of(arguments_, is_text)) throw_undefined();
   const TypedSql value = coerce(arguments_[0], kTextType);
   sort_distinct_values(value);
-  return {apply("string_agg", fmt::format("{}, coalesce({}, '')", value.sql,
-                                          coerce(arguments_[1], kTextType).sql)),
-          kTextType};
+  return {
+      apply(clauses_.window ? "pg_string_agg" : "string_agg",
+            fmt::format("{}, coalesce({}, '')", value.sql, coerce(arguments_[1], kTextType).sql)),
+      kTextType};
 }
 
 TypedSql AggregateCall::translate_ordered_set() {
@@ -287,7 +295,7 @@ TypedSql AggregateCall::translate() {
   if (clauses_.is_within_group) return translate_ordered_set();
   if (name_ == "string_agg") return translate_string_aggregation();
   if (is_regression(name_)) return translate_regression();
-  if (name_ == "count" && clauses_.has_star) return {apply("count", "*"), kBigintType};
+  if (name_ == "count" && clauses_.has_star) return translate_row_count();
   if (name_ == "count" && arguments_.empty()) {
     throw_error(ErrorCode::kWrongObjectType,
                 "count(*) must be used to call a parameterless aggregate function");

@@ -37,7 +37,7 @@ TranslatedFrom translate_table(const FromItem& item, Scope& outer) {
   std::vector<ScopeColumn> columns;
   for (const ResultColumn& column : query->columns)
     columns.push_back({column.name, with_type_modifier({"", column.type}, column.type_modifier)});
-  return apply_alias(bind_source(query->duckdb_name, std::move(columns), outer.state), item,
+  return apply_alias(bind_source(query->duckdb_sql, std::move(columns), outer.state), item,
                      item.name);
 }
 

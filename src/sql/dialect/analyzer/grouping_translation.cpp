@@ -45,7 +45,13 @@ std::string translate_item(const GroupingItem& item, bool has_grouping_sets, Sco
   constexpr std::array<std::string_view, 4> kKeywords = {"", "ROLLUP ", "CUBE ", "GROUPING SETS "};
   std::vector<std::string> parts;
   for (const Expression& expression : item.expressions) {
+    const std::size_t local_count = scope.local_reference_count;
+    const std::size_t outer_count = scope.outer_reference_count;
     parts.push_back(add_key(translate_key(expression), has_grouping_sets, scope));
+    // DuckDB does not replace such a key with NULL in the sets that omit it.
+    if (has_grouping_sets && scope.local_reference_count == local_count &&
+        scope.outer_reference_count > outer_count)
+      throw_unsupported("a column of an outer query in a grouping set", expression.position);
   }
   for (const GroupingItem& inner : item.items) {
     parts.push_back(translate_item(inner, has_grouping_sets, scope, translate_key));

@@ -131,18 +131,34 @@ std::string translate_with(const WithClause& with, Scope& scope) {
                   table.name);
     }
     const NamedQuery declaration{
-        .name = table.name, .duckdb_name = scope.state.make_alias(), .is_defined = false};
+        .name = table.name, .duckdb_sql = scope.state.make_alias(), .is_defined = false};
     if (with.is_recursive) scope.named_queries.push_back(declaration);
     const bool may_recurse = with.is_recursive && table.query->kind == QueryKind::kUnion;
+    const std::size_t outer_reference_count = scope.outer_reference_count;
     Scope inner = scope.make_child();
     const std::string inner_with = may_recurse ? translate_with(table.query->with, inner) : "";
     const TranslatedQuery query =
         may_recurse ? translate_recursive_union(table, scope.named_queries.back(), inner)
                     : translate_query(*table.query, scope);
     if (!with.is_recursive) scope.named_queries.push_back(declaration);
-    define_columns(scope.named_queries.back(), query.columns, table);
-    definitions.push_back(
-        fmt::format("{} AS ({}{})", declaration.duckdb_name, inner_with, query.sql));
+    NamedQuery& named = scope.named_queries.back();
+    define_columns(named, query.columns, table);
+    std::string body = fmt::format("({}{})", inner_with, query.sql);
+    // DuckDB keeps the duplicates of a UNION that could recurse but does not.
+    if (with.is_recursive && named.reference_count == 0)
+      body = fmt::format("(SELECT * FROM {})", body);
+    std::string definition = fmt::format("{} AS {}", named.duckdb_sql, body);
+    if (scope.outer_reference_count == outer_reference_count) {
+      definitions.push_back(std::move(definition));
+      continue;
+    }
+    // DuckDB loses the correlation of a named query that a nested subquery reads.
+    if (is_volatile(body)) throw_unsupported("a volatile function in a correlated WITH query");
+    named.is_correlated = true;
+    named.duckdb_sql =
+        named.reference_count == 0
+            ? body
+            : fmt::format("(WITH RECURSIVE {} SELECT * FROM {})", definition, named.duckdb_sql);
   }
   if (definitions.empty()) return "";
   return fmt::format("WITH {}{} ", with.is_recursive ? "RECURSIVE " : "",

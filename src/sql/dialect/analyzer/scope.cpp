@@ -150,8 +150,10 @@ std::size_t Scope::count_enclosing_levels() const {
 
 NamedQuery* Scope::find_named_query(std::string_view name) {
   const auto query = std::ranges::find(named_queries, name, &NamedQuery::name);
-  if (query != named_queries.end()) return &*query;
-  return parent != nullptr ? parent->find_named_query(name) : nullptr;
+  NamedQuery* found = query != named_queries.end() ? &*query : nullptr;
+  if (found == nullptr && parent != nullptr) found = parent->find_named_query(name);
+  if (found != nullptr && found->is_correlated) ++outer_reference_count;
+  return found;
 }
 
 }  // namespace fenceline::dialect

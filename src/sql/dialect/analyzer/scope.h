@@ -65,10 +65,13 @@ struct WholeRow {
 /// A query that WITH has named.
 struct NamedQuery {
   std::string name;
-  std::string duckdb_name;
+  /// A name, or the whole subquery if `is_correlated`.
+  std::string duckdb_sql;
   std::vector<ResultColumn> columns;
   /// False while the first input of a recursive query is translated.
   bool is_defined = true;
+  /// Whether it reads a column of an enclosing query.
+  bool is_correlated = false;
   std::size_t reference_count = 0;
 };
 
@@ -118,6 +121,7 @@ struct Scope {
   TypedSql use_column(const ScopeColumn& column, std::uint32_t position);
   /// Rewrites `value` to its form after grouping, and returns true, if GROUP BY determines it.
   bool match_grouped_expression(TypedSql& value) const;
+  /// A correlated result counts as an outer reference.
   NamedQuery* find_named_query(std::string_view name);
   /// Counts the levels, from this one outward, that a subquery within it may be correlated with.
   std::size_t count_enclosing_levels() const;

@@ -170,7 +170,13 @@ std::string SelectList::translate_order_and_limits(const Query& query) {
   const std::string limit =
       translate_row_count(query.limit, "LIMIT", ErrorCode::kInvalidRowCountInLimit);
   const std::string offset_clause = query.offset ? " OFFSET " + offset : "";
-  if (!query.keeps_ties) return fmt::format("{} LIMIT {}{}", order, limit, offset_clause);
+  if (!query.keeps_ties && !query.offset) return fmt::format("{} LIMIT {}", order, limit);
+  if (!query.keeps_ties) {
+    // A correlated subquery returns no rows if the sum of its limit and offset overflows. DuckDB
+    // reads a NULL limit as the largest one, and least ignores NULL.
+    return fmt::format("{} LIMIT least({}, {} - coalesce({}, 0)){}", order, limit,
+                       std::numeric_limits<std::int64_t>::max(), offset, offset_clause);
+  }
   return fmt::format(" QUALIFY coalesce({0} > 0 AND {1} - coalesce({2}, 0) <= {0}, true){3}{4}",
                      limit, make_rank(query), offset, order, offset_clause);
 }

@@ -80,14 +80,19 @@ bool is_zero_constant(const TypedSql& value) {
   return text.contains('0') && text.find_first_of("123456789") == text.npos;
 }
 
+/// Makes `offset_sql` fail with `error` unless `condition` holds.
+std::string guard_offset(std::string_view offset_sql, const std::string& condition,
+                         const Error& error) {
+  return fmt::format("CASE WHEN {} = 1 THEN {} END",
+                     make_minimum_check(make_duckdb_cast(condition, kBigintType), 1, error),
+                     offset_sql);
+}
+
 /// Makes `offset_sql`, the final form of the RANGE offset `offset`, fail if that is zero.
 std::string reject_zero_offset(const TypedSql& offset, std::string_view offset_sql) {
-  const TypedSql is_nonzero = make_comparison("<>", offset, {.sql = "'0'", .literal = "0"});
-  const Error error{ErrorCode::kFeatureNotSupported,
-                    "a computed RANGE offset of zero is not supported here; use CURRENT ROW"};
-  return fmt::format("CASE WHEN {} = 1 THEN {} END",
-                     make_minimum_check(make_duckdb_cast(is_nonzero.sql, kBigintType), 1, error),
-                     offset_sql);
+  return guard_offset(offset_sql, make_comparison("<>", offset, {.sql = "'0'", .literal = "0"}).sql,
+                      {ErrorCode::kFeatureNotSupported,
+                       "a computed RANGE offset of zero is not supported here; use CURRENT ROW"});
 }
 
 /// Returns nothing for CURRENT ROW. `is_inner` holds for a FOLLOWING start and a PRECEDING end,
@@ -97,10 +102,16 @@ std::optional<std::string> translate_offset(const Expression& expression,
                                             Scope& scope) {
   TypedSql offset = translate_in_clause(expression, scope, Clause::kLimit);
   const Error negative{ErrorCode::kInvalidWindowFrameOffset, "frame offset must not be negative"};
-  if (is_null_literal(offset))
-    throw_error(ErrorCode::kNullValueNotAllowed, "frame offset must not be null");
-  if (!range_key)
-    return make_minimum_check(coerce_argument(offset, kBigintType, "ROWS"), 0, negative);
+  const Error null{ErrorCode::kNullValueNotAllowed, "frame offset must not be null"};
+  if (is_null_literal(offset)) throw_error(null.code, "{}", null.message);
+  // DuckDB accepts a NULL offset.
+  const auto reject_null = [&](const TypedSql& value, std::string_view sql) {
+    return guard_offset(sql, fmt::format("({} IS NOT NULL)", value.sql), null);
+  };
+  if (!range_key) {
+    offset = coerce_argument(offset, kBigintType, "ROWS");
+    return reject_null(offset, make_minimum_check(offset, 0, negative));
+  }
   const DataType& key_type = range_key->type;
   const bool is_time = key_type.id == kTimestamp || key_type.id == kTimestampTz;
   const DataType type = is_time                ? DataType{kInterval}
@@ -118,7 +129,7 @@ std::optional<std::string> translate_offset(const Expression& expression,
                                                 key_type.id == kTimestampTz)
                           : is_integer(type) ? make_minimum_check(offset, 0, negative)
                                              : offset.sql;
-  return is_inner ? reject_zero_offset(offset, sql) : sql;
+  return reject_null(offset, is_inner ? reject_zero_offset(offset, sql) : sql);
 }
 
 std::string translate_order_and_frame(const Window& window, Scope& scope) {
@@ -134,6 +145,9 @@ std::string translate_order_and_frame(const Window& window, Scope& scope) {
   } else if (frame.unit == "groups" && window.order_by.empty()) {
     throw_error(ErrorCode::kWindowingError, "GROUPS mode requires an ORDER BY clause");
   }
+  // DuckDB returns rows for such a frame if it ends before it starts.
+  if (frame.exclusion == "ties" && has_offset(frame.start) && frame.start.kind == frame.end.kind)
+    throw_unsupported("EXCLUDE TIES between two PRECEDING or two FOLLOWING offsets");
   const auto format_bound = [&](const FrameBound& bound) {
     if (bound.kind == FrameBoundKind::kCurrentRow) {
       const bool avoids_streaming =

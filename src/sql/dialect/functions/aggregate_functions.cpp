@@ -8,10 +8,23 @@
 namespace fenceline::dialect {
 namespace {
 
+/// Throws if `result` is infinite although `left` and `right` are not.
+void check_overflow(double result, double left = 0, double right = 0) {
+  if (std::isinf(result) && !std::isinf(left) && !std::isinf(right)) [[unlikely]]
+    throw_error(ErrorCode::kNumericValueOutOfRange, "value out of range: overflow");
+}
+
+template <typename T>
+T add_checked(const T& left, const T& right) {
+  T sum = left + right;
+  if constexpr (std::is_floating_point_v<T>) check_overflow(sum, left, right);
+  return sum;
+}
+
 template <typename T>
 struct Sum {
   using Input = T;
-  void add(const T& value) { total = total ? *total + value : value; }
+  void add(const T& value) { total = total ? add_checked(*total, value) : value; }
   void merge(const Sum& other) {
     if (other.total) add(*other.total);
   }
@@ -33,6 +46,28 @@ struct Extremum {
   std::optional<T> finish() const { return best; }
 
   std::optional<T> best;
+};
+
+/// DuckDB's string_agg returns text that a window frees when one of its threads finishes.
+struct Concatenation {
+  using Input = std::string_view;
+  void add(std::string_view value, std::string_view separator) {
+    if (!text) {
+      text = value;
+      first_separator = separator;
+      return;
+    }
+    check_result_length(text->size() + separator.size() + value.size());
+    text->append(separator).append(value);
+  }
+  void merge(const Concatenation& other) {
+    if (other.text) add(*other.text, other.first_separator);
+  }
+  std::optional<std::string> finish() const { return text; }
+
+  std::optional<std::string> text;
+  /// Precedes `text` when it is appended to another state.
+  std::string first_separator;
 };
 
 struct Dispersion {
@@ -69,9 +104,10 @@ struct FloatVariance {
   using Input = double;
   void add(double value) {
     count += 1;
-    sum += value;
+    sum = add_checked(sum, value);
     const double deviation = value * count - sum;
     squared_deviations += count > 1 ? deviation * deviation / (count * (count - 1)) : deviation;
+    check_overflow(squared_deviations);
   }
   void merge(const FloatVariance& other) {
     if (count > 0 && other.count > 0) {
@@ -79,8 +115,9 @@ struct FloatVariance {
       squared_deviations += count * other.count * difference * difference / (count + other.count);
     }
     count += other.count;
-    sum += other.sum;
+    sum = add_checked(sum, other.sum);
     squared_deviations += other.squared_deviations;
+    check_overflow(squared_deviations);
   }
   std::optional<double> finish() const {
     if (count <= Kind.is_sample) return std::nullopt;
@@ -97,8 +134,8 @@ struct FloatVariance {
 struct RegressionSums {
   void add(double y, double x) {
     const double previous_count = count++;
-    sum_x += x;
-    sum_y += y;
+    sum_x = add_checked(sum_x, x);
+    sum_y = add_checked(sum_y, y);
     const double deviation_x = x * count - sum_x;
     const double deviation_y = y * count - sum_y;
     // The deviations of the first pair are 0, or NaN if a value is not finite.
@@ -106,6 +143,7 @@ struct RegressionSums {
     xx += deviation_x * deviation_x * scale;
     yy += deviation_y * deviation_y * scale;
     xy += deviation_x * deviation_y * scale;
+    check_products();
   }
   void merge(const RegressionSums& other) {
     if (count > 0 && other.count > 0) {
@@ -117,11 +155,16 @@ struct RegressionSums {
       xy += weight * difference_x * difference_y;
     }
     count += other.count;
-    sum_x += other.sum_x;
-    sum_y += other.sum_y;
+    sum_x = add_checked(sum_x, other.sum_x);
+    sum_y = add_checked(sum_y, other.sum_y);
     xx += other.xx;
     yy += other.yy;
     xy += other.xy;
+    check_products();
+  }
+  /// An infinite input makes them NaN.
+  void check_products() const {
+    for (const double sum : {xx, yy, xy}) check_overflow(sum);
   }
 
   double count = 0;
@@ -205,6 +248,42 @@ void add_aggregate(FunctionRegistry& registry, const std::string& name) {
   registry.aggregate_functions.push_back(std::move(function));
 }
 
+/// `Sum<double>` with the state inside DuckDB's, which is several times faster than behind a
+/// pointer.
+struct DoubleSum {
+  using State = Sum<double>;
+  // NOLINTBEGIN(readability-identifier-naming): DuckDB calls these names.
+  static bool IgnoreNull() { return true; }
+  static void Initialize(State& state) { new (&state) State(); }
+  template <typename...>
+  static void Operation(State& state, double value, duckdb::AggregateUnaryInput&) {
+    state.add(value);
+  }
+  template <typename...>
+  static void ConstantOperation(State& state, double value, duckdb::AggregateUnaryInput&,
+                                duckdb::idx_t row_count) {
+    for (duckdb::idx_t row = 0; row < row_count; ++row) state.add(value);
+  }
+  template <typename...>
+  static void Combine(const State& source, State& target, duckdb::AggregateInputData&) {
+    target.merge(source);
+  }
+  template <typename...>
+  static void Finalize(State& state, double& result, duckdb::AggregateFinalizeData& output) {
+    result = state.total.value_or(0);
+    if (!state.total) output.ReturnNull();
+  }
+  // NOLINTEND(readability-identifier-naming)
+};
+
+void add_double_sum(FunctionRegistry& registry) {
+  auto function =
+      duckdb::AggregateFunction::UnaryAggregate<DoubleSum::State, double, double, DoubleSum>(
+          duckdb::LogicalType::DOUBLE, duckdb::LogicalType::DOUBLE);
+  function.name = "pg_float8_sum";
+  registry.aggregate_functions.push_back(std::move(function));
+}
+
 template <Dispersion Kind>
 void add_dispersion(FunctionRegistry& registry, const std::string& name) {
   add_aggregate<NumericVariance<Kind>>(registry, "pg_numeric_" + name);
@@ -282,6 +361,8 @@ void add_aggregate_functions(FunctionRegistry& registry) {
   add_aggregate<Extremum<Interval, false>>(registry, "pg_interval_min");
   add_aggregate<Extremum<Interval, true>>(registry, "pg_interval_max");
   add_aggregate<Sum<float>>(registry, "pg_float4_sum");
+  add_double_sum(registry);
+  add_aggregate<Concatenation, 2>(registry, "pg_string_agg");
   add_dispersion<{.is_sample = true, .is_deviation = false}>(registry, "var_samp");
   add_dispersion<{.is_sample = false, .is_deviation = false}>(registry, "var_pop");
   add_dispersion<{.is_sample = true, .is_deviation = true}>(registry, "stddev_samp");

@@ -1,0 +1,262 @@
+"""Generates queries of random structure whose results do not depend on the order of evaluation.
+
+Every table and subquery has the integer columns k, a and b and the text column s, so any relation
+can replace any other. Column k is nearly unique, which bounds the joins of large relations.
+"""
+
+import random
+
+COLUMNS = ["k", "a", "b", "s"]
+SMALL_ROW_COUNTS = {"empty": 0, "single": 1, "few": 9, "many": 40}
+# The expressions give a, b and s of row n. A run of 2,500 rows is longer than a DuckDB vector.
+LARGE_DISTRIBUTIONS = {
+    "runs": "nullif(n / 2500 % 7, 1), n / 4500 % 3, nullif(n / 3000 % 4, 2)",
+    "skewed": "CASE WHEN n % 97 = 0 THEN n % 11 ELSE 3 END, nullif(n % 5, 4), n % 3",
+    "sparse": "CASE WHEN n / 5000 % 3 = 1 THEN n * 37 % 3001 END, 6 - n / 700, n * 7 % 1999",
+}
+PARTITION_COUNT = 4
+JOIN_KINDS = ["JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
+COMPARISONS = ["=", "=", "<", "<=", ">", ">=", "<>"]
+SET_OPERATORS = ["UNION", "UNION ALL", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL"]
+SORT_ORDERS = ["", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
+FRAME_STARTS = ["UNBOUNDED PRECEDING", "3 PRECEDING", "CURRENT ROW", "4 FOLLOWING"]
+FRAME_ENDS = ["{} PRECEDING", "CURRENT ROW", "{} FOLLOWING", "UNBOUNDED FOLLOWING"]
+FRAME_EXCLUSIONS = ["", "", "", "EXCLUDE CURRENT ROW", "EXCLUDE GROUP", "EXCLUDE TIES"]
+ROW_HASH = """(coalesce(k, -5)::bigint * 7919 + coalesce(a, -7)::bigint * 104729
+    + coalesce(b, -9)::bigint * 1299709 + coalesce(ascii(md5(s)), 1)) % 1000003"""
+
+
+def generate_schema(large_row_count, is_partitioned):
+    """Yields the statements that create the tables. Only Fenceline accepts `is_partitioned`."""
+    small_distribution = "nullif(n * 5 % 7, 5), nullif(n % 4, 2), nullif(n % 5, 3)"
+    tables = [(name, count, small_distribution) for name, count in SMALL_ROW_COUNTS.items()]
+    tables += [(name, large_row_count, values) for name, values in LARGE_DISTRIBUTIONS.items()]
+    for name, row_count, values in tables:
+        create = f"CREATE TABLE {name} (k integer PRIMARY KEY, a integer, b integer, s text)"
+        if is_partitioned and name in ("runs", "sparse"):
+            yield f"{create} PARTITION BY RANGE (k)"
+            size = row_count // PARTITION_COUNT + 1
+            for low in range(0, row_count, size):
+                bounds = f"FROM ({low}) TO ({low + size})"
+                yield f"ALTER TABLE {name} ADD PARTITION p{low} FOR VALUES {bounds}"
+        else:
+            yield create
+        yield f"""INSERT INTO {name} SELECT k, a, b, repeat('text', s % 2 * 4) || s
+            FROM (SELECT n, {values} FROM generate_series(0, {row_count} - 1) n) t (k, a, b, s)"""
+
+
+class QueryGenerator:
+    """`aliases` names the relations whose columns an expression may reference, and `outer` those
+    of the enclosing queries. `depth` bounds the nesting. Only `is_large` allows large tables."""
+
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+        self.alias_count = 0
+        self.small_tables = [*SMALL_ROW_COUNTS, *["few", "many"] * 3]
+
+    def choose(self, *alternatives):
+        return self.random.choice(alternatives)
+
+    def create_alias(self):
+        self.alias_count += 1
+        return f"t{self.alias_count}"
+
+    def generate_column(self, aliases):
+        return f"{self.choose(*aliases)}.{self.choose('k', 'a', 'a', 'b', 'b')}"
+
+    def generate_integer(self, aliases):
+        left, right = self.generate_column(aliases), self.generate_column(aliases)
+        return self.choose(
+            *[left] * 10,
+            f"{left} + {right}",
+            f"{left} % 3",
+            f"{left}::bigint",
+            f"coalesce({left}, {self.choose(right, 2)})",
+            f"CASE WHEN {left} > 2 THEN {right} END",
+            self.choose("1 + 0", "NULL::integer"),
+        )
+
+    def generate_comparison(self, left_aliases, right_aliases):
+        operator = self.choose(*COMPARISONS, "IS DISTINCT FROM", "IS NOT DISTINCT FROM")
+        if self.random.random() < 0.1:
+            return f"{self.choose(*left_aliases)}.s {operator} {self.choose(*right_aliases)}.s"
+        left, right = self.generate_integer(left_aliases), self.generate_integer(right_aliases)
+        if self.random.random() < 0.05:
+            return f"({left} = {right} OR ({left} IS NULL AND {right} IS NULL))"
+        return f"{left} {operator} {right}"
+
+    def generate_predicate(self, aliases, depth):
+        value = self.generate_integer(aliases)
+        constant = self.choose(0, 1, 2, 3, 3, 5, 2600)
+        match self.random.randrange(9 if depth > 0 else 4):
+            case 0 | 1:
+                return self.generate_comparison(aliases[-1:], aliases)
+            case 2:
+                return f"{value} {self.choose(*COMPARISONS)} {constant}"
+            case 3:
+                test = self.choose("IS NULL", "IS NOT NULL", "IN (1, 3, 4)", "BETWEEN 2 AND 3")
+                return f"{value} {test}"
+            case 4 | 5:
+                left, right = (self.generate_predicate(aliases, depth - 1) for _ in range(2))
+                return f"({left}) {self.choose('AND', 'AND', 'OR', 'AND NOT')} ({right})"
+        alias, source = self.generate_source(aliases[-2:] * self.choose(0, 1), depth - 1, False)
+        if self.random.random() < 0.7:
+            source += f" WHERE {self.generate_comparison([alias], aliases)}"
+            source += self.choose("", f" AND {self.generate_comparison([alias], aliases)}")
+        values = f"(SELECT {self.generate_integer([alias])} FROM {source})"
+        row = f"({value}, {self.generate_column(aliases)})"
+        return self.choose(
+            f"{self.choose('', 'NOT ')}EXISTS {values}",
+            f"{row} {self.choose('IN', 'NOT IN')} (SELECT {alias}.a, {alias}.b FROM {source})",
+            f"{value} {self.choose('IN', 'NOT IN')} {values}",
+            f"{value} {self.choose(*COMPARISONS)} {self.choose('ANY', 'ALL')} {values}",
+            f"{value} >= (SELECT {self.generate_aggregate([alias])} FROM {source})",
+        )
+
+    def generate_aggregate(self, aliases, is_window=False):
+        value = self.generate_column(aliases)
+        distinct = "" if is_window else self.choose("", "", "DISTINCT ")
+        function = self.choose("count", "sum", "avg", "min", "max", "bit_xor")
+        call = self.choose("count(*)", *[f"{function}({distinct}{value})"] * 5)
+        if self.random.random() < 0.2:
+            call += f" FILTER (WHERE {self.generate_predicate(aliases, 0)})"
+        return call
+
+    def generate_total_order(self, alias):
+        columns = self.random.sample(COLUMNS, len(COLUMNS))
+        return ", ".join(f"{alias}.{column}{self.choose(*SORT_ORDERS)}" for column in columns)
+
+    def generate_source(self, outer, depth, is_large):
+        """Returns an alias and the FROM item that defines it."""
+        alias = self.create_alias()
+        if depth <= 0 or self.random.random() < 0.2:
+            tables = LARGE_DISTRIBUTIONS if is_large else self.small_tables
+            return alias, f"{self.choose(*tables)} {alias}"
+        return alias, f"({self.generate_query(outer, depth, is_large)}) {alias} (k, a, b, s)"
+
+    def generate_select_list(self, aliases):
+        a, b = self.generate_integer(aliases), self.generate_integer(aliases)
+        return f"{self.choose(*aliases)}.k, {a}, {b}, {self.choose(*aliases)}.s"
+
+    def generate_filter(self, alias, source, outer, depth, _is_large):
+        predicate = self.generate_predicate([*outer, alias], depth)
+        if self.random.random() < 0.3:
+            return f"SELECT {alias}.k, {alias}.a, ({predicate})::integer, {alias}.s FROM {source}"
+        return (
+            f"SELECT {self.generate_select_list([*outer, alias])} FROM {source} WHERE {predicate}"
+        )
+
+    def generate_join(self, alias, source, outer, depth, is_large):
+        kind = self.choose(*JOIN_KINDS)
+        is_lateral = kind in ("JOIN", "LEFT JOIN") and self.random.random() < 0.25
+        are_both_large = is_large and not is_lateral and self.random.random() < 0.4
+        other, other_source = self.generate_source(
+            outer + [alias] * is_lateral, depth - 1, are_both_large
+        )
+        condition_count = self.choose(1, 1, 2, 2, 3, 4)
+        conditions = [self.generate_comparison([alias], [other]) for _ in range(condition_count)]
+        if are_both_large or kind == "FULL JOIN":
+            conditions[0] = f"{self.generate_column([alias])} = {other}.k"
+        if self.random.random() < 0.3:
+            conditions.append(f"({self.generate_predicate([*outer, other, alias], 1)})")
+        if not is_lateral and self.random.random() < 0.5:
+            source, other_source = other_source, source
+        return f"""SELECT {self.generate_select_list([alias, other])} FROM {source}
+            {kind} {"LATERAL " * (is_lateral and other_source.startswith("("))}{other_source}
+            ON {" AND ".join(conditions)}"""
+
+    def generate_grouping(self, alias, source, outer, _depth, _is_large):
+        first, second = (f"({self.generate_aggregate([alias])} % 9973)::integer" for _ in range(2))
+        having = self.choose("", "", f"HAVING {first} > {self.generate_constant_or_column(outer)}")
+        if self.random.random() < 0.2:
+            return f"SELECT count(*), {first}, {second}, min({alias}.s) FROM {source} {having}"
+        key, text = self.generate_column([alias]), f"{alias}.s"
+        keys, text = self.choose(
+            (key, f"max({text})"),
+            (key, f"md5(string_agg({self.choose('', 'DISTINCT')} {text}, ',' ORDER BY {text}))"),
+            (key, f"mode() WITHIN GROUP (ORDER BY {text})"),
+            (f"ROLLUP ({key})", f"md5(array_agg({text} ORDER BY {text} DESC)::text)"),
+            (f"{key}, {text}", text),
+            (f"{self.choose('ROLLUP', 'CUBE')} ({key}, {text})", text),
+            (f"GROUPING SETS (({key}), ({text}), ({key}), ())", text),
+        )
+        second = self.choose(second, second, f"grouping({key})")
+        return f"SELECT {key}, {first}, {second}, {text} FROM {source} GROUP BY {keys} {having}"
+
+    def generate_constant_or_column(self, aliases):
+        return self.generate_column(aliases) if aliases else self.choose(0, 2)
+
+    def generate_window(self, alias, source, _outer, _depth, is_large):
+        value = self.generate_column([alias])
+        unit = self.choose("ROWS", "RANGE", "GROUPS")
+        order = self.generate_column([alias]) + self.choose(*SORT_ORDERS)
+        calls = ["rank()", "dense_rank()", *[self.generate_aggregate([alias], is_window=True)] * 4]
+        lists = []
+        if unit == "ROWS":
+            order = self.generate_total_order(alias)
+            calls += ["row_number()", "ntile(7)", f"lag({value}, 2)", f"lead({value}, 2100, 4)"]
+            calls += [f"first_value({value})", f"last_value({value})", f"nth_value({value}, 2)"]
+            lists = [f"string_agg({alias}.s, ',')", f"array_agg({value})"]
+        start = self.random.randrange(len(FRAME_STARTS))
+        end = self.choose(*FRAME_ENDS[max(start - 1, 0) :]).format(self.choose(0, 1, 2, 6))
+        frame = f"{unit} BETWEEN {FRAME_STARTS[start]} AND {end} {self.choose(*FRAME_EXCLUSIONS)}"
+        # PostgreSQL can take quadratic time for a frame whose start moves.
+        if is_large and (unit != "ROWS" or "UNBOUNDED" in frame):
+            frame = ""
+        partition = self.choose("", f"PARTITION BY {alias}.{self.choose(*COLUMNS)}")
+        window = f"OVER ({partition} ORDER BY {order} {frame})"
+        number, text = f"({self.choose(*calls)} {window} % 9973)::integer", f"{alias}.s"
+        if lists and frame and self.random.random() < 0.5:
+            text = f"md5(({self.choose(*lists)} {window})::text)"
+        keys = f"{value}, {self.generate_column([alias])}"
+        total = f"{self.generate_aggregate([alias], is_window=True)} OVER (PARTITION BY {keys})"
+        other = self.choose(f"{alias}.a", f"({total} % 9973)::integer")
+        return f"SELECT {alias}.k, {other}, {number}, {text} FROM {source}"
+
+    def generate_set_operation(self, alias, source, outer, depth, is_large):
+        other, other_source = self.generate_source(outer, depth - 1, is_large)
+        key = self.choose("k", "a")
+        return f" {self.choose(*SET_OPERATORS)} ".join(
+            f"SELECT {name}.{key}, {name}.a, {name}.b, {name}.s FROM {item}"
+            for name, item in [(alias, source), (other, other_source)]
+        )
+
+    def generate_common_table(self, alias, source, outer, depth, is_large):
+        name = self.create_alias()
+        definition = f"SELECT {alias}.* FROM {source}"
+        recursive = self.choose("", "", "RECURSIVE")
+        if recursive:
+            step = f"SELECT k, a + 1, b, s FROM {self.choose(name, name, 'few')}"
+            definition += f" {self.choose('UNION', 'UNION ALL')} {step} WHERE a BETWEEN 0 AND 3"
+        enclosing_tables = self.small_tables
+        if not is_large:
+            self.small_tables = enclosing_tables + [name] * 8
+        reader = self.create_alias()
+        generate = self.choose(self.generate_filter, self.generate_join)
+        body = generate(reader, f"{name} {reader}", outer, depth - 1, is_large)
+        self.small_tables = enclosing_tables
+        materialized = self.choose("", "MATERIALIZED", "NOT MATERIALIZED")
+        return f"WITH {recursive} {name} AS {materialized} ({definition}) {body}"
+
+    def generate_limit(self, alias, source, _outer, _depth, _is_large):
+        order = self.generate_total_order(alias)
+        distinct = self.choose("", "", "DISTINCT", f"DISTINCT ON ({order.split()[0].rstrip(',')})")
+        return f"""SELECT {distinct} {alias}.* FROM {source} ORDER BY {order}
+            LIMIT {self.choose(1, 5, 30, 3000, "ALL")} OFFSET {self.choose(0, 0, 0, 2, 2100)}"""
+
+    def generate_query(self, outer, depth, is_large):
+        generate = self.choose(
+            *[self.generate_filter, self.generate_join] * 3,
+            *[self.generate_grouping, self.generate_window] * 2,
+            *[self.generate_set_operation, self.generate_common_table, self.generate_limit],
+        )
+        alias, source = self.generate_source(outer, depth - 1, is_large)
+        return generate(alias, source, outer, depth, is_large)
+
+
+def generate_structured_query(seed, is_large):
+    """Returns a query that summarizes a random relation in one row."""
+    generator = QueryGenerator(seed)
+    relation = generator.generate_query([], generator.choose(2, 3, 3 if is_large else 4), is_large)
+    summary = generator.choose(*[f"sum(({ROW_HASH}) * ({ROW_HASH}))"] * 4, "sum(b)", "0")
+    return " ".join(f"SELECT count(*), {summary} FROM ({relation}) t (k, a, b, s)".split())
