@@ -122,7 +122,45 @@ Two fixes had a cost, measured on 2 million rows on a loaded shared machine, thr
   already worked 7 and 15 times slower (40-46 to 292-366 ms, 3-4 to 45-48 ms). Only the conditions
   that DuckDB refuses are moved now.
 
-Left as they are: the type modifier of a `CASE` or `COALESCE` that PostgreSQL folds to one branch,
-the type of `pg_typeof` (text), one digit of scale in some powers of ten with a fractional exponent,
-and float aggregates that overflow to infinity instead of failing. A few row comparisons with a
-correlated set operation or `RIGHT JOIN` fail in DuckDB's planner with `XX000`.
+## A third comparison, with large tables and DuckDB's later fixes
+
+`tests/support/query_structure.py` generates query structures over tables with long constant runs,
+NULL runs, skew and partitions. About 210,000 queries ran on tables of up to 40 rows, 12,000 on
+tables of 12,000 or 60,000 rows, and 400 on 300,000 rows with a `--query-memory` of 128 or 256 MiB.
+We also read DuckDB's fixes up to August 2026, and ran the 8,600 statements of its test suite that
+both PostgreSQL and Fenceline accept. That found more than the first version of the generator,
+which was then extended to reach most of the findings. None needed the small memory budget.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| `string_agg(...) OVER (PARTITION BY ...)` crashed the server on 60,000 rows | Its result points into the memory of a thread that has finished | Our own aggregate in windows |
+| A range join with computed third and fourth conditions crashed the server | The IEJoin never resets their vectors | An identity function around such operands |
+| A correlated `OFFSET` without `LIMIT` returned no rows | The sum of the offset and the largest limit overflows | A limit that leaves room for the offset |
+| A `WITH` query inside a correlated subquery was wrong when a nested subquery read it | DuckDB loses the correlated columns | Each reference gets a copy of the query |
+| A `UNION` under `WITH RECURSIVE` that does not recurse kept duplicates | DuckDB plans it as `UNION ALL` | A `SELECT *` around it |
+| `a = b OR (a IS NULL AND b IS NULL)` was false instead of NULL | A rewrite that is valid only for a filter | The rule applies only there |
+| `count(*)` was negative, and `EXCLUDE TIES` returned rows, in a frame that ends before it starts | DuckDB does not order the bounds | `greatest`; `0A000` |
+| A computed NULL frame offset was accepted | No check | `22004` |
+| `PARTITION BY a, a` next to `PARTITION BY a, b` gave both the same partitions | DuckDB compares the sizes and one inclusion | Repeated keys are removed |
+| A filter on `GROUP BY random()` tested another random value | It was pushed below the aggregate | A limit without bounds stops it |
+| An outer column in a grouping set was never NULL | DuckDB treats it as a constant | `0A000` |
+| Float aggregates overflowed to infinity | No check | `22003` |
+
+The internal errors of DuckDB's planner on some nested subqueries are now `0A000`. They do not affect
+other sessions, since invalidation of the database is disabled.
+
+Timeouts showed two quadratic plans, which were fixed too. The times are three runs each on a
+loaded shared machine:
+
+| Query | Before, ms | After, ms |
+|---|---|---|
+| `a LEFT JOIN b ON a.k = b.k AND a.x = 3`, 100,000 rows each | 3,319-3,588 | 9-15 |
+| Running `count(*) FILTER (...)` over 50,000 rows | 637-746 | 8-11 |
+| `sum` and `avg` of `float8` over 6 million rows, checked for overflow | 8-12 | 24-35 |
+| The same `sum` in 7 groups | 26-28 | 25-34 |
+| `sum` over `ROWS 100 PRECEDING`, 300,000 rows | 30-72 | 42-55 |
+| A range join with a computed third condition, 20,000 rows each | 12-17 | 11-22 |
+
+Forcing that range join to a merge join also avoided the crash, but took 1,838-2,110 ms. An outer
+join whose condition has a term that reads both inputs and is no comparison of the two, such as an
+`OR`, still compares all pairs of rows.

@@ -41,6 +41,8 @@ REFUSED_QUERIES = [
     "SELECT (SELECT min(id) FROM lines GROUP BY GROUPING SETS (a.id, id) HAVING a.id = id) "
     "FROM accounts a",
     "SELECT (WITH w AS (SELECT a.id + random() AS x) SELECT (SELECT x FROM w)) FROM accounts a",
+    "WITH w AS (SELECT * FROM accounts) SELECT count(*) FROM w x LEFT JOIN accounts y "
+    "ON x.id <= y.id AND x.parent_id IN (SELECT id FROM w)",
 ]
 
 

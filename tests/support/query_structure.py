@@ -17,6 +17,8 @@ LARGE_DISTRIBUTIONS = {
 PARTITION_COUNT = 4
 JOIN_KINDS = ["JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
 COMPARISONS = ["=", "=", "<", "<=", ">", ">=", "<>"]
+VALUE_TESTS = ["IS NULL", "IS NOT NULL", "IN (1, 3, 4)", "BETWEEN 2 AND 3", "= ANY ('{0,NULL,3}')"]
+VALUE_TESTS += ["NOT IN (0, 2, 4, 6, 8, 10, 12)", "IN (1, 2, 4, 7, 9, 11, NULL)"]
 SET_OPERATORS = ["UNION", "UNION ALL", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL"]
 SORT_ORDERS = ["", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
 FRAME_STARTS = ["UNBOUNDED PRECEDING", "3 PRECEDING", "CURRENT ROW", "4 FOLLOWING"]
@@ -94,8 +96,7 @@ class QueryGenerator:
             case 2:
                 return f"{value} {self.choose(*COMPARISONS)} {constant}"
             case 3:
-                test = self.choose("IS NULL", "IS NOT NULL", "IN (1, 3, 4)", "BETWEEN 2 AND 3")
-                return f"{value} {test}"
+                return f"{value} {self.choose(*VALUE_TESTS)}"
             case 4 | 5:
                 left, right = (self.generate_predicate(aliases, depth - 1) for _ in range(2))
                 return f"({left}) {self.choose('AND', 'AND', 'OR', 'AND NOT')} ({right})"
@@ -104,12 +105,14 @@ class QueryGenerator:
             source += f" WHERE {self.generate_comparison([alias], aliases)}"
             source += self.choose("", f" AND {self.generate_comparison([alias], aliases)}")
         values = f"(SELECT {self.generate_integer([alias])} FROM {source})"
+        order = self.generate_total_order(alias)
         row = f"({value}, {self.generate_column(aliases)})"
         return self.choose(
             f"{self.choose('', 'NOT ')}EXISTS {values}",
             f"{row} {self.choose('IN', 'NOT IN')} (SELECT {alias}.a, {alias}.b FROM {source})",
             f"{value} {self.choose('IN', 'NOT IN')} {values}",
             f"{value} {self.choose(*COMPARISONS)} {self.choose('ANY', 'ALL')} {values}",
+            f"{value} < (SELECT {alias}.a FROM {source} ORDER BY {order} LIMIT 1)",
             f"{value} >= (SELECT {self.generate_aggregate([alias])} FROM {source})",
         )
 
@@ -226,8 +229,11 @@ class QueryGenerator:
         definition = f"SELECT {alias}.* FROM {source}"
         recursive = self.choose("", "", "RECURSIVE")
         if recursive:
-            step = f"SELECT k, a + 1, b, s FROM {self.choose(name, name, 'few')}"
-            definition += f" {self.choose('UNION', 'UNION ALL')} {step} WHERE a BETWEEN 0 AND 3"
+            condition = self.generate_comparison(["r"], ["single"])
+            join = f"{self.choose('', 'LEFT')} JOIN single ON {condition}"
+            step = f"""SELECT r.k, r.a + 1, r.b, r.s FROM {self.choose(name, name, "few")} r
+                {self.choose("", join)} WHERE r.a BETWEEN 0 AND 3"""
+            definition += f" {self.choose('UNION', 'UNION ALL')} {step}"
         enclosing_tables = self.small_tables
         if not is_large:
             self.small_tables = enclosing_tables + [name] * 8
@@ -237,6 +243,20 @@ class QueryGenerator:
         self.small_tables = enclosing_tables
         materialized = self.choose("", "MATERIALIZED", "NOT MATERIALIZED")
         return f"WITH {recursive} {name} AS {materialized} ({definition}) {body}"
+
+    def generate_expansion(self, alias, source, outer, _depth, _is_large):
+        first, second = (self.generate_integer([*outer, alias]) for _ in range(2))
+        rows = self.choose(
+            f"generate_series(1, ({first}) % 4)",
+            f"unnest(ARRAY[{first}, {second}])",
+            f"(VALUES ({first}), ({second}))",
+        )
+        other = self.create_alias()
+        if not rows.startswith("(") and self.random.random() < 0.3:
+            return f"SELECT {alias}.k, {rows}, {alias}.b, {alias}.s FROM {source}"
+        return f"""SELECT {alias}.k, {other}.a, {alias}.b, {alias}.s FROM {source}
+            {self.choose("", "LEFT")} JOIN LATERAL {rows} {other} (a)
+            ON {self.choose("true", f"{other}.a <> {alias}.b")}"""
 
     def generate_limit(self, alias, source, _outer, _depth, _is_large):
         order = self.generate_total_order(alias)
@@ -249,6 +269,7 @@ class QueryGenerator:
             *[self.generate_filter, self.generate_join] * 3,
             *[self.generate_grouping, self.generate_window] * 2,
             *[self.generate_set_operation, self.generate_common_table, self.generate_limit],
+            self.generate_expansion,
         )
         alias, source = self.generate_source(outer, depth - 1, is_large)
         return generate(alias, source, outer, depth, is_large)

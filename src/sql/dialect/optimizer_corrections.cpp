@@ -12,6 +12,8 @@
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_limit.hpp>
 
+#include "sql/dialect/outer_join_plans.h"
+
 namespace fenceline::dialect {
 namespace {
 
@@ -105,6 +107,7 @@ void register_optimizer_corrections(duckdb::DatabaseInstance& database) {
   extension.pre_optimize_function = [](auto& input, OperatorPointer& plan) {
     restrict_equal_or_null_rule(input.optimizer.rewriter);
     protect_volatile_group_keys(plan);
+    convert_outer_joins_to_hash_joins(plan);
   };
   extension.optimize_function = [](auto&, OperatorPointer& plan) { correct_optimized_plan(*plan); };
 }

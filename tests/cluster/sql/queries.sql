@@ -105,3 +105,8 @@ WITH RECURSIVE regions AS (SELECT region FROM accounts UNION SELECT 'north'), bo
 SELECT a.id, t.* FROM accounts a, LATERAL (WITH own AS (SELECT * FROM lines WHERE account_id = a.id), later AS (SELECT * FROM own WHERE id > 20) SELECT id, EXISTS (SELECT FROM later WHERE later.note = own.note AND later.id < own.id) FROM own) t
 SELECT id, (WITH RECURSIVE path AS (SELECT a.id UNION ALL SELECT id / 2 FROM path WHERE id > 1) SELECT sum((SELECT count(*) FROM path q WHERE q.id < p.id)) FROM path p) FROM accounts a
 SELECT count(*) FROM (SELECT floor(random() * 4) AS bucket FROM generate_series(1, 5000) GROUP BY 1) t WHERE bucket < 2
+SELECT id, (WITH RECURSIVE w AS (SELECT id, parent_id AS n FROM accounts UNION ALL SELECT id, n + 1 FROM w WHERE n < 4) SELECT count(*) FROM w x WHERE x.n = a.parent_id AND x.n IN (SELECT y.n + y.id FROM w y WHERE y.n <> x.id)) FROM accounts a
+SELECT a.id, l.id FROM accounts a LEFT JOIN lines l ON a.id = l.account_id AND a.is_active AND l.quantity > 2 AND a.credit < l.amount
+SELECT a.id, l.id FROM accounts a FULL JOIN lines l ON l.account_id = a.id AND a.region <> 'north' AND l.note IS NOT NULL
+SELECT a.id, b.id FROM accounts a LEFT JOIN accounts b ON a.parent_id = b.id AND a.parent_id IS NOT NULL AND a.credit + b.credit > 0
+SELECT l.id, a.id FROM lines l LEFT JOIN accounts a ON a.id = l.account_id AND l.quantity <> 0 AND 10 / l.quantity > 1 AND 10 / l.quantity < a.id

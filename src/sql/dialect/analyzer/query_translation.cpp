@@ -148,13 +148,15 @@ std::string translate_with(const WithClause& with, Scope& scope) {
     if (with.is_recursive && named.reference_count == 0)
       body = fmt::format("(SELECT * FROM {})", body);
     std::string definition = fmt::format("{} AS {}", named.duckdb_sql, body);
-    if (scope.outer_reference_count == outer_reference_count) {
+    // DuckDB misreads a named query of a correlated subquery from a nested subquery, so each
+    // reference gets a copy. A volatile query must run only once.
+    named.is_correlated = scope.outer_reference_count > outer_reference_count;
+    if (named.is_correlated && is_volatile(body))
+      throw_unsupported("a volatile function in a correlated WITH query");
+    if (scope.count_enclosing_levels() == 0 || is_volatile(body)) {
       definitions.push_back(std::move(definition));
       continue;
     }
-    // DuckDB loses the correlation of a named query that a nested subquery reads.
-    if (is_volatile(body)) throw_unsupported("a volatile function in a correlated WITH query");
-    named.is_correlated = true;
     named.duckdb_sql =
         named.reference_count == 0
             ? body

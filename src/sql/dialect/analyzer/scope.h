@@ -65,7 +65,7 @@ struct WholeRow {
 /// A query that WITH has named.
 struct NamedQuery {
   std::string name;
-  /// A name, or the whole subquery if `is_correlated`.
+  /// A name, or the whole query in parentheses.
   std::string duckdb_sql;
   std::vector<ResultColumn> columns;
   /// False while the first input of a recursive query is translated.
