@@ -58,5 +58,5 @@ SELECT stddev(id * 1e200::float8) FROM accounts
 SELECT covar_pop(id, id * 1e200::float8) FROM accounts
 SELECT sum(x), avg(x), var_pop(x), regr_sxx(x, x), regr_avgx(1, x) FROM (VALUES (1::float8), ('Infinity'), (2)) t (x)
 SELECT id, sum(id) OVER (PARTITION BY region, region), sum(id) OVER (PARTITION BY region, is_active) FROM accounts
-SELECT count(DISTINCT joined) FROM (SELECT string_agg(repeat((n / 10)::text, 4), ',') OVER (PARTITION BY n / 10) AS joined FROM generate_series(1, 30000) n) t
+SELECT count(DISTINCT md5(joined)) FROM (SELECT string_agg(repeat((n / 10)::text, 4), ',') OVER (PARTITION BY n / 10) AS joined FROM generate_series(1, 150000) n) t
 SELECT id, string_agg(note, nullif(id % 3, 0)::text) OVER (ORDER BY id ROWS 40 PRECEDING) FROM lines
