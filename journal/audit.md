@@ -84,8 +84,16 @@ The local runs check each process's exit status and log instead.
 ## Results
 
 On one machine, the long run of the extended workload (1,206 faults) found no violation at aa15250.
-On separate machines, at the `pinebrook` load, the schedule of [guarantees.md](../docs/guarantees.md#on-separate-machines)
-ran three times. A violation of any promise in the first table would have been counted.
+On 47 machines, at the `pinebrook` load on 40 replicas, this schedule of 220 s ran three times. A violation of
+any promise in the first table would have been counted. Only four replicas' disks dropped unsynced writes.
+
+| Fault | Count |
+|---|---|
+| Power loss, which closes no connection | 9: five of the primary, two of a replica, one of both candidates, one of all replicas |
+| Freeze of the primary, a replica or the emulator, for 7 to 10 s | 3 |
+| Network partition of the primary, both candidates or ten replicas, for 8 to 12 s | 4, of which one is one-way |
+| Store faults for 8 to 16 s: 503, late writes, corrupt bodies, lost replies, an outage | 5 |
+| Loss of four replicas' cache disks; a switchover | 1 each |
 
 | Commit | Takeovers | Recorded reads | Acknowledged changes | Benchmark queries | Violations, wrong or refused queries | Longest time without a recorded commit |
 |---|---|---|---|---|---|---|
@@ -114,3 +122,70 @@ What remains slow:
 - After all replicas lose power for 3 s, the p99 needs about 25 s to return to 60 ms.
 - While a tenth of the store's replies were corrupt, 379 `latest` reads and writes failed with 40001.
 - Other queries on `fenceline.partitions`, and all on the other catalogs, still load every table.
+
+## Second audit
+
+Another model that wrote none of the product repeated the audit after the changes since `86425d6`.
+
+### What the record missed
+
+| Gap | Change | Evidence that it is reached |
+|---|---|---|
+| The random workload wrote no manifest object: every manifest fitted into the partition map. At full size none does | The large table has three indexes | 72 and 91 manifest uploads in 20 faults, against 0. The test asserts that there are some |
+| No `SELECT FOR UPDATE` | A client reads the counter under the lock and writes the sum | Without the clause, the checker reports `LOST_UPDATE` |
+| No MERGE or upsert, no repeated update of a block (deferred uploads), no delete of most of a row group | Four further changes of the large table | They are a third of its changes. No defect was planted for them |
+
+Objects that are streamed before their intent is durable are part of every commit. Still not reached under faults:
+a partition with several manifests, and therefore their merging.
+
+### Changes to existing tests
+
+| Commit | Change | Finding |
+|---|---|---|
+| `2c521a3` | A kill at a store read may leave the new state | Justified. The held read can be a background one, and P5 allows either state. Every outcome is still compared on every server |
+| `148031c` | The frozen primary's test has no listing delay | Justified. It removed the delay before, once the primary was frozen |
+| `148031c` | Deletions fail for every key, not only for objects | More faults. The first injected failure can now be a slot's, but the rule stays for the whole test |
+| `148031c` | The request rate under 503 is measured in the first 2 s | As strict: the same bound, before the back-off has grown |
+| `cfbb5c3`, `017c808`, `c2e9f2a` | The simulator follows new interfaces, and is restructured | No check is removed. A tenth of the seeds also get a small garbage queue |
+
+### Faults
+
+| Run | Commit | Takeovers | Recorded reads | Acknowledged changes | Benchmark queries | Violations |
+|---|---|---|---|---|---|---|
+| The schedule of [guarantees.md](../docs/guarantees.md#on-separate-machines), as a rehearsal | `7811e9b` | 16 | 5,833 | 1,796 | 215,125 | 0 |
+| The same | `edf67d8` | 14 | 6,283 | 1,812 | 169,180 | 0 |
+
+During the rehearsal's load, `fenceline verify` reported one missing object, and none afterwards. It had
+outlasted the retention of 2 s, which [operations.md](../docs/operations.md#checking-and-restoring-a-bucket)
+rules out. The second run began with an empty log at epoch 19, probably because a candidate of the rehearsal
+wrote its lease after the bucket was emptied.
+
+Seed 9446 of the pool simulator fails, as the only one of 20,000. Its convergence check counts 152 store
+requests for 150 blocks, 12 s after the last fault. All 600 reads succeed, and the four readers of each block
+finish within 7 ms of each other, so the two requests may belong to earlier reads. That is not confirmed, and the check is unchanged.
+
+### The main job
+
+The first three runs of `f78d50b` do not count, because their `--primary-dsn` lacked `target_session_attrs`.
+Some job connections reached the standby and retried, and the other clients may have taken `min_lsn` from it.
+
+| Build | Lookup p99, job and after, by run (ms) | During the job (ms) | Worst second (ms) | The same after one transaction (ms) |
+|---|---|---|---|---|
+| Before `86425d6` | 62–64, 59–61, 58–60 | 68–84 on the first client | | 88–214 |
+| `f78d50b`, the runs that do not count | 67–71, 61–64, 59–62 | 67–162 | 138–653 | |
+| `f78d50b` | 63–65, 60–62, 61–62 | 70–182 | 218–766 | 479–817 |
+| With a limit of 128 KiB on the gaps in a warming read | 59–61, 59–60, 58–59 | 61–67 | 70–76 | 65–80 |
+
+The earlier build needed 6.9 to 9.0 s for the job and 230 to 254 ms for one change. Its visibility's p99 was 67 to
+82 ms, and a replica grew to 994 MiB.
+
+Every job of `f78d50b` had one slow second, about 5 s after its start. The emulator's counters, sampled every
+250 ms, showed 276 MB of downloads in half a second, against 8 MB otherwise, and then 5,700 TCP retransmissions.
+[Warming](warming.md#warming-into-a-full-cache) joins a replica's own row groups into ranges of up to 1 MiB.
+It was measured on 3 to 5 replicas. On 40, nearly all of such a range belongs to other replicas.
+
+The last row is an experiment with that one change on the replicas. It ran after the others, not alternately.
+Its cost in requests on small pools is not measured.
+
+The first run after a restart of the primary counted 11 requests for one change instead of 4, because the
+primary was still loading table versions in the background. `fenceline verify` did not finish on the 17.5 GB bucket in 10 minutes.

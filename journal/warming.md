@@ -83,8 +83,8 @@ The reports of the three `pinebrook` runs show two causes of their p99 of 88–2
 with the intent. And the second after it had 3,350 to 3,930 store requests, more than the quota, because
 warming and lookups both read the same row groups. Warming also ignored all but 256 of the changed tables.
 
-The changes above and [the earlier stream](main-job.md#visibility) address all three. We did not repeat the
-run on 40 machines. With a tenth of the data on 4 replicas at 4,500 queries/s, in eight runs each, the 2 s
+The changes above and [the earlier stream](main-job.md#visibility) address all three. [The audit](audit.md#the-main-job)
+has the later run on 40 machines. With a tenth of the data on 4 replicas at 4,500 queries/s, in eight runs each, the 2 s
 after the commit went from 0.080–0.132 to 0.048–0.080 requests per query, and from a p99 of 55–77 ms
 (median 59) to 50–63 ms (median 52).
 
