@@ -133,7 +133,7 @@ Another model that wrote none of the product repeated the audit after the change
 |---|---|---|
 | The random workload wrote no manifest object: every manifest fitted into the partition map. At full size none does | The large table has three indexes | 72 and 91 manifest uploads in 20 faults, against 0. The test asserts that there are some |
 | No `SELECT FOR UPDATE` | A client reads the counter under the lock and writes the sum | Without the clause, the checker reports `LOST_UPDATE` |
-| No MERGE or upsert, no repeated update of a block (deferred uploads), no delete of most of a row group | Four further changes of the large table | They are a third of its changes. No defect was planted for them |
+| No MERGE or upsert, no repeated update of a block (deferred uploads), no delete of most of a row group | Four further changes of the large table | They are over a quarter of its changes. No defect was planted for them |
 
 Objects that are streamed before their intent is durable are part of every commit. Still not reached under faults:
 a partition with several manifests, and therefore their merging.
@@ -161,8 +161,9 @@ rules out. The second run began with an empty log at epoch 19, probably because 
 wrote its lease after the bucket was emptied.
 
 Seed 9446 of the pool simulator fails, as the only one of 20,000. Its convergence check counts 152 store
-requests for 150 blocks, 12 s after the last fault. All 600 reads succeed, and the four readers of each block
-finish within 7 ms of each other, so the two requests may belong to earlier reads. That is not confirmed, and the check is unchanged.
+requests for 150 blocks, 12 s after the last fault. A trace of the requests shows exactly one for each of those blocks. The other two are scans of
+blocks from the fault phase, which one server sent after `wait_for_idle_store` had seen a second without requests.
+So the check miscounts. It is unchanged, and why those scans waited so long is not known.
 
 ### The main job
 
