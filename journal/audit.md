@@ -185,7 +185,7 @@ Every job of `f78d50b` had one slow second, about 5 s after its start. The emula
 [Warming](warming.md#warming-into-a-full-cache) joins a replica's own row groups into ranges of up to 1 MiB.
 It was measured on 3 to 5 replicas. On 40, nearly all of such a range belongs to other replicas.
 
-The last row is an experiment with that one change on the replicas. It ran after the others, not alternately.
+The last row has that one change on the replicas, and is now the default. It ran after the others, not alternately.
 Its cost in requests on small pools is not measured.
 
 The first run after a restart of the primary counted 11 requests for one change instead of 4, because the

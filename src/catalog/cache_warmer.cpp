@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kMaxRunningCount = 1024;
 /// Transferring this much adds about 12 ms to a request.
 constexpr std::uint64_t kMaxRangeSize = 1 << 20;
+/// In a large pool, a range would otherwise consist mostly of other servers' row groups.
+constexpr std::uint64_t kMaxGapSize = 128 << 10;
 /// Of all changes together. Bounds the memory of the responses.
 constexpr std::size_t kMaxTotalReadCount = 64;
 constexpr std::size_t kMaxConcurrentReads = 16;
@@ -56,10 +58,12 @@ std::vector<std::span<const Extent>> divide_into_ranges(std::span<const Extent> 
   std::vector<std::span<const Extent>> ranges;
   while (!extents.empty()) {
     const Extent& first = extents.front();
-    const auto end = std::ranges::find_if(extents.subspan(1), [&](const Extent& extent) {
-      return extent.object != first.object ||
-             extent.offset + extent.size - first.offset > kMaxRangeSize;
-    });
+    const auto ends_range = [&](const Extent& last, const Extent& next) {
+      return next.object != first.object || next.offset > last.offset + last.size + kMaxGapSize ||
+             next.offset + next.size - first.offset > kMaxRangeSize;
+    };
+    const auto end =
+        std::ranges::next(std::ranges::adjacent_find(extents, ends_range), 1, extents.end());
     ranges.emplace_back(extents.begin(), end);
     extents = {end, extents.end()};
   }
