@@ -164,3 +164,7 @@ loaded shared machine:
 Forcing that range join to a merge join also avoided the crash, but took 1,838-2,110 ms. An outer
 join whose condition has a term that reads both inputs and is no comparison of the two, such as an
 `OR`, still compares all pairs of rows.
+
+A volatile function in a correlated subquery was first listed as a difference: rows with equal parameters
+shared one `gen_random_uuid()`. Duplicate identifiers are a wrong answer, so it is now refused, also where
+the parameters happen to be distinct. Running it for each row would need a row number among the parameters.

@@ -41,6 +41,8 @@ REFUSED_QUERIES = [
     "SELECT (SELECT min(id) FROM lines GROUP BY GROUPING SETS (a.id, id) HAVING a.id = id) "
     "FROM accounts a",
     "SELECT (WITH w AS (SELECT a.id + random() AS x) SELECT (SELECT x FROM w)) FROM accounts a",
+    "SELECT (SELECT gen_random_uuid() WHERE a.parent_id IS NULL) FROM accounts a",
+    "SELECT r FROM accounts a, LATERAL (SELECT random() AS r WHERE a.parent_id IS NULL) t",
     "WITH w AS (SELECT * FROM accounts) SELECT count(*) FROM w x LEFT JOIN accounts y "
     "ON x.id <= y.id AND x.parent_id IN (SELECT id FROM w)",
 ]

@@ -118,7 +118,9 @@ TranslatedQuery translate_query(const Query& query, Scope& outer, UntypedOutputs
   const std::string with = translate_with(query.with, scope);
   TranslatedQuery result = translate_body(query, scope, untyped_outputs);
   result.sql.insert(0, with);
-
+  // DuckDB runs it once for each distinct value of its parameters, so rows would share a value.
+  if (scope.outer_reference_count > 0 && is_volatile(result.sql))
+    throw_unsupported("a volatile function in a correlated subquery");
   return result;
 }
 
@@ -151,8 +153,6 @@ std::string translate_with(const WithClause& with, Scope& scope) {
     // DuckDB misreads a named query of a correlated subquery from a nested subquery, so each
     // reference gets a copy. A volatile query must run only once.
     named.is_correlated = scope.outer_reference_count > outer_reference_count;
-    if (named.is_correlated && is_volatile(body))
-      throw_unsupported("a volatile function in a correlated WITH query");
     if (scope.count_enclosing_levels() == 0 || is_volatile(body)) {
       definitions.push_back(std::move(definition));
       continue;
