@@ -111,3 +111,17 @@ equalities and join keys removed the 8% of the profile that copied them, which i
   time needs expressions and small joins in the lookup path.
 - Join keys do not pass `GROUP BY`: DuckDB starts that scan before the join has its keys.
 - DDL still makes the next catalog query rebuild all relations, and a commit makes it list all tables.
+
+## Reports on an idle machine
+
+`scripts/benchmark_peers.py` ran three times on each of `86425d6` and `f78d50b`, alternately. Each figure is
+the median of one run, in milliseconds. The other four reports were as fast as before or faster.
+
+| Report | `86425d6` | `f78d50b` |
+|---|---|---|
+| One month by product | 7, 8, 8 | 6, 8, 10 |
+| Top 10 accounts | 23, 26, 23 | 34, 22, 28 |
+| Text search | 7, 9, 8 | 10, 10, 9 |
+
+The ranges overlap, but the last two may have lost about a fifth. A shuffled COPY fell from 1,420–1,533 to
+1,267–1,404 thousand rows/s, while PostgreSQL's fell from 190–210 to 174–191. Neither was profiled.
