@@ -90,7 +90,7 @@ void ReplicationNode::log_failure(const Effect& effect, const Error& error) {
     return warn("reach the lease", "; the store must answer within a third of --lease-period");
   // `run_ticks` reports failed reads, and a failed precondition is a step of the protocol.
   if (read != nullptr || error.code == ErrorCode::kPreconditionFailed) return;
-  warn(key == kLeaseKey             ? "write the lease"
+  warn(key == kLeaseKey               ? "write the lease"
        : key.starts_with(kSlotPrefix) ? "append to the log"
                                       : "write a checkpoint");
 }
