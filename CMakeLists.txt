@@ -25,10 +25,10 @@ target_compile_definitions(fenceline_options INTERFACE FENCELINE_VERSION="${PROJ
 target_link_libraries(fenceline_options INTERFACE Threads::Threads)
 
 add_library(fenceline_allocator INTERFACE)
+target_sources(fenceline_allocator INTERFACE src/allocator/allocator.cpp)
 if(FENCELINE_SANITIZE)
   include(cmake/sanitizers.cmake)
 else()
-  target_sources(fenceline_allocator INTERFACE src/allocator/allocator.cpp)
   target_link_libraries(fenceline_allocator INTERFACE mimalloc)
 endif()
 
@@ -49,10 +49,11 @@ add_custom_target(programs)
 # Each module depends only on earlier ones.
 foreach(directory
     src/common src/schema src/object_store src/rpc src/cache src/log src/block_storage src/catalog
-    src/replication src/transaction src/maintenance src/sql src/pgwire src/server src/transfer
-    src/cli
+    src/residency src/replication src/transaction src/maintenance src/sql src/pgwire src/server
+    src/transfer src/cli
     tools/store_emulator tools/bench tests/store_contract tests/benchmarks tests/simulator tests/faults
-    tests/pool_simulator tests/fuzz)
+    tests/pool_simulator tests/capacity_simulator tests/fuzz experiments/relay_tree
+    experiments/table_index)
   file(GLOB module CONFIGURE_DEPENDS "${directory}/CMakeLists.txt")
   if(module)
     add_subdirectory(${directory})

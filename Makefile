@@ -24,9 +24,9 @@ demo: build
 # A work tree may link .deps to that of another checkout, which then maintains it.
 dependencies:
 	@test -L .deps || scripts/install-environment environment.yml .deps/toolchain
-	@scripts/install-duckdb-headers .deps/duckdb
 
 configure: dependencies
+	@JOBS=$(JOBS) scripts/install-duckdb >/dev/null
 	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja \
 	  --toolchain cmake/toolchain.cmake --log-level=WARNING $(CMAKE_OPTIONS)
 
@@ -36,12 +36,13 @@ test: configure
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --progress
 	FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin pytest -n $$(( ($(JOBS) + 3) / 4 ))
 
-# Needs root on a Debian system that lacks a JDK, the JDBC driver or Chromium.
+# Needs root on a Debian system that lacks a JDK, the JDBC driver, Chromium or HAProxy.
 test-clients: build
 	@scripts/install-environment environments/reference.yml .deps/reference
 	@command -v javac >/dev/null && test -f "$${JDBC_DRIVER:-/usr/share/java/postgresql.jar}" || \
 	  { apt-get update -q && apt-get install -qy default-jdk-headless libpostgresql-jdbc-java; }
 	@command -v chromium >/dev/null || { apt-get update -q && apt-get install -qy chromium; }
+	@test -x /usr/sbin/haproxy || { apt-get update -q && apt-get install -qy haproxy; }
 	@scripts/install-environment environments/python-clients.yml .deps/python-clients
 	npm install --prefix tests/clients --silent --no-package-lock --no-audit --ignore-scripts
 	FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin pytest tests/clients

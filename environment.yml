@@ -13,7 +13,6 @@ dependencies:
   - nodejs=22
   - clang-tools=22.1.0
   - clang-22=22.1.5
-  - libduckdb=1.4.3
   - libarrow=25.0.0
   - libparquet=25.0.0
   - aws-crt-cpp=0.40.1

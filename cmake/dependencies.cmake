@@ -24,13 +24,20 @@ endfunction()
 fenceline_import_library(aws-c-common)
 fenceline_import_library(aws-c-sdkutils)
 fenceline_import_library(aws-crt-cpp)
-fenceline_import_library(duckdb)
 fenceline_import_library(icuuc)
 fenceline_import_library(pq)
 fenceline_import_library(re2)
 fenceline_import_library(xxhash)
 fenceline_import_library(zstd)
-target_include_directories(duckdb SYSTEM INTERFACE "${FENCELINE_DEPS}/duckdb/include")
+
+file(GLOB_RECURSE duckdb_inputs CONFIGURE_DEPENDS third_party/duckdb/*)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${duckdb_inputs} scripts/install-duckdb)
+execute_process(COMMAND "${PROJECT_SOURCE_DIR}/scripts/install-duckdb" OUTPUT_VARIABLE duckdb_prefix
+                OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+add_library(duckdb SHARED IMPORTED GLOBAL)
+set_target_properties(duckdb PROPERTIES IMPORTED_LOCATION
+                                        "${duckdb_prefix}/lib/libfenceline_duckdb.so")
+target_include_directories(duckdb SYSTEM INTERFACE "${duckdb_prefix}/include")
 
 find_library(RAPIDCHECK_LIBRARY rapidcheck REQUIRED)
 add_library(rapidcheck INTERFACE)

@@ -1,5 +1,7 @@
 # Admission control and hedged reads
 
+`hedging.md` replaces the last decision here: hedging is now the default.
+
 ## Quotas for 200 servers
 
 With 200 servers, a quota is about 15 requests/s, and the `scale-out` profile needs about 2,700 of the
@@ -94,3 +96,23 @@ to 63, and the p50 varied from 0.8 to 6.6 ms with it.
 The noise hides the 4 ms that a share of 0.25 should gain. Full hedging is clear, but exceeds the target
 of 0.08 requests per query. Hedging is off by default: within that target it buys at most 8% of the p99
 for 25% more requests, and on a real store two requests for one object may not be independent.
+
+## Clients that retry without a pause
+
+Two replicas had a limit of 300 requests/s and the `s3` latency. For 8 s, 200 `pgbench` clients sent cold
+lookups and retried each refusal at once. Single runs, on a machine with a load average near 100:
+
+| | Retries | Cached lookups' p99 in each second (0.2 ms before) | Refusals end after the load |
+|---|---|---|---|
+| Release 1 | 108,000 to 256,000 | 4 to 25 ms | Within 1 s |
+| A connection's third consecutive 40001 and later ones are delayed | 22,000 | 2 to 14 ms | Within 1 s |
+
+Delaying every refusal was rejected: it would occupy the connections of a pool that cached queries need.
+The remaining p99 is unexplained. The server had few handlers above 1 ms, so we suspect the machine.
+
+Thirty clients with cold scans caused no refusal of a lookup at that limit. At a limit of 60 they caused 5,
+in their first second, presumably because a scan's manifests count as metadata.
+
+When the store's link saturated in a run on separate machines, 40% of a replica's requests stalled, and their
+duplicates, which take no quota, kept it saturated. Duplicates of stalled reads are now limited to a fifth
+of the requests. That run was not repeated.

@@ -163,7 +163,11 @@ wrote its lease after the bucket was emptied.
 Seed 9446 of the pool simulator fails, as the only one of 20,000. Its convergence check counts 152 store
 requests for 150 blocks, 12 s after the last fault. A trace of the requests shows exactly one for each of those blocks. The other two are scans of
 blocks from the fault phase, which one server sent after `wait_for_idle_store` had seen a second without requests.
-So the check miscounts. It is unchanged, and why those scans waited so long is not known.
+A trace of the quotas shows why they waited 13 s. The primary granted their server 4.24 requests/s with a burst size
+of 113, and crashed. A scan had to leave half of the burst size to lookups, and a larger burst size adds no tokens, so
+the idle server admitted no scan until 57 tokens had accumulated. Scans now leave at most one second of the server's
+rate. The check is unchanged, and the seed is a regression test. The server had itself crashed by then; the
+simulator lets such a process run its tasks to their end, and counts its requests, which only makes the check stricter.
 
 ### The main job
 
@@ -190,3 +194,79 @@ Its cost in requests on small pools is not measured.
 
 The first run after a restart of the primary counted 11 requests for one change instead of 4, because the
 primary was still loading table versions in the background. `fenceline verify` did not finish on the 17.5 GB bucket in 10 minutes.
+
+## Third audit
+
+It covers the changes since release 1 (`2fe5d90`). The auditor wrote none of the product. The promises of the
+first two tables still apply, and are checked as there. No check found a wrong answer or a lost change.
+
+### New promises
+
+| Promise | Source | Check |
+|---|---|---|
+| No read lacks a change that was acknowledged `--max-staleness` earlier | Design 2, guarantees | `count_stale_reads` on the record of `check_pool_faults.py`, which isolates replicas for longer. With half the limit it must find some |
+| A stale server refuses every statement | Same | `test_staleness.py`. By hand also prepared lookups, `EXECUTE`, Parse, `DECLARE`, `EXPLAIN`, catalogs, and open transactions at both levels: all 40001 |
+| Owners return exactly the rows of the asker's version, however the table is divided | Design 3, caching | Every rule on `SplitTableGroup`; `test_split_lookups.py` compares random lookups with PostgreSQL |
+| Plans, handovers, drains, hedges and staged copies are hints | Same | Every rule, under joins, drains and lost zones. The run fails unless the metrics show each mechanism |
+| An index hides no row, directly after any change or rebuild | Design 3 | `check_index_changes.py`, on keyed, ordered and keyless tables; `fenceline verify` afterwards |
+| A statement that restarts takes effect once, and leaves no orphan | Operations | `check_memory_restarts.py`: UPDATE, upsert, MERGE and INSERT, with savepoints and buffered rows |
+| A slot that was streamed early is visible only if it became durable | Protocol | `test_early_slots.py` kills the primary before and after the write |
+| A delta never gives another version | Same | Every rule. Each delta is verified against the object's checksum |
+| A pipelined load stores every row, and refuses a duplicate key | SQL reference | By hand: 14 loads of 260,000 rows that leave key order or their partition at a random row |
+| A cached plan over several tables follows REVOKE and changes of structure | Guarantees | By hand, six forms of join and subquery on a replica |
+| The binder and both executors give PostgreSQL's rows | Lookup path | By hand, 142 edge cases, of which 120 ran as lookups. The only differences were 0A000 and the documented evaluation of a subquery in `CASE` |
+| A cached partial aggregate is reused only for the same plan, rows and settings | Caching | By hand, 39 reports on 600,000 rows against PostgreSQL, in three time zones, and 20 of them after changes. No recorded table is large enough for one |
+| A restored or incomplete bucket is refused | Protocol | Only located: `test_restores.py` |
+| Losing a zone or changing members causes no refusal | Design 3 | Only located: `test_pool_failover.py`. The random record permits 40001, because its faults overlap |
+
+Not audited: request counts and latencies. All runs were on one machine, with the emulator.
+
+### What the record missed
+
+No recorded table was large enough for a second key range, no lookup was compared with PostgreSQL on one, and
+no partition was large enough for a background rebuild. Three defects were put into a copy of the server.
+
+| Defect | Found by |
+|---|---|
+| Both owners return the row group at the boundary of a key range | `check_pool_faults.py`, `test_split_lookups.py` |
+| A rebuilt index omits the segments that were written meanwhile | `check_index_changes.py` |
+| A restart does not roll back its first attempt | `check_memory_restarts.py`, as objects that are never collected. No row was repeated, because an attempt changes its table only at its end |
+
+The first `SplitTableGroup` changed 4,500 of 40,000 rows at a time, and no background rebuild ran: an update
+counts twice, so the statement rebuilt the index itself. It now changes 2,000. In one run, no reader
+of an isolated replica got an answer that was 2 s old, because all were waiting. A separate client now polls its position.
+
+### Results
+
+| Check | Commit | Result |
+|---|---|---|
+| `check_pool_faults.py`, seeds 7002 to 7005, on 2 candidates and 4 to 6 replicas | `765a15a` | Two seeds report `MIXED_SNAPSHOT`, which was the client's error; see below |
+| The same | `7d9f8fb` | 203 faults, 40,258 reads, 7,938 acknowledged and 176 failed changes, 56 unknown outcomes, 10,168 increments, no violation |
+| `check_index_changes.py`, 2 seeds | `765a15a` | 38 rebuilds, 64,506 rows compared |
+| `check_memory_restarts.py`, 2 seeds | `765a15a` | 378 restarts, 81 commits. 25 transactions still ended with 53200, 23 of them at 64 MiB |
+| The `small` benchmark profile | `150f31e` | Passed: 49,030 queries, none wrong, failed or refused. The load average was above 100, so its latencies say nothing |
+| All of these with new seeds, and `test_random_faults.py` | `0e31657` | 94 faults, 12,679 reads, 3,802 acknowledged changes, 84 rebuilds, 325 restarts, no violation. `small` passed |
+
+### Tests that were wrong
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_overload_refuses_lookups_but_no_commit` timed out in a third of the runs | Its 24 clients cycled through the same keys. A trace showed them in groups on equal keys within a second, 310 to 420 answers/s from 180 store requests/s, and refusals that stopped at 140 to 200. The quota's queue of 100 ms held all distinct reads | 48 clients with disjoint keys, and the same assertions |
+| The recorded REPEATABLE READ transactions | Since `f1883ef`, `fenceline.partitions` shows the newest definition, as documented. A partition that was added between the last two statements looked like a mixed snapshot, three times in four runs | The tables are read last, which then fails with 40001. Every recorded transaction must still match one version |
+
+### Changes to existing tests
+
+| Change | Finding |
+|---|---|
+| The pool simulator's derived request replaces the slice | Weaker: each block has one request instead of two, and the evaluator is the simulator's own. The slice cache that it tested is gone. The two checks on split tables now run the real evaluator |
+| The pool simulator does not count the requests of crashed processes | Justified. A real one sends none, and the count must still be exact |
+| Cache unit tests expect the store's error code instead of 40001 | Justified. `CacheReader` now maps it, and the fault tests require 40001. The removed tests were of prefetching, demotion and slices, which are gone |
+| `leaves_three_quarters_of_burst_to_lookups` sets `is_saturated` | It left the bound without saturation untested. `leaves_half_of_burst_to_lookups_unless_saturated` is new |
+| `gives_unused_quota_to_scans` expects 1,025 instead of 1,050 | Justified. Scans now leave three quarters of the burst, and the tolerance is the same |
+| `test_cache_warming.py` keeps one test | Justified. `test_staged_data.py` and `test_stream_deltas.py` test what replaced warming |
+| `test_lookup_path.py` reads on both replicas | Stricter, but its table has one key range. `test_split_lookups.py` is new |
+| `test_commit_outcomes.py` holds the saved plan, and interrupts no summary | Justified. The first keeps the primary cold, and summaries are gone |
+| `test_general_scans.py` turns off warming; `test_cancellation.py` suspends the planner | Justified. Both need reads that wait for the store |
+| `test_running_statements.py`, `test_takeover.py`, `test_limits.py` | As strict or stricter: waits for metrics replace sleeps, and truncation needs no retention |
+| `test_block_rewrites.py` expects an index object for an UPDATE of another column | Format 2 does that by design; it costs one upload more than release 1 |
+| `test_random_faults.py` no longer runs index maintenance every 200 ms | Its partitions are too small for a rebuild. `check_pool_faults.py` has that interval |

@@ -33,6 +33,30 @@ functions, and sends binary COPY. So the client knows the line and column of eve
 
 The single client thread limits the CSV import. A clean file can use `COPY`, which the server parses.
 
+`BlockParser` was later replaced by `parse_csv_record`: it drops an escape's backslash, so that `\N`
+and `N` look the same, and it accepts text after a closing quote without a report.
+
+## Backslashes, NULL and empty rows
+
+MariaDB's `C:\\data` and `\N`, and a spreadsheet's `,,`, are also what `fenceline export` writes for the
+text `C:\\data`, the text `\N` and a row of NULLs. The files can be identical byte for byte, so no rule
+in the importer alone both refuses the first and round-trips the second.
+
+- **Treat a minimally quoted file as literal.** Rejected: MariaDB without `ENCLOSED BY` quotes nothing,
+  and a trailing empty line of a one-column file would become a row.
+- **Quote each field that has a backslash.** Rejected: so does `OPTIONALLY ENCLOSED BY`, and a row of
+  NULLs has no other spelling that `COPY` reads.
+- **A byte order mark or a trailer.** Rejected: spreadsheets write the first, and other readers load
+  the second as a row.
+- **Quote only the first column name.** Chosen: every CSV reader sees the same values. Only files with
+  an ambiguous value get it, so the header of other exports is unchanged. Export knows that only at the
+  end, and then moves the file's content by two bytes.
+
+Another writer produces the mark only if the first name needs quotes, or the file has one column,
+and no other field has unnecessary quotes. Such a file is read as export would have meant it.
+
+Finding the escape style takes one more pass over the file's lines, before the first row is parsed.
+
 ## Wrong guesses and bugs
 
 - `BlockParser` was expected to consume nothing from an incomplete record. It returns Invalid when it

@@ -93,3 +93,35 @@ It needs range partitions with integer, date or timestamp bounds, and keys at si
 adjacent partitions. The benchmark has the same accounts in every month, which is the best case; otherwise
 the number of messages returns to that without groups. Exchange validation on the primary does not know
 the placement, and reads through the default owner.
+
+## From slices of a row group to fragments of a key range
+
+**Problem.** A slice request named one row group, so the asking replica needed its manifest. With partitions
+of 130 MB, a manifest has 250 KB, and 120 of them exceed a memory cache of 32 MiB: a 12-month total fetched
+and decoded up to 12 manifests to return 12 rows. The owners were chosen by a row group's position, so that
+total also took about 4 messages.
+
+| Option | Consequence | Built |
+|---|---|---|
+| Ask a manifest's owner for the row groups, then their owners for the rows | Two round trips in sequence before any store read, and up to 24 messages | No |
+| One owner for each manifest | Stateless, and one round trip. But a manifest covers up to 300 MB, more than the benchmark's whole replica | No |
+| A manifest for each block | 53 million entries in the partition maps at 250 TB, about 3 GB on every replica | No |
+| **Key ranges from the primary's plan** | One round trip and one message for all partitions. Needs split keys and a planner | Yes |
+
+Only the last was measured; the others were rejected by this arithmetic.
+
+**Decisions.**
+
+- The owner keeps a *section* of each manifest, which is a manifest of the row groups in its range. With whole
+  manifests, each of 40 replicas would hold all 30 MB of them on its 128 MiB disk.
+- A row group that straddles a boundary is in both sections. It is returned by the range that holds its first
+  searched key, which both sides can compute. That needs no clipping of rows and no removal of duplicates.
+  `fragment_test.cpp` checks it with random split keys.
+- The result is cached for each manifest, not for each request, so an exchange leaves the other months' results valid.
+- The fragment carries no initial values. The owner reports the columns that a block lacks, with the block's
+  constants, and the asking replica fills them in. So ADD COLUMN does not end evaluation at the owner.
+- An owner declines a request of more than 32 row groups beyond one for each manifest, and the lookup then reads
+  manifests as before. A fragment has no row limit yet, so a `LIMIT` over a wide key range always does.
+
+A wrong guess: the test of lookups through a peer assumed that either replica would send requests. A small
+table now has one owner, so the test runs each lookup on both.

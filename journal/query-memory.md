@@ -30,7 +30,8 @@ memory, presumably because the allocators reserve address space. The tests watch
 Each limit was for one session, so 10,000 connections could hold 10,000 times as much. Now everything
 that a client can make large is reserved from one counter.
 
-- A refusal is immediate. Waiting for memory would deadlock sessions that each hold a part.
+- A refusal is immediate. Waiting for memory would deadlock sessions that each hold a part; see
+  [Waiting for memory](#waiting-for-memory).
 - Reservations round down to 16 KiB, so a lookup executes one comparison for each and touches no
   shared cache line. The price is that each connection can hold several such remainders uncounted.
 - A message that does not fit is read and discarded. Closing instead would give the client, which is
@@ -39,6 +40,9 @@ that a client can make large is reserved from one counter.
   a server would go on refusing after the cause has gone.
 
 ## Planning
+
+This section describes release 1. Explicit checkpoints have replaced the throwing `operator new`, and
+mimalloc has replaced jemalloc; see [duckdb-source-build.md](duckdb-source-build.md).
 
 DuckDB's planner checks neither memory nor interruption. An estimate from the statement's length does
 not work: 40 nested subqueries of `greatest(a, a)`, 1.5 KB of SQL, make filter pushdown copy 2^40
@@ -74,7 +78,7 @@ statement outside the lookup path.
 
 Time slices alone do not suffice: a task returns after 50 chunks, and a nested-loop join needs a second
 for one, so with slices of 5 ms a small query beside 20 joins waited 175 s. A monitor therefore adds a
-thread whenever a probe has waited 100 ms.
+thread for each function that runs long; see [io-threads.md](io-threads.md).
 
 ## Resident memory
 
@@ -92,7 +96,44 @@ The others ran once. Never retaining pages would cost page faults in every state
 measure how many. Because of the remaining factor, the default budget is a third of the free memory,
 not half.
 
+## Waiting for memory
+
+With `--query-memory=256MiB`, 4 of 8 large queries and 28 of 32 COPYs failed, although each fit alone.
+
+| Design | Verdict |
+|---|---|
+| Estimate each statement's memory, and admit by that | Rejected: no estimate exists for strings and aggregate states |
+| Block in the allocator, and let one statement grow | Rejected: the blocked ones keep their memory, so a statement that fits alone can still fail |
+| Restart a refused statement alone | Rejected: medium statements would then run one at a time for as long as any waits |
+| Restart it with a grant of twice its demand (chosen) | Repeats work, but the demand doubles each time. A write rolls back to an internal savepoint |
+
+COPY cannot restart, so it waits for 32 MiB after its first 256 KiB. All 8 queries and all 32 COPYs now
+succeed. A statement waits only for statements that compute, or that have heard from their client in the
+last 3 s. Otherwise one client that feeds several COPYs, or a cursor whose session waits for the waiter's
+lock, would deadlock. It then runs with what is free, and a refusal is final.
+
+What failed:
+
+- Grants filled the user's share, and the COPYs' own next messages were refused. CopyData is now read in
+  parts, and concurrent grants leave 1/16 of the budget.
+- A COPY reached 78 MiB of required memory, by pipelining and by rewrites that only add parallelism.
+  Those reservations are now optional, and never use the grant.
+- DuckDB's destructors allocate, and a refusal there ended the process, in release 1 too. Requests of up
+  to 64 KiB now overdraw, and the statement fails at its next step.
+- The planning guard added `mi_good_size` and subtracted `mi_usable_size`, which is larger for large
+  blocks. One statement with 120 constants of 20 MB took 2.7 times the budget, and now takes 0.8.
+
+Resident growth as a multiple of a budget of 512 MiB, one run each on a loaded machine:
+
+| Load | Factor |
+|---|---|
+| One kind of oversized statement, 1 client | 0.5 to 1.2; 1.5 for an `IN` list of 900,000 values |
+| The same on 16 clients | 0.8 to 1.6; 3.2 for that list, whose parse tree comes from `malloc` |
+| All kinds on 32 clients | 2.1 to 2.7; release 1 had 3.3 |
+| The same, and mimalloc purges after 10 or 25 ms | 2.1 and 2.3 |
+
 ## Open
 
-- No user has a share of its own, of the budget or of the threads. With 64 more slow statements than
-  cores, only lookups are answered.
+- That last factor. Parse trees and function results are counted after their allocation.
+- Messages, planning, and statements that have sent rows are refused instead of waiting.
+- No user has a share of the threads. With 64 more slow statements than cores, only lookups are answered.

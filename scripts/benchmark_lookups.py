@@ -23,6 +23,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 import lookup_workloads as workloads
+import small_queries
 from lookup_workloads import ACCOUNT_MONTH, DAILY, MONTHLY, WORKLOADS
 from support.cluster import Cluster
 from support.mariadb import MariaDb
@@ -261,6 +262,18 @@ class Benchmark:
                 cells = [format_figures([measure() for _ in range(self.repeat_count)]), "", ""]
             print_row(workload.name, f"{workload.table.partition_count:,}", mode, *cells)
 
+    def measure_portal(self) -> None:
+        print_header("Query", "Partitions", "Protocol", "Fenceline", "PostgreSQL", "Ratio")
+        for table, (name, query) in itertools.product(
+            (MONTHLY, DAILY), small_queries.QUERIES.items()
+        ):
+            examples = ";".join(small_queries.format_example(query, table, n) for n in range(3))
+            check_rows(name, *(s.run_psql(examples) for s in (self.fenceline, self.postgres)))
+            script = small_queries.format_script(query, table, "simple")
+            for mode in ("prepared", "simple"):
+                cells = self.compare_with_postgres(script, mode, 1, 3 if table is DAILY else 1)
+                print_row(name, f"{table.partition_count:,}", mode, *cells)
+
     def measure_clients(self) -> None:
         print_header("An account's month, sent as", "Fenceline", "PostgreSQL", "Ratio")
         print_row("An unnamed statement", *self.compare_with_postgres(ACCOUNT_MONTH, "extended"))
@@ -371,6 +384,7 @@ def measure_mariadb_rate(mariadb: MariaDb, path: Path) -> float:
 
 TABLES = {
     "queries": Benchmark.measure_queries,
+    "portal": Benchmark.measure_portal,
     "clients": Benchmark.measure_clients,
     "mariadb": Benchmark.measure_mariadb,
     "tiers": Benchmark.measure_tiers,
@@ -390,11 +404,14 @@ def main() -> None:
         start_cluster(*LARGE_CACHES) as cluster,
         Postgres(*settings, "autovacuum=off", "max_parallel_workers_per_gather=0") as postgres,
     ):
-        needs_daily = {"queries", "mariadb"} & set(options.tables)
+        needs_daily = {"queries", "portal", "mariadb"} & set(options.tables)
         with postgres.connect() as reference:
             fenceline = prepare_replica(
                 cluster, [MONTHLY, DAILY] if needs_daily else [MONTHLY], reference
             )
+            with cluster.connect() as writer:
+                small_queries.load_accounts(writer, reference)
+                cluster.connect_after(writer).close()
         peer = Server(postgres.dsn, [postgres.process.pid])
         for name in options.tables:
             for server in (fenceline, peer):

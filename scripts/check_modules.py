@@ -4,7 +4,7 @@
 A module links only modules above it in the table of docs/architecture.md, and includes only
 headers of the modules that it links, directly or through their PUBLIC dependencies.
 The emulator and the load generator include only `common`, so that they share no defect with
-the code that they check.
+the code that they check. Only `sql/engine` includes DuckDB's headers.
 """
 
 import re
@@ -64,6 +64,12 @@ def find_violations(root: Path) -> Iterator[str]:
                     yield f"{path.relative_to(root)}: {module} does not link the module of {header}"
 
 
+def find_duckdb_violations(root: Path) -> Iterator[str]:
+    for path in sorted([*(root / "src").rglob("*.*"), *(root / "tools").rglob("*.*")]):
+        if "#include <duckdb" in path.read_text() and root / "src/sql/engine" not in path.parents:
+            yield f"{path.relative_to(root)}: only sql/engine may include DuckDB's headers"
+
+
 def find_tool_violations(root: Path) -> Iterator[str]:
     """Skips subdirectories: tools/bench/archive writes the stored format directly."""
     for path in sorted((root / "tools").glob("*/*.*")):
@@ -74,4 +80,5 @@ def find_tool_violations(root: Path) -> Iterator[str]:
 
 if __name__ == "__main__":
     repository = Path(__file__).resolve().parent.parent
-    sys.exit("\n".join([*find_violations(repository), *find_tool_violations(repository)]) or None)
+    checks = (find_violations, find_duckdb_violations, find_tool_violations)
+    sys.exit("\n".join(violation for check in checks for violation in check(repository)) or None)

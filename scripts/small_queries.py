@@ -1,4 +1,4 @@
-"""Queries of a billing application that read few rows, but are not lookups."""
+"""Queries of a billing portal that are more than a plain lookup."""
 
 import re
 import subprocess
@@ -39,12 +39,32 @@ QUERIES = {
         FROM {table} WHERE account_id = :account ORDER BY billed_on DESC, line_no DESC LIMIT 10""",
     "An invoice joined with its account": """SELECT name, line_no, amount
         FROM {table} JOIN accounts USING (account_id) WHERE invoice_id = :invoice ORDER BY 2""",
+    "The latest 3 lines of 5 accounts, by `LATERAL`": """SELECT name, billed_on, line_no, amount
+        FROM accounts a, LATERAL (SELECT * FROM {table} WHERE account_id = a.account_id
+        ORDER BY billed_on DESC, invoice_id DESC, line_no DESC LIMIT 3) latest
+        WHERE a.account_id BETWEEN :account AND :account::bigint + 4 ORDER BY 1, 2, 3""",
+    "Formatted amounts": f"""SELECT line_no, to_char(amount, 'FM999G990D00') || ' ' || currency,
+        round(amount * 1.19, 2), to_char(used_at, 'DD Mon YYYY') FROM {{table}}
+        WHERE {PERIOD} ORDER BY line_no""",
+    "A page of accounts with their totals": f"""SELECT name, (SELECT coalesce(sum(amount), 0)
+        FROM {{table}} WHERE account_id = a.account_id AND {DATES})
+        FROM accounts a WHERE account_id > :account ORDER BY account_id LIMIT 10""",
+    "Lines with a left join of 20 keys": f"""SELECT line_no, amount, a.name FROM {{table}} l
+        LEFT JOIN accounts a ON a.account_id = l.quantity
+        WHERE l.{PERIOD} ORDER BY line_no""",
+    "Accounts without a large line": f"""SELECT name FROM accounts a
+        WHERE account_id IN (:account, 3, 11) AND NOT EXISTS (SELECT 1 FROM {{table}}
+        WHERE account_id = a.account_id AND {DATES} AND amount > 4000) ORDER BY 1""",
 }
 
 
 def load_tables(tables: list[Table], fenceline: Any, postgres: Any) -> None:
     for table in tables:
         load_table(table, fenceline, postgres)
+    load_accounts(fenceline, postgres)
+
+
+def load_accounts(fenceline: Any, postgres: Any) -> None:
     for connection in (fenceline, postgres):
         connection.execute("""CREATE TABLE accounts (account_id bigint PRIMARY KEY, name text);
             CREATE INDEX ON accounts (name);

@@ -1,22 +1,46 @@
-// Makes mimalloc the allocator of operator new, in the shared libraries too. The standard library's
-// array and nothrow forms call these operators.
+// Chooses the allocator of the programs, and reports its calls to the thread's AllocationCounter.
+
+#include "common/allocation_counter.h"
+
+using fenceline::allocation_counter;
+
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+
+#include <sanitizer/allocator_interface.h>
+
+namespace {
+
+// A sanitizer keeps its own allocator. Its hooks also see malloc.
+const int kHookCount = __sanitizer_install_malloc_and_free_hooks(
+    [](const volatile void*, std::size_t size) {
+      if (allocation_counter != nullptr) allocation_counter->add_allocation(size);
+    },
+    [](const volatile void* pointer) {
+      if (allocation_counter != nullptr && pointer != nullptr)
+        allocation_counter->remove_allocation(__sanitizer_get_allocated_size(pointer));
+    });
+
+}  // namespace
+
+#else
+
 #include <mimalloc.h>
 
 #include <new>
 
-#include "common/allocation_observer.h"
-
-using fenceline::allocation_observer;
-
+// The shared libraries use these operators too, and the array and nothrow forms call them.
 void* operator new(std::size_t size) {
-  if (allocation_observer != nullptr) [[unlikely]]
-    allocation_observer->add_allocation(mi_good_size(size));
-  return mi_new(size);
+  if (allocation_counter == nullptr) [[likely]]
+    return mi_new(size);
+  void* const pointer = mi_new(size);
+  // For a large block, `mi_good_size` is less than this, which `operator delete` subtracts.
+  allocation_counter->add_allocation(mi_usable_size(pointer));
+  return pointer;
 }
 
 void operator delete(void* pointer) noexcept {
-  if (allocation_observer != nullptr) [[unlikely]]
-    allocation_observer->remove_allocation(mi_usable_size(pointer));
+  if (allocation_counter != nullptr) [[unlikely]]
+    allocation_counter->remove_allocation(mi_usable_size(pointer));
   mi_free(pointer);
 }
 
@@ -29,3 +53,5 @@ void* operator new(std::size_t size, std::align_val_t alignment) {
 void operator delete(void* pointer, std::align_val_t) noexcept { mi_free(pointer); }
 
 void operator delete(void* pointer, std::size_t, std::align_val_t) noexcept { mi_free(pointer); }
+
+#endif

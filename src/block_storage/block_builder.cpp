@@ -5,9 +5,6 @@
 #include <ranges>
 #include <set>
 
-#include "block_storage/block_index.h"
-#include "common/checksum.h"
-
 namespace fenceline {
 namespace {
 
@@ -60,45 +57,50 @@ std::vector<RowList> list_group_rows(const Block& block, RowList rows) {
   return row_groups;
 }
 
-/// Extrapolates from one row group.
-std::size_t estimate_stored_size(const TableDefinition& definition, const SortedRows& rows) {
-  const std::size_t decoded_size = get_decoded_size(rows.columns);
-  if (static_cast<double>(decoded_size) <= kTargetBlockSize) return decoded_size;
-  const RowList second_half = RowList(rows.order).subspan(rows.order.size() / 2);
-  const RowList sample = divide_into_row_groups(
-      rows.columns, second_half.first(std::min(kRowsPerGroup, second_half.size())))[0];
-  const ParquetFile file = encode_parquet(definition.columns, rows.columns, {&sample, 1});
-  return file.row_groups[0].extent.size * decoded_size / get_decoded_size(rows.columns, sample);
+/// Extrapolates from one row group in the middle of `rows`, which lists all rows of `columns`.
+double estimate_fill_ratio(const TableDefinition& definition, std::span<const ColumnVector> columns,
+                           std::ranges::random_access_range auto&& rows) {
+  const std::size_t decoded_size = get_decoded_size(columns);
+  std::size_t stored_size = decoded_size;
+  if (static_cast<double>(decoded_size) > kTargetBlockSize) {
+    const auto middle_rows = rows | std::views::drop(rows.size() / 2) |
+                             std::views::take(kRowsPerGroup) |
+                             std::ranges::to<std::vector<std::uint32_t>>();
+    const RowList sample = divide_into_row_groups(columns, middle_rows)[0];
+    const ParquetFile file = encode_parquet(definition.columns, columns, {&sample, 1});
+    stored_size = file.row_groups[0].extent.size * decoded_size / get_decoded_size(columns, sample);
+  }
+  return compute_fill_ratio(stored_size, decoded_size, rows.size());
 }
 
 void add_summary(std::vector<ColumnSummary>& summaries, ColumnId id, const ColumnVector& column,
                  RowList rows) {
   ColumnSummary summary{id};
-  EncodedKey key;
-  for (const std::uint32_t row : rows) {
-    summary.has_null |= column.is_null(row);
-    if (column.is_null(row)) continue;
-    key.clear();
-    append_key_value(key, column, row);
-    if (summary.minimum.empty() || key < summary.minimum) summary.minimum = key;
-    if (key > summary.maximum) summary.maximum = key;
+  const auto has_value = [&](std::uint32_t row) { return !column.is_null(row); };
+  summary.has_null = !column.null_flags.empty() && !std::ranges::all_of(rows, has_value);
+  if (const auto first = std::ranges::find_if(rows, has_value); first != rows.end()) {
+    std::uint32_t minimum_row = *first;
+    std::uint32_t maximum_row = *first;
+    for (const std::uint32_t row : rows | std::views::filter(has_value)) {
+      if (compare_key_values(column, row, maximum_row) > 0) {
+        maximum_row = row;
+      } else if (compare_key_values(column, row, minimum_row) < 0) {
+        minimum_row = row;
+      }
+    }
+    append_key_value(summary.minimum, column, minimum_row);
+    append_key_value(summary.maximum, column, maximum_row);
   }
   if (std::max(summary.minimum.size(), summary.maximum.size()) <= kMaxSummaryValueSize)
     summaries.push_back(std::move(summary));
 }
 
-void add_index(EncodedBlock& encoded, ColumnId id, const ColumnVector& column, RowList rows) {
-  if (encoded.block.row_groups.size() == 1) return;
-  const std::vector<RowList> group_rows = list_group_rows(encoded.block, rows);
-  for (const auto& [group, own_rows] : std::views::zip(encoded.block.row_groups, group_rows)) {
+void add_group_summaries(Block& block, ColumnId id, const ColumnVector& column, RowList rows) {
+  const std::vector<RowList> group_rows = list_group_rows(block, rows);
+  for (const auto& [group, own_rows] : std::views::zip(block.row_groups, group_rows)) {
     std::vector<ColumnSummary> summaries;
     add_summary(summaries, id, column, own_rows);
     group.summaries += pack_summaries(summaries);
-  }
-  for (const std::string& page : build_index_pages(column, group_rows)) {
-    encoded.block.indexes[id].push_back(
-        {{}, encoded.index_bytes.size(), page.size(), compute_checksum(page)});
-    encoded.index_bytes += page;
   }
 }
 
@@ -121,7 +123,10 @@ std::size_t get_decoded_size(std::span<const ColumnVector> columns) {
 
 std::size_t get_decoded_size(std::span<const ColumnVector> columns, RowList rows) {
   std::size_t size = rows.size() * columns.size() * sizeof(std::int64_t);
-  for (const std::uint32_t row : rows) size += get_text_size(columns, row);
+  for (const ColumnVector& column : columns) {
+    if (column.bytes.empty()) continue;
+    for (const std::uint32_t row : rows) size += column.get_bytes(row).size();
+  }
   return size;
 }
 
@@ -134,12 +139,19 @@ std::size_t estimate_row_group_count(const Block& block) {
          1;
 }
 
+std::size_t estimate_full_block_size(const TableDefinition& definition,
+                                     std::span<const ColumnVector> columns) {
+  const auto rows = std::views::iota(0U, static_cast<std::uint32_t>(columns.front().size()));
+  return static_cast<std::size_t>(static_cast<double>(get_decoded_size(columns)) /
+                                  estimate_fill_ratio(definition, columns, rows));
+}
+
 std::vector<RowList> divide_into_blocks(const TableDefinition& definition, const SortedRows& rows) {
   RowList remaining = rows.order;
   const std::size_t decoded_size = get_decoded_size(rows.columns);
-  const double fill_ratio =
-      compute_fill_ratio(estimate_stored_size(definition, rows), decoded_size, remaining.size());
+  const double fill_ratio = estimate_fill_ratio(definition, rows.columns, remaining);
   const std::size_t block_count = static_cast<std::size_t>(fill_ratio / kMaxNewFillRatio) + 1;
+  if (block_count == 1 && !remaining.empty()) return {remaining};
   // The blocks get equal shares of the bytes, because the sizes of rows can be skewed.
   std::vector<RowList> blocks;
   while (!remaining.empty()) {
@@ -167,21 +179,19 @@ EncodedBlock encode_rows(const TableDefinition& definition, const SortedRows& ro
   }
   for (const ColumnId id : list_summarized_columns(definition))
     add_summary(block.summaries, id, rows.columns[definition.get_column_index(id)], block_rows);
+  for (const ColumnId id : definition.get_indexed_columns())
+    add_group_summaries(block, id, rows.columns[definition.get_column_index(id)], block_rows);
   return {std::move(block), std::move(file.bytes)};
 }
 
 EncodedBlock encode_block(const TableDefinition& definition, const SortedRows& rows,
                           RowList block_rows) {
   EncodedBlock encoded = encode_rows(definition, rows, block_rows);
-  for (const ColumnId id : definition.get_indexed_columns())
-    add_index(encoded, id, rows.columns[definition.get_column_index(id)], block_rows);
+  if (encoded.block.row_groups.size() == 1) encoded.block.row_groups.front().summaries.clear();
   return encoded;
 }
 
-Status rebuild_indexes(const BlockReader& reader, std::string_view bytes, EncodedBlock& encoded) {
-  Block& block = encoded.block;
-  block.indexes.clear();
-  block.index_object.reset();
+Status summarize_indexed_columns(const BlockReader& reader, std::string_view bytes, Block& block) {
   for (RowGroup& group : block.row_groups) group.summaries.clear();
   std::vector<std::uint32_t> rows(block.get_row_count());
   std::iota(rows.begin(), rows.end(), 0);
@@ -189,18 +199,15 @@ Status rebuild_indexes(const BlockReader& reader, std::string_view bytes, Encode
     ASSIGN_OR_RETURN(const ColumnVector column,
                      reader.decode_column(block, block.row_groups, id, bytes));
     if (!find_summary(block.summaries, id)) add_summary(block.summaries, id, column, rows);
-    add_index(encoded, id, column, rows);
+    if (block.row_groups.size() > 1) add_group_summaries(block, id, column, rows);
   }
   return {};
 }
 
-std::optional<ObjectReference> prune_indexes(const TableDefinition& definition, Block& block) {
-  const std::set<ColumnId> indexed = definition.get_indexed_columns();
+void prune_summaries(const TableDefinition& definition, Block& block) {
   const std::set<ColumnId> summarized = list_summarized_columns(definition);
-  std::erase_if(block.indexes, [&](const auto& index) { return !indexed.contains(index.first); });
   std::erase_if(block.summaries,
                 [&](const ColumnSummary& summary) { return !summarized.contains(summary.column); });
-  return block.indexes.empty() ? std::exchange(block.index_object, std::nullopt) : std::nullopt;
 }
 
 }  // namespace fenceline

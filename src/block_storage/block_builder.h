@@ -12,13 +12,10 @@ namespace fenceline {
 
 inline constexpr std::size_t kRowsPerGroup = 1024;
 
-/// A block whose objects have no IDs yet.
+/// A block whose object has no ID yet.
 struct EncodedBlock {
   Block block;
-  /// Empty if the block keeps its file.
   std::string parquet_bytes;
-  /// Empty if the block needs no index, or keeps its index object.
-  std::string index_bytes;
 };
 
 std::set<ColumnId> list_summarized_columns(const TableDefinition& definition);
@@ -34,22 +31,26 @@ double get_fill_ratio(const Block& block, std::uint64_t row_count);
 /// About the number of row groups that the rows of `block` would fill.
 std::size_t estimate_row_group_count(const Block& block);
 
+/// About the decoded size of a full block of rows like those of `columns`, which are in key order.
+std::size_t estimate_full_block_size(const TableDefinition& definition,
+                                     std::span<const ColumnVector> columns);
+
 /// Divides `rows.order` into blocks with a fill ratio of up to about 1.
 std::vector<RowList> divide_into_blocks(const TableDefinition& definition, const SortedRows& rows);
 
-/// Returns a block with summaries, but without indexes.
+/// Returns row groups for `splice_parquet`. Unlike in a stored block, even an only one has
+/// summaries.
 EncodedBlock encode_rows(const TableDefinition& definition, const SortedRows& rows,
                          RowList block_rows);
 EncodedBlock encode_block(const TableDefinition& definition, const SortedRows& rows,
                           RowList block_rows);
 
-/// Replaces the indexes of `encoded.block`, whose file is `bytes`, and adds the summaries that its
-/// indexed columns lack.
-[[nodiscard]] Status rebuild_indexes(const BlockReader& reader, std::string_view bytes,
-                                     EncodedBlock& encoded);
+/// Replaces the summaries of the row groups of `block`, whose file is `bytes`, and adds those that
+/// its indexed columns lack.
+[[nodiscard]] Status summarize_indexed_columns(const BlockReader& reader, std::string_view bytes,
+                                               Block& block);
 
-/// Removes the indexes and summaries that `definition` does not call for. Returns the index object
-/// if the block no longer references it.
-std::optional<ObjectReference> prune_indexes(const TableDefinition& definition, Block& block);
+/// Removes the summaries of `block` that `definition` does not call for.
+void prune_summaries(const TableDefinition& definition, Block& block);
 
 }  // namespace fenceline

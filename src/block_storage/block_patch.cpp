@@ -1,7 +1,5 @@
 #include "block_storage/block_patch.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <deque>
 #include <ranges>
@@ -24,20 +22,6 @@ std::vector<RowDelta> divide_delta(const Block& block, RowDelta delta) {
     deltas.push_back(delta.take_before(next.first_key, next.first_row));
   deltas.push_back(delta);
   return deltas;
-}
-
-/// Whether each value of `rows` in `column`, NULL included, occurs in `stored`.
-bool contains_values(const ColumnVector& stored, const ColumnVector& column, RowList rows) {
-  const auto encode_value = [](const ColumnVector& values, std::size_t row) {
-    std::optional<EncodedKey> key;
-    if (!values.is_null(row)) append_key_value(key.emplace(), values, row);
-    return key;
-  };
-  absl::flat_hash_set<std::optional<EncodedKey>> missing_values;
-  for (const std::uint32_t row : rows) missing_values.insert(encode_value(column, row));
-  for (std::size_t row = 0; row < stored.size() && !missing_values.empty(); ++row)
-    missing_values.erase(encode_value(stored, row));
-  return missing_values.empty();
 }
 
 /// The row groups of a patched block, and the files that hold their bytes.
@@ -69,38 +53,16 @@ class BlockPatch {
       remaining = remaining.subspan(remaining.size() / 2);
     }
     if (!remaining.empty()) add_rows(rows, remaining);
-    keeps_indexes_ = keeps_indexes_ && result_.block.row_groups.size() == ordinal + 1 &&
-                     has_inserted_index_values(stored, delta);
-    if (keeps_indexes_) result_.block.row_groups.back().summaries = select_index_summaries(group);
     return {};
   }
 
   Result<EncodedBlock> finish() && {
     ASSIGN_OR_RETURN(result_.parquet_bytes, splice_parquet(reader_.get_definition().columns,
                                                            result_.block.row_groups, sources_));
-    if (!keeps_indexes_) RETURN_IF_ERROR(rebuild_indexes(reader_, result_.parquet_bytes, result_));
     return std::move(result_);
   }
 
  private:
-  bool has_inserted_index_values(std::span<const ColumnVector> stored,
-                                 const RowDelta& delta) const {
-    return std::ranges::all_of(indexed_columns_, [&](ColumnId id) {
-      const std::size_t index = reader_.get_definition().get_column_index(id);
-      return delta.inserted.empty() ||
-             contains_values(stored[index], delta.new_rows->columns[index], delta.inserted);
-    });
-  }
-
-  /// The summary of a column whose index was dropped need not cover the inserted values.
-  std::string select_index_summaries(const RowGroup& group) const {
-    std::vector<ColumnSummary> summaries = unpack_summaries(group.summaries);
-    std::erase_if(summaries, [&](const ColumnSummary& summary) {
-      return !indexed_columns_.contains(summary.column);
-    });
-    return pack_summaries(summaries);
-  }
-
   void add_rows(const SortedRows& rows, RowList row_list) {
     const EncodedBlock& part =
         parts_.emplace_back(encode_rows(reader_.get_definition(), rows, row_list));
@@ -124,10 +86,6 @@ class BlockPatch {
   EncodedBlock result_;
   std::deque<EncodedBlock> parts_;
   std::vector<std::string_view> sources_;
-  const std::set<ColumnId> indexed_columns_ = reader_.get_definition().get_indexed_columns();
-  /// An index and a summary may cover absent values. So they stay valid while each row group keeps
-  /// its ordinal and gains no value of an indexed column.
-  bool keeps_indexes_ = true;
 };
 
 }  // namespace

@@ -11,8 +11,7 @@ namespace fenceline {
 
 bool can_patch_block(const TableDefinition& definition, const Block& block, const RowDelta& delta);
 
-/// Returns the successor of `block`, whose file is `bytes`. It may share the index object of
-/// `block`. Errors: kUniqueViolation.
+/// Returns the successor of `block`, whose file is `bytes`. Errors: kUniqueViolation.
 [[nodiscard]] Result<EncodedBlock> patch_block(const BlockReader& reader, const Block& block,
                                                std::string_view bytes, RowDelta delta);
 

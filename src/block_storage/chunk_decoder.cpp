@@ -264,8 +264,8 @@ PhysicalType get_physical_type(ChunkType type) {
   return type == kWideDecimal ? PhysicalType::kWideInteger : PhysicalType::kInteger;
 }
 
-Result<ColumnVector> decode_column_chunk(std::string_view chunk, ChunkType type, RowRange rows) {
-  ColumnVector column(get_physical_type(type));
+Status append_column_chunk(std::string_view chunk, ChunkType type, RowRange rows,
+                           ColumnVector& column) {
   column.reserve(rows.size());
   if (type == ChunkType::kUuid) column.bytes.reserve(rows.size() * kUuidSize);
   try {
@@ -289,6 +289,12 @@ Result<ColumnVector> decode_column_chunk(std::string_view chunk, ChunkType type,
     return make_error(ErrorCode::kCorruptData, "cannot decode a column chunk of type={}: {}",
                       std::to_underlying(type), error.what());
   }
+  return {};
+}
+
+Result<ColumnVector> decode_column_chunk(std::string_view chunk, ChunkType type, RowRange rows) {
+  ColumnVector column(get_physical_type(type));
+  RETURN_IF_ERROR(append_column_chunk(chunk, type, rows, column));
   column.bytes.shrink_to_fit();
   return column;
 }

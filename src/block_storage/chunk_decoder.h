@@ -36,6 +36,10 @@ struct RowRange {
 [[nodiscard]] Result<ColumnVector> decode_column_chunk(std::string_view chunk, ChunkType type,
                                                        RowRange rows);
 
+/// Appends the same rows to `column`, which has the physical type of `type`.
+[[nodiscard]] Status append_column_chunk(std::string_view chunk, ChunkType type, RowRange rows,
+                                         ColumnVector& column);
+
 /// What a Parquet footer states about the pages of a chunk, which all have one encoding.
 struct ChunkPages {
   std::uint64_t count = 0;

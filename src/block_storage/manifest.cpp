@@ -97,11 +97,6 @@ void encode_block(const ManifestBlock& stored, const TransactionId& writer, prot
   }
   if (block.index_object)
     encode_relative_reference(*block.index_object, writer, *message.mutable_index_object());
-  for (const auto& [id, pages] : block.indexes) {
-    proto::BlockIndex& index = *message.add_indexes();
-    index.set_column_id(id.value);
-    for (const Extent& page : pages) encode_page_location(page, *index.add_pages());
-  }
 }
 
 /// Moves the compressed row groups out of `message`.
@@ -118,12 +113,6 @@ Result<ManifestBlock> decode_block(proto::Block& message, const TransactionId& w
   block.summaries = unpack_summaries(message.summaries());
   if (message.has_index_object()) {
     ASSIGN_OR_RETURN(block.index_object, decode_relative_reference(message.index_object(), writer));
-    for (const proto::BlockIndex& index : message.indexes()) {
-      for (const proto::IndexPageLocation& page : index.pages()) {
-        block.indexes[ColumnId{index.column_id()}].push_back(
-            decode_page_location(block.index_object->id, page));
-      }
-    }
   }
   stored.first_row = first_row;
   if (message.compressed_row_groups().frame().empty()) {
@@ -216,14 +205,31 @@ Result<std::shared_ptr<const Block>> open_block(ObjectCache& cache,
     return std::shared_ptr<const Block>(manifest, &stored.block);
   // No stored extent is empty, so this key belongs to no other entry.
   const Extent key{manifest->extent.object, index, 0, {manifest->extent.checksum.value + index}};
-  auto cached = cache.find_decoded<DecompressedBlock>(key);
+  auto cached = cache.get_memory().find_decoded<DecompressedBlock>(key);
   if (!cached) {
     ASSIGN_OR_RETURN(Block block, decompress_block(stored));
     const std::size_t size = kDecodedSizeFactor * stored.row_groups_size;
-    cached = cache.insert_decoded(key, DecompressedBlock{std::move(block), size});
+    cached = cache.get_memory().insert_decoded(key, DecompressedBlock{std::move(block), size});
   }
   const Block* block = &cached->block;
   return std::shared_ptr<const Block>(std::move(cached), block);
+}
+
+std::span<const RowGroup> find_row_groups(const Block& block, std::span<const KeyRange> ranges) {
+  const auto first =
+      std::ranges::lower_bound(block.row_groups, ranges.front().lower, {}, &RowGroup::last_key);
+  const std::optional<EncodedKey>& upper = ranges.back().upper;
+  const auto starts_above = [&](const RowGroup& group) {
+    return upper && group.first_key >= *upper;
+  };
+  return {first, std::find_if(first, block.row_groups.end(), starts_above)};
+}
+
+std::optional<SharedBytes> find_in_written_block(ObjectCache& cache, const Block& block,
+                                                 const Extent& part) {
+  const std::optional<SharedBytes> file = cache.get_memory().find_bytes(block.object.get_extent());
+  if (!file || part.offset + part.size > file->size()) return std::nullopt;
+  return file->slice(part.offset, part.size);
 }
 
 std::vector<ObjectReference> list_block_objects(const Manifest& manifest) {
@@ -233,16 +239,6 @@ std::vector<ObjectReference> list_block_objects(const Manifest& manifest) {
     if (stored.block.index_object) objects.push_back(*stored.block.index_object);
   }
   return objects;
-}
-
-void encode_page_location(const Extent& page, proto::IndexPageLocation& message) {
-  message.set_offset(page.offset);
-  message.set_size(page.size);
-  message.set_checksum(page.checksum.value);
-}
-
-Extent decode_page_location(const ObjectId& object, const proto::IndexPageLocation& message) {
-  return {object, message.offset(), message.size(), Checksum{message.checksum()}};
 }
 
 }  // namespace fenceline

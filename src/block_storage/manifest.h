@@ -8,14 +8,10 @@
 #include <string>
 #include <vector>
 
+#include "block_storage/cache_reader.h"
 #include "block_storage/column_summary.h"
-#include "cache/object_cache.h"
 
 namespace fenceline {
-
-namespace proto {
-class IndexPageLocation;
-}  // namespace proto
 
 struct RowGroup {
   Extent extent;
@@ -43,9 +39,8 @@ struct Block {
   /// Of key, partition and indexed columns, unless their values are long.
   std::vector<ColumnSummary> summaries;
   std::vector<RowGroup> row_groups;
-  /// Holds the pages of `indexes`. A block of one row group needs no index.
+  /// Of format 1, and never read. It is discarded when the manifest is replaced.
   std::optional<ObjectReference> index_object;
-  std::map<ColumnId, std::vector<Extent>> indexes;
   /// The approximate memory size of the rows in the file.
   std::uint64_t decoded_size = 0;
 };
@@ -89,10 +84,14 @@ ManifestBlock compress_block(Block block);
 [[nodiscard]] Result<std::shared_ptr<const Block>> open_block(
     ObjectCache& cache, const std::shared_ptr<const Manifest>& manifest, std::size_t index);
 
+/// Returns the row groups from the first to the last that overlap the sorted `ranges`.
+std::span<const RowGroup> find_row_groups(const Block& block, std::span<const KeyRange> ranges);
+
+/// Returns `part` of `block` if the whole file is in memory, as it is directly after its upload.
+std::optional<SharedBytes> find_in_written_block(ObjectCache& cache, const Block& block,
+                                                 const Extent& part);
+
 /// Returns the objects of `manifest`.
 std::vector<ObjectReference> list_block_objects(const Manifest& manifest);
-
-void encode_page_location(const Extent& page, proto::IndexPageLocation& message);
-Extent decode_page_location(const ObjectId& object, const proto::IndexPageLocation& message);
 
 }  // namespace fenceline

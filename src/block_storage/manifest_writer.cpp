@@ -85,7 +85,8 @@ Task<Result<PartitionContent>> ManifestWriter::replace_blocks(
     if (!entry.is_inline()) sink_.discard_object({entry.object});
   }
   for (ManifestBlock& stored : blocks) {
-    if (const auto unused = prune_indexes(definition_, stored.block))
+    prune_summaries(definition_, stored.block);
+    if (const auto unused = std::exchange(stored.block.index_object, std::nullopt))
       sink_.discard_object({*unused});
   }
   const std::set<ColumnId> columns = list_summarized_columns(definition_);

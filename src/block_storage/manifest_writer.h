@@ -14,7 +14,7 @@ namespace fenceline {
 /// first all are selected. Its arguments must outlive it.
 class ManifestWriter {
  public:
-  ManifestWriter(ObjectCache& cache, ObjectSink& sink, const TableDefinition& definition,
+  ManifestWriter(CacheReader cache, ObjectSink& sink, const TableDefinition& definition,
                  const ContentView& content)
       : cache_(cache),
         sink_(sink),
@@ -40,7 +40,7 @@ class ManifestWriter {
     return std::span(entries_).subspan(first_, end_ - first_);
   }
 
-  ObjectCache& cache_;
+  CacheReader cache_;
   ObjectSink& sink_;
   const TableDefinition& definition_;
   ContentView content_;

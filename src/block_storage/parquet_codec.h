@@ -24,7 +24,4 @@ ParquetFile encode_parquet(std::span<const ColumnDefinition> definitions,
                            std::span<const ColumnVector> columns,
                            std::span<const RowList> row_groups);
 
-/// Reads the footer of `file`, which is not verified. Returns no extent if it is malformed.
-std::vector<Extent> list_row_group_extents(const ObjectId& block, std::string_view file);
-
 }  // namespace fenceline

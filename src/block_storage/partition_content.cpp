@@ -1,5 +1,6 @@
 #include "block_storage/partition_content.h"
 
+#include "block_storage/partition_index.h"
 #include "common/checksum.h"
 #include "common/concurrency.h"
 
@@ -9,6 +10,22 @@ namespace {
 constexpr std::size_t kMaxConcurrentReads = 32;
 
 }  // namespace
+
+void append_reference(std::string& record, const ObjectReference& object) {
+  append_varint(record, object.id.transaction.epoch.value);
+  append_varint(record, object.id.transaction.sequence);
+  append_varint(record, object.id.counter);
+  append_varint(record, object.size);
+  append_big_endian(record, object.checksum.value);
+}
+
+ObjectReference read_reference(RecordReader& reader, ObjectKind kind) {
+  return {{{Epoch{static_cast<std::uint32_t>(reader.read_varint())}, reader.read_varint()},
+           static_cast<std::uint32_t>(reader.read_varint()),
+           kind},
+          reader.read_varint(),
+          Checksum{reader.read_big_endian()}};
+}
 
 ManifestEntries ContentView::list_manifests() const {
   ManifestEntries entries;
@@ -23,12 +40,7 @@ ManifestEntries ContentView::list_manifests() const {
   std::uint64_t next_row = 0;
   for (RecordReader reader(manifest_list); !reader.is_at_end();) {
     ManifestEntry& entry = entries.emplace_back();
-    entry.object.id = {
-        {Epoch{static_cast<std::uint32_t>(reader.read_varint())}, reader.read_varint()},
-        static_cast<std::uint32_t>(reader.read_varint()),
-        ObjectKind::kManifest};
-    entry.object.size = reader.read_varint();
-    entry.object.checksum.value = reader.read_big_endian();
+    entry.object = read_reference(reader, ObjectKind::kManifest);
     entry.row_count = reader.read_varint();
     entry.byte_count = reader.read_varint();
     entry.last_key = reader.read_sized_bytes();
@@ -43,12 +55,7 @@ Checksum ContentView::compute_identity() const {
 }
 
 void PartitionContent::append_manifest(const ManifestEntry& entry) {
-  const ObjectId& id = entry.object.id;
-  append_varint(manifest_list, id.transaction.epoch.value);
-  append_varint(manifest_list, id.transaction.sequence);
-  append_varint(manifest_list, id.counter);
-  append_varint(manifest_list, entry.object.size);
-  append_big_endian(manifest_list, entry.object.checksum.value);
+  append_reference(manifest_list, entry.object);
   append_varint(manifest_list, entry.row_count);
   append_varint(manifest_list, entry.byte_count);
   append_sized_bytes(manifest_list, entry.last_key);
@@ -59,26 +66,25 @@ void PartitionContent::append_manifest(const ManifestEntry& entry) {
 
 std::shared_ptr<const Manifest> find_manifest(ObjectCache& cache, const ManifestEntry& entry) {
   const Extent extent = entry.object.get_extent();
-  auto cached = cache.find_decoded<Manifest>(extent);
+  auto cached = cache.get_memory().find_decoded<Manifest>(extent);
   if (cached || !entry.is_inline()) return cached;
   Result<Manifest> manifest = decode_manifest(entry.object, entry.inline_bytes);
   if (!manifest) return nullptr;
   // Decoding it again is far cheaper than reading the slice or the manifest that it would displace.
-  if (cache.is_memory_scarce()) return std::make_shared<const Manifest>(*std::move(manifest));
-  return cache.insert_decoded(extent, *std::move(manifest));
+  if (cache.get_memory().is_scarce()) return std::make_shared<const Manifest>(*std::move(manifest));
+  return cache.get_memory().insert_decoded(extent, *std::move(manifest));
 }
 
-Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ObjectCache& cache, ManifestEntry entry,
+Task<Result<std::shared_ptr<const Manifest>>> load_manifest(CacheReader cache, ManifestEntry entry,
                                                             RequestClass request_class) {
-  if (auto manifest = find_manifest(cache, entry)) co_return manifest;
+  if (auto manifest = find_manifest(*cache, entry)) co_return manifest;
   const auto decode = std::bind_front(decode_manifest, entry.object);
   if (entry.is_inline()) co_return std::unexpected(decode(entry.inline_bytes).error());
   const RequestOptions options{request_class};
   co_return co_await cache.load_decoded<Manifest>(entry.object.get_extent(), options, decode);
 }
 
-Task<Result<ManifestList>> load_manifests(ObjectCache& cache,
-                                          std::span<const ManifestEntry> entries,
+Task<Result<ManifestList>> load_manifests(CacheReader cache, std::span<const ManifestEntry> entries,
                                           RequestClass request_class) {
   std::vector<Task<Result<std::shared_ptr<const Manifest>>>> loads;
   for (const ManifestEntry& entry : entries)
@@ -87,7 +93,7 @@ Task<Result<ManifestList>> load_manifests(ObjectCache& cache,
 }
 
 Task<Result<std::vector<ManifestBlock>>> load_manifest_blocks(
-    ObjectCache& cache, std::span<const ManifestEntry> entries, RequestClass request_class) {
+    CacheReader cache, std::span<const ManifestEntry> entries, RequestClass request_class) {
   CO_ASSIGN_OR_RETURN(const ManifestList manifests,
                       co_await load_manifests(cache, entries, request_class));
   std::vector<ManifestBlock> blocks;
@@ -98,7 +104,7 @@ Task<Result<std::vector<ManifestBlock>>> load_manifest_blocks(
   co_return blocks;
 }
 
-Task<Result<std::vector<Block>>> load_blocks(ObjectCache& cache,
+Task<Result<std::vector<Block>>> load_blocks(CacheReader cache,
                                              std::span<const ManifestEntry> entries,
                                              RequestClass request_class) {
   CO_ASSIGN_OR_RETURN(const std::vector<ManifestBlock> stored_blocks,
@@ -111,11 +117,14 @@ Task<Result<std::vector<Block>>> load_blocks(ObjectCache& cache,
 }
 
 Result<std::vector<ObjectReference>> list_content_objects(const ContentView& content) {
-  std::vector<ObjectReference> objects;
+  std::vector<ObjectReference> objects = list_index_objects(content);
   for (const ManifestEntry& entry : content.list_manifests()) {
-    if (entry.is_inline())
-      return decode_manifest(entry.object, entry.inline_bytes).transform(list_block_objects);
-    objects.push_back(entry.object);
+    if (!entry.is_inline()) {
+      objects.push_back(entry.object);
+      continue;
+    }
+    ASSIGN_OR_RETURN(const Manifest manifest, decode_manifest(entry.object, entry.inline_bytes));
+    std::ranges::copy(list_block_objects(manifest), std::back_inserter(objects));
   }
   return objects;
 }

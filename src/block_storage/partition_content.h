@@ -47,6 +47,7 @@ struct ContentView {
   std::string_view summaries;
   std::string_view inline_manifest;
   std::string_view manifest_list;
+  std::string_view indexes;
 };
 
 /// What a partition map holds about the rows of a partition: enough to find the one manifest that
@@ -54,7 +55,7 @@ struct ContentView {
 struct PartitionContent {
   bool is_empty() const { return row_count == 0; }
   ContentView get_view() const {
-    return {row_count, byte_count, summaries, inline_manifest, manifest_list};
+    return {row_count, byte_count, summaries, inline_manifest, manifest_list, indexes};
   }
   /// Appends `entry`, which is not inline, and counts its rows and bytes.
   void append_manifest(const ManifestEntry& entry);
@@ -68,27 +69,32 @@ struct PartitionContent {
   /// At most one of these two is not empty.
   std::string inline_manifest;
   std::string manifest_list;
+  /// Packed. See partition_index.h.
+  std::string indexes;
 };
+
+/// The form of a reference within a partition's record, which omits its kind.
+void append_reference(std::string& record, const ObjectReference& object);
+ObjectReference read_reference(RecordReader& reader, ObjectKind kind);
 
 /// Returns null unless the manifest is cached or inline.
 std::shared_ptr<const Manifest> find_manifest(ObjectCache& cache, const ManifestEntry& entry);
 Task<Result<std::shared_ptr<const Manifest>>> load_manifest(
-    ObjectCache& cache, ManifestEntry entry, RequestClass request_class = RequestClass::kMetadata);
+    CacheReader cache, ManifestEntry entry, RequestClass request_class = RequestClass::kMetadata);
 
 using ManifestList = std::vector<std::shared_ptr<const Manifest>>;
 
-Task<Result<ManifestList>> load_manifests(ObjectCache& cache,
-                                          std::span<const ManifestEntry> entries,
+Task<Result<ManifestList>> load_manifests(CacheReader cache, std::span<const ManifestEntry> entries,
                                           RequestClass request_class = RequestClass::kMetadata);
 
 /// Returns the blocks of the manifests `entries`, with row ordinals that count from the start of
 /// the partition.
 Task<Result<std::vector<ManifestBlock>>> load_manifest_blocks(
-    ObjectCache& cache, std::span<const ManifestEntry> entries,
+    CacheReader cache, std::span<const ManifestEntry> entries,
     RequestClass request_class = RequestClass::kMetadata);
 
 /// Like `load_manifest_blocks`, and decompresses each block.
-Task<Result<std::vector<Block>>> load_blocks(ObjectCache& cache,
+Task<Result<std::vector<Block>>> load_blocks(CacheReader cache,
                                              std::span<const ManifestEntry> entries,
                                              RequestClass request_class = RequestClass::kMetadata);
 

@@ -34,7 +34,6 @@ void rebind_columns(Block& block, const TableDefinition& source, const TableDefi
     group.summaries =
         pack_summaries(rebind_summaries(unpack_summaries(group.summaries), source, target));
   }
-  block.indexes.clear();
   for (const auto& [from, to] : std::views::zip(source.columns, target.columns)) {
     const auto position = std::ranges::find(old_block.column_ids, from.id);
     if (position != old_block.column_ids.end()) {
@@ -44,8 +43,19 @@ void rebind_columns(Block& block, const TableDefinition& source, const TableDefi
       block.constants[to.id] =
           constant == old_block.constants.end() ? from.initial_value : constant->second;
     }
-    if (old_block.indexes.contains(from.id)) block.indexes[to.id] = old_block.indexes.at(from.id);
   }
+}
+
+/// The index of a column that `source` has dropped gets the ID 0, which no definition indexes.
+std::string rebind_indexes(std::string_view packed, const TableDefinition& source,
+                           const TableDefinition& target) {
+  std::vector<PartitionIndex> indexes = unpack_indexes(packed);
+  for (PartitionIndex& index : indexes) {
+    const auto column = std::ranges::find(source.columns, index.column, &ColumnDefinition::id);
+    const auto position = static_cast<std::size_t>(column - source.columns.begin());
+    index.column = column == source.columns.end() ? ColumnId() : target.columns[position].id;
+  }
+  return pack_indexes(indexes);
 }
 
 bool have_same_column_history(const TableDefinition& left, const TableDefinition& right) {
@@ -59,7 +69,7 @@ bool have_same_column_history(const TableDefinition& left, const TableDefinition
 }  // namespace
 
 Task<Result<SharedBytes>> PartitionWriter::read_block(const Block& block) const {
-  return services_.cache.read_uncached(block.object, {RequestClass::kUpload});
+  return services_.cache.read_uncached(block.object, {services_.read_class});
 }
 
 void PartitionWriter::discard_replaced_objects(std::span<const ManifestBlock> old_blocks,
@@ -73,7 +83,7 @@ void PartitionWriter::discard_replaced_objects(std::span<const ManifestBlock> ol
     if (!live_objects.contains(block.object.id)) {
       services_.sink.discard_object({block.object});
       // The whole file was cached for this rewrite. Readers cache row groups separately.
-      services_.cache.erase_from_memory(block.object.get_extent());
+      services_.cache->get_memory().erase_extent(block.object.get_extent());
     }
     if (block.index_object && !live_objects.contains(block.index_object->id))
       services_.sink.discard_object({*block.index_object});
@@ -92,22 +102,33 @@ Task<Result<PartitionContent>> PartitionWriter::change_rows(
   CO_ASSIGN_OR_RETURN(const std::vector<ManifestBlock> old_blocks,
                       co_await manifests.load_blocks());
   const std::vector<BlockRewrite> rewrites = plan_rewrites(old_blocks, delta);
+  IndexWriter indexes(services_, reader_, content.get_view());
+  indexes.start_change(delta, old_blocks, rewrites);
   std::vector<Task<Result<std::vector<ManifestBlock>>>> tasks;
   tasks.reserve(rewrites.size());
-  for (const BlockRewrite& rewrite : rewrites) tasks.push_back(rewrite_blocks(rewrite));
+  for (const BlockRewrite& rewrite : rewrites) tasks.push_back(rewrite_blocks(rewrite, indexes));
   CO_ASSIGN_OR_RETURN(auto results, co_await await_all(std::move(tasks), kMaxConcurrentRewrites));
   std::vector<ManifestBlock> blocks;
   std::ranges::move(results | std::views::join, std::back_inserter(blocks));
   discard_replaced_objects(old_blocks, blocks);
-  co_return co_await manifests.replace_blocks(std::move(blocks));
+  co_return co_await finish_content(manifests, std::move(blocks), indexes);
+}
+
+Task<Result<PartitionContent>> PartitionWriter::finish_content(const ManifestWriter& manifests,
+                                                               std::vector<ManifestBlock> blocks,
+                                                               IndexWriter& indexes) {
+  indexes.check_block_order(blocks);
+  CO_ASSIGN_OR_RETURN(PartitionContent content,
+                      co_await manifests.replace_blocks(std::move(blocks)));
+  co_return co_await indexes.finish(std::move(content));
 }
 
 Task<Result<std::vector<ManifestBlock>>> PartitionWriter::rewrite_blocks(
-    const BlockRewrite& rewrite) const {
+    const BlockRewrite& rewrite, IndexWriter& indexes) const {
   const RowDelta& delta = rewrite.delta;
   if (rewrite.keeps_block()) co_return std::vector(1, *rewrite.blocks.front());
   if (rewrite.blocks.empty() && delta.inserted.size() == delta.new_rows->order.size())
-    co_return co_await write_blocks(*delta.new_rows);
+    co_return co_await write_blocks(*delta.new_rows, indexes);
   std::vector<Block> old_blocks;
   for (const ManifestBlock* stored : rewrite.blocks) {
     CO_ASSIGN_OR_RETURN(old_blocks.emplace_back(), decompress_block(*stored));
@@ -119,15 +140,15 @@ Task<Result<std::vector<ManifestBlock>>> PartitionWriter::rewrite_blocks(
     size += kRewriteCopyCount * (is_patch ? block.object.size : block.decoded_size);
   co_await services_.throttle.acquire_size(size);
   Task<Result<std::vector<ManifestBlock>>> writing =
-      is_patch ? write_patched_block(old_blocks.front(), delta)
-               : write_merged_blocks(old_blocks, delta);
+      is_patch ? write_patched_block(old_blocks.front(), delta, indexes)
+               : write_merged_blocks(old_blocks, delta, indexes);
   Result<std::vector<ManifestBlock>> blocks = co_await std::move(writing);
   services_.throttle.release_size(size);
   co_return blocks;
 }
 
 Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_merged_blocks(
-    std::span<const Block> blocks, RowDelta delta) const {
+    std::span<const Block> blocks, RowDelta delta, IndexWriter& indexes) const {
   std::vector<ColumnVector> columns = make_empty_columns(definition_);
   for (const Block& block : blocks) {
     CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(block));
@@ -145,28 +166,28 @@ Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_merged_blocks(
   };
   const std::size_t size = get_decoded_size(columns) + get_decoded_size(delta.new_rows->columns);
   CO_ASSIGN_OR_RETURN(const SortedRows rows, co_await services_.compute(size, merge));
-  co_return co_await write_blocks(rows);
+  co_return co_await write_blocks(rows, indexes);
 }
 
 Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_patched_block(
-    const Block& block, RowDelta delta) const {
+    const Block& block, RowDelta delta, IndexWriter& indexes) const {
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(block));
   const auto patch = [&] { return patch_block(reader_, block, bytes.get_view(), delta); };
   CO_ASSIGN_OR_RETURN(EncodedBlock encoded,
                       co_await run_on(services_.runtime.get_compute_executor(), patch));
   std::vector<ManifestBlock> blocks(1);
-  CO_ASSIGN_OR_RETURN(blocks.front(), co_await store_block(std::move(encoded)));
+  CO_ASSIGN_OR_RETURN(blocks.front(), co_await store_block(std::move(encoded), indexes));
   co_return blocks;
 }
 
-Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_blocks(
-    const SortedRows& rows) const {
+Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_blocks(const SortedRows& rows,
+                                                                       IndexWriter& indexes) const {
   const auto divide = [&] { return divide_into_blocks(definition_, rows); };
   const std::vector<RowList> block_rows =
       co_await services_.compute(get_decoded_size(rows.columns), divide);
   std::vector<ManifestBlock> blocks(block_rows.size());
   const auto start_write = [&](std::size_t index) {
-    return write_block(rows, block_rows[index], blocks[index]);
+    return write_block(rows, block_rows[index], blocks[index], indexes);
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(
       blocks.size(), services_.runtime.get_compute_thread_count(), start_write));
@@ -174,44 +195,43 @@ Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_blocks(
 }
 
 Task<Status> PartitionWriter::write_block(const SortedRows& rows, RowList block_rows,
-                                          ManifestBlock& stored) const {
+                                          ManifestBlock& stored, IndexWriter& indexes) const {
   const auto encode = [&] { return encode_block(definition_, rows, block_rows); };
   EncodedBlock encoded = co_await run_on(services_.runtime.get_compute_executor(), encode);
-  CO_ASSIGN_OR_RETURN(stored, co_await store_block(std::move(encoded)));
+  CO_ASSIGN_OR_RETURN(stored, co_await store_block(std::move(encoded), indexes));
   co_return Status();
 }
 
-Task<Result<ManifestBlock>> PartitionWriter::store_block(EncodedBlock encoded) const {
-  ObjectSink& sink = services_.sink;
-  if (!encoded.parquet_bytes.empty()) {
-    CO_ASSIGN_OR_RETURN(
-        encoded.block.object,
-        co_await sink.add_object(ObjectKind::kBlock, std::move(encoded.parquet_bytes)));
-  }
-  if (!encoded.index_bytes.empty()) {
-    CO_ASSIGN_OR_RETURN(
-        encoded.block.index_object,
-        co_await sink.add_object(ObjectKind::kIndex, std::move(encoded.index_bytes)));
-  }
+Task<Result<ManifestBlock>> PartitionWriter::store_block(EncodedBlock encoded,
+                                                         IndexWriter& indexes) const {
+  const std::string bytes = indexes.needs_block_bytes() ? encoded.parquet_bytes : std::string();
+  CO_ASSIGN_OR_RETURN(
+      encoded.block.object,
+      co_await services_.sink.add_object(ObjectKind::kBlock, std::move(encoded.parquet_bytes)));
+  CO_RETURN_IF_ERROR(co_await indexes.add_block(encoded.block, bytes));
   co_return compress_block(std::move(encoded.block));
 }
 
 Task<Result<PartitionContent>> PartitionWriter::build_indexes(PartitionContent content) const {
+  if (!lacks_indexes(definition_, content.get_view())) co_return content;
   const ManifestWriter manifests = edit_manifests(content);
   CO_ASSIGN_OR_RETURN(std::vector<ManifestBlock> blocks, co_await manifests.load_blocks());
-  const auto start_block = [&](std::size_t index) { return reindex_block(blocks[index]); };
+  IndexWriter indexes(services_, reader_, content.get_view());
+  indexes.start_build();
+  const auto start_block = [&](std::size_t index) { return reindex_block(blocks[index], indexes); };
   CO_RETURN_IF_ERROR(co_await run_concurrently(blocks.size(), kMaxConcurrentRewrites, start_block));
-  co_return co_await manifests.replace_blocks(std::move(blocks));
+  co_return co_await finish_content(manifests, std::move(blocks), indexes);
 }
 
-Task<Status> PartitionWriter::reindex_block(ManifestBlock& stored) const {
+Task<Status> PartitionWriter::reindex_block(ManifestBlock& stored, IndexWriter& indexes) const {
   CO_ASSIGN_OR_RETURN(Block block, decompress_block(stored));
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(block));
-  if (block.index_object) services_.sink.discard_object({*block.index_object});
-  EncodedBlock encoded{std::move(block)};
-  const auto build = [&] { return rebuild_indexes(reader_, bytes.get_view(), encoded); };
-  CO_RETURN_IF_ERROR(co_await run_on(services_.runtime.get_compute_executor(), build));
-  CO_ASSIGN_OR_RETURN(stored, co_await store_block(std::move(encoded)));
+  const auto summarize = [&] {
+    return summarize_indexed_columns(reader_, bytes.get_view(), block);
+  };
+  CO_RETURN_IF_ERROR(co_await run_on(services_.runtime.get_compute_executor(), summarize));
+  CO_RETURN_IF_ERROR(co_await indexes.add_block(block, bytes.get_view()));
+  stored = compress_block(std::move(block));
   co_return Status();
 }
 
@@ -219,12 +239,15 @@ Task<Result<PartitionContent>> PartitionWriter::remove_unused_indexes(
     PartitionContent content) const {
   const ManifestWriter manifests = edit_manifests(content);
   CO_ASSIGN_OR_RETURN(std::vector<ManifestBlock> blocks, co_await manifests.load_blocks());
-  co_return co_await manifests.replace_blocks(std::move(blocks));
+  IndexWriter indexes(services_, reader_, content.get_view());
+  co_return co_await finish_content(manifests, std::move(blocks), indexes);
 }
 
 Task<Result<PartitionContent>> PartitionWriter::adopt_content(PartitionContent content,
                                                               const TableDefinition& source) const {
-  if (have_same_column_history(source, definition_)) co_return content;
+  content.indexes = rebind_indexes(content.indexes, source, definition_);
+  IndexWriter indexes(services_, reader_, content.get_view());
+  if (have_same_column_history(source, definition_)) co_return co_await indexes.finish(content);
   const ManifestWriter manifests = edit_manifests(content);
   CO_ASSIGN_OR_RETURN(std::vector<ManifestBlock> blocks, co_await manifests.load_blocks());
   for (ManifestBlock& stored : blocks) {
@@ -232,7 +255,7 @@ Task<Result<PartitionContent>> PartitionWriter::adopt_content(PartitionContent c
     rebind_columns(block, source, definition_);
     stored = compress_block(std::move(block));
   }
-  co_return co_await manifests.replace_blocks(std::move(blocks));
+  co_return co_await finish_content(manifests, std::move(blocks), indexes);
 }
 
 }  // namespace fenceline

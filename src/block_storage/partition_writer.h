@@ -5,30 +5,10 @@
 #include <vector>
 
 #include "block_storage/block_builder.h"
+#include "block_storage/index_writer.h"
 #include "block_storage/manifest_writer.h"
-#include "block_storage/rewrite_plan.h"
-#include "block_storage/rewrite_throttle.h"
-#include "common/concurrency.h"
 
 namespace fenceline {
-
-struct WriterServices {
-  /// Calls `function`, which sorts or copies about `size` bytes, on a compute thread. For a small
-  /// `size` it stays on the current thread, because two thread switches would take longer.
-  template <typename Function>
-  Task<std::invoke_result_t<Function&>> compute(std::size_t size, Function function) const {
-    constexpr std::size_t kMaxInlineSize = 32 << 10;
-    Executor executor = co_await asio::this_coro::executor;
-    if (size > kMaxInlineSize) executor = runtime.get_compute_executor();
-    co_return co_await run_on(std::move(executor), std::move(function));
-  }
-
-  ObjectCache& cache;
-  ObjectSink& sink;
-  /// Sorts, decodes and encodes.
-  Runtime& runtime;
-  RewriteThrottle& throttle;
-};
 
 /// Derives new contents of a table's partitions from old ones. It rewrites only the blocks that
 /// change, and discards the objects that it replaces. Its arguments must outlive it.
@@ -43,7 +23,7 @@ class PartitionWriter {
                                              std::vector<ColumnVector> inserted,
                                              std::span<const std::uint64_t> deleted_rows) const;
 
-  /// Builds the indexes of the definition.
+  /// Builds the indexes of the definition that `content` lacks.
   Task<Result<PartitionContent>> build_indexes(PartitionContent content) const;
 
   /// Releases the indexes that the definition no longer has. Writes at most manifests.
@@ -59,15 +39,23 @@ class PartitionWriter {
   /// Discards the objects of `old_blocks` that `new_blocks` do not reference.
   void discard_replaced_objects(std::span<const ManifestBlock> old_blocks,
                                 std::span<const ManifestBlock> new_blocks) const;
-  Task<Result<std::vector<ManifestBlock>>> rewrite_blocks(const BlockRewrite& rewrite) const;
+  Task<Result<std::vector<ManifestBlock>>> rewrite_blocks(const BlockRewrite& rewrite,
+                                                          IndexWriter& indexes) const;
   Task<Result<std::vector<ManifestBlock>>> write_merged_blocks(std::span<const Block> blocks,
-                                                               RowDelta delta) const;
-  Task<Result<std::vector<ManifestBlock>>> write_patched_block(const Block& block,
-                                                               RowDelta delta) const;
-  Task<Result<std::vector<ManifestBlock>>> write_blocks(const SortedRows& rows) const;
-  Task<Status> write_block(const SortedRows& rows, RowList block_rows, ManifestBlock& stored) const;
-  Task<Status> reindex_block(ManifestBlock& stored) const;
-  Task<Result<ManifestBlock>> store_block(EncodedBlock encoded) const;
+                                                               RowDelta delta,
+                                                               IndexWriter& indexes) const;
+  Task<Result<std::vector<ManifestBlock>>> write_patched_block(const Block& block, RowDelta delta,
+                                                               IndexWriter& indexes) const;
+  Task<Result<std::vector<ManifestBlock>>> write_blocks(const SortedRows& rows,
+                                                        IndexWriter& indexes) const;
+  Task<Status> write_block(const SortedRows& rows, RowList block_rows, ManifestBlock& stored,
+                           IndexWriter& indexes) const;
+  Task<Status> reindex_block(ManifestBlock& stored, IndexWriter& indexes) const;
+  Task<Result<ManifestBlock>> store_block(EncodedBlock encoded, IndexWriter& indexes) const;
+  /// Returns the content that has `blocks` in place of the selected manifests, with its indexes.
+  static Task<Result<PartitionContent>> finish_content(const ManifestWriter& manifests,
+                                                       std::vector<ManifestBlock> blocks,
+                                                       IndexWriter& indexes);
   ManifestWriter edit_manifests(const PartitionContent& content) const {
     return {services_.cache, services_.sink, definition_, content.get_view()};
   }

@@ -20,7 +20,8 @@ class RewriteThrottle {
  private:
   const std::size_t max_size_;
   std::size_t size_ = 0;
-  MemoryReservation memory_{"rewritten blocks"};
+  /// Optional, so that it takes no memory that the rest of the statement requires.
+  MemoryReservation memory_{"rewritten blocks", MemoryPriority::kOptional};
   std::shared_ptr<Event> released_ = std::make_shared<Event>();
 };
 

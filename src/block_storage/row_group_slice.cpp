@@ -1,5 +1,7 @@
 #include "block_storage/row_group_slice.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -9,16 +11,12 @@
 namespace fenceline {
 namespace {
 
-// These limit the work that one request causes. Each is above what a lookup asks for.
+// These limit the memory that a slice can claim. Each is above what a lookup asks for.
 constexpr std::size_t kMaxRowCount = 1 << 14;
-constexpr std::size_t kMaxListSize = 2048;
 constexpr std::size_t kMaxSliceSize = 1 << 20;
 
 constexpr std::size_t kInitialSliceCapacity = 2048;
-
-std::string_view read_sized_bytes(ByteReader& input) {
-  return input.read_bytes(input.read_varint());
-}
+constexpr std::size_t kInlineColumnCount = 16;
 
 std::size_t read_bounded_varint(ByteReader& input, std::size_t limit) {
   const std::uint64_t value = input.read_varint();
@@ -80,46 +78,43 @@ void read_column(ByteReader& input, std::size_t row_count, ColumnVector& column)
   }
 }
 
-/// Parses a request, and decodes the columns that select rows before the selected rows of the rest.
-/// Throws MalformedInput.
+/// Keeps the capacity of `column`.
+void reset_column(ColumnVector& column, PhysicalType type) {
+  column.physical_type = type;
+  column.integers.clear();
+  column.wide_integers.clear();
+  column.doubles.clear();
+  column.offsets.assign(type == PhysicalType::kBytes ? 1 : 0, 0);
+  column.bytes.clear();
+  column.null_flags.clear();
+}
+
+/// Decodes the columns that select rows before the selected rows of the rest. Throws
+/// MalformedInput.
 class SliceEvaluator {
  public:
-  SliceEvaluator(std::string_view row_group_bytes, ByteReader request)
-      : row_count_(read_bounded_varint(request, kMaxRowCount)),
-        chunks_(read_bounded_varint(request, kMaxListSize)) {
-    std::size_t total_size = 0;
-    for (Chunk& chunk : chunks_) {
+  SliceEvaluator(std::string_view row_group_bytes, std::size_t row_count,
+                 std::span<const ChunkLocation> chunks, const RowSelector& selector)
+      : row_count_(row_count), selector_(selector), whole_columns_(chunks.size()) {
+    chunks_.reserve(chunks.size());
+    for (const ChunkLocation& chunk : chunks) {
       ByteReader row_group(row_group_bytes);
-      row_group.read_bytes(request.read_varint());
-      chunk.bytes = row_group.read_bytes(request.read_varint());
-      chunk.type = static_cast<ChunkType>(
-          read_bounded_varint(request, std::to_underlying(ChunkType::kWideDecimal) + 1));
-      total_size += chunk.bytes.size();
+      row_group.read_bytes(chunk.offset);
+      chunks_.push_back({row_group.read_bytes(chunk.size), chunk.type});
     }
-    if (total_size > row_group_bytes.size()) throw MalformedInput("the chunks overlap");
-    whole_columns_.resize(chunks_.size());
-    key_positions_.resize(read_bounded_varint(request, chunks_.size() + 1));
-    for (std::size_t& position : key_positions_)
-      position = read_bounded_varint(request, chunks_.size());
-    selector_.key_positions = key_positions_;
-    selector_.lower = read_sized_bytes(request);
-    if (request.read_varint() != 0) selector_.upper = read_sized_bytes(request);
-    filter_values_.resize(read_bounded_varint(request, kMaxListSize));
-    for (std::string_view& value : filter_values_) value = read_sized_bytes(request);
-    if (!filter_values_.empty())
-      selector_.filter_position = read_bounded_varint(request, chunks_.size());
   }
 
   Result<std::string> encode_slice() {
-    for (const std::size_t position : key_positions_)
+    for (const std::size_t position : selector_.key_positions)
       RETURN_IF_ERROR(decode_whole_column(position));
-    RowRange rows = find_key_range(selector_, whole_columns_, row_count_);
+    RowRange rows =
+        selector_.limit.clip_rows(find_key_range(selector_, whole_columns_, row_count_));
     // Relative to `rows`. Empty if they all match.
     std::vector<std::uint32_t> matches;
-    if (!filter_values_.empty()) {
+    if (!selector_.filter_values.empty()) {
       RETURN_IF_ERROR(decode_whole_column(selector_.filter_position));
-      matches =
-          find_matching_rows(*whole_columns_[selector_.filter_position], rows, filter_values_);
+      matches = find_matching_rows(*whole_columns_[selector_.filter_position], rows,
+                                   selector_.filter_values);
       rows = matches.empty() ? RowRange() : RowRange{matches.front(), matches.back() + 1};
       if (matches.size() == rows.size()) matches.clear();
       for (std::uint32_t& row : matches) row -= static_cast<std::uint32_t>(rows.first);
@@ -127,16 +122,22 @@ class SliceEvaluator {
     std::string slice;
     slice.reserve(kInitialSliceCapacity);
     append_varint(slice, matches.empty() ? rows.size() : matches.size());
+    ColumnVector column(PhysicalType::kInteger);
     for (std::size_t position = 0; position < chunks_.size(); ++position) {
-      if (chunks_[position].bytes.empty()) continue;
-      ASSIGN_OR_RETURN(ColumnVector column, decode_rows(position, rows));
+      const auto& [bytes, type] = chunks_[position];
+      if (bytes.empty()) continue;
+      reset_column(column, get_physical_type(type));
+      if (const auto& whole = whole_columns_[position]) {
+        column.append_range(*whole, rows.first, rows.size());
+      } else {
+        RETURN_IF_ERROR(append_column_chunk(bytes, type, rows, column));
+      }
       if (!matches.empty()) {
         column.append_rows(std::exchange(column, ColumnVector(column.physical_type)), matches);
       }
       append_column(slice, column);
       if (slice.size() >= kMaxSliceSize) return "";
     }
-    slice.shrink_to_fit();
     return slice;
   }
 
@@ -148,71 +149,57 @@ class SliceEvaluator {
 
   Status decode_whole_column(std::size_t position) {
     if (whole_columns_[position]) return {};
-    ASSIGN_OR_RETURN(ColumnVector column, decode_rows(position, {0, row_count_}));
+    ASSIGN_OR_RETURN(
+        ColumnVector column,
+        decode_column_chunk(chunks_[position].bytes, chunks_[position].type, {0, row_count_}));
     whole_columns_[position] = std::make_shared<ColumnVector>(std::move(column));
     return {};
   }
 
-  Result<ColumnVector> decode_rows(std::size_t position, RowRange rows) const {
-    const auto& whole = whole_columns_[position];
-    if (!whole) return decode_column_chunk(chunks_[position].bytes, chunks_[position].type, rows);
-    ColumnVector column(whole->physical_type);
-    column.append_range(*whole, rows.first, rows.size());
-    return column;
-  }
-
   std::size_t row_count_;
-  std::vector<Chunk> chunks_;
-  std::vector<std::size_t> key_positions_;
-  std::vector<std::string_view> filter_values_;
+  absl::InlinedVector<Chunk, kInlineColumnCount> chunks_;
   RowSelector selector_;
   /// Null for a column that selects no rows.
-  std::vector<std::shared_ptr<const ColumnVector>> whole_columns_;
+  absl::InlinedVector<std::shared_ptr<const ColumnVector>, kInlineColumnCount> whole_columns_;
 };
 
 }  // namespace
 
-std::string encode_slice_request(std::size_t row_count, std::span<const ChunkLocation> chunks,
-                                 const RowSelector& selector) {
-  std::string request;
-  request.reserve(chunks.size() * 5 + selector.lower.size() * 2 + 24);
-  append_varint(request, row_count);
-  append_varint(request, chunks.size());
-  for (const ChunkLocation& chunk : chunks) {
-    append_varint(request, chunk.offset);
-    append_varint(request, chunk.size);
-    append_varint(request, std::to_underlying(chunk.type));
+ChunkLocation locate_chunk(const Block& block, const RowGroup& row_group, ColumnId column,
+                           ChunkType type) {
+  std::size_t offset = 0;
+  for (const auto& [id, size] : std::views::zip(block.column_ids, row_group.chunk_sizes)) {
+    if (id == column) return {offset, size, type};
+    offset += size;
   }
-  append_varint(request, selector.key_positions.size());
-  for (const std::size_t position : selector.key_positions) append_varint(request, position);
-  append_sized_bytes(request, selector.lower);
-  append_varint(request, selector.upper ? 1 : 0);
-  if (selector.upper) append_sized_bytes(request, *selector.upper);
-  append_varint(request, selector.filter_values.size());
-  for (const std::string_view value : selector.filter_values) append_sized_bytes(request, value);
-  if (!selector.filter_values.empty()) append_varint(request, selector.filter_position);
-  return request;
+  return {};
 }
 
-Result<std::string> evaluate_slice_request(std::string_view row_group_bytes,
-                                           std::string_view request) {
+Result<std::string> evaluate_slice(std::string_view row_group_bytes, std::size_t row_count,
+                                   std::span<const ChunkLocation> chunks,
+                                   const RowSelector& selector) {
   try {
-    return SliceEvaluator(row_group_bytes, ByteReader(request)).encode_slice();
+    return SliceEvaluator(row_group_bytes, row_count, chunks, selector).encode_slice();
   } catch (const MalformedInput& error) {
-    return make_error(ErrorCode::kCorruptData, "malformed slice request: {}", error.what());
+    return make_error(ErrorCode::kCorruptData, "malformed row group: {}", error.what());
   }
 }
 
-Result<RowBatch> decode_slice(std::string_view slice, std::span<const ChunkLocation> chunks) {
+std::size_t get_slice_row_count(std::string_view slice) { return ByteReader(slice).read_varint(); }
+
+Result<RowBatch> decode_slice(std::string_view slice,
+                              std::span<const std::optional<ChunkType>> types) {
   try {
     ByteReader input(slice);
     RowBatch batch{.row_count = read_bounded_varint(input, kMaxRowCount)};
-    batch.columns.resize(chunks.size());
-    for (auto&& [chunk, target] : std::views::zip(chunks, batch.columns)) {
-      if (chunk.size == 0) continue;
-      auto column = std::make_shared<ColumnVector>(get_physical_type(chunk.type));
-      read_column(input, batch.row_count, *column);
-      target = std::move(column);
+    batch.columns.resize(types.size());
+    // The columns share one allocation, and one reference count.
+    const auto columns = std::make_shared<std::optional<ColumnVector>[]>(types.size());
+    for (const auto& [index, type] : std::views::enumerate(types)) {
+      if (!type) continue;
+      ColumnVector& column = columns[index].emplace(get_physical_type(*type));
+      read_column(input, batch.row_count, column);
+      batch.columns[index] = {columns, &column};
     }
     if (input.get_remaining_size() > 0) throw MalformedInput("bytes follow the last column");
     return batch;

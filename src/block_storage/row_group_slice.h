@@ -4,11 +4,11 @@
 #include <string>
 
 #include "block_storage/chunk_decoder.h"
+#include "block_storage/manifest.h"
 #include "block_storage/row_selector.h"
 
 /// A slice is the rows of a row group that a lookup needs, in a compact form that is sent between
-/// servers and cached, but never stored. Its request describes the physical layout, so that the
-/// server that has the row group evaluates it without a catalog.
+/// servers and cached, but never stored.
 namespace fenceline {
 
 struct ChunkLocation {
@@ -19,18 +19,23 @@ struct ChunkLocation {
   ChunkType type = ChunkType::kBoolean;
 };
 
-/// Equal arguments give equal bytes, so the request serves as a cache key.
-std::string encode_slice_request(std::size_t row_count, std::span<const ChunkLocation> chunks,
-                                 const RowSelector& selector);
+/// Returns an empty chunk if `block` does not store `column`.
+ChunkLocation locate_chunk(const Block& block, const RowGroup& row_group, ColumnId column,
+                           ChunkType type);
 
-/// `request` may be any bytes. Returns an empty string if the slice would be too large to send.
-/// Errors: kCorruptData.
-[[nodiscard]] Result<std::string> evaluate_slice_request(std::string_view row_group_bytes,
-                                                         std::string_view request);
+/// `selector` uses no empty chunk. `row_group_bytes` may be any bytes. Returns an empty string if
+/// the slice would be too large to send. Errors: kCorruptData.
+[[nodiscard]] Result<std::string> evaluate_slice(std::string_view row_group_bytes,
+                                                 std::size_t row_count,
+                                                 std::span<const ChunkLocation> chunks,
+                                                 const RowSelector& selector);
 
-/// Returns one column for each of `chunks`, which is null for an empty one.
+/// `slice` is a result of `evaluate_slice`, and not empty.
+std::size_t get_slice_row_count(std::string_view slice);
+
+/// Returns one column for each of `types`. A column whose chunk was empty has no type, and is null.
 /// Errors: kCorruptData, also for an empty `slice`.
 [[nodiscard]] Result<RowBatch> decode_slice(std::string_view slice,
-                                            std::span<const ChunkLocation> chunks);
+                                            std::span<const std::optional<ChunkType>> types);
 
 }  // namespace fenceline

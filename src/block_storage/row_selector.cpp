@@ -17,6 +17,9 @@ RowRange narrow_to_value(const ColumnVector& column, std::string_view& bound, Ro
             rows.first + static_cast<std::size_t>(equal_rows.end() - indexes.begin())};
   };
   if (column.physical_type == PhysicalType::kInteger) {
+    // The cache misses of the first four steps of the search then overlap.
+    for (std::size_t part = 1; rows.size() >= 128 && part < 16; ++part)
+      __builtin_prefetch(&column.integers[rows.first + rows.size() * part / 16]);
     narrow(decode_integer_bound(bound), [&](std::size_t row) { return column.integers[row]; });
     bound.remove_prefix(std::min(bound.size(), sizeof(std::int64_t)));
     return rows;

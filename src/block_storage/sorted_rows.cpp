@@ -7,6 +7,7 @@
 #include <bit>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <numeric>
+#include <utility>
 
 #include "schema/key_encoding.h"
 #include "schema/text_format.h"
@@ -38,6 +39,14 @@ void sort_by_key(const ColumnVector& keys, std::vector<std::uint32_t>& order) {
   std::ranges::transform(entries, order.begin(), &Entry::row);
 }
 
+std::vector<const ColumnVector*> select_key_columns(const TableDefinition& definition,
+                                                    std::span<const ColumnVector> columns) {
+  std::vector<const ColumnVector*> key_columns;
+  for (const ColumnId id : definition.primary_key)
+    key_columns.push_back(&columns[definition.get_column_index(id)]);
+  return key_columns;
+}
+
 }  // namespace
 
 std::unexpected<Error> make_duplicate_error(const TableDefinition& definition,
@@ -61,10 +70,7 @@ std::unexpected<Error> make_duplicate_error(const TableDefinition& definition,
 Result<ColumnVector> encode_primary_keys(const TableDefinition& definition,
                                          std::span<const ColumnVector> columns,
                                          const KeyPrefixWriter& append_prefix) {
-  std::vector<const ColumnVector*> key_columns;
-  for (const ColumnId id : definition.primary_key) {
-    key_columns.push_back(&columns[definition.get_column_index(id)]);
-  }
+  const std::vector<const ColumnVector*> key_columns = select_key_columns(definition, columns);
   const std::size_t row_count = columns.front().size();
   ColumnVector keys(PhysicalType::kBytes);
   keys.reserve(row_count);
@@ -81,6 +87,26 @@ Result<ColumnVector> encode_primary_keys(const TableDefinition& definition,
     keys.offsets.push_back(static_cast<std::uint32_t>(keys.bytes.size()));
   }
   return keys;
+}
+
+bool check_ascending_keys(const TableDefinition& definition, std::span<const ColumnVector> columns,
+                          std::size_t first_row, std::string& last_key) {
+  const std::vector<const ColumnVector*> key_columns = select_key_columns(definition, columns);
+  if (key_columns.empty()) return true;
+  const auto encode_key = [&](std::size_t row) {
+    EncodedKey key;
+    for (const ColumnVector* column : key_columns) append_key_value(key, *column, row);
+    return key;
+  };
+  const std::size_t row_count = columns.front().size();
+  if (std::exchange(last_key, encode_key(row_count - 1)) >= encode_key(first_row)) return false;
+  for (std::size_t row = first_row + 1; row < row_count; ++row) {
+    std::strong_ordering order = std::strong_ordering::equal;
+    for (auto column = key_columns.begin(); order == 0 && column != key_columns.end(); ++column)
+      order = compare_key_values(**column, row - 1, row);
+    if (order >= 0) return false;
+  }
+  return true;
 }
 
 std::vector<std::uint32_t> sort_keys(const ColumnVector& keys) {

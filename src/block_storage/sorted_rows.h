@@ -26,6 +26,11 @@ using KeyPrefixWriter = std::function<void(std::string& key, std::size_t row)>;
                                                        std::span<const ColumnVector> columns,
                                                        const KeyPrefixWriter& append_prefix = {});
 
+/// Returns whether the primary keys of the rows from `first_row`, of which there is at least one,
+/// ascend strictly from `last_key`. Sets `last_key` to that of the last row. True without a key.
+bool check_ascending_keys(const TableDefinition& definition, std::span<const ColumnVector> columns,
+                          std::size_t first_row, std::string& last_key);
+
 /// Returns row numbers in the order of `keys`. Keys that are already in order keep it.
 std::vector<std::uint32_t> sort_keys(const ColumnVector& keys);
 

@@ -1,295 +1,307 @@
 #include "cache/cache_pool.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
+#include <ranges>
 
-#include "cache/peer_messages.pb.h"
-#include "common/byte_order.h"
+#include "cache/rendezvous_hashing.h"
+#include "common/assertion.h"
 #include "common/checksum.h"
-#include "common/event.h"
 #include "common/metrics.h"
 
 namespace fenceline {
 namespace {
 
-using namespace std::chrono_literals;
+/// A waiting request checks this often whether its owner has reported a stall.
+constexpr Duration kStallCheckInterval = std::chrono::milliseconds(20);
 
-/// An owner that is silent for this long is sent a probe, which it answers without the store.
-constexpr Duration kProbeDelay = 40ms;
-constexpr Duration kRecoveryProbeInterval = 1s;
-constexpr std::uint64_t kProbeRequestId = 0;
+bool has_result(const PeerReply& reply) { return reply && *reply; }
 
-/// A reply is the request ID, an outcome byte, and the extent or an error message.
-enum class Outcome : char { kBytes = 'B', kThrottled = 'T', kFailed = 'F' };
-constexpr std::size_t kReplyHeaderSize = sizeof(std::uint64_t) + 1;
-
-void send_reply(Channel& channel, std::uint64_t request_id, Outcome outcome,
-                std::string_view body) {
-  std::string header;
-  append_big_endian(header, request_id);
-  channel.send_message(header + std::to_underlying(outcome), body);
-}
-
-Task<> answer_request(std::shared_ptr<Channel> channel, std::uint64_t request_id,
-                      Task<Result<SharedBytes>> read) {
-  const Result<SharedBytes> bytes = co_await std::move(read);
-  if (bytes) co_return send_reply(*channel, request_id, Outcome::kBytes, bytes->get_view());
-  const bool is_throttled = bytes.error().code == ErrorCode::kThrottled;
-  send_reply(*channel, request_id, is_throttled ? Outcome::kThrottled : Outcome::kFailed,
-             bytes.error().message);
-}
-
-/// No reference holds the checksum of a slice, so its owner computes one.
-Task<Result<SharedBytes>> append_slice_checksum(Task<Result<SharedBytes>> read) {
-  CO_ASSIGN_OR_RETURN(const SharedBytes slice, co_await std::move(read));
-  std::string body(slice.get_view());
-  append_big_endian(body, compute_checksum(slice.get_view()).value);
-  co_return SharedBytes(std::move(body));
-}
-
-/// Returns the extent or the slice in `body`, or nothing if it does not match its checksum.
-std::optional<SharedBytes> verify_reply(const Extent& extent, bool is_slice,
-                                        const SharedBytes& body) {
-  if (!is_slice) return verify_extent(extent, body.get_view()) ? std::optional(body) : std::nullopt;
-  if (body.size() < sizeof(std::uint64_t)) return std::nullopt;
-  SharedBytes slice = body.slice(0, body.size() - sizeof(std::uint64_t));
-  const auto checksum = load_big_endian<std::uint64_t>(body.get_view().substr(slice.size()).data());
-  if (compute_checksum(slice.get_view()).value != checksum) return std::nullopt;
-  return slice;
-}
-
-/// The SplitMix64 finalizer. Every server must compute the same score.
-std::uint64_t compute_score(std::uint64_t member_hash, Placement placement) {
-  std::uint64_t score = member_hash ^ placement.value;
-  score = (score ^ (score >> 30)) * 0xbf58476d1ce4e5b9;
-  score = (score ^ (score >> 27)) * 0x94d049bb133111eb;
-  return score ^ (score >> 31);
+bool has_several_copies(const Placement& placement) {
+  return std::min(placement.copy_count, placement.owners.size()) > 1;
 }
 
 }  // namespace
 
-/// The connection to one other member.
-class CachePool::Peer : public std::enable_shared_from_this<Peer> {
+/// The attempts of one request. The first result wins, and the other attempt runs to its end.
+class CachePool::Race {
  public:
-  /// Nothing if the peer gave no usable answer.
-  using Reply = std::optional<Result<SharedBytes>>;
+  struct Outcome {
+    PeerReply reply;
+    bool is_from_hedge = false;
+  };
 
-  Peer(ChannelNetwork& network, NetworkAddress address, const CachePoolOptions& options)
-      : network_(network), address_(std::move(address)), options_(options) {}
-  ~Peer() {
-    if (channel_) channel_->close();
+  static void start_attempt(const Executor& executor, std::shared_ptr<Race> race,
+                            Task<PeerReply> attempt, bool is_hedge) {
+    ++race->running_count_;
+    spawn_task(executor, run_attempt(std::move(race), std::move(attempt), is_hedge));
   }
 
-  /// Probes a bypassed peer in the background, so that no read waits to find out that it is back.
-  bool check_availability(TimePoint now) {
-    if (!is_bypassed_) return true;
-    if (now >= next_probe_time_.load()) {
-      next_probe_time_ = now + kRecoveryProbeInterval;
-      send_probe();
-    }
-    return false;
-  }
-
-  Task<Reply> read_extent(const Extent& extent, RequestClass request_class,
-                          std::string_view slice_request) {
-    const AsyncValue<Reply> pending;
-    const std::uint64_t request_id = queue_request(extent, request_class, slice_request, pending);
-    // The query's other reads start first, and those for this owner join the batch.
-    co_await yield_executor();
-    send_batch();
-    const Deadline deadline = make_deadline(options_.owner_timeout);
-    std::optional<Reply> reply = co_await pending.wait_until(make_deadline(kProbeDelay));
-    // The owner may be waiting for the store, and reading the store here too would not be faster.
-    while (!reply && Clock::now() < deadline) {
-      const TimePoint probe_time = Clock::now();
-      // Any reply shows that the owner is alive, and the waiting reads share one probe.
-      const TimePoint silence_start = probe_time - kProbeDelay;
-      if (last_reply_time_.load() < silence_start && last_probe_time_.load() < silence_start) {
-        last_probe_time_ = probe_time;
-        send_probe();
-      }
-      reply = co_await pending.wait_until(probe_time + options_.probe_timeout);
-      if (!reply && last_reply_time_.load() < silence_start - kProbeDelay) {
-        start_bypass();
-        break;
-      }
-    }
-    if (!reply) {
-      const std::scoped_lock lock(mutex_);
-      pending_.erase(request_id);
-      co_return std::nullopt;
-    }
-    if (!*reply || !**reply) co_return *std::move(reply);
-    const std::optional<SharedBytes> bytes = verify_reply(extent, !slice_request.empty(), ***reply);
-    if (bytes) co_return *bytes;
-    start_bypass();
-    co_return std::nullopt;
-  }
+  /// Set to the first result, or else to the reply of the last attempt that ends.
+  AsyncValue<Outcome> outcome;
 
  private:
-  void start_bypass() {
-    static auto& bypass_count = get_counter("fenceline_cache_bypasses_total",
-                                            "Times that a cache owner was found unusable");
-    next_probe_time_ = make_deadline(kRecoveryProbeInterval);
-    if (!is_bypassed_.exchange(true)) bypass_count.Increment();
+  static Task<> run_attempt(std::shared_ptr<Race> race, Task<PeerReply> attempt, bool is_hedge) {
+    PeerReply reply = co_await std::move(attempt);
+    if (has_result(reply) || --race->running_count_ == 0)
+      race->outcome.set({std::move(reply), is_hedge});
   }
 
-  /// The caller holds `mutex_`.
-  void send_message(const proto::RequestBatch& batch) {
-    if (!channel_) channel_ = network_.connect(address_, PeerService::kCache, make_handlers());
-    channel_->send_message(batch.SerializeAsString());
-  }
-
-  void send_batch() {
-    static auto& batch_count =
-        get_counter("fenceline_cache_request_batches_total", "Messages sent to cache owners");
-    const std::scoped_lock lock(mutex_);
-    if (batch_.requests().empty()) return;
-    send_message(batch_);
-    batch_.Clear();
-    batch_count.Increment();
-  }
-
-  std::uint64_t queue_request(const Extent& extent, RequestClass request_class,
-                              std::string_view slice_request, const AsyncValue<Reply>& reply) {
-    const std::scoped_lock lock(mutex_);
-    proto::ExtentRequest& request = *batch_.add_requests();
-    encode_reference({extent.object, extent.size, extent.checksum}, *request.mutable_extent());
-    request.set_offset(extent.offset);
-    request.set_slice_request(slice_request);
-    request.set_request_class(std::to_underlying(request_class));
-    request.set_request_id(++last_request_id_);
-    pending_.emplace(request.request_id(), reply);
-    return request.request_id();
-  }
-
-  void send_probe() {
-    const std::scoped_lock lock(mutex_);
-    send_message(proto::RequestBatch());
-  }
-
-  ChannelHandlers make_handlers() {
-    return {[weak = weak_from_this()](std::string_view message) {
-              if (const auto self = weak.lock()) self->handle_reply(message);
-            },
-            [weak = weak_from_this()] {
-              if (const auto self = weak.lock()) self->handle_close();
-            }};
-  }
-
-  void handle_reply(std::string_view message) {
-    if (message.size() < kReplyHeaderSize) return;
-    last_reply_time_ = Clock::now();
-    const auto request_id = load_big_endian<std::uint64_t>(message.data());
-    if (request_id == kProbeRequestId) is_bypassed_ = false;
-    std::unique_lock lock(mutex_);
-    const auto node = pending_.extract(request_id);
-    lock.unlock();
-    if (node.empty()) return;
-    const std::string_view body = message.substr(kReplyHeaderSize);
-    switch (static_cast<Outcome>(message[kReplyHeaderSize - 1])) {
-      case Outcome::kBytes:
-        node.mapped().set(SharedBytes(std::string(body)));
-        break;
-      case Outcome::kThrottled:
-        node.mapped().set(make_error(ErrorCode::kThrottled, "cache owner {}: {}", address_, body));
-        break;
-      default:
-        node.mapped().set(std::nullopt);
-    }
-  }
-
-  void handle_close() {
-    start_bypass();
-    const std::scoped_lock lock(mutex_);
-    channel_ = nullptr;
-    batch_.Clear();
-    for (const auto& [request_id, reply] : std::exchange(pending_, {})) reply.set(std::nullopt);
-  }
-
-  ChannelNetwork& network_;
-  NetworkAddress address_;
-  CachePoolOptions options_;
-  std::atomic<bool> is_bypassed_ = false;
-  std::atomic<TimePoint> next_probe_time_;
-  std::atomic<TimePoint> last_probe_time_;
-  std::atomic<TimePoint> last_reply_time_;
-  std::mutex mutex_;
-  std::shared_ptr<Channel> channel_;
-  /// The requests that are not sent yet.
-  proto::RequestBatch batch_;
-  std::uint64_t last_request_id_ = kProbeRequestId;
-  absl::flat_hash_map<std::uint64_t, AsyncValue<Reply>> pending_;
+  std::atomic<int> running_count_ = 0;
 };
 
-void CachePool::serve_peers(ReadLocally read_locally, ReadSliceLocally read_slice) {
-  const auto handle_request = [=, this](const std::shared_ptr<Channel>& channel,
-                                        proto::ExtentRequest& request) {
-    const Result<ObjectReference> reference = decode_reference(request.extent());
-    std::string& slice_request = *request.mutable_slice_request();
-    if (!reference || (!slice_request.empty() && !read_slice)) return channel->close();
-    const Extent extent{reference->id, request.offset(), reference->size, reference->checksum};
-    const RequestOptions options{std::clamp(static_cast<RequestClass>(request.request_class()),
-                                            RequestClass::kMetadata, RequestClass::kCollection),
-                                 make_deadline(options_.owner_timeout)};
-    spawn_task(
-        channel->get_executor(),
-        answer_request(channel, request.request_id(),
-                       slice_request.empty() ? read_locally(extent, options)
-                                             : append_slice_checksum(read_slice(
-                                                   extent, std::move(slice_request), options))));
-  };
-  const auto handle_batch = [=](const std::shared_ptr<Channel>& channel, std::string_view message) {
-    proto::RequestBatch batch;
-    if (!batch.ParseFromString(message)) return channel->close();
-    if (batch.requests().empty()) send_reply(*channel, kProbeRequestId, Outcome::kBytes, "");
-    for (proto::ExtentRequest& request : *batch.mutable_requests())
-      handle_request(channel, request);
-  };
-  network_.add_service(PeerService::kCache, [=](const std::shared_ptr<Channel>& channel) {
-    return ChannelHandlers{std::bind_front(handle_batch, channel), [] {}};
-  });
+CachePool::CachePool(ChannelNetwork* network, const PeerTimeouts& timeouts,
+                     std::uint64_t background_rate, std::function<bool()> is_stalled)
+    : network_(network),
+      timeouts_(timeouts),
+      is_stalled_(std::move(is_stalled)),
+      hedge_policy_(timeouts.min_hedge_delay),
+      receive_budget_(static_cast<double>(background_rate)),
+      send_budget_(static_cast<double>(background_rate)) {}
+
+MemberId compute_member_id(const NetworkAddress& address) {
+  return {compute_checksum(format_as(address)).value};
 }
 
-void CachePool::set_members(const std::vector<NetworkAddress>& members,
-                            const NetworkAddress& own_address) {
+void CachePool::set_members(std::span<const PoolMember> members, const PoolMember& self) {
+  FENCELINE_ASSERT(network_ != nullptr);
   const std::scoped_lock lock(mutex_);
+  own_id_ = compute_member_id(self.address);
   std::vector<Member> updated;
-  for (const NetworkAddress& address : members) {
-    const std::uint64_t hash = compute_checksum(format_as(address)).value;
-    if (const auto known = std::ranges::find(members_, hash, &Member::hash);
-        known != members_.end()) {
-      updated.push_back(*known);
-    } else {
-      updated.push_back({hash, address == own_address
-                                   ? nullptr
-                                   : std::make_shared<Peer>(network_, address, options_)});
-    }
+  for (const auto& [address, zone] : members) {
+    Member& member =
+        updated.emplace_back(compute_member_id(address), !zone.empty() && zone == self.zone);
+    if (member.id == own_id_) continue;
+    const auto known = std::ranges::find(members_, member.id, &Member::id);
+    member.client = known != members_.end()
+                        ? known->client
+                        : std::make_shared<PeerClient>(*network_, address, timeouts_);
   }
+  std::ranges::sort(updated, {}, &Member::id);
   members_ = std::move(updated);
+  static auto& gauge = get_gauge("fenceline_cache_members", "Replicas in the pool, as known here");
+  gauge.Set(static_cast<double>(members_.size()));
 }
 
-std::shared_ptr<CachePool::Peer> CachePool::find_owner(Placement placement) const {
+bool CachePool::has_peers() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(members_, [](const Member& member) { return !!member.client; });
+}
+
+void CachePool::set_plan(std::shared_ptr<const ResidencyPlan> plan) {
+  FENCELINE_ASSERT(plan != nullptr);
+  const std::scoped_lock lock(mutex_);
+  plan_.swap(plan);
+}
+
+std::shared_ptr<const ResidencyPlan> CachePool::get_plan() const {
+  const std::scoped_lock lock(mutex_);
+  return plan_;
+}
+
+Task<PeerReply> CachePool::ask_owner(Placement placement, PeerRequest request) const {
+  const Member first = choose_member(placement);
+  const Deadline deadline = make_deadline(timeouts_.request_timeout);
+  const bool is_foreground = !is_background(request.request_class);
+  if (!first.client && (request.kind != PeerRequestKind::kExtent || !is_foreground ||
+                        !can_evaluate(request) || !is_stalled())) {
+    co_return std::nullopt;
+  }
+  if (!first.client || !is_foreground) {
+    Task<PeerReply> attempt = send_request(first, request, deadline);
+    co_return co_await race_owners(first, std::move(attempt), placement, request, deadline);
+  }
+  Duration hedge_delay;
+  {
+    const std::scoped_lock lock(mutex_);
+    hedge_policy_.record_request();
+    hedge_delay = hedge_policy_.get_delay();
+  }
+  // Nearly all requests end within this wait, without a further task.
+  const PeerClient::PendingRequest pending = first.client->start_request(request);
+  const std::optional<SharedBytes> bytes =
+      co_await pending.reply.wait_until(pending.start_time + hedge_delay);
+  PeerReply reply = bytes ? first.client->decode_reply(pending, *bytes) : std::nullopt;
+  if (has_result(reply)) {
+    first.client->record_timely_reply();
+    const std::scoped_lock lock(mutex_);
+    if (has_several_copies(placement)) hedge_policy_.record_reply(false);
+    co_return reply;
+  }
+  co_return co_await race_owners(first, PeerClient::finish_request(first.client, pending, deadline),
+                                 placement, request, deadline);
+}
+
+Task<PeerReply> CachePool::race_owners(Member first, Task<PeerReply> attempt,
+                                       const Placement& placement, const PeerRequest& request,
+                                       Deadline deadline) const {
+  static auto& win_count = get_counter("fenceline_cache_hedge_wins_total",
+                                       "Requests that their second owner answered first");
+  const Executor executor = co_await asio::this_coro::executor;
+  const auto race = std::make_shared<Race>();
+  Race::start_attempt(executor, race, std::move(attempt), false);
+  std::optional<Race::Outcome> outcome;
+  std::optional<Member> second;
+  while (!outcome) {
+    if (!race->outcome.is_set()) second = admit_hedge(first, placement, request);
+    if (second) Race::start_attempt(executor, race, send_request(*second, request, deadline), true);
+    outcome = co_await race->outcome.wait_until(second ? kNoDeadline
+                                                       : make_deadline(kStallCheckInterval));
+  }
+  if (has_result(outcome->reply)) {
+    if (outcome->is_from_hedge) win_count.Increment();
+    if (!first.client || is_background(request.request_class) || !has_several_copies(placement))
+      co_return std::move(outcome->reply);
+    if (outcome->is_from_hedge) first.client->record_lost_race();
+    const std::scoped_lock lock(mutex_);
+    if (!outcome->is_from_hedge) hedge_policy_.record_reply(true);
+    co_return std::move(outcome->reply);
+  }
+  // If a healthy owner is out of quota, asking one without a copy would only add to the overload.
+  const bool is_overloaded =
+      outcome->reply && !has_several_copies(placement) && !is_stalled(first, Clock::now());
+  if (second || is_overloaded || Clock::now() >= deadline) co_return std::move(outcome->reply);
+  const Member next = choose_member(placement, first.id);
+  if (!next.client) co_return std::nullopt;
+  co_return co_await send_request(next, request, deadline);
+}
+
+auto CachePool::admit_hedge(const Member& first, const Placement& placement,
+                            const PeerRequest& request) const -> std::optional<Member> {
+  static auto& hedge_count =
+      get_counter("fenceline_cache_hedges_total", "Requests that were sent to a second owner too");
+  const TimePoint now = Clock::now();
+  const bool is_first_stalled = is_stalled(first, now);
+  if (is_background(request.request_class) || !(is_first_stalled || has_several_copies(placement)))
+    return std::nullopt;
+  Member second = choose_member(placement, first.id);
+  if (second.id == first.id || (!second.client && !can_evaluate(request))) return std::nullopt;
+  // A member without a copy reads the store, which is no faster unless only the first is stalled.
+  const bool has_copy =
+      std::ranges::contains(placement.owners | std::views::take(placement.copy_count), second.id);
+  if (!has_copy && (!is_first_stalled || is_stalled(second, now))) return std::nullopt;
+  const std::scoped_lock lock(mutex_);
+  // Every miss of a stalled server needs a hedge, and its own attempt loads no peer.
+  if (first.client && !hedge_policy_.admit_hedge()) return std::nullopt;
+  hedge_count.Increment();
+  return second;
+}
+
+bool CachePool::can_evaluate(const PeerRequest& request) const {
+  return local_handlers_ && local_handlers_->contains(request.kind);
+}
+
+Task<PeerReply> CachePool::send_request(Member member, PeerRequest request,
+                                        Deadline deadline) const {
+  if (!member.client) {
+    const RequestOptions options{request.request_class, deadline};
+    Result<SharedBytes> result =
+        co_await local_handlers_->at(request.kind)(std::move(request.body), options);
+    if (!result && result.error().code != ErrorCode::kThrottled) co_return std::nullopt;
+    co_return result;
+  }
+  const PeerClient::PendingRequest pending = member.client->start_request(request);
+  PeerReply reply = co_await PeerClient::finish_request(member.client, pending, deadline);
+  if (has_result(reply) && is_background(request.request_class))
+    co_await pace_transfer(Direction::kReceived, reply->value().size());
+  co_return reply;
+}
+
+Task<PeerReply> CachePool::ask_member(MemberId member, PeerRequest request) const {
+  std::optional<Member> peer;
+  {
+    const std::scoped_lock lock(mutex_);
+    const Member* available = find_available_member(member, Clock::now());
+    if (available != nullptr && available->client) peer = *available;
+  }
+  if (!peer) co_return std::nullopt;
+  const Deadline deadline = make_deadline(timeouts_.request_timeout);
+  if (is_background(request.request_class))
+    co_return co_await send_request(*std::move(peer), std::move(request), deadline);
+  const Executor executor = co_await asio::this_coro::executor;
+  const auto race = std::make_shared<Race>();
+  Race::start_attempt(executor, race, send_request(*peer, std::move(request), deadline), false);
+  for (;;) {
+    auto outcome = co_await race->outcome.wait_until(make_deadline(kStallCheckInterval));
+    if (outcome) co_return std::move(outcome->reply);
+    if (is_stalled(*peer, Clock::now()) && !is_stalled()) co_return std::nullopt;
+  }
+}
+
+Task<> CachePool::pace_transfer(Direction direction, std::size_t byte_count) const {
+  static auto& wait_seconds = get_counter("fenceline_cache_background_wait_seconds_total",
+                                          "Time that background transfers waited for their budget");
+  Duration wait;
+  {
+    const std::scoped_lock lock(mutex_);
+    ByteBudget& budget = direction == Direction::kSent ? send_budget_ : receive_budget_;
+    wait = budget.reserve_bytes(byte_count, hedge_policy_.get_delay_factor(), Clock::now());
+  }
+  if (wait == Duration()) co_return;
+  wait_seconds.Increment(std::chrono::duration<double>(wait).count());
+  co_await sleep_for(wait);
+}
+
+std::optional<MemberId> CachePool::find_owner(const Placement& placement) const {
+  const Member owner = choose_member(placement);
+  return owner.client ? std::optional(owner.id) : std::nullopt;
+}
+
+auto CachePool::choose_member(const Placement& placement, std::optional<MemberId> excluded) const
+    -> Member {
   const TimePoint now = Clock::now();
   const std::scoped_lock lock(mutex_);
-  const Member* owner = nullptr;
-  std::uint64_t best_score = 0;
-  for (const Member& member : members_) {
-    const std::uint64_t score = compute_score(member.hash, placement);
-    if (score < best_score || (member.peer && !member.peer->check_availability(now))) continue;
-    owner = &member;
-    best_score = score;
-  }
-  return owner == nullptr ? nullptr : owner->peer;
+  const Member* owner = choose_listed_owner(placement, excluded, now);
+  if (owner == nullptr) owner = choose_by_hash(placement.hash, excluded, now);
+  return owner != nullptr ? *owner : Member{own_id_};
 }
 
-Task<std::optional<Result<SharedBytes>>> CachePool::read_from_owner(
-    Extent extent, Placement placement, RequestClass request_class,
-    std::string_view slice_request) {
-  const std::shared_ptr<Peer> owner = find_owner(placement);
-  if (!owner) co_return std::nullopt;
-  co_return co_await owner->read_extent(extent, request_class, slice_request);
+auto CachePool::find_available_member(MemberId id, TimePoint now) const -> const Member* {
+  const auto member = std::ranges::lower_bound(members_, id, {}, &Member::id);
+  if (member == members_.end() || member->id != id) return nullptr;
+  return !member->client || member->client->check_availability(now) ? &*member : nullptr;
+}
+
+auto CachePool::choose_listed_owner(const Placement& placement, std::optional<MemberId> excluded,
+                                    TimePoint now) const -> const Member* {
+  // Servers outside the zones of all copies divide among them by their own ID.
+  const auto compute_preference = [&](const Member& member) {
+    const bool is_slow =
+        is_stalled(member, now) || (member.client && member.client->is_demoted(now));
+    // Of two owners that are loading, the first one has the data sooner.
+    const bool has_data = !(member.client ? member.client->is_loading(now) : is_loading());
+    return std::tuple(!is_slow, has_data, !has_data && member.id == placement.owners[0],
+                      !member.client, member.is_in_own_zone,
+                      compute_rendezvous_score(member.id, own_id_.value + placement.hash));
+  };
+  const Member* best = nullptr;
+  for (std::size_t index = 0; index < placement.owners.size(); ++index) {
+    if (best != nullptr && index >= placement.copy_count) break;
+    if (placement.owners[index] == excluded) continue;
+    const Member* owner = find_available_member(placement.owners[index], now);
+    if (owner == nullptr) continue;
+    if (best == nullptr || compute_preference(*owner) > compute_preference(*best)) best = owner;
+  }
+  return best;
+}
+
+auto CachePool::choose_by_hash(std::uint64_t hash, std::optional<MemberId> excluded,
+                               TimePoint now) const -> const Member* {
+  const Member* best = nullptr;
+  std::uint64_t best_score = 0;
+  for (const Member& member : members_) {
+    const std::uint64_t score = compute_rendezvous_score(member.id, hash);
+    if (score < best_score || member.id == excluded ||
+        (member.client && !member.client->check_availability(now))) {
+      continue;
+    }
+    best = &member;
+    best_score = score;
+  }
+  return best;
+}
+
+bool CachePool::is_stalled(const Member& member, TimePoint now) const {
+  return member.client ? member.client->is_stalled(now) : is_stalled();
 }
 
 }  // namespace fenceline

@@ -3,65 +3,112 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <optional>
+#include <span>
 #include <vector>
 
-#include "cache/placement.h"
-#include "common/object_reference.h"
-#include "object_store/object_store.h"
-#include "rpc/peer_network.h"
+#include "cache/cache_options.h"
+#include "cache/peer_client.h"
+#include "cache/residency_plan.h"
+#include "cache/routing_policy.h"
 
 namespace fenceline {
 
-struct CachePoolOptions {
-  /// An owner that does not answer a probe in this time is bypassed until it answers one.
-  Duration probe_timeout = std::chrono::milliseconds(60);
-  /// Bounds the wait for an owner that answers probes but not the read.
-  Duration owner_timeout = std::chrono::seconds(3);
+struct PoolMember {
+  NetworkAddress address;
+  /// The failure domain. Empty if the server is a zone of its own.
+  std::string zone;
 };
 
-/// Gives each placement one owner among the replicas, by rendezvous hashing, and carries reads to
-/// it. Membership is only a hint: any member is a safe source, because every extent is verified
-/// before it is used or sliced. Thread-safe.
+MemberId compute_member_id(const NetworkAddress& address);
+
+/// Knows the replicas and the residency plan, and routes each request to the owner of its
+/// placement. Both are hints: any member is a safe source, because it verifies every extent that it
+/// uses. See journal/failover.md. Thread-safe.
 class CachePool {
  public:
-  using ReadLocally = std::function<Task<Result<SharedBytes>>(Extent, RequestOptions)>;
-  using ReadSliceLocally =
-      std::function<Task<Result<SharedBytes>>(Extent, std::string, RequestOptions)>;
+  enum class Direction : std::uint8_t { kReceived, kSent };
 
-  explicit CachePool(ChannelNetwork& network, const CachePoolOptions& options = {})
-      : network_(network), options_(options) {}
+  /// Without a `network`, the pool never has members. `is_stalled` may be empty, and tells whether
+  /// this server's reads of its disk or of the store are stalled.
+  explicit CachePool(ChannelNetwork* network, const PeerTimeouts& timeouts = {},
+                     std::uint64_t background_rate = kDefaultBackgroundRate,
+                     std::function<bool()> is_stalled = {});
 
-  /// Answers peers with these functions, on the executor of each peer's channel.
-  void serve_peers(ReadLocally read_locally, ReadSliceLocally read_slice = {});
+  /// `self` need not be one of `members`.
+  void set_members(std::span<const PoolMember> members, const PoolMember& self);
+  bool has_peers() const;
+  /// Lets this server take part in a race with a late owner. Call it before the first request.
+  void set_local_handlers(std::shared_ptr<const PeerHandlers> handlers) {
+    local_handlers_ = std::move(handlers);
+  }
 
-  void set_members(const std::vector<NetworkAddress>& members, const NetworkAddress& own_address);
+  void set_plan(std::shared_ptr<const ResidencyPlan> plan);
+  std::shared_ptr<const ResidencyPlan> get_plan() const;
 
-  bool is_owner(Placement placement) const { return find_owner(placement) == nullptr; }
+  const PeerTimeouts& get_timeouts() const { return timeouts_; }
+  bool is_stalled() const { return is_stalled_ && is_stalled_(); }
+  /// Whether this server lacks much of its part of the plan. Readers then prefer other copies.
+  bool is_loading() const { return is_loading_; }
+  void set_loading(bool is_loading) { is_loading_ = is_loading; }
 
-  /// Returns nothing if this server should read `extent` itself: no other responsive member ranks
-  /// above it, or the owner gave no usable answer. With a `slice_request`, returns the owner's
-  /// result for it, verified against the owner's checksum. Errors: kThrottled, from the owner.
-  Task<std::optional<Result<SharedBytes>>> read_from_owner(Extent extent, Placement placement,
-                                                           RequestClass request_class,
-                                                           std::string_view slice_request = {});
+  /// Whether this server is the best available member for `placement`, or there is none.
+  bool is_owner(const Placement& placement) const { return !find_owner(placement); }
+  /// Returns that member, or nothing if `is_owner(placement)`.
+  std::optional<MemberId> find_owner(const Placement& placement) const;
+
+  /// Asks the next best member too if the best one fails, or if it is late and either the next one
+  /// holds a copy or the best one is stalled. Returns nothing at once if `is_owner(placement)`,
+  /// except for an extent while this server is stalled.
+  Task<PeerReply> ask_owner(Placement placement, PeerRequest request) const;
+  /// Returns nothing at once if `member` is this server, unknown or bypassed. A lookup also gets
+  /// nothing if its reply is late while only `member` is stalled.
+  Task<PeerReply> ask_member(MemberId member, PeerRequest request) const;
+
+  /// Waits until the byte budget of background traffic has covered `byte_count`.
+  Task<> pace_transfer(Direction direction, std::size_t byte_count) const;
 
  private:
-  class Peer;
-
-  /// Returns null for this server.
-  std::shared_ptr<Peer> find_owner(Placement placement) const;
-
   struct Member {
-    std::uint64_t hash = 0;
+    MemberId id;
+    bool is_in_own_zone = false;
     /// Null for this server.
-    std::shared_ptr<Peer> peer;
+    std::shared_ptr<PeerClient> client;
   };
+  class Race;
 
-  ChannelNetwork& network_;
-  CachePoolOptions options_;
+  /// Returns this server if no other member than `excluded` is available.
+  Member choose_member(const Placement& placement, std::optional<MemberId> excluded = {}) const;
+  /// The callers of these three hold `mutex_`. Each returns null if no such member is available.
+  const Member* find_available_member(MemberId id, TimePoint now) const;
+  const Member* choose_listed_owner(const Placement& placement, std::optional<MemberId> excluded,
+                                    TimePoint now) const;
+  const Member* choose_by_hash(std::uint64_t hash, std::optional<MemberId> excluded,
+                               TimePoint now) const;
+  bool is_stalled(const Member& member, TimePoint now) const;
+
+  /// Continues a request whose reply from `first`, which `attempt` awaits, is late or unusable.
+  Task<PeerReply> race_owners(Member first, Task<PeerReply> attempt, const Placement& placement,
+                              const PeerRequest& request, Deadline deadline) const;
+  /// Returns the member to which a late request is sent too.
+  std::optional<Member> admit_hedge(const Member& first, const Placement& placement,
+                                    const PeerRequest& request) const;
+  bool can_evaluate(const PeerRequest& request) const;
+  /// `member` may be this server if `can_evaluate(request)`.
+  Task<PeerReply> send_request(Member member, PeerRequest request, Deadline deadline) const;
+
+  ChannelNetwork* network_;
+  PeerTimeouts timeouts_;
+  std::function<bool()> is_stalled_;
+  std::atomic<bool> is_loading_ = false;
+  std::shared_ptr<const PeerHandlers> local_handlers_;
   mutable std::mutex mutex_;
+  /// Sorted by ID.
   std::vector<Member> members_;
+  MemberId own_id_;
+  std::shared_ptr<const ResidencyPlan> plan_ = std::make_shared<ResidencyPlan>();
+  mutable HedgePolicy hedge_policy_;
+  mutable ByteBudget receive_budget_;
+  mutable ByteBudget send_budget_;
 };
 
 }  // namespace fenceline

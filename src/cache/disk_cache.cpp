@@ -4,7 +4,9 @@
 #include <array>
 #include <boost/bloom/filter.hpp>
 
+#include "cache/cache_policy.h"
 #include "cache/disk_segment.h"
+#include "common/assertion.h"
 #include "common/checksum.h"
 
 namespace fenceline {
@@ -119,7 +121,9 @@ DiskCache::Segment& DiskCache::add_segment(std::uint64_t number) {
   next_segment_number_ = number + 1;
   segments_.push_back(std::make_shared<Segment>(directory_, number, id));
   const std::scoped_lock lock(segment_mutex_);
-  return *(segments_by_id_[id] = segments_.back());
+  const bool is_id_unused = segments_by_id_.emplace(id, segments_.back()).second;
+  FENCELINE_ASSERT(is_id_unused);
+  return *segments_.back();
 }
 
 bool DiskCache::contains(const Extent& extent) const {
@@ -146,28 +150,29 @@ std::optional<SharedBytes> DiskCache::read(const Extent& extent, bool may_block)
   return std::nullopt;
 }
 
-void DiskCache::write(const Extent& extent, std::string_view bytes, bool skips_admission) {
+void DiskCache::write(const Extent& extent, std::string_view bytes) {
   // A size of 0 marks the end of a segment.
   if (bytes.empty() || bytes.size() > std::min(capacity_ / 8, kMaxSegmentSize)) return;
   const std::uint64_t key = compute_key(extent);
   const std::scoped_lock lock(write_mutex_);
-  // A miss on metadata precedes another miss, and metadata is small, so it stays longer.
-  const bool is_metadata = extent.object.kind != ObjectKind::kBlock;
-  if (index_.find_entry(key) || !(is_metadata || skips_admission || is_admitted(key, bytes.size())))
-    return;
+  const bool is_metadata = get_cache_policy(extent.object.kind).is_metadata;
+  if (index_.find_entry(key) || !(is_metadata || is_admitted(key, bytes.size()))) return;
   if (!append_entry(key, bytes, is_metadata ? DiskLocation::kMaxUseCount : 0)) evict_segment();
   enforce_limits();
 }
 
-void DiskCache::demote_entry(const Extent& extent) { index_.reset_use_count(compute_key(extent)); }
-
-bool DiskCache::has_unused_space(std::uint64_t size) const {
-  return size_ + size + 2 * segment_capacity_ <= capacity_ &&
-         entry_count_ < kMaxEntryCount / 32 * 31;
+void DiskCache::reserve_space(std::uint64_t size) {
+  const std::scoped_lock lock(write_mutex_);
+  reserved_size_ = std::min(size, capacity_);
+  enforce_limits();
 }
 
 bool DiskCache::is_admitted(std::uint64_t key, std::size_t size) {
-  return has_unused_space(size) || !miss_history_ || miss_history_->record_miss(key, size);
+  // The space that an eviction frees does not count as unused.
+  const bool has_unused_space =
+      reserved_size_ + size_ + size + 2 * segment_capacity_ <= capacity_ &&
+      entry_count_ < kMaxEntryCount / 32 * 31;
+  return has_unused_space || !miss_history_ || miss_history_->record_miss(key, size);
 }
 
 bool DiskCache::append_entry(std::uint64_t key, std::string_view bytes, std::uint8_t use_count) {
@@ -185,15 +190,18 @@ bool DiskCache::append_entry(std::uint64_t key, std::string_view bytes, std::uin
 }
 
 void DiskCache::enforce_limits() {
-  while (size_ > capacity_ || entry_count_ > kMaxEntryCount ||
+  while (reserved_size_ + size_ > capacity_ || entry_count_ > kMaxEntryCount ||
          segments_.size() > kMaxSegmentCount) {
     evict_segment();
   }
+  FENCELINE_ASSERT(!segments_.empty() || (size_ == 0 && entry_count_ == 0));
 }
 
 void DiskCache::evict_segment() {
+  FENCELINE_ASSERT(!segments_.empty());
   const std::shared_ptr<Segment> segment = segments_.front();
   segments_.pop_front();
+  FENCELINE_ASSERT(segment->get_size() <= size_ && segment->get_entry_count() <= entry_count_);
   size_ -= segment->get_size();
   entry_count_ -= segment->get_entry_count();
   std::vector<std::pair<std::uint8_t, DiskSegment::Entry>> used_entries;

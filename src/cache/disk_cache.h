@@ -9,7 +9,7 @@
 #include <mutex>
 #include <optional>
 
-#include "cache/disk_admission.h"
+#include "cache/cache_options.h"
 #include "cache/disk_index.h"
 #include "common/object_reference.h"
 
@@ -34,12 +34,12 @@ class DiskCache {
 
   /// Drops an entry that is not admitted, or larger than an eighth of the capacity. If the disk is
   /// full or fails, drops the entry and evicts a segment, so that later writes find room.
-  void write(const Extent& extent, std::string_view bytes, bool skips_admission = false);
+  void write(const Extent& extent, std::string_view bytes);
 
-  /// Lets the next eviction of its segment drop the entry, unless it is read before that.
-  void demote_entry(const Extent& extent);
-  /// Whether `size` more bytes displace nothing. The space that an eviction frees does not count.
-  bool has_unused_space(std::uint64_t size) const;
+  /// Leaves `size` bytes of the capacity to another user of the disk, and evicts what exceeds the
+  /// rest.
+  void reserve_space(std::uint64_t size);
+  std::uint64_t get_size() const { return size_; }
 
  private:
   class Segment;
@@ -62,6 +62,7 @@ class DiskCache {
 
   /// Serializes writers, and guards the members up to the next mutex.
   std::mutex write_mutex_;
+  std::uint64_t reserved_size_ = 0;
   /// Oldest first.
   std::deque<std::shared_ptr<Segment>> segments_;
   std::uint64_t next_segment_number_ = 0;

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <ranges>
 
+#include "common/assertion.h"
+
 namespace fenceline {
 namespace {
 
@@ -17,6 +19,10 @@ constexpr int kFingerprintShift = 40;
 std::uint64_t get_fingerprint(std::uint64_t value) { return value >> kFingerprintShift; }
 
 std::uint64_t pack_entry(std::uint64_t key, DiskLocation location) {
+  FENCELINE_ASSERT(location.segment_id < DiskLocation::kSegmentIdCount);
+  FENCELINE_ASSERT(location.offset < DiskLocation::kOffsetLimit &&
+                   location.offset % DiskLocation::kOffsetAlignment == 0);
+  FENCELINE_ASSERT(location.use_count <= DiskLocation::kMaxUseCount);
   return get_fingerprint(key) << kFingerprintShift |
          std::uint64_t{location.segment_id} << kSegmentShift |
          location.offset / DiskLocation::kOffsetAlignment << kOffsetShift | location.use_count;
@@ -72,13 +78,6 @@ void DiskIndex::record_use(std::uint64_t key) {
   for (std::uint64_t& entry : find_range(shard.entries, key)) {
     if (unpack_entry(entry).use_count < DiskLocation::kMaxUseCount) ++entry;
   }
-}
-
-void DiskIndex::reset_use_count(std::uint64_t key) {
-  Shard& shard = shards_[get_shard_index(key)];
-  const std::scoped_lock lock(shard.mutex);
-  for (std::uint64_t& entry : find_range(shard.entries, key))
-    entry -= unpack_entry(entry).use_count;
 }
 
 void DiskIndex::set_entry(std::uint64_t key, DiskLocation location) {

@@ -35,7 +35,6 @@ class DiskIndex {
 
   std::optional<DiskLocation> find_entry(std::uint64_t key) const;
   void record_use(std::uint64_t key);
-  void reset_use_count(std::uint64_t key);
   void set_entry(std::uint64_t key, DiskLocation location);
   void erase_entry(std::uint64_t key);
   /// Visits every entry.

@@ -1,5 +1,7 @@
 #include "cache/memory_cache.h"
 
+#include "common/assertion.h"
+
 namespace fenceline {
 namespace {
 
@@ -20,6 +22,7 @@ std::shared_ptr<const void> MemoryCache::find(const CacheKey& key) {
 
 void MemoryCache::insert(const CacheKey& key, std::shared_ptr<const void> value, std::size_t size,
                          bool skips_probation) {
+  FENCELINE_ASSERT(value != nullptr);
   size += kEntryOverhead;
   if (size > shard_capacity_) return;
   Shard& shard = get_shard(key);
@@ -32,7 +35,7 @@ void MemoryCache::insert(const CacheKey& key, std::shared_ptr<const void> value,
     entry.value.swap(value);
     entry.size = size;
     while (shard.size > shard_capacity_) shard.evict_entry(shard_capacity_);
-    return;
+    return shard.check_accounting(shard_capacity_);
   }
   while (shard.size + size > shard_capacity_) shard.evict_entry(shard_capacity_);
   const bool is_on_probation = !skips_probation && !shard.ghosts.contains(absl::HashOf(key));
@@ -44,6 +47,7 @@ void MemoryCache::insert(const CacheKey& key, std::shared_ptr<const void> value,
     shard.probation_queue.push_back(key);
     shard.probation_size += size;
   }
+  shard.check_accounting(shard_capacity_);
 }
 
 /// The entry stays in its queue without a value, until it is evicted, replaced or removed.
@@ -60,6 +64,17 @@ void MemoryCache::erase(const CacheKey& key) {
   entry.use_count = 0;
   entry.value.swap(value);
   if (++shard.erasure_count > shard.entries.size() / 2) shard.remove_erased_entries();
+  shard.check_accounting(shard_capacity_);
+}
+
+void MemoryCache::Shard::check_accounting(std::size_t capacity) const {
+  FENCELINE_ASSERT(entries.size() == probation_queue.size() + main_queue.size());
+  FENCELINE_ASSERT(probation_size <= size && size <= capacity);
+  FENCELINE_ASSERT(probation_size >= probation_queue.size() * kEntryOverhead);
+  FENCELINE_ASSERT(size - probation_size >= main_queue.size() * kEntryOverhead);
+  FENCELINE_ASSERT(probation_queue.empty() == (probation_size == 0));
+  FENCELINE_ASSERT(main_queue.empty() == (size == probation_size));
+  FENCELINE_ASSERT(ghosts.size() == ghost_queue.size());
 }
 
 void MemoryCache::Shard::remove_erased_entries() {
@@ -83,6 +98,7 @@ void MemoryCache::Shard::evict_entry(std::size_t capacity) {
   const CacheKey key = queue.front();
   queue.pop_front();
   Entry& entry = entries.at(key);
+  FENCELINE_ASSERT(entry.is_on_probation == is_on_probation);
   if (is_on_probation) probation_size -= entry.size;
   entry.is_on_probation = false;
   if (entry.use_count > 0) {

@@ -57,6 +57,7 @@ class MemoryCache {
   struct alignas(64) Shard {
     void evict_entry(std::size_t capacity);
     void remove_erased_entries();
+    void check_accounting(std::size_t capacity) const;
 
     mutable std::mutex mutex;
     absl::flat_hash_map<CacheKey, Entry> entries;

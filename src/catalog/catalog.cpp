@@ -58,13 +58,13 @@ void Catalog::release_replaced_versions() {
     versions.push_back(replaced_versions_.front().second);
   }
   lock.unlock();
-  for (const Extent& version : versions) cache_.erase_from_memory(version);
+  for (const Extent& version : versions) cache_.get_memory().erase_extent(version);
 }
 
 Task<Result<std::shared_ptr<const TableVersion>>> Catalog::load_table(
-    const TableEntry& entry) const {
-  auto version = co_await load_table_version(cache_, entry.version);
-  if (version) co_return version;
+    const TableEntry& entry, const Interruption* interruption) const {
+  auto version = co_await load_table_version(make_reader(interruption), entry.version);
+  if (version || version.error().code == ErrorCode::kQueryCanceled) co_return version;
   co_return make_error(version.error().code,
                        "cannot read table \"{}\" at definition_version={}: {}", entry.name.name,
                        entry.definition_version, version.error().message);

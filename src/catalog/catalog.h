@@ -33,12 +33,16 @@ class Catalog {
 
   /// Returns null if the version is not in memory.
   std::shared_ptr<const TableVersion> find_loaded_table(const TableEntry& entry) const {
-    return cache_.find_decoded<TableVersion>(entry.version.get_extent());
+    return cache_.get_memory().find_decoded<TableVersion>(entry.version.get_extent());
   }
 
   /// Loads exactly the version that `entry` names. An older version is never a fallback.
-  /// Errors: kSerializationFailure; kUnsupportedFormatVersion.
-  Task<Result<std::shared_ptr<const TableVersion>>> load_table(const TableEntry& entry) const;
+  /// Errors: kSerializationFailure; kUnsupportedFormatVersion; kQueryCanceled.
+  Task<Result<std::shared_ptr<const TableVersion>>> load_table(
+      const TableEntry& entry, const Interruption* interruption = nullptr) const;
+
+  /// `interruption` may be null.
+  CacheReader make_reader(const Interruption* interruption) const { return {cache_, interruption}; }
 
  private:
   void install_snapshot(CatalogSnapshot snapshot);

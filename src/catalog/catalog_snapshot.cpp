@@ -1,6 +1,7 @@
 #include "catalog/catalog_snapshot.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace fenceline {
 
@@ -17,6 +18,24 @@ std::vector<const TableEntry*> CatalogSnapshot::list_tables() const {
     for (const auto& [id, entry] : *shard) tables.push_back(entry.get());
   }
   std::ranges::sort(tables, {}, &TableEntry::id);
+  return tables;
+}
+
+std::vector<TableId> CatalogSnapshot::list_changed_tables(const CatalogSnapshot& earlier) const {
+  std::vector<TableId> tables;
+  for (const auto& [shard, old_shard] : std::views::zip(by_id_.shards, earlier.by_id_.shards)) {
+    if (shard == old_shard) continue;
+    if (shard) {
+      for (const auto& [id, entry] : *shard) {
+        const TableEntry* old_entry = earlier.find_table(id);
+        if (old_entry == nullptr || old_entry->version != entry->version) tables.push_back(id);
+      }
+    }
+    if (!old_shard) continue;
+    for (const auto& [id, entry] : *old_shard) {
+      if (find_table(id) == nullptr) tables.push_back(id);
+    }
+  }
   return tables;
 }
 

@@ -22,6 +22,9 @@ class CatalogSnapshot {
 
   /// Sorted by ID.
   std::vector<const TableEntry*> list_tables() const;
+  /// Returns the tables that were created, changed or dropped since `earlier`. Skips the shards
+  /// that both snapshots share.
+  std::vector<TableId> list_changed_tables(const CatalogSnapshot& earlier) const;
 
   /// Returns the next snapshot, which shares all untouched shards with this one.
   CatalogSnapshot apply_changes(Lsn lsn, std::span<const TableChange> changes) const;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "block_storage/partition_index.h"
+
 namespace fenceline {
 
 PartitionMap::PartitionMap(std::vector<std::shared_ptr<const PartitionPage>> pages)
@@ -103,7 +105,32 @@ void PartitionMap::add_partition(const Partition& partition) {
 
 void PartitionMap::remove_partition(std::size_t index) { replace_partitions(index, 1, {}); }
 
+bool PartitionMap::is_separate(std::size_t index, const SummaryView& bounds) const {
+  constexpr std::size_t kMaxDistance = 32;
+  bool has_neighbour = false;
+  for (const bool is_before : {true, false}) {
+    const std::size_t count = std::min(is_before ? index : size() - index - 1, kMaxDistance);
+    for (std::size_t distance = 1; distance <= count; ++distance) {
+      const ContentView other = get_view(is_before ? index - distance : index + distance).content;
+      if (other.is_empty()) continue;
+      const std::optional<SummaryView> summary = find_summary(other.summaries, bounds.column);
+      // While CREATE INDEX runs, a neighbour may not have its summary yet.
+      if (!summary) continue;
+      if (summary->minimum <= bounds.maximum && summary->maximum >= bounds.minimum) return false;
+      has_neighbour = true;
+      break;
+    }
+  }
+  return has_neighbour;
+}
+
 void PartitionMap::set_content(std::size_t index, PartitionContent content) {
+  std::vector<PartitionIndex> indexes = unpack_indexes(content.indexes);
+  for (PartitionIndex& own : indexes) {
+    const std::optional<SummaryView> bounds = find_summary(content.summaries, own.column);
+    if (!own.filter.empty() && bounds && is_separate(index, *bounds)) own.filter.clear();
+  }
+  content.indexes = pack_indexes(indexes);
   Partition partition = (*this)[index];
   partition.content = std::move(content);
   replace_partitions(index, 1, encode_partition(partition));

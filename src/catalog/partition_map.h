@@ -36,9 +36,12 @@ class PartitionMap {
   /// `partition` must overlap no other.
   void add_partition(const Partition& partition);
   void remove_partition(std::size_t index);
+  /// Omits an inline filter if the bounds of its column separate `content` from its neighbours.
   void set_content(std::size_t index, PartitionContent content);
 
  private:
+  /// Whether the nearest partitions with rows exist, and have no values within `bounds`.
+  bool is_separate(std::size_t index, const SummaryView& bounds) const;
   std::size_t find_page(std::size_t index) const;
   std::size_t get_page_start(std::size_t page) const {
     return page == 0 ? 0 : page_ends_[page - 1];

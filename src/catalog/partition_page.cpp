@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace fenceline {
+namespace {
+
+/// Precedes the indexes. A record of format 1 has none, and an inline manifest begins with 'F'.
+constexpr char kIndexesTag = 'I';
+
+}  // namespace
 
 bool Partition::contains(std::string_view value) const {
   return list_values.empty() ? bounds.contains(value)
@@ -26,7 +32,8 @@ Partition PartitionView::copy_partition() const {
                       {EncodedKey(lower_bound)},
                       {},
                       {content.row_count, content.byte_count, std::string(content.summaries),
-                       std::string(content.inline_manifest), std::string(content.manifest_list)}};
+                       std::string(content.inline_manifest), std::string(content.manifest_list),
+                       std::string(content.indexes)}};
   if (!upper_bound.empty()) partition.bounds.upper = upper_bound;
   for (RecordReader reader(list_values); !reader.is_at_end();)
     partition.list_values.emplace_back(reader.read_sized_bytes());
@@ -46,6 +53,10 @@ std::string encode_partition(const Partition& partition) {
   append_varint(fields, partition.content.byte_count);
   append_sized_bytes(fields, list_values);
   append_sized_bytes(fields, partition.content.manifest_list);
+  if (!partition.content.indexes.empty()) {
+    fields += kIndexesTag;
+    append_sized_bytes(fields, partition.content.indexes);
+  }
   fields += partition.content.inline_manifest;
   std::string record;
   append_sized_bytes(record, fields);
@@ -101,6 +112,10 @@ PartitionView PartitionPage::get_view(std::size_t index) const {
   view.content.byte_count = reader.read_varint();
   view.list_values = reader.read_sized_bytes();
   view.content.manifest_list = reader.read_sized_bytes();
+  if (reader.get_remainder().starts_with(kIndexesTag)) {
+    reader.read_varint();
+    view.content.indexes = reader.read_sized_bytes();
+  }
   view.content.inline_manifest = reader.get_remainder();
   return view;
 }

@@ -7,6 +7,31 @@ namespace {
 
 constexpr std::size_t kMaxKeyRangeCount = 10'000;
 
+std::vector<KeyRange> make_ranges(Comparison comparison, EncodedKey key) {
+  // No encoded value is a prefix of another, so this separates `key` from all greater values.
+  std::optional<EncodedKey> successor = get_prefix_successor(key);
+  std::vector<KeyRange> ranges;
+  switch (comparison) {
+    case Comparison::kEqual:
+      ranges.push_back({std::move(key), std::move(successor)});
+      break;
+    case Comparison::kLess:
+      ranges.push_back({"", std::move(key)});
+      break;
+    case Comparison::kLessOrEqual:
+      ranges.push_back({"", std::move(successor)});
+      break;
+    case Comparison::kGreater:
+      if (successor) ranges.push_back({*std::move(successor)});
+      break;
+    case Comparison::kGreaterOrEqual:
+      ranges.push_back({std::move(key)});
+  }
+  return ranges;
+}
+
+}  // namespace
+
 std::vector<KeyRange> intersect_ranges(std::span<const KeyRange> left,
                                        std::span<const KeyRange> right) {
   std::vector<KeyRange> result;
@@ -19,8 +44,6 @@ std::vector<KeyRange> intersect_ranges(std::span<const KeyRange> left,
   }
   return result;
 }
-
-}  // namespace
 
 Comparison mirror_comparison(Comparison comparison) {
   using enum Comparison;
@@ -57,28 +80,19 @@ bool ColumnConstraint::overlaps(const SummaryView& summary) const {
 
 void ScanConstraints::add_comparison(ColumnId column, Comparison comparison, const Value& value) {
   ColumnConstraint constraint{column, {}, comparison == Comparison::kEqual};
-  if (!is_null(value)) {
-    EncodedKey key = encode_key_value(value);
-    // No encoded value is a prefix of another, so this separates `value` from all greater ones.
-    std::optional<EncodedKey> successor = get_prefix_successor(key);
-    switch (comparison) {
-      case Comparison::kEqual:
-        constraint.ranges.push_back({std::move(key), std::move(successor)});
-        break;
-      case Comparison::kLess:
-        constraint.ranges.push_back({"", std::move(key)});
-        break;
-      case Comparison::kLessOrEqual:
-        constraint.ranges.push_back({"", std::move(successor)});
-        break;
-      case Comparison::kGreater:
-        if (successor) constraint.ranges.push_back({*std::move(successor)});
-        break;
-      case Comparison::kGreaterOrEqual:
-        constraint.ranges.push_back({std::move(key)});
-    }
-  }
+  if (!is_null(value)) constraint.ranges = make_ranges(comparison, encode_key_value(value));
   intersect(std::move(constraint));
+}
+
+void ScanConstraints::add_row_comparison(ColumnId column, Comparison comparison,
+                                         std::span<const Value> values) {
+  using enum Comparison;
+  constexpr std::array kInclusive = {kEqual, kLessOrEqual, kLessOrEqual, kGreaterOrEqual,
+                                     kGreaterOrEqual};
+  add_comparison(column, kInclusive[std::to_underlying(comparison)], values.front());
+  EncodedKey key;
+  for (const Value& value : values) append_key_value(key, value);
+  row_constraints_.push_back({column, values.size(), make_ranges(comparison, std::move(key))});
 }
 
 void ScanConstraints::add_value_list(ColumnId column, std::span<const Value> values) {
@@ -126,10 +140,18 @@ PrimaryKeyRanges derive_key_ranges(const ScanConstraints& constraints,
          result.ranges.size() * constraint->ranges.size() > kMaxKeyRangeCount)) {
       break;
     }
+    std::span<const KeyRange> column_ranges = constraint->ranges;
+    std::vector<KeyRange> narrowed;
+    for (const RowConstraint& row : constraints.get_row_constraints()) {
+      if (row.first_column != column || constraint->has_only_points) continue;
+      column_ranges = narrowed = intersect_ranges(column_ranges, row.ranges);
+      result.bound_column_count =
+          std::max(result.bound_column_count, result.column_count + row.column_count);
+    }
     // Each range so far is one key prefix, which this column's ranges extend.
     std::vector<KeyRange> ranges;
     for (const KeyRange& prefix : result.ranges) {
-      for (const KeyRange& range : constraint->ranges) {
+      for (const KeyRange& range : column_ranges) {
         ranges.push_back(
             {prefix.lower + range.lower, range.upper ? prefix.lower + *range.upper : prefix.upper});
       }
@@ -138,6 +160,7 @@ PrimaryKeyRanges derive_key_ranges(const ScanConstraints& constraints,
     ++result.column_count;
     if (!constraint->has_only_points) break;
   }
+  result.bound_column_count = std::max(result.bound_column_count, result.column_count);
   return result;
 }
 

@@ -27,6 +27,13 @@ struct ColumnConstraint {
   bool has_only_points = false;
 };
 
+/// Restricts the concatenated values of adjacent primary key columns to `ranges`.
+struct RowConstraint {
+  ColumnId first_column;
+  std::size_t column_count = 0;
+  std::vector<KeyRange> ranges;
+};
+
 /// A conjunction, with at most one constraint for each column.
 class ScanConstraints {
  public:
@@ -36,9 +43,14 @@ class ScanConstraints {
   void add_inequality(ColumnId column, const Value& value);
   void add_not_null(ColumnId column) { intersect({column, {KeyRange()}}); }
   void intersect(ColumnConstraint constraint);
+  /// Compares the row of the primary key's columns from `column` on
+  /// with `values`, which are not NULL. Only the key ranges use the further columns, so a
+  /// scan returns rows that fail it unless equalities fix the earlier key columns.
+  void add_row_comparison(ColumnId column, Comparison comparison, std::span<const Value> values);
 
   std::span<const ColumnConstraint> get_all() const { return constraints_; }
   const ColumnConstraint* find(ColumnId column) const;
+  std::span<const RowConstraint> get_row_constraints() const { return row_constraints_; }
 
   /// Whether rows with these summaries, which may be packed, may match.
   bool may_match(const auto& summaries) const {
@@ -50,6 +62,7 @@ class ScanConstraints {
 
  private:
   std::vector<ColumnConstraint> constraints_;
+  std::vector<RowConstraint> row_constraints_;
 };
 
 /// The ranges of the primary key that contain every match.
@@ -57,10 +70,16 @@ struct PrimaryKeyRanges {
   std::vector<KeyRange> ranges = {KeyRange()};
   /// The number of leading key columns whose constraints the ranges express exactly.
   std::size_t column_count = 0;
+  /// The number of leading key columns that have values in the bounds. At least `column_count`.
+  std::size_t bound_column_count = 0;
 };
 
 PrimaryKeyRanges derive_key_ranges(const ScanConstraints& constraints,
                                    const TableDefinition& definition);
+
+/// Both lists and the result are sorted and disjoint.
+std::vector<KeyRange> intersect_ranges(std::span<const KeyRange> left,
+                                       std::span<const KeyRange> right);
 
 /// Returns those of the sorted `ranges` that have a key in [minimum, maximum].
 std::span<const KeyRange> find_overlapping_ranges(std::span<const KeyRange> ranges,

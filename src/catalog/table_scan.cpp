@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
-#include "block_storage/block_index.h"
-#include "block_storage/slice_evaluation.h"
-#include "catalog/row_group_placement.h"
+#include "block_storage/index_entries.h"
+#include "block_storage/uncached_manifest.h"
+#include "catalog/index_probe.h"
 #include "common/concurrency.h"
 
 namespace fenceline {
@@ -14,10 +14,11 @@ namespace {
 constexpr std::size_t kMaxConcurrentReads = 32;
 /// With more values, reading the index costs as much as reading the block.
 constexpr std::size_t kMaxIndexProbeCount = 64;
-/// Reading this many row groups at once is faster than an index page and then a row group.
-constexpr std::size_t kMaxUnindexedRowGroupCount = 2;
-/// Decoding a larger row group would delay the other connections of its owner's I/O thread.
-constexpr std::size_t kMaxSlicedRowGroupSize = 1 << 20;
+/// Where bounds or keys locate the row groups, reading this many partitions at once for each value
+/// is faster than an index page and then a row group.
+constexpr std::size_t kMaxUnindexedPartitionCount = 2;
+/// About the size of blocks divided by that of their decoded manifests.
+constexpr std::uint64_t kMetadataRatio = 32;
 
 /// Fills the slots that the cache left empty with the results of `loads`, which has one for each.
 template <typename Slot, typename Value>
@@ -42,39 +43,43 @@ void remove_duplicates(std::vector<std::size_t>& values) {
 
 }  // namespace
 
-TableScan::TableScan(ObjectCache& cache, std::shared_ptr<const TableVersion> table,
+TableScan::TableScan(CacheReader cache, std::shared_ptr<const TableVersion> table,
                      std::span<const ColumnId> columns, ScanConstraints constraints)
     : cache_(cache),
       table_(std::move(table)),
       reader_(cache, *table_->definition),
-      columns_(columns.begin(), columns.end()),
       constraints_(std::move(constraints)),
-      key_ranges_(derive_key_ranges(constraints_, *table_->definition)) {
+      query_{.columns = {columns.begin(), columns.end()}} {
   const TableDefinition& definition = *table_->definition;
+  PrimaryKeyRanges key_ranges = derive_key_ranges(constraints_, definition);
+  query_.key_ranges = std::move(key_ranges.ranges);
+  key_column_count_ = key_ranges.column_count;
   for (const ColumnId column :
-       definition.primary_key | std::views::take(key_ranges_.column_count)) {
-    key_positions_.push_back(
-        static_cast<std::size_t>(std::ranges::find(columns_, column) - columns_.begin()));
-    if (key_positions_.back() == columns_.size()) columns_.push_back(column);
+       definition.primary_key | std::views::take(key_ranges.bound_column_count)) {
+    const auto position = std::ranges::find(query_.columns, column);
+    query_.key_positions.push_back(static_cast<std::size_t>(position - query_.columns.begin()));
+    if (position == query_.columns.end()) query_.columns.push_back(column);
   }
   select_filter();
   select_partitions();
+  select_index();
 }
 
 void TableScan::select_filter() {
   for (const ColumnConstraint& constraint : constraints_.get_all()) {
-    const auto column = std::ranges::find(columns_, constraint.column);
-    if (!has_few_points(constraint) || column == columns_.end() ||
+    const auto column = std::ranges::find(query_.columns, constraint.column);
+    if (!has_few_points(constraint) || column == query_.columns.end() ||
         enforces_constraint(constraint.column)) {
       continue;
     }
     // Many rows of a partition have the same value in its partition column.
-    if (!filter_values_.empty() && constraint.column == table_->definition->partition_column) {
+    if (!query_.filter_values.empty() &&
+        constraint.column == table_->definition->partition_column) {
       continue;
     }
-    filter_position_ = static_cast<std::size_t>(column - columns_.begin());
-    filter_values_.clear();
-    for (const KeyRange& range : constraint.ranges) filter_values_.emplace_back(range.lower);
+    query_.filter_position = static_cast<std::size_t>(column - query_.columns.begin());
+    query_.filter_values.clear();
+    for (const KeyRange& range : constraint.ranges) query_.filter_values.emplace_back(range.lower);
   }
 }
 
@@ -103,33 +108,103 @@ void TableScan::select_partitions() {
   }
 }
 
-const ColumnConstraint* TableScan::find_summarized_constraint() const {
-  if (partitions_.size() <= kMaxProbedPartitionCount) return nullptr;
-  for (const auto& [column, summary] : table_->index_summaries) {
-    const ColumnConstraint* constraint = constraints_.find(column);
-    if (constraint != nullptr && has_few_points(*constraint) &&
-        constraint->ranges.size() <= partitions_.size()) {
-      return constraint;
-    }
-  }
-  return nullptr;
+std::uint64_t TableScan::estimate_table_size() const {
+  const PartitionMap& map = table_->partitions;
+  return map.get_view(partitions_.back()).content.byte_count * map.size();
 }
 
-Task<Status> TableScan::apply_index_summary() {
-  const ColumnConstraint& constraint = *find_summarized_constraint();
-  CO_ASSIGN_OR_RETURN(summary_matches_, co_await find_summary_matches(
-                                            cache_, table_->index_summaries.at(constraint.column),
-                                            constraint.column, constraint.ranges));
-  std::erase_if(partitions_, [&](std::size_t index) {
-    return summary_matches_->excludes_content(table_->partitions.get_view(index).content);
+void TableScan::bypass_memory_if_large() {
+  bypasses_memory_ = !partitions_.empty() && query_.key_positions.empty() &&
+                     (query_.filter_values.empty() || query_.columns[query_.filter_position] ==
+                                                          table_->definition->partition_column) &&
+                     !cache_->get_memory().admits_scan(estimate_table_size() / kMetadataRatio);
+}
+
+void TableScan::apply_inline_filters(const ColumnConstraint& constraint) {
+  absl::InlinedVector<std::uint64_t, 1> hashes;
+  for (const KeyRange& value : constraint.ranges) hashes.push_back(hash_index_value(value.lower));
+  std::erase_if(partitions_, [&](std::size_t partition) {
+    const std::optional<IndexView> index =
+        find_index(table_->partitions.get_view(partition).content.indexes, constraint.column);
+    return index && std::ranges::none_of(hashes, std::bind_front(may_contain_hash, index->filter));
+  });
+}
+
+void TableScan::select_index() {
+  const TableDefinition& definition = *table_->definition;
+  for (const IndexDefinition& index : definition.indexes) {
+    const ColumnConstraint* constraint = constraints_.find(index.columns.front());
+    if (constraint == nullptr || !has_few_points(*constraint)) continue;
+    apply_inline_filters(*constraint);
+    // The bounds of the partitions already apply a constraint on the partition column.
+    if (indexed_constraint_ == nullptr ||
+        indexed_constraint_->column == definition.partition_column)
+      indexed_constraint_ = constraint;
+  }
+  if (indexed_constraint_ == nullptr) return;
+  const bool has_many_partitions =
+      partitions_.size() > kMaxUnindexedPartitionCount * indexed_constraint_->ranges.size();
+  const bool has_selective_key = std::ranges::any_of(get_key_columns(), [&](ColumnId column) {
+    return column != definition.partition_column && constraints_.find(column)->has_only_points;
+  });
+  if (has_selective_key && !has_many_partitions) return;
+  for (const std::size_t partition : partitions_) {
+    const std::optional<IndexView> index = find_index(
+        table_->partitions.get_view(partition).content.indexes, indexed_constraint_->column);
+    if (index && !index->segments.empty() && (has_many_partitions || !index->is_ordered))
+      probed_partitions_.push_back(partition);
+  }
+}
+
+Task<Status> TableScan::apply_index() {
+  const std::vector<std::size_t> probed = std::exchange(probed_partitions_, {});
+  CO_ASSIGN_OR_RETURN(auto locators,
+                      co_await probe_indexes(cache_, *table_, probed, indexed_constraint_->column,
+                                             indexed_constraint_->ranges));
+  std::vector<std::size_t> excluded;
+  for (const auto& [partition, ranges] : std::views::zip(probed, locators)) {
+    std::vector<KeyRange> searched = intersect_ranges(ranges, query_.key_ranges);
+    if (searched.empty()) {
+      excluded.push_back(partition);
+    } else {
+      locators_.emplace(partition, std::move(searched));
+    }
+  }
+  std::erase_if(partitions_, [&](std::size_t partition) {
+    return std::ranges::binary_search(excluded, partition);
   });
   co_return Status();
 }
 
+std::span<const KeyRange> TableScan::get_search_ranges(std::size_t partition_index) const {
+  const auto locators = locators_.find(partition_index);
+  if (locators == locators_.end() || table_->definition->primary_key.empty())
+    return query_.key_ranges;
+  return locators->second;
+}
+
+bool TableScan::excludes_keyless_groups(std::size_t partition_index, const Block& block,
+                                        std::size_t first, std::size_t last) const {
+  if (!table_->definition->primary_key.empty()) return false;
+  const auto locators = locators_.find(partition_index);
+  return locators != locators_.end() &&
+         find_overlapping_ranges(locators->second, make_row_group_key(block, first),
+                                 make_row_group_key(block, last))
+             .empty();
+}
+
+std::span<const ColumnId> TableScan::get_key_columns() const {
+  return std::span(table_->definition->primary_key).first(key_column_count_);
+}
+
 bool TableScan::enforces_constraint(ColumnId column) const {
-  return key_ranges_.ranges.size() == 1 &&
-         std::ranges::any_of(key_positions_,
-                             [&](std::size_t position) { return columns_[position] == column; });
+  return query_.key_ranges.size() == 1 && std::ranges::contains(get_key_columns(), column);
+}
+
+void TableScan::apply_limit(MatchLimit limit) {
+  const bool is_exact = query_.key_ranges.size() == 1 && locators_.empty() &&
+                        constraints_.get_all().size() == key_column_count_;
+  if (is_exact && limit.is_limited()) query_.limit = limit;
 }
 
 Task<Result<std::vector<RowGroupLocation>>> TableScan::search_manifests(
@@ -138,21 +213,17 @@ Task<Result<std::vector<RowGroupLocation>>> TableScan::search_manifests(
   manifests.reserve(sources.size());
   std::vector<Task<Result<std::shared_ptr<const Manifest>>>> loads;
   for (const ManifestCandidate& source : sources) {
-    if (!manifests.emplace_back(find_manifest(cache_, source.entry)))
-      loads.push_back(load_manifest(cache_, source.entry));
+    if (manifests.emplace_back(find_manifest(*cache_, source.entry))) continue;
+    loads.push_back(bypasses_memory_ && !source.entry.is_inline()
+                        ? read_manifest_uncached(cache_, source.entry.object)
+                        : load_manifest(cache_, source.entry));
   }
   if (!loads.empty()) CO_RETURN_IF_ERROR(co_await load_missing(manifests, std::move(loads)));
 
-  std::vector<BlockCandidate> candidates;
-  for (const auto& [source, manifest] : std::views::zip(sources, manifests)) {
-    CO_RETURN_IF_ERROR(add_candidates(source, manifest, candidates));
-  }
-  if (std::ranges::any_of(candidates, &BlockCandidate::indexed_constraint)) {
-    const auto probe = [&](std::size_t index) { return probe_index(candidates[index]); };
-    CO_RETURN_IF_ERROR(co_await run_concurrently(candidates.size(), kMaxConcurrentReads, probe));
-  }
   std::vector<RowGroupLocation> locations;
-  for (const BlockCandidate& candidate : candidates) add_locations(candidate, locations);
+  for (const auto& [source, manifest] : std::views::zip(sources, manifests)) {
+    CO_RETURN_IF_ERROR(add_locations(source, manifest, locations));
+  }
   co_return locations;
 }
 
@@ -161,176 +232,98 @@ std::vector<ManifestCandidate> TableScan::select_manifests(
   std::vector<ManifestCandidate> candidates;
   candidates.reserve(partitions.size());
   for (const std::size_t index : partitions) {
+    const std::span<const KeyRange> ranges = get_search_ranges(index);
+    if (ranges.empty()) continue;
     std::string_view previous_key;
     for (const ManifestEntry& entry : table_->partitions.get_view(index).content.list_manifests()) {
-      const bool has_key =
-          entry.last_key.empty() ||
-          !find_overlapping_ranges(key_ranges_.ranges, previous_key, entry.last_key).empty();
+      const bool has_key = entry.last_key.empty() ||
+                           !find_overlapping_ranges(ranges, previous_key, entry.last_key).empty();
       if (has_key && constraints_.may_match(entry.summaries))
-        candidates.push_back({index, entry, previous_key});
+        candidates.push_back({index, entry, previous_key, ranges});
       previous_key = entry.last_key;
     }
   }
   return candidates;
 }
 
-Status TableScan::add_candidates(const ManifestCandidate& source,
-                                 const std::shared_ptr<const Manifest>& manifest,
-                                 std::vector<BlockCandidate>& candidates) const {
-  for (std::size_t index = 0; index < manifest->blocks.size(); ++index) {
-    const ManifestBlock& stored = manifest->blocks[index];
-    if (find_overlapping_ranges(key_ranges_.ranges, stored.first_key, stored.last_key).empty() ||
-        !constraints_.may_match(stored.block.summaries) ||
-        (summary_matches_ && summary_matches_->excludes_block(stored.block))) {
-      continue;
+Status TableScan::add_locations(const ManifestCandidate& source,
+                                const std::shared_ptr<const Manifest>& manifest,
+                                std::vector<RowGroupLocation>& locations) const {
+  const auto may_match = [&](const ManifestBlock& stored) {
+    return constraints_.may_match(stored.block.summaries) &&
+           !excludes_keyless_groups(source.partition_index, stored.block, 0, stored.row_count);
+  };
+  const auto select = [&](const std::shared_ptr<const Block>& block, const RowGroup& group) {
+    const auto ordinal = static_cast<std::size_t>(&group - block->row_groups.data());
+    if (!constraints_.may_match(group.summaries) ||
+        excludes_keyless_groups(source.partition_index, *block, ordinal, ordinal)) {
+      return false;
     }
-    ASSIGN_OR_RETURN(std::shared_ptr<const Block> block, open_block(cache_, manifest, index));
-    const ColumnConstraint* indexed_constraint = select_index(*block);
-    candidates.emplace_back(source.partition_index, std::move(block), source.entry.first_row,
-                            indexed_constraint);
-  }
+    locations.push_back({source.partition_index, block, &group, source.entry.first_row});
+    return true;
+  };
+  const std::ptrdiff_t start = std::ssize(locations);
+  RETURN_IF_ERROR(
+      visit_row_groups(*cache_, manifest, source.search_ranges, query_.limit, may_match, select));
+  if (query_.limit.is_backward) std::reverse(locations.begin() + start, locations.end());
   return {};
-}
-
-/// Returns null if no index applies, or if keys and summaries already exclude most row groups.
-const ColumnConstraint* TableScan::select_index(const Block& block) const {
-  if (!key_positions_.empty() && constraints_.find(columns_[key_positions_[0]])->has_only_points)
-    return nullptr;
-  for (const ColumnConstraint& constraint : constraints_.get_all()) {
-    if (!has_few_points(constraint) || !block.indexes.contains(constraint.column)) {
-      continue;
-    }
-    const auto match_count = static_cast<std::size_t>(std::ranges::count_if(
-        block.row_groups,
-        [&](const RowGroup& group) { return constraints_.may_match(group.summaries); }));
-    const bool is_selective =
-        match_count <= kMaxUnindexedRowGroupCount && match_count < block.row_groups.size();
-    return is_selective ? nullptr : &constraint;
-  }
-  return nullptr;
-}
-
-Task<Status> TableScan::probe_index(BlockCandidate& candidate) const {
-  if (candidate.indexed_constraint == nullptr) co_return Status();
-  const std::vector<KeyRange>& values = candidate.indexed_constraint->ranges;
-  const std::vector<Extent>& extents =
-      candidate.block->indexes.at(candidate.indexed_constraint->column);
-  std::vector<Task<Result<std::vector<std::size_t>>>> reads;
-  for (const KeyRange& value : values) {
-    const Extent& page = select_index_page(extents, value.lower);
-    if (!find_cached_ordinals(cache_, page, value.lower, candidate.ordinals)) {
-      reads.push_back(read_ordinals(cache_, page, value.lower));
-    }
-  }
-  if (!reads.empty()) {
-    CO_ASSIGN_OR_RETURN(const auto lists,
-                        co_await await_all(std::move(reads), kMaxConcurrentReads));
-    std::ranges::copy(lists | std::views::join, std::back_inserter(candidate.ordinals));
-  }
-  remove_duplicates(candidate.ordinals);
-  co_return Status();
-}
-
-void TableScan::add_locations(const BlockCandidate& candidate,
-                              std::vector<RowGroupLocation>& locations) const {
-  const std::vector<RowGroup>& groups = candidate.block->row_groups;
-  const std::span<const KeyRange> ranges = key_ranges_.ranges;
-  for (auto group = std::ranges::lower_bound(groups, ranges.front().lower, {}, &RowGroup::last_key);
-       group != groups.end() && !(ranges.back().upper && group->first_key >= *ranges.back().upper);
-       ++group) {
-    const auto ordinal = static_cast<std::size_t>(group - groups.begin());
-    if (!find_overlapping_ranges(ranges, group->first_key, group->last_key).empty() &&
-        constraints_.may_match(group->summaries) &&
-        (candidate.indexed_constraint == nullptr ||
-         std::ranges::binary_search(candidate.ordinals, ordinal))) {
-      locations.push_back(
-          {candidate.partition_index, candidate.block, &*group, candidate.manifest_first_row});
-    }
-  }
 }
 
 Task<Result<std::vector<RowBatch>>> TableScan::read_row_groups(
     std::span<const RowGroupLocation> locations, RequestClass request_class) const {
-  return read_batches(locations, request_class, false);
-}
-
-Task<Result<std::vector<RowBatch>>> TableScan::read_matches(
-    std::span<const RowGroupLocation> locations) const {
-  return read_batches(locations, RequestClass::kLookup, cache_.prefers_slices());
-}
-
-Task<Result<std::vector<RowBatch>>> TableScan::read_batches(
-    std::span<const RowGroupLocation> locations, RequestClass request_class,
-    bool uses_slices) const {
   std::vector<std::optional<RowBatch>> slots;
   slots.reserve(locations.size());
   std::vector<Task<Result<RowBatch>>> loads;
   for (const RowGroupLocation& location : locations) {
-    std::optional<RowBatch>& slot = slots.emplace_back(find_batch(location));
-    if (slot) continue;
-    std::optional<SliceRequest> request = uses_slices ? make_slice_request(location) : std::nullopt;
-    if (request)
-      slot = reader_.find_slice(*location.block, *location.row_group, columns_, *request);
-    if (!slot) loads.push_back(read_batch(location, request_class, std::move(request)));
+    if (!slots.emplace_back(find_batch(location)))
+      loads.push_back(read_batch(location, request_class));
   }
   if (!loads.empty()) CO_RETURN_IF_ERROR(co_await load_missing(slots, std::move(loads)));
   std::vector<RowBatch> batches;
   batches.reserve(slots.size());
-  for (std::optional<RowBatch>& slot : slots) batches.push_back(*std::move(slot));
+  for (auto&& [location, slot] : std::views::zip(locations, slots)) {
+    narrow_to_keys(*location.row_group, *slot);
+    batches.push_back(*std::move(slot));
+  }
   co_return batches;
 }
 
+void TableScan::narrow_to_keys(const RowGroup& row_group, RowBatch& batch) const {
+  narrow_batch(query_.make_selector(row_group.first_key, row_group.last_key), batch);
+}
+
 std::optional<RowBatch> TableScan::find_batch(const RowGroupLocation& location) const {
-  const RowGroup& row_group = *location.row_group;
-  std::optional<RowBatch> batch = reader_.find_row_group(*location.block, row_group, columns_);
-  if (!batch) return std::nullopt;
-  return narrow_batch(row_group, *std::move(batch));
+  return reader_.find_row_group(*location.block, *location.row_group, query_.columns);
 }
 
 Task<Result<RowBatch>> TableScan::read_batch(const RowGroupLocation& location,
-                                             RequestClass request_class,
-                                             std::optional<SliceRequest> slice_request) const {
-  const RowGroup& row_group = *location.row_group;
-  const Placement placement =
-      compute_placement(*table_, location.partition_index, row_group, location.manifest_first_row);
-  if (slice_request) {
-    CO_ASSIGN_OR_RETURN(std::optional<RowBatch> slice,
-                        co_await reader_.read_slice(*location.block, row_group, placement, columns_,
-                                                    *std::move(slice_request)));
-    if (slice) co_return *std::move(slice);
-  }
-  const RequestOptions options{request_class};
-  CO_ASSIGN_OR_RETURN(
-      RowBatch batch,
-      co_await reader_.read_row_group(*location.block, row_group, placement, columns_, options));
-  co_return narrow_batch(row_group, std::move(batch));
+                                             RequestClass request_class) const {
+  return reader_.read_row_group(*location.block, *location.row_group, compute_placement(location),
+                                query_.columns, {request_class});
 }
 
-/// Omits a bound that excludes no row, so that more lookups share a cached slice.
-RowSelector TableScan::make_selector(const RowGroup& row_group) const {
-  RowSelector selector{.filter_position = filter_position_, .filter_values = filter_values_};
-  if (key_positions_.empty()) return selector;
-  const auto ranges =
-      find_overlapping_ranges(key_ranges_.ranges, row_group.first_key, row_group.last_key);
-  if (ranges.front().lower > row_group.first_key) selector.lower = ranges.front().lower;
-  const std::optional<EncodedKey>& upper = ranges.back().upper;
-  if (upper && *upper <= row_group.last_key) selector.upper = *upper;
-  if (!selector.lower.empty() || selector.upper) selector.key_positions = key_positions_;
-  return selector;
+Placement TableScan::compute_placement(const RowGroupLocation& location) const {
+  if (table_->definition->primary_key.empty())
+    return get_default_placement(location.row_group->extent);
+  const auto plan = cache_->get_pool().get_plan()->get_table_plan(table_->table_id);
+  return plan->make_placement(
+      table_->table_id, plan->find_key_range(location.row_group->first_key),
+      find_residency_target(*plan, *table_, location.partition_index).copy_count);
 }
 
-std::optional<SliceRequest> TableScan::make_slice_request(const RowGroupLocation& location) const {
-  if (location.row_group->extent.size > kMaxSlicedRowGroupSize) return std::nullopt;
-  const RowSelector selector = make_selector(*location.row_group);
-  if (selector.key_positions.empty() && selector.filter_values.empty()) return std::nullopt;
-  return reader_.make_slice_request(*location.block, *location.row_group, columns_, selector);
+bool TableScan::prefers_slices(bool has_limit) const {
+  const std::vector<ColumnId>& primary_key = table_->definition->primary_key;
+  if (partitions_.empty() || primary_key.empty()) return false;
+  if (!cache_->get_memory().prefers_slices(estimate_table_size())) return false;
+  const ColumnConstraint* key_constraint = constraints_.find(primary_key.front());
+  return !query_.filter_values.empty() || query_.limit.is_limited() ||
+         (key_constraint != nullptr && (key_constraint->has_only_points || !has_limit));
 }
 
-RowBatch TableScan::narrow_batch(const RowGroup& row_group, RowBatch batch) const {
-  const RowRange rows = find_key_range(make_selector(row_group), batch.columns, batch.row_count);
-  batch.offset = rows.first;
-  batch.row_count = rows.size();
-  return batch;
+Task<Result<std::optional<std::vector<RowBatch>>>> TableScan::read_slices(
+    std::span<const std::size_t> partitions) const {
+  const std::vector<ManifestCandidate> sources = select_manifests(partitions);
+  co_return co_await read_from_owners(cache_, *table_, query_, sources);
 }
 
 }  // namespace fenceline

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "block_storage/block_reader.h"
-#include "catalog/index_summary.h"
+#include "catalog/fragment_dispatch.h"
 #include "catalog/scan_constraint.h"
 #include "catalog/table_version.h"
 
@@ -28,19 +30,12 @@ struct RowGroupLocation {
   }
 };
 
-struct ManifestCandidate {
-  std::size_t partition_index = 0;
-  ManifestEntry entry;
-  /// The last key of the partition's previous manifest, or empty.
-  std::string_view previous_key;
-};
-
 /// Prunes and reads one table version, for the general path and the lookup path alike. It returns
 /// every row that matches the constraints, and may return others. Thread-safe.
 class TableScan {
  public:
   /// A batch has `columns` first, and may have further ones.
-  TableScan(ObjectCache& cache, std::shared_ptr<const TableVersion> table,
+  TableScan(CacheReader cache, std::shared_ptr<const TableVersion> table,
             std::span<const ColumnId> columns, ScanConstraints constraints);
   TableScan(TableScan&&) = default;
 
@@ -48,16 +43,28 @@ class TableScan {
   /// Whether every returned row satisfies the constraint on `column`.
   bool enforces_constraint(ColumnId column) const;
 
-  /// Whether many partitions remain, and an index summary can exclude some of them.
-  bool can_apply_index_summary() const { return find_summarized_constraint() != nullptr; }
-  /// Requires `can_apply_index_summary`. Call it before the scan is shared between threads.
-  Task<Status> apply_index_summary();
+  /// The leading key columns whose constraints the key ranges express.
+  std::span<const ColumnId> get_key_columns() const;
+  const TableVersion& get_table() const { return *table_; }
+  const RowQuery& get_query() const { return query_; }
+  /// If every row of the key range matches, lets the scan omit the rows of each manifest that
+  /// follow its first `limit.count`. Call it after `apply_index`.
+  void apply_limit(MatchLimit limit);
+
+  /// Whether an index would exclude partitions or row groups that their bounds do not.
+  bool can_apply_index() const { return !probed_partitions_.empty(); }
+  /// Requires `can_apply_index`. Call it before the scan is shared between threads.
+  Task<Status> apply_index();
+
+  /// Call this for a scan without a limit, before it is shared between threads. If it reads whole
+  /// partitions of a table that is too large for the memory cache, it then caches no manifests.
+  void bypass_memory_if_large();
 
   /// The partitions that their bounds and summaries do not exclude.
   std::span<const std::size_t> get_partitions() const { return partitions_; }
 
   /// Returns the row groups of `partitions` that their keys, summaries and indexes do not exclude,
-  /// in order. Reads the manifests, and then the index pages, concurrently.
+  /// in order. Reads the manifests concurrently.
   Task<Result<std::vector<RowGroupLocation>>> select_row_groups(
       std::span<const std::size_t> partitions) const {
     return search_manifests(select_manifests(partitions));
@@ -72,54 +79,57 @@ class TableScan {
   Task<Result<std::vector<RowBatch>>> read_row_groups(std::span<const RowGroupLocation> locations,
                                                       RequestClass request_class) const;
 
-  /// Like `read_row_groups`, but may return slices, whose offsets do not identify rows.
-  Task<Result<std::vector<RowBatch>>> read_matches(
-      std::span<const RowGroupLocation> locations) const;
+  /// For a caller that reads the row groups by itself. `batch` has all rows of `get_columns()`.
+  ObjectCache& get_cache() const { return *cache_; }
+  const Interruption* find_interruption() const { return cache_.find_interruption(); }
+  const BlockReader& get_reader() const { return reader_; }
+  std::span<const ColumnId> get_columns() const { return query_.columns; }
+  Placement compute_placement(const RowGroupLocation& location) const;
+  void narrow_to_keys(const RowGroup& row_group, RowBatch& batch) const;
+
+  /// Whether a lookup should try `read_slices` first. With a limit that `apply_limit` could not
+  /// apply, that needs a selective key or filter, because it reads all matches of a partition.
+  bool prefers_slices(bool has_limit) const;
+  /// Has the owners of the key ranges select the rows of `partitions`, without reading a manifest
+  /// here. Returns one batch for each row group, in order, whose offsets do not identify rows; or
+  /// nothing if they are too many. The caller's executor has one thread.
+  Task<Result<std::optional<std::vector<RowBatch>>>> read_slices(
+      std::span<const std::size_t> partitions) const;
 
  private:
-  /// A block that may hold matches, and the row groups that its index admits.
-  struct BlockCandidate {
-    std::size_t partition_index = 0;
-    std::shared_ptr<const Block> block;
-    std::uint64_t manifest_first_row = 0;
-    const ColumnConstraint* indexed_constraint = nullptr;
-    std::vector<std::size_t> ordinals;
-  };
-
   void select_partitions();
-  const ColumnConstraint* find_summarized_constraint() const;
-  Status add_candidates(const ManifestCandidate& source,
-                        const std::shared_ptr<const Manifest>& manifest,
-                        std::vector<BlockCandidate>& candidates) const;
-  const ColumnConstraint* select_index(const Block& block) const;
-  Task<Status> probe_index(BlockCandidate& candidate) const;
-  void add_locations(const BlockCandidate& candidate,
-                     std::vector<RowGroupLocation>& locations) const;
+  void apply_inline_filters(const ColumnConstraint& constraint);
+  void select_index();
+  /// Whether an index has excluded the row groups from `first` to `last` of a block without keys.
+  bool excludes_keyless_groups(std::size_t partition_index, const Block& block, std::size_t first,
+                               std::size_t last) const;
+  Status add_locations(const ManifestCandidate& source,
+                       const std::shared_ptr<const Manifest>& manifest,
+                       std::vector<RowGroupLocation>& locations) const;
   void select_filter();
-  RowSelector make_selector(const RowGroup& row_group) const;
-  /// Returns nothing if the row group should be read whole.
-  std::optional<SliceRequest> make_slice_request(const RowGroupLocation& location) const;
-  RowBatch narrow_batch(const RowGroup& row_group, RowBatch batch) const;
-  Task<Result<std::vector<RowBatch>>> read_batches(std::span<const RowGroupLocation> locations,
-                                                   RequestClass request_class,
-                                                   bool uses_slices) const;
+  /// In stored bytes. Requires a selected partition.
+  std::uint64_t estimate_table_size() const;
+  /// The key ranges that may hold matches in a partition.
+  std::span<const KeyRange> get_search_ranges(std::size_t partition_index) const;
   std::optional<RowBatch> find_batch(const RowGroupLocation& location) const;
-  Task<Result<RowBatch>> read_batch(const RowGroupLocation& location, RequestClass request_class,
-                                    std::optional<SliceRequest> slice_request) const;
+  Task<Result<RowBatch>> read_batch(const RowGroupLocation& location,
+                                    RequestClass request_class) const;
 
-  ObjectCache& cache_;
+  CacheReader cache_;
   std::shared_ptr<const TableVersion> table_;
   BlockReader reader_;
-  std::vector<ColumnId> columns_;
   ScanConstraints constraints_;
-  PrimaryKeyRanges key_ranges_;
-  /// The position in `columns_` of each column of the key ranges.
-  std::vector<std::size_t> key_positions_;
-  /// An equality or a list that the key ranges do not enforce, for slices. See RowSelector.
-  std::size_t filter_position_ = 0;
-  std::vector<std::string_view> filter_values_;
+  /// Refers to `constraints_`.
+  RowQuery query_;
+  std::size_t key_column_count_ = 0;
   std::vector<std::size_t> partitions_;
-  std::optional<SummaryMatches> summary_matches_;
+  bool bypasses_memory_ = false;
+  /// The constraint whose index `apply_index` will probe, and the partitions that need it.
+  const ColumnConstraint* indexed_constraint_ = nullptr;
+  std::vector<std::size_t> probed_partitions_;
+  /// By partition index, for those that were probed. With a primary key, they lie within the key
+  /// ranges. Without one, they hold the results of `make_row_group_key`.
+  absl::flat_hash_map<std::size_t, std::vector<KeyRange>> locators_;
 };
 
 }  // namespace fenceline

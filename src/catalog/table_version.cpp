@@ -7,8 +7,8 @@
 namespace fenceline {
 namespace {
 
-constexpr StoredFormat kVersionFormat{"FLTV", "table version"};
-constexpr StoredFormat kPageFormat{"FLPM", "partition map page"};
+constexpr StoredFormat kVersionFormat{"FLTV", "table version", 2};
+constexpr StoredFormat kPageFormat{"FLPM", "partition map page", 2};
 constexpr std::size_t kMaxConcurrentPageReads = 32;
 
 Result<PartitionPage> decode_referenced_page(const ObjectReference& reference,
@@ -26,11 +26,17 @@ bool insert_decoded_object(ObjectCache& cache, const StoredObject& object) {
     return false;
   if (extent.object.kind == ObjectKind::kPartitionMapPage) {
     Result<PartitionPage> page = decode_referenced_page(object.reference, bytes);
-    return page && cache.insert_decoded(extent, *std::move(page));
+    return page && cache.get_memory().insert_decoded(extent, *std::move(page));
   }
   Result<StoredTableVersion> stored = decode_table_version(bytes);
   return stored && stored->pages.empty() &&
-         cache.insert_decoded(extent, std::move(stored->version));
+         cache.get_memory().insert_decoded(extent, std::move(stored->version));
+}
+
+/// Call it once the decoded form is cached. Only the owner needs both, for the other replicas.
+void release_stored_form(ObjectCache& cache, const Extent& extent) {
+  if (!cache.get_pool().is_owner(get_default_placement(extent)))
+    cache.get_memory().erase_bytes(extent);
 }
 
 }  // namespace
@@ -42,9 +48,9 @@ std::size_t TableVersion::get_memory_size() const {
   return size;
 }
 
-std::optional<ObjectReference> TableVersion::find_index_summary(ColumnId column) const {
-  const auto summary = index_summaries.find(column);
-  return summary == index_summaries.end() ? std::nullopt : std::optional(summary->second);
+const ResidencyTarget& find_residency_target(const TablePlan& plan, const TableVersion& table,
+                                             std::size_t partition_index) {
+  return plan.find_target(table.partitions.get_view(partition_index).lower_bound);
 }
 
 std::string encode_table_version(const TableVersion& version) {
@@ -57,12 +63,8 @@ std::string encode_table_version(const TableVersion& version) {
       message.mutable_only_page()->set_records(page->get_records());
     }
   }
-  for (const auto& [column, object] : version.index_summaries) {
-    proto::IndexSummaryReference& summary = *message.add_index_summaries();
-    summary.set_column_id(column.value);
-    encode_reference(object, *summary.mutable_object());
-  }
   message.set_table_id(version.table_id.value);
+  if (version.origin) encode_reference(*version.origin, *message.mutable_origin());
   return encode_envelope(kVersionFormat, message);
 }
 
@@ -70,11 +72,6 @@ std::string encode_partition_page(const PartitionPage& page) {
   proto::PartitionPage message;
   message.set_records(page.get_records());
   return encode_envelope(kPageFormat, message);
-}
-
-bool have_same_content(const TableVersion& left, const TableVersion& right) {
-  return encode_table_version({left.definition, left.partitions}) ==
-         encode_table_version({right.definition, right.partitions});
 }
 
 Result<StoredTableVersion> decode_table_version(std::string_view bytes) {
@@ -88,10 +85,13 @@ Result<StoredTableVersion> decode_table_version(std::string_view bytes) {
     ASSIGN_OR_RETURN(stored.pages.emplace_back(), decode_reference(reference));
   }
   for (const proto::IndexSummaryReference& summary : message.index_summaries()) {
-    ASSIGN_OR_RETURN(stored.version.index_summaries[ColumnId{summary.column_id()}],
+    ASSIGN_OR_RETURN(stored.version.index_summaries.emplace_back(),
                      decode_reference(summary.object()));
   }
   stored.version.table_id = TableId{message.table_id()};
+  if (message.has_origin()) {
+    ASSIGN_OR_RETURN(stored.version.origin, decode_reference(message.origin()));
+  }
   return stored;
 }
 
@@ -102,15 +102,32 @@ Result<PartitionPage> decode_partition_page(std::string_view bytes) {
 }
 
 void insert_streamed_object(ObjectCache& cache, const StoredObject& object) {
-  if (!insert_decoded_object(cache, object) || cache.is_owner(object.reference.get_extent()))
-    cache.insert_object(object);
+  if (!insert_decoded_object(cache, object) ||
+      cache.get_pool().is_owner(get_default_placement(object.reference.get_extent())))
+    cache.get_memory().insert_object(object);
 }
 
-Task<Result<std::shared_ptr<const TableVersion>>> load_table_version(ObjectCache& cache,
+std::optional<SharedBytes> find_stored_form(MemoryTier& memory, const ObjectReference& reference) {
+  const Extent extent = reference.get_extent();
+  if (auto cached = memory.find_bytes(extent)) return cached;
+  std::string bytes;
+  if (extent.object.kind == ObjectKind::kTableVersion) {
+    if (const auto version = memory.find_decoded<TableVersion>(extent))
+      bytes = encode_table_version(*version);
+  } else if (extent.object.kind == ObjectKind::kPartitionMapPage) {
+    if (const auto page = memory.find_decoded<PartitionPage>(extent))
+      bytes = encode_partition_page(*page);
+  }
+  // An object of an earlier format is encoded differently now.
+  if (bytes.empty() || !verify_extent(extent, bytes)) return std::nullopt;
+  return SharedBytes(std::move(bytes));
+}
+
+Task<Result<std::shared_ptr<const TableVersion>>> load_table_version(CacheReader cache,
                                                                      ObjectReference reference,
                                                                      RequestClass request_class) {
   const Extent extent = reference.get_extent();
-  if (auto cached = cache.find_decoded<TableVersion>(extent)) co_return cached;
+  if (auto cached = cache->get_memory().find_decoded<TableVersion>(extent)) co_return cached;
   const RequestOptions options{request_class};
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await cache.read_extent(extent, options));
   CO_ASSIGN_OR_RETURN(StoredTableVersion stored, decode_table_version(bytes.get_view()));
@@ -123,7 +140,10 @@ Task<Result<std::shared_ptr<const TableVersion>>> load_table_version(ObjectCache
     CO_ASSIGN_OR_RETURN(auto pages, co_await await_all(std::move(loads), kMaxConcurrentPageReads));
     stored.version.partitions = PartitionMap(std::move(pages));
   }
-  co_return cache.insert_decoded(extent, std::move(stored.version));
+  const auto version = cache->get_memory().insert_decoded(extent, std::move(stored.version));
+  release_stored_form(*cache, extent);
+  for (const ObjectReference& page : stored.pages) release_stored_form(*cache, page.get_extent());
+  co_return version;
 }
 
 }  // namespace fenceline

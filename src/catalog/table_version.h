@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,22 +13,24 @@ namespace fenceline {
 /// A table's definition and rows at one position of the log. Immutable once shared.
 struct TableVersion {
   std::size_t get_memory_size() const;
-  std::optional<ObjectReference> find_index_summary(ColumnId column) const;
 
   std::shared_ptr<const TableDefinition> definition;
   PartitionMap partitions;
-  /// Of some indexed columns. See index_summary.h.
-  std::map<ColumnId, ObjectReference> index_summaries;
-  /// Distinguishes the placements of this table's row groups from those of other tables.
+  /// Of format 1, and never read or written. The table's next commit discards them.
+  std::vector<ObjectReference> index_summaries;
+  /// Selects this table's part of the residency plan.
   TableId table_id;
+  /// If this version only changes how rows are indexed: the oldest one with the same rows and
+  /// definition.
+  std::optional<ObjectReference> origin;
 };
+
+const ResidencyTarget& find_residency_target(const TablePlan& plan, const TableVersion& table,
+                                             std::size_t partition_index);
 
 /// If the map has several pages, each must have its reference.
 std::string encode_table_version(const TableVersion& version);
 std::string encode_partition_page(const PartitionPage& page);
-
-/// Whether two stored versions differ at most in their index summaries.
-bool have_same_content(const TableVersion& left, const TableVersion& right);
 
 /// A decoded version object. `version` lacks the partitions of `pages`.
 struct StoredTableVersion {
@@ -44,9 +45,12 @@ struct StoredTableVersion {
 /// page, only the owner also keeps the stored form, for the other replicas.
 void insert_streamed_object(ObjectCache& cache, const StoredObject& object);
 
+/// Returns the verified bytes of a version or a page that `memory` holds in either form.
+std::optional<SharedBytes> find_stored_form(MemoryTier& memory, const ObjectReference& reference);
+
 /// Loads the version and all its pages. Pages that are cached are shared.
 Task<Result<std::shared_ptr<const TableVersion>>> load_table_version(
-    ObjectCache& cache, ObjectReference reference,
+    CacheReader cache, ObjectReference reference,
     RequestClass request_class = RequestClass::kMetadata);
 
 }  // namespace fenceline

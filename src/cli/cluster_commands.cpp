@@ -15,6 +15,7 @@ struct ClusterArguments {
   bool is_detached = false;
   bool prints_json = false;
   std::string node_name;
+  std::size_t added_replica_count = 1;
 };
 
 Result<LocalCluster> open_cluster(const std::filesystem::path& directory) {
@@ -65,11 +66,14 @@ void add_up_options(CLI::App& up, ClusterArguments& arguments) {
       ->check(CLI::Range(0, 1000));
   up.add_option("--standbys", options.standby_count, "Number of standbys")
       ->check(CLI::Range(0, 10));
+  up.add_option("--zones", options.zone_count, "Number of zones to spread the servers over")
+      ->check(CLI::Range(1, 1000))
+      ->default_str("one for each server");
   up.add_option("--host", options.host, "Loopback address of every process");
   up.add_option("--base-port", options.base_port, "SQL port of the first server; the others follow")
       ->check(CLI::PositiveNumber);
   up.add_option("--store-profile", options.store_profile, "Latency and request limit of the store")
-      ->check(CLI::IsMember({"fast", "s3", "slow-map"}));
+      ->check(CLI::IsMember({"fast", "s3", "s3-cold", "slow-map"}));
   up.add_option("--store-endpoint", options.store_endpoint,
                 "URL of a store with the bucket fenceline, instead of the emulator")
       ->excludes("--store-profile");
@@ -123,6 +127,13 @@ void add_cluster_commands(CLI::App& program) {
   start_node.add_option("name", arguments->node_name, "A server's name, or store")->required();
   set_cluster_action(start_node, [=](const LocalCluster& cluster) {
     return cluster.start_node(arguments->node_name);
+  });
+
+  CLI::App& add_replica = add_command("add-replica", "Start further replicas with empty caches");
+  add_replica.add_option("--count", arguments->added_replica_count, "Number of replicas")
+      ->check(CLI::Range(1, 1000));
+  set_cluster_action(add_replica, [=](const LocalCluster& cluster) {
+    return cluster.add_replicas(arguments->added_replica_count);
   });
 
   set_cluster_action(add_command("switchover", "Hand the primary role to a standby"),

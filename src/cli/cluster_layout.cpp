@@ -14,9 +14,12 @@
 
 namespace fenceline {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeLayout, name, is_candidate, sql_port, peer_port, http_port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, host, password, store_profile, store_port,
-                                   server_arguments, nodes, store_endpoint)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeLayout, name, is_candidate, sql_port, peer_port,
+                                                http_port, zone)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreSecrets, candidate, replica, admin)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterLayout, host, password, store_profile,
+                                                store_port, server_arguments, nodes, store_endpoint,
+                                                store_secrets, zone_count)
 
 namespace {
 
@@ -63,6 +66,27 @@ class PortAllocator {
   std::set<std::uint16_t> claimed_ports_;
 };
 
+std::string generate_secret() { return absl::BytesToHexString(generate_random_bytes(12)); }
+
+StoreSecrets choose_store_secrets(const StoreSecrets& previous) {
+  const auto choose_secret = [&](const char* variable, std::string StoreSecrets::* member) {
+    const char* value = std::getenv(variable);
+    if (value != nullptr && *value != '\0') return std::string(value);
+    return previous.*member == StoreSecrets().*member ? generate_secret() : previous.*member;
+  };
+  return {choose_secret(kCandidateSecretVariable, &StoreSecrets::candidate),
+          choose_secret(kReplicaSecretVariable, &StoreSecrets::replica),
+          choose_secret(kAdminSecretVariable, &StoreSecrets::admin)};
+}
+
+NodeLayout make_node(bool is_candidate, std::size_t index_in_role, std::size_t zone_count,
+                     std::uint16_t sql_port) {
+  NodeLayout node{fmt::format("{}-{}", is_candidate ? "candidate" : "replica", index_in_role + 1),
+                  is_candidate, sql_port};
+  if (zone_count > 0) node.zone = fmt::format("zone-{}", index_in_role % zone_count + 1);
+  return node;
+}
+
 Result<std::vector<NodeLayout>> create_nodes(const ClusterOptions& options, PortAllocator& ports) {
   const std::size_t candidate_count = options.standby_count + 1;
   std::vector<NodeLayout> nodes;
@@ -74,11 +98,24 @@ Result<std::vector<NodeLayout>> create_nodes(const ClusterOptions& options, Port
       return make_error(ErrorCode::kUnavailable,
                         "cannot listen on {}:{}; choose another --base-port", options.host, port);
     }
-    nodes.push_back({is_candidate ? fmt::format("candidate-{}", index + 1)
-                                  : fmt::format("replica-{}", index - candidate_count + 1),
-                     is_candidate, static_cast<std::uint16_t>(port)});
+    const std::size_t index_in_role = is_candidate ? index : index - candidate_count;
+    nodes.push_back(make_node(is_candidate, index_in_role, options.zone_count,
+                              static_cast<std::uint16_t>(port)));
   }
   return nodes;
+}
+
+Status save_layout(const std::filesystem::path& directory, const ClusterLayout& layout) {
+  // The file holds the only copy of the password: replace it atomically.
+  std::filesystem::create_directories(directory);
+  const std::filesystem::path temporary_path = directory / "cluster.json.new";
+  std::filesystem::remove(temporary_path);
+  std::ofstream file(temporary_path, std::ios::noreplace);
+  if (!(file << nlohmann::json(layout).dump(2) << std::endl)) {
+    return make_error(ErrorCode::kIoError, "cannot write {}", temporary_path.string());
+  }
+  std::filesystem::rename(temporary_path, directory / kLayoutFileName);
+  return {};
 }
 
 }  // namespace
@@ -100,11 +137,13 @@ Result<ClusterLayout> write_cluster_layout(const std::filesystem::path& director
     return make_error(ErrorCode::kInvalidParameterValue,
                       "--host {} is not an IPv4 loopback address", options.host);
   }
-  const ClusterLayout previous = read_cluster_layout(directory).value_or(
-      ClusterLayout{.password = absl::BytesToHexString(generate_random_bytes(12))});
+  const ClusterLayout previous =
+      read_cluster_layout(directory).value_or(ClusterLayout{.password = generate_secret()});
   ClusterLayout layout{options.host, previous.password, options.store_profile, 0,
                        options.server_arguments};
   layout.store_endpoint = options.store_endpoint;
+  layout.store_secrets = choose_store_secrets(previous.store_secrets);
+  layout.zone_count = options.zone_count;
   PortAllocator ports(address);
   ASSIGN_OR_RETURN(layout.nodes, create_nodes(options, ports));
   layout.store_port = ports.allocate_port(previous.store_port);
@@ -115,16 +154,29 @@ Result<ClusterLayout> write_cluster_layout(const std::filesystem::path& director
     node.http_port = ports.allocate_port(previous_node.http_port);
   }
 
-  // The file holds the only copy of the password: restrict it first, and replace it atomically.
-  std::filesystem::create_directories(directory);
-  const std::filesystem::path temporary_path = directory / "cluster.json.new";
-  std::ofstream file(temporary_path);
-  using std::filesystem::perms;
-  std::filesystem::permissions(temporary_path, perms::owner_read | perms::owner_write);
-  if (!(file << nlohmann::json(layout).dump(2) << std::endl)) {
-    return make_error(ErrorCode::kIoError, "cannot write {}", temporary_path.string());
+  RETURN_IF_ERROR(save_layout(directory, layout));
+  return layout;
+}
+
+Result<ClusterLayout> add_replica_layouts(const std::filesystem::path& directory,
+                                          std::size_t count) {
+  ASSIGN_OR_RETURN(ClusterLayout layout, read_cluster_layout(directory));
+  PortAllocator ports(ip::make_address(layout.host));
+  // A server that is down will need its ports again.
+  for (const NodeLayout& node : layout.nodes) {
+    for (const std::uint16_t port : {node.sql_port, node.peer_port, node.http_port})
+      ports.claim_port(port);
   }
-  std::filesystem::rename(temporary_path, directory / kLayoutFileName);
+  for (; count > 0; --count) {
+    const auto index = std::ranges::count(layout.nodes, false, &NodeLayout::is_candidate);
+    NodeLayout node = make_node(
+        false, static_cast<std::size_t>(index), layout.zone_count,
+        ports.allocate_port(static_cast<std::uint16_t>(layout.nodes.back().sql_port + 1)));
+    node.peer_port = ports.allocate_port(0);
+    node.http_port = ports.allocate_port(0);
+    layout.nodes.push_back(std::move(node));
+  }
+  RETURN_IF_ERROR(save_layout(directory, layout));
   return layout;
 }
 

@@ -13,6 +13,8 @@ namespace fenceline {
 struct ClusterOptions {
   std::size_t replica_count = 2;
   std::size_t standby_count = 1;
+  /// With 0, each server is a zone of its own.
+  std::size_t zone_count = 0;
   std::string host = "127.0.0.1";
   std::uint16_t base_port = 5433;
   std::string store_profile = "s3";
@@ -28,7 +30,22 @@ struct NodeLayout {
   std::uint16_t sql_port = 0;
   std::uint16_t peer_port = 0;
   std::uint16_t http_port = 0;
+  /// Empty if the server is a zone of its own.
+  std::string zone;
 };
+
+/// The secrets of the store emulator. The defaults are the emulator's own, with which the processes
+/// of a `cluster.json` that has no secrets were started.
+struct StoreSecrets {
+  std::string candidate = "candidate-secret";
+  std::string replica = "replica-secret";
+  /// Empty if the admin API requires none.
+  std::string admin;
+};
+
+inline constexpr const char* kCandidateSecretVariable = "FENCELINE_EMULATOR_CANDIDATE_SECRET";
+inline constexpr const char* kReplicaSecretVariable = "FENCELINE_EMULATOR_REPLICA_SECRET";
+inline constexpr const char* kAdminSecretVariable = "FENCELINE_EMULATOR_ADMIN_SECRET";
 
 /// The processes of a local cluster. Stored as `cluster.json` in its directory.
 struct ClusterLayout {
@@ -40,14 +57,22 @@ struct ClusterLayout {
   std::vector<NodeLayout> nodes;
   /// Empty if the cluster runs the emulator.
   std::string store_endpoint;
+  StoreSecrets store_secrets;
+  /// See `ClusterOptions::zone_count`.
+  std::size_t zone_count = 0;
 };
 
 /// Errors: kNotFound if `directory` holds no cluster.
 [[nodiscard]] Result<ClusterLayout> read_cluster_layout(const std::filesystem::path& directory);
 
-/// Writes the layout for `options`. It keeps the password of an earlier layout, and its peer ports,
-/// which decide what each disk cache holds.
+/// Writes the layout for `options`. It keeps the password and secrets of an earlier layout, and its
+/// peer ports, which decide what each disk cache holds. A new secret is random, unless its variable
+/// is set. The umask must exclude other users.
 [[nodiscard]] Result<ClusterLayout> write_cluster_layout(const std::filesystem::path& directory,
                                                          const ClusterOptions& options);
+
+/// Appends `count` replicas to the layout in `directory`, which continue its names and zones.
+[[nodiscard]] Result<ClusterLayout> add_replica_layouts(const std::filesystem::path& directory,
+                                                        std::size_t count);
 
 }  // namespace fenceline

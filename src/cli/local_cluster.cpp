@@ -54,6 +54,11 @@ std::string LocalCluster::get_store_endpoint() const {
   return has_emulator() ? get_url(layout_.store_port) : layout_.store_endpoint;
 }
 
+std::string LocalCluster::get_admin_url() const {
+  const std::string& secret = layout_.store_secrets.admin;
+  return get_store_endpoint() + (secret.empty() ? "/_admin" : "/_admin/" + secret);
+}
+
 std::string LocalCluster::format_dsn(std::span<const NodeLayout> nodes) const {
   return fmt::format("host={} port={} dbname={} user={} password={}",
                      fmt::join(std::vector(nodes.size(), layout_.host), ","),
@@ -81,12 +86,15 @@ ProcessCommand LocalCluster::make_server_command(const NodeLayout& node) const {
        "--http-listen" + format_address(node.http_port),
        "--cache-dir=" + (directory_ / node.name / "cache").string()}};
   if (has_emulator()) {
+    const StoreSecrets& secrets = layout_.store_secrets;
     // The emulator counts the access key "replica-1" as "replica".
-    command.environment = {{"AWS_ACCESS_KEY_ID", node.name},
-                           {"AWS_SECRET_ACCESS_KEY", role + "-secret"},
-                           {"AWS_SESSION_TOKEN", ""},
-                           {"AWS_EC2_METADATA_DISABLED", "true"}};
+    command.environment = {
+        {"AWS_ACCESS_KEY_ID", node.name},
+        {"AWS_SECRET_ACCESS_KEY", node.is_candidate ? secrets.candidate : secrets.replica},
+        {"AWS_SESSION_TOKEN", ""},
+        {"AWS_EC2_METADATA_DISABLED", "true"}};
   }
+  if (!node.zone.empty()) command.arguments.push_back("--zone=" + node.zone);
   if (node.is_candidate) command.environment[kAdministratorPasswordVariable] = layout_.password;
   // The servers share this machine. Each replica gets its share of the cores.
   const std::size_t core_share = read_core_count() / layout_.nodes.size();
@@ -111,7 +119,7 @@ Status LocalCluster::wait_for_url(std::string_view name, const std::string& url)
   const BackgroundProcess process = get_process(name);
   bool is_ready = false;
   wait_until([&] {
-    is_ready = send_http_request(url).has_value();
+    is_ready = send_http_request(url).status == 200;
     return is_ready || !process.find_process_id();
   });
   if (is_ready) return {};
@@ -121,12 +129,15 @@ Status LocalCluster::wait_for_url(std::string_view name, const std::string& url)
 
 Status LocalCluster::start_store() const {
   if (!has_emulator()) return {};
-  RETURN_IF_ERROR(get_process(kStoreName)
-                      .start({{get_program_path("fenceline-store-emulator"), "--dir",
-                               directory_ / kStoreName / "data", "--listen",
-                               fmt::format("{}:{}", layout_.host, layout_.store_port), "--profile",
-                               layout_.store_profile}}));
-  return wait_for_url(kStoreName, get_url(layout_.store_port) + "/_admin/stats");
+  const ProcessCommand command{
+      {get_program_path("fenceline-store-emulator"), "--dir", directory_ / kStoreName / "data",
+       "--listen", fmt::format("{}:{}", layout_.host, layout_.store_port), "--profile",
+       layout_.store_profile},
+      {{kCandidateSecretVariable, layout_.store_secrets.candidate},
+       {kReplicaSecretVariable, layout_.store_secrets.replica},
+       {kAdminSecretVariable, layout_.store_secrets.admin}}};
+  RETURN_IF_ERROR(get_process(kStoreName).start(command));
+  return wait_for_url(kStoreName, get_admin_url() + "/stats");
 }
 
 Status LocalCluster::start_servers(std::span<const NodeLayout> nodes) const {
@@ -173,10 +184,26 @@ Status LocalCluster::start_node(std::string_view name) const {
   return name == kStoreName ? start_store() : start_servers({node, 1});
 }
 
+Status LocalCluster::add_replicas(std::size_t count) const {
+  if (!has_running_process()) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "the cluster in {} is not running; use `cluster up --replicas`",
+                      directory_.string());
+  }
+  ASSIGN_OR_RETURN(ClusterLayout layout, add_replica_layouts(directory_, count));
+  const LocalCluster cluster(directory_, std::move(layout));
+  const auto added = std::span(cluster.layout_.nodes).last(count);
+  // An earlier, larger cluster may have left a cache under the same name.
+  for (const NodeLayout& node : added)
+    std::filesystem::remove_all(directory_ / node.name / "cache");
+  return cluster.start_servers(added);
+}
+
 std::string LocalCluster::fetch_role(const NodeLayout& node) const {
   if (!get_process(node.name).find_process_id()) return "down";
-  const std::optional<std::string> body = send_http_request(get_url(node.http_port) + "/ready");
-  return body ? nlohmann::json::parse(*body).at("role").get<std::string>() : "down";
+  const HttpReply reply = send_http_request(get_url(node.http_port) + "/ready");
+  const auto body = nlohmann::json::parse(reply.body, nullptr, false);
+  return body.is_object() ? body.value("role", "down") : "down";
 }
 
 const NodeLayout* LocalCluster::find_primary() const {
@@ -237,10 +264,17 @@ nlohmann::json LocalCluster::fetch_status() const {
        {{"url", "s3://fenceline/database"},
         {"endpoint", get_store_endpoint()},
         {"pid", find_process_id(kStoreName)}}}};
-  if (has_emulator()) status["store"]["admin_url"] = get_store_endpoint() + "/_admin";
+  if (has_emulator()) {
+    status["store"].update({{"admin_url", get_admin_url()},
+                            {"access_key", "candidate"},
+                            {"secret_key", layout_.store_secrets.candidate},
+                            {"replica_access_key", "replica"},
+                            {"replica_secret_key", layout_.store_secrets.replica}});
+  }
   for (const NodeLayout& node : layout_.nodes) {
     status["nodes"].push_back({{"name", node.name},
                                {"role", fetch_role(node)},
+                               {"zone", node.zone.empty() ? node.name : node.zone},
                                {"pid", find_process_id(node.name)},
                                {"dsn", format_dsn({&node, 1})},
                                {"http_url", get_url(node.http_port)}});

@@ -24,6 +24,9 @@ class LocalCluster {
   /// Starts one server, or the emulator if `name` is "store". Returns once it answers.
   [[nodiscard]] Status start_node(std::string_view name) const;
 
+  /// Starts `count` further replicas with empty caches. Returns once they answer.
+  [[nodiscard]] Status add_replicas(std::size_t count) const;
+
   /// Asks the primary to step down, and returns the name of its successor.
   [[nodiscard]] Result<std::string> switch_primary() const;
 
@@ -35,6 +38,8 @@ class LocalCluster {
   BackgroundProcess get_process(std::string_view name) const;
   bool has_emulator() const { return layout_.store_endpoint.empty(); }
   std::string get_store_endpoint() const;
+  /// Contains the admin secret.
+  std::string get_admin_url() const;
   std::string get_url(std::uint16_t port) const;
   std::string format_dsn(std::span<const NodeLayout> nodes) const;
   ProcessCommand make_server_command(const NodeLayout& node) const;

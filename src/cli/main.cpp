@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <stdexcept>
@@ -9,6 +11,9 @@ int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   fenceline::raise_file_descriptor_limit();
+  // The disk cache, spill files, logs and a cluster's directory hold table data or secrets. Only an
+  // exported file follows the user's umask.
+  if (argc < 2 || std::string_view(argv[1]) != "export") umask(S_IRWXG | S_IRWXO);
 
   CLI::App program("A SQL database whose tables live in shared object storage", "fenceline");
   program.set_version_flag("--version", FENCELINE_VERSION);

@@ -53,6 +53,8 @@ std::vector<std::string> merge_environment(const std::map<std::string, std::stri
 
 Status BackgroundProcess::start(const ProcessCommand& command) const {
   std::filesystem::create_directories(directory_);
+  // An existing directory may be open to other users.
+  std::filesystem::permissions(directory_, std::filesystem::perms::owner_all);
   posix_spawn_file_actions_t actions;
   posix_spawnattr_t attributes;
   posix_spawn_file_actions_init(&actions);

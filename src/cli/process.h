@@ -20,7 +20,8 @@ struct ProcessCommand {
   std::map<std::string, std::string> environment;
 };
 
-/// A process that outlives its parent. `directory` holds its output and its process ID.
+/// A process that outlives its parent. `directory` holds its output and its process ID, and only
+/// its owner can access it.
 class BackgroundProcess {
  public:
   explicit BackgroundProcess(std::filesystem::path directory) : directory_(std::move(directory)) {}

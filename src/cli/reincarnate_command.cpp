@@ -8,10 +8,16 @@
 namespace fenceline {
 namespace {
 
-Status run_reincarnation(const S3Options& options) {
-  ASSIGN_OR_RETURN(const auto store, open_store(options));
+struct ReincarnateOptions {
+  S3Options store;
+  std::optional<std::uint64_t> accepted_lsn;
+};
+
+Status run_reincarnation(const ReincarnateOptions& options) {
+  ASSIGN_OR_RETURN(const auto store, open_store(options.store));
+  const auto accepted_lsn = options.accepted_lsn.transform([](auto value) { return Lsn{value}; });
   ASSIGN_OR_RETURN(const ReincarnationReport report,
-                   run_to_completion(reincarnate_database(*store, *store)));
+                   run_to_completion(reincarnate_database(*store, *store, accepted_lsn)));
   fmt::println("incarnation={:016x} lsn={} tables={}", report.incarnation, report.lsn,
                report.table_count);
   return {};
@@ -22,8 +28,10 @@ Status run_reincarnation(const S3Options& options) {
 void add_reincarnate_command(CLI::App& program) {
   CLI::App& reincarnate = *program.add_subcommand(
       "reincarnate", "Give a restored or copied database a new identity, while no server runs");
-  const auto options = std::make_shared<S3Options>();
-  add_store_options(reincarnate, *options);
+  const auto options = std::make_shared<ReincarnateOptions>();
+  add_store_options(reincarnate, options->store);
+  reincarnate.add_option("--accept-loss-at-lsn", options->accepted_lsn,
+                         "Continue an incomplete database from this LSN, which the refusal names");
   set_action(reincarnate, [options] { return run_reincarnation(*options); });
 }
 

@@ -2,7 +2,6 @@
 
 #include <CLI/CLI.hpp>
 
-#include "block_storage/parquet_codec.h"
 #include "cli/commands.h"
 #include "cli/json_log.h"
 #include "cli/option_sources.h"
@@ -65,6 +64,13 @@ void add_choice_option(CLI::App& command, const std::string& name, T& value,
 
 void add_network_options(CLI::App& serve, ServerOptions& options) {
   add_address_option(serve, "--listen", options.sql_address, "For SQL clients");
+  serve
+      .add_option("--sql-address", options.replication.sql_address,
+                  "HOST:PORT at which clients reach this server, for fenceline.replicas")
+      ->check([](const std::string& text) {
+        const Result<NetworkAddress> address = parse_network_address(text);
+        return address ? "" : address.error().message;
+      });
   add_address_option(serve, "--peer-listen", options.peer_address, "For the other servers");
   serve.add_option("--peer-address", options.replication.protocol.peer_address,
                    "HOST:PORT at which the other servers reach this one, if not --peer-listen");
@@ -84,9 +90,6 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
       ->default_str("10GiB with --cache-dir");
   serve.add_option("--warm-cache", options.warms_cache,
                    "Read table versions and incoming partitions ahead of lookups");
-  serve.add_flag_callback(
-      "--fetch-whole-blocks", [&options] { options.cache.divide_block = list_row_group_extents; },
-      "Cache a whole block on a miss; for all replicas, if their disk caches hold all data");
   serve.add_option("--cache-dir", options.cache.directory, "Directory of the disk cache")
       ->default_str("~/.cache/fenceline/HOST:PORT with --disk-cache");
   add_choice_option(
@@ -97,15 +100,17 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
       serve, "--disk-admission", options.cache.disk_admission,
       {{"second-miss", DiskAdmission::kSecondMiss}, {"first-miss", DiskAdmission::kFirstMiss}},
       "When a full disk cache admits a row group");
-  serve.add_option("--group-partitions", options.cache.uses_placements,
-                   "Give the row groups of adjacent partitions one cache owner");
+  add_duration_option(serve, "--ownership-grace-period", options.ownership_grace_period,
+                      "How long a replica that disconnects keeps its key ranges");
+  add_size_option(serve, "--background-rate", options.cache.background_rate,
+                  "Bytes per second that scans and the fill may send to peers, and receive");
   add_size_option(serve, "--query-memory", options.query_memory_size,
                   "Memory for the statements, messages and transactions of all sessions")
       ->default_str("a third of what the caches leave");
   serve.add_option("--spill-dir", options.spill_directory, "Directory for sorting large writes");
-  add_duration_option(serve, "--index-summary-interval", options.index_summary_interval,
-                      "Time between checks for outdated index summaries",
-                      std::chrono::milliseconds(10));
+  add_duration_option(
+      serve, "--migration-interval,--index-summary-interval", options.migration_interval,
+      "Time between checks for indexes to migrate or rebuild", std::chrono::milliseconds(10));
   const CLI::Range thread_range(1, 1024);
   serve.add_option("--io-threads", options.io_thread_count, "Threads for connections and lookups")
       ->check(thread_range);
@@ -119,8 +124,8 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
       ->check(CLI::PositiveNumber);
   serve
       .add_option("--hedge-share", options.store.hedging.share,
-                  "Share of lookups' store reads that may be sent twice")
-      ->check(CLI::Range(0.0, 1.0));
+                  "Duplicate requests allowed for each store read of a lookup")
+      ->check(CLI::Range(0.0, 2.0));
   add_duration_option(serve, "--hedge-delay", options.store.hedging.delay,
                       "Time until a store read is sent again");
 }
@@ -135,8 +140,12 @@ void add_protocol_options(CLI::App& serve, ReplicationOptions& options) {
       ->check(CLI::IsMember({"candidate", "replica"}))
       ->required();
   serve.add_option("--name", options.name, "Identifies this server in fenceline.replicas");
+  serve.add_option("--zone", options.zone, "Failure domain; cached copies go to different zones")
+      ->default_str("one of its own");
   add_duration_option(serve, "--lease-period", protocol.lease_period,
                       "A standby takes over after this silence", std::chrono::milliseconds(500));
+  add_duration_option(serve, "--max-staleness", protocol.max_staleness,
+                      "Refuse queries after being cut off for this long; 0 is unlimited");
   add_duration_option(serve, "--retention", protocol.retention,
                       "How long unreferenced objects are kept");
   serve

@@ -14,6 +14,13 @@ void add_store_options(CLI::App& command, S3Options& options) {
       .add_flag("--allow-plaintext-store", options.allows_plaintext,
                 "Accept an http:// endpoint beyond loopback")
       ->envname("FENCELINE_ALLOW_PLAINTEXT_STORE");
+  command
+      .add_option("--store-encryption", options.encryption,
+                  "The server-side encryption that each write requests, instead of the bucket's")
+      ->check(CLI::IsMember({"AES256", "aws:kms", "aws:kms:dsse"}))
+      ->envname("FENCELINE_STORE_ENCRYPTION");
+  command.add_option("--store-kms-key", options.kms_key_id, "The KMS key for --store-encryption")
+      ->envname("FENCELINE_STORE_KMS_KEY");
 }
 
 Result<std::unique_ptr<ObjectStore>> open_store(const S3Options& options) {

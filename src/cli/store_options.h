@@ -6,7 +6,7 @@
 
 namespace fenceline {
 
-/// Adds --store, --endpoint and --allow-plaintext-store.
+/// Adds --store, and the options that say how to reach it.
 void add_store_options(CLI::App& command, S3Options& options);
 
 /// Opens the store with credentials from the AWS sources, for an offline command.

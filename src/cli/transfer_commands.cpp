@@ -32,7 +32,27 @@ void add_choice_option(CLI::App& command, const std::string& name, std::optional
 void add_csv_options(CLI::App& command, ImportOptions& options) {
   command.option_defaults()->group("CSV options");
   command.add_option("--encoding", options.encoding, "Encoding of files without a byte order mark");
-  command.add_option("--null", options.null_text, "Text of NULL, in addition to the empty field");
+  command.add_option_function<std::string>(
+      "--null", [&options](const std::string& text) { options.null_text = text; },
+      "Text of NULL, in addition to the empty field");
+  command.add_flag_callback(
+      "--no-header", [&options] { options.has_header = false; },
+      "The files have no header, and have the table's columns in their order");
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--columns",
+          [&options](const std::vector<std::string>& names) {
+            options.has_header = false;
+            options.column_names = names;
+          },
+          "The files have no header, and have these columns, separated by commas")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  add_choice_option(command, "--quote", options.has_quoting, {{"double", true}, {"none", false}},
+                    "Whether double quotes enclose fields");
+  add_choice_option(command, "--escape", options.escape_style,
+                    {{"backslash", EscapeStyle::kBackslash}, {"none", EscapeStyle::kNone}},
+                    "Whether a backslash is an escape, as in files of MariaDB and MySQL");
   add_choice_option(command, "--delimiter", options.delimiter,
                     {{",", ','}, {";", ';'}, {"|", '|'}, {"tab", '\t'}},
                     "Field delimiter, if the header does not show it");
@@ -52,9 +72,12 @@ void add_import_command(CLI::App& program) {
       *program.add_subcommand("import", "Load CSV and Parquet files in one transaction");
   const auto request = std::make_shared<ImportRequest>();
   add_table_options(command, request->dsn, request->table);
-  command.add_option("files", request->paths, "CSV files with a header, or Parquet files")
+  command
+      .add_option("files", request->paths,
+                  "CSV or Parquet, plain or with gzip or zstd: files, pipes, directories, or - for "
+                  "standard input")
       ->required()
-      ->check(CLI::ExistingFile);
+      ->check(CLI::ExistingPath | CLI::IsMember({"-"}));
   command.add_option("--partition", request->partition, "Replace the rows of this partition");
   command
       .add_option("--ignore-column", request->options.ignored_columns,
@@ -72,8 +95,11 @@ void add_import_command(CLI::App& program) {
       ->default_str("UTC");
   add_csv_options(command, request->options);
   set_action(command, [request] {
-    return import_files(*request).transform([&](std::uint64_t row_count) {
-      fmt::println("imported {} rows into {}", row_count, request->table);
+    return import_files(*request).transform([&](const ImportSummary& summary) {
+      fmt::println("imported {} rows into {}", summary.row_count, request->table);
+      if (request->partition.empty()) return;
+      fmt::println("partition {} had {} rows and now has {}", request->partition,
+                   summary.replaced_row_count, summary.row_count);
     });
   });
 }
@@ -85,6 +111,8 @@ void add_export_command(CLI::App& program) {
   add_table_options(command, request->dsn, request->table);
   command.add_option("file", request->path, "Output file, ending in .csv or .parquet")->required();
   command.add_flag("--overwrite", request->may_overwrite, "Replace the file if it exists");
+  command.add_flag("--spreadsheet", request->is_for_spreadsheet,
+                   "Write CSV in which text that begins like a formula stays text");
   set_action(command, [request] {
     return export_table(*request).transform([&](std::uint64_t row_count) {
       fmt::println("exported {} rows to {}", row_count, request->path.string());

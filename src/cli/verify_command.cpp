@@ -18,7 +18,7 @@ Status print_verification(const S3Options& options) {
                report.lsn, report.table_count, report.object_count, report.byte_count,
                report.problems.size(), report.garbage_count, report.orphan_keys.size());
   if (report.problems.empty()) return {};
-  return make_error(ErrorCode::kCorruptData, "{} referenced objects are missing or damaged",
+  return make_error(ErrorCode::kCorruptData, "{} objects of the database are missing or damaged",
                     report.problems.size());
 }
 

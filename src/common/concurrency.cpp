@@ -2,12 +2,20 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/asio/post.hpp>
+#include <exception>
 #include <mutex>
 
 #include "common/event.h"
+#include "common/io_mailbox.h"
+#include "common/time_slice.h"
 
 namespace fenceline {
 namespace {
+
+/// On an I/O thread, the tasks of a larger group start only in yielded time slices. That limits the
+/// rate at which their completions compete with other work.
+constexpr std::size_t kMaxUnpacedTaskCount = 64;
 
 struct TaskGroup {
   std::size_t count = 0;
@@ -21,6 +29,9 @@ struct TaskGroup {
 
 Task<> run_worker(TaskGroup& group) {
   for (std::size_t index = group.next_index++; index < group.count; index = group.next_index++) {
+    const bool must_yield =
+        group.count > kMaxUnpacedTaskCount ? lacks_yielded_time_slice() : is_time_slice_over();
+    if (must_yield) co_await yield_time_slice();
     Status status = co_await group.start_task(index);
     if (status) continue;
     group.next_index = group.count;
@@ -31,6 +42,28 @@ Task<> run_worker(TaskGroup& group) {
 
 }  // namespace
 
+Task<> detail::call_on(Executor executor, absl::FunctionRef<void()> function) {
+  const Executor own_executor = co_await asio::this_coro::executor;
+  if (executor == own_executor) co_return function();
+  std::exception_ptr exception;
+  const auto suspend = [&](IoMailbox::Handler handler) {
+    // The task can end, on another thread, before `post` returns.
+    asio::post(Executor(executor),
+               [&exception, function, own_executor, mailbox = IoMailbox::find_current(),
+                handler = std::move(handler)]() mutable {
+                 try {
+                   function();
+                 } catch (...) {
+                   exception = std::current_exception();
+                 }
+                 IoMailbox::post_handler(mailbox.get(), own_executor, std::move(handler));
+               });
+  };
+  co_await asio::async_initiate<const asio::use_awaitable_t<>, void()>(suspend,
+                                                                       asio::use_awaitable);
+  if (exception) std::rethrow_exception(exception);
+}
+
 asio::io_context& detail::get_thread_context() {
   thread_local asio::io_context context(1);
   return context;
@@ -38,11 +71,15 @@ asio::io_context& detail::get_thread_context() {
 
 Task<Status> run_concurrently(std::size_t count, std::size_t max_concurrency,
                               std::function<Task<Status>(std::size_t)> start_task) {
-  TaskGroup group{.count = count, .start_task = std::move(start_task)};
-  const std::size_t worker_count = std::max<std::size_t>(1, std::min(count, max_concurrency));
-  group.worker_count = worker_count;
+  if (count == 1) co_return co_await start_task(0);
+  TaskGroup group{.count = count, .start_task = std::move(start_task), .worker_count = 1};
   const Executor executor = co_await asio::this_coro::executor;
-  for (std::size_t i = 1; i < worker_count; ++i) spawn_task(executor, run_worker(group));
+  // A worker starts on this thread, and takes further tasks for as long as none suspends.
+  for (std::size_t i = 1; i < std::min(count, max_concurrency) && group.next_index + 1 < count;
+       ++i) {
+    ++group.worker_count;
+    spawn_task(executor, run_worker(group));
+  }
   co_await run_worker(group);
   co_await group.finished.wait();
   co_return std::move(group.status);

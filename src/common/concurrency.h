@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/use_future.hpp>
@@ -28,10 +30,7 @@ Task<Status> store_result(Task<Result<T>> task, std::optional<T>& target) {
   co_return Status();
 }
 
-template <typename Function>
-Task<std::optional<std::invoke_result_t<Function&>>> invoke_in_task(Function& function) {
-  co_return function();
-}
+Task<> call_on(Executor executor, absl::FunctionRef<void()> function);
 
 }  // namespace detail
 
@@ -53,8 +52,9 @@ Task<Result<std::vector<T>>> await_all(std::vector<Task<Result<T>>> tasks,
 /// Calls `function`, which computes or blocks and returns a value, on `executor`.
 template <typename Function>
 Task<std::invoke_result_t<Function&>> run_on(Executor executor, Function function) {
-  auto result =
-      co_await asio::co_spawn(executor, detail::invoke_in_task(function), asio::use_awaitable);
+  std::optional<std::invoke_result_t<Function&>> result;
+  const auto call = [&] { result.emplace(function()); };
+  co_await detail::call_on(std::move(executor), call);
   co_return *std::move(result);
 }
 

@@ -1,7 +1,9 @@
 #include "common/cryptography.h"
 
 #include <openssl/crypto.h>
+#include <openssl/evp.h>
 #include <openssl/hmac.h>
+#include <openssl/md5.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 
@@ -19,6 +21,13 @@ unsigned char* get_buffer(std::string& bytes) {
 }
 
 }  // namespace
+
+std::string compute_md5(std::string_view bytes) {
+  std::string digest(MD5_DIGEST_LENGTH, '\0');
+  FENCELINE_ASSERT(
+      EVP_Digest(bytes.data(), bytes.size(), get_buffer(digest), nullptr, EVP_md5(), nullptr) == 1);
+  return digest;
+}
 
 std::string compute_sha256(std::string_view bytes) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');

@@ -6,6 +6,8 @@
 
 namespace fenceline {
 
+/// For S3's Content-MD5 and ETag headers. Not collision-resistant.
+std::string compute_md5(std::string_view bytes);
 std::string compute_sha256(std::string_view bytes);
 std::string compute_hmac_sha256(std::string_view key, std::string_view bytes);
 

@@ -37,7 +37,7 @@ Status decode_envelope(const StoredFormat& format, std::string_view bytes,
                       format.name, bytes.size());
   }
   const auto version = load_big_endian<std::uint16_t>(&bytes[kMagicSize]);
-  if (version != format.version) {
+  if (version < 1 || version > format.version) {
     return make_error(ErrorCode::kUnsupportedFormatVersion,
                       "{} has format_version={}, but this release reads format_version={}; upgrade "
                       "the server",

@@ -18,6 +18,7 @@ struct StoredFormat {
   std::string_view magic;
   /// Appears in error messages, such as "partition manifest".
   std::string_view name;
+  /// The version that is written. Each earlier one is read with the same message.
   std::uint16_t version = 1;
 };
 
@@ -25,7 +26,7 @@ struct StoredFormat {
 std::string encode_envelope(const StoredFormat& format,
                             const google::protobuf::MessageLite& message);
 
-/// Errors: kUnsupportedFormatVersion if `bytes` has another version of `format`;
+/// Errors: kUnsupportedFormatVersion if `bytes` has an unknown version of `format`;
 /// kCorruptData for any other mismatch.
 [[nodiscard]] Status decode_envelope(const StoredFormat& format, std::string_view bytes,
                                      google::protobuf::MessageLite& message);

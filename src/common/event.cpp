@@ -1,20 +1,21 @@
 #include "common/event.h"
 
-#include <boost/asio/any_completion_handler.hpp>
-#include <boost/asio/append.hpp>
-#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+
+#include "common/io_mailbox.h"
 
 namespace fenceline {
 
 /// One suspended `wait`. The event and the timer both try to resume it; the first one does.
 struct Event::Waiter {
   void resume() {
-    if (!is_resumed.exchange(true)) asio::post(executor, std::move(handler));
+    if (!is_resumed.exchange(true))
+      IoMailbox::post_handler(mailbox.get(), executor, std::move(handler));
   }
 
   Executor executor;
-  asio::any_completion_handler<void()> handler;
+  std::shared_ptr<IoMailbox> mailbox = IoMailbox::find_current();
+  IoMailbox::Handler handler;
   std::atomic<bool> is_resumed = false;
 };
 

@@ -1,7 +1,9 @@
 #include "common/file.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -12,6 +14,16 @@ namespace fenceline {
 
 File::File(const std::filesystem::path& path)
     : descriptor_(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {}
+
+File File::open_existing(const std::filesystem::path& path, bool may_block) {
+  constexpr int kFlags = O_RDONLY | O_CLOEXEC;
+  if (may_block) return File(open(path.c_str(), kFlags));
+  // RESOLVE_CACHED of Linux 5.12, which the headers of the toolchain lack. Older kernels refuse it.
+  constexpr std::uint64_t kResolveCached = 0x20;
+  const open_how request{.flags = kFlags, .resolve = kResolveCached};
+  return File(
+      static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &request, sizeof(request))));
+}
 
 File::~File() { close(descriptor_); }
 

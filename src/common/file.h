@@ -13,6 +13,9 @@ namespace fenceline {
 class File {
  public:
   explicit File(const std::filesystem::path& path);
+  /// Opens a file for reading, without creating it. Unless `may_block`, fails if the kernel would
+  /// have to read a directory from the disk.
+  static File open_existing(const std::filesystem::path& path, bool may_block = true);
   File(const File&) = delete;
   File& operator=(const File&) = delete;
   ~File();
@@ -29,6 +32,8 @@ class File {
   void release_range(std::uint64_t offset, std::uint64_t size) const;
 
  private:
+  explicit File(int descriptor) : descriptor_(descriptor) {}
+
   int descriptor_;
 };
 

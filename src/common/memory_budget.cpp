@@ -1,19 +1,17 @@
 #include "common/memory_budget.h"
 
+#include <algorithm>
 #include <atomic>
 #include <limits>
+
+#include "common/memory_account.h"
 
 namespace fenceline {
 namespace {
 
 std::atomic<std::size_t> budget_size = std::numeric_limits<std::size_t>::max();
 std::atomic<std::size_t> reserved_size;
-
-std::size_t get_limit(MemoryPriority priority) {
-  const std::size_t budget = budget_size;
-  if (priority == MemoryPriority::kOptional) return budget / 2;
-  return priority == MemoryPriority::kNormal ? budget - budget / 8 : budget;
-}
+thread_local const MemoryAccountScope* current_scope = nullptr;
 
 }  // namespace
 
@@ -23,8 +21,21 @@ std::size_t get_memory_budget() { return budget_size; }
 
 std::size_t get_reserved_memory() { return reserved_size; }
 
+std::size_t get_memory_limit(MemoryPriority priority) {
+  const std::size_t budget = budget_size;
+  if (priority == MemoryPriority::kOverdraft) return std::numeric_limits<std::size_t>::max();
+  if (priority == MemoryPriority::kOptional)
+    return budget / 2 + std::min<std::size_t>(get_unused_grant_size(), budget / 16 * 3);
+  return priority == MemoryPriority::kNormal ? budget - budget / 16 : budget;
+}
+
+std::size_t get_user_memory_limit(MemoryPriority priority) {
+  const std::size_t limit = get_memory_limit(priority);
+  return priority == MemoryPriority::kOptional ? limit : limit - budget_size / 16 * 3;
+}
+
 Status reserve_memory(std::size_t size, MemoryPriority priority, std::string_view purpose) {
-  const std::size_t limit = get_limit(priority);
+  const std::size_t limit = get_memory_limit(priority);
   // Adding first would let a request that is refused make concurrent ones fail.
   std::size_t reserved = reserved_size;
   do {
@@ -40,12 +51,28 @@ Status reserve_memory(std::size_t size, MemoryPriority priority, std::string_vie
 
 void release_memory(std::size_t size) { reserved_size -= size; }
 
+MemoryAccountScope::MemoryAccountScope(std::shared_ptr<MemoryAccount> account)
+    : account_(std::move(account)), outer_scope_(std::exchange(current_scope, this)) {}
+
+MemoryAccountScope::~MemoryAccountScope() { current_scope = outer_scope_; }
+
+std::shared_ptr<MemoryAccount> MemoryAccountScope::get_current_account() {
+  return current_scope != nullptr ? current_scope->account_ : nullptr;
+}
+
 Status MemoryReservation::grow(std::size_t size) {
+  if (!account_ && size_ == 0) account_ = MemoryAccountScope::get_current_account();
   const bool is_small = priority_ == MemoryPriority::kNormal && size <= kMaxSmallSize;
-  RETURN_IF_ERROR(
-      reserve_memory(size - size_, is_small ? MemoryPriority::kSmall : priority_, purpose_));
+  const MemoryPriority priority = is_small ? MemoryPriority::kSmall : priority_;
+  RETURN_IF_ERROR(account_ ? account_->reserve(size - size_, priority, purpose_)
+                           : reserve_memory(size - size_, priority, purpose_));
   size_ = size;
   return {};
+}
+
+void MemoryReservation::release(std::size_t released_size) {
+  size_ -= released_size;
+  account_ ? account_->release(released_size, priority_) : release_memory(released_size);
 }
 
 }  // namespace fenceline

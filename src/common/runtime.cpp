@@ -7,11 +7,15 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "common/time_slice.h"
 
 namespace fenceline {
 namespace {
 
 constexpr int kComputeNiceness = 10;
+constexpr const char* kIoThreadName = "io";
 
 /// Asks for the shortest time slice, with which the calling thread preempts a report when it wakes.
 /// Its share of the CPU stays the same. Linux before 6.12 ignores the request.
@@ -36,6 +40,8 @@ EventLoop::EventLoop(std::string name, std::size_t thread_count, int niceness)
     : name_(std::move(name)),
       niceness_(niceness),
       context_(std::make_unique<asio::io_context>(static_cast<int>(thread_count))) {
+  // Asio opens a loop's descriptors with its first timer or socket, and throws if none is free.
+  const asio::steady_timer first_timer(*context_);
   for (std::size_t i = 0; i < thread_count; ++i) add_thread();
 }
 
@@ -49,6 +55,7 @@ void EventLoop::add_thread() {
       shorten_time_slice();
     }
     const auto work_guard = asio::make_work_guard(*context_);
+    if (name_ == kIoThreadName) return run_with_time_slices(*context_);
     context_->run();
   });
 }
@@ -62,8 +69,9 @@ void EventLoop::stop() {
   threads_.clear();
 }
 
-EventLoopGroup::EventLoopGroup(const std::string& name, std::size_t loop_count) {
-  for (std::size_t i = 0; i < loop_count; ++i) loops_.push_back(std::make_unique<EventLoop>(name));
+EventLoopGroup::EventLoopGroup(const std::string& name, std::size_t loop_count, int niceness) {
+  for (std::size_t i = 0; i < loop_count; ++i)
+    loops_.push_back(std::make_unique<EventLoop>(name, 1, niceness));
 }
 
 std::vector<Executor> EventLoopGroup::get_executors() const {
@@ -78,7 +86,7 @@ void EventLoopGroup::stop() {
 }
 
 Runtime::Runtime(std::size_t io_thread_count, std::size_t compute_thread_count)
-    : io_loops_("io", io_thread_count),
+    : io_loops_(kIoThreadName, io_thread_count),
       compute_thread_count_(compute_thread_count),
       compute_loop_("compute", compute_thread_count, kComputeNiceness) {}
 

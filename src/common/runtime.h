@@ -42,8 +42,8 @@ class EventLoop {
 /// Event loops of one thread each. Thread-safe.
 class EventLoopGroup {
  public:
-  /// `name` is the threads' name.
-  EventLoopGroup(const std::string& name, std::size_t loop_count);
+  /// See `EventLoop` for `name` and `niceness`.
+  EventLoopGroup(const std::string& name, std::size_t loop_count, int niceness = 0);
   /// Stops every loop before it destroys the suspended tasks of any.
   ~EventLoopGroup() { stop(); }
 

@@ -15,8 +15,10 @@ struct DatabaseIdentity {
 
 DatabaseIdentity generate_identity();
 SharedBytes encode_identity(const DatabaseIdentity& identity);
+[[nodiscard]] Result<DatabaseIdentity> decode_identity(const SharedBytes& bytes);
 
-/// With a `writer`, creates the identity of an empty bucket. Errors: kNotFound without one.
+/// With a `writer`, creates the identity of an empty bucket. Errors: kNotFound without one;
+/// kObjectNotInPrerequisiteState if the bucket has other keys of a database, but no identity.
 Task<Result<DatabaseIdentity>> load_identity(ObjectReader& reader, ObjectWriter* writer);
 
 }  // namespace fenceline

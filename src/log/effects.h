@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -79,10 +80,14 @@ class EffectQueue {
   void set_time(TimePoint now) { now_ = now; }
   std::vector<std::pair<EffectId, Effect>> take_effects() { return std::exchange(queued_, {}); }
   void complete_effect(EffectId id, const EffectResult& result);
+  /// Set once the bucket has proved not to hold the history that the state machines follow. No
+  /// effect is queued or completed afterwards, and the driver must stop answering queries.
+  const std::optional<std::string>& get_stop_reason() const { return stop_reason_; }
 
  private:
   friend class Effects;
 
+  std::optional<std::string> stop_reason_;
   TimePoint now_;
   EffectId last_id_ = 0;
   std::vector<std::pair<EffectId, Effect>> queued_;
@@ -98,10 +103,22 @@ class Effects {
 
   TimePoint get_time() const { return queue_.now_; }
   void request_effect(Effect effect, Continuation continuation);
+  /// Repeats a read or a listing at once after any error but kNotFound, up to `max_attempt_count`
+  /// attempts in all.
+  void request_with_retries(const Effect& effect, int max_attempt_count, Continuation continuation);
   void start_timer(Duration delay, std::function<void()> on_expiry);
   void read_object(std::string_view key, Continuation continuation) {
     request_effect(ReadEffect{std::string(key)}, std::move(continuation));
   }
+
+  /// Permanently stops every state machine of the queue. See `EffectQueue::get_stop_reason`.
+  template <typename... Arguments>
+  void stop_protocol(fmt::format_string<Arguments...> reason, Arguments&&... arguments) {
+    if (is_stopped()) return;
+    queue_.stop_reason_ = fmt::format(reason, std::forward<Arguments>(arguments)...);
+    queue_.queued_.clear();
+  }
+  bool is_stopped() const { return queue_.stop_reason_.has_value(); }
 
  private:
   EffectQueue& queue_;

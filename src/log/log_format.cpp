@@ -1,6 +1,9 @@
 #include "log/log_format.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <vector>
 
 namespace fenceline {
 namespace {
@@ -19,10 +22,17 @@ std::string format_snapshot_key(const proto::CheckpointPointer& pointer) {
 }
 
 std::optional<SlotIndex> parse_slot_index(std::string_view key) {
+  const std::vector<std::string_view> parts = absl::StrSplit(key, absl::ByAnyChar("/-"));
   SlotIndex slot = 0;
-  if (!absl::SimpleHexAtoi(key.substr(key.find('/') + 1, kSlotDigitCount), &slot))
-    return std::nullopt;
-  return slot;
+  if (parts.size() < 2 || !absl::SimpleHexAtoi(parts[1], &slot)) return std::nullopt;
+  if (key == format_slot_key(slot)) return slot;
+  std::uint64_t checksum = 0;
+  if (!absl::SimpleHexAtoi(parts.back(), &checksum)) return std::nullopt;
+  proto::CheckpointPointer pointer;
+  pointer.set_next_slot(slot);
+  pointer.set_snapshot_checksum(checksum);
+  if (key == format_snapshot_key(pointer)) return slot;
+  return std::nullopt;
 }
 
 bool is_takeover(const proto::LogSlot& slot) {

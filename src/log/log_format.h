@@ -23,7 +23,8 @@ inline constexpr std::string_view kObjectPrefix = "objects/";
 
 std::string format_slot_key(SlotIndex slot);
 std::string format_snapshot_key(const proto::CheckpointPointer& pointer);
-/// Returns the slot in the key of a slot or of a snapshot.
+/// Returns the slot in `key` if it is exactly the key of a slot or of a snapshot. A nested database
+/// or a user can own other keys under their prefixes.
 std::optional<SlotIndex> parse_slot_index(std::string_view key);
 
 constexpr StoredFormat get_format(const proto::LogSlot*) { return {"FLSL", "log slot"}; }

@@ -1,35 +1,70 @@
 #include "log/log_reader.h"
 
 #include "common/assertion.h"
+#include "common/checksum.h"
 
 namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxEarlySlotCount = 1024;
+/// Slots outlive their checkpoint, so a reader that is far behind looks for one at this interval.
+constexpr SlotIndex kSlotsPerCheckpointRead = 32;
+/// Keeps that additional read from failing most passes while the store rejects many requests.
+constexpr int kMaxPredecessorAttemptCount = 4;
 
 }  // namespace
 
+void check_incarnation(Effects& effects, std::string_view key, IncarnationId stored,
+                       IncarnationId expected) {
+  if (stored == IncarnationId() || stored == expected) return;
+  effects.stop_protocol(
+      "`{}` belongs to another incarnation of the database: incarnation={:016x}, expected {:016x}",
+      key, stored, expected);
+}
+
 void read_checkpoint(
-    Effects& effects,
+    Effects& effects, IncarnationId incarnation,
     std::function<void(const Result<proto::CheckpointPointer>&, const EntityTag&)> continuation) {
-  effects.read_object(kCheckpointKey, [continuation](const EffectResult& result) {
+  effects.read_object(kCheckpointKey, [=, &effects](const EffectResult& result) {
     if (is_absent(result)) return continuation(proto::CheckpointPointer(), "");
     if (!result) return continuation(std::unexpected(result.error()), "");
-    continuation(decode_log_object<proto::CheckpointPointer>(result->bytes), result->entity_tag);
+    const auto pointer = decode_log_object<proto::CheckpointPointer>(result->bytes);
+    if (pointer)
+      check_incarnation(effects, kCheckpointKey, IncarnationId{pointer->incarnation()},
+                        incarnation);
+    if (!effects.is_stopped()) continuation(pointer, result->entity_tag);
   });
+}
+
+void LogReader::require_slots(SlotIndex next_slot, std::string evidence) {
+  if (next_slot <= required_next_slot_) return;
+  required_next_slot_ = next_slot;
+  requirement_evidence_ = std::move(evidence);
+}
+
+void LogReader::check_lease(const proto::Lease& lease) {
+  check_incarnation(effects_, kLeaseKey, IncarnationId{lease.incarnation()}, state_.incarnation);
+  require_slots(lease.next_slot(), fmt::format("`lease` has next_slot={:#x}", lease.next_slot()));
 }
 
 void LogReader::add_durable_slot(const SharedBytes& bytes) {
   const Result<proto::LogSlot> slot = decode_log_object<proto::LogSlot>(bytes);
   if (!slot || slot->index() < state_.next_slot) return;
   if (state_.is_next_slot(*slot)) return apply_slot(*slot, bytes);
+  require_slots(slot->index(), fmt::format("the primary wrote {}", format_slot_key(slot->index())));
   if (early_slots_.size() < kMaxEarlySlotCount) early_slots_.emplace(slot->index(), bytes);
   if (current_callbacks_.empty()) read_to_end([](const Status&) {});
+}
+
+void LogReader::confirm_slot(Checksum checksum) {
+  if (compute_checksum(unconfirmed_slot_.get_view()) == checksum)
+    add_durable_slot(std::exchange(unconfirmed_slot_, {}));
 }
 
 void LogReader::apply_slot(const proto::LogSlot& slot, const SharedBytes& bytes) {
   const Result<std::vector<Commit>> commits = state_.apply_slot(slot, bytes);
   if (!commits) fail_assertion(commits.error().message);
+  recent_slots_.add_slot(slot.index(), bytes);
   observer_.handle_slot(state_, *commits);
   early_slots_.erase(early_slots_.begin(), early_slots_.lower_bound(state_.next_slot));
   if (const auto next = early_slots_.extract(state_.next_slot)) add_durable_slot(next.mapped());
@@ -42,14 +77,14 @@ void LogReader::read_to_end(Callback callback) {
 }
 
 void LogReader::read_next_slot() {
-  const SlotIndex index = state_.next_slot;
-  effects_.read_object(format_slot_key(index),
-                       std::bind_front(&LogReader::handle_stored_slot, this, index));
+  const SlotRead read{state_.next_slot, state_.last_checksum, lacks_required_slots()};
+  effects_.read_object(format_slot_key(read.index),
+                       std::bind_front(&LogReader::handle_stored_slot, this, read));
 }
 
-void LogReader::handle_stored_slot(SlotIndex index, const EffectResult& result) {
-  // A missing slot is the end of the log only if it was not deleted by truncation.
-  if (is_absent(result)) return check_truncation(index, [this] { finish_pass({}); });
+void LogReader::handle_stored_slot(const SlotRead& read, const EffectResult& result) {
+  const SlotIndex index = read.index;
+  if (is_absent(result)) return handle_missing_slot(read);
   if (!result) return finish_pass(std::unexpected(result.error()));
   const Result<proto::LogSlot> slot = decode_log_object<proto::LogSlot>(result->bytes);
   if (!slot) return finish_pass(std::unexpected(slot.error()));
@@ -57,46 +92,104 @@ void LogReader::handle_stored_slot(SlotIndex index, const EffectResult& result) 
   const auto apply_and_continue = [this, index, slot = *slot, bytes = result->bytes] {
     if (index == state_.next_slot) {
       if (!state_.is_next_slot(slot)) {
-        return finish_pass(make_error(ErrorCode::kCorruptData,
-                                      "log slot={} does not follow its predecessor", index));
+        return effects_.stop_protocol("{} does not continue the history up to lsn={}",
+                                      format_slot_key(index), state_.lsn);
       }
       apply_slot(slot, bytes);
     }
     read_next_slot();
   };
   // A stalled candidate's TAKEOVER can land in a truncated slot, with a valid checksum chain.
-  if (is_takeover(*slot) || !state_.is_next_slot(*slot)) {
+  if (is_takeover(*slot) || !state_.is_next_slot(*slot) || index % kSlotsPerCheckpointRead == 0) {
     return check_truncation(index, apply_and_continue);
   }
   apply_and_continue();
 }
 
-void LogReader::check_truncation(SlotIndex index, std::function<void()> if_not_truncated) {
-  read_checkpoint(effects_, [=, this](const auto& pointer, const EntityTag&) {
-    if (!pointer) return finish_pass(std::unexpected(pointer.error()));
-    if (pointer->next_slot() <= index) return if_not_truncated();
-    if (pointer->next_slot() <= state_.next_slot) return read_next_slot();
-    load_snapshot(*pointer);
+/// A missing slot is the end of the log only if truncation did not delete it, nothing shows that it
+/// existed, and the bucket still has its predecessor.
+void LogReader::handle_missing_slot(const SlotRead& read) {
+  if (read.is_required) {
+    return check_truncation(read.index, [=, this] {
+      effects_.stop_protocol("the log lacks {}, although {}; any commits after lsn={} are missing",
+                             format_slot_key(read.index), requirement_evidence_, state_.lsn);
+    });
+  }
+  if (read.index == 0) return check_truncation(read.index, [this] { finish_pass({}); });
+
+  // The two reads are concurrent, so that the predecessor adds no round trip.
+  struct Replies {
+    std::optional<EffectResult> predecessor;
+    std::optional<Result<proto::CheckpointPointer>> pointer;
+  };
+  const auto replies = std::make_shared<Replies>();
+  const auto conclude = [=, this] {
+    if (!replies->predecessor || !replies->pointer) return;
+    const Result<proto::CheckpointPointer>& pointer = *replies->pointer;
+    handle_checkpoint(read.index, pointer, [&] {
+      if (pointer->next_slot() == read.index) return finish_pass({});
+      handle_predecessor(read, *replies->predecessor);
+    });
+  };
+  effects_.request_with_retries(ReadEffect{format_slot_key(read.index - 1)},
+                                kMaxPredecessorAttemptCount, [=](const EffectResult& result) {
+                                  replies->predecessor = result;
+                                  conclude();
+                                });
+  read_checkpoint(effects_, state_.incarnation, [=](const auto& pointer, const EntityTag&) {
+    replies->pointer = pointer;
+    conclude();
   });
+}
+
+void LogReader::handle_predecessor(const SlotRead& read, const EffectResult& result) {
+  if (result && compute_checksum(result->bytes.get_view()) == read.previous_checksum)
+    return finish_pass({});
+  // Bytes that were damaged in transit are not evidence of another history.
+  const auto slot = result.and_then(
+      [](const EffectOutput& output) { return decode_log_object<proto::LogSlot>(output.bytes); });
+  if (!slot && !is_absent(result)) return finish_pass(std::unexpected(slot.error()));
+  // A truncation may have run between the two reads.
+  check_truncation(read.index - 1, [=, this] {
+    effects_.stop_protocol(
+        "the bucket was restored or damaged: it no longer has the {} that this "
+        "server applied",
+        format_slot_key(read.index - 1));
+  });
+}
+
+void LogReader::check_truncation(SlotIndex index, std::function<void()> if_not_truncated) {
+  read_checkpoint(effects_, state_.incarnation, [=, this](const auto& pointer, const EntityTag&) {
+    handle_checkpoint(index, pointer, if_not_truncated);
+  });
+}
+
+void LogReader::handle_checkpoint(SlotIndex index, const Result<proto::CheckpointPointer>& pointer,
+                                  const std::function<void()>& if_not_truncated) {
+  if (!pointer) return finish_pass(std::unexpected(pointer.error()));
+  if (pointer->next_slot() <= index) return if_not_truncated();
+  if (pointer->next_slot() <= state_.next_slot) return read_next_slot();
+  load_snapshot(*pointer);
 }
 
 void LogReader::load_snapshot(const proto::CheckpointPointer& pointer) {
   effects_.read_object(format_snapshot_key(pointer), [=, this](const EffectResult& result) {
     if (is_absent(result)) {
       // The next checkpoint deletes this snapshot.
-      return read_checkpoint(effects_, [=, this](const auto& current, const EntityTag&) {
-        if (current && current->next_slot() > pointer.next_slot()) return load_snapshot(*current);
-        finish_pass(std::unexpected(result.error()));
-      });
+      return read_checkpoint(
+          effects_, state_.incarnation, [=, this](const auto& current, const EntityTag&) {
+            if (!current) return finish_pass(std::unexpected(current.error()));
+            if (current->next_slot() > pointer.next_slot()) return load_snapshot(*current);
+            effects_.stop_protocol("the bucket lacks {}, which `checkpoint` names",
+                                   format_snapshot_key(pointer));
+          });
     }
     if (!result) return finish_pass(std::unexpected(result.error()));
     Result<LogState> state = decode_checkpoint({pointer, result->bytes});
     if (!state) return finish_pass(std::unexpected(state.error()));
-    if (state->incarnation != state_.incarnation) {
-      return finish_pass(
-          make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                     "the checkpoint belongs to another incarnation of the database"));
-    }
+    check_incarnation(effects_, format_snapshot_key(pointer), state->incarnation,
+                      state_.incarnation);
+    if (effects_.is_stopped()) return;
     if (state->next_slot > state_.next_slot) {
       state_ = *std::move(state);
       observer_.handle_reset(state_);

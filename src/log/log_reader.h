@@ -7,6 +7,7 @@
 
 #include "log/effects.h"
 #include "log/log_state.h"
+#include "log/recent_slots.h"
 
 namespace fenceline {
 
@@ -20,12 +21,18 @@ class LogObserver {
   virtual void handle_reset(const LogState& state) = 0;
 };
 
-/// Reads `checkpoint`. An absent object gives a pointer to slot 0 and an empty entity tag.
+/// Stops the protocol if the object `key` names an incarnation, and it is not `expected`.
+void check_incarnation(Effects& effects, std::string_view key, IncarnationId stored,
+                       IncarnationId expected);
+
+/// Reads `checkpoint`. An absent object gives a pointer to slot 0 and an empty entity tag. A
+/// pointer of another incarnation stops the protocol.
 void read_checkpoint(
-    Effects& effects,
+    Effects& effects, IncarnationId incarnation,
     std::function<void(const Result<proto::CheckpointPointer>&, const EntityTag&)> continuation);
 
-/// Owns a server's log state, and advances it from the stream or from the store.
+/// Owns a server's log state, and advances it from the stream or from the store. Stops the
+/// protocol if the store's log has a gap, or does not continue that state.
 /// Deterministic; performs no I/O.
 class LogReader {
  public:
@@ -40,15 +47,43 @@ class LogReader {
   /// gap before it is read from the store.
   void add_durable_slot(const SharedBytes& bytes);
 
+  /// Keeps a slot that a primary is writing, in place of an earlier one. It has no effect unless
+  /// `confirm_slot` names the checksum of its bytes, which makes it a durable slot.
+  void add_unconfirmed_slot(SharedBytes bytes) { unconfirmed_slot_ = std::move(bytes); }
+  void confirm_slot(Checksum checksum);
+
+  /// Returns the applied slots from `first_index` on, or none if that one is no longer in memory.
+  std::vector<SharedBytes> get_recent_slots(SlotIndex first_index) const {
+    return recent_slots_.get_slots(first_index);
+  }
+
   /// Reads the store by exact key. `callback` succeeds once the state includes every slot that was
   /// durable at this call. Calls share passes over the store.
   void read_to_end(Callback callback);
 
+  /// Records that every slot below `next_slot` was durable, as `evidence` says in an error message.
+  /// A later read that finds one missing stops the protocol.
+  void require_slots(SlotIndex next_slot, std::string evidence);
+  bool lacks_required_slots() const { return state_.next_slot < required_next_slot_; }
+  /// Checks the incarnation of a lease that was read from the store, and requires its slots.
+  void check_lease(const proto::Lease& lease);
+
  private:
+  /// The state when the read of a slot was sent.
+  struct SlotRead {
+    SlotIndex index = 0;
+    Checksum previous_checksum;
+    bool is_required = false;
+  };
+
   void apply_slot(const proto::LogSlot& slot, const SharedBytes& bytes);
   void read_next_slot();
-  void handle_stored_slot(SlotIndex index, const EffectResult& result);
+  void handle_stored_slot(const SlotRead& read, const EffectResult& result);
+  void handle_missing_slot(const SlotRead& read);
+  void handle_predecessor(const SlotRead& read, const EffectResult& result);
   void check_truncation(SlotIndex index, std::function<void()> if_not_truncated);
+  void handle_checkpoint(SlotIndex index, const Result<proto::CheckpointPointer>& pointer,
+                         const std::function<void()>& if_not_truncated);
   void load_snapshot(const proto::CheckpointPointer& pointer);
   void finish_pass(const Status& status);
 
@@ -56,6 +91,10 @@ class LogReader {
   LogObserver& observer_;
   LogState state_;
   std::map<SlotIndex, SharedBytes> early_slots_;
+  SharedBytes unconfirmed_slot_;
+  RecentSlots recent_slots_;
+  SlotIndex required_next_slot_ = 0;
+  std::string requirement_evidence_;
   /// The callers of the pass in progress, and those who arrived after it began.
   std::vector<Callback> current_callbacks_;
   std::vector<Callback> next_callbacks_;

@@ -141,6 +141,7 @@ Checkpoint encode_checkpoint(const LogState& state) {
                                                epoch_state.committed_sequences.end());
   }
   Checkpoint checkpoint{.snapshot = encode_log_object(snapshot)};
+  checkpoint.pointer.set_incarnation(state.incarnation.value);
   checkpoint.pointer.set_epoch(state.get_epoch().value);
   checkpoint.pointer.set_next_slot(state.next_slot);
   checkpoint.pointer.set_snapshot_checksum(compute_checksum(checkpoint.snapshot.get_view()).value);

@@ -30,28 +30,37 @@ struct SlotWrite {
   void conclude(bool holds_own_bytes) const {
     // The slot after a primary's last one is a TAKEOVER, which is never deleted. So a primary that
     // finds its own bytes was not fenced before this slot.
-    if (holds_own_bytes && !is_takeover) return continuation(SlotOutcome::kWritten);
-    read_checkpoint(*effects, [*this, holds_own_bytes](const auto& pointer, const EntityTag&) {
+    const bool is_in_log = holds_own_bytes && !is_takeover;
+    if (is_in_log && effects->get_time() < lease_expiry) return continuation(SlotOutcome::kWritten);
+    read_checkpoint(*effects, incarnation, [=, *this](const auto& pointer, const EntityTag&) {
       if (!pointer) {
         return effects->start_timer(kRetryDelay, [=, *this] { conclude(holds_own_bytes); });
       }
-      if (pointer->next_slot() > index) return continuation(SlotOutcome::kTruncated);
+      if (!is_in_log && pointer->next_slot() > index) return continuation(SlotOutcome::kTruncated);
       continuation(holds_own_bytes ? SlotOutcome::kWritten : SlotOutcome::kRejected);
     });
   }
 
   Effects* effects;
+  IncarnationId incarnation;
   SlotIndex index;
   bool is_takeover;
   SharedBytes bytes;
+  TimePoint lease_expiry;
   std::function<void(SlotOutcome)> continuation;
 };
 
 }  // namespace
 
 void write_slot(Effects& effects, const proto::LogSlot& slot, const SharedBytes& bytes,
-                std::function<void(SlotOutcome)> continuation) {
-  SlotWrite{&effects, slot.index(), is_takeover(slot), bytes, std::move(continuation)}
+                TimePoint lease_expiry, std::function<void(SlotOutcome)> continuation) {
+  SlotWrite{&effects,
+            IncarnationId{slot.incarnation()},
+            slot.index(),
+            is_takeover(slot),
+            bytes,
+            lease_expiry,
+            std::move(continuation)}
       .create_slot();
 }
 

@@ -16,8 +16,9 @@ enum class SlotOutcome : std::uint8_t {
   kTruncated,
 };
 
-/// Creates `slot`, and retries until the outcome is known.
+/// Creates `slot`, and retries until the outcome is known. A write that ends at or after
+/// `lease_expiry` may have landed in a restored bucket, so it also checks the incarnation.
 void write_slot(Effects& effects, const proto::LogSlot& slot, const SharedBytes& bytes,
-                std::function<void(SlotOutcome)> continuation);
+                TimePoint lease_expiry, std::function<void(SlotOutcome)> continuation);
 
 }  // namespace fenceline

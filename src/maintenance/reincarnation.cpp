@@ -1,10 +1,9 @@
 #include "maintenance/reincarnation.h"
 
-#include <algorithm>
-
 #include "log/database_identity.h"
 #include "log/effects.h"
-#include "maintenance/stored_log.h"
+#include "log/incarnation.h"
+#include "maintenance/verification.h"
 
 namespace fenceline {
 namespace {
@@ -17,29 +16,29 @@ class Reincarnation {
  public:
   Reincarnation(ObjectReader& reader, ObjectWriter& writer) : reader_(reader), writer_(writer) {}
 
-  Task<Result<ReincarnationReport>> run() {
+  Task<Result<ReincarnationReport>> run(std::optional<Lsn> accepted_lsn) {
     CO_ASSIGN_OR_RETURN(const Epoch lease_epoch, co_await check_lease_is_idle());
     CO_ASSIGN_OR_RETURN(const ObjectContent pointer, co_await read_if_present(kCheckpointKey));
     CO_ASSIGN_OR_RETURN(const IncarnationId old_incarnation, co_await find_incarnation(pointer));
-    CO_ASSIGN_OR_RETURN(state_, co_await read_stored_log(reader_, old_incarnation));
-    CO_RETURN_IF_ERROR(co_await check_log_has_no_gap());
-    CO_RETURN_IF_ERROR(co_await write_fence(lease_epoch));
+    CO_ASSIGN_OR_RETURN(AuditedLog log,
+                        co_await audit_stored_log(reader_, &writer_, old_incarnation));
+    if (accepted_lsn != log.state.lsn) CO_RETURN_IF_ERROR(co_await check_completeness(log));
+    CO_ASSIGN_OR_RETURN(const auto unlogged_epochs,
+                        co_await find_unlogged_epochs(log.state.get_epoch()));
 
-    // A server of the old incarnation now finds its next slot truncated, and refuses the snapshot.
-    ++state_.next_slot;
     const DatabaseIdentity identity = generate_identity();
-    state_.incarnation = identity.incarnation;
-    const Checkpoint checkpoint = encode_checkpoint(state_);
+    const auto [fence, checkpoint, lease] =
+        plan_incarnation({log.state, !log.problem, lease_epoch, unlogged_epochs},
+                         identity.incarnation, std::chrono::system_clock::now());
+    CO_RETURN_IF_ERROR(co_await swap_object(format_slot_key(fence.index()),
+                                            encode_log_object(fence), EntityTag()));
     CO_RETURN_IF_ERROR(
         co_await write_object(format_snapshot_key(checkpoint.pointer), checkpoint.snapshot));
     CO_RETURN_IF_ERROR(co_await swap_object(kCheckpointKey, encode_log_object(checkpoint.pointer),
                                             pointer.entity_tag));
-    proto::Lease lease;
-    lease.set_epoch(state_.get_epoch().value);
-    lease.set_is_released(true);
     CO_RETURN_IF_ERROR(co_await write_object(kLeaseKey, encode_log_object(lease)));
     CO_RETURN_IF_ERROR(co_await write_object(kIdentityKey, encode_identity(identity)));
-    co_return ReincarnationReport{identity.incarnation, state_.lsn, state_.tables.size()};
+    co_return ReincarnationReport{identity.incarnation, log.state.lsn, log.state.tables.size()};
   }
 
  private:
@@ -96,49 +95,42 @@ class Reincarnation {
     });
   }
 
-  /// Slots after a gap can hold acknowledged commits, so only the operator may give them up.
-  Task<Status> check_log_has_no_gap() {
-    const std::string missing_key = format_slot_key(state_.next_slot);
-    CO_ASSIGN_OR_RETURN(
-        const auto later_slots,
-        co_await writer_.list_objects(std::string(kSlotPrefix), missing_key, make_options()));
-    if (later_slots.empty()) co_return Status();
+  /// Missing slots and objects can hold acknowledged commits, so only the operator may give them
+  /// up.
+  Task<Status> check_completeness(const AuditedLog& log) {
+    CO_ASSIGN_OR_RETURN(const auto problems, co_await find_missing_objects(reader_, writer_, log));
+    if (problems.empty()) co_return Status();
     co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                         "the log lacks {}, but has {} later slots; restore that slot, or delete "
-                         "the later ones to return to lsn={}",
-                         missing_key, later_slots.size(), state_.lsn);
+                         "the database is incomplete: {} (problem_count={}; `fenceline verify` "
+                         "lists all); restore the missing objects, or give them up with "
+                         "--accept-loss-at-lsn={}",
+                         problems.front(), problems.size(), log.state.lsn);
   }
 
-  /// Appends a TAKEOVER, which fences a primary that is only paused. A copy can hold uploads of
-  /// epochs that its log does not reach: their IDs are skipped, and the next primary collects them.
-  Task<Status> write_fence(Epoch lease_epoch) {
-    const std::string first_unlogged_key = format_key_prefix(state_.get_epoch().get_next());
+  Task<Result<std::set<Epoch>>> find_unlogged_epochs(Epoch log_epoch) {
+    const std::string first_unlogged_key = format_key_prefix(log_epoch.get_next());
     CO_ASSIGN_OR_RETURN(const auto uploads,
                         co_await writer_.list_objects(std::string(kObjectPrefix),
                                                       first_unlogged_key, make_options()));
+    std::set<Epoch> unlogged_epochs;
     for (const ListedObject& upload : uploads) {
       if (const std::optional<ObjectId> id = parse_object_key(upload.key)) {
-        state_.epochs[id->transaction.epoch].takeover_slot = state_.next_slot;
+        unlogged_epochs.insert(id->transaction.epoch);
       }
     }
-    const Epoch epoch = std::max(lease_epoch, state_.get_epoch()).get_next();
-    const proto::LogSlot slot = state_.make_takeover_slot(epoch, 0, "");
-    const SharedBytes bytes = encode_log_object(slot);
-    CO_RETURN_IF_ERROR(co_await swap_object(format_slot_key(slot.index()), bytes, EntityTag()));
-    CO_RETURN_IF_ERROR(state_.apply_slot(slot, bytes));
-    co_return Status();
+    co_return unlogged_epochs;
   }
 
   ObjectReader& reader_;
   ObjectWriter& writer_;
-  LogState state_;
 };
 
 }  // namespace
 
-Task<Result<ReincarnationReport>> reincarnate_database(ObjectReader& reader, ObjectWriter& writer) {
+Task<Result<ReincarnationReport>> reincarnate_database(ObjectReader& reader, ObjectWriter& writer,
+                                                       std::optional<Lsn> accepted_lsn) {
   Reincarnation reincarnation(reader, writer);
-  co_return co_await reincarnation.run();
+  co_return co_await reincarnation.run(accepted_lsn);
 }
 
 }  // namespace fenceline

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "common/identifiers.h"
 #include "object_store/object_store.h"
 
@@ -14,7 +16,9 @@ struct ReincarnationReport {
 /// Gives a restored or copied database a new incarnation ID and peer secret, so that no server of
 /// the original can exchange slots or cached objects with it. Changes no table. After an error or a
 /// crash, it can be run again.
-/// Errors: kObjectNotInPrerequisiteState if a primary is running, or if the log has a gap.
-Task<Result<ReincarnationReport>> reincarnate_database(ObjectReader& reader, ObjectWriter& writer);
+/// Errors: kObjectNotInPrerequisiteState if a primary is running, or if the bucket lacks slots or
+/// objects and its readable log does not end at `accepted_lsn`.
+Task<Result<ReincarnationReport>> reincarnate_database(ObjectReader& reader, ObjectWriter& writer,
+                                                       std::optional<Lsn> accepted_lsn);
 
 }  // namespace fenceline

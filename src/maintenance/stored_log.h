@@ -5,10 +5,20 @@
 
 namespace fenceline {
 
-/// Reads a database's checkpoint and its log to the end, outside a server.
-Task<Result<LogState>> read_stored_log(ObjectReader& reader, IncarnationId incarnation);
+struct AuditedLog {
+  /// As far as the log can be read.
+  LogState state;
+  /// Why the log is longer than `state`, or may be. See `add_audit`.
+  std::optional<std::string> problem;
+};
 
-/// The same for the incarnation that the object `identity` names.
+/// Reads a database's checkpoint and its log to the end, outside a server. Uses `lister` only to
+/// list. Errors: kObjectNotInPrerequisiteState if the log cannot be read from its beginning.
+Task<Result<AuditedLog>> audit_stored_log(ObjectReader& reader, ObjectWriter* lister,
+                                          IncarnationId incarnation);
+
+/// Returns the end of the log of the incarnation that `identity` names.
+/// Errors: kObjectNotInPrerequisiteState if the log is incomplete.
 Task<Result<LogState>> read_stored_log(ObjectReader& reader);
 
 }  // namespace fenceline

@@ -6,7 +6,7 @@
 
 #include "catalog/object_graph.h"
 #include "common/concurrency.h"
-#include "maintenance/stored_log.h"
+#include "log/database_identity.h"
 #include "object_store/store_checks.h"
 
 namespace fenceline {
@@ -18,9 +18,23 @@ RequestOptions make_options() {
   return {RequestClass::kCollection, make_deadline(std::chrono::minutes(1))};
 }
 
+Task<Result<std::vector<ListedObject>>> list_database(ObjectWriter& lister) {
+  return lister.list_objects("", "", {RequestClass::kCollection});
+}
+
 class Verifier {
  public:
-  Verifier(ObjectReader& reader, const LogState& state) : reader_(reader), state_(state) {}
+  /// `listing` covers the whole database. Without `reads_listed_data`, it stands in for the content
+  /// of blocks and indexes.
+  Verifier(ObjectReader& reader, const AuditedLog& log, const std::vector<ListedObject>& listing,
+           bool reads_listed_data)
+      : report{log.state.lsn, log.state.tables.size()},
+        reader_(reader),
+        state_(log.state),
+        listing_(listing),
+        reads_listed_data_(reads_listed_data) {
+    if (log.problem) report.problems.push_back(*log.problem);
+  }
 
   /// Visits the object graph level by level.
   Task<Status> verify_tables() {
@@ -33,16 +47,10 @@ class Verifier {
     co_return Status();
   }
 
-  /// `slots` were listed before the log was read, so the reader must have passed all of them.
-  Task<Status> verify_log(const std::vector<ListedObject>& slots) {
-    if (!slots.empty() && parse_slot_index(slots.back().key) >= state_.next_slot) {
-      report.problems.push_back(
-          fmt::format("the log lacks {}, but continues to {}; any commits after lsn={} are lost",
-                      format_slot_key(state_.next_slot), slots.back().key, state_.lsn));
-    }
+  Task<Status> verify_fences() {
     for (const auto& [epoch, epoch_state] : state_.epochs) {
       const std::string key = format_slot_key(epoch_state.takeover_slot);
-      if (std::ranges::binary_search(slots, key, {}, &ListedObject::key)) continue;
+      if (find_listed_size(key)) continue;
       // A listing omits recent objects.
       const auto content = co_await reader_.read_object(key, make_options());
       if (content) continue;
@@ -69,7 +77,7 @@ class Verifier {
     if (id && referenced_.contains(*id)) return;
     if (id && (garbage_.contains(*id) || abandoned_.contains(id->transaction))) {
       ++report.garbage_count;
-    } else if (id || key.starts_with(kProbePrefix)) {
+    } else if (id || is_probe_key(key)) {
       report.orphan_keys.push_back(key);
     }
   }
@@ -77,11 +85,21 @@ class Verifier {
   VerificationReport report;
 
  private:
+  std::optional<std::uint64_t> find_listed_size(const std::string& key) const {
+    const auto listed = std::ranges::lower_bound(listing_, key, {}, &ListedObject::key);
+    if (listed == listing_.end() || listed->key != key) return std::nullopt;
+    return listed->size;
+  }
+
   Task<Status> verify_object(ObjectReference object) {
     referenced_.insert(object.id);
     ++report.object_count;
     report.byte_count += object.size;
-    const auto content = co_await reader_.read_object(format_object_key(object.id), make_options());
+    const std::string key = format_object_key(object.id);
+    const bool is_data =
+        object.id.kind == ObjectKind::kBlock || object.id.kind == ObjectKind::kIndex;
+    if (is_data && !reads_listed_data_ && find_listed_size(key) == object.size) co_return Status();
+    const auto content = co_await reader_.read_object(key, make_options());
     if (!content && content.error().code != ErrorCode::kNotFound)
       co_return std::unexpected(content.error());
     const auto children = content.and_then([&](const ObjectContent& stored) {
@@ -111,6 +129,8 @@ class Verifier {
 
   ObjectReader& reader_;
   const LogState& state_;
+  const std::vector<ListedObject>& listing_;
+  bool reads_listed_data_;
   std::vector<ObjectReference> next_level_;
   absl::flat_hash_set<ObjectId> referenced_;
   absl::flat_hash_set<ObjectId> garbage_;
@@ -120,18 +140,26 @@ class Verifier {
 }  // namespace
 
 Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister) {
-  const RequestOptions listing_options{RequestClass::kCollection};
-  CO_ASSIGN_OR_RETURN(const auto slots,
-                      co_await lister.list_objects(std::string(kSlotPrefix), "", listing_options));
-  CO_ASSIGN_OR_RETURN(const LogState state, co_await read_stored_log(reader));
-  CO_ASSIGN_OR_RETURN(const auto objects, co_await lister.list_objects("", "", listing_options));
-  Verifier verifier(reader, state);
-  verifier.report = {state.lsn, state.tables.size()};
-  CO_RETURN_IF_ERROR(co_await verifier.verify_log(slots));
+  CO_ASSIGN_OR_RETURN(const DatabaseIdentity identity, co_await load_identity(reader, nullptr));
+  CO_ASSIGN_OR_RETURN(const AuditedLog log,
+                      co_await audit_stored_log(reader, &lister, identity.incarnation));
+  CO_ASSIGN_OR_RETURN(const auto objects, co_await list_database(lister));
+  Verifier verifier(reader, log, objects, true);
+  CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
   CO_RETURN_IF_ERROR(co_await verifier.verify_tables());
   CO_RETURN_IF_ERROR(co_await verifier.find_garbage());
   for (const ListedObject& object : objects) verifier.classify_key(object.key);
   co_return std::move(verifier.report);
+}
+
+Task<Result<std::vector<std::string>>> find_missing_objects(ObjectReader& reader,
+                                                            ObjectWriter& lister,
+                                                            const AuditedLog& log) {
+  CO_ASSIGN_OR_RETURN(const auto objects, co_await list_database(lister));
+  Verifier verifier(reader, log, objects, false);
+  CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
+  CO_RETURN_IF_ERROR(co_await verifier.verify_tables());
+  co_return std::move(verifier.report.problems);
 }
 
 }  // namespace fenceline

@@ -3,8 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "common/identifiers.h"
-#include "object_store/object_store.h"
+#include "maintenance/stored_log.h"
 
 namespace fenceline {
 
@@ -14,7 +13,7 @@ struct VerificationReport {
   std::size_t object_count = 0;
   std::uint64_t byte_count = 0;
   /// One for each referenced object that is missing or does not match its checksum, for each
-  /// missing fence, and for a gap in the log.
+  /// missing fence, and for a log that lacks slots.
   std::vector<std::string> problems;
   /// The listed objects that the log has recorded as garbage.
   std::size_t garbage_count = 0;
@@ -24,5 +23,11 @@ struct VerificationReport {
 
 /// Reads every object that the end of the log references. Uses `lister` only to list.
 Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister);
+
+/// Returns the `problems` of `verify_database` for `log`, but does not read the blocks and indexes
+/// that are listed with their expected size.
+Task<Result<std::vector<std::string>>> find_missing_objects(ObjectReader& reader,
+                                                            ObjectWriter& lister,
+                                                            const AuditedLog& log);
 
 }  // namespace fenceline

@@ -1,120 +1,151 @@
-#include <absl/container/flat_hash_map.h>
 #include <absl/strings/escaping.h>
-#include <curl/curl.h>
 
 #include <algorithm>
-#include <mutex>
-#include <thread>
 
 #include "common/cryptography.h"
 #include "common/event.h"
 #include "common/metrics.h"
 #include "object_store/http_transport.h"
+#include "object_store/retry_budget.h"
+#include "object_store/transfer_loop.h"
 
 namespace fenceline {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMaxAttemptTimeout = 30s;
 constexpr long kConnectTimeoutSeconds = 3;
-/// A read that delivers nothing for this long is abandoned, so that it can be sent again.
-constexpr long kStalledReadSeconds = 2;
-constexpr long kMaxIdleConnections = 1024;
+/// Amazon's guidance: send a request again after 2 s, and again after a further 4 s.
+constexpr Duration kMinStallTimeout = 2s;
+constexpr Duration kMaxStallTimeout = 32s;
 
-template <typename T, auto kRelease>
-using Handle = std::unique_ptr<T, decltype([](T* pointer) { kRelease(pointer); })>;
-
-struct Transfer {
-  Handle<curl_slist, curl_slist_free_all> headers;
-  Handle<CURL, curl_easy_cleanup> handle{curl_easy_init()};
-  SharedBytes request_body;
-  std::string response_body;
+/// The state that the attempts of one request share.
+struct Exchange {
+  std::atomic<int> attempt_count = 0;
+  /// The last progress of any attempt, or the start of the last attempt.
+  std::atomic<TimePoint> progress_time;
+  /// Whether `result` is the failure of an attempt that could not connect, and so sent nothing.
+  std::atomic<bool> is_unsent = false;
   AsyncValue<Result<HttpResponse>> result;
 };
 
-std::size_t append_response(char* data, std::size_t, std::size_t size, void* transfer) {
-  static_cast<Transfer*>(transfer)->response_body.append(data, size);
+std::string get_header(CURL* handle, const char* name) {
+  curl_header* header = nullptr;
+  const bool is_present = curl_easy_header(handle, name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK;
+  return is_present ? header->value : "";
+}
+
+long get_status(CURL* handle) {
+  long status = 0;
+  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
+  return status;
+}
+
+/// A header callback. Behind one address, a connection may be bound to one defective server.
+std::size_t forbid_reuse_after_failure(char*, std::size_t, std::size_t size, void* handle) {
+  if (const long status = get_status(handle); status >= 500 && !is_throttling_status(status))
+    curl_easy_setopt(handle, CURLOPT_FORBID_REUSE, 1L);
   return size;
 }
 
-Result<HttpResponse> make_response(Transfer& transfer, CURLcode code) {
-  if (code != CURLE_OK) {
-    return make_error(
-        code == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable, "{}",
-        curl_easy_strerror(code));
-  }
-  transfer.response_body.shrink_to_fit();
-  HttpResponse response{.body = SharedBytes(std::move(transfer.response_body))};
-  curl_easy_getinfo(transfer.handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
-  curl_header* header = nullptr;
-  if (curl_easy_header(transfer.handle.get(), "ETag", 0, CURLH_HEADER, -1, &header) == CURLHE_OK) {
-    response.entity_tag = header->value;
-  }
-  return response;
-}
-
-/// One thread that drives a libcurl multi handle and its connections.
-class TransferLoop {
+class Attempt final : public TransferObserver {
  public:
-  TransferLoop() {
-    curl_multi_setopt(multi_.get(), CURLMOPT_MAXCONNECTS, kMaxIdleConnections);
-    thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  Attempt(std::shared_ptr<Exchange> exchange, StoreAddresses& addresses, std::string address)
+      : exchange_(std::move(exchange)),
+        addresses_(addresses),
+        address_(std::move(address)),
+        number_(++exchange_->attempt_count) {
+    exchange_->progress_time = Clock::now();
   }
 
-  void add_transfer(std::unique_ptr<Transfer> transfer) {
-    const std::scoped_lock lock(mutex_);
-    queued_.push_back(std::move(transfer));
-    if (queued_.size() == 1) curl_multi_wakeup(multi_.get());
+  bool is_canceled() const override { return exchange_->result.is_set(); }
+
+  void handle_progress() override { exchange_->progress_time = Clock::now(); }
+
+  void handle_end(CURL* handle, CURLcode code, std::string response_body) override {
+    const long status = get_status(handle);
+    const bool has_failed = code != CURLE_OK || status >= 500;
+    has_failed ? addresses_.record_failure(address_) : addresses_.record_success(address_);
+    if (has_failed && number_ < exchange_->attempt_count) return;
+    if (code != CURLE_OK) {
+      exchange_->is_unsent = code == CURLE_COULDNT_CONNECT && number_ == 1;
+      exchange_->result.set(make_error(
+          code == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+          "{} at address={}", curl_easy_strerror(code), address_));
+      return;
+    }
+    response_body.shrink_to_fit();
+    exchange_->result.set(HttpResponse{status, SharedBytes(std::move(response_body)),
+                                       get_header(handle, "ETag"),
+                                       get_header(handle, "x-amz-version-id")});
   }
 
  private:
-  void run(const std::stop_token& stop) {
-    pthread_setname_np(pthread_self(), "store");
-    const std::stop_callback wake_on_stop(stop, [this] { curl_multi_wakeup(multi_.get()); });
-    while (!stop.stop_requested()) {
-      std::vector<std::unique_ptr<Transfer>> added;
-      {
-        const std::scoped_lock lock(mutex_);
-        added.swap(queued_);
-      }
-      for (std::unique_ptr<Transfer>& transfer : added) {
-        CURL* handle = transfer->handle.get();
-        curl_multi_add_handle(multi_.get(), handle);
-        active_.emplace(handle, std::move(transfer));
-      }
-      int count = 0;
-      curl_multi_perform(multi_.get(), &count);
-      while (const CURLMsg* message = curl_multi_info_read(multi_.get(), &count)) {
-        const auto node = active_.extract(message->easy_handle);
-        node.mapped()->result.set(make_response(*node.mapped(), message->data.result));
-        curl_multi_remove_handle(multi_.get(), node.key());
-      }
-      curl_multi_poll(multi_.get(), nullptr, 0, 1000, nullptr);
-    }
-  }
-
-  Handle<CURLM, curl_multi_cleanup> multi_{curl_multi_init()};
-  absl::flat_hash_map<CURL*, std::unique_ptr<Transfer>> active_;
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<Transfer>> queued_;
-  std::jthread thread_;
+  const std::shared_ptr<Exchange> exchange_;
+  StoreAddresses& addresses_;
+  const std::string address_;
+  const int number_;
 };
 
 class CurlTransport final : public HttpTransport {
  public:
-  CurlTransport(StoreCredentials credentials, std::size_t thread_count)
-      : refresher_(std::move(credentials)), loops_(thread_count) {}
+  CurlTransport(StoreCredentials credentials, std::string host, HostResolver resolver,
+                std::size_t thread_count)
+      : refresher_(std::move(credentials)),
+        addresses_(std::move(host), std::move(resolver)),
+        loops_(thread_count) {}
 
   Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
-    request_count_.Increment();
-    std::unique_ptr<Transfer> transfer = make_transfer(request);
-    const AsyncValue<Result<HttpResponse>> result = transfer->result;
-    loops_[next_loop_++ % loops_.size()].add_transfer(std::move(transfer));
-    co_return co_await result.wait();
+    while (true) {
+      const auto exchange = std::make_shared<Exchange>();
+      Result<HttpResponse> response = co_await run_exchange(request, exchange);
+      if (response || !exchange->is_unsent || !addresses_.has_available_address())
+        co_return response;
+    }
   }
 
  private:
+  /// A stalled attempt continues beside the next one, because the store may only be slow. Such
+  /// duplicates take no quota, so those of reads have a budget: they would prolong a congestion.
+  Task<Result<HttpResponse>> run_exchange(const HttpRequest& request,
+                                          std::shared_ptr<Exchange> exchange) {
+    duplicate_budget_.record_request();
+    const bool is_reserved = request.options.request_class <= RequestClass::kUpload;
+    std::string address;
+    for (Duration timeout = kMinStallTimeout; timeout <= kMaxStallTimeout; timeout *= 2) {
+      if (timeout == kMinStallTimeout || is_reserved || duplicate_budget_.admit_retry()) {
+        CO_ASSIGN_OR_RETURN(address, addresses_.select_address());
+        start_attempt(request, exchange, address);
+      }
+      do {
+        auto result =
+            co_await exchange->result.wait_until(exchange->progress_time.load() + timeout);
+        if (result) co_return *std::move(result);
+      } while (Clock::now() < exchange->progress_time.load() + timeout);
+      // libcurl ends the attempts at the deadline.
+      if (Clock::now() >= request.options.deadline) co_return co_await exchange->result.wait();
+      stall_count_.Increment();
+      addresses_.record_failure(address);
+    }
+    exchange->result.set(make_error(ErrorCode::kTimeout, "attempt_count={} made no progress",
+                                    exchange->attempt_count.load()));
+    co_return co_await exchange->result.wait();
+  }
+
+  void start_attempt(const HttpRequest& request, const std::shared_ptr<Exchange>& exchange,
+                     const std::string& address) {
+    request_count_.Increment();
+    std::unique_ptr<Transfer> transfer = make_transfer(request);
+    CURL* handle = transfer->handle.get();
+    // The URL's host still determines the Host header and the expected certificate.
+    transfer->connect_to.reset(curl_slist_append(nullptr, fmt::format("::{}:", address).c_str()));
+    curl_easy_setopt(handle, CURLOPT_CONNECT_TO, transfer->connect_to.get());
+    if (request.needs_new_connection || exchange->attempt_count > 0)
+      curl_easy_setopt(handle, CURLOPT_FRESH_CONNECT, 1L);
+    transfer->observer = std::make_unique<Attempt>(exchange, addresses_, address);
+    loops_[next_loop_++ % loops_.size()].add_transfer(std::move(transfer));
+  }
+
   std::unique_ptr<Transfer> make_transfer(const HttpRequest& request) const {
     const std::shared_ptr<const StoreCredentials> credentials = refresher_.get_credentials();
     auto transfer = std::make_unique<Transfer>();
@@ -125,15 +156,15 @@ class CurlTransport final : public HttpTransport {
       transfer->headers.reset(curl_slist_append(transfer->headers.release(), header.c_str()));
     };
     for (const std::string& header : request.headers) add_header(header);
-    add_header("x-amz-content-sha256: " +
-               absl::BytesToHexString(compute_sha256(request.body.get_view())));
+    const std::string body_hash = compute_sha256(request.body.get_view());
+    add_header("x-amz-content-sha256: " + absl::BytesToHexString(body_hash));
+    // A bucket with Object Lock retention refuses a PUT without a checksum header.
+    if (request.method == "PUT")
+      add_header("x-amz-checksum-sha256: " + absl::Base64Escape(body_hash));
     if (!credentials->session_token.empty()) {
       add_header("x-amz-security-token: " + credentials->session_token);
     }
-    if (request.method == "GET") {
-      set_option(CURLOPT_LOW_SPEED_LIMIT, 1L);
-      set_option(CURLOPT_LOW_SPEED_TIME, kStalledReadSeconds);
-    } else {
+    if (request.method != "GET") {
       add_header("Expect:");
       add_header("Content-Type: application/octet-stream");
       transfer->request_body = request.body;
@@ -142,9 +173,10 @@ class CurlTransport final : public HttpTransport {
       set_option(CURLOPT_POSTFIELDS,
                  request.body.size() == 0 ? "" : request.body.get_view().data());
     }
-    const Duration timeout =
-        std::clamp<Duration>(request.options.deadline - Clock::now(), 1ms, kMaxAttemptTimeout);
-    set_option(CURLOPT_TIMEOUT_MS, static_cast<long>(timeout / 1ms));
+    if (request.options.deadline != kNoDeadline) {
+      const Duration timeout = std::max<Duration>(request.options.deadline - Clock::now(), 1ms);
+      set_option(CURLOPT_TIMEOUT_MS, static_cast<long>(timeout / 1ms));
+    }
     set_option(CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
     set_option(CURLOPT_URL, request.url.c_str());
     set_option(CURLOPT_HTTPHEADER, transfer->headers.get());
@@ -154,23 +186,29 @@ class CurlTransport final : public HttpTransport {
     set_option(CURLOPT_CAINFO, credentials->ca_file.c_str());
     set_option(CURLOPT_PROXY, "");
     set_option(CURLOPT_NOSIGNAL, 1L);
-    set_option(CURLOPT_WRITEFUNCTION, append_response);
-    set_option(CURLOPT_WRITEDATA, transfer.get());
+    set_option(CURLOPT_HEADERFUNCTION, forbid_reuse_after_failure);
+    set_option(CURLOPT_HEADERDATA, transfer->handle.get());
     return transfer;
   }
 
   CredentialRefresher refresher_;
+  StoreAddresses addresses_;
+  RetryBudget duplicate_budget_;
   std::vector<TransferLoop> loops_;
   std::atomic<std::size_t> next_loop_ = 0;
   prometheus::Counter& request_count_ =
       get_counter("fenceline_store_requests_total", "Requests sent to the object store");
+  prometheus::Counter& stall_count_ =
+      get_counter("fenceline_store_stalls_total", "Store requests that stopped making progress");
 };
 
 }  // namespace
 
-std::unique_ptr<HttpTransport> create_curl_transport(StoreCredentials credentials,
+std::unique_ptr<HttpTransport> create_curl_transport(StoreCredentials credentials, std::string host,
+                                                     HostResolver resolver,
                                                      std::size_t thread_count) {
-  return std::make_unique<CurlTransport>(std::move(credentials), thread_count);
+  return std::make_unique<CurlTransport>(std::move(credentials), std::move(host),
+                                         std::move(resolver), thread_count);
 }
 
 }  // namespace fenceline

@@ -18,8 +18,14 @@ enum class RequestClass : std::uint8_t {
   kMetadata,    ///< Table versions, map pages and manifests that a statement needs
   kLookup,      ///< Row groups and index pages of a selective statement
   kScan,        ///< Reports and exports
+  kFill,        ///< Whole objects that the cache loads before any statement needs them
   kCollection,  ///< Garbage collection and other background work
 };
+
+/// Whether requests of `request_class` yield to lookups, and may wait long.
+constexpr bool is_background(RequestClass request_class) {
+  return request_class >= RequestClass::kScan;
+}
 
 struct RequestOptions {
   RequestClass request_class = RequestClass::kLookup;
@@ -70,20 +76,21 @@ class ObjectWriter {
  public:
   virtual ~ObjectWriter() = default;
 
-  /// A conditional write is sent again only if a reused connection closes before the response.
-  /// After any error, kPreconditionFailed included, the write may have taken effect or may do so
-  /// later.
+  /// A conditional write is sent again only if it stalls, or if a reused connection closes before
+  /// the response. So after any error, kPreconditionFailed included, the write may have taken
+  /// effect or may do so later.
   virtual Task<Result<EntityTag>> write_object(std::string key, SharedBytes bytes,
                                                WriteCondition condition,
                                                RequestOptions options) = 0;
 
   /// Takes any number of keys. Returns those that were not deleted; an absent key counts as
-  /// deleted.
+  /// deleted. Each batch of 1,000 keys has the time that remained until the deadline at the call.
   virtual Task<Result<std::vector<std::string>>> delete_objects(std::vector<std::string> keys,
                                                                 RequestOptions options) = 0;
 
   /// Returns the objects under `prefix` whose keys follow `start_after`, in key order. May omit
-  /// recent objects and include deleted ones.
+  /// recent objects and include deleted ones. Each page has the time that remained until the
+  /// deadline at the call.
   virtual Task<Result<std::vector<ListedObject>>> list_objects(std::string prefix,
                                                                std::string start_after,
                                                                RequestOptions options) = 0;

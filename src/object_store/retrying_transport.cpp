@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <atomic>
 #include <random>
@@ -12,6 +14,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 1s;
+/// Background requests have long deadlines, so their callers report a failure late or never.
+constexpr Duration kBackgroundWarningDelay = 5s;
 
 Duration draw_jitter(Duration limit) {
   thread_local std::minstd_rand random(std::random_device{}());
@@ -23,10 +27,15 @@ class RetryingTransport final : public HttpTransport {
   explicit RetryingTransport(std::unique_ptr<HttpTransport> inner) : inner_(std::move(inner)) {}
 
   Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
+    std::optional<HttpRequest> retry;
+    TimePoint warning_time = request.options.request_class == RequestClass::kCollection
+                                 ? make_deadline(kBackgroundWarningDelay)
+                                 : TimePoint::max();
     for (Duration backoff = kMinBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
-      Result<HttpResponse> response = co_await inner_->send_request(request);
+      Result<HttpResponse> response = co_await inner_->send_request(retry ? *retry : request);
       if (!response && response.error().code == ErrorCode::kThrottled) co_return response;
-      const bool has_failed = !response || response->status >= 500 || response->status == 429;
+      const bool has_failed =
+          !response || response->status >= 500 || is_throttling_status(response->status);
       // Every failure lengthens the back-off of all requests, and every success shortens it.
       const Duration shared = shared_backoff_;
       shared_backoff_ = has_failed ? std::min(shared + kMinBackoff, kMaxBackoff) : shared * 7 / 8;
@@ -38,6 +47,14 @@ class RetryingTransport final : public HttpTransport {
       if (!request.is_idempotent || make_deadline(delay) >= request.options.deadline) {
         co_return response;
       }
+      if (Clock::now() >= warning_time) {
+        warning_time = TimePoint::max();
+        spdlog::warn(
+            "retrying store request {} {}: {}", request.method, request.url,
+            response ? fmt::format("status={}", response->status) : response.error().message);
+      }
+      retry.emplace(request).needs_new_connection =
+          !response || !is_throttling_status(response->status);
       co_await sleep_for(delay);
     }
   }

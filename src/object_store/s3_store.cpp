@@ -1,10 +1,12 @@
 #include "object_store/s3_store.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
-#include <openssl/evp.h>
+#include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/property_tree/xml_parser.hpp>
 #include <boost/url/encode.hpp>
@@ -12,6 +14,9 @@
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <ranges>
 #include <sstream>
+
+#include "common/cryptography.h"
+#include "object_store/store_url.h"
 
 namespace fenceline {
 namespace {
@@ -39,10 +44,10 @@ Result<XmlTree> parse_xml(const SharedBytes& body, const std::string& root) {
   }
 }
 
-std::string compute_content_md5(std::string_view body) {
-  std::array<unsigned char, 16> digest{};
-  EVP_Digest(body.data(), body.size(), digest.data(), nullptr, EVP_md5(), nullptr);
-  return absl::Base64Escape(std::string(digest.begin(), digest.end()));
+/// Returns `options` with the time that remained at `start_time`, counted from now.
+RequestOptions renew_deadline(RequestOptions options, TimePoint start_time) {
+  if (options.deadline != kNoDeadline) options.deadline += Clock::now() - start_time;
+  return options;
 }
 
 /// Returns an empty tree unless the body of `response` is an S3 error document.
@@ -51,7 +56,7 @@ XmlTree parse_error_document(const HttpResponse& response) {
   return parse_xml(response.body, "Error").value_or(XmlTree());
 }
 
-/// Gives status 500 to the transient failures that S3 reports with status 200 or 400.
+/// Gives status 500 or 503 to the transient failures that S3 reports with status 200 or 400.
 class StatusCorrectingTransport final : public HttpTransport {
  public:
   explicit StatusCorrectingTransport(std::unique_ptr<HttpTransport> inner)
@@ -59,17 +64,23 @@ class StatusCorrectingTransport final : public HttpTransport {
 
   Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
     Result<HttpResponse> response = co_await inner_->send_request(request);
-    if (response && is_transient_failure(request, *response)) response->status = 500;
+    if (response) response->status = correct_status(request, *response);
     co_return response;
   }
 
  private:
-  static bool is_transient_failure(const HttpRequest& request, const HttpResponse& response) {
-    if (response.status == 400)
-      return parse_error_document(response).get("Code", "") == "RequestTimeout";
+  static long correct_status(const HttpRequest& request, const HttpResponse& response) {
+    static constexpr std::array<std::string_view, 4> kTransmissionErrors = {
+        "RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch"};
+    if (response.status == 400) {
+      const std::string code = parse_error_document(response).get("Code", "");
+      if (code.ends_with("ThrottlingException")) return 503;
+      return std::ranges::contains(kTransmissionErrors, code) ? 500 : 400;
+    }
     // The body of a GET may be an object with any content.
-    return response.status == 200 && request.method != "GET" &&
-           !parse_error_document(response).empty();
+    const bool is_error = response.status == 200 && request.method != "GET" &&
+                          !parse_error_document(response).empty();
+    return is_error ? 500 : response.status;
   }
 
   std::unique_ptr<HttpTransport> inner_;
@@ -77,9 +88,12 @@ class StatusCorrectingTransport final : public HttpTransport {
 
 ErrorCode classify_failure(long status, std::string_view store_code) {
   switch (status) {
+    // With an S3 error code, these persist until the credentials, the options or the bucket change.
+    case 301:
     case 400:
-      return store_code == "ExpiredToken" || store_code == "InvalidToken" ? ErrorCode::kAccessDenied
-                                                                          : ErrorCode::kUnavailable;
+    case 405:
+    case 501:
+      return store_code.empty() ? ErrorCode::kUnavailable : ErrorCode::kAccessDenied;
     case 403:
       return ErrorCode::kAccessDenied;
     case 404:  // A missing bucket, or a proxy's 404, says nothing about the key.
@@ -98,10 +112,12 @@ ErrorCode classify_failure(long status, std::string_view store_code) {
 
 class S3Store final : public ObjectStore {
  public:
-  S3Store(std::unique_ptr<HttpTransport> transport, std::string bucket_url, std::string prefix)
+  S3Store(std::unique_ptr<HttpTransport> transport, std::string bucket_url, std::string prefix,
+          std::vector<std::string> encryption_headers)
       : transport_(std::move(transport)),
         bucket_url_(std::move(bucket_url)),
-        prefix_(std::move(prefix)) {}
+        prefix_(std::move(prefix)),
+        encryption_headers_(std::move(encryption_headers)) {}
 
   Task<Result<ObjectContent>> read_object(std::string key, RequestOptions options) override {
     const HttpRequest request{.method = "GET", .url = get_url(key), .options = options};
@@ -113,7 +129,8 @@ class S3Store final : public ObjectStore {
                                        RequestOptions options) override {
     // A Range header cannot express an empty range.
     if (range.length == 0) co_return SharedBytes();
-    HttpRequest request{.method = "GET", .url = get_url(key), .options = options};
+    HttpRequest request{
+        .method = "GET", .url = get_url(key), .options = options, .range_size = range.length};
     request.headers.push_back(
         fmt::format("Range: bytes={}-{}", range.offset, range.offset + range.length - 1));
     CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(request, key));
@@ -132,15 +149,24 @@ class S3Store final : public ObjectStore {
       request.headers.push_back("If-Match: " + *condition.expected_entity_tag);
     }
     request.is_idempotent = request.headers.empty();
+    std::ranges::copy(encryption_headers_, std::back_inserter(request.headers));
     CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(request, key));
+    // An object has the version "null" while versioning is suspended.
+    if (!response.version_id.empty() && response.version_id != "null" &&
+        !has_reported_versioning_.exchange(true)) {
+      spdlog::warn(
+          "the bucket has versioning, so it keeps every deleted object and every renewal of the "
+          "lease unless it has the lifecycle rule of deployment.md");
+    }
     co_return std::move(response.entity_tag);
   }
 
   Task<Result<std::vector<std::string>>> delete_objects(std::vector<std::string> keys,
                                                         RequestOptions options) override {
+    const TimePoint start_time = Clock::now();
     std::vector<std::string> failed_keys;
     for (const auto batch : keys | std::views::chunk(kMaxKeysPerDelete)) {
-      const HttpRequest request = make_delete_request(batch, options);
+      const HttpRequest request = make_delete_request(batch, renew_deadline(options, start_time));
       CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(request, "?delete"));
       CO_ASSIGN_OR_RETURN(const XmlTree result, parse_xml(response.body, "DeleteResult"));
       for (const auto& [name, element] : result) {
@@ -152,6 +178,7 @@ class S3Store final : public ObjectStore {
 
   Task<Result<std::vector<ListedObject>>> list_objects(std::string prefix, std::string start_after,
                                                        RequestOptions options) override {
+    const TimePoint start_time = Clock::now();
     std::vector<ListedObject> objects;
     std::string position;
     if (!start_after.empty()) position = "&start-after=" + encode_parameter(prefix_ + start_after);
@@ -159,7 +186,7 @@ class S3Store final : public ObjectStore {
       const HttpRequest request{.method = "GET",
                                 .url = fmt::format("{}/?list-type=2&prefix={}{}", bucket_url_,
                                                    encode_parameter(prefix_ + prefix), position),
-                                .options = options};
+                                .options = renew_deadline(options, start_time)};
       CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(request, prefix));
       CO_ASSIGN_OR_RETURN(const XmlTree page, parse_xml(response.body, "ListBucketResult"));
       for (const auto& [name, element] : page) {
@@ -195,7 +222,7 @@ class S3Store final : public ObjectStore {
     write_xml(body, tree);
     return {"POST",
             bucket_url_ + "/?delete=",
-            {"Content-MD5: " + compute_content_md5(body.view())},
+            {"Content-MD5: " + absl::Base64Escape(compute_md5(body.view()))},
             SharedBytes(body.str()),
             options};
   }
@@ -219,7 +246,25 @@ class S3Store final : public ObjectStore {
   std::unique_ptr<HttpTransport> transport_;
   std::string bucket_url_;
   std::string prefix_;
+  std::vector<std::string> encryption_headers_;
+  std::atomic<bool> has_reported_versioning_ = false;
 };
+
+Result<std::vector<std::string>> make_encryption_headers(const S3Options& options) {
+  std::vector<std::string> headers;
+  if (!options.encryption.empty())
+    headers.push_back("x-amz-server-side-encryption: " + options.encryption);
+  if (options.kms_key_id.empty()) return headers;
+  if (!options.encryption.starts_with("aws:kms") ||
+      !std::ranges::all_of(options.kms_key_id, absl::ascii_isgraph)) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "--store-kms-key={:?} must be the ID or ARN of a key, and needs "
+                      "--store-encryption aws:kms or aws:kms:dsse",
+                      options.kms_key_id);
+  }
+  headers.push_back("x-amz-server-side-encryption-aws-kms-key-id: " + options.kms_key_id);
+  return headers;
+}
 
 bool has_loopback_host(const boost::urls::url_view& url) {
   using enum boost::urls::host_type;
@@ -235,7 +280,8 @@ Status validate_endpoint(const S3Options& options) {
   if (options.endpoint.empty()) return {};
   // libcurl would use http:// for an endpoint without a scheme.
   const auto url = boost::urls::parse_uri(options.endpoint);
-  if (!url || (url->scheme_id() != http && url->scheme_id() != https) || url->host().empty()) {
+  if (!url || (url->scheme_id() != http && url->scheme_id() != https) || url->host().empty() ||
+      url->has_query() || url->has_fragment()) {
     return make_error(ErrorCode::kInvalidParameterValue,
                       "--endpoint is not https://HOST[:PORT] or http://HOST[:PORT]");
   }
@@ -260,23 +306,25 @@ std::string format_bucket_url(std::string_view endpoint, std::string_view bucket
 Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
                                                      StoreCredentials credentials,
                                                      AdmissionController* admission) {
-  const auto url = boost::urls::parse_uri(options.store_url);
-  if (!url || url->scheme() != "s3" || url->host().empty()) {
-    return make_error(ErrorCode::kInvalidParameterValue, "store \"{}\" is not s3://BUCKET/PREFIX",
-                      options.store_url);
+  ASSIGN_OR_RETURN(StoreLocation location, parse_store_url(options.store_url));
+  ASSIGN_OR_RETURN(std::vector<std::string> encryption_headers, make_encryption_headers(options));
+  std::string bucket_url = format_bucket_url(options.endpoint, location.bucket, credentials.region);
+  const auto url = boost::urls::parse_uri(bucket_url);
+  if (!url) {
+    return make_error(ErrorCode::kInvalidParameterValue, "the bucket's URL {:?} is malformed",
+                      bucket_url);
   }
-  std::string prefix(absl::StripPrefix(url->path(), "/"));
-  if (!prefix.empty() && !prefix.ends_with('/')) prefix += '/';
-  std::string bucket_url = format_bucket_url(options.endpoint, url->host(), credentials.region);
 
-  std::unique_ptr<HttpTransport> transport = std::make_unique<StatusCorrectingTransport>(
-      create_curl_transport(std::move(credentials), options.thread_count));
+  std::unique_ptr<HttpTransport> transport =
+      std::make_unique<StatusCorrectingTransport>(create_curl_transport(
+          std::move(credentials), url->host_address(), options.resolver, options.thread_count));
   if (admission != nullptr) {
     transport = create_hedging_transport(std::move(transport), *admission, options.hedging);
     transport = create_admitting_transport(std::move(transport), *admission);
   }
   return std::make_unique<S3Store>(create_retrying_transport(std::move(transport)),
-                                   std::move(bucket_url), std::move(prefix));
+                                   std::move(bucket_url), std::move(location.prefix),
+                                   std::move(encryption_headers));
 }
 
 }  // namespace fenceline

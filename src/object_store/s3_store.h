@@ -10,7 +10,7 @@
 namespace fenceline {
 
 struct S3Options {
-  /// s3://BUCKET/PREFIX
+  /// See `parse_store_url`.
   std::string store_url;
   /// Empty for Amazon S3.
   std::string endpoint;
@@ -18,6 +18,11 @@ struct S3Options {
   HedgingOptions hedging;
   /// Whether `validate_endpoint` accepts http:// beyond loopback.
   bool allows_plaintext = false;
+  /// The x-amz-server-side-encryption header of each write. Empty for the bucket's default.
+  std::string encryption;
+  /// The x-amz-server-side-encryption-aws-kms-key-id header of each write, or empty.
+  std::string kms_key_id;
+  HostResolver resolver = resolve_host;
 };
 
 /// Requires https://, or http:// with `localhost` or a loopback address. Resolves no name, since a

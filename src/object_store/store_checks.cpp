@@ -1,9 +1,12 @@
 #include "object_store/store_checks.h"
 
 #include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
+#include "common/checksum.h"
 #include "common/concurrency.h"
 #include "common/cryptography.h"
 
@@ -12,8 +15,27 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kRacerCount = 8;
-constexpr std::size_t kRoundCount = 3;
+constexpr std::size_t kNonceSize = 12;
+constexpr std::size_t kInitialRacerCount = 8;
+constexpr std::size_t kInitialRoundCount = 3;
+
+// The rounds that follow the initial ones. See journal/store-client.md.
+constexpr std::size_t kRacerCount = 4;
+constexpr std::size_t kMaxRoundCount = 384;
+constexpr Duration kMaxRacingTime = 5s;
+/// The shortest time between a store's check and its write that must be detected.
+constexpr Duration kRaceWindow = 1ms;
+/// The races end once a store with `kRaceWindow` would have shown this many violations of each
+/// precondition on average. It then shows none with a probability of exp(-8), or 1 in 3,000.
+constexpr double kRequiredViolationCount = 8;
+/// Limits the weight of a fast race, whose writes the client may have sent one after another.
+constexpr double kMaxViolationProbability = 0.25;
+/// One round runs concurrently for each such part of the initial rounds' duration, because
+/// concurrency shortens the check only on a slow store.
+constexpr Duration kDurationPerConcurrentRound = 4ms;
+constexpr std::size_t kMinConcurrency = 4;
+constexpr std::size_t kMaxConcurrency = 96;
+
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kRequestTimeout = 10s;
 /// Longer than the listing delay, and than a race: a deletion during one would allow two winners.
@@ -21,54 +43,184 @@ constexpr Duration kProbeSweepInterval = kRequestTimeout + 2s;
 
 RequestOptions make_options() { return {RequestClass::kLog, make_deadline(kRequestTimeout)}; }
 
+/// The checksum of `nonce` distinguishes a probe from any other key under `kProbePrefix`.
+std::string format_probe_key(std::string_view nonce) {
+  return fmt::format("{}{}-{:016x}", kProbePrefix, nonce, compute_checksum(nonce).value);
+}
+
 std::string generate_probe_key() {
-  return std::string(kProbePrefix) + absl::BytesToHexString(generate_random_bytes(12));
+  return format_probe_key(absl::BytesToHexString(generate_random_bytes(kNonceSize)));
 }
 
 /// Repeats the write until the store accepts or rejects it, because a throttled writer proves
-/// nothing about the precondition.
-Task<Result<bool>> write_probe(ObjectWriter& writer, std::string key, WriteCondition condition) {
-  const RequestOptions options = make_options();
+/// nothing about the precondition. Returns nothing if the store rejects it.
+Task<Result<std::optional<EntityTag>>> write_probe(ObjectWriter& writer, std::string key,
+                                                   WriteCondition condition,
+                                                   RequestOptions options) {
   const SharedBytes bytes(generate_random_bytes(16));
   while (true) {
     const Result<EntityTag> result = co_await writer.write_object(key, bytes, condition, options);
-    if (result || result.error().code == ErrorCode::kPreconditionFailed) {
-      co_return result.has_value();
-    }
+    if (result) co_return *result;
+    if (result.error().code == ErrorCode::kPreconditionFailed) co_return std::nullopt;
     if (result.error().code == ErrorCode::kAccessDenied) {
       co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                           "a candidate needs write permission: {}", result.error().message);
+                           "a candidate needs write permission, on the bucket's KMS key too, and "
+                           "--store-encryption if the bucket's policy requires that header: {}",
+                           result.error().message);
     }
     if (make_deadline(kRetryDelay) >= options.deadline) co_return std::unexpected(result.error());
     co_await sleep_for(kRetryDelay);
   }
 }
 
-Task<Status> race_writes(ObjectWriter& writer, const std::string& key, WriteCondition condition) {
-  std::vector<Task<Result<bool>>> racers;
-  for (std::size_t i = 0; i < kRacerCount; ++i)
-    racers.push_back(write_probe(writer, key, condition));
-  CO_ASSIGN_OR_RETURN(const std::vector<bool> outcomes,
-                      co_await await_all(std::move(racers), kRacerCount));
-  const auto winner_count = std::ranges::count(outcomes, true);
-  if (winner_count == 1) co_return Status();
-  // A correct store shows no winner if the winner's reply was lost.
-  co_return make_error(
-      winner_count == 0 ? ErrorCode::kUnavailable : ErrorCode::kObjectNotInPrerequisiteState,
-      "the store does not enforce {} atomically: {} of {} racing writes succeeded, expected 1",
-      condition.must_be_absent ? "If-None-Match" : "If-Match", winner_count, kRacerCount);
+/// Races conditional writes on probe keys. A round is one race for each precondition, on one key.
+class PreconditionCheck {
+ public:
+  PreconditionCheck(ObjectReader& reader, ObjectWriter& writer)
+      : reader_(reader), writer_(writer) {}
+
+  /// Set once a race has had several winners.
+  const std::optional<Error>& get_violation() const { return violation_; }
+
+  Task<Status> run_initial_rounds() {
+    co_return co_await run_concurrently(kInitialRoundCount, kInitialRoundCount,
+                                        [this](std::size_t) { return run_initial_round(); });
+  }
+
+  Task<Status> run_all_rounds() {
+    const TimePoint start_time = Clock::now();
+    CO_RETURN_IF_ERROR(co_await run_initial_rounds());
+    const auto concurrency =
+        std::clamp<std::size_t>((Clock::now() - start_time) / kDurationPerConcurrentRound,
+                                kMinConcurrency, kMaxConcurrency);
+    const Deadline deadline = make_deadline(kMaxRacingTime);
+    const auto start_round = [&](std::size_t) { return run_round_if_needed(deadline); };
+    CO_RETURN_IF_ERROR(co_await run_concurrently(kMaxRoundCount, concurrency, start_round));
+    if (!has_enough_races()) {
+      spdlog::warn(
+          "the store is slow or throttles, so round_count={} of racing writes can have missed a "
+          "non-atomic precondition",
+          keys_.size());
+    }
+    co_return Status();
+  }
+
+  /// `delete_abandoned_probes` repeats a failed deletion.
+  Task<> delete_probes() { std::ignore = co_await writer_.delete_objects(keys_, make_options()); }
+
+ private:
+  bool has_enough_races() const {
+    return std::ranges::min(expected_violation_counts_) >= kRequiredViolationCount;
+  }
+
+  Task<Status> run_initial_round() {
+    const std::string key = keys_.emplace_back(generate_probe_key());
+    WriteCondition condition{.must_be_absent = true};
+    CO_RETURN_IF_ERROR(co_await run_initial_race(key, condition));
+    CO_ASSIGN_OR_RETURN(const ObjectContent content,
+                        co_await reader_.read_object(key, make_options()));
+    condition = {.expected_entity_tag = content.entity_tag};
+    co_return co_await run_initial_race(key, condition);
+  }
+
+  Task<Status> run_initial_race(const std::string& key, WriteCondition condition) {
+    CO_ASSIGN_OR_RETURN(const auto winner,
+                        co_await race_writes(key, condition, kInitialRacerCount));
+    if (winner) co_return Status();
+    // A correct store shows no winner if the winner's reply was lost.
+    co_return std::unexpected(
+        make_race_error(ErrorCode::kUnavailable, condition, 0, kInitialRacerCount));
+  }
+
+  Task<Status> run_round_if_needed(Deadline deadline) {
+    if (has_enough_races() || Clock::now() >= deadline) co_return Status();
+    const std::string key = keys_.emplace_back(generate_probe_key());
+    WriteCondition condition{.must_be_absent = true};
+    CO_ASSIGN_OR_RETURN(const auto winner, co_await race_writes(key, condition, kRacerCount));
+    if (!winner) co_return Status();
+    condition = {.expected_entity_tag = winner};
+    CO_RETURN_IF_ERROR(co_await race_writes(key, condition, kRacerCount));
+    co_return Status();
+  }
+
+  Task<Status> run_racer(const std::string& key, WriteCondition condition, RequestOptions options,
+                         std::vector<EntityTag>& winners) {
+    CO_ASSIGN_OR_RETURN(const auto winner, co_await write_probe(writer_, key, condition, options));
+    // After the deadline, as after a pause of this process, a sweep may have deleted the key.
+    if (winner && Clock::now() < options.deadline) winners.push_back(*winner);
+    co_return Status();
+  }
+
+  /// Returns the entity tag of the only winner, or nothing if no write is known to have succeeded.
+  Task<Result<std::optional<EntityTag>>> race_writes(const std::string& key,
+                                                     WriteCondition condition,
+                                                     std::size_t racer_count) {
+    const TimePoint start_time = Clock::now();
+    const RequestOptions options = make_options();
+    std::vector<EntityTag> winners;
+    const auto start_racer = [&](std::size_t) {
+      return run_racer(key, condition, options, winners);
+    };
+    const Status status = co_await run_concurrently(racer_count, racer_count, start_racer);
+    if (winners.size() > 1) {
+      violation_ = make_race_error(ErrorCode::kObjectNotInPrerequisiteState, condition,
+                                   winners.size(), racer_count);
+      co_return std::unexpected(*violation_);
+    }
+    CO_RETURN_IF_ERROR(status);
+    if (winners.empty()) co_return std::nullopt;
+    // The store evaluated all preconditions within `duration`, which gives the probability that
+    // the second evaluation followed the first within `kRaceWindow`.
+    const std::chrono::duration<double> duration = std::max(Clock::now() - start_time, kRaceWindow);
+    expected_violation_counts_.at(condition.must_be_absent ? 0 : 1) += std::min(
+        static_cast<double>(racer_count) * (kRaceWindow / duration), kMaxViolationProbability);
+    co_return winners.front();
+  }
+
+  static Error make_race_error(ErrorCode code, const WriteCondition& condition,
+                               std::size_t winner_count, std::size_t racer_count) {
+    return make_error(code,
+                      "the store does not enforce {} atomically: {} of {} racing writes succeeded, "
+                      "expected 1",
+                      condition.must_be_absent ? "If-None-Match" : "If-Match", winner_count,
+                      racer_count)
+        .error();
+  }
+
+  ObjectReader& reader_;
+  ObjectWriter& writer_;
+  std::vector<std::string> keys_;
+  /// For If-None-Match and If-Match, had the store a race window of `kRaceWindow`.
+  std::array<double, 2> expected_violation_counts_{};
+  std::optional<Error> violation_;
+};
+
+std::unexpected<Error> make_refusal(std::string_view reason) {
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    "the store is refused: {:?}; it can lose commits, so repair or replace it, and "
+                    "then delete the object \"{}\" under the database's prefix",
+                    reason, kStoreRefusalKey);
 }
 
-Task<Status> run_round(ObjectReader& reader, ObjectWriter& writer, const std::string& key) {
-  WriteCondition condition{.must_be_absent = true};
-  CO_RETURN_IF_ERROR(co_await race_writes(writer, key, condition));
-  CO_ASSIGN_OR_RETURN(const ObjectContent content,
-                      co_await reader.read_object(key, make_options()));
-  condition = {.expected_entity_tag = content.entity_tag};
-  co_return co_await race_writes(writer, key, condition);
+/// Returning a transient error would let the caller repeat the races until they pass by chance.
+Task<> record_refusal(ObjectWriter& writer, std::string reason) {
+  const SharedBytes bytes(std::move(reason));
+  const WriteCondition unconditional;
+  while (true) {
+    const Result<EntityTag> result = co_await writer.write_object(
+        std::string(kStoreRefusalKey), bytes, unconditional, make_options());
+    if (result) co_return;
+    spdlog::warn("cannot record that {} yet: {}", bytes.get_view(), result.error().message);
+    co_await sleep_for(1s);
+  }
 }
 
 }  // namespace
+
+bool is_probe_key(std::string_view key) {
+  return key.starts_with(kProbePrefix) &&
+         key == format_probe_key(key.substr(kProbePrefix.size(), 2 * kNonceSize));
+}
 
 Task<Status> check_missing_key(ObjectReader& reader) {
   const Result<ObjectContent> result =
@@ -77,21 +229,34 @@ Task<Status> check_missing_key(ObjectReader& reader) {
   if (!result && result.error().code != ErrorCode::kAccessDenied) {
     co_return std::unexpected(result.error());
   }
-  co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                       "a missing key must give 404; check the credentials and their permission to "
-                       "list the bucket: {}",
-                       result ? "the store returned an object" : result.error().message);
+  co_return make_error(
+      ErrorCode::kObjectNotInPrerequisiteState,
+      "a missing key must give 404; check the region, the credentials and their permission to "
+      "list the bucket: {}",
+      result ? "the store returned an object" : result.error().message);
 }
 
 Task<Status> check_conditional_writes(ObjectReader& reader, ObjectWriter& writer) {
-  std::vector<std::string> keys(kRoundCount);
-  std::ranges::generate(keys, generate_probe_key);
-  const auto start_round = [&](std::size_t index) {
-    return run_round(reader, writer, keys[index]);
-  };
-  const Status status = co_await run_concurrently(kRoundCount, kRoundCount, start_round);
-  // `delete_abandoned_probes` repeats a failed deletion.
-  std::ignore = co_await writer.delete_objects(keys, make_options());
+  PreconditionCheck check(reader, writer);
+  const Status status = co_await check.run_initial_rounds();
+  co_await check.delete_probes();
+  if (check.get_violation()) co_return std::unexpected(*check.get_violation());
+  co_return status;
+}
+
+Task<Status> qualify_store(ObjectReader& reader, ObjectWriter& writer) {
+  const Result<ObjectContent> refusal =
+      co_await reader.read_object(std::string(kStoreRefusalKey), make_options());
+  if (refusal) co_return make_refusal(refusal->bytes.get_view());
+  if (refusal.error().code != ErrorCode::kNotFound) co_return std::unexpected(refusal.error());
+
+  PreconditionCheck check(reader, writer);
+  Status status = co_await check.run_all_rounds();
+  if (const std::optional<Error>& violation = check.get_violation()) {
+    co_await record_refusal(writer, violation->message);
+    status = make_refusal(violation->message);
+  }
+  co_await check.delete_probes();
   co_return status;
 }
 
@@ -104,8 +269,10 @@ Task<> delete_abandoned_probes(ObjectWriter& writer) {
     const Result<std::vector<ListedObject>> probes =
         co_await writer.list_objects(std::string(kProbePrefix), "", make_options());
     if (!probes) continue;
-    if (probes->empty()) co_return;
-    for (const ListedObject& probe : *probes) keys.push_back(probe.key);
+    for (const ListedObject& probe : *probes) {
+      if (is_probe_key(probe.key)) keys.push_back(probe.key);
+    }
+    if (keys.empty()) co_return;
   }
 }
 

@@ -6,17 +6,29 @@
 /// assumption gives kObjectNotInPrerequisiteState; any other error may be transient.
 namespace fenceline {
 
-/// The key prefix of the objects that `check_conditional_writes` creates and deletes.
+/// The key prefix of the objects that the checks create and delete.
 inline constexpr std::string_view kProbePrefix = "probes/";
+
+/// Records that the store violated a precondition. Only an operator deletes it.
+inline constexpr std::string_view kStoreRefusalKey = "store-refusal";
+
+/// Whether a check generated `key`. A nested database or a user can own other keys under the
+/// prefix.
+bool is_probe_key(std::string_view key);
 
 /// Checks that a missing key gives 404.
 Task<Status> check_missing_key(ObjectReader& reader);
 
-/// Checks with racing writes that `If-None-Match` and `If-Match` each admit exactly one writer.
+/// Checks with a few races that `If-None-Match` and `If-Match` each admit exactly one writer.
 Task<Status> check_conditional_writes(ObjectReader& reader, ObjectWriter& writer);
 
-/// Deletes the objects that interrupted runs of `check_conditional_writes` have left, on any
-/// candidate. Does not affect a check that is running. Retries until a listing shows none.
+/// A candidate's check. Extends `check_conditional_writes` with as many races as the store's
+/// latency requires to detect, with a probability above 99.9%, a precondition that is evaluated
+/// 1 ms before its write. Records a violation in `kStoreRefusalKey`, and fails while that exists.
+Task<Status> qualify_store(ObjectReader& reader, ObjectWriter& writer);
+
+/// Deletes the objects that interrupted checks have left, on any candidate.
+/// Does not affect a check that is running. Retries until a listing shows none.
 Task<> delete_abandoned_probes(ObjectWriter& writer);
 
 }  // namespace fenceline

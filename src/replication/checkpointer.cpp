@@ -2,16 +2,25 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "common/assertion.h"
+
 namespace fenceline {
 namespace {
 
 /// Limits snapshots to 1 MB/s, so that a large log state is written less often.
 constexpr Duration kDelayPerSnapshotByte = std::chrono::microseconds(1);
+/// Bounds the number of keys that a truncation lists.
+constexpr Duration kMaxTruncationDelay = std::chrono::minutes(10);
 
 }  // namespace
 
-Checkpointer::Checkpointer(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log)
-    : effects_(queue), options_(options), log_(log), epoch_(log.get_state().get_epoch()) {
+Checkpointer::Checkpointer(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log,
+                           const CommitPipeline& pipeline)
+    : effects_(queue),
+      options_(options),
+      log_(log),
+      pipeline_(pipeline),
+      epoch_(log.get_state().get_epoch()) {
   start_checkpoint();
 }
 
@@ -19,10 +28,8 @@ void Checkpointer::wait_for_next_round() {
   effects_.start_timer(options_.lease_period / 2, [this] {
     // A snapshot past a successor's checkpoint would be neither used nor deleted.
     if (log_.get_state().get_epoch() != epoch_) return;
-    if (is_checkpoint_due()) return start_checkpoint();
-    const bool is_sweep_due =
-        has_claimed_checkpoint() && truncation_schedule_.start_if_due(effects_.get_time());
-    is_sweep_due ? truncate_log() : wait_for_next_round();
+    if (!has_valid_lease()) return wait_for_next_round();
+    is_checkpoint_due() ? start_checkpoint() : truncate_log_if_due();
   });
 }
 
@@ -33,6 +40,7 @@ bool Checkpointer::is_checkpoint_due() const {
 }
 
 void Checkpointer::start_checkpoint() {
+  FENCELINE_ASSERT(log_.get_state().get_epoch() == epoch_);
   const auto state = std::make_shared<const LogState>(log_.get_state());
   const auto checkpoint = std::make_shared<Checkpoint>();
   effects_.request_effect(ComputeEffect{[=] { *checkpoint = encode_checkpoint(*state); }},
@@ -40,6 +48,7 @@ void Checkpointer::start_checkpoint() {
 }
 
 void Checkpointer::write_snapshot(const Checkpoint& checkpoint) {
+  if (!has_valid_lease()) return wait_for_next_round();
   const auto& [pointer, bytes] = checkpoint;
   earliest_snapshot_time_ = effects_.get_time() + kDelayPerSnapshotByte * std::ssize(bytes);
   effects_.request_effect(WriteEffect{format_snapshot_key(pointer), bytes},
@@ -49,36 +58,64 @@ void Checkpointer::write_snapshot(const Checkpoint& checkpoint) {
 }
 
 void Checkpointer::advance_pointer(const proto::CheckpointPointer& pointer) {
-  read_checkpoint(effects_, [=, this](const auto& current, const EntityTag& entity_tag) {
-    if (!current || current->epoch() > pointer.epoch() ||
-        current->next_slot() > pointer.next_slot()) {
-      return wait_for_next_round();
-    }
-    const WriteEffect write{std::string(kCheckpointKey), encode_log_object(pointer),
-                            make_swap_condition(entity_tag)};
-    effects_.request_effect(write, [=, this](const EffectResult& result) {
-      if (!result) return wait_for_next_round();
-      checkpoint_slot_ = pointer.next_slot();
-      truncation_schedule_ = {effects_.get_time(), options_.listing_delay};
-      truncate_log();
-    });
-  });
+  FENCELINE_ASSERT(Epoch{pointer.epoch()} == epoch_);
+  FENCELINE_ASSERT(checkpoint_slot_ <= pointer.next_slot() &&
+                   pointer.next_slot() <= log_.get_state().next_slot);
+  read_checkpoint(
+      effects_, log_.get_state().incarnation,
+      [=, this](const auto& current, const EntityTag& entity_tag) {
+        if (current && current->next_slot() < checkpoint_slot_) {
+          return effects_.stop_protocol(
+              "the bucket was restored: `checkpoint` moved back from slot={} to slot={}",
+              checkpoint_slot_, current->next_slot());
+        }
+        if (!current || !has_valid_lease() || current->epoch() > pointer.epoch() ||
+            current->next_slot() > pointer.next_slot()) {
+          return wait_for_next_round();
+        }
+        const WriteEffect write{std::string(kCheckpointKey), encode_log_object(pointer),
+                                make_swap_condition(entity_tag)};
+        effects_.request_effect(write, [=, this](const EffectResult& result) {
+          if (!result) return wait_for_next_round();
+          checkpoint_slot_ = pointer.next_slot();
+          schedule_truncation();
+          truncate_log_if_due();
+        });
+      });
 }
 
-void Checkpointer::truncate_log() {
-  delete_superseded_objects(kSlotPrefix, [this] {
-    delete_superseded_objects(kSnapshotPrefix, [this] { wait_for_next_round(); });
+void Checkpointer::schedule_truncation() {
+  if (pending_truncation_ || truncation_slot_ == checkpoint_slot_) return;
+  pending_truncation_ = {checkpoint_slot_,
+                         effects_.get_time() + std::min(options_.retention, kMaxTruncationDelay)};
+}
+
+void Checkpointer::truncate_log_if_due() {
+  const TimePoint now = effects_.get_time();
+  if (pending_truncation_ && now >= pending_truncation_->due_time) {
+    truncation_slot_ = pending_truncation_->slot;
+    pending_truncation_.reset();
+    schedule_truncation();
+    truncation_schedule_ = {now, options_.listing_delay};
+  } else if (truncation_slot_ == 0 || !truncation_schedule_.start_if_due(now)) {
+    return wait_for_next_round();
+  }
+  // A copy that is too slow for the slots of its checkpoint then misses that snapshot too.
+  delete_superseded_objects(kSnapshotPrefix, [this] {
+    delete_superseded_objects(kSlotPrefix, [this] { wait_for_next_round(); });
   });
 }
 
 std::vector<std::string> Checkpointer::select_superseded_keys(
     const std::vector<std::string>& keys) const {
+  FENCELINE_ASSERT(has_claimed_checkpoint());
+  FENCELINE_ASSERT(truncation_slot_ <= checkpoint_slot_);
   absl::flat_hash_set<SlotIndex> fences;
   for (const auto& [epoch, state] : log_.get_state().epochs) fences.insert(state.takeover_slot);
   std::vector<std::string> superseded;
   for (const std::string& key : keys) {
     const std::optional<SlotIndex> slot = parse_slot_index(key);
-    if (!slot || *slot >= checkpoint_slot_) continue;
+    if (!slot || *slot >= truncation_slot_) continue;
     if (!key.starts_with(kSlotPrefix) || !fences.contains(*slot)) superseded.push_back(key);
   }
   return superseded;
@@ -89,7 +126,7 @@ void Checkpointer::delete_superseded_objects(std::string_view prefix,
   effects_.request_effect(ListEffect{std::string(prefix)}, [=, this](const EffectResult& listing) {
     DeleteEffect deletion;
     if (listing) deletion.keys = select_superseded_keys(listing->keys);
-    if (deletion.keys.empty()) return continuation();
+    if (deletion.keys.empty() || !has_valid_lease()) return continuation();
     // The next sweep repeats a failed deletion.
     effects_.request_effect(std::move(deletion), [=](const EffectResult&) { continuation(); });
   });

@@ -1,35 +1,50 @@
 #pragma once
 
 #include "log/log_reader.h"
+#include "replication/commit_pipeline.h"
 #include "replication/protocol_options.h"
 #include "replication/sweep_schedule.h"
 
 namespace fenceline {
 
-/// Writes a primary's checkpoints, and truncates the log behind them.
-/// Deterministic; performs no I/O.
+/// Writes a primary's checkpoints, and truncates the log behind them. Superseded slots and
+/// snapshots stay for the retention period, up to 10 minutes, so that a copy in progress can still
+/// read them. Deterministic; performs no I/O.
 class Checkpointer {
  public:
-  Checkpointer(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log);
+  Checkpointer(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log,
+               const CommitPipeline& pipeline);
 
   /// Whether `checkpoint` carries this primary's epoch. Nothing is deleted before that.
   bool has_claimed_checkpoint() const { return checkpoint_slot_ > 0; }
 
  private:
+  struct PendingTruncation {
+    SlotIndex slot = 0;
+    TimePoint due_time;
+  };
+
+  /// Without a valid lease the bucket may have been restored, so nothing is written or deleted.
+  bool has_valid_lease() const { return effects_.get_time() < pipeline_.get_expiry(); }
   void wait_for_next_round();
   bool is_checkpoint_due() const;
   void start_checkpoint();
   void write_snapshot(const Checkpoint& checkpoint);
   void advance_pointer(const proto::CheckpointPointer& pointer);
-  void truncate_log();
+  void schedule_truncation();
+  void truncate_log_if_due();
   void delete_superseded_objects(std::string_view prefix, std::function<void()> continuation);
   std::vector<std::string> select_superseded_keys(const std::vector<std::string>& keys) const;
 
   Effects effects_;
   const ProtocolOptions& options_;
   const LogReader& log_;
+  const CommitPipeline& pipeline_;
   Epoch epoch_;
   SlotIndex checkpoint_slot_ = 0;
+  /// Slots and snapshots below this one are deleted.
+  SlotIndex truncation_slot_ = 0;
+  std::optional<PendingTruncation> pending_truncation_;
   TimePoint earliest_snapshot_time_;
   SweepSchedule truncation_schedule_;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 
 #include "replication/commit_pipeline.h"
@@ -13,6 +14,8 @@ struct TransactionTicket {
   /// Unique for all time. Object IDs and new table IDs derive from it.
   TransactionId id;
   std::atomic<bool> has_objects = false;
+  /// Tells the replicas of a confirmed upload; see `Announcement`. Does not block. May be empty.
+  std::function<void(const ObjectReference&, bool is_rewrite)> announce_object;
 };
 
 /// The write side of the log. Thread-safe.

@@ -4,6 +4,9 @@
 #include <ranges>
 #include <set>
 
+#include "common/assertion.h"
+#include "common/checksum.h"
+
 namespace fenceline {
 namespace {
 
@@ -52,6 +55,7 @@ CommitPipeline::CommitPipeline(EffectQueue& queue, const ProtocolOptions& option
       lease_(lease),
       publisher_(publisher),
       epoch_(log.get_state().get_epoch()) {
+  FENCELINE_ASSERT(epoch_ > Epoch() && log.get_state().pending_intents.empty());
   poll();
 }
 
@@ -62,6 +66,8 @@ bool CommitPipeline::is_superseded() const {
 }
 
 void CommitPipeline::open_transaction(std::uint64_t sequence, Lsn begin_lsn) {
+  FENCELINE_ASSERT(sequence >= next_sequence_);
+  FENCELINE_ASSERT(begin_lsn <= log_.get_state().lsn);
   open_transactions_.try_emplace(sequence, begin_lsn);
   next_sequence_ = sequence + 1;
 }
@@ -69,6 +75,7 @@ void CommitPipeline::open_transaction(std::uint64_t sequence, Lsn begin_lsn) {
 void CommitPipeline::close_transaction(std::uint64_t sequence, bool has_objects) {
   const auto open = open_transactions_.find(sequence);
   if (open == open_transactions_.end()) return;
+  FENCELINE_ASSERT(!open->second.is_closed);
   open->second.is_closed = true;
   if (open->second.is_proposed) return;
   if (!has_objects) return void(open_transactions_.erase(open));
@@ -77,6 +84,8 @@ void CommitPipeline::close_transaction(std::uint64_t sequence, bool has_objects)
 }
 
 void CommitPipeline::propose_commit(CommitProposal proposal) {
+  FENCELINE_ASSERT(proposal.on_decision != nullptr);
+  FENCELINE_ASSERT(!open_transactions_.at(proposal.sequence).is_proposed);
   open_transactions_.at(proposal.sequence).is_proposed = true;
   pending_.push_back({std::move(proposal), effects_.get_time() + options_.commit_timeout});
   if (const GarbageQueue& garbage = log_.get_state().garbage;
@@ -102,6 +111,8 @@ void CommitPipeline::finish_uploads(std::uint64_t sequence, const Status& status
 
 void CommitPipeline::record_collection(std::uint64_t batch_count,
                                        std::function<void()> on_durable) {
+  FENCELINE_ASSERT(batch_count > 0 && collected_count_ == 0 && !on_collection_durable_);
+  FENCELINE_ASSERT(is_superseded() || batch_count <= log_.get_state().garbage.size());
   collected_count_ = batch_count;
   on_collection_durable_ = std::move(on_durable);
   write_next_slot();
@@ -129,6 +140,7 @@ void CommitPipeline::poll() {
 
 void CommitPipeline::write_next_slot() {
   if (is_writing() || effects_.get_time() >= get_expiry()) return;
+  FENCELINE_ASSERT(log_.get_state().get_epoch() == epoch_ && lease_.get_epoch() == epoch_);
   proto::LogSlot slot = log_.get_state().start_slot(epoch_, options_.writer_id);
   add_transaction_records(slot);
   for (const std::uint64_t sequence : std::exchange(abandoned_sequences_, {})) {
@@ -143,20 +155,27 @@ void CommitPipeline::write_next_slot() {
   if (slot.records_size() == 0) return;
   slot.set_lowest_open_sequence(open_transactions_.empty() ? next_sequence_
                                                            : open_transactions_.begin()->first);
+  FENCELINE_ASSERT(slot.lowest_open_sequence() >=
+                   log_.get_state().epochs.at(epoch_).lowest_open_sequence);
   write_time_ = effects_.get_time();
   const SharedBytes bytes = encode_log_object(slot);
-  write_slot(effects_, slot, bytes, std::bind_front(&CommitPipeline::handle_outcome, this, bytes));
+  write_slot(effects_, slot, bytes, get_expiry(),
+             std::bind_front(&CommitPipeline::handle_outcome, this, bytes));
+  if (bytes.size() >= options_.min_early_slot_size) publisher_.publish_unconfirmed_slot(bytes);
   publish_objects();
 }
 
 /// Their transfer overlaps the slot's write, so it does not delay the commits in that slot.
 void CommitPipeline::publish_objects() {
   std::vector<StoredObject> objects;
+  std::vector<TableChange> changes;
   for (Pending& pending : pending_) {
+    if (pending.proposal.streamed_objects.empty()) continue;
+    std::ranges::copy(pending.proposal.changes, std::back_inserter(changes));
     std::ranges::move(std::exchange(pending.proposal.streamed_objects, {}),
                       std::back_inserter(objects));
   }
-  if (!objects.empty()) publisher_.publish_objects(objects);
+  if (!objects.empty()) publisher_.publish_objects(objects, changes);
 }
 
 void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
@@ -173,6 +192,9 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
   Lsn lsn = log_.get_state().lsn;
   for (Pending& pending : pending_) {
     CommitProposal& proposal = pending.proposal;
+    FENCELINE_ASSERT(pending.phase != Phase::kDecisionSent && !pending.lsn);
+    FENCELINE_ASSERT((pending.phase == Phase::kIntentSent) ==
+                     log_.get_state().pending_intents.contains(proposal.sequence));
     const bool has_failed = pending.upload_status && !*pending.upload_status;
     const bool is_ready = pending.phase == Phase::kIntentSent && pending.upload_status &&
                           std::ranges::none_of(proposal.changes, is_blocked);
@@ -193,6 +215,7 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
       continue;
     }
     add_commit_record(slot, proposal);
+    FENCELINE_ASSERT(proposal.on_decision != nullptr);
     open_transactions_.erase(proposal.sequence);
     pending.lsn = lsn = lsn.get_next();
     for (const TableChange& change : proposal.changes) {
@@ -206,21 +229,29 @@ void CommitPipeline::add_abort_record(proto::LogSlot& slot, CommitProposal& prop
                                       std::string_view cause) {
   add_record(slot, proto::LogRecord::ABORT, {proposal.sequence});
   OpenTransaction& transaction = open_transactions_.at(proposal.sequence);
+  FENCELINE_ASSERT(transaction.is_proposed);
   transaction.is_proposed = false;
   if (transaction.is_closed) abandoned_sequences_.push_back(proposal.sequence);
   decide(proposal, make_abort_error(cause));
 }
 
 void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcome) {
+  FENCELINE_ASSERT(is_writing() && !is_fenced_);
   write_time_.reset();
   if (outcome != SlotOutcome::kWritten) {
     is_fenced_ = true;
     return fail_transactions(outcome == SlotOutcome::kRejected);
   }
   log_.add_durable_slot(bytes);
-  publisher_.publish_slot(bytes);
+  if (bytes.size() >= options_.min_early_slot_size) {
+    publisher_.publish_confirmation(compute_checksum(bytes.get_view()));
+  } else {
+    publisher_.publish_slot(bytes);
+  }
   for (Pending& pending : pending_) {
     if (!pending.lsn) continue;
+    FENCELINE_ASSERT(pending.phase == Phase::kDecisionSent);
+    FENCELINE_ASSERT(late_commit_lsn_ < *pending.lsn && *pending.lsn <= log_.get_state().lsn);
     if (!pending.proposal.on_decision) late_commit_lsn_ = *pending.lsn;
     decide(pending.proposal, *pending.lsn);
   }

@@ -30,10 +30,15 @@ class SlotPublisher {
  public:
   virtual ~SlotPublisher() = default;
 
-  /// The write of the slot with the intents of `objects` has started.
-  virtual void publish_objects(const std::vector<StoredObject>& objects) = 0;
+  /// The write of the slot with the intents of `changes`, which wrote `objects`, has started.
+  virtual void publish_objects(const std::vector<StoredObject>& objects,
+                               const std::vector<TableChange>& changes) = 0;
   /// `slot` is durable and applied.
   virtual void publish_slot(const SharedBytes& slot) = 0;
+  /// For a large slot these two replace `publish_slot`: its write has started; it is durable and
+  /// applied. See `LogReader::add_unconfirmed_slot`.
+  virtual void publish_unconfirmed_slot(const SharedBytes& slot) = 0;
+  virtual void publish_confirmation(Checksum slot_checksum) = 0;
 };
 
 /// Appends one primary's records to the log, one slot at a time. Deterministic; performs no I/O.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/assertion.h"
+
 namespace fenceline {
 namespace {
 
@@ -45,10 +47,12 @@ bool GarbageCollector::is_collectable(const proto::GarbageBatch& batch, Duration
 }
 
 void GarbageCollector::start_round() {
+  FENCELINE_ASSERT(steps_.empty() && running_step_count_ == 0);
   // A successor collects too, after which `batch_times_` no longer matches the log state.
   if (!checkpointer_.has_claimed_checkpoint() || effects_.get_time() >= pipeline_.get_expiry()) {
     return wait_for_next_round();
   }
+  FENCELINE_ASSERT(batch_times_.size() <= log_.get_state().garbage.size());
   batch_times_.resize(log_.get_state().garbage.size(), waited_time_);
   steps_ = std::exchange(failed_steps_, {});
   if (steps_.empty()) add_batch_steps();
@@ -86,6 +90,7 @@ void GarbageCollector::add_batch_steps() {
 void GarbageCollector::add_epoch_steps() {
   for (auto& [epoch, sweep] : epoch_sweeps_) {
     if (!sweep.start_if_due(effects_.get_time())) continue;
+    FENCELINE_ASSERT(epoch < pipeline_.get_epoch());
     const TransactionId lowest_open{epoch, log_.get_state().epochs.at(epoch).lowest_open_sequence};
     const auto is_uncommitted = [=, this](const ObjectId& id) {
       const auto& committed = log_.get_state().epochs.at(epoch).committed_sequences;
@@ -98,10 +103,18 @@ void GarbageCollector::add_epoch_steps() {
   }
 }
 
+/// A round can span a pause of the process, during which the bucket may have been restored.
+void GarbageCollector::request_deletion(Effect effect, Continuation continuation) {
+  if (effects_.get_time() < pipeline_.get_expiry())
+    return effects_.request_effect(std::move(effect), std::move(continuation));
+  effects_.start_timer(Duration(), [continuation = std::move(continuation)] {
+    continuation(make_error(ErrorCode::kUnavailable, "the lease has expired"));
+  });
+}
+
 GarbageCollector::Step GarbageCollector::make_effect_step(Effect effect) {
   return [this, effect = std::move(effect)](const std::function<void(bool)>& finish) {
-    effects_.request_effect(effect,
-                            [=](const EffectResult& result) { finish(result.has_value()); });
+    request_deletion(effect, [=](const EffectResult& result) { finish(result.has_value()); });
   };
 }
 
@@ -114,15 +127,15 @@ bool GarbageCollector::is_tree_damaged(const ObjectId& root) const {
 
 GarbageCollector::Step GarbageCollector::make_tree_step(const ObjectReference& root) {
   return [=, this](const std::function<void(bool)>& finish) {
-    effects_.request_effect(DeleteTreeEffect{root, is_tree_damaged(root.id)},
-                            [=, this](const EffectResult& result) {
-                              if (result) {
-                                corruption_times_.erase(root.id);
-                              } else if (result.error().code == ErrorCode::kCorruptData) {
-                                corruption_times_.try_emplace(root.id, waited_time_);
-                              }
-                              finish(result.has_value());
-                            });
+    request_deletion(DeleteTreeEffect{root, is_tree_damaged(root.id)},
+                     [=, this](const EffectResult& result) {
+                       if (result) {
+                         corruption_times_.erase(root.id);
+                       } else if (result.error().code == ErrorCode::kCorruptData) {
+                         corruption_times_.try_emplace(root.id, waited_time_);
+                       }
+                       finish(result.has_value());
+                     });
   };
 }
 
@@ -146,6 +159,7 @@ void GarbageCollector::run_steps() {
     ++running_step_count_;
     steps_.front()([this, step = steps_.front()](bool has_succeeded) {
       if (!has_succeeded) failed_steps_.push_back(step);
+      FENCELINE_ASSERT(running_step_count_ > 0);
       --running_step_count_;
       run_steps();
     });
@@ -153,6 +167,7 @@ void GarbageCollector::run_steps() {
   if (running_step_count_ > 0) return;
   if (round_batch_count_ == 0 || !failed_steps_.empty()) return wait_for_next_round();
   pipeline_.record_collection(round_batch_count_, [this] {
+    FENCELINE_ASSERT(round_batch_count_ <= batch_times_.size());
     batch_times_.erase(batch_times_.begin(),
                        batch_times_.begin() + static_cast<std::ptrdiff_t>(round_batch_count_));
     round_batch_count_ == kMaxBatchesPerRound ? start_round() : wait_for_next_round();

@@ -9,8 +9,9 @@
 
 namespace fenceline {
 
-/// Deletes what the log records as garbage, once its retention has passed. Garbage never becomes
-/// live again, so the deletions of a fenced primary are safe. Deterministic; performs no I/O.
+/// Deletes what the log records as garbage, once its retention has passed. Only a restore makes
+/// garbage live again, so a deletion needs a valid lease but no fence. Deterministic; performs no
+/// I/O.
 class GarbageCollector {
  public:
   GarbageCollector(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log,
@@ -28,6 +29,7 @@ class GarbageCollector {
   bool is_collectable(const proto::GarbageBatch& batch, Duration age) const;
   void add_batch_steps();
   void add_epoch_steps();
+  void request_deletion(Effect effect, Continuation continuation);
   Step make_effect_step(Effect effect);
   bool is_tree_damaged(const ObjectId& root) const;
   Step make_tree_step(const ObjectReference& root);

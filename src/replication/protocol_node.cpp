@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "common/assertion.h"
+#include "log/log_audit.h"
+
 namespace fenceline {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// A poll takes three requests, so servers without a stream send at most 150 requests/s in all.
-constexpr Duration kPollIntervalPerServer = 20ms;
+/// A poll takes four requests, so servers without a stream send at most 150 requests/s in all.
+constexpr Duration kPollIntervalPerServer = 27ms;
 /// Each slot that a poll finds postpones the next read of the log, which adds at most 500
 /// requests/s.
 constexpr Duration kSlotReadIntervalPerServer = 2ms;
@@ -23,7 +26,7 @@ constexpr std::size_t kMaxAssumedServerCount = 100;
 
 ProtocolNode::Term::Term(ProtocolNode& node)
     : pipeline(node.queue_, node.options_, node.log_, *node.lease_, node.observer_),
-      checkpointer(node.queue_, node.options_, node.log_),
+      checkpointer(node.queue_, node.options_, node.log_, pipeline),
       collector(node.queue_, node.options_, node.log_, checkpointer, pipeline) {}
 
 ProtocolNode::ProtocolNode(EffectQueue& queue, ProtocolOptions options, IncarnationId incarnation,
@@ -32,8 +35,8 @@ ProtocolNode::ProtocolNode(EffectQueue& queue, ProtocolOptions options, Incarnat
       effects_(queue),
       options_(std::move(options)),
       observer_(observer),
-      log_(queue, incarnation, observer) {
-  if (options_.is_candidate) lease_.emplace(queue, options_, log_);
+      log_(queue, incarnation, observer),
+      staleness_tracker_(queue, options_, log_, observer, [this] { return get_primary_expiry(); }) {
   poll_store();
 }
 
@@ -48,7 +51,26 @@ bool ProtocolNode::is_slot_write_overdue() const {
   return write_time && effects_.get_time() >= *write_time + timeout;
 }
 
+void ProtocolNode::check_invariants() {
+  const LogState& state = log_.get_state();
+  const LogPosition previous =
+      std::exchange(checked_position_, {state.next_slot, state.lsn, state.get_epoch()});
+  FENCELINE_ASSERT(state.next_slot >= previous.next_slot);
+  FENCELINE_ASSERT(state.lsn >= previous.lsn && state.get_epoch() >= previous.epoch);
+  FENCELINE_ASSERT(state.next_slot > previous.next_slot ||
+                   (state.lsn == previous.lsn && state.get_epoch() == previous.epoch));
+  FENCELINE_ASSERT(last_term_epoch_ <= state.get_epoch());
+  FENCELINE_ASSERT(lease_ || (!term_ && !is_taking_over_));
+  FENCELINE_ASSERT(is_taking_over_ || !takeover_write_time_);
+  FENCELINE_ASSERT(term_ || !is_stepping_down_);
+  if (!term_) return;
+  FENCELINE_ASSERT(is_caught_up_ && !is_taking_over_);
+  FENCELINE_ASSERT(term_->pipeline.get_epoch() == last_term_epoch_);
+}
+
 void ProtocolNode::finish_event() {
+  check_invariants();
+  staleness_tracker_.update_confirmation();
   if (!lease_) return;
   // The write continues, and either lands or meets the successor's TAKEOVER.
   if (lease_->get_epoch() && is_slot_write_overdue()) lease_->release_lease();
@@ -66,8 +88,9 @@ void ProtocolNode::finish_event() {
 }
 
 void ProtocolNode::take_over(Epoch epoch) {
+  FENCELINE_ASSERT(!term_ && !is_taking_over_ && !takeover_write_time_);
   is_taking_over_ = true;
-  log_.read_to_end([=, this](const Status& status) {
+  log_.read_to_end(add_lookahead(effects_, log_, [=, this](const Status& status) {
     if (!status) {
       // A candidate that reaches the lease but not the log must not keep the others out.
       if (effects_.get_time() >= lease_->get_acquisition_time() + kTakeoverTimeout) {
@@ -84,16 +107,17 @@ void ProtocolNode::take_over(Epoch epoch) {
         log_.get_state().make_takeover_slot(epoch, options_.writer_id, options_.peer_address);
     const SharedBytes bytes = encode_log_object(slot);
     takeover_write_time_ = effects_.get_time();
-    write_slot(effects_, slot, bytes, [=, this](SlotOutcome outcome) {
+    write_slot(effects_, slot, bytes, TimePoint(), [=, this](SlotOutcome outcome) {
       takeover_write_time_.reset();
       is_taking_over_ = false;
       if (outcome != SlotOutcome::kWritten) return;
       log_.add_durable_slot(bytes);
       if (log_.get_state().get_epoch() != epoch) return;
-      is_caught_up_ = true;
+      FENCELINE_ASSERT(!term_ && epoch > last_term_epoch_);
+      last_term_epoch_ = epoch;
       term_ = std::make_unique<Term>(*this);
     });
-  });
+  }));
 }
 
 void ProtocolNode::handle_heartbeat(SlotIndex next_slot, std::size_t server_count) {
@@ -111,19 +135,23 @@ void ProtocolNode::poll_store() {
   };
   const bool has_stream =
       heartbeat_time_ && effects_.get_time() < *heartbeat_time_ + kHeartbeatTimeout;
-  if (is_caught_up_ && (has_stream || effects_.get_time() < get_primary_expiry())) {
+  if (is_caught_up_ && !staleness_tracker_.is_log_read_due() &&
+      (has_stream || effects_.get_time() < get_primary_expiry())) {
     return wait_for_next_poll();
   }
   if (!heartbeat_time_) server_count_ = std::min(server_count_ + 1, kMaxAssumedServerCount);
   effects_.read_object(kLeaseKey, [this](const EffectResult& result) {
     if (!result) return;
     const Result<proto::Lease> lease = decode_log_object<proto::Lease>(result->bytes);
+    if (lease) log_.check_lease(*lease);
     if (lease && !lease->is_released() && lease->holder_id() != options_.writer_id) {
+      staleness_tracker_.add_candidate(lease->primary_address());
       observer_.follow_primary(lease->primary_address());
     }
   });
   if (is_caught_up_ && effects_.get_time() < earliest_log_read_) return wait_for_next_poll();
-  log_.read_to_end([=, this, first_slot = log_.get_state().next_slot](const Status& status) {
+  const SlotIndex first_slot = log_.get_state().next_slot;
+  const LogReader::Callback finish_poll = [=, this](const Status& status) {
     // A checkpoint stands in for any further slots.
     const SlotIndex slot_count =
         std::min(log_.get_state().next_slot - first_slot, options_.checkpoint_interval);
@@ -131,8 +159,12 @@ void ProtocolNode::poll_store() {
                          kSlotReadIntervalPerServer * static_cast<int>(slot_count * server_count_);
     read_status_ = status;
     is_caught_up_ |= status.has_value();
+    // A candidate writes nothing before the audit has passed.
+    if (is_caught_up_ && options_.is_candidate && !lease_) lease_.emplace(queue_, options_, log_);
     wait_for_next_poll();
-  });
+  };
+  staleness_tracker_.read_log(
+      is_caught_up_ ? finish_poll : add_audit(effects_, log_, options_.is_candidate, finish_poll));
 }
 
 }  // namespace fenceline

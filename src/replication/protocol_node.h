@@ -7,11 +7,12 @@
 #include "replication/commit_pipeline.h"
 #include "replication/garbage_collector.h"
 #include "replication/lease_keeper.h"
+#include "replication/staleness_tracker.h"
 
 namespace fenceline {
 
 /// What a `ProtocolNode` tells its driver, in addition to the changes of the log state.
-class ProtocolObserver : public LogObserver, public SlotPublisher {
+class ProtocolObserver : public LogObserver, public SlotPublisher, public ProbeSender {
  public:
   /// The stream is silent, and the lease names this address.
   virtual void follow_primary(const std::string& address) = 0;
@@ -34,14 +35,16 @@ class ProtocolNode {
   ProtocolNode(EffectQueue& queue, ProtocolOptions options, IncarnationId incarnation,
                ProtocolObserver& observer);
 
-  /// Starts and ends terms as the lease and the log require.
+  /// Updates the staleness, and starts and ends terms as the lease and the log require.
   void finish_event();
 
-  /// False until the log has been read to its end once. No query may be answered before.
+  /// False until the log has been read to its end and audited once. No query may be answered
+  /// before.
   bool is_caught_up() const { return is_caught_up_; }
   /// Why the last attempt to read the log failed.
   const Status& get_read_status() const { return read_status_; }
   LogReader& get_log() { return log_; }
+  StalenessTracker& get_staleness_tracker() { return staleness_tracker_; }
 
   /// Null unless this server is the primary, or was and has not noticed its successor.
   Term* get_term() { return term_.get(); }
@@ -61,6 +64,14 @@ class ProtocolNode {
   }
 
  private:
+  struct LogPosition {
+    SlotIndex next_slot = 0;
+    Lsn lsn;
+    Epoch epoch;
+  };
+
+  /// Asserts what holds between any two events.
+  void check_invariants();
   void poll_store();
   void take_over(Epoch epoch);
   bool is_slot_write_overdue() const;
@@ -70,8 +81,11 @@ class ProtocolNode {
   ProtocolOptions options_;
   ProtocolObserver& observer_;
   LogReader log_;
+  StalenessTracker staleness_tracker_;
   std::optional<LeaseKeeper> lease_;
   std::unique_ptr<Term> term_;
+  Epoch last_term_epoch_;
+  LogPosition checked_position_;
   bool is_caught_up_ = false;
   Status read_status_;
   bool is_taking_over_ = false;

@@ -27,6 +27,12 @@ struct ProtocolOptions {
   Duration listing_delay = std::chrono::seconds(10);
   /// The number of slots between checkpoints.
   std::uint64_t checkpoint_interval = 64;
+  /// A slot of this many bytes is sent to the followers during its write, and confirmed after it.
+  std::size_t min_early_slot_size = 16 << 10;
+  /// A server that has not confirmed its position for this long refuses queries. 0 is unlimited.
+  Duration max_staleness = std::chrono::seconds(30);
+
+  bool has_staleness_limit() const { return max_staleness > Duration::zero(); }
 
   /// How long after sending a renewal the holder relies on it. The margin covers clocks that run at
   /// slightly different rates.

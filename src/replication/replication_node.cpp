@@ -5,9 +5,12 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
+#include "common/assertion.h"
+#include "common/compression.h"
 #include "common/concurrency.h"
 #include "common/metrics.h"
 #include "replication/effect_executor.h"
+#include "replication/quota_messages.h"
 
 namespace fenceline {
 namespace {
@@ -15,10 +18,28 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 100ms;
+/// The announcements of this interval share one message to each replica.
+constexpr Duration kAnnouncementDelay = 25ms;
+/// A follower reads a larger slot from the store.
+constexpr std::size_t kMaxUnconfirmedSlotSize = 128 << 20;
 constexpr Duration kWarningInterval = 10s;
+/// deploy/fenceline.service prevents a restart with it, which could join an unfinished restore.
+constexpr int kForeignHistoryExitStatus = 3;
+/// A server that is not cut off confirms its position several times within this interval.
+constexpr Duration kMaxConfirmationInterval = 1s;
 
 Task<EffectResult> await_on(Executor executor, Task<EffectResult> task) {
   return asio::co_spawn(executor, std::move(task), asio::use_awaitable);
+}
+
+/// Every cached table and session belongs to the old history, so the process cannot continue.
+[[noreturn]] void exit_on_foreign_history(const std::string& reason) {
+  spdlog::critical(
+      "stopping: {}. Complete the copy or the restore, run `fenceline reincarnate`, and start this "
+      "server again",
+      reason);
+  spdlog::default_logger()->flush();
+  std::_Exit(kForeignHistoryExitStatus);
 }
 
 }  // namespace
@@ -28,12 +49,18 @@ ReplicationNode::ReplicationNode(ReplicationOptions options, IncarnationId incar
     : options_(std::move(options)), services_(std::move(services)) {
   subscriber_.emplace(get_executor(), services_.network, services_.cache, options_.log_delay,
                       std::bind_front(&ReplicationNode::handle_stream_message, this));
+  probe_transport_.emplace(get_executor(), services_.network,
+                           std::bind_front(&ReplicationNode::handle_answer, this));
+  post_event([this, incarnation] { start_protocol(incarnation); });
+}
+
+void ReplicationNode::start_protocol(IncarnationId incarnation) {
+  node_.emplace(queue_, options_.protocol, incarnation, static_cast<ProtocolObserver&>(*this));
   services_.network.add_service(PeerService::kLogStream,
                                 std::bind_front(&ReplicationNode::accept_follower, this));
-  post_event([this, incarnation] {
-    node_.emplace(queue_, options_.protocol, incarnation, static_cast<ProtocolObserver&>(*this));
-    spawn_task(get_executor(), run_ticks());
-  });
+  if (options_.protocol.is_candidate)
+    probe_transport_->serve_probes(std::bind_front(&ReplicationNode::answer_probe, this));
+  spawn_task(get_executor(), run_ticks());
 }
 
 void ReplicationNode::post_event(std::function<void()> event) {
@@ -41,8 +68,11 @@ void ReplicationNode::post_event(std::function<void()> event) {
 }
 
 void ReplicationNode::apply_event(const std::function<void()>& event) {
-  queue_.set_time(Clock::now());
+  const auto [now, suspension] = staleness_clock_.start_event();
+  queue_.set_time(now);
+  if (suspension && node_) node_->get_staleness_tracker().add_suspension(*suspension);
   event();
+  if (const auto& reason = queue_.get_stop_reason()) exit_on_foreign_history(*reason);
   node_->finish_event();
   publish_state();
   for (auto& [id, effect] : queue_.take_effects()) {
@@ -97,10 +127,12 @@ void ReplicationNode::log_failure(const Effect& effect, const Error& error) {
 
 /// Makes the protocol's state visible to other threads.
 void ReplicationNode::publish_state() {
+  staleness_clock_.publish_confirmation(node_->get_staleness_tracker());
   const ProtocolNode::Term* term = node_->get_term();
   const Epoch epoch = term != nullptr ? term->pipeline.get_epoch() : Epoch();
   const std::scoped_lock lock(mutex_);
   if (epoch != last_transaction_.epoch) {
+    FENCELINE_ASSERT(term == nullptr || epoch > last_transaction_.epoch);
     spdlog::info("role={} epoch={} lsn={}", term != nullptr ? "primary" : "standby",
                  node_->get_log().get_state().get_epoch(), node_->get_log().get_state().lsn);
     last_transaction_ = {epoch};
@@ -120,6 +152,7 @@ Task<> ReplicationNode::run_ticks() {
   while (true) {
     if (ProtocolNode::Term* term = node_->get_term()) lead_followers(*term);
     send_report();
+    log_staleness();
     services_.catalog.release_replaced_versions();
     if (const Status& status = node_->get_read_status();
         status.has_value() != logged_status.has_value()) {
@@ -134,11 +167,22 @@ Task<> ReplicationNode::run_ticks() {
   }
 }
 
+void ReplicationNode::log_staleness() {
+  if (!staleness_clock_.is_confirmed()) return;
+  const Status status = check_staleness();
+  if (std::exchange(is_logged_as_stale_, !status) == !status) return;
+  if (!status) return spdlog::warn("refusing queries: {}", status.error().message);
+  spdlog::info("answering queries again: lsn={}", node_->get_log().get_state().lsn);
+}
+
 void ReplicationNode::lead_followers(ProtocolNode::Term& term) {
   Lsn oldest_pinned_lsn = services_.catalog.get_oldest_pinned_lsn();
+  std::vector<std::string> standbys;
   for (const ReplicaStatus& replica : publisher_.get_replicas()) {
     oldest_pinned_lsn = std::min(oldest_pinned_lsn, replica.oldest_pinned_lsn);
+    if (replica.role == ServerRole::kStandby) standbys.push_back(replica.peer_address);
   }
+  node_->get_staleness_tracker().set_standbys(std::move(standbys));
   term.collector.set_oldest_pinned_lsn(oldest_pinned_lsn);
   if (get_role() != ServerRole::kPrimary) return;
   services_.admission.set_quota(
@@ -159,17 +203,52 @@ ChannelHandlers ReplicationNode::accept_follower(const std::shared_ptr<Channel>&
           }};
 }
 
-void ReplicationNode::publish_objects(const std::vector<StoredObject>& objects) {
-  if (!options_.withholds_objects)
-    publisher_.publish_objects(node_->get_log().get_state().next_slot, objects);
+void ReplicationNode::publish_objects(const std::vector<StoredObject>& objects,
+                                      const std::vector<TableChange>& changes) {
+  if (options_.withholds_objects) return;
+  publisher_.publish_objects(
+      node_->get_log().get_state().next_slot,
+      encode_streamed_objects(objects, changes, services_.cache.get_memory()));
 }
 
 void ReplicationNode::publish_slot(const SharedBytes& slot) {
   publisher_.publish_slot(node_->get_log().get_state().next_slot - 1, slot);
 }
 
+void ReplicationNode::publish_unconfirmed_slot(const SharedBytes& slot) {
+  publisher_.publish_unconfirmed_slot(node_->get_log().get_state().next_slot, slot);
+}
+
+void ReplicationNode::publish_confirmation(Checksum slot_checksum) {
+  publisher_.publish_confirmation(node_->get_log().get_state().next_slot - 1, slot_checksum);
+}
+
+Task<> ReplicationNode::announce_object(ObjectReference object, bool is_rewrite) {
+  if (!publisher_.queue_announcement(object, is_rewrite)) co_return;
+  co_await sleep_for(kAnnouncementDelay);
+  publisher_.send_announcements();
+}
+
 void ReplicationNode::follow_primary(const std::string& address) {
-  if (subscriber_->open_stream(address)) send_report();
+  if (!subscriber_->open_stream(address)) return;
+  send_report();
+  const std::scoped_lock lock(mutex_);
+  primary_address_ = address;
+}
+
+void ReplicationNode::send_probe(const std::string& address, const proto::PositionProbe& probe) {
+  probe_transport_->send_probe(address, probe);
+}
+
+proto::PositionAnswer ReplicationNode::answer_probe(const proto::PositionProbe& probe) {
+  proto::PositionAnswer answer;
+  apply_event([&] { answer = node_->get_staleness_tracker().answer_probe(probe); });
+  return answer;
+}
+
+void ReplicationNode::handle_answer(const std::string& address,
+                                    const proto::PositionAnswer& answer) {
+  apply_event([&] { node_->get_staleness_tracker().handle_answer(address, answer); });
 }
 
 void ReplicationNode::send_report() {
@@ -177,40 +256,59 @@ void ReplicationNode::send_report() {
   if (!subscriber_->has_stream()) return;
   proto::FollowerReport report;
   report.set_name(options_.name);
+  report.set_zone(options_.zone);
+  report.set_sql_address(options_.sql_address);
+  report.set_staleness_ms(static_cast<std::uint64_t>(std::max(get_staleness(), Duration()) / 1ms));
   report.set_peer_address(options_.protocol.peer_address);
   report.set_is_candidate(options_.protocol.is_candidate);
+  report.set_can_stage(options_.can_stage);
   report.set_next_slot(node_->get_log().get_state().next_slot);
   report.set_replay_lsn(node_->get_log().get_state().lsn.value);
   report.set_oldest_pinned_lsn(oldest_pinned_lsn.value);
-  const StoreUsage usage = services_.admission.measure_usage(Clock::now());
-  report.set_demand(usage.demand);
-  report.set_has_refusals(usage.has_refusals);
-  report.set_is_throttled(usage.is_throttled);
-  report.set_is_congested(usage.is_congested);
+  encode_usage(services_.admission.measure_usage(Clock::now()), report);
   subscriber_->send_report(report);
 }
 
 void ReplicationNode::handle_stream_message(const proto::StreamMessage& message) {
+  for (const proto::Announcement& encoded : message.announcements()) {
+    const Result<Announcement> announcement = decode_announcement(encoded);
+    if (announcement && services_.on_announcement) services_.on_announcement(*announcement);
+  }
   apply_event([&] {
-    if (message.has_heartbeat()) return handle_heartbeat(message.heartbeat());
-    node_->get_log().add_durable_slot(SharedBytes(message.slot()));
+    if (message.has_heartbeat()) handle_heartbeat(message.heartbeat());
+    if (message.has_unconfirmed_slot()) handle_unconfirmed_slot(message.unconfirmed_slot());
+    if (message.has_confirmed_slot_checksum())
+      node_->get_log().confirm_slot(Checksum{message.confirmed_slot_checksum()});
+    if (!message.slot().empty()) node_->get_log().add_durable_slot(SharedBytes(message.slot()));
   });
+}
+
+void ReplicationNode::handle_unconfirmed_slot(const proto::UnconfirmedSlot& slot) {
+  if (slot.size() > kMaxUnconfirmedSlotSize) return;
+  if (auto bytes = decompress_bytes(slot.compressed_content(), slot.size()))
+    node_->get_log().add_unconfirmed_slot(SharedBytes(*std::move(bytes)));
 }
 
 void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {
   node_->handle_heartbeat(heartbeat.next_slot(), heartbeat.server_count());
-  services_.admission.set_quota({heartbeat.quota(), heartbeat.burst_size()});
+  services_.admission.set_quota(decode_quota(heartbeat));
   if (!heartbeat.has_membership()) return;
-  std::vector<NetworkAddress> members;
-  for (const std::string& address : heartbeat.membership().replica_addresses()) {
-    if (const auto member = parse_network_address(address)) members.push_back(*member);
+  std::vector<PoolMember> members;
+  const proto::Membership& membership = heartbeat.membership();
+  for (int index = 0; index < membership.replica_addresses_size(); ++index) {
+    const auto address = parse_network_address(membership.replica_addresses(index));
+    if (!address) continue;
+    members.emplace_back(
+        *address, index < membership.replica_zones_size() ? membership.replica_zones(index) : "");
   }
   services_.set_cache_members(members);
 }
 
 void ReplicationNode::handle_slot(const LogState& state, std::span<const Commit> commits) {
   static auto& replay_lsn = get_gauge("fenceline_replay_lsn", "The last commit that is visible");
+  if (services_.on_slot) services_.on_slot(state, commits);
   for (const Commit& commit : commits) services_.catalog.apply_commit(commit.lsn, commit.changes);
+  FENCELINE_ASSERT(services_.catalog.get_snapshot()->get_lsn() == state.lsn);
   replay_lsn.Set(static_cast<double>(state.lsn.value));
   std::vector<PendingChange> pending_changes;
   for (const auto& [sequence, intent] : state.pending_intents) {
@@ -219,14 +317,13 @@ void ReplicationNode::handle_slot(const LogState& state, std::span<const Commit>
     for (const proto::TableChange& change : intent.changes()) {
       if (const auto decoded = decode_change(change)) pending.changes.push_back(*decoded);
     }
-    if (!std::ranges::contains(pending_changes_, pending.transaction, &PendingChange::transaction))
-      std::ranges::for_each(pending.changes, services_.announce_change);
   }
   const std::scoped_lock lock(mutex_);
   pending_changes_ = std::move(pending_changes);
 }
 
 void ReplicationNode::handle_reset(const LogState& state) {
+  FENCELINE_ASSERT(services_.catalog.get_snapshot()->get_lsn() <= state.lsn);
   std::vector<TableChange> tables;
   for (const auto& [id, entry] : state.tables) tables.push_back({id, {}, entry});
   services_.catalog.reset_tables(state.lsn, tables);
@@ -267,8 +364,12 @@ Result<std::shared_ptr<TransactionTicket>> ReplicationNode::begin_transaction() 
   post_to_pipeline(id.epoch, [id, begin_lsn](CommitPipeline* pipeline) {
     if (pipeline != nullptr) pipeline->open_transaction(id.sequence, begin_lsn);
   });
+  const auto announce = [this](const ObjectReference& object, bool is_rewrite) {
+    spawn_task(get_executor(), announce_object(object, is_rewrite));
+  };
   return std::shared_ptr<TransactionTicket>(
-      new TransactionTicket{id}, [this](TransactionTicket* ticket) {
+      new TransactionTicket{.id = id, .announce_object = announce},
+      [this](TransactionTicket* ticket) {
         const std::unique_ptr<TransactionTicket> owner(ticket);
         post_to_pipeline(ticket->id.epoch,
                          [sequence = ticket->id.sequence,
@@ -302,6 +403,24 @@ ServerRole ReplicationNode::get_role() const {
   return has_lease ? ServerRole::kPrimary : ServerRole::kStandby;
 }
 
+Status ReplicationNode::check_staleness() const {
+  const ProtocolOptions& protocol = options_.protocol;
+  if (!protocol.has_staleness_limit()) return {};
+  const bool is_confirmed = staleness_clock_.is_confirmed();
+  const Duration staleness = get_staleness();
+  if (is_confirmed && staleness <= protocol.max_staleness) return {};
+  return make_error(ErrorCode::kSerializationFailure,
+                    "{} has not confirmed its log position with the store or the candidates: "
+                    "staleness_ms={}, max_staleness_ms={}; retry on another server",
+                    options_.name, staleness / 1ms, protocol.max_staleness / 1ms);
+}
+
+Task<Status> ReplicationNode::wait_for_confirmation() const {
+  const Deadline deadline = staleness_clock_.get_publication_time() + kMaxConfirmationInterval;
+  while (!check_staleness() && Clock::now() < deadline) co_await sleep_for(10ms);
+  co_return check_staleness();
+}
+
 Task<Result<Lsn>> ReplicationNode::fetch_latest_lsn(Deadline deadline) {
   // Reading the store depends on no clock and on no primary, so the primary does it too.
   const AsyncValue<Result<Lsn>> result;
@@ -320,6 +439,11 @@ Task<Result<Lsn>> ReplicationNode::fetch_latest_lsn(Deadline deadline) {
 std::vector<ReplicaStatus> ReplicationNode::get_replicas() const {
   const std::scoped_lock lock(mutex_);
   return replicas_;
+}
+
+std::string ReplicationNode::get_primary_address() const {
+  const std::scoped_lock lock(mutex_);
+  return primary_address_;
 }
 
 std::vector<PendingChange> ReplicationNode::get_pending_changes() const {

@@ -11,8 +11,10 @@
 #include "common/runtime.h"
 #include "object_store/admission_control.h"
 #include "replication/commit_log.h"
+#include "replication/probe_transport.h"
 #include "replication/protocol_node.h"
 #include "replication/replication_status.h"
+#include "replication/staleness_clock.h"
 #include "replication/stream_publisher.h"
 #include "replication/stream_subscriber.h"
 #include "replication/suspension_guard.h"
@@ -21,7 +23,13 @@ namespace fenceline {
 
 struct ReplicationOptions {
   std::string name;
+  /// The failure domain. Empty if the server is a zone of its own.
+  std::string zone;
+  /// HOST:PORT at which clients reach this server.
+  std::string sql_address;
   ProtocolOptions protocol;
+  /// Whether this replica has a disk for the objects that the primary announces.
+  bool can_stage = false;
   /// The requests per second that the store allows the whole cluster.
   double request_limit = 3500;
   /// For tests: delays what this server receives on the stream.
@@ -34,13 +42,14 @@ struct ReplicationServices {
   ObjectReader& reader;
   /// Null on a replica.
   ObjectWriter* writer;
-  PeerNetwork& network;
+  ChannelNetwork& network;
   ObjectCache& cache;
   Catalog& catalog;
   AdmissionController& admission;
-  std::function<void(const std::vector<NetworkAddress>&)> set_cache_members;
-  /// Called once for each change of an intent.
-  std::function<void(const TableChange&)> announce_change;
+  std::function<void(const std::vector<PoolMember>&)> set_cache_members;
+  /// Both may be empty. They run on the protocol's thread, and must not block.
+  std::function<void(const Announcement&)> on_announcement;
+  std::function<void(const LogState&, std::span<const Commit>)> on_slot;
 };
 
 /// Drives a `ProtocolNode` with the real store, network and clock. It has a thread of its own, so
@@ -63,20 +72,31 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
 
   ServerRole get_role() const override;
   bool is_takeover_imminent() const override { return is_takeover_imminent_; }
+  Duration get_staleness() const override { return staleness_clock_.get_staleness(); }
+  Status check_staleness() const override;
+  Task<Status> wait_for_confirmation() const override;
   Task<Result<Lsn>> fetch_latest_lsn(Deadline deadline) override;
   std::vector<ReplicaStatus> get_replicas() const override;
   std::vector<PendingChange> get_pending_changes() const override;
+  /// The peer address from which this server last requested the stream. Initially empty.
+  std::string get_primary_address() const;
 
  private:
   void handle_slot(const LogState& state, std::span<const Commit> commits) override;
   void handle_reset(const LogState& state) override;
-  void publish_objects(const std::vector<StoredObject>& objects) override;
+  void publish_objects(const std::vector<StoredObject>& objects,
+                       const std::vector<TableChange>& changes) override;
   void publish_slot(const SharedBytes& slot) override;
+  void publish_unconfirmed_slot(const SharedBytes& slot) override;
+  void publish_confirmation(Checksum slot_checksum) override;
   void follow_primary(const std::string& address) override;
+  void send_probe(const std::string& address, const proto::PositionProbe& probe) override;
 
   Executor get_executor() const { return loops_.get_executor(0); }
   Executor get_snapshot_executor() const { return loops_.get_executor(1); }
 
+  /// Creates `node_`, and only then lets other servers connect.
+  void start_protocol(IncarnationId incarnation);
   /// Runs `event` on this node's thread, and then performs the effects that it requested.
   void post_event(std::function<void()> event);
   void apply_event(const std::function<void()>& event);
@@ -87,11 +107,16 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   void log_failure(const Effect& effect, const Error& error);
   Task<> run_ticks();
   void publish_state();
+  void log_staleness();
   void send_report();
   void lead_followers(ProtocolNode::Term& term);
   ChannelHandlers accept_follower(const std::shared_ptr<Channel>& channel);
+  Task<> announce_object(ObjectReference object, bool is_rewrite);
   void handle_stream_message(const proto::StreamMessage& message);
+  void handle_unconfirmed_slot(const proto::UnconfirmedSlot& slot);
   void handle_heartbeat(const proto::Heartbeat& heartbeat);
+  proto::PositionAnswer answer_probe(const proto::PositionProbe& probe);
+  void handle_answer(const std::string& address, const proto::PositionAnswer& answer);
 
   ReplicationOptions options_;
   ReplicationServices services_;
@@ -102,12 +127,15 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   StreamPublisher publisher_;
   RequestLimit request_limit_{options_.request_limit};
   std::optional<StreamSubscriber> subscriber_;
+  std::optional<ProbeTransport> probe_transport_;
+  bool is_logged_as_stale_ = false;
   /// By the name of the operation, which is a literal.
   std::map<std::string_view, TimePoint> next_warning_times_;
 
   Event caught_up_;
   std::atomic<TimePoint> primary_expiry_;
   SuspensionGuard suspension_guard_;
+  StalenessClock staleness_clock_;
   std::atomic<bool> is_takeover_imminent_ = false;
   std::atomic<bool> is_stepping_down_ = false;
 
@@ -115,6 +143,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   /// The last transaction begun. Its epoch is 0 without a term.
   TransactionId last_transaction_;
   std::vector<ReplicaStatus> replicas_;
+  std::string primary_address_;
   std::vector<PendingChange> pending_changes_;
 
   /// The protocol's thread, and one that encodes and signs snapshots.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,12 @@ struct ReplicaStatus {
   Lsn oldest_pinned_lsn;
   /// The store reads per second that it asks for.
   double store_demand = 0;
+  /// Empty if the server is a zone of its own.
+  std::string zone;
+  /// Empty for a server of release 1.
+  std::string sql_address;
+  /// Its reported staleness plus the age of that report. Absent for a server of release 1.
+  std::optional<double> lag_seconds;
 
   /// Returns the number of commits up to `lsn` that it has not applied.
   auto compute_lag(Lsn lsn) const { return lsn.value - std::min(lsn, replay_lsn).value; }
@@ -39,6 +46,15 @@ class ReplicationStatus {
   virtual ServerRole get_role() const = 0;
   /// Whether this standby is taking over, or will try to within a quarter of a lease period.
   virtual bool is_takeover_imminent() const = 0;
+
+  /// Returns the time since this server last confirmed that it had every acknowledged commit.
+  virtual Duration get_staleness() const = 0;
+  /// Call it before taking a snapshot. Cheap enough for each statement.
+  /// Errors: kSerializationFailure if the staleness exceeds `--max-staleness`.
+  virtual Status check_staleness() const = 0;
+  /// Like `check_staleness`, but first waits for the next confirmation if that is imminent, as
+  /// after a jump of the wall clock. Waits for at most a second.
+  virtual Task<Status> wait_for_confirmation() const = 0;
 
   /// Returns a position at or after every commit acknowledged before the call.
   virtual Task<Result<Lsn>> fetch_latest_lsn(Deadline deadline) = 0;

@@ -3,7 +3,12 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cache/cache_pool.h"
+#include "cache/rendezvous_hashing.h"
+#include "common/assertion.h"
 #include "common/compression.h"
+#include "common/metrics.h"
+#include "replication/quota_messages.h"
 
 namespace fenceline {
 namespace {
@@ -11,6 +16,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kFollowerTimeout = 5s;
+/// A replica that has sent no report for this long is not chosen to stage an object.
+constexpr Duration kStagingTimeout = 1s;
 constexpr Duration kMembershipDelay = 5s;
 constexpr std::size_t kMaxRecentSize = 8 << 20;
 
@@ -18,17 +25,24 @@ constexpr std::size_t kMaxRecentSize = 8 << 20;
 
 void StreamPublisher::handle_report(const std::shared_ptr<Channel>& channel,
                                     proto::FollowerReport report) {
-  if (!followers_.contains(channel)) {
-    for (const auto& [index, message] : recent_messages_) {
-      if (index >= report.next_slot()) channel->send_shared_message(message);
-    }
-  }
   reported_usage_.has_refusals |= report.has_refusals();
   reported_usage_.is_throttled |= report.is_throttled();
   reported_usage_.is_congested |= report.is_congested();
-  Follower& follower = followers_[channel];
+  const auto [entry, is_new] = followers_.try_emplace(channel);
+  Follower& follower = entry->second;
   follower.report = std::move(report);
   follower.report_time = Clock::now();
+  if (!is_new) return;
+  if (const Result<NetworkAddress> address = parse_network_address(follower.report.peer_address());
+      address && !follower.report.is_candidate()) {
+    follower.member_id = compute_member_id(*address);
+  }
+  for (const Publication& publication : recent_messages_) {
+    if (publication.index >= follower.report.next_slot() &&
+        is_recipient(follower, publication, compute_min_score(publication))) {
+      channel->send_shared_message(publication.message);
+    }
+  }
 }
 
 void StreamPublisher::close_all() {
@@ -37,30 +51,95 @@ void StreamPublisher::close_all() {
 }
 
 void StreamPublisher::publish_slot(SlotIndex index, const SharedBytes& slot) {
+  send_announcements();
   proto::StreamMessage message;
   message.set_slot(slot.get_view());
   publish_message(index, message);
 }
 
-void StreamPublisher::publish_objects(SlotIndex index, const std::vector<StoredObject>& objects) {
+void StreamPublisher::publish_unconfirmed_slot(SlotIndex index, const SharedBytes& slot) {
+  send_announcements();
   proto::StreamMessage message;
-  std::size_t streamed_size = 0;
-  for (const StoredObject& object : objects) {
-    if ((streamed_size += object.bytes.size()) > kMaxStreamedSize) break;
-    proto::StreamedObject& streamed = *message.add_objects();
-    encode_reference(object.reference, *streamed.mutable_reference());
-    streamed.set_compressed_content(compress_bytes(object.bytes.get_view()));
-  }
+  message.mutable_unconfirmed_slot()->set_size(slot.size());
+  message.mutable_unconfirmed_slot()->set_compressed_content(compress_bytes(slot.get_view()));
   publish_message(index, message);
 }
 
-void StreamPublisher::publish_message(SlotIndex index, const proto::StreamMessage& message) {
-  const SharedBytes& bytes =
-      recent_messages_.emplace_back(index, message.SerializeAsString()).second;
-  for (const auto& [channel, follower] : followers_) channel->send_shared_message(bytes);
-  for (recent_size_ += bytes.size(); recent_size_ > kMaxRecentSize; recent_messages_.pop_front()) {
-    recent_size_ -= recent_messages_.front().second.size();
+void StreamPublisher::publish_confirmation(SlotIndex index, Checksum slot_checksum) {
+  send_announcements();
+  proto::StreamMessage message;
+  message.set_confirmed_slot_checksum(slot_checksum.value);
+  publish_message(index, message);
+}
+
+void StreamPublisher::publish_objects(SlotIndex index, const EncodedObjects& objects) {
+  for (const proto::StreamedObject& object : objects.full_copies) {
+    proto::StreamMessage message;
+    *message.add_objects() = object;
+    const Extent extent{.checksum = {object.reference().checksum()}};
+    publish_message(index, message, get_default_placement(extent).hash);
   }
+  if (!objects.broadcast.objects().empty()) publish_message(index, objects.broadcast);
+}
+
+bool StreamPublisher::queue_announcement(const ObjectReference& object, bool is_rewrite) {
+  const TimePoint now = Clock::now();
+  std::vector<MemberId> replicas;
+  for (const Follower& follower : followers_ | std::views::values) {
+    if (follower.member_id && follower.report.can_stage() &&
+        now < follower.report_time + kStagingTimeout)
+      replicas.push_back(*follower.member_id);
+  }
+  const auto announcement =
+      announcement_policy_.make_announcement(object, is_rewrite, replicas, now);
+  if (!announcement) return false;
+  encode_announcement(*announcement, *queued_announcements_.add_announcements());
+  return queued_announcements_.announcements_size() == 1;
+}
+
+void StreamPublisher::send_announcements() {
+  if (queued_announcements_.announcements().empty()) return;
+  const SharedBytes bytes(std::exchange(queued_announcements_, {}).SerializeAsString());
+  for (const auto& [channel, follower] : followers_) {
+    if (!follower.report.is_candidate()) channel->send_shared_message(bytes);
+  }
+}
+
+std::uint64_t StreamPublisher::compute_min_score(const Publication& publication) const {
+  if (!publication.placement_hash) return 0;
+  std::vector<std::uint64_t> scores;
+  for (const Follower& follower : followers_ | std::views::values) {
+    if (follower.member_id)
+      scores.push_back(compute_rendezvous_score(*follower.member_id, *publication.placement_hash));
+  }
+  if (scores.size() <= kHolderCount) return 0;
+  std::ranges::nth_element(scores, scores.begin() + kHolderCount - 1, std::greater());
+  return scores[kHolderCount - 1];
+}
+
+bool StreamPublisher::is_recipient(const Follower& follower, const Publication& publication,
+                                   std::uint64_t min_score) {
+  return !publication.placement_hash || !follower.member_id ||
+         compute_rendezvous_score(*follower.member_id, *publication.placement_hash) >= min_score;
+}
+
+void StreamPublisher::publish_message(SlotIndex index, const proto::StreamMessage& message,
+                                      std::optional<std::uint64_t> placement_hash) {
+  static auto& sent_size =
+      get_counter("fenceline_stream_sent_bytes_total", "Slots and objects sent to all followers");
+  FENCELINE_ASSERT(recent_messages_.empty() ? recent_size_ == 0
+                                            : recent_messages_.back().index <= index);
+  const Publication& publication = recent_messages_.emplace_back(
+      index, SharedBytes(message.SerializeAsString()), placement_hash);
+  const std::uint64_t min_score = compute_min_score(publication);
+  for (const auto& [channel, follower] : followers_) {
+    if (!is_recipient(follower, publication, min_score)) continue;
+    channel->send_shared_message(publication.message);
+    sent_size.Increment(static_cast<double>(publication.message.size()));
+  }
+  recent_size_ += publication.message.size();
+  for (; recent_size_ > kMaxRecentSize; recent_messages_.pop_front())
+    recent_size_ -= recent_messages_.front().message.size();
 }
 
 void StreamPublisher::update_membership() {
@@ -69,13 +148,14 @@ void StreamPublisher::update_membership() {
     if (is_silent) entry.first->close();
     return is_silent;
   });
-  std::vector<std::string> addresses;
+  decltype(members_) members;
   for (const Follower& follower : followers_ | std::views::values) {
-    if (!follower.report.is_candidate()) addresses.push_back(follower.report.peer_address());
+    if (!follower.report.is_candidate())
+      members.emplace_back(follower.report.peer_address(), follower.report.zone());
   }
-  std::ranges::sort(addresses);
-  if (addresses == replica_addresses_) return;
-  replica_addresses_ = std::move(addresses);
+  std::ranges::sort(members);
+  if (members == members_) return;
+  members_ = std::move(members);
   for (Follower& follower : followers_ | std::views::values) follower.knows_membership = false;
 }
 
@@ -83,28 +163,29 @@ StoreQuota StreamPublisher::send_heartbeats(SlotIndex next_slot, RequestLimit& r
                                             const StoreUsage& own_usage) {
   if (!membership_start_) membership_start_ = make_deadline(next_slot > 1 ? kMembershipDelay : 0s);
   update_membership();
-  std::vector<double> demands;
-  for (const Follower& follower : followers_ | std::views::values) {
-    // Also replaces NaN, which would spread to the quota of every server.
-    demands.push_back(follower.report.demand() > 0 ? follower.report.demand() : 0);
-  }
-  demands.push_back(own_usage.demand);
+  std::vector<StoreUsage> usages;
+  for (const Follower& follower : followers_ | std::views::values)
+    usages.push_back(decode_usage(follower.report));
+  usages.push_back(own_usage);
   StoreUsage usage = std::exchange(reported_usage_, {});
   usage.has_refusals |= own_usage.has_refusals;
   usage.is_throttled |= own_usage.is_throttled;
   usage.is_congested |= own_usage.is_congested;
-  const std::vector<StoreQuota> quotas = divide_request_limit(
-      request_limit.update_limit(usage, Clock::now()), demands, own_usage.reserved_usage);
+  const std::vector<StoreQuota> quotas =
+      divide_request_limit(request_limit.update_limit(usage, Clock::now()), usages);
+  FENCELINE_ASSERT(quotas.size() == followers_.size() + 1);
   for (const auto& [entry, quota] : std::views::zip(followers_, quotas)) {
     proto::StreamMessage message;
     proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
     heartbeat.set_next_slot(next_slot);
-    heartbeat.set_quota(quota.rate);
-    heartbeat.set_burst_size(quota.burst_size);
-    heartbeat.set_server_count(static_cast<std::uint32_t>(demands.size()));
+    encode_quota(quota, heartbeat);
+    heartbeat.set_server_count(static_cast<std::uint32_t>(usages.size()));
     if (Clock::now() >= *membership_start_ && !std::exchange(entry.second.knows_membership, true)) {
-      heartbeat.mutable_membership()->mutable_replica_addresses()->Add(replica_addresses_.begin(),
-                                                                       replica_addresses_.end());
+      proto::Membership& membership = *heartbeat.mutable_membership();
+      for (const auto& [address, zone] : members_) {
+        membership.add_replica_addresses(address);
+        membership.add_replica_zones(zone);
+      }
     }
     entry.first->send_shared_message(SharedBytes(message.SerializeAsString()));
   }
@@ -112,13 +193,19 @@ StoreQuota StreamPublisher::send_heartbeats(SlotIndex next_slot, RequestLimit& r
 }
 
 std::vector<ReplicaStatus> StreamPublisher::get_replicas() const {
+  const TimePoint now = Clock::now();
   std::vector<ReplicaStatus> replicas;
   for (const Follower& follower : followers_ | std::views::values) {
     const proto::FollowerReport& report = follower.report;
+    std::optional<double> lag_seconds;
+    if (report.has_staleness_ms()) {
+      const auto report_age_ms = static_cast<double>((now - follower.report_time) / 1ms);
+      lag_seconds = (static_cast<double>(report.staleness_ms()) + report_age_ms) / 1000;
+    }
     replicas.push_back({report.name(), report.peer_address(),
                         report.is_candidate() ? ServerRole::kStandby : ServerRole::kReplica,
-                        Lsn{report.replay_lsn()}, Lsn{report.oldest_pinned_lsn()},
-                        report.demand()});
+                        Lsn{report.replay_lsn()}, Lsn{report.oldest_pinned_lsn()}, report.demand(),
+                        report.zone(), report.sql_address(), lag_seconds});
   }
   std::ranges::sort(replicas, {}, &ReplicaStatus::name);
   return replicas;

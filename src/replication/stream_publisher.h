@@ -9,18 +9,22 @@
 
 #include "log/log_format.h"
 #include "object_store/admission_control.h"
+#include "replication/announcement_policy.h"
 #include "replication/replication_status.h"
 #include "replication/stream_messages.pb.h"
+#include "replication/streamed_objects.h"
 #include "rpc/peer_network.h"
 
 namespace fenceline {
 
-/// The bytes of objects that precede one slot. Followers discover further ones in the store.
-inline constexpr std::size_t kMaxStreamedSize = 16 << 20;
-
-/// The primary's side of the stream. It never waits for a follower. Not thread-safe.
+/// The primary's side of the stream. It never waits for a follower, and no follower receives
+/// anything through another. Not thread-safe.
 class StreamPublisher {
  public:
+  /// The full copy of a large object goes to its holders: the standbys, and this many replicas, in
+  /// the order in which the pool's readers ask for it.
+  static constexpr std::size_t kHolderCount = 3;
+
   void handle_report(const std::shared_ptr<Channel>& channel, proto::FollowerReport report);
   void remove_follower(const std::shared_ptr<Channel>& channel) { followers_.erase(channel); }
 
@@ -28,8 +32,16 @@ class StreamPublisher {
   void close_all();
 
   /// `index` is that of the slot with their intents, which is published afterwards.
-  void publish_objects(SlotIndex index, const std::vector<StoredObject>& objects);
+  void publish_objects(SlotIndex index, const EncodedObjects& objects);
+  /// See `SlotPublisher` for these three. Each first sends the queued announcements.
   void publish_slot(SlotIndex index, const SharedBytes& slot);
+  void publish_unconfirmed_slot(SlotIndex index, const SharedBytes& slot);
+  void publish_confirmation(SlotIndex index, Checksum slot_checksum);
+
+  /// Queues the message that `object` is in the store, unless `AnnouncementPolicy` omits it.
+  /// Returns whether it is the first in the queue; the caller then schedules `send_announcements`.
+  bool queue_announcement(const ObjectReference& object, bool is_rewrite);
+  void send_announcements();
 
   /// Sends each follower a heartbeat with its share of `request_limit`, and returns the primary's.
   StoreQuota send_heartbeats(SlotIndex next_slot, RequestLimit& request_limit,
@@ -42,18 +54,35 @@ class StreamPublisher {
     proto::FollowerReport report;
     TimePoint report_time;
     bool knows_membership = false;
+    /// Set for a replica.
+    std::optional<MemberId> member_id;
   };
 
-  void publish_message(SlotIndex index, const proto::StreamMessage& message);
+  struct Publication {
+    SlotIndex index = 0;
+    SharedBytes message;
+    /// Set for a full copy, which only its holders get.
+    std::optional<std::uint64_t> placement_hash;
+  };
+
+  /// Returns the lowest rendezvous score of a replica that is a recipient of `publication`.
+  std::uint64_t compute_min_score(const Publication& publication) const;
+  static bool is_recipient(const Follower& follower, const Publication& publication,
+                           std::uint64_t min_score);
+  void publish_message(SlotIndex index, const proto::StreamMessage& message,
+                       std::optional<std::uint64_t> placement_hash = {});
   void update_membership();
 
   std::map<std::shared_ptr<Channel>, Follower> followers_;
   /// Lets a follower that reconnects continue without the store.
-  std::deque<std::pair<SlotIndex, SharedBytes>> recent_messages_;
+  std::deque<Publication> recent_messages_;
   std::size_t recent_size_ = 0;
+  AnnouncementPolicy announcement_policy_;
+  proto::StreamMessage queued_announcements_;
   /// What the followers have reported since the last heartbeat.
   StoreUsage reported_usage_;
-  std::vector<std::string> replica_addresses_;
+  /// The address and the zone of each replica, sorted.
+  std::vector<std::pair<std::string, std::string>> members_;
   /// After a takeover, replicas keep their last membership until all have had time to reconnect.
   std::optional<TimePoint> membership_start_;
 };

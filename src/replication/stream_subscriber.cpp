@@ -2,10 +2,9 @@
 
 #include <boost/asio/post.hpp>
 
-#include "catalog/table_version.h"
-#include "common/compression.h"
+#include "common/assertion.h"
 #include "common/concurrency.h"
-#include "replication/stream_publisher.h"
+#include "replication/streamed_objects.h"
 
 namespace fenceline {
 namespace {
@@ -43,6 +42,7 @@ void StreamSubscriber::close_stream() {
 }
 
 void StreamSubscriber::send_report(const proto::FollowerReport& report) {
+  FENCELINE_ASSERT(has_stream());
   channel_->send_message(report.SerializeAsString());
 }
 
@@ -51,14 +51,9 @@ Task<> StreamSubscriber::receive_message(std::string bytes) {
   proto::StreamMessage message;
   if (!message.ParseFromString(bytes)) co_return;
   last_message_time_ = Clock::now();
-  for (const proto::StreamedObject& object : message.objects()) {
-    const Result<ObjectReference> reference = decode_reference(object.reference());
-    if (!reference || reference->size > kMaxStreamedSize) continue;
-    if (auto content = decompress_bytes(object.compressed_content(), reference->size)) {
-      insert_streamed_object(cache_, {*reference, SharedBytes(*std::move(content))});
-    }
-  }
-  if (message.has_heartbeat() || !message.slot().empty()) on_message_(message);
+  for (const proto::StreamedObject& object : message.objects())
+    receive_streamed_object(object, cache_);
+  if (message.objects().empty()) on_message_(message);
 }
 
 }  // namespace fenceline

@@ -15,8 +15,8 @@ class StreamSubscriber {
  public:
   using MessageHandler = std::function<void(const proto::StreamMessage&)>;
 
-  /// `on_message` runs on `executor`, `log_delay` after a slot or a heartbeat arrives. Objects go
-  /// to `cache`. Stop `executor` before destroying this.
+  /// `on_message` runs on `executor`, `log_delay` after a message arrives. Objects go to `cache`
+  /// instead. Stop `executor` before destroying this.
   StreamSubscriber(Executor executor, ChannelNetwork& network, ObjectCache& cache,
                    Duration log_delay, MessageHandler on_message)
       : executor_(std::move(executor)),

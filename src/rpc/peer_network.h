@@ -16,8 +16,14 @@ namespace fenceline {
 
 class TlsChannel;
 
-/// The first byte on a connection.
-enum class PeerService : char { kCache = 'C', kLogStream = 'L' };
+/// The first byte on a connection. 'C' is the cache protocol of release 1, which is not served.
+enum class PeerService : char {
+  kCache = 'F',
+  kBackgroundCache = 'B',
+  kLogStream = 'L',
+  kPositionProbe = 'P',
+  kResidencyPlan = 'R'
+};
 
 /// Opens and accepts channels. The simulator has an implementation without sockets.
 class ChannelNetwork {

@@ -8,6 +8,7 @@
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/write.hpp>
 
+#include "common/assertion.h"
 #include "common/byte_order.h"
 
 namespace fenceline {
@@ -73,6 +74,7 @@ void TlsChannel::flush_queue() {
 }
 
 void TlsChannel::start_writer() {
+  FENCELINE_ASSERT(!has_writer_);
   has_writer_ = true;
   // Posted, because the task would otherwise start on this thread, which holds `mutex_`.
   asio::post(executor_,
@@ -87,11 +89,14 @@ bool TlsChannel::write_chunk() {
     SharedBytes& bytes = backlog_.front();
     const std::size_t size = std::min(bytes.size(), kChunkSize);
     has_failed = !session_.encrypt_bytes(bytes.get_view().substr(0, size));
+    FENCELINE_ASSERT(size <= backlog_size_);
     backlog_size_ -= size;
     bytes = bytes.slice(size, bytes.size() - size);
     if (bytes.size() == 0) backlog_.pop_front();
   }
   if (!has_failed && !tail_.empty() && output.size() < kChunkSize) {
+    // `tail_` follows `backlog_` in the order of the messages.
+    FENCELINE_ASSERT(backlog_.empty() && backlog_size_ == 0);
     has_failed = !session_.encrypt_bytes(tail_);
     tail_.clear();
   }
@@ -109,6 +114,7 @@ Task<> TlsChannel::write_backlog(std::shared_ptr<TlsChannel> self) {
   for (boost::system::error_code error; !error;) {
     {
       const std::scoped_lock lock(self->mutex_);
+      FENCELINE_ASSERT(self->has_writer_);
       self->has_writer_ = self->write_chunk();
       if (!self->has_writer_) co_return;
     }
@@ -187,6 +193,7 @@ bool TlsChannel::decrypt_input(std::size_t ciphertext_size) {
 Task<> TlsChannel::read_messages(const std::function<void(std::string_view)>& on_message) {
   {
     const std::scoped_lock lock(mutex_);
+    FENCELINE_ASSERT(has_writer_);
     has_writer_ = false;
   }
   while (!is_closed_ && input_.size() <= kMaxQueuedSize) {
@@ -201,6 +208,7 @@ Task<> TlsChannel::read_messages(const std::function<void(std::string_view)>& on
 
 void TlsChannel::dispatch_messages(const std::function<void(std::string_view)>& on_message) {
   std::unique_lock lock(mutex_);
+  FENCELINE_ASSERT(!is_dispatching_);
   is_dispatching_ = true;
   lock.unlock();
   std::string_view rest = input_;

@@ -8,6 +8,7 @@
 #include "common/byte_order.h"
 #include "schema/array_text.h"
 #include "schema/datetime_text.h"
+#include "schema/interval_text.h"
 #include "schema/number_text.h"
 #include "schema/numeric_binary.h"
 #include "schema/object_identifier.h"
@@ -266,10 +267,13 @@ Result<Value> parse_binary(const DataType& type, std::string_view bytes) {
       if (time < 0 || time > kMicrosecondsPerDay) return make_binary_error(type, bytes);
       return time;
     }
-    case kInterval:
-      return std::bit_cast<Int128>(Interval{load_big_endian<std::int32_t>(data + 12),
-                                            load_big_endian<std::int32_t>(data + 8),
-                                            load_big_endian<std::int64_t>(data)});
+    case kInterval: {
+      const Interval interval{load_big_endian<std::int32_t>(data + 12),
+                              load_big_endian<std::int32_t>(data + 8),
+                              load_big_endian<std::int64_t>(data)};
+      if (is_infinite(interval)) return parse_text(type, "infinity", {});
+      return std::bit_cast<Int128>(interval);
+    }
     case kBytea:
     case kUuid:
       return std::string(bytes);

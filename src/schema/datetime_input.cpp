@@ -38,12 +38,13 @@ struct DateTimeFields {
 /// Reads `[date] [time] [AM|PM] [zone] [BC|AD]`.
 class DateTimeParser {
  public:
-  DateTimeParser(TypeId type, std::string_view text)
-      : type_(type), text_(text), rest_(absl::StripAsciiWhitespace(text)) {}
+  DateTimeParser(TypeId type, std::string_view text) : type_(type), text_(text) {}
 
   Result<DateTimeFields> parse_fields() {
+    rest_ = absl::StripAsciiWhitespace(text_);
     const bool starts_with_time = rest_.substr(0, 3).contains(':');
-    if (type_ != TypeId::kTime || !starts_with_time) RETURN_IF_ERROR(parse_date());
+    has_date_ = type_ != TypeId::kTime || !starts_with_time;
+    if (has_date_) RETURN_IF_ERROR(parse_date());
     if (!absl::ConsumePrefix(&rest_, "T") && !absl::ConsumePrefix(&rest_, "t"))
       skip_separators(" ,");
     if (starts_with_digit()) {
@@ -184,6 +185,10 @@ class DateTimeParser {
       fields_.time_zone = find_time_zone_abbreviation(word);
       if (!fields_.time_zone) fields_.time_zone = find_time_zone(word);
       if (!fields_.time_zone) return make_syntax_error();
+      // The offset of a zone with transitions depends on the date.
+      absl::TimeZone::CivilTransition transition;
+      if (!has_date_ && fields_.time_zone->NextTransition(absl::InfinitePast(), &transition))
+        return make_syntax_error();
     }
     return {};
   }
@@ -192,7 +197,47 @@ class DateTimeParser {
   std::string_view text_;
   std::string_view rest_;
   DateTimeFields fields_;
+  bool has_date_ = false;
 };
+
+/// Returns whether `text` starts with `pattern`, in which `0` stands for any digit.
+bool starts_with_pattern(std::string_view text, std::string_view pattern) {
+  if (text.size() < pattern.size()) return false;
+  bool matches = true;
+  for (std::size_t index = 0; index < pattern.size(); ++index) {
+    matches &= pattern[index] == '0' ? text[index] >= '0' && text[index] <= '9'
+                                     : text[index] == pattern[index];
+  }
+  return matches;
+}
+
+/// The common case of `DateTimeParser`: `YYYY-MM-DD[ HH:MM:SS[.FFFFFF][+00]]`.
+/// Returns false for any other text.
+bool parse_iso_fields(std::string_view text, DateTimeFields& fields) {
+  constexpr std::string_view kDatePattern = "0000-00-00";
+  constexpr std::string_view kTimePattern = " 00:00:00";
+  const auto get_digit_pair = [&](std::size_t index) {
+    return (text[index] - '0') * 10 + (text[index + 1] - '0');
+  };
+  if (!starts_with_pattern(text, kDatePattern)) return false;
+  fields.year = get_digit_pair(0) * 100 + get_digit_pair(2);
+  fields.month = get_digit_pair(5);
+  fields.day = get_digit_pair(8);
+  text.remove_prefix(kDatePattern.size());
+  if (!starts_with_pattern(text, kTimePattern)) return text.empty();
+  fields.hour = get_digit_pair(1);
+  fields.minute = get_digit_pair(4);
+  fields.second = get_digit_pair(7);
+  text.remove_prefix(kTimePattern.size());
+  if (absl::ConsumePrefix(&text, ".")) {
+    for (std::int64_t unit = kMicrosecondsPerSecond / 10;
+         unit > 0 && starts_with_pattern(text, "0"); unit /= 10, text.remove_prefix(1)) {
+      fields.microsecond += (text[0] - '0') * unit;
+    }
+  }
+  if (text == "+00") fields.utc_offset_seconds = 0;
+  return text.empty() || fields.utc_offset_seconds;
+}
 
 std::optional<std::int64_t> get_days_since_epoch(const DateTimeFields& fields) {
   const std::int64_t year = fields.is_before_common_era ? 1 - fields.year : fields.year;
@@ -234,7 +279,10 @@ Result<std::int64_t> parse_datetime(TypeId type, std::string_view text,
                                     const absl::TimeZone& time_zone) {
   if (auto special = parse_special_value(type, text)) return *std::move(special);
   DateTimeParser parser(type, text);
-  ASSIGN_OR_RETURN(const DateTimeFields fields, parser.parse_fields());
+  DateTimeFields fields;
+  if (type == TypeId::kTime || !parse_iso_fields(text, fields)) {
+    ASSIGN_OR_RETURN(fields, parser.parse_fields());
+  }
   const std::optional<std::int64_t> days = get_days_since_epoch(fields);
   const std::optional<std::int64_t> time = get_time_of_day(fields);
   if (!days || !time) return parser.make_range_error();

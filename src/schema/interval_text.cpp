@@ -40,6 +40,9 @@ constexpr auto kUnits = std::to_array<IntervalUnit>({
     {"mil mils millennium millennia", 12000},
 });
 
+/// The bits of microseconds and milliseconds in a set of indexes of `kUnits`.
+constexpr unsigned kSubsecondUnits = 0b11;
+
 /// The number `whole` + `fraction`; both have its sign.
 struct Quantity {
   bool is_negative = false;
@@ -101,6 +104,11 @@ class IntervalParser {
     return consume_quantity(is_negative);
   }
 
+  /// Returns false if an earlier field has one of the units in `unit_bits`.
+  bool reserve_units(unsigned unit_bits) {
+    return (std::exchange(used_units_, used_units_ | unit_bits) & unit_bits) == 0;
+  }
+
   /// A fraction spills into smaller units, with 30 days to a month. A fraction of a year or more is
   /// rounded to months.
   bool add_quantity(const Quantity& quantity, std::string_view unit_name) {
@@ -109,8 +117,11 @@ class IntervalParser {
       return std::ranges::contains(names, unit_name);
     });
     if (unit == kUnits.end()) return false;
-    const unsigned unit_bit = 1U << (unit - kUnits.begin());
-    if ((std::exchange(used_units_, used_units_ | unit_bit) & unit_bit) != 0) return false;
+    if (!reserve_units(1U << (unit - kUnits.begin()))) return false;
+    if (unit->microseconds == kMicrosecondsPerSecond && quantity.fraction != 0 &&
+        !reserve_units(kSubsecondUnits)) {
+      return false;
+    }
     months_ += quantity.whole * unit->months;
     days_ += quantity.whole * unit->days;
     microseconds_ += quantity.whole * unit->microseconds;
@@ -132,11 +143,14 @@ class IntervalParser {
     const std::optional<Quantity> second = consume_quantity(first.is_negative);
     if (!second || first.fraction != 0) return false;
     is_field_out_of_range_ |= second->whole > 59 || second->whole < -59;
-    if (second->fraction != 0) return add_quantity(first, "m") && add_quantity(*second, "s");
+    if (second->fraction != 0) {
+      return add_quantity({}, "h") && add_quantity(first, "m") && add_quantity(*second, "s");
+    }
     std::optional<Quantity> third = Quantity();
     if (absl::ConsumePrefix(&rest_, ":")) third = consume_quantity(first.is_negative);
     if (!third) return false;
     is_field_out_of_range_ |= third->whole > 60 || third->whole < -60;
+    if (third->fraction == 0 && !reserve_units(kSubsecondUnits)) return false;
     return add_quantity(first, "h") && add_quantity(*second, "m") && add_quantity(*third, "s");
   }
 
@@ -220,7 +234,8 @@ Result<Interval> parse_interval(std::string_view text) {
     return make_error(ErrorCode::kInvalidDatetimeFormat,
                       "invalid input syntax for type interval: \"{}\"", text);
   }
-  if (const std::optional<Interval> interval = parser.get_interval()) return *interval;
+  if (const std::optional<Interval> interval = parser.get_interval())
+    return is_infinite(*interval) ? parse_interval("infinity") : *interval;
   return make_error(ErrorCode::kDatetimeFieldOverflow, "interval field value out of range: \"{}\"",
                     text);
 }

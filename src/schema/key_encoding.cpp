@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 #include "common/assertion.h"
 #include "common/byte_order.h"
@@ -25,11 +26,15 @@ void append_encoded(EncodedKey& key, Int128 value) {
   append_big_endian(key, static_cast<std::uint64_t>(value));
 }
 
-void append_encoded(EncodedKey& key, double value) {
+std::uint64_t get_ordered_bits(double value) {
   if (value == 0) value = 0;  // -0 equals 0.
   if (std::isnan(value)) value = std::numeric_limits<double>::quiet_NaN();
   const auto bits = std::bit_cast<std::uint64_t>(value);
-  append_big_endian(key, (bits & kSignBit) != 0 ? ~bits : bits | kSignBit);
+  return (bits & kSignBit) != 0 ? ~bits : bits | kSignBit;
+}
+
+void append_encoded(EncodedKey& key, double value) {
+  append_big_endian(key, get_ordered_bits(value));
 }
 
 void append_encoded(EncodedKey& key, std::string_view value) {
@@ -79,6 +84,22 @@ void append_key_value(EncodedKey& key, const ColumnVector& column, std::size_t r
     case PhysicalType::kBytes:
       return append_encoded(key, column.get_bytes(row));
   }
+}
+
+std::strong_ordering compare_key_values(const ColumnVector& column, std::size_t left_row,
+                                        std::size_t right_row) {
+  switch (column.physical_type) {
+    case PhysicalType::kInteger:
+      return column.integers[left_row] <=> column.integers[right_row];
+    case PhysicalType::kWideInteger:
+      return column.wide_integers[left_row] <=> column.wide_integers[right_row];
+    case PhysicalType::kDouble:
+      return get_ordered_bits(column.doubles[left_row]) <=>
+             get_ordered_bits(column.doubles[right_row]);
+    case PhysicalType::kBytes:
+      return column.get_bytes(left_row) <=> column.get_bytes(right_row);
+  }
+  std::unreachable();
 }
 
 EncodedKey encode_key_value(const Value& value) {

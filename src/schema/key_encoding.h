@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstddef>
 #include <optional>
 #include <string>
@@ -18,6 +19,10 @@ using EncodedKey = std::string;
 void append_key_value(EncodedKey& key, const Value& value);
 void append_key_value(EncodedKey& key, const ColumnVector& column, std::size_t row);
 EncodedKey encode_key_value(const Value& value);
+
+/// Compares two values of `column`, neither of which is NULL, in the order of their encodings.
+std::strong_ordering compare_key_values(const ColumnVector& column, std::size_t left_row,
+                                        std::size_t right_row);
 
 /// Decodes the first value of `key` and removes it. Returns nothing if `key` is malformed.
 std::optional<Value> consume_key_value(std::string_view& key, PhysicalType type);

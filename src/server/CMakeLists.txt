@@ -1,5 +1,5 @@
 fenceline_add_library(server
-  PUBLIC fenceline_replication
+  PUBLIC fenceline_replication fenceline_residency
   PRIVATE fenceline_maintenance fenceline_pgwire fenceline_sql_engine fenceline_sql_lookup
           fenceline_sql_session nlohmann_json::nlohmann_json)
 

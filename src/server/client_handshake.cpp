@@ -41,7 +41,8 @@ ScramVerifier make_mock_verifier(const std::string& user, const std::string& clu
 
 }  // namespace
 
-Task<Result<InitialMessage>> read_startup_message(ClientSocket& socket, const TlsIdentity* tls) {
+Task<Result<InitialMessage>> read_startup_message(ClientSocket& socket, const TlsIdentity* tls,
+                                                  Executor tls_executor) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_handshake_frame(socket, false));
     CO_ASSIGN_OR_RETURN(InitialMessage message, decode_initial_message(frame.body));
@@ -58,17 +59,15 @@ Task<Result<InitialMessage>> read_startup_message(ClientSocket& socket, const Tl
                            "received unencrypted data after SSL request");
     }
     CO_RETURN_IF_ERROR(co_await socket.flush());
-    CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls));
+    CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls, tls_executor));
   }
 }
 
-Task<Status> authenticate_client(ClientSocket& socket, const TlsIdentity* tls,
-                                 const std::string& user, const std::string& verifier,
-                                 const std::string& cluster_secret) {
+Task<Status> authenticate_client(ClientSocket& socket, const std::string& user,
+                                 const std::string& verifier, const std::string& cluster_secret) {
   ScramExchange exchange(
       parse_scram_verifier(verifier).value_or(make_mock_verifier(user, cluster_secret)),
-      absl::Base64Escape(generate_random_bytes(18)),
-      socket.has_tls() ? tls->get_channel_binding() : "");
+      absl::Base64Escape(generate_random_bytes(18)), socket.get_channel_binding());
   CO_ASSIGN_OR_RETURN(std::string_view body,
                       co_await exchange_sasl_message(socket, AuthenticationStep::kSasl,
                                                      exchange.get_mechanism_list()));

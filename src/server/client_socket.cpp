@@ -1,7 +1,9 @@
 #include "server/client_socket.h"
 
-#include <openssl/x509.h>
+#include <netinet/tcp.h>
+#include <poll.h>
 
+#include <boost/asio/co_spawn.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -14,7 +16,22 @@ using boost::system::error_code;
 
 constexpr std::size_t kInitialBufferSize = 4 << 10;
 /// An idle connection keeps no larger buffer.
+constexpr std::size_t kMaxIdleBufferSize = 8 << 10;
+/// Bounds the time of one system call.
+constexpr std::size_t kMaxTransferSize = 256 << 10;
+/// A larger buffer is kept only for the message that needs it.
 constexpr std::size_t kMaxRetainedSize = 256 << 10;
+/// The replies of a pipeline share one write if its requests complete within this time.
+constexpr Duration kMaxReplyDelay = std::chrono::milliseconds(1);
+/// TCP_RTO_MAX_MS, which Linux refuses before version 6.15. It limits the interval of window
+/// probes.
+constexpr int kMaxRetransmissionTimeoutOption = 44;
+/// The kernel itself ends an idle connection after two minutes without an answer to its probes.
+constexpr std::array<std::pair<int, int>, 4> kProbeOptions{
+    {{TCP_KEEPIDLE, 4},
+     {TCP_KEEPINTVL, 1},
+     {TCP_KEEPCNT, 120},
+     {kMaxRetransmissionTimeoutOption, 3000}}};
 
 Status make_status(const error_code& error) {
   if (!error) return {};
@@ -24,41 +41,16 @@ Status make_status(const error_code& error) {
 
 auto capture_error(error_code& error) { return asio::redirect_error(asio::use_awaitable, error); }
 
-std::string compute_channel_binding(X509* certificate) {
-  int digest_id = NID_undef;
-  X509_get_signature_info(certificate, &digest_id, nullptr, nullptr, nullptr);
-  const EVP_MD* digest =
-      digest_id == NID_md5 || digest_id == NID_sha1 ? EVP_sha256() : EVP_get_digestbynid(digest_id);
-  std::array<unsigned char, EVP_MAX_MD_SIZE> hash{};
-  unsigned int size = 0;
-  if (digest != nullptr) X509_digest(certificate, digest, hash.data(), &size);
-  return {hash.begin(), hash.begin() + size};
+Task<Status> perform_handshake(asio::ssl::stream<TcpSocket&>& stream) {
+  error_code error;
+  co_await stream.async_handshake(asio::ssl::stream_base::server, capture_error(error));
+  co_return make_status(error);
 }
 
 }  // namespace
 
-Result<std::unique_ptr<TlsIdentity>> TlsIdentity::load(const std::string& certificate_file,
-                                                       const std::string& key_file) {
-  auto identity = std::make_unique<TlsIdentity>();
-  identity->context_ = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_server);
-  asio::ssl::context& context = *identity->context_;
-  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-  error_code error;
-  context.use_certificate_chain_file(certificate_file, error);
-  if (!error) context.use_private_key_file(key_file, asio::ssl::context::pem, error);
-  if (error) {
-    return make_error(ErrorCode::kInvalidParameterValue,
-                      "cannot load the certificate {} with the key {}: {}", certificate_file,
-                      key_file, error.message());
-  }
-  identity->channel_binding_ =
-      compute_channel_binding(SSL_CTX_get0_certificate(context.native_handle()));
-  return identity;
-}
-
-TlsIdentity::~TlsIdentity() = default;
-
 struct ClientSocket::Tls {
+  TlsCertificate certificate;
   asio::ssl::stream<TcpSocket&> stream;
 };
 
@@ -69,24 +61,45 @@ struct ClientSocket::Timer {
 ClientSocket::ClientSocket(TcpSocket socket) : socket_(std::move(socket)) {
   error_code ignored;
   socket_.non_blocking(true, ignored);
+  for (const auto& [option, value] : kProbeOptions)
+    setsockopt(socket_.native_handle(), IPPROTO_TCP, option, &value, sizeof(value));
 }
 
 ClientSocket::~ClientSocket() = default;
 
-Task<Status> ClientSocket::start_tls(const TlsIdentity& identity) {
-  tls_ = std::make_unique<Tls>(asio::ssl::stream<TcpSocket&>(socket_, identity.get_context()));
-  error_code error;
-  co_await tls_->stream.async_handshake(asio::ssl::stream_base::server, capture_error(error));
-  co_return make_status(error);
+Task<Status> ClientSocket::start_tls(const TlsIdentity& identity, Executor executor) {
+  const TlsCertificate certificate = identity.get_certificate();
+  tls_ = std::make_unique<Tls>(certificate,
+                               asio::ssl::stream<TcpSocket&>(socket_, *certificate.context));
+  handshake_descriptor_ = socket_.native_handle();
+  const Status status =
+      co_await asio::co_spawn(executor, perform_handshake(tls_->stream), asio::use_awaitable);
+  handshake_descriptor_.reset();
+  co_return status;
+}
+
+std::string ClientSocket::get_channel_binding() const {
+  return has_tls() ? tls_->certificate.channel_binding : "";
 }
 
 Status ClientSocket::resize_input(std::size_t capacity) {
   RETURN_IF_ERROR(input_memory_.resize(capacity));
-  std::string input(capacity, '\0');
+  // Filling the buffer would fault in all its pages at once.
+  std::string input;
+  input.resize_and_overwrite(capacity, [&](char*, std::size_t) { return capacity; });
   input_end_ = get_input().copy(input.data(), capacity);
   input_start_ = 0;
   input_.swap(input);
   return {};
+}
+
+void ClientSocket::release_idle_buffers() {
+  if (output_.capacity() > kMaxIdleBufferSize && output_.empty()) {
+    output_.shrink_to_fit();
+    output_memory_.shrink(0);
+  }
+  if (input_.size() > kMaxIdleBufferSize && get_input().empty())
+    std::ignore = resize_input(kInitialBufferSize);
 }
 
 Status ClientSocket::reserve_input(std::size_t size) {
@@ -120,7 +133,7 @@ Task<Status> ClientSocket::receive() {
   } else if (input_.size() > kMaxRetainedSize && input_.size() / 2 > required_size) {
     CO_RETURN_IF_ERROR(resize_input(std::max(kInitialBufferSize, required_size)));
   }
-  const auto buffer = asio::buffer(input_) + input_end_;
+  const auto buffer = asio::buffer(asio::buffer(input_) + input_end_, kMaxTransferSize);
   error_code error;
   if (tls_) {
     input_end_ += co_await tls_->stream.async_read_some(buffer, capture_error(error));
@@ -139,32 +152,110 @@ Status ClientSocket::reserve_output(std::size_t fallback_size) {
   return status;
 }
 
+Task<Status> ClientSocket::write_bytes(std::string_view bytes) {
+  error_code error;
+  if (tls_) {
+    co_await asio::async_write(tls_->stream, asio::buffer(bytes), capture_error(error));
+  } else {
+    co_await asio::async_write(socket_, asio::buffer(bytes), capture_error(error));
+  }
+  co_return make_status(error);
+}
+
 Task<Status> ClientSocket::flush() {
+  while (const std::shared_ptr<Event> write = background_write_) co_await write->wait();
+  std::size_t offset = std::exchange(sent_size_, 0);
+  scheduled_size_ = 0;
   if (output_.empty()) co_return Status();
   if (output_.size() > kMaxRetainedSize && !reserve_output(0)) {
     co_return make_status(asio::error::no_memory);
   }
-  error_code error;
-  if (tls_) {
-    co_await asio::async_write(tls_->stream, asio::buffer(output_), capture_error(error));
-  } else if (const std::size_t size = socket_.write_some(asio::buffer(output_), error);
-             size < output_.size()) {
-    co_await asio::async_write(socket_, asio::buffer(output_) + size, capture_error(error));
+  if (!tls_ && offset < output_.size()) {
+    // `write_bytes` reports an error.
+    error_code ignored;
+    offset +=
+        socket_.write_some(asio::buffer(asio::buffer(output_) + offset, kMaxTransferSize), ignored);
+  }
+  Status status;
+  if (offset < output_.size()) {
+    is_flushing_ = true;
+    status = co_await write_bytes(std::string_view(output_).substr(offset));
+    is_flushing_ = false;
   }
   output_.clear();
   ++flush_count_;
   if (output_.capacity() > kMaxRetainedSize) output_.shrink_to_fit();
   output_memory_.shrink(output_.capacity());
-  co_return make_status(error);
+  co_return status;
+}
+
+void ClientSocket::schedule_flush() {
+  scheduled_size_ = output_.size();
+  if (flush_timer_) return;
+  flush_timer_ = start_timer(make_deadline(kMaxReplyDelay), [this] {
+    flush_timer_ = nullptr;
+    if (sent_size_ < scheduled_size_) send_in_background("");
+  });
+}
+
+void ClientSocket::send_in_background(std::string message) {
+  if (is_flushing_ || background_write_) return;
+  background_write_ = std::make_shared<Event>();
+  spawn_task(socket_.get_executor(), write_in_background(std::move(message)));
+}
+
+Task<> ClientSocket::write_in_background(std::string bytes) {
+  while (true) {
+    // The output is shorter than `scheduled_size_` only after an error has discarded it.
+    if (sent_size_ < output_.size())
+      bytes.append(output_, sent_size_, scheduled_size_ - sent_size_);
+    sent_size_ = scheduled_size_;
+    if (bytes.empty()) break;
+    // The next `flush` or `receive` fails too.
+    std::ignore = co_await write_bytes(bytes);
+    bytes.clear();
+  }
+  std::exchange(background_write_, nullptr)->set();
 }
 
 void ClientSocket::set_deadline(Deadline deadline) {
-  timer_ = nullptr;
-  if (deadline == kNoDeadline) return;
-  timer_ = std::make_shared<Timer>(asio::steady_timer(socket_.get_executor(), deadline));
-  timer_->timer.async_wait([this, timer = std::weak_ptr(timer_)](error_code error) {
-    if (!timer.expired()) socket_.close(error);
-  });
+  timer_ = deadline == kNoDeadline ? nullptr : start_timer(deadline, [this] { close(); });
+}
+
+void ClientSocket::close() {
+  if (handshake_descriptor_) {
+    shutdown(*handshake_descriptor_, SHUT_RDWR);
+    return;
+  }
+  error_code ignored;
+  socket_.close(ignored);
+}
+
+ClientSocket::PeerStatus ClientSocket::get_peer_status() {
+  error_code ignored;
+  PeerStatus status{.unread_size = socket_.available(ignored)};
+  pollfd descriptor{socket_.native_handle(), POLLRDHUP, 0};
+  status.is_closed = !is_open() || poll(&descriptor, 1, 0) > 0;
+  // TCP_USER_TIMEOUT would also end the connection of a live client that pauses its reads.
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  // The answer to the latest probe may still be in transit.
+  if (info.tcpi_probes > 1 || info.tcpi_retransmits > 1) {
+    status.unresponsive_duration =
+        std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
+  }
+  return status;
+}
+
+std::shared_ptr<ClientSocket::Timer> ClientSocket::start_timer(Deadline deadline,
+                                                               std::function<void()> callback) {
+  auto timer = std::make_shared<Timer>(asio::steady_timer(socket_.get_executor(), deadline));
+  timer->timer.async_wait(
+      [owner = std::weak_ptr(timer), callback = std::move(callback)](error_code) {
+        if (!owner.expired()) callback();
+      });
+  return timer;
 }
 
 }  // namespace fenceline

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "common/cryptography.h"
+#include "common/http_host.h"
 #include "common/metrics.h"
 #include "server/statement_latency.h"
 
@@ -49,10 +50,20 @@ Response make_json_response(const StatusMonitor* monitor,
 
 struct HttpService {
   Response answer_request(const Request& request) const {
+    if (loopback_host && !is_local_http_host(request[http::field::host], *loopback_host)) {
+      return make_response(http::status::forbidden, "text/plain",
+                           "the Host header must be localhost or a loopback address\n");
+    }
     const std::string_view path = request.target().substr(0, request.target().find('?'));
     const StatusMonitor* monitor = find_monitor();
     if (path == "/health") return make_response(http::status::ok, "text/plain", "ok\n");
-    if (path == "/ready") return make_json_response(monitor, &StatusMonitor::format_readiness);
+    if (path == "/ready") {
+      if (monitor != nullptr && !monitor->is_ready()) {
+        return make_response(http::status::service_unavailable, "application/json",
+                             R"({"role": "stale"})");
+      }
+      return make_json_response(monitor, &StatusMonitor::format_readiness);
+    }
     if (!password.empty() &&
         !are_secrets_equal(request[http::field::authorization],
                            "Basic " + absl::Base64Escape("fenceline:" + password))) {
@@ -72,7 +83,8 @@ struct HttpService {
   }
 
   Task<Status> serve_request(ClientSocket& socket) const {
-    if (tls != nullptr) CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls));
+    const Executor executor = co_await asio::this_coro::executor;
+    if (tls != nullptr) CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls, executor));
     http::request_parser<http::empty_body> parser;
     while (!parser.is_header_done()) {
       CO_RETURN_IF_ERROR(co_await socket.receive());
@@ -86,6 +98,8 @@ struct HttpService {
 
   const TlsIdentity* tls;
   std::string password;
+  /// The host of --http-listen, if that is on loopback.
+  std::optional<std::string> loopback_host;
   StatusMonitorFinder find_monitor;
 };
 
@@ -99,9 +113,13 @@ Task<> serve_connection(std::shared_ptr<const HttpService> service, TcpSocket co
 
 Status start_http_listener(const Executor& executor, const ServerOptions& options,
                            const TlsIdentity* tls, StatusMonitorFinder find_monitor) {
-  if (is_loopback_address(options.http_address)) tls = nullptr;
-  const auto service =
-      std::make_shared<const HttpService>(tls, options.http_password, std::move(find_monitor));
+  std::optional<std::string> loopback_host;
+  if (is_loopback_address(options.http_address)) {
+    tls = nullptr;
+    loopback_host = options.http_address.host;
+  }
+  const auto service = std::make_shared<const HttpService>(tls, options.http_password,
+                                                           loopback_host, std::move(find_monitor));
   ASSIGN_OR_RETURN(const auto endpoint,
                    start_tcp_listener(
                        executor, options.http_address, [=] { return executor; },

@@ -1,7 +1,9 @@
 #include "server/query_handler.h"
 
 #include "common/byte_order.h"
+#include "common/concurrency.h"
 #include "common/metrics.h"
+#include "common/time_slice.h"
 #include "pgwire/backend_messages.h"
 #include "pgwire/sqlstate.h"
 #include "schema/binary_format.h"
@@ -17,8 +19,13 @@ constexpr std::size_t kHeaderSize = 5;
 /// The text of a simple query is held by the handler, its statement and its plan.
 constexpr std::size_t kQueryTextCopyCount = 3;
 constexpr std::size_t kFlushThreshold = 64 << 10;
-/// A client that pipelines without pause must not keep the thread from other connections.
-constexpr std::size_t kMessagesPerYield = 256;
+/// A compute thread parses a longer message.
+constexpr std::size_t kMaxInlineMessageSize = 16 << 10;
+/// The size of the values that are encoded in one step.
+constexpr std::size_t kStepSize = 16 << 10;
+constexpr std::size_t kCopyStepSize = 128 << 10;
+/// A compute thread encodes a larger batch, any row of which may be too long for one step.
+constexpr std::size_t kMaxInlineBatchSize = 1 << 20;
 /// After statement_timeout, a client that is only slow has this long to receive the error.
 constexpr Duration kTransferGracePeriod = std::chrono::seconds(2);
 
@@ -47,10 +54,6 @@ Result<std::vector<Value>> parse_parameters(const BindMessage& message,
   return values;
 }
 
-std::unexpected<Error> make_changed_result_error() {
-  return make_error(ErrorCode::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
-}
-
 /// Whether a statement other than the last has an effect that a rollback does not undo.
 bool has_irreversible_statement(std::span<const std::string_view> statements) {
   constexpr auto kKeywords = std::to_array<std::string_view>(
@@ -61,6 +64,29 @@ bool has_irreversible_statement(std::span<const std::string_view> statements) {
     return std::ranges::any_of(kKeywords,
                                [&](std::string_view keyword) { return token.is_keyword(keyword); });
   });
+}
+
+struct SimpleQuery {
+  /// `body` is that of a Query message.
+  Status parse_message(std::string_view body) {
+    ASSIGN_OR_RETURN(const std::string_view text, decode_text_message(body));
+    RETURN_IF_ERROR(memory.resize(kQueryTextCopyCount * text.size()));
+    sql = text;
+    ASSIGN_OR_RETURN(statements, split_statements(sql));
+    is_reversible = statements.size() < 2 || !has_irreversible_statement(statements);
+    return memory.resize(kQueryTextCopyCount * sql.size() +
+                         statements.capacity() * sizeof(std::string_view));
+  }
+
+  MemoryReservation memory{"the text of a query"};
+  /// A copy, because COPY reads further messages, which replace the body.
+  std::string sql;
+  std::vector<std::string_view> statements;
+  bool is_reversible = true;
+};
+
+std::unexpected<Error> make_changed_result_error() {
+  return make_error(ErrorCode::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
 }
 
 /// Makes the position of `error` relative to `sql`, of which `statement_text` is a part.
@@ -80,10 +106,14 @@ void append_description(std::string& output, const std::vector<ResultColumn>& co
 
 Task<Status> QueryHandler::run() {
   append_ready();
-  for (std::size_t message_count = 1;; ++message_count) {
+  while (true) {
     const Deadline deadline = is_awaiting_query_ ? session_.get_idle_deadline() : kNoDeadline;
+    if (socket_.get_input().empty()) session_.pause_statement();
     CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_frame(deadline));
-    if (frame.type == 'X') co_return Status();
+    // The remaining requests of a lost client do not run.
+    if (is_time_slice_over()) co_await yield_time_slice();
+    if (frame.type == 'X' || !socket_.is_open()) co_return Status();
+    monitor_.start_checks();
     // The rest of a COPY that has failed.
     if (std::string_view("dcf").contains(frame.type)) continue;
     if (std::exchange(is_awaiting_query_, false)) {
@@ -102,22 +132,37 @@ Task<Status> QueryHandler::run() {
     Status status = frame_status_;
     if (status) status = co_await handle_message(frame);
     if (!status && status.error().code == ErrorCode::kConnectionFailure) co_return status;
-    if (!status) report_error(status.error());
+    if (!status) co_await report_error(status.error());
     is_skipping_ = !status;
     if (frame.type == 'Q' || frame.type == 'S' || frame.type == 'F') {
       append_ready();
       record_statement_latency(Clock::now() - request_start_time_);
+      // Without further input, `read_frame` flushes at once.
+      if (!socket_.get_input().empty()) socket_.schedule_flush();
     }
     if (output_.size() >= kFlushThreshold) CO_RETURN_IF_ERROR(co_await socket_.flush());
-    if (message_count % kMessagesPerYield == 0) co_await yield_executor();
   }
+}
+
+Result<std::optional<Frame>> QueryHandler::find_next_frame() {
+  const std::string_view input = socket_.get_input();
+  std::size_t header_size = 0;
+  if (unread_copy_size_ == 0) {
+    ASSIGN_OR_RETURN(const std::optional<Frame> frame, find_frame(input, true, kMaxMessageSize));
+    if (frame || input.size() < kHeaderSize || input[0] != 'd') return frame;
+    header_size = kHeaderSize;
+    unread_copy_size_ = 1 + load_big_endian<std::uint32_t>(input.data() + 1) - kHeaderSize;
+  }
+  if (input.empty()) return std::nullopt;
+  const std::string_view body = input.substr(header_size, unread_copy_size_);
+  unread_copy_size_ -= body.size();
+  return Frame{'d', body, header_size + body.size()};
 }
 
 Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline) {
   frame_status_ = {};
   while (true) {
-    const Result<std::optional<Frame>> frame =
-        find_frame(socket_.get_input(), true, kMaxMessageSize);
+    const Result<std::optional<Frame>> frame = find_next_frame();
     if (!frame) {
       // The stream cannot be resynchronized, so the connection ends.
       append_error(output_, frame.error(), true);
@@ -130,6 +175,7 @@ Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline) {
     socket_.set_deadline(deadline);
     CO_RETURN_IF_ERROR(co_await socket_.flush());
     if (is_awaiting_query_) {
+      socket_.release_idle_buffers();
       is_idle_.store(session_.get_transaction_status() == TransactionStatus::kIdle,
                      std::memory_order_relaxed);
     }
@@ -174,19 +220,21 @@ Task<Status> QueryHandler::handle_message(const Frame& frame) {
 }
 
 Task<Status> QueryHandler::run_simple_query(std::string_view body) {
-  // COPY reads further messages, which replace `body`.
-  CO_ASSIGN_OR_RETURN(const std::string_view text, decode_text_message(body));
-  MemoryReservation memory("the text of a query");
-  CO_RETURN_IF_ERROR(memory.resize(kQueryTextCopyCount * text.size()));
-  const std::string sql(text);
-  CO_ASSIGN_OR_RETURN(const std::vector<std::string_view> statements, split_statements(sql));
-  CO_RETURN_IF_ERROR(memory.resize(kQueryTextCopyCount * sql.size() +
-                                   statements.capacity() * sizeof(std::string_view)));
+  SimpleQuery query;
+  query.memory.set_account(session_.get_memory_account());
+  const auto parse = [&] { return query.parse_message(body); };
+  if (body.size() > kMaxInlineMessageSize) {
+    CO_RETURN_IF_ERROR(co_await run_on(runtime_.get_compute_executor(), parse));
+  } else {
+    CO_RETURN_IF_ERROR(parse());
+  }
+  const std::string_view sql = query.sql;
+  const std::span<const std::string_view> statements = query.statements;
   session_.close_statement("");
   session_.close_portal("");
   if (statements.empty()) append_completion("");
   if (statements.size() < 2) co_return co_await run_statements(sql, statements);
-  if (has_irreversible_statement(statements)) {
+  if (!query.is_reversible) {
     CO_RETURN_IF_ERROR(co_await check_syntax(sql, statements));
     co_return co_await run_statements(sql, statements);
   }
@@ -210,6 +258,7 @@ Task<Status> QueryHandler::run_simple_query(std::string_view body) {
 Task<Status> QueryHandler::check_syntax(std::string_view sql,
                                         std::span<const std::string_view> statements) {
   for (const std::string_view statement_text : statements) {
+    if (is_time_slice_over()) co_await yield_time_slice();
     const Status status = co_await session_.check_syntax(statement_text);
     if (!status) co_return locate_error(status.error(), sql, statement_text);
   }
@@ -233,6 +282,7 @@ Task<Status> QueryHandler::run_statements(std::string_view sql,
     if (&statement_text == &statements.back())
       CO_RETURN_IF_ERROR(co_await session_.finish_implicit_transaction());
     append_completion(*tag);
+    if (&statement_text != &statements.back()) CO_RETURN_IF_ERROR(co_await flush_and_yield());
   }
   co_return Status();
 }
@@ -257,8 +307,15 @@ Task<Status> QueryHandler::parse_statement(std::string_view body) {
 Task<Status> QueryHandler::bind_portal(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const BindMessage message, decode_bind(body));
   CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(message.statement_name));
-  CO_ASSIGN_OR_RETURN(auto parameters,
-                      parse_parameters(message, *statement, session_.get_format_options()));
+  const auto parse = [&] {
+    return parse_parameters(message, *statement, session_.get_format_options());
+  };
+  std::vector<Value> parameters;
+  if (body.size() > kMaxInlineMessageSize) {
+    CO_ASSIGN_OR_RETURN(parameters, co_await run_on(runtime_.get_compute_executor(), parse));
+  } else {
+    CO_ASSIGN_OR_RETURN(parameters, parse());
+  }
   CO_ASSIGN_OR_RETURN(const auto portal, co_await session_.bind(statement, std::move(parameters)));
   const std::size_t column_count = portal->get_result_columns().size();
   if (portal->get_result_columns() != statement->result_columns) {
@@ -328,11 +385,15 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
     CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> batch,
                         co_await portal.fetch_batch(max_row_count - row_count));
     if (!batch) break;
+    row_count += batch->row_count;
+    if (batch->get_memory_size() > kStepSize) {
+      CO_RETURN_IF_ERROR(co_await send_large_batch(portal, formats, *batch));
+      continue;
+    }
     const std::size_t previous_size = output_.size();
     append_data_rows(output_, portal.get_result_columns(), formats, session_.get_format_options(),
                      *batch);
     CO_RETURN_IF_ERROR(socket_.reserve_output(previous_size));
-    row_count += batch->row_count;
     if (output_.size() >= kFlushThreshold) CO_RETURN_IF_ERROR(co_await flush_and_yield());
   }
   if (CopyTransfer* transfer = portal.get_copy_transfer()) {
@@ -344,12 +405,52 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
   co_return portal.get_command_tag(row_count);
 }
 
+Task<Status> QueryHandler::send_large_batch(const Portal& portal, const FormatCodes& formats,
+                                            RowBatch batch) {
+  const std::size_t size = batch.get_memory_size();
+  const bool is_inline = size <= kMaxInlineBatchSize;
+  const std::size_t step_row_count = std::max<std::size_t>(
+      1, batch.columns.front()->size() * (is_inline ? kStepSize : kMaxInlineBatchSize) / size);
+  const auto append_rows = [&](std::string& output) {
+    append_data_rows(output, portal.get_result_columns(), formats, session_.get_format_options(),
+                     batch);
+  };
+  const auto encode_rows = [&] {
+    std::string output;
+    append_rows(output);
+    return output;
+  };
+  for (const std::size_t end = batch.offset + batch.row_count; batch.offset < end;
+       batch.offset += batch.row_count) {
+    batch.row_count = std::min(step_row_count, end - batch.offset);
+    std::size_t previous_size = output_.size();
+    if (is_inline) {
+      append_rows(output_);
+    } else {
+      std::string rows = co_await run_on(runtime_.get_compute_executor(), encode_rows);
+      if (rows.size() < kFlushThreshold) {
+        output_ += rows;
+      } else {
+        CO_RETURN_IF_ERROR(co_await flush_during_statement());
+        output_ = std::move(rows);
+        previous_size = 0;
+      }
+    }
+    CO_RETURN_IF_ERROR(socket_.reserve_output(previous_size));
+    CO_RETURN_IF_ERROR(co_await flush_and_yield());
+  }
+  co_return Status();
+}
+
 Task<Status> QueryHandler::receive_copy_data(CopyTransfer& transfer) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_frame(get_transfer_deadline()));
     CO_RETURN_IF_ERROR(frame_status_);
     if (frame.type == 'd') {
-      CO_RETURN_IF_ERROR(co_await transfer.write_data(frame.body));
+      for (std::size_t offset = 0; offset < frame.body.size(); offset += kCopyStepSize) {
+        CO_RETURN_IF_ERROR(co_await transfer.write_data(frame.body.substr(offset, kCopyStepSize)));
+        if (is_time_slice_over()) co_await yield_time_slice();
+      }
     } else if (frame.type == 'c') {
       co_return co_await transfer.finish_input();
     } else if (frame.type == 'f') {
@@ -368,17 +469,22 @@ Task<Status> QueryHandler::send_copy_data(CopyTransfer& transfer) {
     CO_ASSIGN_OR_RETURN(const bool has_data, co_await transfer.read_messages(output_));
     if (!has_data) break;
     CO_RETURN_IF_ERROR(socket_.reserve_output(previous_size));
-    if (output_.size() >= kFlushThreshold) CO_RETURN_IF_ERROR(co_await flush_and_yield());
+    CO_RETURN_IF_ERROR(co_await flush_and_yield());
   }
   append_empty_message(output_, EmptyMessage::kCopyDone);
   co_return Status();
 }
 
 Task<Status> QueryHandler::flush_and_yield() {
+  if (output_.size() >= kFlushThreshold) CO_RETURN_IF_ERROR(co_await flush_during_statement());
+  if (is_time_slice_over()) co_await yield_time_slice();
+  co_return Status();
+}
+
+Task<Status> QueryHandler::flush_during_statement() {
   socket_.set_deadline(get_transfer_deadline());
   CO_RETURN_IF_ERROR(co_await socket_.flush());
   socket_.set_deadline(kNoDeadline);
-  co_await yield_executor();
   co_return Status();
 }
 
@@ -389,6 +495,7 @@ Deadline QueryHandler::get_transfer_deadline() const {
 }
 
 void QueryHandler::append_completion(std::string_view tag) {
+  retry_backoff_.record_completion(tag);
   append_notices();
   tag.empty() ? append_empty_message(output_, EmptyMessage::kEmptyQueryResponse)
               : append_command_complete(output_, tag);
@@ -410,11 +517,15 @@ void QueryHandler::append_ready() {
   is_awaiting_query_ = true;
 }
 
-void QueryHandler::report_error(const Error& error) {
+Task<> QueryHandler::report_error(const Error& error) {
   get_counter("fenceline_errors_total", "Errors sent to clients",
               {{"sqlstate", std::string(get_sqlstate(error.code))}})
       .Increment();
   session_.abort_statement();
+  if (error.code == ErrorCode::kSerializationFailure) {
+    const Duration delay = retry_backoff_.record_retryable_error(Clock::now());
+    if (delay > Duration::zero()) co_await sleep_for(delay);
+  }
   append_notices();
   append_error(output_, error, false);
 }

@@ -5,8 +5,11 @@
 #include <optional>
 #include <string_view>
 
+#include "common/runtime.h"
 #include "pgwire/frontend_messages.h"
+#include "server/client_monitor.h"
 #include "server/client_socket.h"
+#include "server/retry_backoff.h"
 #include "sql/session/session.h"
 
 namespace fenceline {
@@ -15,10 +18,12 @@ namespace fenceline {
 class QueryHandler {
  public:
   /// Once `is_draining` is set, a request outside a transaction ends the connection.
-  QueryHandler(ClientSocket& socket, Session& session, const std::atomic<bool>& is_draining)
+  QueryHandler(ClientSocket& socket, Session& session, const Runtime& runtime,
+               const std::atomic<bool>& is_draining)
       : socket_(socket),
         output_(socket.get_output()),
         session_(session),
+        runtime_(runtime),
         is_draining_(is_draining) {}
 
   /// Returns when the client leaves, or with the error that ends the connection.
@@ -28,6 +33,8 @@ class QueryHandler {
   bool is_idle() const { return is_idle_; }
 
  private:
+  /// Returns a CopyData message in the parts in which it arrives, so that it needs no memory.
+  Result<std::optional<pgwire::Frame>> find_next_frame();
   /// Sets `frame_status_`. The frame is valid until the next call. Waiting past `deadline` ends the
   /// connection.
   Task<Result<pgwire::Frame>> read_frame(Deadline deadline);
@@ -44,27 +51,37 @@ class QueryHandler {
 
   /// Sends rows, and returns the command tag, or nothing if `max_row_count` suspended the portal.
   Task<Result<std::optional<std::string>>> run_portal(Portal& portal, std::size_t max_row_count);
+  /// For a batch that is too large to encode in one step.
+  Task<Status> send_large_batch(const Portal& portal, const pgwire::FormatCodes& formats,
+                                RowBatch batch);
   Task<Status> receive_copy_data(CopyTransfer& transfer);
   Task<Status> send_copy_data(CopyTransfer& transfer);
+  /// Between the steps of a long reply: flushes full output, and yields after a time slice.
   Task<Status> flush_and_yield();
+  Task<Status> flush_during_statement();
   /// When a statement that waits for the client ends the connection, and so releases its locks.
   Deadline get_transfer_deadline() const;
   void append_completion(std::string_view tag);
   void append_notices();
   void append_ready();
-  void report_error(const Error& error);
+  Task<> report_error(const Error& error);
 
   ClientSocket& socket_;
   std::string& output_;
   Session& session_;
+  const Runtime& runtime_;
   const std::atomic<bool>& is_draining_;
   /// After an error in the extended protocol, messages are ignored until Sync.
   bool is_skipping_ = false;
   /// An error if the last frame was discarded for lack of memory, and so has no body.
   Status frame_status_;
+  /// The rest of a CopyData message of which a part has been returned.
+  std::size_t unread_copy_size_ = 0;
   bool is_awaiting_query_ = true;
   TimePoint request_start_time_;
+  RetryBackoff retry_backoff_;
   std::atomic<bool> is_idle_ = false;
+  ClientMonitor monitor_{socket_, session_, is_idle_};
   /// A portal whose columns differ from those that its statement was described with.
   std::weak_ptr<Portal> undescribed_portal_;
 };

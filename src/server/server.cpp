@@ -5,18 +5,24 @@
 #include <csignal>
 #include <thread>
 
-#include "block_storage/slice_evaluation.h"
-#include "cache/cache_pool.h"
-#include "catalog/cache_warmer.h"
+#include "block_storage/manifest_section.h"
+#include "cache/chunk_reads.h"
+#include "cache/peer_server.h"
+#include "catalog/fragment.h"
+#include "catalog/index_probe.h"
+#include "catalog/table_loader.h"
 #include "common/byte_order.h"
 #include "common/concurrency.h"
 #include "common/cryptography.h"
 #include "common/memory_budget.h"
 #include "common/resource_limits.h"
 #include "log/database_identity.h"
-#include "maintenance/summary_maintainer.h"
+#include "maintenance/index_migrator.h"
 #include "object_store/store_checks.h"
+#include "residency/filler.h"
+#include "residency/staged_loader.h"
 #include "server/http_listener.h"
+#include "server/residency_service.h"
 #include "server/sql_listener.h"
 #include "sql/engine/query_engine.h"
 #include "sql/lookup/lookup_planner.h"
@@ -33,15 +39,18 @@ constexpr Duration kFirstWarningDelay = 1s;
 constexpr Duration kWarningInterval = 5s;
 constexpr Duration kStepDownTimeout = 10s;
 constexpr Duration kDrainTimeout = 5s;
+constexpr Duration kPlanSaveTimeout = 1s;
 /// The share of the store's limit that a server uses before the primary grants it a quota.
 constexpr double kInitialQuotaShare = 0.02;
 /// The threads among which a primary divides its followers.
 constexpr std::size_t kStreamThreadCount = 4;
+constexpr int kBackgroundNiceness = 10;
 
 sigset_t get_control_signals() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal_number : {SIGTERM, SIGINT, SIGUSR1}) sigaddset(&signals, signal_number);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGUSR1, SIGHUP})
+    sigaddset(&signals, signal_number);
   return signals;
 }
 
@@ -54,7 +63,9 @@ sigset_t get_control_signals() {
 
 /// Handles signals during start-up, when there is nothing to finish before the process ends.
 void exit_on_signal(const std::stop_token& stop_token) {
-  const sigset_t signals = get_control_signals();
+  sigset_t signals = get_control_signals();
+  // SIGHUP stays pending until the server has started.
+  sigdelset(&signals, SIGHUP);
   const timespec timeout = absl::ToTimespec(absl::Milliseconds(10));
   while (!stop_token.stop_requested()) {
     const int signal_number = sigtimedwait(&signals, nullptr, &timeout);
@@ -86,8 +97,9 @@ class Server {
     create_services();
     RETURN_IF_ERROR(retry_step(
         "read the log", [&] { return replication_->wait_until_caught_up(make_deadline(1s)); }));
+    if (filler_) filler_->start_filling();
     // The members can arrive before the tables.
-    if (warmer_ && has_members_) warmer_->start_loading_tables();
+    if (table_loader_ && has_members_) table_loader_->start_loading_tables();
     RETURN_IF_ERROR(retry_step("find a user", [&] { return wait_for_first_user(); }));
     signal_thread = {};
     sql_listener_->open_sessions(*services_, identity.peer_secret);
@@ -97,6 +109,18 @@ class Server {
   }
 
   void step_down() { run_task(replication_->step_down(make_deadline(kStepDownTimeout))); }
+
+  void reload_certificate() {
+    if (!tls_) {
+      spdlog::info("ignoring SIGHUP: there is no --tls-certificate to reload");
+    } else if (const Status status = tls_->reload_files(); !status) {
+      spdlog::error("{}; the previous certificate stays in use", status.error().message);
+    } else {
+      spdlog::info("reloaded the certificate {}", options_.tls_certificate_file);
+    }
+  }
+
+  void save_plan() { run_task(residency_->save_plan(make_deadline(kPlanSaveTimeout))); }
 
   void drain() { run_task(sql_listener_->drain(make_deadline(kDrainTimeout))); }
 
@@ -139,16 +163,24 @@ class Server {
     if (!options_.replication.protocol.is_candidate) return {};
     writer_ = store_.get();
     RETURN_IF_ERROR(
-        retry_step("check the store", [&] { return check_conditional_writes(*store_, *writer_); }));
+        retry_step("check the store", [&] { return qualify_store(*store_, *writer_); }));
     spawn_task(control_loop_.get_executor(), delete_abandoned_probes(*writer_));
     return {};
   }
 
+  /// Peers can connect before the engine exists.
+  Task<Result<SharedBytes>> answer_partial_request(std::string body, RequestOptions options) {
+    co_await has_engine_.wait();
+    co_return co_await engine_->answer_partial_request(std::move(body), options);
+  }
+
   Status join_cluster(const DatabaseIdentity& identity) {
-    network_.emplace(
-        stream_loops_.get_next_executor(), identity.peer_secret,
-        PeerNetwork::ServiceExecutors{{PeerService::kCache, runtime_.get_io_executors()},
-                                      {PeerService::kLogStream, stream_loops_.get_executors()}});
+    network_.emplace(stream_loops_.get_next_executor(), identity.peer_secret,
+                     PeerNetwork::ServiceExecutors{
+                         {PeerService::kCache, runtime_.get_io_executors()},
+                         {PeerService::kBackgroundCache, background_loops_.get_executors()},
+                         {PeerService::kResidencyPlan, {residency_loop_.get_executor()}},
+                         {PeerService::kLogStream, stream_loops_.get_executors()}});
     ASSIGN_OR_RETURN(const std::uint16_t port, network_->listen(options_.peer_address));
     ReplicationOptions options = options_.replication;
     options.protocol.writer_id = load_big_endian<std::uint64_t>(generate_random_bytes(8).data());
@@ -156,26 +188,59 @@ class Server {
     if (address.empty()) address = format_as(NetworkAddress{options_.peer_address.host, port});
     if (options.name.empty()) options.name = address;
     ASSIGN_OR_RETURN(const NetworkAddress own_address, parse_network_address(address));
+    if (options.sql_address.empty()) {
+      const NetworkAddress& bound = options_.sql_address;
+      options.sql_address = format_as(
+          NetworkAddress{has_wildcard_host(bound) ? own_address.host : bound.host, bound.port});
+    }
 
-    pool_.emplace(*network_);
-    cache_.emplace(*store_, &*pool_, options_.cache);
-    pool_->serve_peers(std::bind_front(&ObjectCache::read_locally, &*cache_),
-                       std::bind_front(&ObjectCache::read_slice_locally, &*cache_, evaluate_slice));
+    cache_.emplace(*store_, &*network_, options_.cache);
+    PeerHandlers handlers = {
+        {PeerRequestKind::kExtent, std::bind_front(&ObjectCache::answer_extent_request, &*cache_)},
+        {PeerRequestKind::kChunks,
+         std::bind_front(answer_chunk_request, std::ref(cache_->get_local_reader()))},
+        {PeerRequestKind::kSection,
+         std::bind_front(answer_section_request, std::ref(cache_->get_local_reader()))},
+        {PeerRequestKind::kIndexProbe, std::bind_front(answer_index_probe, std::ref(*cache_))},
+        {PeerRequestKind::kPartialAggregate,
+         std::bind_front(&Server::answer_partial_request, this)},
+        {PeerRequestKind::kFragment, std::bind_front(answer_fragment_request, std::ref(*cache_))}};
     catalog_.emplace(*cache_);
-    const auto set_members = [this, own_address](const auto& members) {
-      pool_->set_members(members, own_address);
+    const bool warms_cache = options_.warms_cache && !options.protocol.is_candidate;
+    const MemberId own_id = compute_member_id(own_address);
+    if (warms_cache) {
+      staged_loader_.emplace(*store_, *cache_, fill_loop_.get_executor(), own_id,
+                             options_.cache.memory_size);
+    }
+    if (warms_cache && cache_->get_local_reader().get_disk() != nullptr) {
+      options.can_stage = true;
+      filler_.emplace(*store_, *cache_, *catalog_, fill_loop_.get_executor(), own_id,
+                      options_.cache.memory_size,
+                      std::bind_front(&StagedLoader::find_owners, &*staged_loader_));
+      handlers[PeerRequestKind::kResidentRange] =
+          std::bind_front(&StagedLoader::answer_request, &*staged_loader_);
+      handlers[PeerRequestKind::kDerivedPiece] = std::bind_front(
+          answer_derived_piece_request, std::ref(*cache_->get_local_reader().get_disk()));
+    }
+    serve_peers(*network_, std::move(handlers), cache_->get_pool());
+    const auto set_members = [this, own_address](const std::vector<PoolMember>& members) {
+      cache_->get_pool().set_members(members, {own_address, options_.replication.zone});
       has_members_ = true;
-      if (warmer_) warmer_->start_loading_tables();
+      if (table_loader_) table_loader_->start_loading_tables();
     };
-    if (options_.warms_cache && !options.protocol.is_candidate)
-      warmer_.emplace(*catalog_, *cache_, control_loop_.get_executor());
-    const auto announce_change = [this](const TableChange& change) {
-      if (warmer_) warmer_->start_partition_warming(change);
-    };
-    replication_.emplace(options, identity.incarnation,
-                         ReplicationServices{*store_, writer_, *network_, *cache_, *catalog_,
-                                             admission_, set_members, announce_change});
-    monitor_.emplace(std::move(options), *replication_, *catalog_);
+    if (warms_cache) table_loader_.emplace(*catalog_, *cache_, control_loop_.get_executor());
+    ReplicationServices services{*store_,   writer_,    *network_,  *cache_,
+                                 *catalog_, admission_, set_members};
+    if (staged_loader_) {
+      services.on_announcement =
+          std::bind_front(&StagedLoader::handle_announcement, &*staged_loader_);
+      services.on_slot = std::bind_front(&StagedLoader::handle_slot, &*staged_loader_);
+    }
+    replication_.emplace(options, identity.incarnation, services);
+    residency_.emplace(residency_loop_.get_executor(), options_,
+                       PoolMember{own_address, options.zone}, identity.incarnation, services,
+                       *replication_, filler_ ? &*filler_ : nullptr);
+    monitor_.emplace(std::move(options), *replication_, *catalog_, get_pool_state_);
     spawn_task(control_loop_.get_executor(), monitor_->sample_store_usage());
     return {};
   }
@@ -184,14 +249,16 @@ class Server {
     if (writer_ != nullptr) {
       transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, runtime_,
                             options_.spill_directory);
-      summary_maintainer_.emplace(*catalog_, *cache_, *transactions_, *replication_,
-                                  options_.index_summary_interval);
+      index_migrator_.emplace(*catalog_, *cache_, *transactions_, *replication_,
+                              options_.migration_interval);
     }
-    engine_.emplace(EngineServices{*cache_, *replication_},
-                    EngineOptions{options_.compute_thread_count});
+    engine_.emplace(
+        EngineServices{*cache_, *replication_, get_pool_state_, residency_->get_pool_commands()},
+        EngineOptions{options_.compute_thread_count});
+    has_engine_.set();
     lookup_planner_.emplace(*cache_, *engine_);
     services_.emplace(*catalog_, *cache_, transactions_ ? &*transactions_ : nullptr, *replication_,
-                      std::vector<QueryPlanner*>{&*lookup_planner_, &*engine_}, runtime_);
+                      &*lookup_planner_, runtime_);
   }
 
   /// The first commit of a database creates its first user.
@@ -216,6 +283,10 @@ class Server {
   /// Separate, so that queries and cache traffic never delay the log stream.
   EventLoopGroup stream_loops_{"stream",
                                options_.replication.protocol.is_candidate ? kStreamThreadCount : 1};
+  /// Carry the cache traffic of scans and of the fill, so that it never delays a lookup.
+  EventLoopGroup background_loops_{"background", options_.io_thread_count, kBackgroundNiceness};
+  EventLoop residency_loop_{"residency", 1, kBackgroundNiceness};
+  EventLoop fill_loop_{"fill", 1, kBackgroundNiceness};
   AdmissionController admission_{options_.replication.request_limit * kInitialQuotaShare};
   std::unique_ptr<TlsIdentity> tls_;
   std::optional<SqlListener> sql_listener_;
@@ -223,16 +294,20 @@ class Server {
   /// Null on a replica.
   ObjectWriter* writer_ = nullptr;
   std::optional<PeerNetwork> network_;
-  std::optional<CachePool> pool_;
   std::optional<ObjectCache> cache_;
   std::optional<Catalog> catalog_;
-  std::optional<CacheWarmer> warmer_;
+  std::optional<StagedLoader> staged_loader_;
+  std::optional<Filler> filler_;
+  std::optional<TableLoader> table_loader_;
   std::atomic<bool> has_members_ = false;
   std::optional<ReplicationNode> replication_;
+  std::optional<ResidencyService> residency_;
+  const PoolStateSource get_pool_state_ = [this] { return residency_->get_pool_state(); };
   std::optional<StatusMonitor> monitor_;
   std::optional<TransactionManager> transactions_;
-  std::optional<SummaryMaintainer> summary_maintainer_;
+  std::optional<IndexMigrator> index_migrator_;
   std::optional<QueryEngine> engine_;
+  Event has_engine_;
   std::optional<LookupPlanner> lookup_planner_;
   std::optional<SessionServices> services_;
 };
@@ -247,9 +322,17 @@ Status run_server(const ServerOptions& options) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   static Server& server = *new Server(options);
   RETURN_IF_ERROR(server.start());
-  for (int signal_number = 0; sigwait(&signals, &signal_number) == 0 && signal_number == SIGUSR1;)
-    server.step_down();
+  for (int signal_number = 0; sigwait(&signals, &signal_number) == 0;) {
+    if (signal_number == SIGUSR1) {
+      server.step_down();
+    } else if (signal_number == SIGHUP) {
+      server.reload_certificate();
+    } else {
+      break;
+    }
+  }
   server.drain();
+  server.save_plan();
   server.step_down();
   exit_process();
 }

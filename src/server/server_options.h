@@ -20,7 +20,8 @@ inline constexpr const char* kHttpPasswordVariable = "FENCELINE_HTTP_PASSWORD";
 struct ServerOptions {
   S3Options store;
   CacheOptions cache;
-  /// An empty `protocol.peer_address` is derived from `peer_address`.
+  /// An empty `protocol.peer_address` is derived from `peer_address`, and an empty
+  /// `replication.sql_address` from `sql_address`.
   ReplicationOptions replication;
   NetworkAddress sql_address{"127.0.0.1", 5433};
   NetworkAddress peer_address{"127.0.0.1", 0};
@@ -33,14 +34,18 @@ struct ServerOptions {
   std::size_t query_memory_size = 0;
   std::string spill_directory = "/var/tmp";
   std::size_t max_connection_count = 10'000;
-  Duration index_summary_interval = std::chrono::seconds(10);
-  /// See CacheWarmer.
+  Duration migration_interval = std::chrono::seconds(10);
+  /// See `PlannerOptions::grace_period`.
+  Duration ownership_grace_period = std::chrono::minutes(5);
+  /// Whether a replica reads ahead of lookups.
   bool warms_cache = true;
   /// Creates the first superuser of an empty database.
   std::string administrator_password;
   /// If set, /metrics and the status page require it.
   std::string http_password;
 };
+
+bool has_wildcard_host(const NetworkAddress& address);
 
 /// Returns `options.query_memory_size`, or else a third of the `memory_capacity` that the caches
 /// leave.

@@ -132,7 +132,8 @@ Task<> SqlListener::serve_connection(TcpSocket connection) {
 
 Task<Status> SqlListener::serve_client(ClientSocket& socket) {
   socket.set_deadline(make_deadline(kHandshakeTimeout));
-  CO_ASSIGN_OR_RETURN(const InitialMessage message, co_await read_startup_message(socket, tls_));
+  CO_ASSIGN_OR_RETURN(const InitialMessage message,
+                      co_await read_startup_message(socket, tls_, tls_loop_.get_executor()));
   if (const auto* key = std::get_if<CancelKey>(&message)) {
     cancel_statement(*key);
     co_return Status();
@@ -142,6 +143,9 @@ Task<Status> SqlListener::serve_client(ClientSocket& socket) {
     co_return make_error(ErrorCode::kCannotConnectNow,
                          "the database system is starting up or shutting down");
   }
+  const Status confirmation = co_await services->replication.wait_for_confirmation();
+  if (!confirmation)
+    co_return make_error(ErrorCode::kCannotConnectNow, "{}", confirmation.error().message);
   if (connection_count_ > options_.max_connection_count) {
     co_return make_error(ErrorCode::kTooManyConnections, "too many clients: max_connections={}",
                          options_.max_connection_count);
@@ -168,7 +172,8 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
   }
   const std::string verifier = *login ? (*login)->scram_verifier : "";
   CO_RETURN_IF_ERROR(
-      co_await authenticate_client(socket, tls_, identity.user, verifier, cluster_secret_));
+      co_await authenticate_client(socket, identity.user, verifier, cluster_secret_));
+  if (*login) identity.login_id = (*login)->id;
   if (identity.database != kDatabaseName) {
     co_return make_error(ErrorCode::kInvalidCatalogName,
                          "database \"{}\" does not exist; connect to \"{}\"", identity.database,
@@ -178,8 +183,9 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
 
   co_await wait_for_imminent_takeover(services.replication);
   Session session(services, identity);
+  socket.set_memory_account(session.get_memory_account());
   CO_RETURN_IF_ERROR(apply_parameters(session, startup));
-  QueryHandler handler(socket, session, is_draining_);
+  QueryHandler handler(socket, session, runtime_, is_draining_);
   {
     const std::scoped_lock lock(mutex_);
     sessions_[key.process_id] = {key.secret, &session, &handler};

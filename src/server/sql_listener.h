@@ -34,6 +34,8 @@ class SqlListener {
   bool is_ready() const { return services_ != nullptr; }
 
  private:
+  static constexpr int kTlsNiceness = 10;
+
   struct Registration {
     std::int32_t secret = 0;
     Session* session = nullptr;
@@ -50,6 +52,8 @@ class SqlListener {
   const ServerOptions& options_;
   const TlsIdentity* tls_;
   Runtime& runtime_;
+  /// Not the compute pool, where a login would wait behind bulk loads.
+  EventLoop tls_loop_{"tls", tls_ != nullptr ? options_.io_thread_count : 0, kTlsNiceness};
   std::string cluster_secret_;
   std::atomic<const SessionServices*> services_ = nullptr;
   std::atomic<bool> is_draining_ = false;

@@ -27,12 +27,23 @@ json describe_followers(const ReplicationStatus& replication, Lsn lsn) {
   for (const ReplicaStatus& follower : replication.get_replicas()) {
     followers.push_back({{"name", follower.name},
                          {"role", get_role_name(follower.role)},
+                         {"zone", follower.zone},
                          {"peer_address", follower.peer_address},
                          {"replay_lsn", follower.replay_lsn.value},
                          {"lag_commit_count", follower.compute_lag(lsn)},
                          {"store_demand", std::lround(follower.store_demand)}});
   }
   return followers;
+}
+
+json describe_pool(const PoolState* state) {
+  if (state == nullptr) return {};
+  const PoolSummary summary = state->compute_summary();
+  return {{"replica_count", summary.member_count},
+          {"zone_count", summary.zone_count},
+          {"capacity_bytes", summary.capacity},
+          {"planned_bytes", summary.expected_size},
+          {"cached_bytes", summary.held_size}};
 }
 
 json describe_change(TransactionId transaction, const TableChange& change,
@@ -90,6 +101,7 @@ std::string StatusMonitor::format_status() const {
                        {"role", get_role_name(replication_.get_role())},
                        {"replay_lsn", snapshot->get_lsn().value},
                        {"followers", describe_followers(replication_, snapshot->get_lsn())},
+                       {"pool", describe_pool(get_pool_state_().get())},
                        {"pending_change_count", change_count},
                        {"pending_changes", std::move(changes)},
                        {"store_samples", std::move(samples)}};
@@ -104,6 +116,8 @@ std::string StatusMonitor::format_replication_metrics() const {
   };
   add_family("fenceline_role", "1 for this server's role")
       .Add({{"role", get_role_name(replication_.get_role())}}, 1);
+  add_family("fenceline_staleness_seconds", "Time since this server confirmed its log position")
+      .Add({}, std::chrono::duration<double>(replication_.get_staleness()).count());
   add_family("fenceline_pending_transactions", "Transactions with an undecided INTENT")
       .Add({}, static_cast<double>(replication_.get_pending_changes().size()));
   add_family("fenceline_query_memory_bytes", "Memory that all sessions hold")

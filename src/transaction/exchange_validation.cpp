@@ -65,7 +65,7 @@ Status check_same_columns(const TableDefinition& target, const TableDefinition& 
   return {};
 }
 
-Task<Status> check_partition_bounds(ObjectCache& cache, const TableDefinition& definition,
+Task<Status> check_partition_bounds(CacheReader cache, const TableDefinition& definition,
                                     const PartitionContent& content, ColumnId column,
                                     const Partition& partition) {
   if (is_proven_inside(find_summary(content.summaries, column), partition)) co_return Status();

@@ -11,7 +11,7 @@ namespace fenceline {
 
 /// Checks that each value of `column` in `content` lies in `partition`. Reads only the blocks whose
 /// summaries do not prove that. Errors: kCheckViolation.
-Task<Status> check_partition_bounds(ObjectCache& cache, const TableDefinition& definition,
+Task<Status> check_partition_bounds(CacheReader cache, const TableDefinition& definition,
                                     const PartitionContent& content, ColumnId column,
                                     const Partition& partition);
 

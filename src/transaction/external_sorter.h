@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 #include <memory>
 #include <optional>
 
@@ -23,8 +24,11 @@ class ExternalSorter {
 
   /// Follows the last `add_run`.
   Task<Status> start_merge();
-  /// Appends the next rows to `rows`, until that is full or no row remains.
-  Task<Status> read_sorted_rows(RowBuffer& rows);
+  /// Appends the next rows to `rows`, until their decoded size reaches `max_size`, `rows` is full,
+  /// or no row remains.
+  Task<Status> read_sorted_rows(RowBuffer& rows,
+                                std::size_t max_size = std::numeric_limits<std::size_t>::max());
+  bool is_merge_finished() const { return is_merge_finished_; }
 
  private:
   struct PendingRun {
@@ -49,7 +53,11 @@ class ExternalSorter {
   std::deque<PendingRun> pending_runs_;
   std::size_t pending_size_ = 0;
   std::deque<SortedRun> runs_;
+  /// The first runs stay in memory, so that a statement of moderate size needs no spill file.
+  std::size_t resident_size_ = 0;
+  MemoryReservation resident_memory_{"sorted rows", MemoryPriority::kOptional};
   std::optional<RunMerger> merger_;
+  bool is_merge_finished_ = false;
   MemoryReservation merge_memory_{"merging spilled rows"};
 };
 

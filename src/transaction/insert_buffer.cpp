@@ -15,7 +15,7 @@ constexpr std::size_t kMaxConcurrentProbes = 32;
 constexpr std::size_t kMaxConcurrentTables = 16;
 
 /// Fails if `table` stores the primary key of `row`.
-Task<Status> check_key_unused(ObjectCache& cache, std::shared_ptr<const TableVersion> table,
+Task<Status> check_key_unused(CacheReader cache, std::shared_ptr<const TableVersion> table,
                               const std::vector<ColumnVector>& columns, std::size_t row) {
   const TableDefinition& definition = *table->definition;
   std::vector<Value> key;

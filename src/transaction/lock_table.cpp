@@ -5,12 +5,16 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/interruptible_wait.h"
+#include "common/metrics.h"
+
 namespace fenceline {
-namespace {
 
-constexpr Duration kInterruptionCheckInterval = std::chrono::milliseconds(50);
-
-}  // namespace
+void record_transaction_wait(const std::string& reason) {
+  get_counter("fenceline_transaction_waits_total",
+              "Waits for the lock or the commit of another transaction", {{"reason", reason}})
+      .Increment();
+}
 
 bool LockTable::Lock::try_grant(const Waiter& waiter) {
   const bool is_holder = std::ranges::contains(holders, waiter.transaction);
@@ -35,7 +39,8 @@ bool LockTable::would_deadlock(TransactionId transaction, const Lock& lock) cons
 }
 
 Task<Status> LockTable::acquire_lock(TransactionId transaction, const QualifiedName& name,
-                                     LockMode mode, const Interruption& interruption) {
+                                     LockMode mode, const Interruption& interruption,
+                                     Deadline deadline) {
   std::unique_lock guard(mutex_);
   Lock& lock = locks_[name];
   Waiter waiter{transaction, mode};
@@ -48,12 +53,18 @@ Task<Status> LockTable::acquire_lock(TransactionId transaction, const QualifiedN
   }
   lock.waiters.insert(is_holder ? lock.waiters.begin() : lock.waiters.end(), &waiter);
   awaited_names_.emplace(transaction, name);
+  record_transaction_wait("lock");
   while (true) {
     guard.unlock();
-    co_await waiter.granted.wait(make_deadline(kInterruptionCheckInterval));
+    co_await waiter.granted.wait(std::min(deadline, get_next_check_time(interruption)));
     guard.lock();
     if (waiter.granted.is_set()) co_return Status();
-    if (Status status = interruption.check(); !status) {
+    Status status = interruption.check();
+    if (status && Clock::now() >= deadline) {
+      status = make_error(ErrorCode::kLockNotAvailable,
+                          "canceling statement due to lock timeout on \"{}\"", name.name);
+    }
+    if (!status) {
       locks_.at(name).waiters.remove(&waiter);
       awaited_names_.erase(transaction);
       grant_to_waiters(name);

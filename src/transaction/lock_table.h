@@ -15,13 +15,17 @@ namespace fenceline {
 
 enum class LockMode : std::uint8_t { kShared, kExclusive };
 
+/// Counts a wait of a transaction for another one's "lock" or "commit".
+void record_transaction_wait(const std::string& reason);
+
 /// Locks on names, granted in the order of the requests, except that the upgrade of a shared lock
 /// comes first. Only writers take them. Thread-safe.
 class LockTable {
  public:
-  /// `transaction` may already hold the lock. Errors: kDeadlockDetected; kQueryCanceled.
+  /// `transaction` may already hold the lock. Errors: kDeadlockDetected; kQueryCanceled;
+  /// kLockNotAvailable if `deadline` expires.
   Task<Status> acquire_lock(TransactionId transaction, const QualifiedName& name, LockMode mode,
-                            const Interruption& interruption);
+                            const Interruption& interruption, Deadline deadline);
   void release_lock(TransactionId transaction, const QualifiedName& name);
 
  private:

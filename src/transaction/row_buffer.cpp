@@ -28,6 +28,15 @@ std::size_t RowBuffer::get_size() const {
   return get_decoded_size(columns) + partitions.size() * kRowOverhead;
 }
 
+void RowBuffer::reserve_like(const RowBuffer& other) {
+  const auto add_margin = [](std::size_t size) { return size + size / 8; };
+  partitions.reserve(add_margin(other.partitions.size()));
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    columns[index].reserve(partitions.capacity());
+    columns[index].bytes.reserve(add_margin(other.columns[index].bytes.size()));
+  }
+}
+
 std::vector<PartitionRows> RowBuffer::group_by_partition() const {
   std::vector<PartitionRows> groups;
   absl::flat_hash_map<std::uint32_t, std::size_t> group_indexes;
@@ -44,13 +53,23 @@ Result<ColumnVector> RowBuffer::encode_sort_keys(
     const TableDefinition& definition, std::optional<std::uint64_t> first_row_number) const {
   const bool is_numbered = definition.primary_key.empty() && first_row_number;
   return encode_primary_keys(definition, columns, [&](std::string& key, std::size_t row) {
-    append_big_endian(key, partitions[row]);
+    append_partition(key, partitions[row]);
     if (is_numbered) append_big_endian(key, *first_row_number + row);
   });
 }
 
+void RowBuffer::append_partition(EncodedKey& sort_key, std::uint32_t partition) {
+  append_big_endian(sort_key, partition);
+}
+
 std::uint32_t RowBuffer::decode_partition(std::string_view sort_key) {
   return load_big_endian<std::uint32_t>(sort_key.data());
+}
+
+bool RowBuffer::make_memory_optional() {
+  if (!optional_memory_.resize(get_size() * kCopyCount)) return false;
+  required_memory_.shrink(0);
+  return true;
 }
 
 Result<bool> RowBuffer::reserve_memory(std::size_t capacity) {

@@ -6,6 +6,7 @@
 
 #include "block_storage/sorted_rows.h"
 #include "common/memory_budget.h"
+#include "schema/key_encoding.h"
 
 namespace fenceline {
 
@@ -27,6 +28,12 @@ class RowBuffer {
   /// Reserves memory for the rows and for sorting them. Returns whether more rows may be added:
   /// the size is below `capacity`, and the server is not short of memory. Errors: kOutOfMemory.
   [[nodiscard]] Result<bool> reserve_memory(std::size_t capacity);
+  /// For a full buffer that is processed while the next one fills. Returns false if the server is
+  /// short of memory: the caller then keeps no other buffer in progress, to stay within its grant.
+  bool make_memory_optional();
+
+  /// Allocates for slightly more rows than `other` has, so that filling the buffer moves no value.
+  void reserve_like(const RowBuffer& other);
 
   /// Returns the row numbers of each partition that has rows, both in ascending order.
   std::vector<PartitionRows> group_by_partition() const;
@@ -35,6 +42,7 @@ class RowBuffer {
   /// from `first_row_number`, if that is given. Errors: those of `encode_primary_keys`.
   [[nodiscard]] Result<ColumnVector> encode_sort_keys(
       const TableDefinition& definition, std::optional<std::uint64_t> first_row_number) const;
+  static void append_partition(EncodedKey& sort_key, std::uint32_t partition);
   static std::uint32_t decode_partition(std::string_view sort_key);
 
   std::vector<ColumnVector> columns;

@@ -1,6 +1,7 @@
 #include "transaction/row_changes.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 #include "common/concurrency.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr std::size_t kMaxConcurrentPartitions = 16;
 /// Appending to a partition can rewrite its last block, which must be worth this many new bytes.
 constexpr std::size_t kMinAppendSize = std::size_t{8} << 20;
+/// Less memory holds too few chunks for `PartitionLoader` to be faster.
+constexpr std::size_t kMinLoadMemorySize = 8 * PartitionLoader::kMinChunkSize;
 
 }  // namespace
 
@@ -20,7 +23,8 @@ RowChanges::RowChanges(Transaction& transaction, TableState table, bool may_dele
       entry_(std::move(table.entry)),
       version_(*table.version),
       may_delete_(may_delete),
-      buffer_(*version_.definition) {}
+      buffer_(*version_.definition),
+      is_load_(!may_delete && get_write_memory_size() >= kMinLoadMemorySize) {}
 
 Status RowChanges::delete_row(RowId row) {
   FENCELINE_ASSERT(may_delete_);
@@ -54,10 +58,11 @@ Status RowChanges::route_rows(const RowBatch& rows) {
       is_partitioned ? definition.get_column_index(definition.partition_column) : 0;
   const ColumnVector& values = *rows.columns[key_index];
   EncodedKey key;
-  for (std::size_t row = rows.offset; row < rows.offset + rows.row_count; ++row) {
-    const bool is_key_null = is_partitioned && values.is_null(row);
+  if (!is_partitioned) buffer_->partitions.resize(buffer_->partitions.size() + rows.row_count);
+  for (std::size_t row = rows.offset; is_partitioned && row < rows.offset + rows.row_count; ++row) {
+    const bool is_key_null = values.is_null(row);
     key.clear();
-    if (is_partitioned && !is_key_null) append_key_value(key, values, row);
+    if (!is_key_null) append_key_value(key, values, row);
     if (!partition || is_key_null || !partition->contains(key)) {
       const std::optional<std::size_t> index = version_.partitions.find_by_value(key);
       if (!index || is_key_null) {
@@ -79,6 +84,54 @@ Status RowChanges::route_rows(const RowBatch& rows) {
   for (const auto& [buffered, column] : std::views::zip(buffer_->columns, rows.columns))
     buffered.append_range(*column, rows.offset, rows.row_count);
   return {};
+}
+
+void RowChanges::observe_rows(std::size_t first_row) {
+  const auto partitions = std::span(buffer_->partitions).subspan(first_row);
+  if (!is_load_ || partitions.empty()) return;
+  if (!load_partition_) load_partition_ = partitions.front();
+  is_load_ = version_.partitions.get_view(*load_partition_).content.is_empty() &&
+             std::ranges::count(partitions, *load_partition_) == std::ssize(partitions);
+  is_ascending_ =
+      is_ascending_ && is_load_ &&
+      check_ascending_keys(*version_.definition, buffer_->columns, first_row, last_load_key_);
+}
+
+Task<Result<bool>> RowChanges::continue_load() {
+  constexpr std::size_t kUnlimited = std::numeric_limits<std::size_t>::max();
+  CO_ASSIGN_OR_RETURN(bool has_space, buffer_->reserve_memory(kUnlimited));
+  if (!has_space && loader_) {
+    CO_RETURN_IF_ERROR(co_await loader_->store_pending_chunks());
+    CO_ASSIGN_OR_RETURN(has_space, buffer_->reserve_memory(kUnlimited));
+  }
+  const std::size_t size = get_decoded_size(buffer_->columns);
+  if (!has_space || size < load_chunk_size_) co_return has_space;
+  const WriterServices services = transaction_.get_writer_services();
+  const auto choose_size = [&] {
+    return PartitionLoader::choose_chunk_size(*version_.definition, *buffer_);
+  };
+  load_chunk_size_ = co_await services.compute(size, choose_size);
+  if (!loader_ && size < load_chunk_size_) co_return true;
+  CO_RETURN_IF_ERROR(transaction_.check_interrupts());
+  if (!loader_) loader_.emplace(services, version_.definition);
+  RowBuffer chunk = take_buffer();
+  buffer_->reserve_like(chunk);
+  if (!chunk.make_memory_optional()) CO_RETURN_IF_ERROR(co_await loader_->store_pending_chunks());
+  CO_RETURN_IF_ERROR(co_await loader_->add_chunk(std::move(chunk)));
+  co_return true;
+}
+
+Task<Status> RowChanges::finish_load() {
+  is_load_ = false;
+  if (!loader_) co_return Status();
+  CO_ASSIGN_OR_RETURN(PartitionContent content, co_await loader_->finish());
+  const std::uint32_t index = load_partition_.value();
+  RowBuffer::append_partition(last_keys_[index], index);
+  last_keys_[index] += loader_->get_last_key();
+  loader_.reset();
+  inserted_row_counts_[index] += content.row_count;
+  version_.partitions.set_content(index, std::move(content));
+  co_return Status();
 }
 
 RowBuffer RowChanges::take_buffer() {
@@ -106,13 +159,27 @@ Result<bool> RowChanges::check_buffer_order() {
 }
 
 Task<Status> RowChanges::insert_rows(RowBatch rows) {
-  CO_RETURN_IF_ERROR(check_not_null(rows));
-  CO_RETURN_IF_ERROR(route_rows(rows));
+  const auto buffer_rows = [&]() -> Status {
+    RETURN_IF_ERROR(check_not_null(rows));
+    const std::size_t first_row = buffer_->partitions.size();
+    RETURN_IF_ERROR(route_rows(rows));
+    observe_rows(first_row);
+    return {};
+  };
+  const WriterServices services = transaction_.get_writer_services();
+  CO_RETURN_IF_ERROR(co_await services.compute(rows.get_memory_size(), buffer_rows));
+  if (is_load_ && is_ascending_) {
+    CO_ASSIGN_OR_RETURN(is_load_, co_await continue_load());
+    if (is_load_) co_return Status();
+  }
+  if (loader_) CO_RETURN_IF_ERROR(co_await finish_load());
+  if (is_load_ && !sorter_ && buffer_->get_size() >= PartitionLoader::kMinChunkSize)
+    sorter_.emplace(transaction_, version_.definition);
   const std::size_t capacity = sorter_ ? sorter_->get_run_size() : get_write_memory_size() / 2;
   CO_ASSIGN_OR_RETURN(const bool has_space, buffer_->reserve_memory(capacity));
   if (has_space) co_return Status();
   if (!sorter_ && !may_delete_) {
-    const Executor executor = transaction_.get_writer_services().runtime.get_compute_executor();
+    const Executor executor = services.runtime.get_compute_executor();
     const auto check_order = [&] { return check_buffer_order(); };
     CO_ASSIGN_OR_RETURN(const bool is_ordered, co_await run_on(executor, check_order));
     if (is_ordered) co_return co_await write_rows(take_buffer());
@@ -121,9 +188,24 @@ Task<Status> RowChanges::insert_rows(RowBatch rows) {
   co_return co_await sorter_->add_run(take_buffer());
 }
 
+Task<Status> RowChanges::load_sorted_rows() {
+  while (is_load_ && !sorter_->is_merge_finished()) {
+    CO_RETURN_IF_ERROR(co_await sorter_->read_sorted_rows(*buffer_, load_chunk_size_));
+    CO_ASSIGN_OR_RETURN(is_load_, co_await continue_load());
+  }
+  co_return co_await write_last_rows();
+}
+
+Task<Status> RowChanges::write_last_rows() {
+  if (loader_) CO_RETURN_IF_ERROR(co_await loader_->add_chunk(take_buffer()));
+  CO_RETURN_IF_ERROR(co_await finish_load());
+  co_return co_await write_rows(take_buffer());
+}
+
 Task<Status> RowChanges::write_sorted_rows() {
   CO_RETURN_IF_ERROR(co_await sorter_->add_run(take_buffer()));
   CO_RETURN_IF_ERROR(co_await sorter_->start_merge());
+  CO_RETURN_IF_ERROR(co_await load_sorted_rows());
   const auto start_step = [&](std::size_t index) {
     return index == 0 ? write_rows(take_buffer()) : sorter_->read_sorted_rows(*buffer_);
   };
@@ -161,12 +243,24 @@ Task<Status> RowChanges::write_partition(std::size_t index, RowBuffer& rows, Row
                       co_await writer.change_rows(version_.partitions[index].content,
                                                   std::move(inserted), deleted_rows));
   version_.partitions.set_content(index, std::move(content));
-  has_changes_ = true;
+  inserted_row_counts_[index] += row_list.size();
+  co_return Status();
+}
+
+Task<Status> RowChanges::compact_loaded_indexes() {
+  for (const auto& [index, row_count] : inserted_row_counts_) {
+    const ContentView loaded = version_.partitions.get_view(index).content;
+    if (row_count <= loaded.row_count / 2 || list_index_objects(loaded).size() <= 1) continue;
+    CO_ASSIGN_OR_RETURN(PartitionContent content,
+                        co_await compact_indexes(transaction_.get_writer_services(),
+                                                 version_.partitions[index].content));
+    version_.partitions.set_content(index, std::move(content));
+  }
   co_return Status();
 }
 
 Task<Status> RowChanges::finish() {
-  Task<Status> writing = sorter_ ? write_sorted_rows() : write_rows(take_buffer());
+  Task<Status> writing = sorter_ ? write_sorted_rows() : write_last_rows();
   CO_RETURN_IF_ERROR(co_await std::move(writing));
   const auto remaining = std::views::keys(deleted_rows_);
   const std::vector<std::size_t> indexes(remaining.begin(), remaining.end());
@@ -175,7 +269,8 @@ Task<Status> RowChanges::finish() {
   };
   CO_RETURN_IF_ERROR(
       co_await run_concurrently(indexes.size(), kMaxConcurrentPartitions, start_deletion));
-  if (has_changes_) transaction_.update_table(entry_, version_, false);
+  CO_RETURN_IF_ERROR(co_await compact_loaded_indexes());
+  if (!inserted_row_counts_.empty()) transaction_.update_table(entry_, version_, false);
   co_return Status();
 }
 

@@ -8,12 +8,14 @@
 
 #include "catalog/table_scan.h"
 #include "transaction/external_sorter.h"
+#include "transaction/partition_loader.h"
 
 namespace fenceline {
 
 /// Applies one statement's row changes to a locked table. It enforces NOT NULL, the partition
 /// bounds and the primary key. Rows that exceed its buffer are written at once if they arrive in
-/// order, and are otherwise sorted on disk first.
+/// order, and are otherwise sorted first. A *load*, which only inserts into one empty partition,
+/// goes through `PartitionLoader` instead for as long as its rows are in order and memory suffices.
 class RowChanges {
  public:
   /// A write would shift the row IDs, so with `may_delete` nothing is written before `finish`.
@@ -31,12 +33,24 @@ class RowChanges {
  private:
   Status check_not_null(const RowBatch& rows) const;
   Status route_rows(const RowBatch& rows);
+  /// Updates `is_load_` and `is_ascending_` for the buffered rows from `first_row`.
+  void observe_rows(std::size_t first_row);
   RowBuffer take_buffer();
+  /// Passes the buffer to the loader if it is a whole chunk. Returns false if memory is too short
+  /// for that size.
+  Task<Result<bool>> continue_load();
+  /// Ends the load, whether or not the loader has started. The buffer stays as it is.
+  Task<Status> finish_load();
+  Task<Status> load_sorted_rows();
+  /// Writes the buffer, as the last chunk of the load if the loader has started.
+  Task<Status> write_last_rows();
   /// Whether writing the buffer now rewrites little of what this statement has already written.
   Result<bool> check_buffer_order();
   Task<Status> write_sorted_rows();
   Task<Status> write_rows(RowBuffer rows);
   Task<Status> write_partition(std::size_t index, RowBuffer& rows, RowList row_list);
+  /// Leaves few index segments in a partition that has mostly rows of this statement.
+  Task<Status> compact_loaded_indexes();
 
   Transaction& transaction_;
   TableEntry entry_;
@@ -50,7 +64,16 @@ class RowChanges {
   /// The last sort key that was written to each partition.
   absl::flat_hash_map<std::uint32_t, EncodedKey> last_keys_;
   std::optional<ExternalSorter> sorter_;
-  bool has_changes_ = false;
+  bool is_load_;
+  /// The partition of the first row.
+  std::optional<std::uint32_t> load_partition_;
+  /// During a load, whether each key so far exceeds the previous one, and the last key.
+  bool is_ascending_ = true;
+  EncodedKey last_load_key_;
+  std::size_t load_chunk_size_ = PartitionLoader::kMinChunkSize;
+  std::optional<PartitionLoader> loader_;
+  /// By partition index, for each partition that was written.
+  std::map<std::size_t, std::uint64_t> inserted_row_counts_;
 };
 
 }  // namespace fenceline

@@ -6,14 +6,17 @@
 
 namespace fenceline {
 
-RunMerger::RunMerger(const SpillFile& file, std::vector<SortedRun> runs) : file_(file) {
+RunMerger::RunMerger(const SpillFile* file, std::vector<SortedRun> runs) : file_(file) {
   for (SortedRun& run : runs) cursors_.push_back({std::move(run)});
 }
 
 Result<std::vector<ColumnVector>> RunMerger::read_key_range() {
   for (Cursor& cursor : cursors_) {
     if (!cursor.is_chunk_consumed() || cursor.chunks.empty()) continue;
-    ASSIGN_OR_RETURN(cursor.columns, file_.take_chunk(cursor.chunks.front()));
+    cursor.columns = std::move(cursor.chunks.front().columns);
+    if (cursor.columns.empty()) {
+      ASSIGN_OR_RETURN(cursor.columns, file_->take_chunk(cursor.chunks.front().spilled));
+    }
     cursor.chunks.pop_front();
     cursor.row = 0;
   }

@@ -7,13 +7,20 @@
 
 namespace fenceline {
 
+struct RunChunk {
+  /// Empty if the chunk is in the spill file.
+  std::vector<ColumnVector> columns;
+  SpilledChunk spilled;
+};
+
 /// Chunks whose rows are sorted by their last column, the sort key.
-using SortedRun = std::deque<SpilledChunk>;
+using SortedRun = std::deque<RunChunk>;
 
 /// Merges runs, of which it holds one chunk each. Calls block.
 class RunMerger {
  public:
-  RunMerger(const SpillFile& file, std::vector<SortedRun> runs);
+  /// `file` may be null if no chunk is spilled.
+  RunMerger(const SpillFile* file, std::vector<SortedRun> runs);
 
   /// Returns the next rows: at most one chunk's worth of each run, in no order, whose keys lie
   /// between those of earlier and of later calls. Returns no columns at the end.
@@ -30,7 +37,7 @@ class RunMerger {
     std::size_t row = 0;
   };
 
-  const SpillFile& file_;
+  const SpillFile* file_;
   std::vector<Cursor> cursors_;
 };
 

@@ -296,11 +296,7 @@ void TableEditor::set_privileges(UserId grantee, std::uint8_t privileges, bool i
 }
 
 void TableEditor::finish() {
-  std::erase_if(index_summaries_, [&](const auto& summary) {
-    return !definition_.get_indexed_columns().contains(summary.first);
-  });
-  TableVersion version{std::make_shared<TableDefinition>(definition_), partitions_,
-                       index_summaries_};
+  TableVersion version{std::make_shared<TableDefinition>(definition_), partitions_};
   if (entry_.id == TableId()) return transaction_.create_table(entry_.name, std::move(version));
   transaction_.update_table(entry_, std::move(version), true);
 }

@@ -19,8 +19,7 @@ class TableEditor {
       : transaction_(transaction),
         entry_(table.entry),
         definition_(*table.version->definition),
-        partitions_(table.version->partitions),
-        index_summaries_(table.version->index_summaries) {}
+        partitions_(table.version->partitions) {}
 
   /// Starts a new table. Its name must be free and locked.
   TableEditor(Transaction& transaction, QualifiedName name, UserId owner);
@@ -77,7 +76,6 @@ class TableEditor {
   TableDefinition definition_;
   PartitionMap partitions_;
   PartitionDirectory directory_;
-  std::map<ColumnId, ObjectReference> index_summaries_;
 };
 
 }  // namespace fenceline

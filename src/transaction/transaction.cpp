@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/interruptible_wait.h"
 #include "transaction/row_buffer.h"
 
 namespace fenceline {
@@ -39,7 +40,8 @@ Transaction::Transaction(TransactionManager& manager, std::shared_ptr<Transactio
                          std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
                          const Interruption& interruption)
     : manager_(manager),
-      uploader_(std::make_shared<Uploader>(manager.cache_, manager.writer_, std::move(ticket))),
+      uploader_(std::make_shared<Uploader>(manager.cache_, manager.writer_, std::move(ticket),
+                                           interruption)),
       pinned_snapshot_(std::move(pinned_snapshot)),
       interruption_(interruption),
       throttle_(get_write_memory_size() / 2) {}
@@ -73,17 +75,22 @@ std::vector<const TableEntry*> Transaction::list_tables(const CatalogSnapshot& s
   return entries;
 }
 
+Task<Status> Transaction::acquire_lock(const QualifiedName& name, LockMode mode) {
+  const Deadline deadline =
+      lock_timeout_ == Duration::zero() ? kNoDeadline : make_deadline(lock_timeout_);
+  return manager_.locks_.acquire_lock(uploader_->get_transaction_id(), name, mode, interruption_,
+                                      deadline);
+}
+
 Task<Status> Transaction::lock_name(const QualifiedName& name) {
   if (locked_names_.contains(name)) co_return Status();
-  CO_RETURN_IF_ERROR(co_await manager_.locks_.acquire_lock(uploader_->get_transaction_id(), name,
-                                                           LockMode::kExclusive, interruption_));
+  CO_RETURN_IF_ERROR(co_await acquire_lock(name, LockMode::kExclusive));
   locked_names_.insert(name);
   co_return Status();
 }
 
 Task<Status> Transaction::lock_dependency(QualifiedName name, LockMode mode) {
-  CO_RETURN_IF_ERROR(co_await manager_.locks_.acquire_lock(uploader_->get_transaction_id(), name,
-                                                           mode, interruption_));
+  CO_RETURN_IF_ERROR(co_await acquire_lock(name, mode));
   locked_dependencies_.insert(std::move(name));
   co_return Status();
 }
@@ -129,25 +136,28 @@ Task<Status> Transaction::open_table(const TableEntry& committed_entry) {
     const std::shared_ptr<const CatalogSnapshot> snapshot = manager_.catalog_.get_snapshot();
     if (snapshot->find_table(id) == nullptr) co_return Status();
     state.entry = *snapshot->find_table(id);
-    CO_ASSIGN_OR_RETURN(state.version, co_await manager_.catalog_.load_table(state.entry));
+    CO_ASSIGN_OR_RETURN(state.version,
+                        co_await manager_.catalog_.load_table(state.entry, &interruption_));
   }
-  if (pinned_snapshot_) {
-    const TableEntry* pinned = pinned_snapshot_->find_table(id);
-    bool is_unchanged =
-        pinned != nullptr && pinned->definition_version == state.entry.definition_version;
-    if (is_unchanged && pinned->version != state.entry.version) {
-      CO_ASSIGN_OR_RETURN(const auto version, co_await manager_.catalog_.load_table(*pinned));
-      is_unchanged = have_same_content(*version, *state.version);
-    }
-    if (!is_unchanged) {
-      co_return make_error(ErrorCode::kSerializationFailure,
-                           "could not serialize access due to concurrent update of table \"{}\"",
-                           state.entry.name.name);
-    }
-  }
+  if (pinned_snapshot_) CO_RETURN_IF_ERROR(co_await check_pinned_version(state));
   tables_[id].base = state;
   replace_state(id, std::move(state));
   co_return Status();
+}
+
+Task<Status> Transaction::check_pinned_version(const TableState& state) const {
+  const TableEntry* pinned = pinned_snapshot_->find_table(state.entry.id);
+  if (pinned != nullptr && pinned->definition_version == state.entry.definition_version) {
+    if (pinned->version == state.entry.version) co_return Status();
+    if (state.version->origin) {
+      CO_ASSIGN_OR_RETURN(const auto version,
+                          co_await manager_.catalog_.load_table(*pinned, &interruption_));
+      if (version->origin.value_or(pinned->version) == state.version->origin) co_return Status();
+    }
+  }
+  co_return make_error(ErrorCode::kSerializationFailure,
+                       "could not serialize access due to concurrent update of table \"{}\"",
+                       state.entry.name.name);
 }
 
 void Transaction::replace_state(TableId table, std::optional<TableState> state) {
@@ -171,9 +181,16 @@ void Transaction::create_table(const QualifiedName& name, TableVersion version) 
 void Transaction::update_table(TableEntry entry, TableVersion version, bool changes_structure) {
   const TableId id = entry.id;
   version.table_id = id;
+  version.origin.reset();
   if (changes_structure) entry.definition_version = entry.definition_version.get_next();
   replace_state(id,
                 TableState{std::move(entry), std::make_shared<TableVersion>(std::move(version))});
+}
+
+void Transaction::update_indexes(TableVersion version, const TableEntry& entry) {
+  version.table_id = entry.id;
+  version.origin = version.origin.value_or(entry.version);
+  replace_state(entry.id, TableState{entry, std::make_shared<TableVersion>(std::move(version))});
 }
 
 void Transaction::drop_table(TableId table) {
@@ -193,7 +210,9 @@ void Transaction::discard_content(const ContentView& content) {
 
 Task<Status> Transaction::wait_for_predecessors() {
   for (; !predecessors_.empty(); predecessors_.pop_back()) {
-    const Result<Lsn> decision = co_await predecessors_.back().wait();
+    if (!predecessors_.back().is_set()) record_transaction_wait("commit");
+    CO_ASSIGN_OR_RETURN(const Result<Lsn> decision,
+                        co_await wait_interruptibly(predecessors_.back(), interruption_));
     if (!decision) co_return make_failed_base_error();
   }
   co_return Status();
@@ -230,16 +249,16 @@ Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& wor
                           co_await uploader_->add_object(ObjectKind::kPartitionMapPage,
                                                          encode_partition_page(stored)));
       const Extent extent = stored.reference->get_extent();
-      pages.back() = manager_.cache_.insert_decoded(extent, std::move(stored));
+      pages.back() = manager_.cache_.get_memory().insert_decoded(extent, std::move(stored));
     }
-    TableVersion stored{version.definition, PartitionMap(pages), version.index_summaries,
-                        version.table_id};
+    TableVersion stored{
+        version.definition, PartitionMap(pages), {}, version.table_id, version.origin};
     TableEntry& entry = work.current->entry;
     CO_ASSIGN_OR_RETURN(
         entry.version,
         co_await uploader_->add_object(ObjectKind::kTableVersion, encode_table_version(stored)));
     work.current->version =
-        manager_.cache_.insert_decoded(entry.version.get_extent(), std::move(stored));
+        manager_.cache_.get_memory().insert_decoded(entry.version.get_extent(), std::move(stored));
     change.new_entry = entry;
   }
   if (work.base) {
@@ -249,11 +268,8 @@ Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& wor
       if (page->reference && !std::ranges::contains(pages, page))
         uploader_->discard_object({*page->reference});
     }
-    // A summary that is replaced shares segments with its successor, and its builder discards it.
-    for (const auto& [column, summary] : work.base->version->index_summaries) {
-      if (!work.current || !work.current->version->index_summaries.contains(column))
-        uploader_->discard_object({summary, true});
-    }
+    for (const ObjectReference& summary : work.base->version->index_summaries)
+      uploader_->discard_object({summary, true});
   }
   co_return change;
 }
@@ -307,6 +323,7 @@ Task<Result<std::optional<Lsn>>> Transaction::commit() {
     CO_ASSIGN_OR_RETURN(TableChange change, co_await store_table(table, work));
     changes.push_back(std::move(change));
   }
+  CO_RETURN_IF_ERROR(check_interrupts());
   CO_ASSIGN_OR_RETURN(const auto decision, propose_changes(std::move(changes)));
   spawn_task(executor, report_uploads(manager_.log_, uploader_));
   co_return co_await decision.wait();

@@ -66,6 +66,9 @@ class Transaction {
       const Interruption& interruption);
   ~Transaction();
 
+  /// Limits each later wait for a lock, which then fails with kLockNotAvailable. Zero disables it.
+  void set_lock_timeout(Duration timeout) { lock_timeout_ = timeout; }
+
   /// Lets other transactions proceed before this one is destroyed. No other call may follow.
   void release_all_locks();
 
@@ -91,11 +94,14 @@ class Transaction {
   void create_table(const QualifiedName& name, TableVersion version);
   /// Replaces a locked table. The caller has locked each name that it adds.
   void update_table(TableEntry entry, TableVersion version, bool changes_structure);
+  /// Replaces a locked table, which this transaction has not changed, by a version with the same
+  /// rows and definition. That is no conflict for a transaction with a pinned snapshot.
+  void update_indexes(TableVersion version, const TableEntry& entry);
   void drop_table(TableId table);
 
   InsertBuffer& get_insert_buffer() { return insert_buffer_; }
   WriterServices get_writer_services() {
-    return {manager_.cache_, *uploader_, manager_.runtime_, throttle_};
+    return {{manager_.cache_, &interruption_}, *uploader_, manager_.runtime_, throttle_};
   }
   const std::filesystem::path& get_spill_directory() const { return manager_.spill_directory_; }
   /// Errors: kQueryCanceled.
@@ -104,7 +110,7 @@ class Transaction {
   void discard_content(const ContentView& content);
 
   /// A locked table can include changes that are not yet committed. Await this before telling the
-  /// client anything that depends on a table's rows. Errors: kSerializationFailure.
+  /// client anything that depends on a table's rows. Errors: kSerializationFailure; kQueryCanceled.
   Task<Status> wait_for_predecessors();
 
   /// The insert buffer must be empty.
@@ -114,7 +120,8 @@ class Transaction {
   /// between statements, and while no savepoint or cursor can read an earlier version of a table.
   void release_replaced_objects();
 
-  /// Returns nothing if nothing changed. Errors: kSerializationFailure; kCommitOutcomeUnknown.
+  /// Returns nothing if nothing changed. Errors: kSerializationFailure; kCommitOutcomeUnknown;
+  /// kQueryCanceled, but only until the commit is proposed to the log.
   Task<Result<std::optional<Lsn>>> commit();
 
  private:
@@ -122,9 +129,12 @@ class Transaction {
               std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
               const Interruption& interruption);
 
+  Task<Status> acquire_lock(const QualifiedName& name, LockMode mode);
   Task<Status> lock_name(const QualifiedName& name);
   void release_locks(std::set<QualifiedName>& names);
   Task<Status> open_table(const TableEntry& committed_entry);
+  /// Errors: kSerializationFailure if the rows or the definition differ from the pinned ones.
+  Task<Status> check_pinned_version(const TableState& state) const;
   void replace_state(TableId table, std::optional<TableState> state);
   Task<Result<TableChange>> store_table(TableId table, TableWork& work);
   Result<AsyncValue<Result<Lsn>>> propose_changes(std::vector<TableChange> changes);
@@ -133,6 +143,7 @@ class Transaction {
   std::shared_ptr<Uploader> uploader_;
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
   const Interruption& interruption_;
+  Duration lock_timeout_{};
   std::set<QualifiedName> locked_names_;
   std::set<QualifiedName> locked_dependencies_;
   std::map<TableId, TableWork> tables_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/assertion.h"
+#include "common/interruptible_wait.h"
 
 namespace fenceline {
 namespace {
@@ -16,21 +17,33 @@ constexpr std::size_t kMaxStreamedManifestSize = 16 << 10;
 constexpr std::size_t kMaxCachedBlockSize = 2 << 20;
 /// So do the blocks of a transaction that changes few rows, which is likely to be repeated.
 constexpr std::size_t kMaxCachedTransactionSize = 8 << 20;
+/// The next change of the partition is likely to merge a smaller index object.
+constexpr std::size_t kMaxCachedIndexSize = 256 << 10;
+/// A transaction that replaces a block and writes at most this size is likely to be repeated.
+constexpr std::size_t kMaxRewriteSize = 8 << 20;
 constexpr std::size_t kMaxDeferredCount = 64;
 constexpr std::size_t kMaxDeferredSize = 32 << 20;
+/// Lets a block and the objects that reference it upload together, even if memory is short.
+constexpr std::size_t kMaxRequiredUploadSize = 6 << 20;
+
+std::size_t get_optional_size(std::size_t upload_size) {
+  return upload_size - std::min(upload_size, kMaxRequiredUploadSize);
+}
 
 }  // namespace
 
-Task<> Uploader::wait_for_progress() {
-  const std::shared_ptr<Event> progress = progress_;
-  co_await progress->wait();
+bool Uploader::reserve_upload_memory(std::size_t size) {
+  return memory_.resize(size - get_optional_size(size)) &&
+         optional_memory_.resize(get_optional_size(size));
 }
 
 Task<Result<ObjectReference>> Uploader::add_object(ObjectKind kind, std::string bytes) {
   while (upload_count_ >= kMaxUploadCount ||
-         (upload_count_ > 0 && !memory_.resize(upload_size_ + bytes.size())) ||
-         upload_size_ >= std::min(kMaxUploadSize, get_memory_budget() / 8))
-    co_await wait_for_progress();
+         (upload_count_ > 0 && !reserve_upload_memory(upload_size_ + bytes.size())) ||
+         upload_size_ >= std::min(kMaxUploadSize, get_memory_budget() / 8)) {
+    const std::shared_ptr<Event> progress = progress_;
+    CO_RETURN_IF_ERROR(co_await wait_interruptibly(*progress, interruption_));
+  }
   CO_RETURN_IF_ERROR(status_);
   ticket_->has_objects = true;
   const ObjectId id{ticket_->id, static_cast<std::uint32_t>(objects_.size()), kind};
@@ -43,17 +56,18 @@ Task<Result<ObjectReference>> Uploader::add_object(ObjectKind kind, std::string 
   }
   total_size_ += object.bytes.size();
   // The transaction caches versions and pages in decoded form.
-  if (kind >= ObjectKind::kManifest && kind != ObjectKind::kIndex &&
+  if (kind >= ObjectKind::kManifest &&
+      (kind != ObjectKind::kIndex || object.bytes.size() <= kMaxCachedIndexSize) &&
       (object.bytes.size() <= kMaxCachedBlockSize || total_size_ <= kMaxCachedTransactionSize)) {
-    cache_.insert_object(object);
+    cache_.get_memory().insert_object(object);
   }
   const Executor executor = co_await asio::this_coro::executor;
   if (defers_uploads_ && kind >= ObjectKind::kManifest && kind <= ObjectKind::kIndex) {
-    deferred_objects_.push_back(cache_.pin_object(object));
+    deferred_objects_.push_back(cache_.get_pinned_objects().pin_object(object));
     deferred_size_ += object.bytes.size();
     start_deferred_uploads(executor, kMaxDeferredSize);
   } else {
-    start_upload(executor, cache_.pin_object(object));
+    start_upload(executor, cache_.get_pinned_objects().pin_object(object));
   }
   co_return object.reference;
 }
@@ -61,6 +75,7 @@ Task<Result<ObjectReference>> Uploader::add_object(ObjectKind kind, std::string 
 void Uploader::start_upload(const Executor& executor, CachePin object) {
   ++upload_count_;
   upload_size_ += object->bytes.size();
+  started_size_ += object->bytes.size();
   spawn_task(executor, upload_object(shared_from_this(), std::move(object)));
 }
 
@@ -80,7 +95,7 @@ void Uploader::release_replaced_objects() {
     // The collector reads the object of recursive garbage.
     if (replaced.id.transaction != ticket_->id || garbage.is_recursive) continue;
     defers_uploads_ = true;
-    cache_.erase_from_memory(replaced.get_extent());
+    cache_.get_memory().erase_extent(replaced.get_extent());
     const auto is_replaced = [&](const CachePin& pin) { return pin->reference.id == replaced.id; };
     if (std::erase_if(deferred_objects_, is_replaced) > 0) deferred_size_ -= replaced.size;
   }
@@ -95,15 +110,23 @@ Task<> Uploader::upload_object(std::shared_ptr<Uploader> self, CachePin object) 
   if (!result && self->status_) {
     self->status_ = make_error(ErrorCode::kSerializationFailure, "{}", result.error().message);
   }
+  if (result && self->ticket_->announce_object) {
+    self->ticket_->announce_object(
+        object->reference, self->has_replaced_block_ && self->started_size_ <= kMaxRewriteSize);
+  }
   --self->upload_count_;
   self->upload_size_ -= object->bytes.size();
   self->memory_.shrink(self->upload_size_);
+  self->optional_memory_.shrink(get_optional_size(self->upload_size_));
   std::exchange(self->progress_, std::make_shared<Event>())->set();
 }
 
 Task<Status> Uploader::wait_for_uploads() {
   FENCELINE_ASSERT(deferred_objects_.empty());
-  while (upload_count_ > 0) co_await wait_for_progress();
+  while (upload_count_ > 0) {
+    const std::shared_ptr<Event> progress = progress_;
+    co_await progress->wait();
+  }
   co_return status_;
 }
 

@@ -6,13 +6,15 @@
 
 #include "block_storage/object_sink.h"
 #include "cache/object_cache.h"
+#include "common/interruption.h"
 #include "common/memory_budget.h"
+#include "object_store/object_store.h"
 #include "replication/commit_log.h"
 
 namespace fenceline {
 
-/// Writes the objects of one transaction to the store in the background, and keeps its garbage
-/// list. Used from one single-threaded executor.
+/// Writes the objects of one transaction to the store in the background, announces each once the
+/// store has confirmed it, and keeps the garbage list. Used from one single-threaded executor.
 ///
 /// A transaction that has replaced one of its own blocks is likely to do so again. Its newest
 /// blocks, indexes and manifests are then deferred: they stay in memory until
@@ -24,13 +26,18 @@ class Uploader final : public ObjectSink, public std::enable_shared_from_this<Up
     std::size_t garbage_count = 0;
   };
 
-  Uploader(ObjectCache& cache, ObjectWriter& writer, std::shared_ptr<TransactionTicket> ticket)
-      : cache_(cache), writer_(writer), ticket_(std::move(ticket)) {}
+  /// `interruption` must outlive the last call of `add_object`, whose wait it ends.
+  Uploader(ObjectCache& cache, ObjectWriter& writer, std::shared_ptr<TransactionTicket> ticket,
+           const Interruption& interruption)
+      : cache_(cache), ticket_(std::move(ticket)), writer_(writer), interruption_(interruption) {}
 
   TransactionId get_transaction_id() const override { return ticket_->id; }
 
   Task<Result<ObjectReference>> add_object(ObjectKind kind, std::string bytes) override;
-  void discard_object(const Garbage& garbage) override { garbage_.push_back(garbage); }
+  void discard_object(const Garbage& garbage) override {
+    garbage_.push_back(garbage);
+    has_replaced_block_ |= garbage.object.id.kind == ObjectKind::kBlock;
+  }
 
   /// Releases the deferred objects that were discarded, which are then never uploaded. Nothing may
   /// read them afterwards, and no existing mark may be used.
@@ -50,13 +57,14 @@ class Uploader final : public ObjectSink, public std::enable_shared_from_this<Up
   void fill_proposal(CommitProposal& proposal);
 
  private:
+  bool reserve_upload_memory(std::size_t size);
   void start_upload(const Executor& executor, CachePin object);
   static Task<> upload_object(std::shared_ptr<Uploader> self, CachePin object);
-  Task<> wait_for_progress();
 
   ObjectCache& cache_;
-  ObjectWriter& writer_;
   std::shared_ptr<TransactionTicket> ticket_;
+  ObjectWriter& writer_;
+  const Interruption& interruption_;
   std::vector<ObjectReference> objects_;
   std::vector<Garbage> garbage_;
   std::vector<StoredObject> streamed_objects_;
@@ -64,8 +72,12 @@ class Uploader final : public ObjectSink, public std::enable_shared_from_this<Up
   std::size_t total_size_ = 0;
   std::size_t upload_count_ = 0;
   std::size_t upload_size_ = 0;
-  /// After a refusal, objects are uploaded one at a time.
+  /// After a refusal, the next object waits for an earlier upload.
   MemoryReservation memory_{"pending uploads"};
+  MemoryReservation optional_memory_{"pending uploads", MemoryPriority::kOptional};
+  /// The size of all objects whose upload has started.
+  std::size_t started_size_ = 0;
+  bool has_replaced_block_ = false;
   bool defers_uploads_ = false;
   std::deque<CachePin> deferred_objects_;
   std::size_t deferred_size_ = 0;

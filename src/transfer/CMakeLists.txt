@@ -1,1 +1,2 @@
-fenceline_add_library(transfer PUBLIC fenceline_schema PRIVATE Parquet::parquet_shared icuuc pq)
+fenceline_add_library(transfer PUBLIC fenceline_schema
+                      PRIVATE Parquet::parquet_shared icuuc nlohmann_json::nlohmann_json pq)

@@ -2,6 +2,7 @@
 
 #include <arrow/array.h>
 #include <arrow/builder.h>
+#include <arrow/extension/bool8.h>
 #include <arrow/extension/uuid.h>
 #include <arrow/util/decimal.h>
 
@@ -94,6 +95,7 @@ std::optional<DataType> find_equivalent_type(const arrow::DataType& type) {
       return find_equivalent_type(*static_cast<const arrow::DictionaryType&>(type).value_type());
     case EXTENSION:
       if (type.Equals(arrow::extension::uuid())) return DataType{kUuid};
+      if (type.Equals(arrow::extension::bool8())) return DataType{kBoolean};
       return find_equivalent_type(*static_cast<const arrow::ExtensionType&>(type).storage_type());
     case DATE32:
       return DataType{kDate};
@@ -146,8 +148,12 @@ Result<Value> get_arrow_value(const arrow::Array& array, std::int64_t row) {
     case STRING_VIEW:
     case BINARY_VIEW:
       return get_element<arrow::BinaryViewArray, std::string>(array, row);
-    case EXTENSION:
-      return get_arrow_value(*static_cast<const arrow::ExtensionArray&>(array).storage(), row);
+    case EXTENSION: {
+      const arrow::Array& storage = *static_cast<const arrow::ExtensionArray&>(array).storage();
+      if (storage.type_id() == INT8 && array.type()->Equals(arrow::extension::bool8()))
+        return std::int64_t{static_cast<const arrow::Int8Array&>(storage).Value(row) != 0};
+      return get_arrow_value(storage, row);
+    }
     case DICTIONARY: {
       const auto& encoded = static_cast<const arrow::DictionaryArray&>(array);
       return get_arrow_value(*encoded.dictionary(), encoded.GetValueIndex(row));

@@ -9,15 +9,21 @@ namespace fenceline::transfer {
 
 struct CsvHeader {
   char delimiter = ',';
+  /// 0 if the file has no header.
   std::uint64_t line = 0;
-  /// Without surrounding whitespace.
+  /// Without surrounding whitespace, unless that is part of a column's name.
   std::vector<std::string> names;
   /// Whether a space follows each delimiter of the header, and so belongs to the delimiter.
   bool has_padding = false;
+  /// Whether each name is quoted or, without a header, any field of the first row.
+  bool is_quoted = false;
+  /// Whether each name is spelled exactly as a column of the table.
+  bool has_exact_names = false;
 };
 
 /// Finds the delimiter and the line, among the first 100, that name the most columns of `table`.
 /// Errors: there is no such line, or a line above it is wide enough to be a row.
+/// Without `options.has_header`, finds the delimiter that gives the first row the expected width.
 Result<CsvHeader> find_csv_header(const std::filesystem::path& path,
                                   std::span<const TableColumn> table, const ImportOptions& options);
 

@@ -1,11 +1,10 @@
 #include "transfer/csv_reader.h"
 
-#include <absl/strings/str_split.h>
 #include <arrow/buffer.h>
-#include <arrow/csv/parser.h>
 #include <unicode/unistr.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "transfer/arrow_status.h"
 
@@ -20,25 +19,12 @@ std::uint64_t count_line_terminators(std::string_view text) {
   return line_feed_count + (text.ends_with('\r') ? std::ranges::count(text, '\r') : 0);
 }
 
-/// Constructing Arrow's parser costs more than this whole function.
-void split_unquoted_line(std::string_view line, char delimiter, CsvRecord& record) {
-  line.remove_suffix(line.ends_with("\r\n") ? 2 : 1);
-  std::size_t count = 0;
-  for (const std::string_view text : absl::StrSplit(line, delimiter)) {
-    if (count == record.fields.size()) record.fields.emplace_back();
-    record.fields[count].text = text;
-    record.fields[count++].is_quoted = false;
-  }
-  record.fields.resize(count);
-}
-
 }  // namespace
 
 Result<CsvReader> CsvReader::open(const std::filesystem::path& path, const std::string& encoding,
-                                  char delimiter) {
+                                  const CsvSyntax& syntax) {
   CsvReader reader;
-  reader.parse_options_.delimiter = delimiter;
-  reader.parse_options_.ignore_empty_lines = false;
+  reader.syntax_ = syntax;
   ASSIGN_OR_RETURN(reader.file_, from_arrow(arrow::io::ReadableFile::Open(path)));
   ASSIGN_OR_RETURN(reader.file_size_, from_arrow(reader.file_->GetSize()));
   ASSIGN_OR_RETURN(const auto prefix, from_arrow(reader.file_->ReadAt(
@@ -111,40 +97,63 @@ Result<std::string_view> CsvReader::peek_lines(std::size_t minimum_size) {
 Result<bool> CsvReader::read_record(CsvRecord& record) {
   for (std::size_t minimum_size = 0;;) {
     ASSIGN_OR_RETURN(const std::string_view lines, peek_lines(minimum_size));
-    if (lines.empty()) return false;
-    if (minimum_size == 0 && !lines.contains(parse_options_.quote_char)) {
-      split_unquoted_line(lines, parse_options_.delimiter, record);
-      record.line = line_++;
-      text_offset_ += lines.size();
+    if (lines.empty()) return status_.transform([] { return false; });
+    if (const auto record_size = parse_csv_record(lines, syntax_, record.fields)) {
+      record.line = line_;
+      record_text_ = lines.substr(0, *record_size);
+      line_ += count_line_terminators(record_text_);
+      text_offset_ += *record_size;
       return true;
     }
-    arrow::csv::BlockParser parser(parse_options_, /*num_cols=*/-1, /*first_row=*/-1,
-                                   /*max_num_rows=*/1);
-    std::uint32_t record_size = 0;
-    const arrow::Status status = parser.Parse(lines, &record_size);
-    // Invalid means that there is no complete record: `lines` ends inside a quoted field.
-    if (status.IsInvalid()) {
-      if (lines.size() < minimum_size) {
-        return make_error(ErrorCode::kBadCopyFileFormat,
-                          "line {}: a quoted field has no closing quote", line_);
-      }
-      minimum_size = 2 * lines.size();
-      continue;
+    if (lines.size() < minimum_size) {
+      return make_error(ErrorCode::kBadCopyFileFormat,
+                        "line {}: a quoted field has no closing quote{}", line_,
+                        syntax_.has_escapes ? ", or the file ends with a backslash" : "");
     }
-    RETURN_IF_ERROR(from_arrow(status));
-    record.line = line_;
-    record.fields.resize(parser.num_cols());
-    auto field = record.fields.begin();
-    RETURN_IF_ERROR(from_arrow(
-        parser.VisitLastRow([&](const std::uint8_t* data, std::uint32_t size, bool is_quoted) {
-          field->text.assign(reinterpret_cast<const char*>(data), size);
-          field++->is_quoted = is_quoted;
-          return arrow::Status::OK();
-        })));
-    line_ += count_line_terminators(lines.substr(0, record_size));
-    text_offset_ += record_size;
-    return true;
+    minimum_size = 2 * lines.size();
   }
+}
+
+std::string_view CsvReader::read_plain_lines() {
+  const char* const start = text_.c_str() + text_offset_;
+  const char* end = start;
+  while (true) {
+    end += std::strcspn(end, "\"\\\r");
+    if (end[0] != '\r' || end[1] != '\n') break;
+    end += 2;
+  }
+  std::string_view lines(start, end);
+  lines = lines.substr(0, lines.rfind('\n') + 1);
+  text_offset_ += lines.size();
+  line_ += count_line_terminators(lines);
+  return lines;
+}
+
+CsvReader CsvReader::split_records(std::size_t size) {
+  CsvReader part;
+  part.syntax_ = syntax_;
+  part.first_line_ = part.line_ = line_;
+  part.is_file_read_ = true;
+  part.text_.reserve(size + kBlockSize);
+  for (CsvRecord record; part.text_.size() < size;) {
+    part.text_ += read_plain_lines();
+    const Result<bool> has_record = read_record(record);
+    if (!has_record) {
+      part.status_ = std::unexpected(has_record.error());
+      is_file_read_ = true;
+      text_offset_ = text_.size();
+    }
+    if (!has_record.value_or(false)) break;
+    part.text_ += record_text_;
+  }
+  return part;
+}
+
+Result<std::string_view> CsvReader::read_line() {
+  ASSIGN_OR_RETURN(const std::string_view line, peek_lines(0));
+  text_offset_ += line.size();
+  ++line_;
+  return line;
 }
 
 double CsvReader::get_progress() const {

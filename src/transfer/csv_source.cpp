@@ -1,10 +1,14 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <array>
+#include <deque>
+#include <future>
 #include <ranges>
+#include <thread>
 
-#include "transfer/csv_header.h"
+#include "transfer/csv_dialect.h"
 #include "transfer/csv_notation.h"
 #include "transfer/row_source.h"
 #include "transfer/value_conversion.h"
@@ -13,6 +17,7 @@ namespace fenceline::transfer {
 namespace {
 
 constexpr std::size_t kBatchSize = 1 << 20;
+constexpr std::size_t kMaxConversionCount = 8;
 
 /// A choice between two readings of values, which holds for a whole file.
 template <typename Choice>
@@ -34,34 +39,53 @@ struct Notation {
     choice = choices[is_first_valid ? 0 : 1];
     deciding_line = line;
   }
+
+  bool has_same_state(const Notation& other) const {
+    return choice == other.choice && is_file_scanned == other.is_file_scanned;
+  }
 };
 
-class CsvSource final : public RowSource {
+/// Converts the records of one file to rows. It learns the file's notations from them.
+class RecordConverter {
  public:
-  CsvSource(std::filesystem::path path, const ImportOptions& options, CsvHeader header,
-            ColumnMapping mapping, CsvReader reader)
+  RecordConverter(std::filesystem::path path, const ImportOptions& options, CsvHeader header,
+                  CsvDialect dialect, ColumnMapping mapping, std::size_t table_column_count)
       : path_(std::move(path)),
         options_(options),
         header_(std::move(header)),
+        dialect_(dialect),
         mapping_(std::move(mapping)),
-        reader_(std::move(reader)) {}
+        has_all_columns_(mapping_.columns.size() == table_column_count) {}
 
-  std::span<const TableColumn> get_columns() const override { return mapping_.columns; }
-  double get_progress() const override { return reader_.get_progress(); }
+  std::span<const TableColumn> get_columns() const { return mapping_.columns; }
 
-  Result<std::vector<ColumnVector>> read_rows() override {
+  /// `result` is a copy of `initial` that has converted the next records. Adopts its state and
+  /// returns true, unless this converter could have converted them differently.
+  bool adopt_state(const RecordConverter& initial, const RecordConverter& result) {
+    const bool checks_row_numbers = !has_all_columns_ && header_.names.front().empty();
+    if (!numbers_.has_same_state(initial.numbers_) || !dates_.has_same_state(initial.dates_) ||
+        (checks_row_numbers && row_count_ != initial.row_count_)) {
+      return false;
+    }
+    numbers_ = result.numbers_;
+    dates_ = result.dates_;
+    row_count_ += result.row_count_ - initial.row_count_;
+    return true;
+  }
+
+  Result<std::vector<ColumnVector>> convert_records(CsvReader& reader) {
     std::vector<ColumnVector> rows = make_column_vectors(mapping_.columns);
-    for (std::size_t size = 0; size < kBatchSize;) {
-      ASSIGN_OR_RETURN(const bool has_record, reader_.read_record(record_));
+    while (true) {
+      ASSIGN_OR_RETURN(const bool has_record, reader.read_record(record_));
       if (!has_record) break;
       if (record_.line <= header_.line) continue;
       if (header_.has_padding) RETURN_IF_ERROR(remove_padding());
       ASSIGN_OR_RETURN(const bool is_row, check_record());
       if (!is_row) continue;
+      ++row_count_;
       for (std::size_t index = 0; index < rows.size(); ++index) {
         const std::size_t field_index = mapping_.field_indexes[index];
         const CsvField& field = record_.fields[field_index];
-        size += field.text.size() + 1;
         if (const Status status = append_field(rows[index], mapping_.columns[index], field);
             !status) {
           return make_field_error(field_index, status.error());
@@ -94,27 +118,74 @@ class CsvSource final : public RowSource {
     return {};
   }
 
+  bool is_null_field(const TableColumn& column, const CsvField& field) const {
+    if (field.is_escaped_null || (!field.is_quoted && field.text == options_.null_text))
+      return true;
+    if (!is_text_type(column.type.id)) return is_blank(field);
+    return !field.is_quoted && field.text.empty() &&
+           options_.escape_style != EscapeStyle::kBackslash;
+  }
+
+  /// Whether `field` is text that other programs write for NULL, and no option decides.
+  bool is_ambiguous_null(const TableColumn& column, const CsvField& field) const {
+    if (options_.null_text || dialect_.is_marked_export || dialect_.syntax.has_escapes)
+      return false;
+    if (field.text == kEscapedNull) return !field.is_quoted && !options_.escape_style;
+    // R writes NA without quotes, and quotes all text.
+    return !field.is_quoted && column.is_nullable &&
+           (field.text == "NULL" || (field.text == "NA" && header_.is_quoted));
+  }
+
+  /// Returns whether `record_`, whose fields are all blank, is a row.
+  Result<bool> check_blank_record() const {
+    const std::vector<CsvField>& fields = record_.fields;
+    if (fields.size() <= mapping_.field_indexes.back()) return false;
+    if (options_.empty_row_action) return options_.empty_row_action == EmptyRowAction::kLoadNulls;
+    if (dialect_.is_marked_export || (fields.size() == 1 && fields[0].is_quoted)) return true;
+    for (const auto& [column, index] : std::views::zip(mapping_.columns, mapping_.field_indexes)) {
+      if (!column.is_nullable && is_null_field(column, fields[index])) return false;
+    }
+    return make_error(ErrorCode::kBadCopyFileFormat,
+                      "line {}: an empty row may be a row of NULLs or blank text; pass "
+                      "--empty-rows skip or --empty-rows null",
+                      record_.line);
+  }
+
+  /// pandas writes the row's number, from 0, in a first column without a name. Other values there
+  /// may be those of a column that the file lacks.
+  Status check_row_label(std::string_view text) const {
+    std::uint64_t number = 0;
+    if (std::ranges::contains(options_.ignored_columns, "") ||
+        (absl::SimpleAtoi(text, &number) && (has_all_columns_ || number == row_count_))) {
+      return {};
+    }
+    return make_error(ErrorCode::kBadCopyFileFormat,
+                      "line {}, column 1: the header has no name for the value {:?}; name the "
+                      "column, or pass --ignore-column ''",
+                      record_.line, text.substr(0, 100));
+  }
+
   /// Returns whether `record_` is a row, in which case it has a field for each mapped column.
   Result<bool> check_record() const {
     const std::vector<CsvField>& fields = record_.fields;
-    const std::size_t required_count = mapping_.field_indexes.back() + 1;
-    if (std::ranges::all_of(fields, is_blank)) {
-      if (fields.size() < required_count) return false;
-      if (options_.empty_row_action) return options_.empty_row_action == EmptyRowAction::kLoadNulls;
-      if (fields.size() == 1 && fields[0].is_quoted) return true;
-      if (!std::ranges::all_of(mapping_.columns, &TableColumn::is_nullable)) return false;
-      return make_error(ErrorCode::kBadCopyFileFormat,
-                        "line {}: an empty row may be a row of NULLs; pass --empty-rows skip or "
-                        "--empty-rows null",
-                        record_.line);
-    }
+    if (std::ranges::all_of(fields, is_blank) &&
+        std::ranges::none_of(fields, &CsvField::is_escaped_null))
+      return check_blank_record();
     for (std::size_t index = 0; index < std::max(fields.size(), header_.names.size()); ++index) {
       const bool has_name = index < header_.names.size() && !header_.names[index].empty();
+      if (has_name && index < fields.size() && fields[index].has_trailing_text) {
+        return make_field_error(index, {ErrorCode::kBadCopyFileFormat,
+                                        "text follows the closing quote; double each quote inside "
+                                        "a quoted field, or check --escape"});
+      }
       if (has_name && index >= fields.size()) {
         return make_field_error(index,
                                 {ErrorCode::kBadCopyFileFormat, "the row ends before this column"});
       }
-      if (!has_name && index < fields.size() && !is_blank(fields[index])) {
+      if (has_name || index >= fields.size() || is_blank(fields[index])) continue;
+      if (index == 0) {
+        RETURN_IF_ERROR(check_row_label(fields.front().text));
+      } else {
         return make_error(ErrorCode::kBadCopyFileFormat,
                           "line {}, column {}: the header has no name for the value {:?}; quote a "
                           "field that contains {:?}",
@@ -128,10 +199,8 @@ class CsvSource final : public RowSource {
   Status append_field(ColumnVector& output, const TableColumn& column, const CsvField& field) {
     const DataType& type = column.type;
     const bool may_be_empty = is_text_type(type.id);
-    const bool is_null_text =
-        !field.is_quoted && (field.text.empty() || field.text == options_.null_text);
-    if (is_null_text || (!may_be_empty && is_blank(field)))
-      return append_null_value(output, column);
+    if (is_null_field(column, field)) return append_null_value(output, column);
+    if (is_ambiguous_null(column, field)) return make_ambiguous_null_error(field.text);
     if (is_number_type(type.id) && !std::ranges::all_of(field.text, absl::ascii_isdigit)) {
       // A file with commas between its fields has decimal points, unless a value shows otherwise.
       const bool may_have_three_decimals =
@@ -187,9 +256,8 @@ class CsvSource final : public RowSource {
   template <typename Choice>
   Status scan_file(Notation<Choice>& notation) const {
     if (std::exchange(notation.is_file_scanned, true)) return {};
-    ASSIGN_OR_RETURN(CsvReader reader,
-                     CsvReader::open(path_, options_.encoding, header_.delimiter));
-    // `read_rows` reports a malformed record when it reaches it.
+    ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path_, options_.encoding, dialect_.syntax));
+    // `convert_records` reports a malformed record when it reaches it.
     for (CsvRecord record; !notation.choice && reader.read_record(record).value_or(false);) {
       if (record.line <= header_.line) continue;
       for (const auto& [column, index] :
@@ -205,8 +273,10 @@ class CsvSource final : public RowSource {
   std::filesystem::path path_;
   const ImportOptions& options_;
   CsvHeader header_;
+  CsvDialect dialect_;
   ColumnMapping mapping_;
-  CsvReader reader_;
+  bool has_all_columns_;
+  std::uint64_t row_count_ = 0;
   CsvRecord record_;
   Notation<DecimalSeparator> numbers_{{DecimalSeparator::kPoint, DecimalSeparator::kComma},
                                       normalize_number,
@@ -220,6 +290,62 @@ class CsvSource final : public RowSource {
                              options_.date_order};
 };
 
+/// Converts several batches at a time, each with a copy of the converter. A batch is converted
+/// again if an earlier one has changed the converter's state since, as by deciding a notation.
+class CsvSource final : public RowSource {
+ public:
+  CsvSource(RecordConverter converter, CsvReader reader)
+      : converter_(std::move(converter)), reader_(std::move(reader)) {}
+
+  std::span<const TableColumn> get_columns() const override { return converter_.get_columns(); }
+  double get_progress() const override { return reader_.get_progress(); }
+
+  Result<std::vector<ColumnVector>> read_rows() override {
+    while (true) {
+      while (conversions_.size() < max_conversion_count_ && !reader_.is_at_end())
+        start_conversion();
+      if (conversions_.empty()) return make_column_vectors(get_columns());
+      ASSIGN_OR_RETURN(std::vector<ColumnVector> rows, finish_oldest_conversion());
+      max_conversion_count_ =
+          std::clamp<std::size_t>(std::thread::hardware_concurrency(), 1, kMaxConversionCount);
+      if (rows.front().size() > 0) return rows;
+    }
+  }
+
+ private:
+  struct Conversion {
+    const RecordConverter initial_converter;
+    RecordConverter converter;
+    CsvReader records;
+    /// The last member, so that its destructor awaits the thread first.
+    std::future<Result<std::vector<ColumnVector>>> rows;
+  };
+
+  void start_conversion() {
+    Conversion& conversion =
+        conversions_.emplace_back(converter_, converter_, reader_.split_records(kBatchSize));
+    conversion.rows = std::async(std::launch::async, &RecordConverter::convert_records,
+                                 &conversion.converter, std::ref(conversion.records));
+  }
+
+  Result<std::vector<ColumnVector>> finish_oldest_conversion() {
+    Conversion& conversion = conversions_.front();
+    Result<std::vector<ColumnVector>> rows = conversion.rows.get();
+    if (!converter_.adopt_state(conversion.initial_converter, conversion.converter)) {
+      conversion.records.rewind();
+      rows = converter_.convert_records(conversion.records);
+    }
+    conversions_.pop_front();
+    return rows;
+  }
+
+  RecordConverter converter_;
+  CsvReader reader_;
+  /// The first batch is converted alone, because it usually decides the notations.
+  std::size_t max_conversion_count_ = 1;
+  std::deque<Conversion> conversions_;
+};
+
 }  // namespace
 
 Result<std::unique_ptr<RowSource>> open_csv_source(const std::filesystem::path& path,
@@ -227,11 +353,16 @@ Result<std::unique_ptr<RowSource>> open_csv_source(const std::filesystem::path& 
                                                    const ImportOptions& options) {
   ASSIGN_OR_RETURN(CsvHeader header, find_csv_header(path, table, options));
   Result<ColumnMapping> mapping = map_columns(header.names, table, options);
-  if (!mapping)
-    return make_error(mapping.error().code, "line {}, {}", header.line, mapping.error().message);
-  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, header.delimiter));
-  return std::make_unique<CsvSource>(path, options, std::move(header), *std::move(mapping),
-                                     std::move(reader));
+  if (!mapping) {
+    return make_error(mapping.error().code, "{}, {}",
+                      options.has_header ? fmt::format("line {}", header.line) : "--columns",
+                      mapping.error().message);
+  }
+  ASSIGN_OR_RETURN(const CsvDialect dialect, detect_csv_dialect(path, header, options));
+  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, dialect.syntax));
+  return std::make_unique<CsvSource>(
+      RecordConverter(path, options, std::move(header), dialect, *std::move(mapping), table.size()),
+      std::move(reader));
 }
 
 }  // namespace fenceline::transfer

@@ -12,6 +12,7 @@ namespace fenceline::transfer {
 enum class DateOrder : std::uint8_t { kDayFirst, kMonthFirst };
 enum class DecimalSeparator : char { kPoint = '.', kComma = ',' };
 enum class EmptyRowAction : std::uint8_t { kSkip, kLoadNulls };
+enum class EscapeStyle : std::uint8_t { kNone, kBackslash };
 
 /// How files are read. What is unset is determined from each file, or is an error.
 struct ImportOptions {
@@ -19,12 +20,17 @@ struct ImportOptions {
   FormatOptions value_options;
   // CSV only.
   std::string encoding = "UTF-8";
+  bool has_header = true;
+  /// The columns of a file without a header. If empty, those of the table, in their order.
+  std::vector<std::string> column_names;
   std::optional<char> delimiter;
+  std::optional<bool> has_quoting;
+  std::optional<EscapeStyle> escape_style;
   std::optional<DateOrder> date_order;
   std::optional<DecimalSeparator> decimal_separator;
   std::optional<EmptyRowAction> empty_row_action;
   /// An unquoted field with this text is NULL, as an unquoted empty field is.
-  std::string null_text;
+  std::optional<std::string> null_text;
 };
 
 }  // namespace fenceline::transfer

@@ -2,12 +2,18 @@
 #include <arrow/io/file.h>
 #include <arrow/record_batch.h>
 #include <parquet/arrow/reader.h>
+#include <parquet/column_reader.h>
+#include <parquet/file_reader.h>
 
+#include <algorithm>
+#include <array>
 #include <cmath>
+#include <ranges>
 
 #include "transfer/arrow_conversion.h"
 #include "transfer/arrow_status.h"
 #include "transfer/column_mapping.h"
+#include "transfer/parquet_metadata.h"
 #include "transfer/row_source.h"
 #include "transfer/value_conversion.h"
 
@@ -21,6 +27,69 @@ bool is_exact_integer(const DataType& type, const Value& value) {
   const auto* number = std::get_if<double>(&value);
   return number != nullptr && std::trunc(*number) == *number &&
          std::abs(*number) < (type.id == TypeId::kReal ? 0x1p24 : 0x1p53);
+}
+
+bool has_utc_offset(std::string_view time_zone) {
+  constexpr std::array<std::string_view, 7> kZonesWithoutOffset = {
+      "", "UTC", "Etc/UTC", "GMT", "Etc/GMT", "Z", "+00:00"};
+  return !std::ranges::contains(kZonesWithoutOffset, time_zone);
+}
+
+/// Arrow's reader truncates INT96 timestamps to microseconds without an error.
+Status check_int96_precision(parquet::ParquetFileReader& file, int leaf_index) {
+  std::vector<parquet::Int96> values(kBatchRowCount);
+  std::vector<std::int16_t> definition_levels(kBatchRowCount);
+  for (int index = 0; index < file.metadata()->num_row_groups(); ++index) {
+    const auto row_group = file.RowGroup(index);
+    const auto column =
+        std::static_pointer_cast<parquet::Int96Reader>(row_group->Column(leaf_index));
+    while (column->HasNext()) {
+      std::int64_t value_count = 0;
+      column->ReadBatch(kBatchRowCount, definition_levels.data(), nullptr, values.data(),
+                        &value_count);
+      for (const parquet::Int96& value : std::span(values).first(value_count)) {
+        if (parquet::DecodeInt96Timestamp(value).nanoseconds % 1000 == 0) continue;
+        return make_error(ErrorCode::kDatetimeFieldOverflow,
+                          "has a timestamp with a fraction of a microsecond in row group {}",
+                          index + 1);
+      }
+    }
+  }
+  return {};
+}
+
+/// Returns the type of the values of `field`. Errors: `column` would get other values than the
+/// writer had. Their messages continue a sentence about the field.
+Result<DataType> resolve_field_type(parquet::ParquetFileReader& file, const arrow::Field& field,
+                                    const OriginalType& original, const TableColumn& column) {
+  const auto refuse_type = [](std::string_view name) {
+    return make_error(ErrorCode::kFeatureNotSupported, "has the unsupported type {}", name);
+  };
+  std::optional<DataType> type = find_equivalent_type(*field.type());
+  if (!type) return refuse_type(field.type()->ToString());
+  const parquet::SchemaDescriptor& schema = *file.metadata()->schema();
+  const int leaf_index = schema.ColumnIndex(
+      *schema.group_node()->field(schema.group_node()->FieldIndex(field.name())));
+  const parquet::ColumnDescriptor& leaf = *schema.Column(leaf_index);
+  if (leaf.logical_type()->is_interval()) return refuse_type("INTERVAL");
+  if (column.type.id == TypeId::kBytea) {
+    if (type->id == TypeId::kBytea) return *type;
+    if (type->id != TypeId::kText)
+      return make_error(ErrorCode::kDatatypeMismatch, "has the type {}, not bytea", *type);
+  }
+  if (!original.encoded_type_name.empty()) return refuse_type(original.encoded_type_name);
+  if (leaf.physical_type() == parquet::Type::INT96) {
+    RETURN_IF_ERROR(check_int96_precision(file, leaf_index));
+    // INT96 is an instant, unless the writer recorded that it had no time zone.
+    type = DataType{original.time_zone == "" ? TypeId::kTimestamp : TypeId::kTimestampTz};
+  }
+  if (has_utc_offset(original.time_zone.value_or("")) &&
+      (column.type.id == TypeId::kTimestamp || column.type.id == TypeId::kDate)) {
+    return make_error(ErrorCode::kInvalidDatetimeFormat,
+                      "has the time zone {:?}, and type {} would discard its UTC offset",
+                      original.time_zone.value_or(""), column.type);
+  }
+  return *type;
 }
 
 class ParquetSource final : public RowSource {
@@ -43,15 +112,25 @@ class ParquetSource final : public RowSource {
 
     const arrow::Schema& schema = *batches_->schema();
     ASSIGN_OR_RETURN(mapping_, map_columns(schema.field_names(), table, options_));
-    for (const std::size_t index : mapping_.field_indexes) {
+    parquet::ParquetFileReader& file = *file_->parquet_reader();
+    ASSIGN_OR_RETURN(WriterMetadata metadata, read_writer_metadata(*file.metadata()));
+    for (const auto& [column, index] : std::views::zip(mapping_.columns, mapping_.field_indexes)) {
       const arrow::Field& field = *schema.fields()[index];
-      const std::optional<DataType> type = find_equivalent_type(*field.type());
+      const Result<DataType> type =
+          resolve_field_type(file, field, metadata.types_by_column[field.name()], column);
       if (!type) {
-        return make_error(ErrorCode::kFeatureNotSupported,
-                          "column {} ({:?}) has the unsupported type {}", index + 1, field.name(),
-                          field.type()->ToString());
+        return make_error(type.error().code, "column {} ({:?}) {}", index + 1, field.name(),
+                          type.error().message);
       }
       file_types_.push_back(*type);
+    }
+    for (const RangeIndex& index : metadata.range_indexes) {
+      const TableColumn* column = find_column(table, index.name);
+      if (column == nullptr || std::ranges::contains(mapping_.columns, *column) ||
+          std::ranges::contains(options_.ignored_columns, index.name))
+        continue;
+      mapping_.columns.push_back(*column);
+      range_indexes_.push_back(index);
     }
     return {};
   }
@@ -67,7 +146,7 @@ class ParquetSource final : public RowSource {
     std::vector<ColumnVector> rows = make_column_vectors(mapping_.columns);
     ASSIGN_OR_RETURN(const auto batch, from_arrow(batches_->Next()));
     if (!batch) return rows;
-    for (std::size_t index = 0; index < rows.size(); ++index) {
+    for (std::size_t index = 0; index < file_types_.size(); ++index) {
       const std::size_t field_index = mapping_.field_indexes[index];
       const arrow::Array& array = *batch->columns()[field_index];
       for (std::int64_t row = 0; row < batch->num_rows(); ++row) {
@@ -79,6 +158,14 @@ class ParquetSource final : public RowSource {
                             row_count_ + row + 1, field_index + 1, mapping_.columns[index].name,
                             status.error().message);
         }
+      }
+    }
+    for (std::size_t index = file_types_.size(); index < rows.size(); ++index) {
+      const RangeIndex& range = range_indexes_[index - file_types_.size()];
+      for (std::int64_t row = row_count_; row < row_count_ + batch->num_rows(); ++row) {
+        RETURN_IF_ERROR(append_text_value(rows[index], mapping_.columns[index].type,
+                                          fmt::to_string(range.start + Int128{row} * range.step),
+                                          options_.value_options));
       }
     }
     row_count_ += batch->num_rows();
@@ -109,8 +196,10 @@ class ParquetSource final : public RowSource {
   std::unique_ptr<parquet::arrow::FileReader> file_;
   std::unique_ptr<arrow::RecordBatchReader> batches_;
   ColumnMapping mapping_;
-  /// One for each column of `mapping_`.
+  /// One for each of `mapping_.field_indexes`.
   std::vector<DataType> file_types_;
+  /// The values of the remaining columns of `mapping_`.
+  std::vector<RangeIndex> range_indexes_;
   std::int64_t row_count_ = 0;
 };
 

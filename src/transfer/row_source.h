@@ -30,4 +30,11 @@ Result<std::unique_ptr<RowSource>> open_parquet_source(const std::filesystem::pa
                                                        std::span<const TableColumn> table,
                                                        const ImportOptions& options);
 
+/// Appends the columns of `table` that `file` lacks and that a directory of `path` names, as
+/// `region=us` does in a Hive-partitioned data set.
+Result<std::unique_ptr<RowSource>> add_path_columns(std::unique_ptr<RowSource> file,
+                                                    const std::filesystem::path& path,
+                                                    std::span<const TableColumn> table,
+                                                    const ImportOptions& options);
+
 }  // namespace fenceline::transfer

@@ -1,6 +1,7 @@
 #include "transfer/sql_client.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 #include <fmt/ranges.h>
@@ -112,6 +113,16 @@ Status SqlClient::execute(const std::string& sql) {
   return {};
 }
 
+Result<std::uint64_t> SqlClient::fetch_integer(const std::string& sql) {
+  PGconn* connection = connection_.get();
+  ASSIGN_OR_RETURN(const QueryResult result,
+                   check_result(connection, PQexec(connection, sql.c_str())));
+  std::uint64_t value = 0;
+  if (PQntuples(result.get()) == 1 && absl::SimpleAtoi(PQgetvalue(result.get(), 0, 0), &value))
+    return value;
+  return make_error(ErrorCode::kDataException, "{:?} did not return one integer", sql);
+}
+
 Status SqlClient::commit() {
   Status status = execute("COMMIT");
   if (status || status.error().code != ErrorCode::kConnectionFailure) return status;
@@ -148,23 +159,26 @@ Status SqlClient::start_copy(const std::string& quoted_name, std::span<const Tab
   return send_copy_data(kBinaryCopyHeader);
 }
 
-Status SqlClient::send_rows(std::span<const TableColumn> columns,
-                            std::span<const ColumnVector> rows) {
-  constexpr std::size_t kMessageSize = 256 << 10;
+std::string encode_copy_rows(std::span<const TableColumn> columns,
+                             std::span<const ColumnVector> rows) {
   std::string data;
   for (std::size_t row = 0; row < rows.front().size(); ++row) {
     append_big_endian(data, static_cast<std::int16_t>(columns.size()));
     for (std::size_t index = 0; index < columns.size(); ++index) {
       append_binary_field(data, columns[index].type, rows[index], row);
     }
-    if (data.size() >= kMessageSize) RETURN_IF_ERROR(send_copy_data(std::exchange(data, {})));
   }
-  return send_copy_data(data);
+  return data;
 }
 
 Status SqlClient::send_copy_data(std::string_view data) {
-  if (PQputCopyData(connection_.get(), data.data(), static_cast<int>(data.size())) == 1) return {};
-  return make_connection_error(connection_.get());
+  constexpr std::size_t kMessageSize = 256 << 10;
+  for (std::size_t offset = 0; offset < data.size(); offset += kMessageSize) {
+    const std::string_view message = data.substr(offset, kMessageSize);
+    if (PQputCopyData(connection_.get(), message.data(), static_cast<int>(message.size())) != 1)
+      return make_connection_error(connection_.get());
+  }
+  return {};
 }
 
 Status SqlClient::finish_copy() {

@@ -37,15 +37,16 @@ class SqlClient {
   static Result<SqlClient> connect(const std::string& dsn);
 
   [[nodiscard]] Status execute(const std::string& sql);
+  /// `sql` returns one row with one non-negative integer.
+  Result<std::uint64_t> fetch_integer(const std::string& sql);
   /// Errors: kCommitOutcomeUnknown if the transaction may have committed.
   [[nodiscard]] Status commit();
   Result<std::vector<TableColumn>> describe_table(const std::string& quoted_name);
 
-  /// Starts a binary COPY. Each `send_rows` call until `finish_copy` passes the same `columns`.
+  /// Starts a binary COPY. Its data comes from `encode_copy_rows` with the same `columns`.
   [[nodiscard]] Status start_copy(const std::string& quoted_name,
                                   std::span<const TableColumn> columns);
-  [[nodiscard]] Status send_rows(std::span<const TableColumn> columns,
-                                 std::span<const ColumnVector> rows);
+  [[nodiscard]] Status send_copy_data(std::string_view data);
   [[nodiscard]] Status finish_copy();
 
   /// Runs the COPY TO STDOUT statement `sql`, and returns its row count.
@@ -60,10 +61,12 @@ class SqlClient {
  private:
   explicit SqlClient(pg_conn* connection);
 
-  Status send_copy_data(std::string_view data);
-
   std::unique_ptr<pg_conn, void (*)(pg_conn*)> connection_;
 };
+
+/// Returns `rows` in COPY's binary format.
+std::string encode_copy_rows(std::span<const TableColumn> columns,
+                             std::span<const ColumnVector> rows);
 
 /// Returns one empty vector for each of `columns`.
 std::vector<ColumnVector> make_column_vectors(std::span<const TableColumn> columns);

@@ -12,9 +12,12 @@
 #include <future>
 #include <ranges>
 
+#include "common/file.h"
 #include "transfer/arrow_conversion.h"
 #include "transfer/arrow_status.h"
+#include "transfer/csv_dialect.h"
 #include "transfer/progress_bar.h"
+#include "transfer/spreadsheet_format.h"
 #include "transfer/sql_client.h"
 
 namespace fenceline::transfer {
@@ -27,15 +30,67 @@ constexpr std::int64_t kBufferSize = 1 << 20;
 /// group.
 constexpr std::int64_t kMaxDictionarySize = 64 << 10;
 
-Result<std::uint64_t> write_csv(SqlClient& client, const std::string& table,
-                                const OutputStream& output) {
+/// Replaces the first `old_size` bytes of the file with `prefix`, which is not shorter.
+Status replace_file_prefix(const std::string& path, std::int64_t old_size,
+                           std::string_view prefix) {
+  const File file(path);
+  const std::uint64_t shift = prefix.size() - old_size;
+  bool is_written = true;
+  for (auto end = static_cast<std::int64_t>(file.get_size()); is_written && end > old_size;) {
+    const std::int64_t size = std::min(kBufferSize, end - old_size);
+    end -= size;
+    const std::optional<std::string> block = file.read(end, size);
+    is_written = block && file.write(end + shift, "", *block);
+  }
+  if (is_written && file.write(0, "", prefix)) return {};
+  return make_error(ErrorCode::kIoError, "{}: cannot rewrite the header; check the free disk space",
+                    path);
+}
+
+/// Starts a transaction in which a COPY fails if the columns change after their description.
+Result<std::vector<TableColumn>> pin_columns(SqlClient& client, const std::string& table) {
+  RETURN_IF_ERROR(client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ"));
+  return client.describe_table(table);
+}
+
+/// Passes the header and each row, as one record of COPY's CSV format, to `write_record`.
+Result<std::uint64_t> receive_csv(SqlClient& client, const std::string& table, auto write_record) {
   ProgressBar progress_bar;
-  std::uint64_t line_count = 0;
+  std::uint64_t record_count = 0;
   return client.receive_copy(fmt::format("COPY {} TO STDOUT (FORMAT csv, HEADER)", table),
-                             [&](std::string_view line) {
-                               progress_bar.show_progress(line_count++);
-                               return from_arrow(output->Write(line));
+                             [&](std::string_view record) {
+                               progress_bar.show_progress(record_count++);
+                               return write_record(record);
                              });
+}
+
+Result<std::uint64_t> write_spreadsheet(SqlClient& client, const std::string& table,
+                                        const OutputStream& output) {
+  ASSIGN_OR_RETURN(const std::vector<TableColumn> columns, pin_columns(client, table));
+  SpreadsheetFormatter formatter(columns);
+  return receive_csv(client, table, [&](std::string_view record) {
+    return from_arrow(output->Write(formatter.format_record(record)));
+  });
+}
+
+/// `output` writes to the file `path`.
+Result<std::uint64_t> write_csv(SqlClient& client, const std::string& table,
+                                const OutputStream& output, const std::string& path) {
+  std::string header;
+  bool requires_mark = false;
+  const auto write_record = [&](std::string_view record) {
+    if (header.empty()) {
+      header = record;
+    } else {
+      requires_mark = requires_mark || requires_export_mark(record);
+    }
+    return from_arrow(output->Write(record));
+  };
+  ASSIGN_OR_RETURN(const std::uint64_t row_count, receive_csv(client, table, write_record));
+  if (!requires_mark) return row_count;
+  RETURN_IF_ERROR(from_arrow(output->Flush()));
+  RETURN_IF_ERROR(replace_file_prefix(path, std::ssize(header), add_export_mark(header)));
+  return row_count;
 }
 
 Result<std::shared_ptr<arrow::RecordBatch>> make_record_batch(std::span<const TableColumn> columns,
@@ -51,9 +106,7 @@ Result<std::shared_ptr<arrow::RecordBatch>> make_record_batch(std::span<const Ta
 
 Result<std::uint64_t> write_parquet(SqlClient& client, const std::string& table,
                                     const OutputStream& output) {
-  // The COPY fails if the columns change after their description.
-  RETURN_IF_ERROR(client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ"));
-  ASSIGN_OR_RETURN(const std::vector<TableColumn> columns, client.describe_table(table));
+  ASSIGN_OR_RETURN(const std::vector<TableColumn> columns, pin_columns(client, table));
   ProgressBar progress_bar;
   std::uint64_t row_count = 0;
   std::unique_ptr<parquet::arrow::FileWriter> writer;
@@ -97,6 +150,10 @@ Result<std::uint64_t> export_table(const ExportRequest& request) {
     return make_error(ErrorCode::kInvalidParameterValue,
                       "{}: the extension must be .csv or .parquet", request.path.string());
   }
+  if (request.is_for_spreadsheet && extension != ".csv") {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "{}: --spreadsheet requires the extension .csv", request.path.string());
+  }
   if (!request.may_overwrite && std::filesystem::exists(request.path)) {
     return make_error(ErrorCode::kIoError, "{}: the file exists; pass --overwrite to replace it",
                       request.path.string());
@@ -109,9 +166,13 @@ Result<std::uint64_t> export_table(const ExportRequest& request) {
   ASSIGN_OR_RETURN(const OutputStream output,
                    from_arrow(arrow::io::BufferedOutputStream::Create(
                        kBufferSize, arrow::default_memory_pool(), file)));
-  const auto write_file = extension == ".csv" ? write_csv : write_parquet;
-  ASSIGN_OR_RETURN(const std::uint64_t row_count,
-                   write_file(client, quote_table_name(request.table), output));
+  const std::string table = quote_table_name(request.table);
+  const auto write_rows = [&] {
+    if (extension == ".parquet") return write_parquet(client, table, output);
+    if (request.is_for_spreadsheet) return write_spreadsheet(client, table, output);
+    return write_csv(client, table, output, temporary_path);
+  };
+  ASSIGN_OR_RETURN(const std::uint64_t row_count, write_rows());
   RETURN_IF_ERROR(from_arrow(output->Flush()));
   if (fsync(file->file_descriptor()) != 0 ||
       rename(temporary_path.c_str(), request.path.c_str()) != 0) {

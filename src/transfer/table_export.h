@@ -15,6 +15,8 @@ struct ExportRequest {
   /// Its extension, .csv or .parquet, selects the format.
   std::filesystem::path path;
   bool may_overwrite = false;
+  /// Writes CSV in which text that begins like a formula has a leading apostrophe.
+  bool is_for_spreadsheet = false;
 };
 
 /// Writes the rows of one statement, and so of one table version, and returns their count. The

@@ -1,21 +1,16 @@
 #include "transfer/table_import.h"
 
 #include <algorithm>
-#include <fstream>
+#include <deque>
 #include <future>
 #include <random>
 
+#include "transfer/input_file.h"
 #include "transfer/progress_bar.h"
 #include "transfer/row_source.h"
 
 namespace fenceline::transfer {
 namespace {
-
-bool is_parquet_file(const std::filesystem::path& path) {
-  std::string magic(4, '\0');
-  std::ifstream(path, std::ios::binary).read(magic.data(), std::ssize(magic));
-  return magic == "PAR1";
-}
 
 /// Copies the files of a request into one table.
 class FileLoader {
@@ -27,12 +22,11 @@ class FileLoader {
         target_(std::move(target)),
         columns_(std::move(columns)) {}
 
-  Result<std::uint64_t> load_files() {
-    for (const auto& path : request_.paths)
-      total_size_ += static_cast<double>(std::filesystem::file_size(path));
-    for (const auto& path : request_.paths) {
-      if (Status status = load_file(path); !status) {
-        status.error().message.insert(0, path.string() + ": ");
+  Result<std::uint64_t> load_files(std::span<const InputFile> inputs) {
+    for (const InputFile& input : inputs) total_size_ += get_size(input);
+    for (const InputFile& input : inputs) {
+      if (Status status = load_file(input); !status) {
+        status.error().message.insert(0, input.get_name().string() + ": ");
         return std::unexpected(std::move(status).error());
       }
     }
@@ -40,24 +34,21 @@ class FileLoader {
   }
 
  private:
-  Status load_file(const std::filesystem::path& path) {
-    const auto open_source = is_parquet_file(path) ? open_parquet_source : open_csv_source;
-    ASSIGN_OR_RETURN(const auto source, open_source(path, columns_, request_.options));
-    const auto size = static_cast<double>(std::filesystem::file_size(path));
+  static double get_size(const InputFile& input) {
+    return static_cast<double>(std::filesystem::file_size(input.get_content_path()));
+  }
+
+  Status load_file(const InputFile& input) {
+    const std::filesystem::path& path = input.get_name();
+    ASSIGN_OR_RETURN(const InputFile content, input.decompress());
+    const auto open_source = content.is_parquet() ? open_parquet_source : open_csv_source;
+    ASSIGN_OR_RETURN(auto file,
+                     open_source(content.get_content_path(), columns_, request_.options));
+    ASSIGN_OR_RETURN(const auto source,
+                     add_path_columns(std::move(file), path, columns_, request_.options));
+    const double size = get_size(input);
     RETURN_IF_ERROR(client_.start_copy(target_, source->get_columns()));
-    // One batch is read while the previous one is sent.
-    const auto start_read = [&] {
-      return std::async(std::launch::async, &RowSource::read_rows, source.get());
-    };
-    for (auto pending_read = start_read();;) {
-      ASSIGN_OR_RETURN(const std::vector<ColumnVector> rows, pending_read.get());
-      if (rows.front().size() == 0) break;
-      const double progress = source->get_progress();
-      pending_read = start_read();
-      RETURN_IF_ERROR(client_.send_rows(source->get_columns(), rows));
-      row_count_ += rows.front().size();
-      progress_bar_.show_progress(row_count_, (loaded_size_ + size * progress) / total_size_);
-    }
+    RETURN_IF_ERROR(send_rows(*source, size));
     loaded_size_ += size;
     RETURN_IF_ERROR(client_.finish_copy());
     for (const TableColumn& column : columns_) {
@@ -67,6 +58,31 @@ class FileLoader {
       }
     }
     return {};
+  }
+
+  /// One batch is read, several are encoded, and one is sent at the same time.
+  Status send_rows(RowSource& source, double file_size) {
+    constexpr std::size_t kMaxEncodingCount = 4;
+    const auto start_read = [&] {
+      return std::async(std::launch::async, &RowSource::read_rows, &source);
+    };
+    std::deque<std::future<std::string>> encodings;
+    const auto send_batches = [&](std::size_t remaining_count) -> Status {
+      for (; encodings.size() > remaining_count; encodings.pop_front())
+        RETURN_IF_ERROR(client_.send_copy_data(encodings.front().get()));
+      return {};
+    };
+    for (auto pending_read = start_read();;) {
+      ASSIGN_OR_RETURN(std::vector<ColumnVector> rows, pending_read.get());
+      if (rows.front().size() == 0) return send_batches(0);
+      row_count_ += rows.front().size();
+      progress_bar_.show_progress(row_count_,
+                                  (loaded_size_ + file_size * source.get_progress()) / total_size_);
+      pending_read = start_read();
+      encodings.push_back(
+          std::async(std::launch::async, encode_copy_rows, source.get_columns(), std::move(rows)));
+      RETURN_IF_ERROR(send_batches(kMaxEncodingCount));
+    }
   }
 
   const ImportRequest& request_;
@@ -88,7 +104,9 @@ std::string make_staging_table_name(std::string_view table) {
 
 }  // namespace
 
-Result<std::uint64_t> import_files(const ImportRequest& request) {
+Result<ImportSummary> import_files(const ImportRequest& request) {
+  // No lock is held while the writer of a pipe is waited for.
+  ASSIGN_OR_RETURN(const std::vector<InputFile> inputs, open_input_files(request.paths));
   ASSIGN_OR_RETURN(SqlClient client, SqlClient::connect(request.dsn));
   const std::string table = quote_table_name(request.table);
   const bool replaces_partition = !request.partition.empty();
@@ -99,8 +117,9 @@ Result<std::uint64_t> import_files(const ImportRequest& request) {
         client.execute(fmt::format("CREATE TABLE {} (LIKE {} INCLUDING ALL)", target, table)));
   }
   ASSIGN_OR_RETURN(const auto columns, client.describe_table(target));
-  ASSIGN_OR_RETURN(const std::uint64_t row_count,
-                   FileLoader(request, client, target, columns).load_files());
+  ImportSummary summary;
+  ASSIGN_OR_RETURN(summary.row_count,
+                   FileLoader(request, client, target, columns).load_files(inputs));
   // Only the first COPY locks the table, and binary values do not carry their types.
   ASSIGN_OR_RETURN(const auto locked_columns, client.describe_table(target));
   if (locked_columns != columns) {
@@ -108,18 +127,21 @@ Result<std::uint64_t> import_files(const ImportRequest& request) {
                       "the columns of {} changed during the import; retry it", table);
   }
   if (replaces_partition) {
-    if (row_count == 0) {
+    if (summary.row_count == 0) {
       return make_error(
           ErrorCode::kDataException,
           "the files have no rows; to empty partition {:?}, use ALTER TABLE ... TRUNCATE PARTITION",
           request.partition);
     }
-    RETURN_IF_ERROR(client.execute(
-        fmt::format("ALTER TABLE {0} EXCHANGE PARTITION {1} WITH TABLE {2}; DROP TABLE {2}", table,
-                    quote_identifier(request.partition), target)));
+    RETURN_IF_ERROR(
+        client.execute(fmt::format("ALTER TABLE {0} EXCHANGE PARTITION {1} WITH TABLE {2}", table,
+                                   quote_identifier(request.partition), target)));
+    ASSIGN_OR_RETURN(summary.replaced_row_count,
+                     client.fetch_integer("SELECT count(*) FROM " + target));
+    RETURN_IF_ERROR(client.execute("DROP TABLE " + target));
   }
   RETURN_IF_ERROR(client.commit());
-  return row_count;
+  return summary;
 }
 
 }  // namespace fenceline::transfer

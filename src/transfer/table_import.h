@@ -13,13 +13,20 @@ struct ImportRequest {
   std::string table;
   /// If not empty, the rows replace the content of this partition.
   std::string partition;
-  /// Regular files. One that starts with Parquet's magic number is Parquet; any other is CSV.
+  /// Files, pipes, directories, or `-`. Their content, after decompression, is Parquet if it starts
+  /// with Parquet's magic number, and otherwise CSV.
   std::vector<std::filesystem::path> paths;
   ImportOptions options;
 };
 
-/// Loads all files in one transaction, and returns the row count. After an error other than
-/// kCommitOutcomeUnknown the table is unchanged.
-Result<std::uint64_t> import_files(const ImportRequest& request);
+struct ImportSummary {
+  std::uint64_t row_count = 0;
+  /// The rows that the partition had.
+  std::uint64_t replaced_row_count = 0;
+};
+
+/// Loads all files in one transaction. After an error other than kCommitOutcomeUnknown the table is
+/// unchanged.
+Result<ImportSummary> import_files(const ImportRequest& request);
 
 }  // namespace fenceline::transfer

@@ -2,8 +2,8 @@
 
 #include <absl/random/random.h>
 
-#include "cache/cache_pool.h"
 #include "cache/object_cache.h"
+#include "cache/peer_server.h"
 #include "common/checksum.h"
 #include "throughput.h"
 
@@ -37,15 +37,21 @@ class GeneratedStore final : public ObjectReader {
 
 struct Node {
   Node(GeneratedStore& store, std::size_t memory_size)
-      : cache(store, &pool, {.memory_size = memory_size}) {
-    pool.serve_peers(std::bind_front(&ObjectCache::read_locally, &cache));
+      : cache(store, &network, {.memory_size = memory_size}) {
+    serve_peers(
+        network,
+        {{PeerRequestKind::kExtent, std::bind_front(&ObjectCache::answer_extent_request, &cache)}},
+        cache.get_pool());
     address.port = network.listen(address).value();
   }
   ~Node() { loop.stop(); }
 
+  Task<Result<SharedBytes>> read_extent(const Extent& extent) {
+    return cache.read_extent(extent, get_default_placement(extent), {});
+  }
+
   EventLoop loop{"peer"};
   PeerNetwork network{loop.get_executor(), std::string(32, 's')};
-  CachePool pool{network};
   ObjectCache cache;
   NetworkAddress address{"127.0.0.1", 0};
 };
@@ -65,9 +71,9 @@ void measure_peer_reads(Runtime& runtime) {
   GeneratedStore store;
   Node client(store, 0);
   Node owner(store, 1 << 30);
-  client.pool.set_members({owner.address}, client.address);
+  client.cache.get_pool().set_members(std::array{PoolMember{owner.address}}, {client.address});
   const auto start_read = [&](std::size_t index) {
-    return discard_value(client.cache.read_extent(extents[index % extents.size()], {}));
+    return discard_value(client.read_extent(extents[index % extents.size()]));
   };
   measure_throughput(runtime, {"peer read, concurrency=1", 10'000}, start_read);
   measure_throughput(runtime, {"peer read, concurrency=32", 50'000, 1, 32}, start_read);
@@ -80,16 +86,16 @@ void measure_miss_ratio(Runtime& runtime, bool is_pooled) {
   const std::vector<Extent> extents = generate_extents(125'000);
   GeneratedStore store;
   std::vector<std::unique_ptr<Node>> nodes;
-  std::vector<NetworkAddress> members;
+  std::vector<PoolMember> members;
   for (std::size_t i = 0; i < kNodeCount; ++i) {
     nodes.push_back(std::make_unique<Node>(store, extents.size() / 125 * kExtentSize));
-    if (is_pooled) members.push_back(nodes.back()->address);
+    if (is_pooled) members.push_back({nodes.back()->address});
   }
-  for (const auto& node : nodes) node->pool.set_members(members, node->address);
+  for (const auto& node : nodes) node->cache.get_pool().set_members(members, {node->address});
   const auto start_read = [&](std::size_t index) {
     thread_local absl::InsecureBitGen random;
     const Extent& extent = extents[absl::Zipf(random, extents.size() - 1, 1.01)];
-    return discard_value(nodes[index % kNodeCount]->cache.read_extent(extent, {}));
+    return discard_value(nodes[index % kNodeCount]->read_extent(extent));
   };
   const std::string name = is_pooled ? "pooled" : "private";
   measure_throughput(runtime, {name + ", warm-up", kReadCount, kThreadCount, 8}, start_read);

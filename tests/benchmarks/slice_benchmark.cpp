@@ -58,11 +58,16 @@ std::vector<ColumnVector> generate_lines() {
 }
 
 struct Lookup {
+  std::string compute_slice(std::span<const ChunkLocation> selected_chunks) const {
+    return evaluate_slice(bytes, row_count, selected_chunks, {kKeyPositions, lower, upper}).value();
+  }
+
   std::string_view bytes;
   std::size_t row_count = 0;
   std::vector<ChunkLocation> chunks;
-  std::string lines_request;
-  std::string total_request;
+  std::vector<std::optional<ChunkType>> types;
+  EncodedKey lower;
+  EncodedKey upper;
   std::string slice;
 };
 
@@ -72,17 +77,13 @@ Lookup make_lookup(const ParquetFile& file, std::size_t group_size, std::size_t 
                 group.row_count};
   for (std::size_t offset = 0; const std::size_t size : group.chunk_sizes) {
     lookup.chunks.push_back({offset, size, get_chunk_type({kColumnTypes[lookup.chunks.size()]})});
+    lookup.types.emplace_back(lookup.chunks.back().type);
     offset += size;
   }
   const auto account = static_cast<std::int64_t>(row / kRowsPerAccount);
-  const EncodedKey lower = encode_key_value(account) + encode_key_value(std::int64_t{0});
-  const EncodedKey upper = encode_key_value(account + 1);
-  const RowSelector selector{kKeyPositions, lower, upper};
-  lookup.lines_request = encode_slice_request(group.row_count, lookup.chunks, selector);
-  lookup.total_request = encode_slice_request(
-      group.row_count,
-      std::array{lookup.chunks[0], lookup.chunks[1], lookup.chunks[kAmountPosition]}, selector);
-  lookup.slice = evaluate_slice_request(lookup.bytes, lookup.lines_request).value();
+  lookup.lower = encode_key_value(account) + encode_key_value(std::int64_t{0});
+  lookup.upper = encode_key_value(account + 1);
+  lookup.slice = lookup.compute_slice(lookup.chunks);
   return lookup;
 }
 
@@ -125,14 +126,16 @@ void measure_group_size(std::span<const ColumnVector> columns, std::size_t group
     }
     return size;
   });
-  measure_lookups("evaluate a slice of 11 columns", lookups, [](const Lookup& lookup) {
-    return evaluate_slice_request(lookup.bytes, lookup.lines_request)->size();
-  });
+  measure_lookups("evaluate a slice of 11 columns", lookups,
+                  [](const Lookup& lookup) { return lookup.compute_slice(lookup.chunks).size(); });
   measure_lookups("evaluate a slice of 3 columns", lookups, [](const Lookup& lookup) {
-    return evaluate_slice_request(lookup.bytes, lookup.total_request)->size();
+    return lookup
+        .compute_slice(
+            std::array{lookup.chunks[0], lookup.chunks[1], lookup.chunks[kAmountPosition]})
+        .size();
   });
   measure_lookups("decode a slice of 11 columns", lookups, [](const Lookup& lookup) {
-    const Result<RowBatch> batch = decode_slice(lookup.slice, lookup.chunks);
+    const Result<RowBatch> batch = decode_slice(lookup.slice, lookup.types);
     std::size_t size = 0;
     for (const auto& column : batch->columns) size += column->get_memory_size();
     return size;

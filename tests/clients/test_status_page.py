@@ -50,6 +50,7 @@ def test_shows_followers_and_budget_with_names_as_text(start_cluster, tmp_path):
     arguments = ["--role=replica", f"--name={MARKUP}", *get_store_arguments(cluster)]
     with Server(tmp_path, *arguments, **REPLICA_KEYS):
         wait_for_status(url, {MARKUP: 1, '"lag_commit_count":0': 3, '"budget":3500': 2})
+        wait_for_status(url, {'"replica_count":2': 1})
         document = render_page(url, tmp_path / "profile")
     assert '<h1 id="name">candidate-1 · Fenceline</h1>' in document
     assert [(row[0], row[1], row[4]) for row in find_rows(document, "followers")] == [
@@ -57,6 +58,7 @@ def test_shows_followers_and_budget_with_names_as_text(start_cluster, tmp_path):
         ("candidate-2", "standby", "0"),
         ("replica-1", "replica", "0"),
     ]
+    assert "Replicas: 2. Zones: 2. Disk space: 10.0 GiB. Planned: " in document
     assert re.search(r"The cluster asks for \d+ of 3500 requests/s", document)
     assert re.search(r'<polyline id="request_rate"[^>]* points="0,[\d.]+ [\d.]+,', document)
     assert "<img" not in document

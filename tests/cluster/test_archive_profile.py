@@ -14,7 +14,8 @@ SIZE_OPTIONS = ["--tables=3", "--months=12", "--days=12", "--blocks=4000", "--pa
 
 
 def test_cost_of_lookups_and_changes_does_not_depend_on_partition_size(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster("--warm-cache=false")
+    cluster.suspend_planner()
     result = subprocess.run(
         [
             *(BIN_DIRECTORY / "fenceline-bench", "--cluster-dir", cluster.directory),

@@ -106,8 +106,13 @@ def test_takes_explicit_addresses_and_prints_a_summary(cluster):
 
 
 @pytest.mark.parametrize("key_type", ["uuid", "text"])
-def test_answers_are_right_with_other_keys_and_large_accounts(cluster, key_type):
-    options = [f"--key-type={key_type}", "--large-account-factor=100", "--random-invoice-numbers"]
+def test_answers_are_right_with_other_keys_large_accounts_and_joins(cluster, key_type):
+    options = [
+        f"--key-type={key_type}",
+        "--large-account-factor=100",
+        "--random-invoice-numbers",
+        "--joined-lookups",
+    ]
     data_options = ["--tables=1", "--months=12", "--rows=130000", "--days=12"]
     get_report(cluster, "load", *options, *data_options)
     with cluster.connect() as primary:
@@ -117,10 +122,27 @@ def test_answers_are_right_with_other_keys_and_large_accounts(cluster, key_type)
     assert report["dataset"]["key_type"] == key_type
 
 
+def test_runs_several_jobs_on_one_large_table_with_unique_reports(start_cluster):
+    cluster = start_cluster("--disk-cache=32MiB")
+    profile = "--profile=large-partitions"
+    get_report(cluster, "load", profile, "--months=12", "--rows=60000", "--days=12")
+    options = [option for option in RUN_OPTIONS if "changes=" not in option]
+    report = get_report(cluster, "run", profile, "--unique-reports", *options)
+    assert report["dataset"]["has_shuffled_invoice_numbers"]
+    assert report["job"]["transactions"]["count"] == 30
+    job_queries = [job["queries"] for job in report["each_job_and_after"]]
+    assert len(job_queries) == 5
+    assert sum(job_queries) == report["job_and_after"]["queries"]
+    assert report["job_and_after"]["kinds"]["report"]["count"] > 0
+    assert any(phase["fill_requests_per_query"] > 0 for phase in report["phases"])
+
+
 @pytest.mark.uninstrumented(reason="the second client must start during the first one's warm-up")
 def test_two_clients_share_one_run(loaded_cluster):
     options = ["run", "--seed=2", "--clients=2", "--warm-up=8"]
-    options += [option for option in RUN_OPTIONS if option != "--warm-up=0"]
+    # On the default store profile, s3, the job outlasts many polls of the second client.
+    omitted_options = ("--warm-up=0", "--store-profile=fast")
+    options += [option for option in RUN_OPTIONS if option not in omitted_options]
     with concurrent.futures.ThreadPoolExecutor() as pool:
         first, second = pool.map(
             lambda index: get_report(loaded_cluster, *options, f"--client-index={index}"), (0, 1)
@@ -129,3 +151,4 @@ def test_two_clients_share_one_run(loaded_cluster):
     assert "job" not in second
     assert second["job_and_after"]["queries"] > 0
     assert second["job_and_after"]["store_requests"] == first["job_and_after"]["store_requests"]
+    assert second["added_partitions"] == first["added_partitions"] > 0

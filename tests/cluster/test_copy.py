@@ -158,3 +158,12 @@ def test_psql_copies_client_files_and_the_server_refuses_its_own(cluster, tmp_pa
     )
     assert result.stdout == 'CREATE TABLE\nCOPY 1\n1,"a"\n'
     assert result.stderr.count("0A000") == 2
+
+
+@pytest.mark.parametrize("options", ["", "(FORMAT csv)"])
+def test_first_value_keeps_a_leading_byte_order_mark(servers, options):
+    output = copy_out(servers[0], f"COPY (SELECT chr(65279) || 'a') TO STDOUT {options}")
+    for server in servers:
+        server.execute("DROP TABLE IF EXISTS marked; CREATE TABLE marked (note text)")
+        copy_in(server, f"COPY marked FROM STDIN {options}", output)
+        assert server.execute("TABLE marked").fetchall() == [("\ufeffa",)]

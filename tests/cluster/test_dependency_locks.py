@@ -10,7 +10,7 @@ from support.statements import expect_error
 # once that DROP is committed.
 CONFLICTS = {
     "table_in_schema": ("admin", "CREATE TABLE sales.t (id int)", "DROP SCHEMA sales", "3F000"),
-    "table_of_user": ("clerk", "CREATE TABLE sales.t (id int)", "DROP USER clerk", "42704"),
+    "table_of_user": ("clerk", "CREATE TABLE sales.t (id int)", "DROP USER clerk", "28000"),
     "grant": ("admin", "GRANT SELECT ON items TO clerk", "DROP USER clerk", "42704"),
     "owner": ("admin", "ALTER TABLE items OWNER TO clerk", "DROP USER clerk", "42704"),
 }

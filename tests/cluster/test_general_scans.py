@@ -80,7 +80,7 @@ def test_changes_the_rows_that_a_text_search_selects(connections):
 
 @pytest.mark.emulator
 def test_statements_that_wait_for_the_store_hold_no_thread(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster("--warm-cache=false")
     with contextlib.ExitStack() as stack:
         writer = stack.enter_context(cluster.connect())
         with writer.transaction():

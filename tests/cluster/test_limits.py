@@ -13,10 +13,10 @@ from pathlib import Path
 import psycopg
 import pytest
 from psycopg.conninfo import conninfo_to_dict
-from psycopg.pq import DiagnosticField
+from psycopg.pq import DiagnosticField, ExecStatus
 from support.cluster import Cluster
 from support.raw_client import exchange_messages, open_session
-from support.server import REPLICA_KEYS, Server, fetch_url, get_store_arguments
+from support.server import REPLICA_KEYS, Server, fetch_metrics, fetch_url, get_store_arguments
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.uninstrumented(reason="sanitizers multiply the resident memory")
@@ -73,6 +73,10 @@ REFUSED_STATEMENTS = {
     "string_agg": ("53200", f"SELECT string_agg(repeat('x', 100000) || g, ',') {SERIES}"),
     "array_agg": ("53200", f"SELECT array_agg(repeat('x', 100000) || g) {SERIES}"),
     "group_states": ("53200", f"SELECT max(repeat('x', 100000) || g) {SERIES} GROUP BY g"),
+    "extremum_states": (
+        "53200",
+        f"SELECT min(m) FROM (SELECT max(repeat('x', 4000) || g) m {SERIES} GROUP BY g) s",
+    ),
     "constants": ("53200", "SELECT " + join_items("repeat(repeat('x', 1000), 20000) || {}", 120)),
     "recursion": (
         "53200",
@@ -109,13 +113,13 @@ def read_peak_memory(process_id):
 
 
 @pytest.fixture
-def server(tmp_path):
+def server(tmp_path, request):
     """Is killed when its resident memory exceeds MEMORY_CAP, as in a control group.
 
     A resource limit would count the address space that the allocators reserve instead. Each test
     has its own server, since the allocators retain memory that earlier statements have freed.
     """
-    options = ["--query-memory=256MiB"]
+    options = [f"--query-memory={getattr(request, 'param', '256MiB')}"]
     if CONNECTION_LIMIT < DEFAULT_CONNECTION_LIMIT:
         options.append(f"--max-connections={CONNECTION_LIMIT}")
     with Cluster(tmp_path / "cluster", *options, replicas=0) as server:
@@ -247,14 +251,19 @@ def test_limits_unread_results_across_sessions(server):
 
 
 def test_limits_copy_buffers_across_sessions(server):
+    """Together they receive more than MEMORY_CAP, and none ends before all have their rows."""
     rows = (b"x" * 1000 + b"\n") * 30_000
     with open_connections(server) as connect:
-        for index in range(60):
-            client = connect()
+        clients = [connect() for _ in range(60)]
+        assert len(clients) * len(rows) > MEMORY_CAP
+        for index, client in enumerate(clients):
             script = f"BEGIN; CREATE TABLE t{index} (line text); COPY t{index} FROM STDIN"
-            client.pgconn.exec_(script.encode())
+            result = client.pgconn.exec_(script.encode())
+            assert result.status == ExecStatus.COPY_IN or get_result_sqlstate(result) == "53200"
             with open_socket(client) as raw:
                 raw.sendall(b"d" + struct.pack(">I", len(rows) + 4) + rows)
+        refusals = 'fenceline_errors_total{sqlstate="53200"}'
+        wait_until(lambda: fetch_metrics(server.http_urls["candidate-1"]).get(refusals))
 
 
 def test_limits_open_write_transactions_across_sessions(server):
@@ -313,7 +322,9 @@ def test_matches_patterns_without_exponential_backtracking(client, condition):
         ("SAVEPOINT s{}", 10_000),
     ],
 )
+@pytest.mark.parametrize("server", ["512MiB"], indirect=True)
 def test_limits_objects_of_session(client, template, limit):
+    """The user's share of the budget must hold all objects."""
     assert get_sqlstate(client, "BEGIN; " + join_items(template, limit, "; ")) == "00000"
     assert get_sqlstate(client, template.format(limit)) == "54000"
 

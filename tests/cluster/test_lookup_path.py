@@ -1,26 +1,21 @@
 """The lookup path returns what the general engine and PostgreSQL return."""
 
+import contextlib
 import itertools
 import os
-import re
 from random import Random
-from urllib.request import urlopen
 
 import pytest
 from psycopg import pq
 from support.cluster import Cluster
+from support.lookup_comparison import count_peer_slices, is_on_lookup_path, run_lookup
 from support.lookup_generator import DAYS, Lookup, LookupGenerator
 from support.waiting import wait_until
 
 SEED = int(os.environ.get("FENCELINE_TEST_SEED", "1"))
 LOOKUPS_PER_STEP = 30
 MONTHS = range(1, 7)
-
-
-def count_peer_slices(cluster):
-    with urlopen(cluster.http_urls["replica-1"] + "/metrics") as response:
-        match = re.search(rb'fenceline_cache_slices_total\{source="peer"\} (\S+)', response.read())
-    return float(match[1]) if match else 0
+REPLICAS = ("replica-1", "replica-2")
 
 
 @pytest.fixture(scope="module")
@@ -33,10 +28,11 @@ def small_cache_cluster(tmp_path_factory):
             numbers = itertools.count()
 
             def has_joined_pool():
-                """Reads a new row group, which the replica cannot have cached."""
+                """Reads a new row group, which no replica can have cached."""
                 writer.execute("INSERT INTO numbers VALUES (%s)", [next(numbers)])
-                with running.connect_after(writer) as replica:
-                    replica.execute("SELECT id FROM numbers WHERE id = 0")
+                for name in REPLICAS:
+                    with running.connect_after(writer, name) as replica:
+                        replica.execute("SELECT id FROM numbers WHERE id = 0")
                 return count_peer_slices(running) > 0
 
             wait_until(has_joined_pool)
@@ -47,18 +43,19 @@ def small_cache_cluster(tmp_path_factory):
 def connections(request, postgres):
     """Yields connections for writing, for lookups, and to PostgreSQL.
 
-    The lookups read whole row groups on the primary, or slices on one of two replicas.
+    The lookups read whole row groups on the primary, or slices on each of two replicas. One of
+    those owns the table, and the other sends it fragments.
     """
     reads_slices = request.param == "slices"
     cluster = request.getfixturevalue("small_cache_cluster" if reads_slices else "cluster")
     slice_count = count_peer_slices(cluster)
-    with (
-        cluster.connect() as writer,
-        cluster.connect("replica-1") as replica,
-        postgres.connect() as reference,
-    ):
+    with contextlib.ExitStack() as stack:
+        writer = stack.enter_context(cluster.connect())
+        reference = stack.enter_context(postgres.connect())
+        names = REPLICAS if reads_slices else [None]
+        readers = [stack.enter_context(cluster.connect(name)) for name in names]
         reference.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
-        yield writer, replica if reads_slices else writer, reference
+        yield writer, readers, reference
     assert (count_peer_slices(cluster) > slice_count) == reads_slices
 
 
@@ -66,37 +63,12 @@ def get_days(month):
     return [day for day in DAYS if day.startswith(f"2025-{month:02}")]
 
 
-def summarize_result(result, is_ordered):
-    """Returns the SQLSTATE, or the description and the rows."""
-    if result.status != pq.ExecStatus.TUPLES_OK:
-        return result.error_field(pq.DiagnosticField.SQLSTATE), result.get_error_message()
-    columns = range(result.nfields)
-    rows = [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
-    description = [
-        (result.fname(index), result.ftype(index), result.fmod(index)) for index in columns
-    ]
-    return description, rows if is_ordered else sorted(rows, key=repr)
-
-
-def run_lookup(connection, sql, lookup, result_format=pq.Format.TEXT):
-    parameters = [None if text is None else text.encode() for text in lookup.parameters]
-    result = connection.pgconn.exec_params(
-        sql.encode(), parameters, lookup.parameter_oids, result_format=result_format
-    )
-    return summarize_result(result, lookup.is_ordered)
-
-
-def is_on_lookup_path(connection, sql, lookup):
-    _, lines = run_lookup(connection, f"EXPLAIN {sql}", lookup)
-    return isinstance(lines, list) and any(line.startswith(b"Lookup on") for (line,) in lines)
-
-
 class TablePair:
     """One table in Fenceline, and an unpartitioned table with the same rows in PostgreSQL."""
 
-    def __init__(self, actual, reader, reference, generator, name, method):
+    def __init__(self, actual, readers, reference, generator, name, method):
         self.actual = actual
-        self.reader = reader
+        self.readers = readers
         self.reference = reference
         self.generator = generator
         self.name = name
@@ -147,7 +119,10 @@ class TablePair:
         """Repeats a few earlier lookups too, whose plans the session has cached."""
         (lsn,) = self.actual.execute("SELECT fenceline_commit_lsn()").fetchone()
         wait_until(
-            lambda: self.reader.execute("SELECT fenceline_replay_lsn()").fetchone()[0] >= lsn
+            lambda: all(
+                reader.execute("SELECT fenceline_replay_lsn()").fetchone()[0] >= lsn
+                for reader in self.readers
+            )
         )
         random = self.generator.random
         repeated = random.sample(self.lookups, min(len(self.lookups), 8))
@@ -157,13 +132,17 @@ class TablePair:
             sql = lookup.format_sql(self.name)
             result_format = random.choice(list(pq.Format))
             expected = run_lookup(self.reference, sql, lookup, result_format)
-            for variant in (sql, lookup.format_sql(self.name, is_general=True)):
-                actual = run_lookup(self.reader, variant, lookup, result_format)
-                context = f"seed={SEED}: {variant} with {lookup.parameters} {lookup.parameter_oids}"
+            for reader, setting in itertools.product(self.readers, ("off", "on")):
+                reader.execute(f"SET fenceline.enable_lookups = {setting}")
+                actual = run_lookup(reader, sql, lookup, result_format)
+                context = (
+                    f"seed={SEED} {setting}: {sql}, {lookup.parameters} {lookup.parameter_oids}"
+                )
                 assert actual[0] == expected[0], f"{context}: {actual[1][:200]}"
                 assert isinstance(expected[0], bytes) or actual[1] == expected[1], context
         self.lookup_path_count += sum(
-            is_on_lookup_path(self.reader, lookup.format_sql(self.name), lookup) for lookup in new
+            is_on_lookup_path(self.readers[0], lookup.format_sql(self.name), lookup)
+            for lookup in new
         )
 
 
@@ -181,8 +160,8 @@ class TablePair:
 def test_random_lookups_match_while_the_table_changes(connections, account_type, method):
     generator = LookupGenerator(Random(f"{SEED} {account_type}"), account_type)
     name = f"lines_{account_type[:4]}"
-    actual, reader, reference = connections
-    tables = TablePair(actual, reader, reference, generator, name, method)
+    actual, readers, reference = connections
+    tables = TablePair(actual, readers, reference, generator, name, method)
     tables.copy_rows(generator.generate_rows(9000))
     tables.execute_on_both(f"CREATE INDEX ON {name} ({generator.indexed_columns[1]})")
     tables.check_lookups()
@@ -214,8 +193,8 @@ def test_random_lookups_match_while_the_table_changes(connections, account_type,
 
 def test_random_lookups_match_in_a_partition_of_several_blocks(connections):
     generator = LookupGenerator(Random(SEED), "integer")
-    actual, reader, reference = connections
-    tables = TablePair(actual, reader, reference, generator, "wide_lines", None)
+    actual, readers, reference = connections
+    tables = TablePair(actual, readers, reference, generator, "wide_lines", None)
     tables.execute_on_both("ALTER TABLE wide_lines ADD COLUMN padding text")
     rows = generator.generate_rows(12_000)
     tables.copy_rows([row | {"padding": generator.random.randbytes(900).hex()} for row in rows])

@@ -10,14 +10,16 @@ from support.waiting import wait_until
 
 REQUEST_LIMIT = 200
 PARTITION_COUNT = 64
-CLIENT_COUNT = 8
+# On each of three servers. Each client has one lookup in flight, and the servers queue lookups for
+# 100 ms of REQUEST_LIMIT, so only the clients beyond about 20 are refused.
+CLIENT_COUNT = 16
 REFUSAL_COUNT = 200
 
 
-def run_lookups(cluster, name, first_key, counts, stop_event):
+def run_lookups(cluster, name, keys, counts, stop_event):
     """Counts the answers and the refusals in `counts`. Any other outcome raises."""
     with cluster.connect(name) as connection:
-        for key in itertools.islice(itertools.cycle(range(PARTITION_COUNT)), first_key, None):
+        for key in itertools.cycle(keys):
             if stop_event.is_set():
                 return
             try:
@@ -55,10 +57,13 @@ def test_overload_refuses_lookups_but_no_commit(start_cluster):
         return sum(counts[outcome] for counts in client_counts)
 
     with ThreadPoolExecutor(len(client_counts)) as executor:
-        clients = [
-            executor.submit(run_lookups, cluster, next(names), 5 * index, counts, stop_event)
-            for index, counts in enumerate(client_counts)
-        ]
+        clients = []
+        for index, counts in enumerate(client_counts):
+            # No two clients have a key in common, since concurrent reads of a key share a request.
+            keys = range(index, PARTITION_COUNT, len(client_counts))
+            clients.append(
+                executor.submit(run_lookups, cluster, next(names), keys, counts, stop_event)
+            )
         try:
             wait_until(lambda: get_total("refused") > REFUSAL_COUNT)
             earlier_answer_count = get_total("answered")

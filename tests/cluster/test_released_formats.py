@@ -12,7 +12,9 @@ from support.format_fixture import (
     start_candidate,
 )
 from support.programs import BIN_DIRECTORY
+from support.server import fetch_metrics
 from support.store_emulator import StoreEmulator
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.emulator
 ROW_COUNTS = {"all_types": 3, "lines": 13915, "staging": 2000, "days": 3, "sales.regions": 3}
@@ -22,11 +24,16 @@ QUERIES = [
     "SELECT * FROM lines WHERE invoice = 5 ORDER BY id, month",
     "SELECT * FROM lines WHERE id = 5000",
 ]
+FORMAT_2_QUERIES = [
+    f"SELECT * FROM {table} WHERE code = {code} ORDER BY 1"
+    for table in ("codes", "notes")
+    for code in range(0, 1000, 5)
+]
 
 
-def dump_rows(dsn):
+def dump_rows(dsn, queries=QUERIES):
     with psycopg.connect(dsn) as connection:
-        results = [connection.execute(query).pgresult for query in QUERIES]
+        results = [connection.execute(query).pgresult for query in queries]
         return [
             [result.get_value(row, column) for column in range(result.nfields)]
             for result in results
@@ -34,19 +41,28 @@ def dump_rows(dsn):
         ]
 
 
-def test_opens_format_1(cluster, tmp_path):
-    run_fixture_script("format_1", cluster.primary_dsn)
+def run_offline_command(store, command):
+    arguments = [BIN_DIRECTORY / "fenceline", command, *get_store_arguments(store)]
+    return subprocess.run(arguments, env=ENVIRONMENT, check=True, stdout=subprocess.PIPE, text=True)
+
+
+@pytest.fixture(scope="module")
+def reference_dsn(cluster):
+    """Of a database with the same rows. The script of format 2 extends that of format 1."""
+    run_fixture_script("format_2", cluster.primary_dsn)
+    return cluster.primary_dsn
+
+
+@pytest.mark.parametrize("name", ["format_1", "format_2"])
+def test_opens_released_format(reference_dsn, tmp_path, name):
+    queries = [*QUERIES, *(FORMAT_2_QUERIES if name == "format_2" else [])]
     with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
-        restore_fixture("format_1", store)
+        restore_fixture(name, store)
         for command in ("verify", "reincarnate"):
-            subprocess.run(
-                [BIN_DIRECTORY / "fenceline", command, *get_store_arguments(store)],
-                env=ENVIRONMENT,
-                check=True,
-            )
+            run_offline_command(store, command)
         with start_candidate(store, tmp_path / "server") as server:
             server.wait_until_ready()
-            assert dump_rows(server.dsn) == dump_rows(cluster.primary_dsn)
+            assert dump_rows(server.dsn, queries) == dump_rows(reference_dsn, queries)
             with psycopg.connect(server.dsn, autocommit=True) as admin:
                 for table, row_count in ROW_COUNTS.items():
                     assert admin.execute(f"SELECT count(*) FROM {table}").fetchone() == (row_count,)
@@ -55,3 +71,92 @@ def test_opens_format_1(cluster, tmp_path):
                 assert user.execute("SELECT count(*) FROM lines").fetchone() == (13915 - 1988,)
                 with pytest.raises(psycopg.errors.InsufficientPrivilege):
                     user.execute("SELECT * FROM days")
+
+
+MIGRATION_OPTIONS = ("--migration-interval=50ms", "--retention=0s", "--lease-period=1s")
+#: The partitions of `lines`. The other tables have no secondary index.
+MIGRATED_PARTITION_COUNT = 8
+
+
+@pytest.fixture
+def format_1_store(tmp_path):
+    with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
+        restore_fixture("format_1", store)
+        store.admin.set_listing_delay(0)
+        run_offline_command(store, "reincarnate")
+        yield store
+
+
+def wait_for_migration(store, old_keys):
+    """Waits until the old indexes are deleted, and only reachable objects remain."""
+    old_index_keys = {key for key in old_keys if key.endswith((".index", ".summary"))}
+    assert {key.rpartition(".")[2] for key in old_index_keys} == {"index", "summary"}
+    wait_until(lambda: not old_index_keys & set(store.admin.list_keys()))
+    wait_until(
+        lambda: "awaiting_collection=0 orphans=0" in run_offline_command(store, "verify").stdout
+    )
+    run_offline_command(store, "verify")
+
+
+def wait_for_hold(store, fault_id):
+    wait_until(lambda: store.admin.get_fault(fault_id)["held"])
+
+
+@pytest.mark.parametrize(("method", "key"), [("GET", "*.summary"), ("PUT", "*.table")])
+def test_killed_migration_resumes(reference_dsn, format_1_store, tmp_path, method, key):
+    """The kill precedes the commit, or interrupts the collection of the old objects."""
+    store, old_keys = format_1_store, format_1_store.admin.list_keys()
+    hold = store.admin.add_fault("hold_after", method=method, key=key, count=1)
+    with start_candidate(store, tmp_path / "first", *MIGRATION_OPTIONS) as server:
+        server.wait_until_ready()
+        wait_for_hold(store, hold)
+        assert dump_rows(server.dsn) == dump_rows(reference_dsn)
+        server.process.kill()
+    store.admin.remove_fault(hold, discard=True)
+    with start_candidate(store, tmp_path / "second", *MIGRATION_OPTIONS) as server:
+        server.wait_until_ready()
+        wait_for_migration(store, old_keys)
+        assert dump_rows(server.dsn) == dump_rows(reference_dsn)
+        metrics = fetch_metrics(server.http_url)
+        migrated_count = metrics.get("fenceline_migrated_partitions_total", 0)
+        assert migrated_count == (MIGRATED_PARTITION_COUNT if method == "PUT" else 0)
+
+
+def test_migration_keeps_a_change_that_commits_while_it_builds(format_1_store, tmp_path):
+    store, old_keys = format_1_store, format_1_store.admin.list_keys()
+    hold = store.admin.add_fault("hold_after", method="GET", key="*.parquet", count=1)
+    with start_candidate(store, tmp_path / "server", *MIGRATION_OPTIONS) as server:
+        server.wait_until_ready()
+        wait_for_hold(store, hold)
+        with psycopg.connect(server.dsn, autocommit=True) as writer:
+            # The held read is of an earlier partition.
+            writer.execute("INSERT INTO lines VALUES (6, 99999, 5000, 1)")
+            store.admin.remove_fault(hold)
+            wait_for_migration(store, old_keys)
+            assert writer.execute("SELECT id FROM lines WHERE invoice = 5000").fetchall() == [
+                (99999,)
+            ]
+
+
+def test_migration_does_not_fail_a_repeatable_read_writer(format_1_store, tmp_path):
+    store, old_keys = format_1_store, format_1_store.admin.list_keys()
+    hold = store.admin.add_fault("hold_after", method="GET", key="*.parquet", count=1)
+    with start_candidate(store, tmp_path / "server", *MIGRATION_OPTIONS) as server:
+        server.wait_until_ready()
+        wait_for_hold(store, hold)
+        with (
+            psycopg.connect(server.dsn, autocommit=True) as first,
+            psycopg.connect(server.dsn, autocommit=True) as second,
+        ):
+            for writer in (first, second):
+                writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+                writer.execute("SELECT count(*) FROM days")
+            store.admin.remove_fault(hold)
+            wait_until(
+                lambda: fetch_metrics(server.http_url).get("fenceline_migrated_partitions_total")
+            )
+            assert first.execute("DELETE FROM lines WHERE month = 0").rowcount == 1988
+            first.execute("COMMIT")
+            with pytest.raises(psycopg.errors.SerializationFailure):
+                second.execute("DELETE FROM lines WHERE month = 1")
+        wait_for_migration(store, old_keys)

@@ -2,16 +2,24 @@
 
 import random
 import re
+import struct
 from pathlib import Path
 
 import pytest
-from psycopg.pq import DiagnosticField, ExecStatus
-from support.query_structure import generate_schema, generate_structured_query
+from psycopg.pq import DiagnosticField, ExecStatus, TransactionStatus
+from support.extreme_values import generate_extreme_query, generate_extremes_schema
+from support.query_structure import (
+    generate_schema,
+    generate_structured_query,
+    generate_structured_write,
+)
 from support.random_sql import generate_query
 
 SQL_DIRECTORY = Path(__file__).parent / "sql"
+TOPICS = sorted({path.stem for path in SQL_DIRECTORY.glob("*.sql")} - {"schema", "datetimes"})
 RANDOM_QUERY_COUNT = 300
 RANDOM_REGEX_COUNT = 1000
+EXTREME_QUERY_COUNT = 1000
 LARGE_ROW_COUNT = 10_000
 INTERVAL_OID = 1186
 TIME_ZONES = ["UTC", "America/New_York"]
@@ -36,6 +44,16 @@ PARAMETERIZED_QUERIES = [
     ("SELECT $2", ["a", "b"]),
 ]
 REFUSED_QUERIES = [
+    "SELECT (SELECT count(a)) FROM accounts a",
+    "SELECT (SELECT GROUPING(a.region)) FROM accounts a GROUP BY ROLLUP (region)",
+    "SELECT ntile(parent_id) OVER (ORDER BY id) FROM accounts",
+    "SELECT ntile(count(*)::int) OVER (ORDER BY parent_id) FROM accounts GROUP BY parent_id",
+    "SELECT ntile((SELECT a.id)) OVER (PARTITION BY region) FROM accounts a",
+    "SELECT ntile((random() * 3)::int + 1) OVER () FROM accounts",
+    "SELECT t.* FROM accounts a, LATERAL (SELECT count(*) FROM lines WHERE account_id = -a.id "
+    "GROUP BY GROUPING SETS ((), ROLLUP (quantity))) t",
+    "SELECT substring('INV-7' FROM '%!\"7!\"' FOR '!')",
+    "SELECT INTERVAL '2147483647 months 2147483647 days 9223372036854775807 microseconds'",
     "SELECT sum(id) OVER (ORDER BY id ROWS BETWEEN 4 FOLLOWING AND 1 FOLLOWING EXCLUDE TIES) "
     "FROM accounts",
     "SELECT (SELECT min(id) FROM lines GROUP BY GROUPING SETS (a.id, id) HAVING a.id = id) "
@@ -45,6 +63,22 @@ REFUSED_QUERIES = [
     "SELECT r FROM accounts a, LATERAL (SELECT random() AS r WHERE a.parent_id IS NULL) t",
     "WITH w AS (SELECT * FROM accounts) SELECT count(*) FROM w x LEFT JOIN accounts y "
     "ON x.id <= y.id AND x.parent_id IN (SELECT id FROM w)",
+    "SELECT n FROM accounts, generate_series(1, (random() * credit / 100)::integer) n",
+    "SELECT * FROM generate_series(1, (random() * 9)::integer) WITH ORDINALITY",
+    "SELECT floor(random() * 9)::numeric FROM accounts GROUP BY 1",
+    "SELECT avg(nullif(floor(random() * 2), 0)) OVER () FROM accounts",
+    "SELECT id FROM accounts WHERE (floor(random() * 2), id) <= (0, 5)",
+    "SELECT id FROM accounts WHERE (floor(random() * 2), id) IN (SELECT 0, 5)",
+    "SELECT id FROM accounts WHERE (0, id) IN (SELECT floor(random() * 2), 5)",
+    "SELECT id FROM accounts WHERE (floor(random() * 2), 5) = (SELECT 0, 5)",
+    "SELECT region, region::varchar FROM accounts GROUP BY GROUPING SETS (region, region::varchar)",
+    "SELECT count(*) OVER (ORDER BY score RANGE 'Infinity' PRECEDING) FROM lines",
+    "SELECT (SELECT a) FROM accounts a",
+    "SELECT sum(random()) FROM accounts GROUP BY region ORDER BY -sum(random())",
+    "WITH RECURSIVE t (n, r) AS (SELECT 0, 0::float8 "
+    "UNION ALL SELECT n + 1, (SELECT random()) FROM t WHERE n < 5) TABLE t",
+    "WITH RECURSIVE t (n, r) AS (SELECT 0, 0::float8 "
+    "UNION ALL (WITH w AS (SELECT random() AS x) SELECT n + 1, x FROM t, w WHERE n < 5)) TABLE t",
 ]
 
 
@@ -79,6 +113,16 @@ def execute_simple(connection, sql):
     return describe_result(connection.pgconn.exec_(sql.encode()), sql)
 
 
+def execute_on_each_path(connection, sql):
+    """Repeats a SELECT outside a transaction on the general path, which a lookup would bypass."""
+    results = [execute_simple(connection, sql)]
+    if sql.startswith("SELECT") and connection.info.transaction_status == TransactionStatus.IDLE:
+        connection.execute("SET fenceline.enable_lookups = off")
+        results.append(execute_simple(connection, sql))
+        connection.execute("RESET fenceline.enable_lookups")
+    return results
+
+
 def execute_prepared(connection, sql, parameters):
     """Leaves the types of `parameters` to the server."""
     prepared = connection.pgconn.prepare(b"", sql.encode())
@@ -104,12 +148,12 @@ def connections(cluster, postgres):
 def assert_same_results(connections, statements, time_zone="UTC"):
     fenceline, reference = connections
     for sql in [f"SET TimeZone = '{time_zone}'", *statements]:
-        assert execute_simple(fenceline, sql) == execute_simple(reference, sql), sql
+        expected = execute_simple(reference, sql)
+        for result in execute_on_each_path(fenceline, sql):
+            assert result == expected, sql
 
 
-@pytest.mark.parametrize(
-    "topic", ["numerics", "aggregates", "queries", "strings", "row_changes", "merges", "json"]
-)
+@pytest.mark.parametrize("topic", TOPICS)
 def test_statements_match_postgres(connections, topic):
     assert_same_results(connections, read_statements(topic))
 
@@ -131,7 +175,8 @@ def test_random_queries_match_postgres(connections, time_zone):
         # error is optional. Without it, the result is that of a query that cannot be folded.
         if execute_simple(reference, f"EXPLAIN {sql}").get("sqlstate", b"").startswith(b"22"):
             expected_results.append(execute_simple(reference, generate_query(seed, "SELECT {}")))
-        assert execute_simple(fenceline, sql) in expected_results, sql
+        for result in execute_on_each_path(fenceline, sql):
+            assert result in expected_results, sql
 
 
 @pytest.fixture(scope="module")
@@ -157,6 +202,41 @@ def test_random_query_structures_match_postgres_or_are_refused(
         else:
             assert result == execute_simple(reference, sql), sql
     assert refusal_count < query_count / 5
+
+
+def execute_and_roll_back(connection, statements):
+    execute_simple(connection, "BEGIN")
+    results = [execute_simple(connection, sql) for sql in statements]
+    execute_simple(connection, "ROLLBACK")
+    return results
+
+
+@pytest.mark.parametrize(("is_large", "write_count"), [(False, 150), (True, 15)])
+def test_random_writes_match_postgres_or_are_refused(structure_connections, is_large, write_count):
+    fenceline, reference = structure_connections
+    refusal_count = 0
+    for seed in range(write_count):
+        statements = generate_structured_write(seed, is_large)
+        results = execute_and_roll_back(fenceline, statements)
+        if {"sqlstate": b"0A000"} in results:
+            refusal_count += 1
+        else:
+            assert results == execute_and_roll_back(reference, statements), statements
+    assert refusal_count < write_count / 3
+
+
+def test_comparisons_of_extreme_values_match_postgres(connections):
+    """The servers evaluate conditions in different orders, so only one may reach an overflow."""
+    assert_same_results(connections, generate_extremes_schema())
+    compared_count = 0
+    for seed in range(EXTREME_QUERY_COUNT):
+        sql = generate_extreme_query(seed)
+        result, expected = (execute_simple(connection, sql) for connection in connections)
+        sqlstates = {result.get("sqlstate"), expected.get("sqlstate")}
+        if not sqlstates & {b"22003", b"0A000"}:
+            assert result == expected, sql
+            compared_count += 1
+    assert compared_count > EXTREME_QUERY_COUNT * 2 / 3
 
 
 @pytest.mark.parametrize("last_code", ["'ab  '", "'abc'", "1 + 1"])
@@ -188,6 +268,33 @@ def test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan(connections,
         assert_same_results(
             (other, reference), ["SELECT region, count(*) FROM accounts GROUP BY 1"]
         )
+
+
+@pytest.mark.parametrize("literal", ["N'a'", "X'41'", "B'1'", "U&'a'", 'U&"a"'])
+@pytest.mark.parametrize("template", ["SELECT 1; SELECT {}", "SELECT {}; SELECT 1", "SELECT {}"])
+def test_refuses_prefixed_literal_and_keeps_connection(cluster, template, literal):
+    with cluster.connect() as connection:
+        assert execute_simple(connection, template.format(literal)) == {"sqlstate": b"0A000"}
+        assert execute_simple(connection, "SELECT 1")["rows"] == [[b"1"]]
+
+
+@pytest.mark.parametrize(
+    ("fields", "text"),
+    [
+        ((2**63 - 1, 2**31 - 1, 2**31 - 1), b"infinity"),
+        ((-(2**63), -(2**31), -(2**31)), b"-infinity"),
+    ],
+)
+def test_refuses_binary_infinite_interval(connections, fields, text):
+    def select_interval(connection, microseconds, days, months):
+        value = struct.pack("!qii", microseconds, days, months)
+        result = connection.pgconn.exec_params(b"SELECT $1", [value], [INTERVAL_OID], [1])
+        return describe_result(result, "")
+
+    fenceline, reference = connections
+    assert select_interval(reference, *fields)["rows"] == [[text]]
+    assert select_interval(fenceline, *fields) == {"sqlstate": b"0A000"}
+    assert select_interval(fenceline, *fields[:2], 0) == select_interval(reference, *fields[:2], 0)
 
 
 def test_parameter_types_and_results_match_postgres(connections):
@@ -226,7 +333,8 @@ def test_random_regular_expressions_match_postgres_or_are_refused(connections):
             [f"match({arguments}, '{flags}')", f"replace({arguments}, '_', 'g{flags}')"]
         )
         for sql in (f"SELECT regexp_like({arguments}, '{flags}')", f"SELECT regexp_{call}"):
-            result = execute_simple(fenceline, sql)
+            result, general_result = execute_on_each_path(fenceline, sql)
+            assert result == general_result, sql
             if result == {"sqlstate": b"0A000"} and "regexp_like" not in sql:
                 refusal_count += 1
             else:

@@ -1,3 +1,5 @@
-# Preloaded into servers. It has no dependencies, because allocators call it while they start.
-add_library(clock_offset MODULE clock_offset.cpp)
-set_target_properties(clock_offset PROPERTIES LIBRARY_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}/tests")
+# Preloaded into servers. They have no dependencies, because allocators call them while they start.
+foreach(name clock_offset slow_disk)
+  add_library(${name} MODULE ${name}.cpp)
+  set_target_properties(${name} PROPERTIES LIBRARY_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}/tests")
+endforeach()

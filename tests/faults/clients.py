@@ -56,8 +56,10 @@ def run_query(connection, group, query, mode):
             connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
             answer = fetch_answer(connection, statement)
             time.sleep(TRANSACTION_PAUSE)
+            # A system view shows the newest definition of a table. If that differs from the
+            # snapshot's, "rows" fails with 40001, so it must be the last statement.
             later_answers = tuple(
-                (name, fetch_answer(connection, statements[name])) for name in ("rows", query)
+                (name, fetch_answer(connection, statements[name])) for name in (query, "rows")
             )
         return answer, fetch_replay_lsn(connection), later_answers
     prepare = mode is ReadMode.PREPARED and "* FROM" not in statement

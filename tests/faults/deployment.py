@@ -115,9 +115,18 @@ class Server(Process):
         link = self.log_path.with_name(f"{clock}-clock-offset")
         link.with_suffix(".new").symlink_to(str(seconds))
         link.with_suffix(".new").replace(link)
+        self.preload_library("clock_offset", {f"{clock.upper()}_CLOCK_OFFSET": str(link)})
+
+    def add_slow_disk_switch(self):
+        """Returns a path whose existence slows the cache's reads. Call it before the start."""
+        path = self.log_path.with_name("slow-disk")
+        self.preload_library("slow_disk", {"SLOW_DISK_SWITCH": str(path)})
+        return path
+
+    def preload_library(self, name, variables):
         self.environment |= {
-            "LD_PRELOAD": str(BIN_DIRECTORY.parent / "tests/libclock_offset.so"),
-            f"{clock.upper()}_CLOCK_OFFSET": str(link),
+            **variables,
+            "LD_PRELOAD": str(BIN_DIRECTORY.parent / f"tests/lib{name}.so"),
             "ASAN_OPTIONS": f"{os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0",
         }
 

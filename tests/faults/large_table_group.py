@@ -13,13 +13,13 @@ ACCOUNT_COUNT = 2500
 # The months that change. Empty partitions separate them, so they are on different map pages.
 MONTHS = (1, 399, 2, 200)
 EMPTY_MONTH_RANGES = (range(3, 200), range(201, 300), range(300, 399))
-# Partitions with few rows that are never dropped, so that the table keeps an index summary.
+# Partitions with few rows that are never dropped, so that lookups choose among many.
 PERMANENT_MONTHS = range(400, 406)
 PERMANENT_ACCOUNT_COUNT = 16
 # A row group has 1,024 rows.
 ACCOUNTS = (0, 1023, 1024, 2499)
 ACCOUNT_RANGE = range(1020, 1030)
-# Each is in only some generations of a partition, so an index summary excludes the others.
+# Each is in only some generations of a partition, so an index excludes the others.
 RARE_INVOICES = (900, 901, 902)
 INVOICES = (1004, *RARE_INVOICES)
 

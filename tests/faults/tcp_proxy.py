@@ -1,8 +1,9 @@
-"""A TCP proxy on loopback that can block or corrupt either direction."""
+"""A TCP proxy on loopback that can block, delay or corrupt either direction."""
 
 import contextlib
 import socket
 import threading
+import time
 
 DIRECTIONS = ("inbound", "outbound")
 
@@ -25,6 +26,7 @@ class TcpProxy:
             self.is_open[direction].clear()
 
     def restore_traffic(self):
+        self.delay_seconds = 0
         self.corrupts_outbound_data = False
         for event in self.is_open.values():
             event.set()
@@ -54,6 +56,8 @@ class TcpProxy:
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := bytearray(source.recv(1 << 16)):
                 self.is_open[direction].wait()
+                if self.delay_seconds:
+                    time.sleep(self.delay_seconds)
                 if direction == "outbound" and self.corrupts_outbound_data:
                     data[-1] ^= 1
                     self.corruption_count += 1

@@ -83,8 +83,10 @@ def test_bucket_ends_with_only_reachable_objects_and_fences(start_workload):
     wait_for_collection(deployment)
     wait_for_truncation_to_fences(deployment, tail_slot_count=4)
     wait_until(lambda: not deployment.list_keys("probes/"))
+    wait_until(lambda: deployment.list_keys("residency-plan"))
     directories = {key.partition("/")[0] for key in deployment.list_keys()}
-    assert directories == {"identity", "lease", "checkpoint", "log", "snapshots", "objects"}
+    single_objects = {"identity", "lease", "checkpoint", "residency-plan"}
+    assert directories == single_objects | {"log", "snapshots", "objects"}
     workload.check_history()
 
 

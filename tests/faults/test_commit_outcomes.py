@@ -129,6 +129,8 @@ def test_cold_primary_killed_at_each_store_read_leaves_old_or_new(start_workload
     workload = start_workload("--lease-period=600ms", candidates=1, replicas=1)
     writer = workload.create_writer()
     workload.start_readers(["replica-1"])
+    # The planner reads table versions once it has the saved plan, which would warm the primary.
+    workload.cluster.store.add_fault("hold_before", method="GET", key="*/residency-plan")
     for prepare in PREPARATIONS:
         # A read changes nothing in the store, so a kill before it is the same as one after it.
         outcomes = kill_primary_at_each_request(workload, writer, prepare, "hold_after", "GET")
@@ -136,11 +138,10 @@ def test_cold_primary_killed_at_each_store_read_leaves_old_or_new(start_workload
     workload.check_history()
 
 
-@pytest.mark.parametrize("object_kind", ["index", "summary"])
-def test_index_build_that_a_takeover_interrupts_is_completed_later(start_workload, object_kind):
-    workload = start_workload("--retention=0s", "--index-summary-interval=200ms", replicas=1)
+def test_index_build_that_a_takeover_interrupts_is_completed_later(start_workload):
+    workload = start_workload("--retention=0s", replicas=1)
     deployment, store = workload.cluster, workload.cluster.store
-    hold = store.add_fault("hold_after", method="PUT", key=f"*.{object_kind}", count=1)
+    hold = store.add_fault("hold_after", method="PUT", key="*.index", count=1)
     partitions = ", ".join(map(format_add_partition, range(8)))
     with deployment.connect() as connection:
         connection.execute(
@@ -160,7 +161,6 @@ def test_index_build_that_a_takeover_interrupts_is_completed_later(start_workloa
     store.remove_fault(hold, discard=True)
     creation.result()
     wait_until(lambda: not store.list_keys(held_key))
-    wait_until(lambda: any(key.endswith(".summary") for key in store.list_keys()))
     wait_for_collection(deployment)
     code = hashlib.md5(b"77").hexdigest()
     for server in deployment.servers:

@@ -16,7 +16,7 @@ FAULT_COUNT = int(os.environ.get("FENCELINE_FAULT_COUNT", 20))
 def test_random_faults_break_no_promise(start_workload, seed):
     # With a cache that is smaller than the large tables, lookups read slices from their owners.
     cache_options = ["--memory-cache=256KiB"] * (seed % 2)
-    options = [*SERVER_OPTIONS, *cache_options, "--index-summary-interval=200ms"]
+    options = [*SERVER_OPTIONS, *cache_options]
     workload = start_workload(*options, candidates=3, replicas=2)
     workload.generator.seed(seed)
     workload.start_extended()

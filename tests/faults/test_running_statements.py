@@ -1,7 +1,6 @@
 """Statements and transactions that are open while their table changes or their blocks fail."""
 
 import contextlib
-import time
 
 import psycopg
 import pytest
@@ -99,6 +98,8 @@ def test_repeatable_read_never_answers_from_a_replaced_definition(start_workload
 
 
 COMPARISON = "SELECT debits.amount - credits.amount FROM debits, credits"
+LOCK_WAITS = 'fenceline_transaction_waits_total{reason="lock"}'
+COMMIT_WAITS = 'fenceline_transaction_waits_total{reason="commit"}'
 
 
 @pytest.mark.parametrize("first_writer_state", ["open", "committing"])
@@ -114,7 +115,7 @@ def test_writer_sees_all_tables_of_the_change_that_it_waited_for(
     start_workload, first_writer_state, statements
 ):
     deployment = start_workload(LONG_LEASE, candidates=1, replicas=0).cluster
-    store = deployment.store
+    store, primary = deployment.store, deployment.candidates[0]
     with deployment.connect() as first, deployment.connect() as second:
         for table in ("debits", "credits"):
             first.execute(f"CREATE TABLE {table} (amount int); INSERT INTO {table} VALUES (5)")
@@ -124,11 +125,10 @@ def test_writer_sees_all_tables_of_the_change_that_it_waited_for(
             commit = run_in_background(first.execute, "COMMIT")
             wait_for_fault(store, hold)
         cursors = run_in_background(lambda: [second.execute(text) for text in statements])
-        # Either order is correct. The delay makes the one with the overlap likely.
-        time.sleep(0.3)
         if first_writer_state == "open":
+            wait_until(lambda: primary.get_metric(LOCK_WAITS) == 1)
             commit = run_in_background(first.execute, "COMMIT")
-            time.sleep(0.3)
+        wait_until(lambda: primary.get_metric(COMMIT_WAITS) == 1)
         store.remove_fault(hold)
         commit.result()
         assert cursors.result()[-1].fetchall() == [(0,)]

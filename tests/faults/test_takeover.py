@@ -67,7 +67,7 @@ def test_paused_primary_does_no_harm_after_its_successor_truncates(
 
 
 def test_paused_primary_does_not_acknowledge_a_commit_behind_the_checkpoint(start_workload):
-    workload = start_workload("--checkpoint-interval=4", replicas=1)
+    workload = start_workload(*EAGER_COLLECTION, replicas=1)
     deployment, store = workload.cluster, workload.cluster.store
     primary, writer = deployment.candidates[0], workload.create_writer()
     workload.start_readers()
@@ -252,7 +252,7 @@ def test_candidate_refuses_a_store_without_atomic_preconditions(start_workload, 
     deployment.store.add_fault(**fault)
     log = read_start_refusal(deployment.add_server("candidate"))
     assert "does not enforce If-None-Match atomically" in log
-    assert deployment.list_keys() == set()
+    assert deployment.list_keys() == {"store-refusal"}
 
 
 @pytest.mark.parametrize(

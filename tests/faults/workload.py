@@ -102,9 +102,9 @@ class Workload:
         for server in servers or self.cluster.dsns:
             self.start_random_reads(self.create_reader(server), uses_consistency_settings, modes)
 
-    def start_random_reads(self, reader, uses_consistency_settings, modes):
+    def start_random_reads(self, reader, uses_consistency_settings, modes, groups=None):
         def read_once(generator):
-            group, creation_lsn = generator.choice(self.groups)
+            group, creation_lsn = generator.choice(groups or self.groups)
             options = {"min_lsn": creation_lsn, "mode": generator.choice(modes)}
             if uses_consistency_settings:
                 last_lsn = max(creation_lsn, self.history.changes[-1].max_lsn)
@@ -146,13 +146,17 @@ class Workload:
         start_index, start_time = len(operations), time.monotonic()
 
         def has_expected_count():
-            for loop in self.loops:
-                if loop.done():
-                    loop.result()
+            self.check_loops()
             later = (item for item in operations[start_index:] if item.start_time > start_time)
             return sum(map(is_relevant, later)) >= expected_count
 
         wait_until(has_expected_count)
+
+    def check_loops(self):
+        """Raises the exception of a loop that has failed."""
+        for loop in self.loops:
+            if loop.done():
+                loop.result()
 
     def stop(self):
         self.is_stopping.set()

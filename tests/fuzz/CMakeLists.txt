@@ -2,7 +2,7 @@
 add_library(fenceline_fuzzer STATIC fuzzer.cpp)
 target_link_libraries(fenceline_fuzzer PUBLIC fenceline_pgwire fenceline_sql_copy fenceline_sql_ddl
                       fenceline_sql_dialect fenceline_sql_engine fenceline_sql_lookup
-                      fenceline_sql_session fenceline_transfer)
+                      fenceline_sql_session fenceline_transfer duckdb)
 target_include_directories(fenceline_fuzzer PUBLIC "${PROJECT_SOURCE_DIR}/tests")
 target_compile_options(fenceline_fuzzer PUBLIC "-idirafter${FENCELINE_TOOLCHAIN}/lib/clang/22/include")
 

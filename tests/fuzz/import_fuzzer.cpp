@@ -6,7 +6,7 @@
 
 #include "fuzzer.h"
 #include "support/temporary_directory.h"
-#include "transfer/csv_header.h"
+#include "transfer/csv_dialect.h"
 #include "transfer/csv_notation.h"
 #include "transfer/value_conversion.h"
 
@@ -34,7 +34,7 @@ std::filesystem::path write_file(std::string_view content) {
 }
 
 Result<Records> read_records(const std::filesystem::path& path, char delimiter) {
-  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, "UTF-8", delimiter));
+  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, "UTF-8", {delimiter}));
   Records records;
   for (CsvRecord record;;) {
     ASSIGN_OR_RETURN(const bool has_record, reader.read_record(record));
@@ -85,6 +85,10 @@ void check_input(std::string_view input) {
   const std::filesystem::path path = write_file(input);
   const Result<CsvHeader> header = find_csv_header(path, get_columns(), {});
   if (header) std::ignore = map_columns(header->names, get_columns(), {});
+  if (header) std::ignore = detect_csv_dialect(path, *header, {});
+  std::vector<CsvField> escaped_fields;
+  const auto record_size = parse_csv_record(input, {.has_escapes = true}, escaped_fields);
+  FENCELINE_ASSERT(record_size.value_or(0) <= input.size());
   const char delimiter = header ? header->delimiter : ';';
   const Result<Records> records = read_records(path, delimiter);
   if (!records) return;

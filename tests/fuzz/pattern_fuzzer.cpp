@@ -11,9 +11,10 @@
 
 #include "fuzzer.h"
 #include "schema/text_format.h"
-#include "sql/dialect/duckdb_errors.h"
-#include "sql/dialect/duckdb_setup.h"
+#include "sql/dialect/sql_exception.h"
 #include "sql/dialect/statement_translation.h"
+#include "sql/engine/duckdb_errors.h"
+#include "sql/engine/duckdb_setup.h"
 
 namespace fenceline {
 namespace {
@@ -72,8 +73,3 @@ void check_input(std::string_view input) {
 }
 
 }  // namespace fenceline
-
-// LeakSanitizer does not scan the memory of DuckDB's own allocator, which holds live plans.
-extern "C" int __lsan_is_turned_off() {
-  return 1;
-}  // NOLINT(bugprone-reserved-identifier,readability-identifier-naming)

@@ -113,8 +113,10 @@ void check_slice(FuzzedDataProvider& provider) {
   static const ParquetFile file = make_row_group();
   const RowGroup& row_group = file.row_groups.front();
   std::vector<ChunkLocation> chunks;
+  std::vector<std::optional<ChunkType>> types;
   for (std::size_t offset = 0; const std::size_t size : row_group.chunk_sizes) {
     chunks.push_back({offset, size, get_chunk_type(kColumnTypes.at(chunks.size()))});
+    types.emplace_back(chunks.back().type);
     offset += size;
   }
   constexpr std::array<std::size_t, 2> kKeyPositions = {0, 1};
@@ -123,15 +125,14 @@ void check_slice(FuzzedDataProvider& provider) {
   const std::string value = provider.ConsumeRandomLengthString();
   const std::array<std::string_view, 1> values = {value};
   const RowSelector selector{kKeyPositions, lower, upper,
-                             provider.ConsumeIntegralInRange<std::size_t>(0, chunks.size()),
+                             provider.ConsumeIntegralInRange<std::size_t>(0, chunks.size() - 1),
                              std::span(values).first(value.empty() ? 0 : 1)};
-  const std::string request = encode_slice_request(kRowCount, chunks, selector);
-  const std::string mutated_request = mutate_bytes(provider, request);
-  const Result<std::string> slice = evaluate_slice_request(
-      mutate_bytes(provider, file.bytes.substr(row_group.extent.offset)), mutated_request);
+  const Result<std::string> slice =
+      evaluate_slice(mutate_bytes(provider, file.bytes.substr(row_group.extent.offset)), kRowCount,
+                     chunks, selector);
   if (!slice) return;
-  FENCELINE_ASSERT(mutated_request != request || slice->empty() || decode_slice(*slice, chunks));
-  if (const Result<RowBatch> batch = decode_slice(mutate_bytes(provider, *slice), chunks)) {
+  FENCELINE_ASSERT(slice->empty() || decode_slice(*slice, types));
+  if (const Result<RowBatch> batch = decode_slice(mutate_bytes(provider, *slice), types)) {
     for (const auto& column : batch->columns) FENCELINE_ASSERT(column->size() == batch->row_count);
   }
 }
@@ -140,8 +141,7 @@ void check_slice(FuzzedDataProvider& provider) {
 
 void check_input(std::string_view input) {
   FuzzedDataProvider provider = make_provider(input);
-  const auto batch = make_message<proto::RequestBatch>(provider);
-  for (const auto& request : batch.requests()) std::ignore = decode_reference(request.extent());
+  std::ignore = decode_reference(make_message<proto::ExtentRequest>(provider).extent());
   provider.PickValueInArray({check_reports, check_stream, check_slice})(provider);
 }
 

@@ -3,7 +3,6 @@
 #include "fuzzer.h"
 #include "sql/copy/copy_statement.h"
 #include "sql/ddl/ddl_statement.h"
-#include "sql/lookup/lookup_syntax.h"
 #include "sql/query/setting_values.h"
 #include "sql/session/utility_statement.h"
 
@@ -41,7 +40,6 @@ void check_input(std::string_view input) {
     std::ignore = ddl::parse_statement(sql, *tokens);
     std::ignore = utility::parse_statement(sql, *tokens);
     std::ignore = parse_copy_statement(sql, *tokens);
-    lookup::parse_select(sql);
   }
 }
 

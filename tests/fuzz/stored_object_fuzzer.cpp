@@ -1,10 +1,8 @@
 // Input: the fields of stored objects. The objects get valid checksums, because a mutation would
 // otherwise never pass the envelope.
 
-#include "block_storage/block_index.h"
+#include "block_storage/index_shard.h"
 #include "block_storage/manifest.pb.h"
-#include "catalog/index_summary.h"
-#include "catalog/index_summary.pb.h"
 #include "catalog/table_version.h"
 #include "catalog/table_version.pb.h"
 #include "common/checksum.h"
@@ -58,6 +56,23 @@ void check_log(FuzzedDataProvider& provider) {
   }
 }
 
+void check_index_shard(FuzzedDataProvider& provider) {
+  const auto hash = provider.ConsumeIntegral<std::uint64_t>();
+  const std::string directory_bytes = "FLPI" + provider.ConsumeRandomLengthString();
+  const std::string shard = provider.ConsumeRemainingBytesAsString();
+  const auto directory = ShardDirectory::parse_directory({}, directory_bytes);
+  if (!directory) return;
+  const auto ignore_entry = [](const IndexEntry&) {};
+  directory->locate_filter(hash);
+  std::ignore = directory->find_entries(shard, hash, ignore_entry);
+  std::ignore = directory->scan_entries(shard, hash, hash, ignore_entry);
+}
+
+void check_hash_filter(FuzzedDataProvider& provider) {
+  const auto hash = provider.ConsumeIntegral<std::uint64_t>();
+  may_contain_hash(provider.ConsumeRemainingBytesAsString(), hash);
+}
+
 void check_unstructured_bytes(const std::string& bytes) {
   std::ignore = decode_log_object<proto::Lease>(SharedBytes(bytes));
   parse_slot_index(bytes);
@@ -85,14 +100,9 @@ void check_input(std::string_view input) {
       return check_round_trip(make_message<proto::SystemDefinition>(provider).SerializeAsString(),
                               decode_system_definition, encode_system_definition);
     case 5:
-      if (const auto page = decode_index_page(make_object<proto::IndexPage>(provider, "FLIX"))) {
-        std::vector<std::size_t> ordinals;
-        find_ordinals(*page, provider.ConsumeRemainingBytesAsString(), ordinals);
-      }
-      return;
+      return check_index_shard(provider);
     case 6:
-      return check_round_trip(make_object<proto::IndexSummary>(provider, "FLIS"),
-                              decode_index_summary, encode_index_summary);
+      return check_hash_filter(provider);
     default:
       return check_unstructured_bytes(provider.ConsumeRemainingBytesAsString());
   }

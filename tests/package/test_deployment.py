@@ -55,7 +55,7 @@ class Machine:
         return text.replace("billing", BUCKET)
 
     def run_commands(self, commands):
-        path = f"{REFERENCE_BIN_DIRECTORY}:/usr/bin:/bin"
+        path = f"{REFERENCE_BIN_DIRECTORY}:/usr/sbin:/usr/bin:/bin"
         subprocess.run(
             ["bash", "-euo", "pipefail", "-c", "systemctl() { :; }\n" + self.localize(commands)],
             cwd=self.root,
@@ -91,14 +91,15 @@ class Machine:
         settings = dict(re.findall(r"^(\w+)=(.*)$", unit.replace("\\\n", ""), re.MULTILINE))
         lines = Path(settings["EnvironmentFile"]).read_text().splitlines()
         variables = dict(line.split("=", 1) for line in lines) | self.store_variables
-        for name in ("CACHE_DIRECTORY", "CREDENTIALS_DIRECTORY"):
-            variables[name] = tempfile.mkdtemp(dir=self.root)
-            shutil.chown(variables[name], SERVICE_USER.pw_uid)
-        name, source = settings["LoadCredential"].split(":")
-        credential = shutil.copy(source, Path(variables["CREDENTIALS_DIRECTORY"], name))
-        shutil.chown(credential, SERVICE_USER.pw_uid)
+        variables["CACHE_DIRECTORY"] = tempfile.mkdtemp(dir=self.root)
+        shutil.chown(variables["CACHE_DIRECTORY"], SERVICE_USER.pw_uid)
+        groups = [settings["SupplementaryGroups"]]
         command = shlex.split(string.Template(settings["ExecStart"]).substitute(variables))
-        identity = {"user": SERVICE_USER.pw_uid, "group": SERVICE_USER.pw_gid, "extra_groups": []}
+        identity = {
+            "user": SERVICE_USER.pw_uid,
+            "group": SERVICE_USER.pw_gid,
+            "extra_groups": groups,
+        }
         with subprocess.Popen(command, cwd="/", env=variables, **identity) as process:
             try:
                 yield process

@@ -1,4 +1,4 @@
-fenceline_add_library(pool_simulator PUBLIC fenceline_simulator)
+fenceline_add_library(pool_simulator PUBLIC fenceline_simulator fenceline_residency)
 # virtual_time.cpp replaces these: steady_clock::now, random_device's source, and Asio's waits.
 foreach(symbol _ZNSt6chrono3_V212steady_clock3nowEv _ZNSt13random_device9_M_getvalEv
                timerfd_create epoll_ctl epoll_wait)

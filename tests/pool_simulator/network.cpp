@@ -30,7 +30,7 @@ class Network::Endpoint final : public Channel {
     Environment& environment = network_.environment_;
     simulator::Scheduler& scheduler = environment.scheduler;
     Duration delay{};
-    if (service_ == PeerService::kCache) {
+    if (service_ != PeerService::kLogStream) {
       if (environment.scenario.defect == Defect::kIgnoresProbes && message.empty()) return;
       if (scheduler.draw_chance(environment.faults.reset_rate)) return close();
       if (scheduler.draw_chance(environment.faults.message_delay_rate))
@@ -61,8 +61,11 @@ class Network::Endpoint final : public Channel {
   void transmit_event(Duration delay, std::function<void()> event) {
     simulator::Scheduler& scheduler = network_.environment_.scheduler;
     const Duration now = scheduler.get_time();
-    arrival_time_ = std::max({arrival_time_, network_.block_end_times_[{&host, &remote->host}],
-                              now + delay + scheduler.draw_duration(kMaxLatency)});
+    if (scheduler.draw_chance(host.extra_delay_probability_)) delay += host.extra_delay_;
+    arrival_time_ =
+        std::max({arrival_time_, host.isolation_end_time_, remote->host.isolation_end_time_,
+                  network_.block_end_times_[{&host, &remote->host}],
+                  now + delay + scheduler.draw_duration(kMaxLatency)});
     scheduler.schedule_action(arrival_time_ - now, [this, event = std::move(event)] {
       asio::post(remote->host.executor_, event);
     });
@@ -88,6 +91,10 @@ Network::~Network() = default;
 
 void Network::block_link(const Host& sender, const Host& receiver, Duration duration) {
   block_end_times_[{&sender, &receiver}] = environment_.scheduler.get_time() + duration;
+}
+
+void Network::isolate_host(Host& host, Duration duration) {
+  host.isolation_end_time_ = environment_.scheduler.get_time() + duration;
 }
 
 void Network::disconnect_host(Host& host, Duration notice_delay) {

@@ -18,6 +18,8 @@ class Network {
 
   /// Holds the messages from `sender` to `receiver` for `duration`.
   void block_link(const Host& sender, const Host& receiver, Duration duration);
+  /// Holds the messages from and to `host` for `duration`.
+  void isolate_host(Host& host, Duration duration);
 
  private:
   friend class Host;
@@ -46,6 +48,13 @@ class Host final : public ChannelNetwork {
   /// Closes its channels, and opens no more. Its peers notice that after `notice_delay`.
   void disconnect_host(Duration notice_delay) { network_.disconnect_host(*this, notice_delay); }
 
+  /// Adds `delay` to the share `probability` of the messages that it sends, as a slow network or
+  /// the retransmission of a lost packet does.
+  void set_extra_delay(Duration delay, double probability) {
+    extra_delay_ = delay;
+    extra_delay_probability_ = probability;
+  }
+
   void add_service(PeerService service, AcceptHandler handler) override {
     services_[service] = std::move(handler);
   }
@@ -61,6 +70,9 @@ class Host final : public ChannelNetwork {
   NetworkAddress address_;
   Executor executor_;
   bool is_connected_ = true;
+  Duration isolation_end_time_{};
+  Duration extra_delay_{};
+  double extra_delay_probability_ = 0;
   std::map<PeerService, AcceptHandler> services_;
 };
 

@@ -50,6 +50,8 @@ enum class Defect : std::uint8_t {
   kTakesWholeLimit,
   kKeepsFirstMembership,
   kIgnoresProbes,
+  kSkipsHandover,
+  kSkipsHedging,
 };
 
 /// The configuration of one simulation.

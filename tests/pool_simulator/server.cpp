@@ -1,6 +1,12 @@
 #include "pool_simulator/server.h"
 
+#include <ranges>
+
+#include "block_storage/cache_reader.h"
+#include "cache/peer_messages.pb.h"
+#include "cache/peer_server.h"
 #include "common/assertion.h"
+#include "replication/quota_messages.h"
 
 namespace fenceline::pool_simulator {
 namespace {
@@ -14,14 +20,40 @@ constexpr Duration kMaxLookupTime = 3s + 2 * 4s + 500ms;
 /// Each attempt may also wait for quota.
 constexpr Duration kMaxScanTime = kMaxLookupTime + 2 * 30s;
 
-Result<std::string> evaluate_slice(const Extent&, std::string_view bytes,
-                                   std::string_view request) {
-  return std::string(request).append(bytes);
+/// A derived request names a block by its index. Its result is the request followed by the block.
+Task<Result<SharedBytes>> answer_derived_request(ObjectCache& cache, std::string body,
+                                                 RequestOptions options) {
+  const Extent extent =
+      make_block(static_cast<std::uint32_t>(std::stoul(body))).reference.get_extent();
+  const Placement placement = get_default_placement(extent);
+  CO_ASSIGN_OR_RETURN(const SharedBytes bytes,
+                      co_await cache.read_extent(extent, placement, options));
+  co_return SharedBytes(body.append(bytes.get_view()));
+}
+
+/// Takes the path of a lookup's fragment: to the owner, which may ask a further server for extents.
+Task<Result<SharedBytes>> read_derived(ObjectCache& cache, Placement placement, std::string body,
+                                       RequestOptions options) {
+  PeerRequest request{PeerRequestKind::kFragment, options.request_class, body};
+  PeerReply reply = co_await cache.get_pool().ask_owner(placement, std::move(request));
+  if (reply) co_return *std::move(reply);
+  co_return co_await answer_derived_request(cache, std::move(body), options);
+}
+
+/// The defect kForwardsPeerRequests.
+Task<Result<SharedBytes>> forward_extent_request(ObjectCache& cache, const std::string& body,
+                                                 RequestOptions options) {
+  proto::ExtentRequest request;
+  FENCELINE_ASSERT(request.ParseFromString(body));
+  const Extent extent = decode_reference(request.extent()).value().get_extent();
+  return cache.read_extent(extent, get_default_placement(extent), options);
 }
 
 CacheOptions make_cache_options(const Scenario& scenario) {
   // Eviction depends on hash values, which differ between processes, so a cache keeps all or none.
-  return {.memory_size = scenario.has_memory_cache ? std::size_t{1} << 30 : 0};
+  CacheOptions options{.memory_size = scenario.has_memory_cache ? std::size_t{1} << 30 : 0};
+  if (scenario.defect == Defect::kSkipsHedging) options.peer_timeouts.min_hedge_delay = 1s;
+  return options;
 }
 
 }  // namespace
@@ -30,17 +62,19 @@ NetworkAddress make_address(std::size_t server_index) {
   return {fmt::format("server-{}", server_index), 1};
 }
 
-Server::Server(Environment& environment, Network& network, std::size_t index)
+Server::Server(Environment& environment, Network& network, std::size_t index, std::string zone)
     : environment_(environment),
       index_(index),
+      zone_(std::move(zone)),
       host_(network, make_address(index), context_.get_executor()),
       store_(environment),
-      cache_(store_, &pool_, make_cache_options(environment.scenario)) {
-  const bool forwards_requests = environment.scenario.defect == Defect::kForwardsPeerRequests;
-  pool_.serve_peers(
-      std::bind_front(forwards_requests ? &ObjectCache::read_extent : &ObjectCache::read_locally,
-                      &cache_),
-      std::bind_front(&ObjectCache::read_slice_locally, &cache_, evaluate_slice));
+      cache_(store_, &host_, make_cache_options(environment.scenario)) {
+  PeerHandlers handlers = {
+      {PeerRequestKind::kExtent, std::bind_front(&ObjectCache::answer_extent_request, &cache_)},
+      {PeerRequestKind::kFragment, std::bind_front(answer_derived_request, std::ref(cache_))}};
+  if (environment.scenario.defect == Defect::kForwardsPeerRequests)
+    handlers[PeerRequestKind::kExtent] = std::bind_front(forward_extent_request, std::ref(cache_));
+  serve_peers(host_, std::move(handlers), cache_.get_pool());
   host_.add_service(PeerService::kLogStream, std::bind_front(&Server::accept_follower, this));
   spawn_task(context_.get_executor(), index == 0 ? lead_followers() : follow_primary());
 }
@@ -58,8 +92,8 @@ void Server::stop_server(Duration notice_delay) {
   host_.disconnect_host(notice_delay);
 }
 
-void Server::set_members(const std::vector<NetworkAddress>& members) {
-  pool_.set_members(members, host_.get_address());
+void Server::set_members(const std::vector<PoolMember>& members) {
+  cache_.get_pool().set_members(members, {host_.get_address(), zone_});
 }
 
 void Server::start_read(std::uint32_t block_index, RequestClass request_class) {
@@ -72,19 +106,19 @@ Task<> Server::check_read(std::uint32_t block_index, RequestClass request_class)
   const TimePoint start_time = Clock::now();
   // Half of the reads have the owner evaluate a slice.
   const std::size_t request_index = environment_.scheduler.draw_index(4);
-  const std::string request = request_index < 2 ? std::to_string(request_index) : "";
+  const std::string request = request_index < 2 ? std::to_string(block_index) : "";
   const Extent extent = block.reference.get_extent();
   const bool skips_cache = environment_.scenario.defect == Defect::kSkipsVerification;
   const bool is_slice = !request.empty() && !skips_cache;
   const std::string_view content = block.bytes.get_view();
-  const std::string expected =
-      is_slice ? *evaluate_slice(extent, content, request) : std::string(content);
+  const std::string expected = (is_slice ? request : "") + std::string(content);
+  const CacheReader reader(cache_);
   Task<Result<SharedBytes>> read =
       skips_cache ? store_.read_range(format_object_key(block.reference.id),
                                       {0, block.bytes.size()}, options)
-      : is_slice ? cache_.read_slice(evaluate_slice, extent, get_default_placement(extent), request,
-                                     options)
-                 : cache_.read_extent(extent, options);
+      : is_slice
+          ? reader.await_read(read_derived(cache_, get_default_placement(extent), request, options))
+          : reader.read_extent(extent, options);
   const Result<SharedBytes> bytes = co_await std::move(read);
   if (!is_running()) co_return;
 
@@ -132,13 +166,10 @@ Task<> Server::follow_primary() {
                                        {std::bind_front(&Server::handle_stream_message, this),
                                         [this] { primary_channel_ = nullptr; }});
     }
-    const StoreUsage usage = store_.measure_usage();
     proto::FollowerReport report;
     report.set_peer_address(format_as(host_.get_address()));
-    report.set_demand(usage.demand);
-    report.set_has_refusals(usage.has_refusals);
-    report.set_is_throttled(usage.is_throttled);
-    report.set_is_congested(usage.is_congested);
+    report.set_zone(zone_);
+    encode_usage(store_.measure_usage(), report);
     primary_channel_->send_message(report.SerializeAsString());
     co_await sleep_for(kTickInterval);
   }
@@ -149,13 +180,16 @@ void Server::handle_stream_message(std::string_view bytes) {
   FENCELINE_ASSERT(message.ParseFromString(bytes));
   const proto::Heartbeat& heartbeat = message.heartbeat();
   const Defect defect = environment_.scenario.defect;
-  store_.set_quota({defect == Defect::kTakesWholeLimit ? kRequestLimit : heartbeat.quota(),
-                    heartbeat.burst_size()});
+  StoreQuota quota = decode_quota(heartbeat);
+  if (defect == Defect::kTakesWholeLimit) quota.rate = kRequestLimit;
+  store_.set_quota(quota);
   if (!heartbeat.has_membership()) return;
   if (defect == Defect::kKeepsFirstMembership && !streamed_members_.empty()) return;
   streamed_members_.clear();
-  for (const std::string& address : heartbeat.membership().replica_addresses())
-    streamed_members_.push_back(parse_network_address(address).value());
+  const proto::Membership& membership = heartbeat.membership();
+  for (const auto& [address, zone] :
+       std::views::zip(membership.replica_addresses(), membership.replica_zones()))
+    streamed_members_.emplace_back(parse_network_address(address).value(), zone);
   restore_members();
 }
 

@@ -2,7 +2,6 @@
 
 #include <boost/asio/io_context.hpp>
 
-#include "cache/cache_pool.h"
 #include "cache/object_cache.h"
 #include "pool_simulator/network.h"
 #include "pool_simulator/store.h"
@@ -17,7 +16,7 @@ NetworkAddress make_address(std::size_t server_index);
 /// the result and the duration of each read.
 class Server {
  public:
-  Server(Environment& environment, Network& network, std::size_t index);
+  Server(Environment& environment, Network& network, std::size_t index, std::string zone = {});
 
   /// Runs what is ready, unless the server is paused.
   void poll_tasks();
@@ -27,14 +26,16 @@ class Server {
   /// Its tasks run to their end, without a network or a store.
   void stop_server(Duration notice_delay);
   /// Overrides the membership from the stream, until it changes or `restore_members` is called.
-  void set_members(const std::vector<NetworkAddress>& members);
+  void set_members(const std::vector<PoolMember>& members);
   void restore_members() { set_members(streamed_members_); }
 
   std::size_t get_index() const { return index_; }
   bool is_running() const { return host_.is_connected(); }
   bool is_paused() const { return Clock::now() < resume_time_; }
   bool is_idle() const { return context_.stopped(); }
-  const Host& get_host() const { return host_; }
+  Host& get_host() { return host_; }
+  Executor get_executor() { return context_.get_executor(); }
+  ObjectCache& get_cache() { return cache_; }
   StoreClient& get_store() { return store_; }
 
  private:
@@ -46,14 +47,14 @@ class Server {
 
   Environment& environment_;
   std::size_t index_;
+  std::string zone_;
   asio::io_context context_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE};
   Host host_;
   StoreClient store_;
-  CachePool pool_{host_};
   ObjectCache cache_;
   StreamPublisher publisher_;
   std::shared_ptr<Channel> primary_channel_;
-  std::vector<NetworkAddress> streamed_members_;
+  std::vector<PoolMember> streamed_members_;
   TimePoint resume_time_;
 };
 

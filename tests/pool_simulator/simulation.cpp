@@ -103,7 +103,7 @@ class Simulation {
     } else if (draw_fault(faults.pause_rate, "pauses")) {
       server.pause_server(duration);
     } else if (draw_fault(faults.partition_rate, "partitions")) {
-      for (const Server* receiver : running) {
+      for (Server* receiver : running) {
         if (scheduler_.draw_chance(0.6))
           network_.block_link(server.get_host(), receiver->get_host(), duration);
       }
@@ -112,9 +112,9 @@ class Simulation {
     } else if (server_count_ < kMaxServerCount && draw_fault(faults.join_rate, "joins")) {
       start_server(server_count_++);
     } else if (draw_fault(faults.disagreement_rate, "disagreements")) {
-      std::vector<NetworkAddress> members;
+      std::vector<PoolMember> members;
       for (std::size_t index = 1; index < server_count_; ++index) {
-        if (scheduler_.draw_chance(0.6)) members.push_back(make_address(index));
+        if (scheduler_.draw_chance(0.6)) members.push_back({make_address(index)});
       }
       server.set_members(members);
     }
@@ -127,7 +127,13 @@ class Simulation {
       advance_time(1s);
   }
 
-  std::uint64_t get_request_count() { return environment_.statistics["store_requests"]; }
+  /// Omits the processes that have crashed, whose queued scans still make their attempts.
+  std::uint64_t get_request_count() {
+    std::uint64_t count = 0;
+    for (Server& server : servers_)
+      count += server.is_running() ? server.get_store().get_request_count() : 0;
+    return count;
+  }
 
   /// All replicas read each of some new blocks at once. That must take one store request for each
   /// block, and every replica must own some.

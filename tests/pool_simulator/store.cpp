@@ -63,7 +63,7 @@ StoreClient::StoreClient(Environment& environment)
 void StoreClient::set_quota(const StoreQuota& quota) {
   advance_window();
   // The primary's reserve for metadata has a burst of one second.
-  allowance_ = std::max(quota.rate, 1.0) * kQuotaSecondsPerWindow + quota.burst_size +
+  allowance_ = std::max(quota.get_total_rate(), 1.0) * kQuotaSecondsPerWindow + quota.burst_size +
                2 * quota.reserve_rate;
   window_max_allowance_ = std::max(window_max_allowance_, allowance_);
   admission_.set_quota(quota);

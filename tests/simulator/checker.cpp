@@ -80,6 +80,7 @@ void Checker::append_commit(TransactionId transaction, const proto::LogRecord& r
 }
 
 void Checker::check_deletion(const std::string& key) {
+  expect(!foreign_keys_.contains(key), kOwnKeys, "the foreign key {} is deleted", key);
   if (key.starts_with(kSlotPrefix) || key.starts_with(kSnapshotPrefix)) {
     return expect(parse_slot_index(key) < checkpoint_.next_slot(), kDurability,
                   "{} is deleted ahead of the checkpoint", key);
@@ -118,6 +119,7 @@ void Checker::check_replay(SlotIndex next_slot, Checksum last_checksum, Lsn lsn,
 std::optional<std::string> Checker::find_bucket_difference() const {
   std::set<std::string> expected{std::string(kLeaseKey), std::string(kCheckpointKey),
                                  format_snapshot_key(checkpoint_)};
+  expected.insert(foreign_keys_.begin(), foreign_keys_.end());
   for (const SlotIndex slot : fence_slots_) expected.insert(format_slot_key(slot));
   for (SlotIndex slot = checkpoint_.next_slot(); slot < slots_.size(); ++slot) {
     expected.insert(format_slot_key(slot));

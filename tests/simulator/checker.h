@@ -27,8 +27,14 @@ enum class Promise : std::uint8_t {
   kReadOnlyReplicas,
   /// P5: at each position, every server has the tables that the log gives.
   kAtomicity,
+  /// A server has every commit that was acknowledged earlier than its staleness says.
+  kBoundedStaleness,
   /// After the faults stop, commits resume, all servers catch up, and no garbage remains.
   kConvergence,
+  /// A server stops if and only if its history is not the bucket's. It then changes nothing there.
+  kSingleHistory,
+  /// A server deletes only keys that its database wrote.
+  kOwnKeys,
 };
 
 struct Violation {
@@ -57,6 +63,7 @@ class Checker {
   void expect(bool condition, Promise promise, fmt::format_string<Arguments...> format,
               Arguments&&... arguments) {
     if (condition || violation_) return;
+    if (is_history_discarded_ && promise != Promise::kSingleHistory) return;
     violation_ = {promise, fmt::format(format, std::forward<Arguments>(arguments)...)};
   }
 
@@ -64,10 +71,17 @@ class Checker {
   Lsn get_acknowledged_lsn() const { return acknowledged_lsn_; }
   Duration get_max_commit_gap() const { return max_commit_gap_; }
   std::size_t get_slot_count() const { return slots_.size(); }
+  SlotIndex get_checkpoint_slot() const { return checkpoint_.next_slot(); }
   std::size_t get_takeover_count() const { return fence_slots_.size(); }
   Checksum get_log_checksum() const { return slots_.empty() ? Checksum() : slots_.back(); }
   /// The version of `table` at `lsn`, or null.
   const ModelObject* find_version(Lsn lsn, const std::string& table) const;
+
+  void add_foreign_key(const std::string& key) { foreign_keys_.insert(key); }
+  /// The bucket no longer holds the true log, so only `Promise::kSingleHistory` is checked from now
+  /// on.
+  void discard_history() { is_history_discarded_ = true; }
+  bool is_history_discarded() const { return is_history_discarded_; }
 
   void check_write(const std::string& key, const SharedBytes& bytes);
   void check_deletion(const std::string& key);
@@ -88,6 +102,8 @@ class Checker {
   const ObjectRegistry& objects_;
   const Bucket& bucket_;
   std::optional<Violation> violation_;
+  bool is_history_discarded_ = false;
+  std::set<std::string> foreign_keys_;
 
   std::vector<Checksum> slots_;
   std::set<SlotIndex> fence_slots_;

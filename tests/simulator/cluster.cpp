@@ -23,6 +23,7 @@ std::optional<std::string> Cluster::find_divergence() const {
         server.get_snapshot()->lsn != checker.get_lsn()) {
       return fmt::format("{} does not reach lsn={}", server.get_name(), checker.get_lsn());
     }
+    if (server.is_stale()) return fmt::format("{} remains stale", server.get_name());
     if (workloads[index].has_pending_commit()) {
       return fmt::format("{} leaves a commit undecided", server.get_name());
     }

@@ -6,6 +6,7 @@
 
 #include "simulator/checker.h"
 #include "simulator/seed_runner.h"
+#include "simulator/staleness_checker.h"
 
 namespace fenceline::simulator {
 
@@ -23,6 +24,7 @@ struct Environment {
   ObjectRegistry objects;
   Bucket bucket;
   Checker checker{scenario, scheduler, objects, bucket};
+  StalenessChecker staleness_checker{scheduler, checker};
   Statistics statistics;
   /// Prints each store request and each fault of a server.
   bool is_traced = false;

@@ -65,6 +65,7 @@ struct Query {
 
 void start_query(Environment& environment, const ServerBehavior& behavior, Server& server) {
   if (!server.get_node().is_caught_up()) return;
+  if (server.is_stale()) return environment.count_event("stale_refusals");
   Query query{&environment, &behavior, &server};
   if (!environment.scheduler.draw_chance(0.1)) return query.pin_table();
   // As with read_consistency = 'latest'.

@@ -46,6 +46,11 @@ Scenario generate_scenario(std::uint64_t seed) {
                      .slow_upload_rate = draw_rate(0.2),
                      .max_duration = 500ms + random.draw_duration(4s)};
   if (random.draw_chance(0.1)) protocol.max_garbage_queue_size = 100 + random.draw_index(2000);
+  // A slot with one transaction has about 150 bytes.
+  if (seed % 2 == 0) protocol.min_early_slot_size = seed % 4 == 0 ? 0 : 200;
+  protocol.max_staleness = 1s + random.draw_duration(3s);
+  if (scenario.has_accurate_clocks() && random.draw_chance(0.2))
+    scenario.history_fault = static_cast<HistoryFault>(random.draw_index(3));
   return scenario;
 }
 

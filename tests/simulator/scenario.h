@@ -49,6 +49,8 @@ struct Faults {
   Duration max_duration = 3s;
 };
 
+enum class HistoryFault : std::uint8_t { kRestore, kCopy, kDeletedSlot };
+
 /// The configuration of one simulation.
 struct Scenario {
   std::size_t candidate_count = 2;
@@ -69,6 +71,8 @@ struct Scenario {
   Faults faults;
   /// The faults stop after this time, and the cluster must then converge.
   Duration fault_duration = 6s;
+  /// Takes the place of the convergence. Requires accurate clocks.
+  std::optional<HistoryFault> history_fault;
 
   /// Otherwise a deposed primary can serve a stale read. Every other check still applies.
   bool has_accurate_clocks() const { return faults.clock_jump_rate == 0; }

@@ -6,10 +6,8 @@
 namespace fenceline::simulator {
 namespace {
 
-constexpr IncarnationId kIncarnation{7};
 constexpr Duration kTickInterval = 200ms;
 constexpr Duration kMaxComputeDuration = 50ms;
-constexpr double kMaxClockDrift = 0.04;
 
 void apply_changes(std::span<const TableChange> changes, CatalogSnapshot& snapshot) {
   for (const TableChange& change : changes) {
@@ -52,7 +50,7 @@ void Server::start_process() {
   pause_end_ = {};
   clock_origin_ = TimePoint(environment_.scheduler.draw_duration(1h));
   ProtocolOptions options = environment_.scenario.protocol;
-  options.peer_address = std::to_string(index_);
+  options.peer_address = get_address();
   options.writer_id = generation_ * servers_.size() + index_;
   options.is_candidate = is_candidate_;
   process_ = std::make_unique<Process>(*this, options, get_local_time());
@@ -73,6 +71,13 @@ void Server::post_event(Duration delay, Event event) {
 void Server::apply_event(Event event) {
   process_->queue.set_time(get_local_time());
   event();
+  if (const auto& reason = process_->queue.get_stop_reason()) {
+    environment_.trace_event("{} exits: {}", name_, *reason);
+    environment_.checker.expect(environment_.checker.is_history_discarded(),
+                                Promise::kSingleHistory, "{} exits on an intact bucket: {}", name_,
+                                *reason);
+    return stop_process();
+  }
   process_->node.finish_event();
   check_promises();
   for (auto& [id, effect] : process_->queue.take_effects()) perform_effect(id, std::move(effect));
@@ -81,7 +86,8 @@ void Server::apply_event(Event event) {
 
 void Server::perform_effect(EffectId id, Effect effect) {
   behavior_.intercept_effect(effect, get_node().get_log().get_state());
-  const auto complete = [this, id](const EffectResult& result) {
+  const auto complete = [this, id, key = std::string(get_key(effect))](EffectResult result) {
+    behavior_.intercept_result(key, result);
     process_->queue.complete_effect(id, result);
   };
   if (const auto* timer = std::get_if<TimerEffect>(&effect)) {
@@ -163,6 +169,11 @@ void Server::pause_process(Duration duration) {
 
 bool Server::is_primary() const { return get_local_time() < process_->node.get_primary_expiry(); }
 
+bool Server::is_stale() {
+  return get_node().get_staleness_tracker().get_staleness() >
+         environment_.scenario.protocol.max_staleness;
+}
+
 CommitPipeline* Server::find_pipeline(Epoch epoch) {
   ProtocolNode::Term* term = get_node().get_term();
   return term != nullptr && term->pipeline.get_epoch() == epoch ? &term->pipeline : nullptr;
@@ -175,11 +186,30 @@ void Server::check_promises() {
   checker.expect(lsn >= served_lsn_, Promise::kFreshness, "{} moves from lsn={} back to lsn={}",
                  name_, served_lsn_, lsn);
   served_lsn_ = lsn;
+  if (environment_.scenario.has_accurate_clocks()) check_staleness();
   if (is_primary() && environment_.scenario.has_accurate_clocks()) {
     checker.expect(lsn >= checker.get_acknowledged_lsn(), Promise::kFreshness,
                    "{} acts as the primary at lsn={}, but lsn={} is acknowledged", name_, lsn,
                    checker.get_acknowledged_lsn());
   }
+}
+
+void Server::check_staleness() {
+  const StalenessTracker& tracker = get_node().get_staleness_tracker();
+  const auto& confirmation = tracker.get_confirmation();
+  if (!confirmation) return;
+  if (std::exchange(process_->confirmation_time, confirmation->time) != confirmation->time) {
+    process_->unknown_candidates.clear();
+    if (confirmation->evidence == StalenessTracker::Evidence::kCandidatesWithoutStore) {
+      environment_.count_event("confirmations_without_store");
+      for (const auto& server : servers_) {
+        if (server->is_candidate_ && !tracker.knows_candidate(server->get_address()))
+          process_->unknown_candidates.insert(server->get_address());
+      }
+    }
+  }
+  environment_.staleness_checker.check_staleness(
+      name_, get_snapshot()->lsn, tracker.get_staleness(), process_->unknown_candidates);
 }
 
 void Server::handle_slot(const LogState& state, std::span<const Commit> commits) {
@@ -218,14 +248,15 @@ Lsn Server::get_oldest_pinned_lsn() {
 }
 
 /// Messages are lost and reordered singly, which includes everything that TCP does.
-void Server::send_message(Server& receiver, Event on_receipt) {
+bool Server::send_message(Server& receiver, Event on_receipt) {
   Scheduler& scheduler = environment_.scheduler;
   if (get_true_time() < std::max(send_isolation_end, receiver.receive_isolation_end) ||
       scheduler.draw_chance(environment_.faults.message_loss_rate)) {
-    return;
+    return false;
   }
   receiver.post_event(scheduler.draw_duration(environment_.scenario.max_stream_latency),
                       std::move(on_receipt));
+  return true;
 }
 
 void Server::visit_followers(const std::function<void(Server&)>& visit) {
@@ -242,7 +273,29 @@ void Server::follow_primary(const std::string& address) {
   });
 }
 
-void Server::publish_objects(const std::vector<StoredObject>& objects) {
+void Server::send_probe(const std::string& address, const proto::PositionProbe& probe) {
+  Server& candidate = *servers_.at(std::stoul(address));
+  // An answer returns on the connection of its probe, so it reaches no later process.
+  const bool is_sent = send_message(candidate, [=, this, &candidate, generation = generation_] {
+    if (generation != generation_) return;
+    candidate.send_message(
+        *this, std::bind_front(&Server::receive_answer, this, address,
+                               candidate.get_node().get_staleness_tracker().answer_probe(probe)));
+  });
+  if (is_sent || !behavior_.ignores_silent_candidates()) return;
+  proto::PositionAnswer answer;
+  answer.set_send_time(probe.send_time());
+  answer.set_standing(proto::PositionAnswer::WITHOUT_STORE);
+  post_event({}, std::bind_front(&Server::receive_answer, this, address, answer));
+}
+
+void Server::receive_answer(const std::string& address, proto::PositionAnswer answer) {
+  behavior_.intercept_answer(answer, get_local_time());
+  get_node().get_staleness_tracker().handle_answer(address, answer);
+}
+
+void Server::publish_objects(const std::vector<StoredObject>& objects,
+                             const std::vector<TableChange>& /*changes*/) {
   if (environment_.scenario.withholds_objects) return;
   std::vector<const ModelObject*> streamed;
   streamed.reserve(objects.size());
@@ -262,19 +315,40 @@ void Server::publish_slot(const SharedBytes& slot) {
   });
 }
 
+void Server::publish_unconfirmed_slot(const SharedBytes& slot) {
+  visit_followers([&](Server& follower) {
+    send_message(follower, [&follower, slot] {
+      LogReader& log = follower.get_node().get_log();
+      if (follower.behavior_.waits_for_confirmation()) return log.add_unconfirmed_slot(slot);
+      log.add_durable_slot(slot);
+    });
+  });
+}
+
+void Server::publish_confirmation(Checksum slot_checksum) {
+  visit_followers([&](Server& follower) {
+    send_message(follower, [&follower, slot_checksum] {
+      follower.get_node().get_log().confirm_slot(slot_checksum);
+    });
+  });
+}
+
 void Server::run_tick() {
   if (!is_candidate_) return;
   post_event(kTickInterval, [this] { run_tick(); });
   ProtocolNode::Term* term = get_node().get_term();
   if (term == nullptr) return process_->followers.clear();
   Lsn oldest_pinned_lsn = get_oldest_pinned_lsn();
+  std::vector<std::string> standbys;
   visit_followers([&](Server& follower) {
+    if (follower.is_candidate_) standbys.push_back(follower.get_address());
     oldest_pinned_lsn = std::min(oldest_pinned_lsn, follower.get_oldest_pinned_lsn());
     if (!is_primary()) return;
     send_message(follower, [&follower, next_slot = get_node().get_log().get_state().next_slot] {
       follower.get_node().handle_heartbeat(next_slot, follower.servers_.size());
     });
   });
+  get_node().get_staleness_tracker().set_standbys(std::move(standbys));
   term->collector.set_oldest_pinned_lsn(oldest_pinned_lsn);
 }
 

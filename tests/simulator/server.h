@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <span>
 
 #include "replication/protocol_node.h"
@@ -8,6 +9,8 @@
 #include "simulator/store.h"
 
 namespace fenceline::simulator {
+
+inline constexpr IncarnationId kIncarnation{7};
 
 /// What a query pins.
 struct CatalogSnapshot {
@@ -27,6 +30,7 @@ class Server final : private ProtocolObserver {
          const std::vector<std::unique_ptr<Server>>& servers);
 
   const std::string& get_name() const { return name_; }
+  std::string get_address() const { return std::to_string(index_); }
   bool is_running() const { return process_ != nullptr; }
   void start_process();
   void stop_process() { process_ = nullptr; }
@@ -41,6 +45,7 @@ class Server final : private ProtocolObserver {
   // For use within an event.
   ProtocolNode& get_node() { return process_->node; }
   bool is_primary() const;
+  bool is_stale();
   /// The pipeline of `epoch`, or null if that term has ended.
   CommitPipeline* find_pipeline(Epoch epoch);
   const std::shared_ptr<const CatalogSnapshot>& get_snapshot() const { return process_->snapshot; }
@@ -64,14 +69,23 @@ class Server final : private ProtocolObserver {
     std::vector<std::weak_ptr<const CatalogSnapshot>> pinned_snapshots;
     /// The index and the generation of each.
     std::map<std::size_t, std::uint64_t> followers;
+    /// Of the last confirmation that was checked.
+    TimePoint confirmation_time;
+    /// The candidates that the server did not know when it confirmed its position without a store.
+    std::set<std::string> unknown_candidates;
     ProtocolNode node;
   };
 
   void handle_slot(const LogState& state, std::span<const Commit> commits) override;
   void handle_reset(const LogState& state) override;
-  void publish_objects(const std::vector<StoredObject>& objects) override;
+  void publish_objects(const std::vector<StoredObject>& objects,
+                       const std::vector<TableChange>& changes) override;
   void publish_slot(const SharedBytes& slot) override;
+  void publish_unconfirmed_slot(const SharedBytes& slot) override;
+  void publish_confirmation(Checksum slot_checksum) override;
   void follow_primary(const std::string& address) override;
+  void send_probe(const std::string& address, const proto::PositionProbe& probe) override;
+  void receive_answer(const std::string& address, proto::PositionAnswer answer);
 
   Duration get_true_time() const { return environment_.scheduler.get_time(); }
   TimePoint get_local_time() const;
@@ -81,9 +95,11 @@ class Server final : private ProtocolObserver {
   void inject_pause();
   void install_snapshot(const LogState& state, CatalogSnapshot snapshot);
   void check_promises();
+  void check_staleness();
   void run_tick();
   Lsn get_oldest_pinned_lsn();
-  void send_message(Server& receiver, Event on_receipt);
+  /// Returns false if the network loses the message.
+  bool send_message(Server& receiver, Event on_receipt);
   void visit_followers(const std::function<void(Server&)>& visit);
 
   Environment& environment_;

@@ -4,6 +4,7 @@
 
 #include "log/effects.h"
 #include "log/log_state.h"
+#include "replication/probe_messages.pb.h"
 #include "simulator/table_model.h"
 
 namespace fenceline::simulator {
@@ -28,9 +29,20 @@ class ServerBehavior {
   }
 
   virtual bool waits_for_uploads() const { return true; }
+  /// Whether a follower keeps an unconfirmed slot until its confirmation, instead of applying it.
+  virtual bool waits_for_confirmation() const { return true; }
 
   /// Sees each effect of the protocol before it is performed.
   virtual void intercept_effect(Effect& /*effect*/, const LogState& /*state*/) const {}
+  /// Sees the result of each effect before the protocol does. `key` is that of `get_key`.
+  virtual void intercept_result(const std::string& /*key*/, EffectResult& /*result*/) const {}
+
+  /// Sees each answer to a probe on its arrival, at `local_time` on the receiver's clock.
+  virtual void intercept_answer(proto::PositionAnswer& /*answer*/, TimePoint /*local_time*/) const {
+  }
+
+  /// Whether a probe that is lost counts as an answer from a candidate without a store.
+  virtual bool ignores_silent_candidates() const { return false; }
 };
 
 }  // namespace fenceline::simulator

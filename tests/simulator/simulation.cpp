@@ -1,6 +1,7 @@
 #include "simulator/simulation.h"
 
 #include "simulator/cluster.h"
+#include "simulator/history_faults.h"
 #include "simulator/query_workload.h"
 
 namespace fenceline::simulator {
@@ -19,16 +20,26 @@ class Simulation {
   }
 
   SimulationResult run() {
-    Checker& checker = environment_.checker;
-    const Duration fault_end = environment_.scenario.fault_duration;
+    const Checker& checker = environment_.checker;
+    add_foreign_keys(environment_);
     run_clients();
-    cluster_.run_until(fault_end, [] { return false; });
+    cluster_.run_until(environment_.scenario.fault_duration, [] { return false; });
+    environment_.scenario.history_fault ? inject_history_fault(cluster_) : check_convergence();
 
+    environment_.statistics["takeovers"] = checker.get_takeover_count();
+    environment_.statistics["simulated_ms"] = scheduler_.get_time() / 1ms;
+    return {checker.get_violation(), environment_.statistics, checker.get_log_checksum(),
+            checker.get_max_commit_gap()};
+  }
+
+ private:
+  void check_convergence() {
+    Checker& checker = environment_.checker;
     environment_.trace_event("the faults stop");
     environment_.faults = {};
     environment_.statistics["store_requests_during_faults"] =
         environment_.statistics["store_requests"];
-    const Duration deadline = fault_end + kConvergenceTimeout;
+    const Duration deadline = environment_.scenario.fault_duration + kConvergenceTimeout;
     const Lsn fault_end_lsn = checker.get_lsn();
     const auto has_committed = [&] { return checker.get_acknowledged_lsn() > fault_end_lsn; };
     cluster_.run_until(deadline, has_committed);
@@ -41,14 +52,8 @@ class Simulation {
       divergence = cluster_.find_divergence();
     } while (divergence && scheduler_.get_time() < deadline && !checker.get_violation());
     checker.expect(!divergence, Promise::kConvergence, "{}", divergence.value_or(""));
-
-    environment_.statistics["takeovers"] = checker.get_takeover_count();
-    environment_.statistics["simulated_ms"] = scheduler_.get_time() / 1ms;
-    return {checker.get_violation(), environment_.statistics, checker.get_log_checksum(),
-            checker.get_max_commit_gap()};
   }
 
- private:
   Server& choose_server() {
     return *cluster_.servers[scheduler_.draw_index(cluster_.servers.size())];
   }

@@ -14,8 +14,8 @@ struct SimulationResult {
   Duration max_commit_gap{};
 };
 
-/// Runs a cluster under the faults of `scenario`, and then without faults until it has converged.
-/// Equal arguments give an equal result.
+/// Runs a cluster under the faults of `scenario`, and then without faults until it has converged,
+/// or through its `history_fault`. Equal arguments give an equal result.
 SimulationResult run_simulation(const Scenario& scenario, std::uint64_t seed,
                                 const ServerBehavior& behavior = {}, bool is_traced = false);
 

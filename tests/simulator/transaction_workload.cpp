@@ -97,6 +97,7 @@ void TransactionWorkload::handle_decision(const TransactionPointer& transaction,
   // No client learns of the decisions that the destruction of a crashed process makes.
   if (!server_.is_running()) return;
   environment_.checker.check_decision(transaction->id, result);
+  if (result) environment_.staleness_checker.record_acknowledgment(*result, server_.get_address());
   const bool is_unknown = !result && result.error().code == ErrorCode::kCommitOutcomeUnknown;
   const std::string_view outcome = result ? "commits" : is_unknown ? "unknown_outcomes" : "aborts";
   environment_.count_event(outcome);

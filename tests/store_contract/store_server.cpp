@@ -49,7 +49,8 @@ struct StoreServer::Process {
 };
 
 StoreServer::StoreServer(StoreProgram program)
-    : transport_(create_curl_transport(make_credentials("candidate", "candidate-secret"), 1)) {
+    : transport_(create_curl_transport(make_credentials("candidate", "candidate-secret"),
+                                       "127.0.0.1", resolve_host, 1)) {
   const std::string data_directory = directory_.get_path() / "data";
   const std::filesystem::path output_path = directory_.get_path() / "output";
   std::vector<std::string> environment = {"HOME=" + directory_.get_path().string()};

@@ -10,12 +10,17 @@ import sys
 import psycopg
 from support.minio import KEYS, run_minio
 from support.programs import BIN_DIRECTORY, REFERENCE_BIN_DIRECTORY, choose_loopback_host
-from support.server import get_store_arguments
+from support.server import REPLICA_KEYS, get_store_arguments
 from support.store_emulator import StoreAdmin
 from support.waiting import wait_until
 
 USES_MINIO = os.environ.get("FENCELINE_TEST_STORE") == "minio"
-ENVIRONMENT = {**os.environ, **KEYS, "AWS_SESSION_TOKEN": ""}
+# Instead of random secrets, so that one set of keys works for every store of the tests.
+EMULATOR_SECRETS = {
+    "FENCELINE_EMULATOR_CANDIDATE_SECRET": KEYS["AWS_SECRET_ACCESS_KEY"],
+    "FENCELINE_EMULATOR_REPLICA_SECRET": REPLICA_KEYS["AWS_SECRET_ACCESS_KEY"],
+}
+ENVIRONMENT = {**os.environ, **KEYS, **EMULATOR_SECRETS, "AWS_SESSION_TOKEN": ""}
 
 
 class Cluster:
@@ -27,6 +32,7 @@ class Cluster:
         *serve_options,
         replicas=1,
         standbys=0,
+        zones=None,
         store_profile="fast",
         io_thread_count=2,
         compute_thread_count=2,
@@ -36,6 +42,7 @@ class Cluster:
         self.up_arguments = [
             *("--detach", "--host", choose_loopback_host()),
             *("--replicas", str(replicas), "--standbys", str(standbys)),
+            *(("--zones", str(zones)) if zones else ()),
             *(
                 "--",
                 f"--io-threads={io_thread_count}",
@@ -135,6 +142,13 @@ class Cluster:
         wait_until(is_collected)
         # Once the garbage is deleted, an object that was both garbage and reachable is missing.
         assert is_collected()
+
+    def suspend_planner(self):
+        """Keeps later primaries from planning, and so from reading table versions and manifests.
+
+        A primary plans only once it has read the saved plan.
+        """
+        self.store.add_fault("hold_before", method="GET", key="*/residency-plan")
 
     def send_signal(self, name, signal_number=signal.SIGKILL):
         """`name` may also be "store"."""

@@ -1,6 +1,6 @@
 """Writes and restores databases of released storage formats.
 
-`PYTHONPATH=tests python -m support.format_fixture format_2` writes the archive of a new format.
+`PYTHONPATH=tests python -m support.format_fixture format_3` writes the archive of a new format.
 """
 
 import io
@@ -14,7 +14,6 @@ from support.minio import KEYS
 from support.programs import BIN_DIRECTORY, REFERENCE_BIN_DIRECTORY
 from support.server import Server
 from support.store_emulator import BUCKET, StoreEmulator, create_s3_client
-from support.waiting import wait_until
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
 
@@ -43,11 +42,10 @@ def restore_fixture(name, store):
 
 def write_fixture(name, directory):
     with StoreEmulator(BIN_DIRECTORY, directory / "store") as store:
-        options = ["--checkpoint-interval=16", "--index-summary-interval=1s"]
+        options = ["--checkpoint-interval=16"]
         with start_candidate(store, directory / "server", *options) as server:
             server.wait_until_ready()
             run_fixture_script(name, server.dsn)
-            wait_until(lambda: any(key.endswith(".summary") for key in store.admin.list_keys()))
             server.process.terminate()
             server.process.wait()
         client = create_s3_client(store.endpoint)

@@ -49,10 +49,8 @@ class Lookup:
     parameter_oids: list = field(default_factory=list)
     is_ordered: bool = False
 
-    def format_sql(self, table, is_general=False):
-        """The lookup path recognises no statement with the predicate `true`."""
-        predicates = ["true"] * is_general + self.predicates
-        where = " WHERE " + " AND ".join(predicates) if predicates else ""
+    def format_sql(self, table):
+        where = " WHERE " + " AND ".join(self.predicates) if self.predicates else ""
         return f"SELECT {self.select_list} FROM {table}{where}{self.clauses}"
 
 

@@ -24,6 +24,10 @@ SORT_ORDERS = ["", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
 FRAME_STARTS = ["UNBOUNDED PRECEDING", "3 PRECEDING", "CURRENT ROW", "4 FOLLOWING"]
 FRAME_ENDS = ["{} PRECEDING", "CURRENT ROW", "{} FOLLOWING", "UNBOUNDED FOLLOWING"]
 FRAME_EXCLUSIONS = ["", "", "", "EXCLUDE CURRENT ROW", "EXCLUDE GROUP", "EXCLUDE TIES"]
+MAX_BIGINT = 2**63 - 1
+EXTREME_INTEGERS = ["(-2147483647 - 1)", 2**31 - 1, f"(-{MAX_BIGINT} - 1)", MAX_BIGINT]
+# No relation has this many rows, so such a LIMIT needs no ORDER BY.
+UNREACHED_LIMIT = 10**12
 ROW_HASH = """(coalesce(k, -5)::bigint * 7919 + coalesce(a, -7)::bigint * 104729
     + coalesce(b, -9)::bigint * 1299709 + coalesce(ascii(md5(s)), 1)) % 1000003"""
 
@@ -33,7 +37,7 @@ def generate_schema(large_row_count, is_partitioned):
     small_distribution = "nullif(n * 5 % 7, 5), nullif(n % 4, 2), nullif(n % 5, 3)"
     tables = [(name, count, small_distribution) for name, count in SMALL_ROW_COUNTS.items()]
     tables += [(name, large_row_count, values) for name, values in LARGE_DISTRIBUTIONS.items()]
-    for name, row_count, values in tables:
+    for name, row_count, values in [*tables, ("target", 0, small_distribution)]:
         create = f"CREATE TABLE {name} (k integer PRIMARY KEY, a integer, b integer, s text)"
         if is_partitioned and name in ("runs", "sparse"):
             yield f"{create} PARTITION BY RANGE (k)"
@@ -55,6 +59,8 @@ class QueryGenerator:
         self.random = random.Random(seed)
         self.alias_count = 0
         self.small_tables = [*SMALL_ROW_COUNTS, *["few", "many"] * 3]
+        self.previous_integers = {}
+        self.array_aliases = set()
 
     def choose(self, *alternatives):
         return self.random.choice(alternatives)
@@ -64,9 +70,52 @@ class QueryGenerator:
         return f"t{self.alias_count}"
 
     def generate_column(self, aliases):
-        return f"{self.choose(*aliases)}.{self.choose('k', 'a', 'a', 'b', 'b')}"
+        alias = self.choose(*aliases)
+        elements = ["items[1]", "items[2]"] if alias in self.array_aliases else []
+        return f"{alias}.{self.choose('k', 'a', 'a', 'b', 'b', *elements * 2)}"
 
-    def generate_integer(self, aliases):
+    def generate_integer(self, aliases, depth=0):
+        """May repeat an earlier expression over `aliases`, for the optimizer to share."""
+        previous = self.previous_integers.setdefault((*aliases, depth), [])
+        if previous and self.random.random() < 0.15:
+            return self.choose(*previous)
+        has_subquery = depth > 0 and self.random.random() < 0.15
+        previous.append(
+            self.generate_scalar_subquery(aliases, depth)
+            if has_subquery
+            else self.generate_arithmetic(aliases)
+        )
+        return previous[-1]
+
+    def generate_scalar_subquery(self, aliases, depth):
+        alias, source = self.generate_source(aliases[-2:] * self.choose(0, 1), depth - 1, False)
+        source += self.generate_correlation(alias, aliases, 0.8)
+        value, order = self.generate_integer([*aliases, alias]), self.generate_total_order(alias)
+        aggregate = f"({self.generate_aggregate([alias])} % 9973)::integer"
+        array = f"ARRAY(SELECT {value} FROM {source} ORDER BY {order} {self.choose('', 'LIMIT 3')})"
+        outer_value = self.generate_column(aliases)
+        return self.choose(
+            f"(SELECT {aggregate} FROM {source})",
+            f"(SELECT coalesce({aggregate}, {outer_value}) FROM {source})",
+            f"(SELECT {aggregate} FROM {source} HAVING count(*) {self.choose(*COMPARISONS)} 1)",
+            f"(SELECT {value} FROM {source} ORDER BY {order} LIMIT 1 OFFSET {self.choose(0, 1)})",
+            f"(SELECT {outer_value} WHERE {self.generate_predicate(aliases, 0)})",
+            f"(SELECT DISTINCT {outer_value} FROM {source})",
+            f"(EXISTS (SELECT {self.choose(value, aggregate)} FROM {source}))::integer",
+            f"({outer_value} IN (SELECT {self.choose(value, aggregate)} FROM {source}))::integer",
+            f"({array})[{self.choose(1, 2, outer_value)}]",
+            f"cardinality({array})",
+            f"cardinality(ARRAY(SELECT DISTINCT {value} FROM {source}))",
+        )
+
+    def generate_correlation(self, alias, outer, probability=0.5):
+        """Returns a WHERE clause that compares `alias` with `outer`, or nothing."""
+        if not outer or self.random.random() >= probability:
+            return ""
+        equality = f"{self.generate_column([alias])} = {self.generate_column(outer)}"
+        return f" WHERE {self.choose(equality, self.generate_comparison([alias], outer))}"
+
+    def generate_arithmetic(self, aliases):
         left, right = self.generate_column(aliases), self.generate_column(aliases)
         return self.choose(
             *[left] * 10,
@@ -76,6 +125,9 @@ class QueryGenerator:
             f"coalesce({left}, {self.choose(right, 2)})",
             f"CASE WHEN {left} > 2 THEN {right} END",
             self.choose("1 + 0", "NULL::integer"),
+            self.choose(f"{left} * -1", f"3 - {left}", f"{left} * 2", f"{left} / 2", f"{left} * 0"),
+            self.choose(f"nullif({left}, {right})", f"greatest({left}, {right})", f"abs({left})"),
+            self.choose(f"({left} IS NULL)::integer", f"({left} < {right})::integer"),
         )
 
     def generate_comparison(self, left_aliases, right_aliases):
@@ -88,18 +140,24 @@ class QueryGenerator:
         return f"{left} {operator} {right}"
 
     def generate_predicate(self, aliases, depth):
-        value = self.generate_integer(aliases)
-        constant = self.choose(0, 1, 2, 3, 3, 5, 2600)
+        value = self.generate_integer(aliases, depth)
+        constant = self.choose(0, 1, 2, 3, 3, 5, 2600, self.choose(*EXTREME_INTEGERS))
         match self.random.randrange(9 if depth > 0 else 4):
             case 0 | 1:
                 return self.generate_comparison(aliases[-1:], aliases)
             case 2:
                 return f"{value} {self.choose(*COMPARISONS)} {constant}"
             case 3:
-                return f"{value} {self.choose(*VALUE_TESTS)}"
+                low, high = (self.generate_integer(aliases) for _ in range(2))
+                tests = [f"BETWEEN {low} AND {high}", f"IN ({low}, {high}, 3)"]
+                return f"{value} {self.choose(*VALUE_TESTS, *tests, *[f'NOT {t}' for t in tests])}"
             case 4 | 5:
                 left, right = (self.generate_predicate(aliases, depth - 1) for _ in range(2))
-                return f"({left}) {self.choose('AND', 'AND', 'OR', 'AND NOT')} ({right})"
+                return self.choose(
+                    *[f"({left}) {self.choose('AND', 'AND', 'OR', 'AND NOT')} ({right})"] * 4,
+                    f"({left}) IS {self.choose('NOT TRUE', 'NULL', 'FALSE')}",
+                    f"(({left}) AND ({right})) OR (({left}) AND {value} > 1)",
+                )
         alias, source = self.generate_source(aliases[-2:] * self.choose(0, 1), depth - 1, False)
         if self.random.random() < 0.7:
             source += f" WHERE {self.generate_comparison([alias], aliases)}"
@@ -137,17 +195,25 @@ class QueryGenerator:
             return alias, f"{self.choose(*tables)} {alias}"
         return alias, f"({self.generate_query(outer, depth, is_large)}) {alias} (k, a, b, s)"
 
-    def generate_select_list(self, aliases):
-        a, b = self.generate_integer(aliases), self.generate_integer(aliases)
+    def generate_select_list(self, aliases, depth=0):
+        a, b = self.generate_integer(aliases, depth), self.generate_integer(aliases, depth)
         return f"{self.choose(*aliases)}.k, {a}, {b}, {self.choose(*aliases)}.s"
 
     def generate_filter(self, alias, source, outer, depth, _is_large):
         predicate = self.generate_predicate([*outer, alias], depth)
         if self.random.random() < 0.3:
             return f"SELECT {alias}.k, {alias}.a, ({predicate})::integer, {alias}.s FROM {source}"
-        return (
-            f"SELECT {self.generate_select_list([*outer, alias])} FROM {source} WHERE {predicate}"
-        )
+        select_list = self.generate_select_list([*outer, alias], depth)
+        return f"SELECT {select_list} FROM {source} WHERE {predicate}"
+
+    def generate_array_consumer(self, alias, source, outer, depth, is_large):
+        """DuckDB plans a subquery that reads an outer array differently from any other."""
+        reader = self.create_alias()
+        items = ", ".join(self.generate_column([*outer, alias]) for _ in range(2))
+        self.array_aliases.add(reader)
+        generate = self.choose(self.generate_filter, self.generate_join, self.generate_expansion)
+        source = f"(SELECT {alias}.*, ARRAY[{items}] AS items FROM {source}) {reader}"
+        return generate(reader, source, outer, depth, is_large)
 
     def generate_join(self, alias, source, outer, depth, is_large):
         kind = self.choose(*JOIN_KINDS)
@@ -164,15 +230,21 @@ class QueryGenerator:
             conditions.append(f"({self.generate_predicate([*outer, other, alias], 1)})")
         if not is_lateral and self.random.random() < 0.5:
             source, other_source = other_source, source
-        return f"""SELECT {self.generate_select_list([alias, other])} FROM {source}
+        return f"""SELECT {self.generate_select_list([alias, other], depth - 1)} FROM {source}
             {kind} {"LATERAL " * (is_lateral and other_source.startswith("("))}{other_source}
             ON {" AND ".join(conditions)}"""
 
     def generate_grouping(self, alias, source, outer, _depth, _is_large):
+        source += self.generate_correlation(alias, outer)
         first, second = (f"({self.generate_aggregate([alias])} % 9973)::integer" for _ in range(2))
         having = self.choose("", "", f"HAVING {first} > {self.generate_constant_or_column(outer)}")
         if self.random.random() < 0.2:
-            return f"SELECT count(*), {first}, {second}, min({alias}.s) FROM {source} {having}"
+            keys = self.choose("", "", "", "GROUP BY ()", "GROUP BY GROUPING SETS ((), ())")
+            totals = f"count(*), {first}, {second}, min({alias}.s)"
+            if keys or having:
+                constant = self.generate_constant_or_column(outer)
+                totals = self.choose(totals, f"1, {constant}, 2, 'total'::text")
+            return f"SELECT {totals} FROM {source} {keys} {having}"
         key, text = self.generate_column([alias]), f"{alias}.s"
         keys, text = self.choose(
             (key, f"max({text})"),
@@ -182,33 +254,47 @@ class QueryGenerator:
             (f"{key}, {text}", text),
             (f"{self.choose('ROLLUP', 'CUBE')} ({key}, {text})", text),
             (f"GROUPING SETS (({key}), ({text}), ({key}), ())", text),
+            (f"GROUPING SETS (({key}), ({text}))", text),
+            (f"{text}, ROLLUP ({key})", text),
         )
         second = self.choose(second, second, f"grouping({key})")
+        second = self.choose(*[second] * 5, f"rank() OVER (ORDER BY {first}, {key})::integer")
+        having = self.choose(*[having] * 4, f"HAVING {key} {self.choose(*VALUE_TESTS)}")
         return f"SELECT {key}, {first}, {second}, {text} FROM {source} GROUP BY {keys} {having}"
 
     def generate_constant_or_column(self, aliases):
         return self.generate_column(aliases) if aliases else self.choose(0, 2)
 
-    def generate_window(self, alias, source, _outer, _depth, is_large):
+    def generate_window(self, alias, source, outer, _depth, is_large):
+        source += self.generate_correlation(alias, outer)
         value = self.generate_column([alias])
         unit = self.choose("ROWS", "RANGE", "GROUPS")
         order = self.generate_column([alias]) + self.choose(*SORT_ORDERS)
         calls = ["rank()", "dense_rank()", *[self.generate_aggregate([alias], is_window=True)] * 4]
+        calls += ["percent_rank()", "cume_dist()"]
         lists = []
         if unit == "ROWS":
             order = self.generate_total_order(alias)
             calls += ["row_number()", "ntile(7)", f"lag({value}, 2)", f"lead({value}, 2100, 4)"]
             calls += [f"first_value({value})", f"last_value({value})", f"nth_value({value}, 2)"]
+            offset = self.generate_column([*outer, alias])
+            calls += [f"lag({value}, {offset} % 5 - 2, {alias}.k)", f"lead({value}, -1)"]
+            calls += [f"nth_value({value}, abs({offset}) + 1)"]
             lists = [f"string_agg({alias}.s, ',')", f"array_agg({value})"]
         start = self.random.randrange(len(FRAME_STARTS))
-        end = self.choose(*FRAME_ENDS[max(start - 1, 0) :]).format(self.choose(0, 1, 2, 6))
+        end = self.choose(*FRAME_ENDS[max(start - 1, 0) :])
+        end = end.format(self.choose(0, 1, 2, 6, self.choose(2**31, 2**62)))
         frame = f"{unit} BETWEEN {FRAME_STARTS[start]} AND {end} {self.choose(*FRAME_EXCLUSIONS)}"
         # PostgreSQL can take quadratic time for a frame whose start moves.
         if is_large and (unit != "ROWS" or "UNBOUNDED" in frame):
             frame = ""
-        partition = self.choose("", f"PARTITION BY {alias}.{self.choose(*COLUMNS)}")
+        key = self.choose(f"{alias}.s", *[self.generate_integer([*outer, alias])] * 3)
+        partition = self.choose("", f"PARTITION BY {key}")
         window = f"OVER ({partition} ORDER BY {order} {frame})"
-        number, text = f"({self.choose(*calls)} {window} % 9973)::integer", f"{alias}.s"
+        call = f"{self.choose(*calls)} {window}"
+        if call.startswith(("percent_rank", "cume_dist")):
+            call = f"floor({call} * 97)::integer"
+        number, text = f"({call} % 9973)::integer", f"{alias}.s"
         if lists and frame and self.random.random() < 0.5:
             text = f"md5(({self.choose(*lists)} {window})::text)"
         keys = f"{value}, {self.generate_column([alias])}"
@@ -220,7 +306,9 @@ class QueryGenerator:
         other, other_source = self.generate_source(outer, depth - 1, is_large)
         key = self.choose("k", "a")
         return f" {self.choose(*SET_OPERATORS)} ".join(
-            f"SELECT {name}.{key}, {name}.a, {name}.b, {name}.s FROM {item}"
+            f"""SELECT {name}.{key},
+                {self.choose(f"{name}.a", self.generate_integer([*outer, name]))},
+                {name}.b, {name}.s FROM {item}{self.generate_correlation(name, outer, 0.3)}"""
             for name, item in [(alias, source), (other, other_source)]
         )
 
@@ -244,8 +332,41 @@ class QueryGenerator:
         materialized = self.choose("", "MATERIALIZED", "NOT MATERIALIZED")
         return f"WITH {recursive} {name} AS {materialized} ({definition}) {body}"
 
-    def generate_expansion(self, alias, source, outer, _depth, _is_large):
-        first, second = (self.generate_integer([*outer, alias]) for _ in range(2))
+    def generate_recursion(self, alias, source, outer, depth, _is_large):
+        """Each step increments the column `level`, and appends to the array `path`."""
+        name, previous = self.create_alias(), self.create_alias()
+        aliases, items = [*outer, previous], f"{name} {previous}"
+        conditions = [f"{previous}.level < 2"]
+        if self.random.random() < 0.6:
+            other, other_source = self.generate_source(outer, depth - 2, False)
+            condition = f"{self.generate_column([previous])} = {self.generate_column([other])}"
+            items = self.choose(
+                f"{items} {self.choose('', 'LEFT')} JOIN {other_source} ON {condition}",
+                f"{other_source} {self.choose('', 'RIGHT')} JOIN {items} ON {condition}",
+            )
+            aliases.append(other)
+        value = self.generate_integer(aliases)
+        conditions += self.random.sample(
+            [
+                f"({self.generate_predicate(aliases, depth - 1)})",
+                f"{value} <> ALL ({previous}.path)",
+                f"NOT EXISTS (SELECT FROM unnest({previous}.path) u (v) WHERE u.v = {value})",
+            ],
+            self.choose(0, 1, 1),
+        )
+        first, second = (self.generate_integer(aliases, depth - 1) for _ in range(2))
+        return f"""WITH RECURSIVE {name} (k, a, b, s, level, path) AS (
+            SELECT {alias}.k::bigint, {alias}.a::bigint, {alias}.b::bigint, {alias}.s, 0,
+                ARRAY[{self.generate_column([*outer, alias])}::bigint]
+            FROM {source}{self.generate_correlation(alias, outer)}
+            {self.choose("UNION", "UNION ALL")}
+            SELECT {self.choose("", "", "DISTINCT")} {previous}.k, {first}, {second}, {previous}.s,
+                {previous}.level + 1, {previous}.path || ARRAY[({value})::bigint]
+            FROM {items} WHERE {" AND ".join(conditions)})
+            SELECT k, a, {self.choose("b", "level", "path[level]")}, s FROM {name}"""
+
+    def generate_expansion(self, alias, source, outer, depth, _is_large):
+        first, second = (self.generate_integer([*outer, alias], depth - 1) for _ in range(2))
         rows = self.choose(
             f"generate_series(1, ({first}) % 4)",
             f"unnest(ARRAY[{first}, {second}])",
@@ -253,23 +374,54 @@ class QueryGenerator:
         )
         other = self.create_alias()
         if not rows.startswith("(") and self.random.random() < 0.3:
-            return f"SELECT {alias}.k, {rows}, {alias}.b, {alias}.s FROM {source}"
+            second_rows = self.choose(f"{alias}.b", f"generate_series(2, {alias}.b % 5)")
+            distinct = self.choose("", "", "DISTINCT")
+            return f"SELECT {distinct} {alias}.k, {rows}, {second_rows}, {alias}.s FROM {source}"
+        if not rows.startswith("(") and self.random.random() < 0.3:
+            return f"""SELECT {alias}.k, {other}.a, {other}.b, {alias}.s
+                FROM {source}, {rows} WITH ORDINALITY {other} (a, b)"""
         return f"""SELECT {alias}.k, {other}.a, {alias}.b, {alias}.s FROM {source}
             {self.choose("", "LEFT")} JOIN LATERAL {rows} {other} (a)
             ON {self.choose("true", f"{other}.a <> {alias}.b")}"""
 
-    def generate_limit(self, alias, source, _outer, _depth, _is_large):
+    def generate_limit(self, alias, source, outer, _depth, _is_large):
+        source += self.generate_correlation(alias, outer)
         order = self.generate_total_order(alias)
+        if self.random.random() < 0.2:
+            return f"""SELECT {alias}.* FROM {source} ORDER BY {order.split(",")[0]}
+                FETCH FIRST {self.choose(0, 1, 4)} ROWS WITH TIES"""
         distinct = self.choose("", "", "DISTINCT", f"DISTINCT ON ({order.split()[0].rstrip(',')})")
         return f"""SELECT {distinct} {alias}.* FROM {source} ORDER BY {order}
-            LIMIT {self.choose(1, 5, 30, 3000, "ALL")} OFFSET {self.choose(0, 0, 0, 2, 2100)}"""
+            LIMIT {self.choose(1, 5, 30, 3000, "ALL", self.choose(0, MAX_BIGINT))}
+            OFFSET {self.choose(0, 0, 0, 2, 2100)}"""
+
+    def generate_unordered_limit(self, alias, source, outer, _depth, _is_large):
+        """The result depends only on the number of rows that pass the limit."""
+        source += self.generate_correlation(alias, outer)
+        rows = f"SELECT {self.choose('', 'DISTINCT')} {alias}.* FROM {source}"
+        if self.random.random() < 0.2:
+            return f"{rows} LIMIT {UNREACHED_LIMIT}"
+        batch = self.create_alias()
+        limit = f"LIMIT {self.choose(1, 5, 30, 3000, 9000, 'ALL')} OFFSET {self.choose(0, 0, 2)}"
+        is_any_row = f"coalesce({self.generate_column([batch])}, 0) < {UNREACHED_LIMIT}"
+        consumer = self.choose(
+            "",
+            f"WHERE {is_any_row}",
+            f"JOIN few ON few.k = ({is_any_row})::integer",
+            f"LEFT JOIN single ON single.k = {batch}.a",
+            "CROSS JOIN single",
+        )
+        number = self.choose(1, "row_number() OVER ()", "(SELECT count(*) FROM few)")
+        constant = self.generate_constant_or_column(outer)
+        return f"SELECT {number}, {constant}, 2, 'x'::text FROM ({rows} {limit}) {batch} {consumer}"
 
     def generate_query(self, outer, depth, is_large):
         generate = self.choose(
             *[self.generate_filter, self.generate_join] * 3,
             *[self.generate_grouping, self.generate_window] * 2,
             *[self.generate_set_operation, self.generate_common_table, self.generate_limit],
-            self.generate_expansion,
+            *[self.generate_expansion, self.generate_recursion, self.generate_unordered_limit],
+            self.generate_array_consumer,
         )
         alias, source = self.generate_source(outer, depth - 1, is_large)
         return generate(alias, source, outer, depth, is_large)
@@ -281,3 +433,42 @@ def generate_structured_query(seed, is_large):
     relation = generator.generate_query([], generator.choose(2, 3, 3 if is_large else 4), is_large)
     summary = generator.choose(*[f"sum(({ROW_HASH}) * ({ROW_HASH}))"] * 4, "sum(b)", "0")
     return " ".join(f"SELECT count(*), {summary} FROM ({relation}) t (k, a, b, s)".split())
+
+
+def generate_structured_write(seed, is_large):
+    """Returns statements that fill the empty table `target`, change it by a random relation, and
+    summarize it. The source of the change has unique values of k."""
+    generator = QueryGenerator(seed)
+    generator.small_tables += ["target"] * 2 * (not is_large)
+    relation = generator.generate_query([], generator.choose(1, 2, 3), is_large)
+    source = f"""(SELECT DISTINCT ON (k) * FROM ({relation}) t (k, a, b, s)
+        WHERE k IS NOT NULL ORDER BY 1, 2, 3, 4) source"""
+    numbered = f"""SELECT -row_number() OVER (ORDER BY k, a, b, s), a, b, s
+        FROM ({relation}) t (k, a, b, s)"""
+    both = ["source", "target"]
+    value, condition = generator.generate_integer(both, 2), generator.generate_predicate(both, 1)
+    own_value = generator.generate_integer(["target"], 2)
+    own_condition = generator.generate_predicate(["target"], 2)
+    returning = generator.choose("", "RETURNING target.*", "RETURNING old.a, new.a")
+    unmatched_update = f"WHEN NOT MATCHED BY SOURCE THEN UPDATE SET b = {own_value}"
+    change = generator.choose(
+        f"INSERT INTO target {numbered} {returning}",
+        f"INSERT INTO target SELECT * FROM {source} ON CONFLICT DO NOTHING {returning}",
+        f"""INSERT INTO target SELECT * FROM {source} ON CONFLICT (k)
+            DO UPDATE SET a = excluded.b, b = {own_value} WHERE {own_condition} {returning}""",
+        f"UPDATE target SET a = {own_value} WHERE {own_condition} {returning}",
+        f"DELETE FROM target WHERE {own_condition} {returning}",
+        f"""UPDATE target SET a = {value}, s = source.s FROM {source}
+            WHERE source.k = target.k AND ({condition}) {returning}""",
+        f"""DELETE FROM target USING {source}
+            WHERE source.a = target.k AND ({condition}) {returning}""",
+        f"""MERGE INTO target USING {source} ON source.k = target.k
+            WHEN MATCHED AND ({condition}) THEN DELETE WHEN MATCHED THEN UPDATE SET a = {value}
+            WHEN NOT MATCHED THEN INSERT VALUES (source.k, source.a, source.b, source.s)
+            {generator.choose("", unmatched_update)}""",
+    )
+    return [
+        f"INSERT INTO target SELECT * FROM {'runs' if is_large else 'many'} WHERE k % 3 <> 1",
+        " ".join(change.split()),
+        " ".join(f"SELECT count(*), sum(({ROW_HASH}) * ({ROW_HASH})) FROM target".split()),
+    ]

@@ -31,17 +31,17 @@ def get_store_arguments(cluster):
 class Server:
     """A context manager. It sees no AWS setting of the user, and no metadata service."""
 
-    def __init__(self, directory, *arguments, **variables):
+    def __init__(self, directory, *arguments, bin_directory=BIN_DIRECTORY, host=None, **variables):
         assert any(
             str(argument).startswith(("--endpoint", "--config")) for argument in arguments
         ), "without an endpoint, the server would connect to Amazon S3"
         directory.mkdir(exist_ok=True)
-        self.host = host = choose_loopback_host()
+        self.host = host = host or choose_loopback_host()
         self.http_url = f"http://{host}:15480"
         self.dsn = f"host={host} port=15433 dbname=fenceline user=admin password={PASSWORD}"
         self.log_path = directory / "output.log"
         command = [
-            *(BIN_DIRECTORY / "fenceline", "serve", "--io-threads=2", "--compute-threads=2"),
+            *(bin_directory / "fenceline", "serve", "--io-threads=2", "--compute-threads=2"),
             *(f"--listen={host}:15433", f"--http-listen={host}:15480", *arguments),
         ]
         environment = {

@@ -1,6 +1,7 @@
 """The store emulator, as boto3 sees it."""
 
 import contextlib
+import hashlib
 import itertools
 import random
 import time
@@ -49,6 +50,31 @@ def count_successful_creates(client, key):
 
     with ThreadPoolExecutor(8) as pool:
         return sum(pool.map(try_create, range(8)))
+
+
+def test_entity_tag_is_the_md5_of_the_content_after_a_restart_too(tmp_path):
+    body = random.Random(0).randbytes(100_000)
+    expected = f'"{hashlib.md5(body).hexdigest()}"'
+    with StoreEmulator(BIN_DIRECTORY, tmp_path) as emulator:
+        assert put_object(create_s3_client(emulator.endpoint), "key", body) == expected
+    with StoreEmulator(BIN_DIRECTORY, tmp_path) as emulator:
+        client = create_s3_client(emulator.endpoint)
+        assert client.head_object(Bucket=BUCKET, Key="key")["ETag"] == expected
+        assert client.list_objects_v2(Bucket=BUCKET)["Contents"][0]["ETag"] == expected
+
+
+def test_opens_a_segment_whose_records_have_no_md5(tmp_path):
+    # Release 1 wrote this record for the object "key" with the content "value".
+    (tmp_path / "0000000001.segment").write_bytes(
+        bytes.fromhex(
+            "0000000000000000991265a4e9a926580d000000000000000500000000000000"
+            "f0f09d9b267ed587c32c406b0000000066656e63656c696e652f6b657976616c7565"
+        )
+    )
+    with StoreEmulator(BIN_DIRECTORY, tmp_path) as emulator:
+        client = create_s3_client(emulator.endpoint)
+        assert read_object(client, "key") == b"value"
+        put_object(client, "key", b"new", IfMatch=hashlib.md5(b"value").hexdigest())
 
 
 def test_reads_objects_and_ranges(client):

@@ -3,9 +3,11 @@
 #include <cstdlib>
 #include <ranges>
 
+#include "bench/add_tracker.h"
 #include "bench/loader.h"
 #include "bench/primary_client.h"
 #include "bench/progress_display.h"
+#include "bench/replica_counters.h"
 #include "bench/run_outcome.h"
 #include "bench/stored_state.h"
 
@@ -16,26 +18,38 @@ using namespace std::chrono_literals;
 
 /// Every change of a run.
 struct ChangePlan {
-  /// The job's sequences, then the two of the isolated changes.
+  /// The sequences of each job, then the two of the isolated changes.
   std::vector<ChangeSequence> sequences;
+  /// For each job, the index of its first sequence; then that of the first isolated one.
+  std::vector<std::size_t> job_offsets;
   DatabaseState final_state;
 
-  std::span<const ChangeSequence> get_job_sequences() const {
-    return std::span(sequences).first(sequences.size() - 2);
+  std::span<const ChangeSequence> get_job_sequences(std::uint32_t job) const {
+    return std::span(sequences).first(job_offsets[job + 1]).subspan(job_offsets[job]);
   }
   std::span<const ChangeSequence> get_isolated_sequences() const {
-    return std::span(sequences).last(2);
+    return std::span(sequences).subspan(job_offsets.back());
+  }
+  /// The isolated changes are staged with the last job.
+  std::span<const ChangeSequence> get_staged_sequences(std::uint32_t job) const {
+    const bool is_last = job + 2 == job_offsets.size();
+    return is_last ? std::span(sequences).subspan(job_offsets[job]) : get_job_sequences(job);
   }
 };
 
 ChangePlan plan_changes(const Dataset& dataset, const DatabaseState& state,
                         const BenchmarkOptions& options) {
   JobPlanner planner(dataset, state, options.seed);
-  std::vector<ChangeSequence> sequences = planner.plan_job(options.change_count);
+  std::vector<ChangeSequence> sequences;
+  std::vector<std::size_t> job_offsets = {0};
+  for (std::uint32_t job = 0; job < options.job_count; ++job) {
+    std::ranges::move(planner.plan_job(options.change_count), std::back_inserter(sequences));
+    job_offsets.push_back(sequences.size());
+  }
   for (const std::uint32_t table : {dataset.get_daily_table(), dataset.get_daily_table() - 1}) {
     sequences.push_back(planner.plan_table_changes(table, options.isolated_change_count / 3));
   }
-  return {std::move(sequences), planner.get_final_state()};
+  return {std::move(sequences), std::move(job_offsets), planner.get_final_state()};
 }
 
 /// Executes the phases of one run.
@@ -59,6 +73,7 @@ class BenchmarkRun {
 
     checker_.check_order();
     record_.samples = samples_.copy_samples();
+    record_.added_partition_count = traffic_.get_added_partition_count();
     record_.violation_count = checker_.get_violation_count();
     record_.messages = checker_.get_violations();
     for (const Outcome outcome : {Outcome::kFailed, Outcome::kRefused}) {
@@ -96,11 +111,15 @@ class BenchmarkRun {
     const TimePoint start_time = Clock::now();
     phase_name_ = "traffic";
     const ProgressDisplay display([this] { return format_progress(); });
+    AddTracker adds(traffic_);
+    for (std::uint32_t job = 0; job < options_.job_count; ++job) {
+      adds.track_job(job, plan_.get_staged_sequences(job));
+    }
     std::optional<RunOutcome> outcome;
     while (!outcome || outcome->seed != options_.seed ||
            outcome->phases.back().end.time < start_time) {
       RETURN_IF_ERROR(run_on_connections(cluster_.primary_dsn, 1, 1, [&](auto& connection, auto) {
-        return follow_primary_lsn(connection, make_deadline(1s));
+        return follow_primary(connection, adds, make_deadline(1s));
       }));
       ASSIGN_OR_RETURN(outcome, fetch_run_outcome(cluster_.primary_dsn));
     }
@@ -111,10 +130,13 @@ class BenchmarkRun {
     return {};
   }
 
-  Task<Status> follow_primary_lsn(Connection& connection, Deadline deadline) {
+  Task<Status> follow_primary(Connection& connection, AddTracker& adds, Deadline deadline) {
     while (Clock::now() < deadline) {
       // During a takeover, the last known position stays.
-      if (const auto lsn = co_await fetch_replay_lsn(connection)) read_load_.announce_lsn(*lsn);
+      if (const auto lsn = co_await fetch_replay_lsn(connection)) {
+        read_load_.announce_lsn(*lsn);
+        co_await adds.announce_committed_adds(connection, *lsn);
+      }
       co_await sleep_for(10ms);
     }
     co_return Status();
@@ -125,12 +147,15 @@ class BenchmarkRun {
     RETURN_IF_ERROR(hold_load(kWarmUpPhase, options_.warm_up_seconds));
     RETURN_IF_ERROR(set_store_profile(cluster_, options_.store_profile));
     RETURN_IF_ERROR(hold_load(kSteadyPhase, options_.steady_seconds));
-    RETURN_IF_ERROR(execute_phase(kStagingPhase, [&] {
-      return load_staging_tables(dataset_, plan_.sequences,
-                                 {cluster_.primary_dsn, options_.job_connection_count});
-    }));
-    RETURN_IF_ERROR(execute_phase(kJobPhase, [&] { return execute_job(); }));
-    RETURN_IF_ERROR(hold_load(kAfterJobPhase, options_.after_job_seconds));
+    for (std::uint32_t job = 0; job < options_.job_count; ++job) {
+      RETURN_IF_ERROR(execute_phase(kStagingPhase, [&] {
+        return load_staging_tables(dataset_, plan_.get_staged_sequences(job),
+                                   {cluster_.primary_dsn, options_.job_connection_count});
+      }));
+      RETURN_IF_ERROR(
+          execute_phase(kJobPhase, [&] { return execute_job(plan_.get_job_sequences(job)); }));
+      RETURN_IF_ERROR(hold_load(kAfterJobPhase, options_.after_job_seconds));
+    }
     RETURN_IF_ERROR(
         execute_phase(kIsolatedChangesPhase, [&] { return execute_isolated_changes(); }));
     for (const double rate : options_.step_rates) {
@@ -140,16 +165,27 @@ class BenchmarkRun {
     return {};
   }
 
-  Result<Mark> make_mark() const {
-    ASSIGN_OR_RETURN(const StoreCounters counters, fetch_store_counters(cluster_));
-    return Mark{Clock::now(), counters};
+  Result<Mark> make_mark() {
+    const TimePoint time = Clock::now();
+    ASSIGN_OR_RETURN(StoreCounters counters, fetch_store_counters(cluster_));
+    replica_counters_.add_counts(counters);
+    return Mark{time, counters};
+  }
+
+  /// Like `make_mark`, with the replicas' current counts. A replica may be down on purpose.
+  Result<Mark> make_phase_mark() {
+    if (const Status status = replica_counters_.refresh_counts(); !status) {
+      fmt::println(stderr, "fenceline-bench: {}", status.error().message);
+    }
+    return make_mark();
   }
 
   Status execute_phase(const char* name, const std::function<Status()>& execute) {
     phase_name_ = name;
-    ASSIGN_OR_RETURN(const Mark start, make_mark());
+    ASSIGN_OR_RETURN(const Mark start,
+                     record_.phases.empty() ? make_phase_mark() : record_.phases.back().end);
     RETURN_IF_ERROR(execute());
-    ASSIGN_OR_RETURN(const Mark end, make_mark());
+    ASSIGN_OR_RETURN(const Mark end, make_phase_mark());
     record_.phases.push_back({name, rate_, start, end});
     return {};
   }
@@ -161,8 +197,7 @@ class BenchmarkRun {
     });
   }
 
-  Status execute_job() {
-    const std::span<const ChangeSequence> sequences = plan_.get_job_sequences();
+  Status execute_job(std::span<const ChangeSequence> sequences) {
     if (sequences.empty()) return {};
     PartitionJob job(dataset_, checker_, initial_lsn_,
                      [this](const CommitRecord& commit) { record_job_commit(commit); });
@@ -178,8 +213,13 @@ class BenchmarkRun {
                               });
   }
 
+  void announce_commit(const CommitRecord& commit) {
+    read_load_.announce_change(commit.changes.back().content, commit.lsn);
+    for (const Change& change : commit.changes) traffic_.announce_partition(change.content);
+  }
+
   void record_job_commit(const CommitRecord& commit) {
-    read_load_.announce_change(commit.content, commit.lsn);
+    announce_commit(commit);
     std::unique_lock lock(commits_mutex_);
     record_.commits.push_back(commit);
     const std::size_t fault_index = options_.is_single_transaction ? 1 : options_.change_count / 3;
@@ -199,11 +239,11 @@ class BenchmarkRun {
     ASSIGN_OR_RETURN(Mark start, make_mark());
     Status mark_status;
     PartitionJob job(dataset_, checker_, initial_lsn_, [&](const CommitRecord& commit) {
-      read_load_.announce_change(commit.content, commit.lsn);
+      announce_commit(commit);
       mark_status =
           mark_status.and_then([&] { return make_mark(); }).transform([&](const Mark& end) {
             record_.isolated_changes.push_back(
-                {commit.content.table == dataset_.get_daily_table(),
+                {commit.changes.back().content.table == dataset_.get_daily_table(),
                  commit.end_time - commit.start_time,
                  end.store.change_request_count - start.store.change_request_count});
             start = end;
@@ -254,10 +294,11 @@ class BenchmarkRun {
   const BenchmarkOptions& options_;
   const Dataset& dataset_;
   const ChangePlan plan_;
-  const Traffic traffic_;
+  Traffic traffic_;
   AnswerChecker checker_;
   SampleLog samples_;
   ReadLoad read_load_;
+  ReplicaCounters replica_counters_{cluster_};
 
   double rate_ = options_.rate;
   std::uint64_t initial_lsn_ = 0;

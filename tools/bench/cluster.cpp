@@ -20,26 +20,37 @@ std::size_t append_to_body(char* data, std::size_t, std::size_t size, void* body
 
 }  // namespace
 
-Result<json> call_admin_api(const ClusterAddresses& cluster, std::string_view path,
-                            const std::string& request_body) {
+Result<std::string> send_http_request(const HttpCall& call) {
   const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> request(curl_easy_init(),
                                                                     curl_easy_cleanup);
-  const std::string url = fmt::format("{}/{}", cluster.admin_url, path);
   std::string response_body;
-  curl_easy_setopt(request.get(), CURLOPT_URL, url.c_str());
+  curl_easy_setopt(request.get(), CURLOPT_URL, call.url.c_str());
   curl_easy_setopt(request.get(), CURLOPT_NOPROXY, "*");
-  curl_easy_setopt(request.get(), CURLOPT_TIMEOUT, 60L);
+  curl_easy_setopt(request.get(), CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(request.get(), CURLOPT_TIMEOUT_MS, static_cast<long>(call.timeout.count()));
   curl_easy_setopt(request.get(), CURLOPT_FAILONERROR, 1L);
   curl_easy_setopt(request.get(), CURLOPT_WRITEFUNCTION, append_to_body);
   curl_easy_setopt(request.get(), CURLOPT_WRITEDATA, &response_body);
-  if (!request_body.empty()) {
+  if (!call.ca_path.empty()) curl_easy_setopt(request.get(), CURLOPT_CAINFO, call.ca_path.c_str());
+  if (!call.body.empty()) {
     curl_easy_setopt(request.get(), CURLOPT_CUSTOMREQUEST, "PUT");
-    curl_easy_setopt(request.get(), CURLOPT_POSTFIELDS, request_body.c_str());
+    curl_easy_setopt(request.get(), CURLOPT_POSTFIELDS, call.body.c_str());
   }
   if (const CURLcode code = curl_easy_perform(request.get()); code != CURLE_OK) {
-    return make_error(ErrorCode::kUnavailable, "cannot call {}: {}", url, curl_easy_strerror(code));
+    return make_error(ErrorCode::kUnavailable, "{}", curl_easy_strerror(code));
   }
-  return json::parse(response_body);
+  return response_body;
+}
+
+Result<json> call_admin_api(const ClusterAddresses& cluster, std::string_view path,
+                            const std::string& request_body) {
+  const Result<std::string> response_body = send_http_request(
+      {.url = fmt::format("{}/{}", cluster.admin_url, path), .body = request_body});
+  if (!response_body) {
+    return make_error(ErrorCode::kUnavailable, "cannot call the admin API's {}: {}", path,
+                      response_body.error().message);
+  }
+  return json::parse(*response_body);
 }
 
 std::int64_t sum_counts(const json& counts) {
@@ -72,7 +83,9 @@ Result<ClusterAddresses> discover_cluster(const std::filesystem::path& directory
   ClusterAddresses cluster{.primary_dsn = status.at("primary_dsn"),
                            .admin_url = status.at("store").at("admin_url")};
   for (const json& node : status.at("nodes")) {
-    if (node.at("role") == "replica") cluster.replica_dsns.push_back(node.at("dsn"));
+    if (node.at("role") != "replica") continue;
+    cluster.replica_dsns.push_back(node.at("dsn"));
+    cluster.metrics_urls.push_back(node.at("http_url").get<std::string>() + "/metrics");
   }
   return cluster;
 }

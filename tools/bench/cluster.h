@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -16,7 +17,22 @@ struct ClusterAddresses {
   std::vector<std::string> replica_dsns;
   /// Of the store emulator. If empty, the profile is not switched and all store counts are 0.
   std::string admin_url;
+  /// Of the replicas. If empty, hedges and fill count as requests on demand.
+  std::vector<std::string> metrics_urls;
+  /// The certificate authority of `metrics_urls`, if not one of the system's.
+  std::filesystem::path metrics_ca_path;
 };
+
+struct HttpCall {
+  std::string url;
+  /// If not empty, the method is PUT, and otherwise GET.
+  std::string body;
+  std::filesystem::path ca_path;
+  std::chrono::milliseconds timeout = std::chrono::minutes(1);
+};
+
+/// Returns the body of a successful response. Blocks. Errors: kUnavailable.
+[[nodiscard]] Result<std::string> send_http_request(const HttpCall& call);
 
 /// Runs `fenceline cluster` from this program's directory, and returns its output.
 [[nodiscard]] Result<std::string> run_cluster_command(const std::filesystem::path& directory,
@@ -32,6 +48,9 @@ struct StoreCounters {
   /// Replicas' requests for table versions.
   std::int64_t replica_definition_request_count = 0;
   std::int64_t throttled_count = 0;
+  /// The parts of `request_count` that `ReplicaCounters` attributes to hedges and to fill.
+  std::int64_t hedge_request_count = 0;
+  std::int64_t fill_request_count = 0;
 };
 
 /// Adds up the numbers in a part of the emulator's statistics.

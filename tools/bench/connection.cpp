@@ -7,6 +7,9 @@
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/cancel_at.hpp>
 
+#include "common/concurrency.h"
+#include "common/runtime.h"
+
 namespace fenceline::bench {
 namespace {
 
@@ -39,6 +42,13 @@ std::string format_rows(const PGresult* result) {
     }
   }
   return rows;
+}
+
+/// SCRAM takes milliseconds. When a zone returns, its logins would delay the other replicas'
+/// queries.
+Executor get_login_executor() {
+  static EventLoop loop("login", 4);
+  return loop.get_executor();
 }
 
 void ignore_notice(void*, const PGresult*) {}
@@ -82,8 +92,9 @@ Task<Status> Connection::open(Deadline deadline) {
   const std::array<const char*, 3> values = {"random", dsn_.c_str(), nullptr};
   connection_.reset(PQconnectStartParams(keywords.data(), values.data(), /*expand_dbname=*/1));
   PQsetNoticeReceiver(connection_.get(), ignore_notice, nullptr);
+  const auto continue_login = [this] { return PQconnectPoll(connection_.get()); };
   for (auto state = PGRES_POLLING_WRITING; state != PGRES_POLLING_OK;
-       state = PQconnectPoll(connection_.get())) {
+       state = co_await run_on(get_login_executor(), continue_login)) {
     if (PQstatus(connection_.get()) == CONNECTION_BAD) co_return fail_connection();
     // Each host has another descriptor.
     socket_.close();

@@ -4,8 +4,13 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <bit>
 #include <cmath>
+#include <limits>
+#include <map>
+#include <mutex>
 #include <string_view>
+#include <tuple>
 
 namespace fenceline::bench {
 namespace {
@@ -20,6 +25,8 @@ constexpr std::uint32_t kAccountsPerLargeAccount = 500;
 constexpr std::uint32_t kDaysPerInvoice = 28 / kInvoicesPerAccount;
 /// Money is computed in ten-thousandths, the scale of its columns.
 constexpr std::uint64_t kMoneyScale = 10'000;
+constexpr std::uint64_t kLowestUnitPrice = 1;
+constexpr std::uint64_t kHighestUnitPrice = 500 * kMoneyScale;
 
 struct Product {
   std::string_view code;
@@ -37,11 +44,11 @@ constexpr auto kProducts = std::to_array<Product>({{"API", "API requests"},
                                                    {"VOICE", "Voice minutes"}});
 
 struct Line {
-  Line(std::uint64_t invoice_hash, std::uint32_t line_number)
-      : hash(combine_hash(invoice_hash, line_number)),
+  explicit Line(std::uint64_t line_hash)
+      : hash(line_hash),
         product(hash % kProducts.size()),
         quantity(1 + (hash >> 8) % 1000),
-        unit_price(1 + (hash >> 32) % (500 * kMoneyScale)),
+        unit_price(kLowestUnitPrice + (hash >> 32) % kHighestUnitPrice),
         amount(quantity * unit_price) {}
 
   std::uint64_t hash;
@@ -50,6 +57,23 @@ struct Line {
   std::uint64_t unit_price;
   std::uint64_t amount;
 };
+
+struct ProductTotal {
+  void add_line(const Line& line) {
+    ++line_count;
+    quantity += line.quantity;
+    amount += line.amount;
+  }
+
+  std::uint64_t line_count = 0;
+  std::uint64_t quantity = 0;
+  std::uint64_t amount = 0;
+};
+
+bool is_within_margins(const Line& line, PriceMargins margins) {
+  return line.unit_price >= kLowestUnitPrice + margins.low &&
+         line.unit_price <= kHighestUnitPrice - margins.high;
+}
 
 std::string format_date(std::chrono::year_month_day date) {
   return fmt::format(FMT_COMPILE("{}-{:02}-{:02}"), static_cast<int>(date.year()),
@@ -60,17 +84,38 @@ std::string format_money(std::uint64_t amount) {
   return fmt::format(FMT_COMPILE("{}.{:04}"), amount / kMoneyScale, amount % kMoneyScale);
 }
 
-/// A permutation of the 48-bit integers: each step is invertible.
-std::uint64_t permute_number(std::uint64_t number) {
-  constexpr std::uint64_t kMask = (1ULL << 48) - 1;
+/// A permutation of the integers of `bit_count` bits, selected by `key`: each step is invertible.
+std::uint64_t permute_bits(std::uint64_t number, int bit_count, std::uint64_t key) {
+  const std::uint64_t mask = (1ULL << bit_count) - 1;
   for (int round = 0; round < 3; ++round) {
-    number = number * 0x9E3779B97F4A7C15 & kMask;
-    number ^= number >> 24;
+    number = (number * 0x9E3779B97F4A7C15 + key) & mask;
+    number ^= number >> ((bit_count + 1) / 2);
   }
   return number;
 }
 
+/// A permutation of the integers below `count`, selected by `key`, by cycle walking.
+std::uint64_t permute_index(std::uint64_t index, std::uint64_t count, std::uint64_t key) {
+  do {
+    index = permute_bits(index, std::bit_width(count), key);
+  } while (index >= count);
+  return index;
+}
+
 }  // namespace
+
+struct Dataset::ProductSummary {
+  /// Of the lines that are within any `PriceMargins`.
+  std::array<ProductTotal, kProducts.size()> totals;
+  /// Of the other lines, which are 2.6% of all.
+  std::vector<std::uint64_t> marginal_line_hashes;
+};
+
+struct Dataset::SummaryCache {
+  std::mutex mutex;
+  /// By table, partition and generation. Entries are never changed or removed.
+  std::map<std::tuple<std::uint32_t, std::uint32_t, Generation>, ProductSummary> summaries;
+};
 
 std::uint64_t combine_hash(std::uint64_t hash, std::uint64_t value) {
   // One step of SplitMix64.
@@ -80,7 +125,8 @@ std::uint64_t combine_hash(std::uint64_t hash, std::uint64_t value) {
   return hash ^ (hash >> 31);
 }
 
-Dataset::Dataset(const DatasetParameters& parameters) : parameters_(parameters) {
+Dataset::Dataset(const DatasetParameters& parameters)
+    : parameters_(parameters), summary_cache_(std::make_shared<SummaryCache>()) {
   double harmonic_sum = 0;
   for (std::uint32_t rank = 1; rank <= parameters.table_count; ++rank) harmonic_sum += 1.0 / rank;
   const double largest_account_count = static_cast<double>(parameters.row_count) /
@@ -122,8 +168,13 @@ std::uint64_t Dataset::get_account_id(std::uint32_t account) { return 100'000 + 
 
 std::uint64_t Dataset::get_invoice_id(std::uint32_t table, std::uint32_t partition,
                                       std::uint32_t account, std::uint32_t invoice) const {
-  std::uint64_t number = 1'000'000 + std::uint64_t{partition} * get_account_count(table) + account;
-  if (parameters_.has_random_invoice_numbers) number = permute_number(number);
+  const std::uint64_t account_count = get_account_count(table);
+  const std::uint64_t offset =
+      parameters_.has_shuffled_invoice_numbers
+          ? permute_index(account, account_count, combine_hash(parameters_.seed, partition))
+          : account;
+  std::uint64_t number = 1'000'000 + partition * account_count + offset;
+  if (parameters_.has_random_invoice_numbers) number = permute_bits(number, 48, 0);
   return number * kInvoicesPerAccount + invoice;
 }
 
@@ -135,6 +186,11 @@ std::string Dataset::format_key(std::uint64_t id) const {
                      id & 0xffff, suffix & 0xffff, suffix >> 16);
 }
 
+std::pair<std::string, std::string> Dataset::format_price_bounds(PriceMargins margins) {
+  return {format_money(kLowestUnitPrice + margins.low),
+          format_money(kHighestUnitPrice - margins.high)};
+}
+
 std::string Dataset::format_columns() const {
   return fmt::format(
       "account_id {0}, billed_on date, invoice_id {0}, line_no integer, "
@@ -142,6 +198,26 @@ std::string Dataset::format_columns() const {
       "unit_price numeric(18,4) NOT NULL, amount numeric(18,4) NOT NULL, "
       "rated_at timestamp NOT NULL, generation integer NOT NULL",
       parameters_.key_type);
+}
+
+std::string Dataset::format_create_dimensions() const {
+  std::string script = fmt::format(
+      "DROP TABLE IF EXISTS bench_accounts, bench_products;"
+      "CREATE TABLE bench_accounts (account_id {} PRIMARY KEY, name text);"
+      "CREATE TABLE bench_products (product_code text PRIMARY KEY, name text);",
+      parameters_.key_type);
+  for (const Product& product : kProducts)
+    script +=
+        fmt::format("INSERT INTO bench_products VALUES ('{0}', 'Product {0}');", product.code);
+  constexpr std::uint32_t kRowsPerStatement = 10'000;
+  for (std::uint32_t account = 0, end = std::ranges::max(account_counts_); account < end;
+       ++account) {
+    script +=
+        fmt::format("{0}('{1}', 'Account {1}')",
+                    account % kRowsPerStatement == 0 ? ";INSERT INTO bench_accounts VALUES " : ",",
+                    format_key(get_account_id(account)));
+  }
+  return script;
 }
 
 std::string Dataset::format_create_table(std::uint32_t table) const {
@@ -169,7 +245,7 @@ void Dataset::visit_lines(std::uint32_t account, std::uint64_t invoice_hash, Vis
   auto line_count = kMeanLinesPerInvoice / 2 + invoice_hash % (kMeanLinesPerInvoice + 1);
   if ((account + 1) % kAccountsPerLargeAccount == 0) line_count *= parameters_.large_account_factor;
   for (std::uint32_t line_number = 1; line_number <= line_count; ++line_number) {
-    visit(line_number, Line(invoice_hash, line_number));
+    visit(line_number, Line(combine_hash(invoice_hash, line_number)));
   }
 }
 
@@ -220,26 +296,45 @@ void Dataset::append_account_total(const PartitionContent& content, std::uint32_
                         format_money(amount));
 }
 
-void Dataset::append_product_totals(const PartitionContent& content, std::string& output) const {
-  struct Total {
-    std::uint64_t line_count = 0;
-    std::uint64_t quantity = 0;
-    std::uint64_t amount = 0;
+Dataset::ProductSummary Dataset::compute_product_summary(const PartitionContent& content) const {
+  constexpr auto kLargestMargin = std::numeric_limits<std::uint16_t>::max();
+  ProductSummary summary;
+  const auto add_line = [&](std::uint32_t, const Line& line) {
+    if (is_within_margins(line, {kLargestMargin, kLargestMargin})) {
+      summary.totals[line.product].add_line(line);
+    } else {
+      summary.marginal_line_hashes.push_back(line.hash);
+    }
   };
-  std::array<Total, kProducts.size()> totals;
   for (std::uint32_t account = 0; account < get_account_count(content.table); ++account) {
     for (std::uint32_t invoice = 0; invoice < kInvoicesPerAccount; ++invoice) {
-      visit_lines(account, hash_invoice(content, account, invoice),
-                  [&](std::uint32_t, const Line& line) {
-                    Total& total = totals[line.product];
-                    ++total.line_count;
-                    total.quantity += line.quantity;
-                    total.amount += line.amount;
-                  });
+      visit_lines(account, hash_invoice(content, account, invoice), add_line);
     }
   }
+  return summary;
+}
+
+const Dataset::ProductSummary& Dataset::get_product_summary(const PartitionContent& content) const {
+  const std::tuple key(content.table, content.partition, content.generation);
+  auto& summaries = summary_cache_->summaries;
+  std::unique_lock lock(summary_cache_->mutex);
+  if (const auto entry = summaries.find(key); entry != summaries.end()) return entry->second;
+  lock.unlock();
+  ProductSummary summary = compute_product_summary(content);
+  lock.lock();
+  return summaries.try_emplace(key, std::move(summary)).first->second;
+}
+
+void Dataset::append_product_totals(const PartitionContent& content, PriceMargins margins,
+                                    std::string& output) const {
+  const ProductSummary& summary = get_product_summary(content);
+  auto totals = summary.totals;
+  for (const std::uint64_t hash : summary.marginal_line_hashes) {
+    const Line line(hash);
+    if (is_within_margins(line, margins)) totals[line.product].add_line(line);
+  }
   for (std::size_t product = 0; product < totals.size(); ++product) {
-    const Total& total = totals[product];
+    const ProductTotal& total = totals[product];
     if (total.line_count == 0) continue;
     output += fmt::format("{}\t{}\t{}\t{}\n", kProducts[product].code, total.line_count,
                           total.quantity, format_money(total.amount));

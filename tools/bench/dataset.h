@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -20,14 +21,20 @@ struct DatasetParameters {
   std::uint32_t daily_account_count = 5;
   /// If true, an invoice number says nothing about its month or its account.
   bool has_random_invoice_numbers = false;
+  /// If true, invoice numbers ascend by month, and within a month are unrelated to the account.
+  bool has_shuffled_invoice_numbers = false;
   /// Of the account and the invoice: bigint, uuid or text.
   std::string key_type = "bigint";
   /// One account in 500 has this many times the lines of the others, beyond `row_count`.
   std::uint32_t large_account_factor = 1;
+  /// If true, each lookup of lines joins them with `bench_accounts` and `bench_products`.
+  bool has_joined_lookups = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetParameters, seed, table_count, month_count, row_count,
-                                   day_count, daily_account_count, has_random_invoice_numbers,
-                                   key_type, large_account_factor)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetParameters, seed, table_count, month_count,
+                                                row_count, day_count, daily_account_count,
+                                                has_random_invoice_numbers,
+                                                has_shuffled_invoice_numbers, key_type,
+                                                large_account_factor, has_joined_lookups)
 
 /// Identifies the rows of a partition. The initial load has generation 0.
 using Generation = std::int32_t;
@@ -42,9 +49,16 @@ struct PartitionContent {
 /// Each account has this many invoices in each partition.
 inline constexpr std::uint32_t kInvoicesPerAccount = 2;
 
+/// Restricts a report to the lines whose unit price is at least `low` ten-thousandths above the
+/// lowest possible one, and at least `high` below the highest.
+struct PriceMargins {
+  std::uint16_t low = 0;
+  std::uint16_t high = 0;
+};
+
 /// Computes every row from (seed, table, partition, generation). Tables, partitions and accounts
 /// are zero-based indexes. Rows are appended in primary key order, in PostgreSQL's text format,
-/// with a tab between values and a newline after each row. Immutable.
+/// with a tab between values and a newline after each row. Thread-safe.
 class Dataset {
  public:
   explicit Dataset(const DatasetParameters& parameters);
@@ -68,10 +82,15 @@ class Dataset {
   /// Returns an account's or an invoice's ID as a value of `key_type`, preserving their order.
   std::string format_key(std::uint64_t id) const;
 
+  /// Returns the lowest and the highest unit price that `margins` allows.
+  static std::pair<std::string, std::string> format_price_bounds(PriceMargins margins);
+
   /// Returns the column definitions of CREATE TABLE.
   std::string format_columns() const;
   /// Returns the statements that create `table` and its index, without partitions.
   std::string format_create_table(std::uint32_t table) const;
+  /// Returns the statements that replace and fill `bench_accounts` and `bench_products`.
+  std::string format_create_dimensions() const;
   /// Returns the clause of ALTER TABLE that adds `partition`.
   std::string format_add_partition(std::uint32_t table, std::uint32_t partition) const;
 
@@ -83,9 +102,16 @@ class Dataset {
   void append_account_total(const PartitionContent& content, std::uint32_t account,
                             std::string& output) const;
   /// Appends one row for each product: its code, line count, total quantity and total amount.
-  void append_product_totals(const PartitionContent& content, std::string& output) const;
+  /// Only the first call for `content` visits all of its lines.
+  void append_product_totals(const PartitionContent& content, PriceMargins margins,
+                             std::string& output) const;
 
  private:
+  struct ProductSummary;
+  struct SummaryCache;
+
+  ProductSummary compute_product_summary(const PartitionContent& content) const;
+  const ProductSummary& get_product_summary(const PartitionContent& content) const;
   std::chrono::sys_days get_start_date(std::uint32_t table, std::uint32_t partition) const;
   std::uint64_t hash_invoice(const PartitionContent& content, std::uint32_t account,
                              std::uint32_t invoice) const;
@@ -96,6 +122,7 @@ class Dataset {
 
   DatasetParameters parameters_;
   std::vector<std::uint32_t> account_counts_;
+  std::shared_ptr<SummaryCache> summary_cache_;
 };
 
 /// Mixes `value` into `hash`. The result is the same in every process.

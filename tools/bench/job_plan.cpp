@@ -11,6 +11,8 @@ namespace {
 
 /// The daily table gets one in this many changes.
 constexpr std::uint32_t kDailyChangeInterval = 50;
+/// A job with fewer changes than this changes only monthly tables.
+constexpr std::uint32_t kMinimumChangeCountForDailyTable = 9;
 /// One in this many exchanges replaces the newest month of one of the most popular tables.
 constexpr std::uint32_t kPopularExchangeInterval = 10;
 /// The fraction of drops that are followed by an add under the same name.
@@ -33,8 +35,9 @@ void JobPlanner::append_new_rows(std::uint32_t table, std::uint32_t partition,
   append_change(table, partition, state_.get_highest_generation() + 1, sequence);
 }
 
-std::uint32_t JobPlanner::draw_recent_partition(std::uint32_t table) {
-  return state_.get_end_partition(table) - 1 - absl::Uniform(random_, 0U, kRecentPartitionCount);
+std::uint32_t JobPlanner::draw_recent_partition(std::uint32_t table, std::uint32_t minimum_age) {
+  return state_.get_end_partition(table) - 1 -
+         absl::Uniform(random_, minimum_age, kRecentPartitionCount);
 }
 
 void JobPlanner::append_drop_and_add(std::uint32_t table, ChangeSequence& sequence) {
@@ -59,7 +62,9 @@ std::vector<ChangeSequence> JobPlanner::plan_job(std::uint32_t change_count) {
   const std::uint32_t daily_table = dataset_.get_daily_table();
   const std::uint32_t group_count = change_count / 3;
   const std::uint32_t daily_group_count =
-      (group_count + kDailyChangeInterval - 1) / kDailyChangeInterval;
+      change_count < kMinimumChangeCountForDailyTable
+          ? 0
+          : (group_count + kDailyChangeInterval - 1) / kDailyChangeInterval;
   std::vector<ChangeSequence> sequences(dataset_.get_table_count());
   sequences[daily_table] = plan_table_changes(daily_table, daily_group_count);
 
@@ -74,7 +79,8 @@ std::vector<ChangeSequence> JobPlanner::plan_job(std::uint32_t change_count) {
       append_new_rows(table, state_.get_end_partition(table) - 1, sequences[table]);
     } else {
       const std::uint32_t table = get_next_table();
-      append_new_rows(table, draw_recent_partition(table), sequences[table]);
+      // The first group has exchanged the newest month of table 0.
+      append_new_rows(table, draw_recent_partition(table, table == 0 ? 1 : 0), sequences[table]);
     }
   }
   for (std::uint32_t group = 0; group < group_count - daily_group_count; ++group) {
@@ -87,7 +93,17 @@ std::vector<ChangeSequence> JobPlanner::plan_job(std::uint32_t change_count) {
 }
 
 std::string get_staging_table_name(const PartitionContent& content) {
+  if (content.generation == 0) {
+    return fmt::format("staging_{}_{}", content.table + 1, content.partition);
+  }
   return fmt::format("staging_{}", content.generation);
+}
+
+std::string format_exchange(const Dataset& dataset, const PartitionContent& content) {
+  return fmt::format("ALTER TABLE {0} EXCHANGE PARTITION {1} WITH TABLE {2}; DROP TABLE {2};",
+                     dataset.get_table_name(content.table),
+                     dataset.get_partition_name(content.table, content.partition),
+                     get_staging_table_name(content));
 }
 
 std::string format_change(const Dataset& dataset, const Change& change) {
@@ -97,9 +113,7 @@ std::string format_change(const Dataset& dataset, const Change& change) {
   if (content.generation == kAbsent) {
     return fmt::format("ALTER TABLE {} DROP PARTITION {};", table, partition);
   }
-  const std::string exchange =
-      fmt::format("ALTER TABLE {0} EXCHANGE PARTITION {1} WITH TABLE {2}; DROP TABLE {2};", table,
-                  partition, get_staging_table_name(content));
+  const std::string exchange = format_exchange(dataset, content);
   if (change.previous_generation != kAbsent) return exchange;
   return fmt::format("ALTER TABLE {} {}; {}", table,
                      dataset.format_add_partition(content.table, content.partition), exchange);

@@ -37,7 +37,7 @@ class JobPlanner {
                      ChangeSequence& sequence);
   void append_new_rows(std::uint32_t table, std::uint32_t partition, ChangeSequence& sequence);
   void append_drop_and_add(std::uint32_t table, ChangeSequence& sequence);
-  std::uint32_t draw_recent_partition(std::uint32_t table);
+  std::uint32_t draw_recent_partition(std::uint32_t table, std::uint32_t minimum_age = 0);
 
   const Dataset& dataset_;
   DatabaseState state_;
@@ -46,6 +46,9 @@ class JobPlanner {
 
 /// Returns the name of the table that holds `content` until it is swapped in.
 std::string get_staging_table_name(const PartitionContent& content);
+
+/// Returns the statements that swap in the staging table of `content`, and drop that table.
+std::string format_exchange(const Dataset& dataset, const PartitionContent& content);
 
 /// Returns the statements of `change`, which must run in one transaction. They fail if they have
 /// committed before, so a retry never applies a change twice.

@@ -112,12 +112,41 @@ std::string format_definition(const Dataset& dataset, std::uint32_t table) {
                      dataset.get_table_name(table), fmt::join(clauses, ", "));
 }
 
+void schedule_staging_copy(const Dataset& dataset, const PartitionContent& content,
+                           std::vector<TransactionList>& lists) {
+  const std::string name = get_staging_table_name(content);
+  const std::string definition = fmt::format("CREATE TABLE {} (LIKE {} INCLUDING ALL)", name,
+                                             dataset.get_table_name(content.table));
+  schedule_copy(dataset, {name, definition, content}, lists);
+}
+
+/// Returns whether `table` has over twice one connection's share of the rows. A table has one
+/// writer at a time, so its load would outlast that of all other tables.
+bool needs_staging_tables(const Dataset& dataset, std::uint32_t table, const LoadOptions& options) {
+  const std::uint64_t row_count =
+      dataset.estimate_partition_row_count(table) * dataset.get_partition_count(table);
+  return table != dataset.get_daily_table() &&
+         row_count * options.connection_count > 2 * dataset.get_parameters().row_count;
+}
+
 }  // namespace
 
 Status load_tables(const Dataset& dataset, const LoadOptions& options) {
   std::vector<TransactionList> lists;
+  std::string exchanges;
   for (std::uint32_t table = 0; table < dataset.get_table_count(); ++table) {
     const std::uint32_t partition_count = dataset.get_partition_count(table);
+    if (needs_staging_tables(dataset, table, options)) {
+      RETURN_IF_ERROR(
+          execute_script(options.primary_dsn,
+                         fmt::format("DROP TABLE IF EXISTS {}; {}", dataset.get_table_name(table),
+                                     format_definition(dataset, table))));
+      for (std::uint32_t partition = 0; partition < partition_count; ++partition) {
+        schedule_staging_copy(dataset, {table, partition, 0}, lists);
+        exchanges += format_exchange(dataset, {table, partition, 0});
+      }
+      continue;
+    }
     const std::uint32_t step =
         kRowsPerTransaction / dataset.estimate_partition_row_count(table) + 1;
     for (std::uint32_t partition = 0; partition < partition_count; partition += step) {
@@ -129,7 +158,11 @@ Status load_tables(const Dataset& dataset, const LoadOptions& options) {
                     lists);
     }
   }
-  return execute_lists(dataset, lists, options);
+  if (dataset.get_parameters().has_joined_lookups)
+    RETURN_IF_ERROR(execute_script(options.primary_dsn, dataset.format_create_dimensions()));
+  RETURN_IF_ERROR(execute_lists(dataset, lists, options));
+  if (!exchanges.empty()) RETURN_IF_ERROR(execute_script(options.primary_dsn, exchanges));
+  return {};
 }
 
 Status load_staging_tables(const Dataset& dataset, std::span<const ChangeSequence> sequences,
@@ -137,11 +170,7 @@ Status load_staging_tables(const Dataset& dataset, std::span<const ChangeSequenc
   std::vector<TransactionList> lists;
   for (const ChangeSequence& sequence : sequences) {
     for (const auto& [content, previous_generation] : sequence) {
-      if (content.generation == kAbsent) continue;
-      const std::string name = get_staging_table_name(content);
-      const std::string definition = fmt::format("CREATE TABLE {} (LIKE {} INCLUDING ALL)", name,
-                                                 dataset.get_table_name(content.table));
-      schedule_copy(dataset, {name, definition, content}, lists);
+      if (content.generation != kAbsent) schedule_staging_copy(dataset, content, lists);
     }
   }
   return execute_lists(dataset, lists, options);

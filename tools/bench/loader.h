@@ -17,7 +17,8 @@ struct LoadOptions {
 };
 
 // These create tables, replacing any of the same name, and fill them with parallel COPY. Small
-// tables share a transaction. They block.
+// tables share a transaction, and the partitions of a large one are loaded into staging tables and
+// exchanged. They block.
 
 [[nodiscard]] Status load_tables(const Dataset& dataset, const LoadOptions& options);
 [[nodiscard]] Status load_staging_tables(const Dataset& dataset,

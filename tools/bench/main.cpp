@@ -45,7 +45,15 @@ void add_cluster_options(CLI::App& program, Arguments& arguments) {
       ->needs(primary);
   group.add_option("--admin-url", arguments.cluster.admin_url, "The store emulator's /_admin URL")
       ->needs(primary);
-  group.require_option(1, 3);
+  group
+      .add_option("--metrics-url", arguments.cluster.metrics_urls,
+                  "URL of /metrics, with any credentials; once for each replica")
+      ->allow_extra_args(false)
+      ->needs(primary);
+  group
+      .add_option("--metrics-ca", arguments.cluster.metrics_ca_path, "PEM authority of those URLs")
+      ->needs(primary);
+  group.require_option(1, 5);
 }
 
 void add_dataset_options(CLI::App& group, BenchmarkOptions& options) {
@@ -60,8 +68,12 @@ void add_dataset_options(CLI::App& group, BenchmarkOptions& options) {
       ->check(CLI::Range(12, 20'000));
   group.add_option("--daily-accounts", dataset.daily_account_count, "Accounts of the daily table")
       ->check(CLI::Range(1, 10'000'000));
+  group.add_flag("--joined-lookups", dataset.has_joined_lookups,
+                 "Join each lookup's lines with their account and their products");
   group.add_flag("--random-invoice-numbers", dataset.has_random_invoice_numbers,
                  "Make invoice numbers unrelated to the month");
+  group.add_option("--shuffled-invoice-numbers", dataset.has_shuffled_invoice_numbers,
+                   "Whether a month's invoice numbers are unrelated to the account");
   group.add_option("--key-type", dataset.key_type, "SQL type of account_id and invoice_id")
       ->check(CLI::IsMember({"bigint", "uuid", "text"}));
   group
@@ -101,6 +113,8 @@ void add_traffic_options(CLI::App& group, BenchmarkOptions& options) {
       .add_option("--popularity-period", traffic.popularity_period_seconds,
                   "Seconds after which other accounts become popular; 0 is never")
       ->check(kSeconds);
+  group.add_flag("--unique-reports", traffic.has_unique_reports,
+                 "Give each report a predicate that does not repeat");
   group.add_option("--threads", reads.thread_count, "Client threads")->check(CLI::Range(1, 256));
   group.add_option("--connections", reads.connection_count, "Connections to each replica")
       ->check(kConnectionCount);
@@ -110,6 +124,16 @@ void add_traffic_options(CLI::App& group, BenchmarkOptions& options) {
       .add_option("--silence-timeout", reads.silence_timeout_seconds,
                   "Seconds without any answer until a replica gets no further queries")
       ->check(kSeconds);
+  group
+      .add_option("--resend-after", reads.resend_delay_seconds,
+                  "Seconds until a lookup is also sent to another zone; 0 is never")
+      ->check(kSeconds);
+  group.add_option("--zones", reads.zone_count, "Over which the replicas are spread in rotation")
+      ->check(CLI::Range(1, 1000));
+  group
+      .add_option("--faulty-replicas", reads.faulty_replicas,
+                  "Their numbers, from 1; the report counts the others apart")
+      ->delimiter(',');
   group.add_option("--attempt-timeout", reads.attempt_timeout_seconds, "Seconds until a retry")
       ->check(kSeconds);
   group
@@ -119,7 +143,7 @@ void add_traffic_options(CLI::App& group, BenchmarkOptions& options) {
 }
 
 void add_phase_options(CLI::App& group, BenchmarkOptions& options) {
-  const CLI::IsMember store_profiles({"fast", "s3", "slow-map"});
+  const CLI::IsMember store_profiles({"fast", "s3", "s3-cold", "slow-map"});
   group.add_option("--store-profile", options.store_profile, "After the warm-up")
       ->check(store_profiles);
   group.add_option("--warm-up-store-profile", options.warm_up_store_profile, "During the warm-up")
@@ -127,16 +151,17 @@ void add_phase_options(CLI::App& group, BenchmarkOptions& options) {
   group.add_option("--warm-up", options.warm_up_seconds, "Seconds of warming the caches")
       ->check(kSeconds);
   group.add_option("--steady", options.steady_seconds, "Seconds before the job")->check(kSeconds);
-  group.add_option("--after-job", options.after_job_seconds, "Seconds after the job")
+  group.add_option("--after-job", options.after_job_seconds, "Seconds after each job")
       ->check(kSeconds);
-  group.add_option("--changes", options.change_count, "Changes of the job; a multiple of 3")
+  group.add_option("--jobs", options.job_count, "Partition jobs")->check(CLI::Range(1, 1000));
+  group.add_option("--changes", options.change_count, "Changes of each job; a multiple of 3")
       ->check(CLI::Range(0, 100'000));
   group.add_option("--job-connections", options.job_connection_count, "Connections of the job")
       ->check(kConnectionCount);
   group.add_flag("--single-transaction", options.is_single_transaction,
                  "Commit the job as one transaction");
   group.add_option("--fault-command", options.fault_command,
-                   "Shell command to run after a third of the job");
+                   "Shell command to run after a third of the first job");
   group
       .add_option("--isolated-changes", options.isolated_change_count,
                   "Changes timed one at a time, on each of two tables; a multiple of 3")
@@ -157,7 +182,7 @@ void add_options(CLI::App& program, Arguments& arguments) {
   };
   program
       .add_option_function<std::string>("--profile", set_profile, "Sets the defaults; shown: small")
-      ->check(CLI::IsMember({"small", "pinebrook", "scale-out", "archive"}));
+      ->check(CLI::IsMember({"small", "pinebrook", "large-partitions", "scale-out", "archive"}));
   program.add_option("--seed", arguments.seed, "Of the traffic and the job; default: random");
   program.add_option("--data-seed", arguments.data_seed, "Of the rows; default: --seed");
   program.add_flag("--json", arguments.prints_json, "Print JSON instead of the summary");

@@ -14,6 +14,14 @@ BenchmarkOptions make_profile_options(std::string_view name) {
   options.after_job_seconds = 60;
   options.rate = 18'000;
   options.reads.thread_count = 4;
+  if (name == "large-partitions") {
+    options.dataset.table_count = 1;
+    options.dataset.has_shuffled_invoice_numbers = true;
+    options.load_connection_count = 12;
+    options.job_count = 5;
+    options.change_count = 6;
+    options.isolated_change_count = 0;
+  }
   if (name == "scale-out") {
     options.rate = 180'000;
     options.reads.connection_count = 16;

@@ -34,15 +34,18 @@ struct BenchmarkOptions {
 
   std::size_t load_connection_count = 4;
   std::size_t job_connection_count = 32;
+  /// Each job has its own phases of staging and of `after_job_seconds`.
+  std::uint32_t job_count = 1;
+  /// Of each job.
   std::uint32_t change_count = 600;
   bool is_single_transaction = false;
   /// Changes made one at a time, on the daily table and again on a monthly one.
   std::uint32_t isolated_change_count = 9;
-  /// A shell command that runs once a third of the job's transactions have committed.
+  /// A shell command that runs once a third of the first job's transactions have committed.
   std::string fault_command;
 };
 
-/// `name` is small, pinebrook, scale-out or archive.
+/// `name` is small, pinebrook, large-partitions, scale-out or archive.
 BenchmarkOptions make_profile_options(std::string_view name);
 
 }  // namespace fenceline::bench

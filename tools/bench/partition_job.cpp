@@ -25,7 +25,7 @@ Task<Status> PartitionJob::attempt_commit(Connection& connection, const std::str
 
   // The script fails like this if an earlier attempt, whose outcome was unknown, has committed.
   connection.close();
-  const PartitionContent& content = record.content;
+  const PartitionContent& content = record.changes.back().content;
   CO_ASSIGN_OR_RETURN(
       const Generation generation,
       co_await fetch_generation(connection, dataset_, content.table, content.partition));
@@ -44,7 +44,7 @@ Task<Status> PartitionJob::commit_together(Connection& connection,
   }
   script += " COMMIT; SELECT fenceline_commit_lsn()";
   const std::uint64_t earlier_lsn = known_lsn_;
-  CommitRecord record{.content = changes.back().content, .start_time = Clock::now()};
+  CommitRecord record{.changes = {changes.begin(), changes.end()}, .start_time = Clock::now()};
   const auto start_attempt = [&] { return attempt_commit(connection, script, record); };
   const Status status = co_await retry_operation(connection, start_attempt);
   if (!status) {

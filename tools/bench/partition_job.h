@@ -11,8 +11,8 @@
 namespace fenceline::bench {
 
 struct CommitRecord {
-  /// The last change of the transaction.
-  PartitionContent content;
+  /// The changes of the transaction, in order.
+  std::vector<Change> changes;
   /// At or after the commit.
   std::uint64_t lsn = 0;
   TimePoint start_time;

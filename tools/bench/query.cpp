@@ -1,5 +1,7 @@
 #include "bench/query.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <array>
@@ -15,6 +17,27 @@ QueryKind get_statement_kind(const Query& query) {
   return is_variant ? QueryKind::kAccountLines : query.kind;
 }
 
+/// Returns the SELECT and FROM clauses of a lookup of lines.
+std::string format_line_source(const Dataset& dataset, const std::string& table) {
+  if (!dataset.get_parameters().has_joined_lookups) return "SELECT * FROM " + table;
+  return fmt::format(
+      "SELECT l.*, a.name, upper(p.name), l.quantity * l.unit_price FROM {} l "
+      "JOIN bench_accounts a USING (account_id) LEFT JOIN bench_products p USING (product_code)",
+      table);
+}
+
+/// Appends to each of `lines` the further columns of a joined lookup.
+std::string add_joined_columns(std::string_view lines) {
+  enum Column : std::uint8_t { kAccount = 0, kProduct = 4, kAmount = 8 };
+  std::string rows;
+  for (const std::string_view line : absl::StrSplit(lines, '\n', absl::SkipEmpty())) {
+    const std::vector<std::string_view> values = absl::StrSplit(line, '\t');
+    rows += fmt::format("{}\tAccount {}\tPRODUCT {}\t{}\n", line, values[kAccount],
+                        absl::AsciiStrToUpper(values[kProduct]), values[kAmount]);
+  }
+  return rows;
+}
+
 }  // namespace
 
 std::string_view get_kind_name(QueryKind kind) {
@@ -25,14 +48,16 @@ std::string_view get_kind_name(QueryKind kind) {
 }
 
 std::string format_statement_name(const Query& query) {
-  return fmt::format("s{}_{}", std::to_underlying(get_statement_kind(query)), query.table);
+  return fmt::format("s{}_{}{}", std::to_underlying(get_statement_kind(query)), query.table,
+                     query.price_margins ? "_price" : "");
 }
 
 std::string format_statement(const Dataset& dataset, const Query& query) {
   const std::string table = dataset.get_table_name(query.table);
   switch (get_statement_kind(query)) {
     case QueryKind::kInvoice:
-      return fmt::format("SELECT * FROM {} WHERE invoice_id = $1 ORDER BY line_no", table);
+      return fmt::format("{} WHERE invoice_id = $1 ORDER BY line_no",
+                         format_line_source(dataset, table));
     case QueryKind::kMonthlyTotals:
       return fmt::format(
           "SELECT date_trunc('month', billed_on) AS month, count(*), sum(amount) FROM {} "
@@ -42,15 +67,15 @@ std::string format_statement(const Dataset& dataset, const Query& query) {
     case QueryKind::kReport:
       return fmt::format(
           "SELECT product_code, count(*), sum(quantity), sum(amount) FROM {} "
-          "WHERE billed_on >= $1 AND billed_on < $2 GROUP BY product_code ORDER BY product_code",
-          table);
+          "WHERE billed_on >= $1 AND billed_on < $2{} GROUP BY product_code ORDER BY product_code",
+          table, query.price_margins ? " AND unit_price BETWEEN $3 AND $4" : "");
     case QueryKind::kPosition:
       return "SELECT fenceline_replay_lsn()";
     default:
       return fmt::format(
-          "SELECT * FROM {} WHERE account_id = $1 AND billed_on >= $2 AND billed_on < $3 "
+          "{} WHERE account_id = $1 AND billed_on >= $2 AND billed_on < $3 "
           "ORDER BY billed_on, invoice_id, line_no",
-          table);
+          format_line_source(dataset, table));
   }
 }
 
@@ -62,6 +87,11 @@ std::vector<std::string> format_parameters(const Dataset& dataset, const Query& 
   }
   std::string start_date = dataset.format_start_date(query.table, query.first_partition);
   std::string end_date = dataset.format_start_date(query.table, query.end_partition);
+  if (query.price_margins) {
+    auto [lowest_price, highest_price] = Dataset::format_price_bounds(*query.price_margins);
+    return {std::move(start_date), std::move(end_date), std::move(lowest_price),
+            std::move(highest_price)};
+  }
   if (query.kind == QueryKind::kReport) return {std::move(start_date), std::move(end_date)};
   return {dataset.format_key(Dataset::get_account_id(query.account)), std::move(start_date),
           std::move(end_date)};
@@ -86,13 +116,15 @@ std::string compute_answer(const Dataset& dataset, const Query& query,
         dataset.append_account_total(content, query.account, rows);
         break;
       case QueryKind::kReport:
-        dataset.append_product_totals(content, rows);
+        dataset.append_product_totals(content, query.price_margins.value_or(PriceMargins()), rows);
         break;
       default:
         dataset.append_account_lines(content, query.account, rows);
     }
   }
-  return rows;
+  const bool has_lines =
+      query.kind != QueryKind::kMonthlyTotals && query.kind != QueryKind::kReport;
+  return has_lines && dataset.get_parameters().has_joined_lookups ? add_joined_columns(rows) : rows;
 }
 
 }  // namespace fenceline::bench

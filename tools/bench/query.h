@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,6 +39,8 @@ struct Query {
   std::uint32_t invoice = 0;
   /// 0 if the query does not set `fenceline.min_lsn`.
   std::uint64_t min_lsn = 0;
+  /// If set, a kReport query has a predicate on the unit price.
+  std::optional<PriceMargins> price_margins;
 };
 
 std::string_view get_kind_name(QueryKind kind);

@@ -7,6 +7,7 @@
 
 #include "bench/replica_client.h"
 #include "common/concurrency.h"
+#include "common/event.h"
 
 namespace fenceline::bench {
 namespace {
@@ -25,12 +26,12 @@ Duration compute_retry_delay(std::uint16_t retry_count) {
 
 /// The state of one I/O thread.
 struct ReadLoad::Worker {
-  /// Prefers an available replica.
-  std::uint32_t draw_replica() {
+  /// Prefers an available replica for which `is_eligible` holds.
+  std::uint32_t draw_replica(const auto& is_eligible) {
     std::uint32_t replica = 0;
-    for (int attempt = 0; attempt < 8; ++attempt) {
+    for (int attempt = 0; attempt < 32; ++attempt) {
       replica = absl::Uniform<std::uint32_t>(routing_random, 0, replicas.size());
-      if (replicas[replica].is_available()) break;
+      if (is_eligible(replica) && replicas[replica].is_available()) break;
     }
     return replica;
   }
@@ -45,6 +46,15 @@ struct ReadLoad::Worker {
   std::mt19937_64 arrival_random;
   std::mt19937_64 routing_random;
   std::deque<ReplicaClient> replicas;
+};
+
+/// Shared by a query and its duplicate, on one thread.
+struct ReadLoad::ResendState {
+  /// Of the query's latest attempt.
+  std::uint32_t replica = 0;
+  bool has_outcome = false;
+  /// Set when the duplicate is sent. Its value is `Sample::resent_wait_ms`.
+  std::optional<AsyncValue<float>> resent_wait_ms;
 };
 
 ReadLoad::ReadLoad(const Dataset& dataset, const Traffic& traffic, const ReadOptions& options,
@@ -157,8 +167,16 @@ Task<> ReadLoad::execute_query(Worker& worker, Query query, TimePoint arrival_ti
   Sample sample{.arrival_time = arrival_time, .kind = query.kind};
   Execution execution{query};
   Result<std::string> rows;
+  const auto resend = std::make_shared<ResendState>();
+  if (options_.resend_delay_seconds > 0 && sample.is_lookup()) {
+    ++task_count_;
+    spawn_task(worker.executor, resend_query(worker, query, arrival_time, resend));
+  }
   while (true) {
-    execution.replica = worker.draw_replica();
+    resend->replica = execution.replica = worker.draw_replica([](std::uint32_t) { return true; });
+    if (sample.retry_count == 0)
+      sample.has_faulty_replica =
+          std::ranges::contains(options_.faulty_replicas, execution.replica + 1);
     const Deadline deadline = make_deadline(convert_from_seconds(options_.attempt_timeout_seconds));
     rows = co_await worker.replicas[execution.replica].execute_statement(statement, deadline,
                                                                          execution);
@@ -171,6 +189,8 @@ Task<> ReadLoad::execute_query(Worker& worker, Query query, TimePoint arrival_ti
     samples_.add_error(sample.outcome, fmt::format("{}: {}", describe_query(dataset_, query),
                                                    rows.error().message));
   }
+  resend->has_outcome = true;
+  if (resend->resent_wait_ms) sample.resent_wait_ms = co_await resend->resent_wait_ms->wait();
   samples_.add_sample(sample);
   if (rows && query.kind == QueryKind::kReport) {
     // Computing a report's answer takes milliseconds, which would delay this thread's lookups.
@@ -181,6 +201,27 @@ Task<> ReadLoad::execute_query(Worker& worker, Query query, TimePoint arrival_ti
     co_return;
   }
   if (rows) checker_.check_answer(execution, *rows);
+  --task_count_;
+}
+
+Task<> ReadLoad::resend_query(Worker& worker, Query query, TimePoint arrival_time,
+                              std::shared_ptr<ResendState> state) {
+  co_await sleep_for(arrival_time + convert_from_seconds(options_.resend_delay_seconds) -
+                     Clock::now());
+  if (!state->has_outcome) {
+    const AsyncValue<float> wait_ms = state->resent_wait_ms.emplace();
+    Execution execution{query, worker.draw_replica([&](std::uint32_t replica) {
+                          return replica % options_.zone_count !=
+                                 state->replica % options_.zone_count;
+                        })};
+    const Statement statement = make_statement(query);
+    const Deadline deadline = make_deadline(convert_from_seconds(options_.attempt_timeout_seconds));
+    const Result<std::string> rows = co_await worker.replicas[execution.replica].execute_statement(
+        statement, deadline, execution);
+    if (rows) checker_.check_answer(execution, *rows);
+    wait_ms.set(rows ? convert_to_milliseconds(execution.receive_time - arrival_time)
+                     : Sample().resent_wait_ms);
+  }
   --task_count_;
 }
 

@@ -29,6 +29,12 @@ struct ReadOptions {
   double attempt_timeout_seconds = 10;
   /// After this time since its arrival, a query is not retried and counts as refused.
   double query_timeout_seconds = 30;
+  /// Unless 0, a lookup without an answer after this time is also sent to another zone, once.
+  double resend_delay_seconds = 0;
+  /// Replica `n` is in the zone `n` modulo this, as `fenceline cluster up` assigns them.
+  std::uint32_t zone_count = 3;
+  /// The numbers, from 1, of the replicas that a fault will affect. Only the report uses them.
+  std::vector<std::uint32_t> faulty_replicas;
 };
 
 /// Sends queries with Poisson arrivals to random replicas, whether or not earlier ones have been
@@ -55,10 +61,14 @@ class ReadLoad {
 
  private:
   struct Worker;
+  struct ResendState;
 
   Task<> generate_arrivals(Worker& worker);
   void start_query(Worker& worker, const Query& query, TimePoint arrival_time);
   Task<> execute_query(Worker& worker, Query query, TimePoint arrival_time);
+  /// Sends the duplicate of a query that `state` still shows as unanswered after the delay.
+  Task<> resend_query(Worker& worker, Query query, TimePoint arrival_time,
+                      std::shared_ptr<ResendState> state);
   Statement make_statement(const Query& query) const;
 
   const Dataset& dataset_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "bench/availability_report.h"
+
 namespace fenceline::bench {
 namespace {
 
@@ -13,12 +15,6 @@ using Samples = std::span<const Sample>;
 constexpr double kSustainedP99Milliseconds = 100;
 constexpr double kRefusalLimit = 0.0001;
 constexpr Duration kFaultWindow = 10s;
-
-/// `samples` is sorted by arrival time.
-Samples select_arrivals(Samples samples, TimePoint start_time, TimePoint end_time) {
-  return {std::ranges::lower_bound(samples, start_time, {}, &Sample::arrival_time),
-          std::ranges::lower_bound(samples, end_time, {}, &Sample::arrival_time)};
-}
 
 template <typename Range, typename Projection>
 Json summarize_range(Range&& range, Projection get_wait_ms) {
@@ -48,19 +44,59 @@ double compute_ratio(double numerator, double denominator) {
   return denominator > 0 ? numerator / denominator : 0;
 }
 
-Json summarize_phase(const RunRecord& record, const Phase& phase) {
-  const Samples samples = select_arrivals(record.samples, phase.start.time, phase.end.time);
-  const auto request_count = phase.end.store.request_count - phase.start.store.request_count;
+std::vector<Phase> select_phases(const RunRecord& record, std::string_view name) {
+  const auto has_name = [=](const Phase& phase) { return phase.name == name; };
+  return std::ranges::to<std::vector>(record.phases | std::views::filter(has_name));
+}
+
+/// Returns one phase for each job, from its start to the end of the following after_job phase.
+std::vector<Phase> list_job_windows(const RunRecord& record) {
+  std::vector<Phase> windows = select_phases(record, kJobPhase);
+  const std::vector<Phase> after_job_phases = select_phases(record, kAfterJobPhase);
+  for (const auto& [window, after_job] : std::views::zip(windows, after_job_phases)) {
+    window.name = "job_and_after";
+    window.end = after_job.end;
+  }
+  return windows;
+}
+
+double sum_seconds(std::span<const Phase> phases) {
+  Duration duration{};
+  for (const Phase& phase : phases) duration += phase.end.time - phase.start.time;
+  return convert_to_seconds(duration);
+}
+
+std::int64_t sum_increases(std::span<const Phase> phases, std::int64_t StoreCounters::* counter) {
+  std::int64_t sum = 0;
+  for (const Phase& phase : phases) sum += phase.end.store.*counter - phase.start.store.*counter;
+  return sum;
+}
+
+/// Summarizes the union of `phases`, under the name, start and rate of the first.
+Json summarize_phases(const RunRecord& record, std::span<const Phase> phases) {
+  std::vector<Sample> samples;
+  for (const Phase& phase : phases) {
+    const Samples arrivals = select_arrivals(record.samples, phase.start.time, phase.end.time);
+    samples.insert(samples.end(), arrivals.begin(), arrivals.end());
+  }
+  const Phase& first = phases.front();
   Json summary = {
-      {"name", phase.name},
-      {"start_seconds", convert_to_seconds(phase.start.time - record.phases.front().start.time)},
-      {"seconds", convert_to_seconds(phase.end.time - phase.start.time)},
-      {"rate", phase.rate}};
+      {"name", first.name},
+      {"start_seconds", convert_to_seconds(first.start.time - record.phases.front().start.time)},
+      {"seconds", sum_seconds(phases)},
+      {"rate", first.rate}};
   summary.update(count_outcomes(samples));
+  const auto request_count = sum_increases(phases, &StoreCounters::request_count);
+  const auto hedge_count = sum_increases(phases, &StoreCounters::hedge_request_count);
+  const auto fill_count = sum_increases(phases, &StoreCounters::fill_request_count);
+  const auto query_count = static_cast<double>(samples.size() * record.client_count);
   summary["store_requests"] = request_count;
-  summary["store_requests_per_query"] =
-      compute_ratio(request_count, samples.size() * record.client_count);
-  summary["throttled"] = phase.end.store.throttled_count - phase.start.store.throttled_count;
+  summary["store_requests_per_query"] = compute_ratio(request_count, query_count);
+  summary["demand_requests_per_query"] =
+      compute_ratio(request_count - hedge_count - fill_count, query_count);
+  summary["hedge_requests_per_query"] = compute_ratio(hedge_count, query_count);
+  summary["fill_requests_per_query"] = compute_ratio(fill_count, query_count);
+  summary["throttled"] = sum_increases(phases, &StoreCounters::throttled_count);
   summary["lookups"] = summarize_lookups(samples);
   for (const auto kind_index : std::views::iota(0UZ, kMixKindCount)) {
     const auto kind = static_cast<QueryKind>(kind_index);
@@ -69,8 +105,10 @@ Json summarize_phase(const RunRecord& record, const Phase& phase) {
   return summary;
 }
 
-const Phase& find_phase(const RunRecord& record, std::string_view name) {
-  return *std::ranges::find(record.phases, name, &Phase::name);
+Json summarize_each_phase(const RunRecord& record, std::span<const Phase> phases) {
+  Json summaries = Json::array();
+  for (const Phase& phase : phases) summaries.push_back(summarize_phases(record, {&phase, 1}));
+  return summaries;
 }
 
 Json summarize_isolated_changes(const RunRecord& record, bool is_daily) {
@@ -86,30 +124,33 @@ Json summarize_isolated_changes(const RunRecord& record, bool is_daily) {
 }
 
 Json summarize_job(const RunRecord& record) {
-  const Phase& job = find_phase(record, kJobPhase);
-  const Phase& staging = find_phase(record, kStagingPhase);
+  const std::vector<Phase> jobs = select_phases(record, kJobPhase);
   std::uint64_t retry_count = 0;
   Duration longest_gap{};
-  TimePoint previous_time = job.start.time;
+  TimePoint previous_time;
   for (const CommitRecord& commit : record.commits) {
     retry_count += commit.attempt_count - 1;
+    for (const Phase& job : jobs) {
+      if (job.start.time <= commit.start_time)
+        previous_time = std::max(previous_time, job.start.time);
+    }
     longest_gap = std::max(longest_gap, commit.end_time - previous_time);
     previous_time = commit.end_time;
   }
   const auto get_wait_ms = [](const CommitRecord& commit) {
     return convert_to_milliseconds(commit.end_time - commit.start_time);
   };
-  return {{"seconds", convert_to_seconds(job.end.time - job.start.time)},
-          {"staging_seconds", convert_to_seconds(staging.end.time - staging.start.time)},
-          {"transactions", summarize_range(record.commits, get_wait_ms)},
-          {"retries", retry_count},
-          {"resolved_by_query",
-           std::ranges::count_if(record.commits, &CommitRecord::was_resolved_by_query)},
-          {"longest_gap_seconds", convert_to_seconds(longest_gap)},
-          {"replica_definition_requests",
-           find_phase(record, kAfterJobPhase).end.store.replica_definition_request_count -
-               job.start.store.replica_definition_request_count},
-          {"visibility", summarize_kind(record.samples, QueryKind::kPosition)}};
+  return {
+      {"seconds", sum_seconds(jobs)},
+      {"staging_seconds", sum_seconds(select_phases(record, kStagingPhase))},
+      {"transactions", summarize_range(record.commits, get_wait_ms)},
+      {"retries", retry_count},
+      {"resolved_by_query",
+       std::ranges::count_if(record.commits, &CommitRecord::was_resolved_by_query)},
+      {"longest_gap_seconds", convert_to_seconds(longest_gap)},
+      {"replica_definition_requests",
+       sum_increases(list_job_windows(record), &StoreCounters::replica_definition_request_count)},
+      {"visibility", summarize_kind(record.samples, QueryKind::kPosition)}};
 }
 
 Json build_latency_series(const RunRecord& record) {
@@ -143,15 +184,12 @@ double find_highest_sustained_rate(const Json& phases) {
 
 Json build_report(RunRecord record) {
   std::ranges::sort(record.samples, {}, &Sample::arrival_time);
-  Json phases = Json::array();
-  for (const Phase& phase : record.phases) phases.push_back(summarize_phase(record, phase));
-  Phase job_and_after = find_phase(record, kJobPhase);
-  job_and_after.name = "job_and_after";
-  job_and_after.end = find_phase(record, kAfterJobPhase).end;
-  Json headline = summarize_phase(record, job_and_after);
-  headline["p99_ratio_to_steady"] =
-      compute_ratio(headline["lookups"]["p99_ms"],
-                    summarize_phase(record, find_phase(record, kSteadyPhase))["lookups"]["p99_ms"]);
+  Json phases = summarize_each_phase(record, record.phases);
+  const std::vector<Phase> job_windows = list_job_windows(record);
+  Json headline = summarize_phases(record, job_windows);
+  headline["p99_ratio_to_steady"] = compute_ratio(
+      headline["lookups"]["p99_ms"],
+      summarize_phases(record, select_phases(record, kSteadyPhase))["lookups"]["p99_ms"]);
 
   Json answers = count_outcomes(record.samples);
   answers["wrong"] = record.violation_count;
@@ -161,6 +199,8 @@ Json build_report(RunRecord record) {
 
   Json report = {{"answers", answers},
                  {"job_and_after", headline},
+                 {"each_job_and_after", summarize_each_phase(record, job_windows)},
+                 {"added_partitions", record.added_partition_count},
                  {"highest_sustained_rate", find_highest_sustained_rate(phases)}};
   if (record.has_job) {
     report["job"] = summarize_job(record);
@@ -173,6 +213,9 @@ Json build_report(RunRecord record) {
         {"lookups",
          summarize_lookups(select_arrivals(record.samples, *time, *time + kFaultWindow))}};
   }
+  const Phase steady = select_phases(record, kSteadyPhase).front();
+  report["availability"] = summarize_availability(record.samples, steady.start.time,
+                                                  steady.end.time, job_windows.back().end.time);
   report["phases"] = std::move(phases);
   report["latency_series"] = build_latency_series(record);
   return report;

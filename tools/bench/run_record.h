@@ -10,7 +10,8 @@
 
 namespace fenceline::bench {
 
-// The phases of a run, in order. The last one occurs once for each rate.
+// The phases of a run, in order. Those from staging to after_job occur once for each job, and the
+// last one once for each rate.
 inline constexpr const char* kWarmUpPhase = "warm_up";
 inline constexpr const char* kSteadyPhase = "steady";
 inline constexpr const char* kStagingPhase = "staging";
@@ -47,10 +48,12 @@ struct RunRecord {
   bool has_job = true;
   std::vector<Phase> phases;
   std::vector<Sample> samples;
-  /// The transactions of the job, in the order in which they ended.
+  /// The transactions of the jobs, in the order in which they ended.
   std::vector<CommitRecord> commits;
   std::vector<IsolatedChange> isolated_changes;
   std::optional<TimePoint> fault_time;
+  /// The new partitions to which this client moved its traffic.
+  std::uint32_t added_partition_count = 0;
   std::uint64_t violation_count = 0;
   /// Examples of wrong answers, and of errors of failed and of refused queries.
   std::vector<std::string> messages;

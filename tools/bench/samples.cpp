@@ -27,6 +27,12 @@ std::vector<std::string> SampleLog::get_errors(Outcome outcome) const {
   return errors_.contains(outcome) ? errors_.at(outcome) : std::vector<std::string>();
 }
 
+std::span<const Sample> select_arrivals(std::span<const Sample> samples, TimePoint start_time,
+                                        TimePoint end_time) {
+  return {std::ranges::lower_bound(samples, start_time, {}, &Sample::arrival_time),
+          std::ranges::lower_bound(samples, end_time, {}, &Sample::arrival_time)};
+}
+
 Json summarize_waits(std::vector<float> waits_ms) {
   const auto find_quantile = [&](std::size_t permille) {
     if (waits_ms.empty()) return 0.0;

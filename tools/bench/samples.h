@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <deque>
+#include <limits>
 #include <map>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -30,6 +32,10 @@ struct Sample {
   QueryKind kind = QueryKind::kAccountLines;
   Outcome outcome = Outcome::kAnswered;
   std::uint16_t retry_count = 0;
+  /// Whether the first attempt went to one of `ReadOptions::faulty_replicas`.
+  bool has_faulty_replica = false;
+  /// Until the answer to the duplicate in another zone, if there was one.
+  float resent_wait_ms = std::numeric_limits<float>::infinity();
 
   bool is_lookup() const { return kind < QueryKind::kReport; }
 };
@@ -50,6 +56,10 @@ class SampleLog {
   std::deque<Sample> samples_;
   std::map<Outcome, std::vector<std::string>> errors_;
 };
+
+/// `samples` is sorted by arrival time.
+std::span<const Sample> select_arrivals(std::span<const Sample> samples, TimePoint start_time,
+                                        TimePoint end_time);
 
 /// Returns the count, the nearest-rank percentiles and the maximum of `waits_ms`.
 Json summarize_waits(std::vector<float> waits_ms);

@@ -51,6 +51,9 @@ void print_job_figures(const Json& report) {
     print_figure("After the fault",
                  "lookup p99 {:.1f} ms for 10 s; at most {:.1f} s between commits",
                  get("/fault/lookups/p99_ms"), get("/job/longest_gap_seconds"));
+    print_figure("Worst second", "lookup p99 {:.1f} ms on the healthy replicas, {:.1f} ms on all",
+                 get("/availability/healthy_replicas/worst_second_p99_ms"),
+                 get("/availability/all_replicas/worst_second_p99_ms"));
   }
 }
 
@@ -69,8 +72,11 @@ void print_run_summary(const Json& report) {
   fmt::println("");
   print_figure("Lookup p99, job and after", "{:.1f} ms, {:.2f} x the p99 without the job",
                get("/job_and_after/lookups/p99_ms"), get("/job_and_after/p99_ratio_to_steady"));
-  print_figure("Store requests per query", "{:.3f}",
-               get("/job_and_after/store_requests_per_query"));
+  print_figure("Store requests per query", "{:.3f}: {:.3f} on demand, {:.3f} hedges, {:.3f} fill",
+               get("/job_and_after/store_requests_per_query"),
+               get("/job_and_after/demand_requests_per_query"),
+               get("/job_and_after/hedge_requests_per_query"),
+               get("/job_and_after/fill_requests_per_query"));
   const auto is_rate_step = [](const Json& phase) { return phase["name"] == kRateStepPhase; };
   if (std::ranges::any_of(report["phases"], is_rate_step)) {
     print_figure("Highest rate with p99 <= 100 ms", "{:.0f}/s of those tried",

@@ -30,7 +30,10 @@ std::uint32_t draw_index(std::mt19937_64& random, const std::vector<double>& sum
 }  // namespace
 
 Traffic::Traffic(const Dataset& dataset, const DatabaseState& state, const TrafficOptions& options)
-    : dataset_(dataset), state_(state), options_(options) {
+    : dataset_(dataset), options_(options), end_partitions_(dataset.get_table_count()) {
+  for (std::uint32_t table = 0; table < dataset.get_table_count(); ++table) {
+    end_partitions_[table] = state.get_end_partition(table);
+  }
   const DatasetParameters& parameters = dataset.get_parameters();
   kind_weights_ = accumulate_weights(kMixKindCount, [&](auto kind) { return options.mix[kind]; });
   rank_weights_ =
@@ -42,6 +45,16 @@ Traffic::Traffic(const Dataset& dataset, const DatabaseState& state, const Traff
   table_size_weights_ = accumulate_weights(parameters.table_count, [&](std::uint32_t table) {
     return dataset.get_account_count(table);
   });
+}
+
+void Traffic::announce_partition(const PartitionContent& content) {
+  std::atomic<std::uint32_t>& end_partition = end_partitions_[content.table];
+  for (std::uint32_t known_end = end_partition; known_end <= content.partition;) {
+    if (end_partition.compare_exchange_weak(known_end, content.partition + 1)) {
+      added_partition_count_ += content.partition + 1 - known_end;
+      break;
+    }
+  }
 }
 
 std::uint32_t Traffic::draw_account(std::mt19937_64& random, std::uint32_t table,
@@ -76,11 +89,15 @@ Query Traffic::draw_query(std::mt19937_64& random, Duration elapsed,
       age = draw_index(random, age_weights_, dataset_.get_partition_count(query.table));
     }
   }
-  query.end_partition = state_.get_end_partition(query.table) - age;
+  query.end_partition = end_partitions_[query.table] - age;
   query.first_partition =
       query.end_partition - (query.kind == QueryKind::kMonthlyTotals ? kMonthsPerTotal : 1);
   query.invoice = absl::Uniform(random, 0U, kInvoicesPerAccount);
   if (absl::Bernoulli(random, options_.min_lsn_fraction)) query.min_lsn = newest_lsn;
+  if (query.kind == QueryKind::kReport && options_.has_unique_reports) {
+    query.price_margins = {absl::Uniform<std::uint16_t>(random),
+                           absl::Uniform<std::uint16_t>(random)};
+  }
   return query;
 }
 

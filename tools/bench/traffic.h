@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <random>
 #include <vector>
 
@@ -22,13 +23,21 @@ struct TrafficOptions {
   double min_lsn_fraction = 0.1;
   /// After each such period, other accounts are the popular ones. 0 means never.
   double popularity_period_seconds = 0;
+  /// If true, each report has one of 2^32 predicates, so that no result cache can answer it.
+  bool has_unique_reports = false;
 };
 
-/// Draws the queries of the workload. Immutable.
+/// Draws the queries of the workload. Thread-safe.
 class Traffic {
  public:
   /// The age of a partition counts from the newest one of its table in `state`.
   Traffic(const Dataset& dataset, const DatabaseState& state, const TrafficOptions& options);
+
+  /// Makes the partition of `content` the newest of its table, unless a later one is known.
+  void announce_partition(const PartitionContent& content);
+
+  /// Returns by how many partitions the tables' newest ones have advanced in total.
+  std::uint32_t get_added_partition_count() const { return added_partition_count_; }
 
   /// `elapsed` is the time since the traffic started. `newest_lsn` is the value for `min_lsn`.
   Query draw_query(std::mt19937_64& random, Duration elapsed, std::uint64_t newest_lsn) const;
@@ -37,8 +46,10 @@ class Traffic {
   std::uint32_t draw_account(std::mt19937_64& random, std::uint32_t table, Duration elapsed) const;
 
   const Dataset& dataset_;
-  const DatabaseState& state_;
   TrafficOptions options_;
+  /// By table: the index after that of its newest partition.
+  std::vector<std::atomic<std::uint32_t>> end_partitions_;
+  std::atomic<std::uint32_t> added_partition_count_ = 0;
   // Cumulative weights. Any prefix of one is the distribution over that many values.
   std::vector<double> kind_weights_;
   std::vector<double> rank_weights_;

@@ -4,6 +4,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
+#include "common/cryptography.h"
+#include "common/http_host.h"
 #include "store_emulator/s3_operations.h"
 
 namespace fenceline::emulator {
@@ -15,7 +17,7 @@ Result<json> set_profile(EmulatorState& state, std::string_view name) {
   const Profile* profile = find_profile(name);
   if (profile == nullptr) {
     return make_error(ErrorCode::kInvalidParameterValue,
-                      "unknown profile \"{}\", expected fast, s3 or slow-map", name);
+                      "unknown profile \"{}\", expected fast, s3, s3-cold or slow-map", name);
   }
   state.performance.set_profile(*profile);
   return json::object();
@@ -72,10 +74,29 @@ json measure_usage(const SegmentStore& store, const RequestTarget& target) {
   return {{"objects", object_count}, {"bytes", byte_count}};
 }
 
-Result<json> route_request(EmulatorState& state, const HttpRequest& request,
-                           const RequestTarget& target) {
-  const std::string route = fmt::format("{} {}", std::string_view(request.method_string()),
-                                        target.path.substr(kAdminPathPrefix.size()));
+/// Returns the part of `path` that names the call. Errors: kInsufficientPrivilege.
+Result<std::string_view> authorize_request(const AdminAccess& access, const HttpRequest& request,
+                                           std::string_view path) {
+  // A browser sends Origin with each cross-origin request that could change the state.
+  if (!request[http::field::origin].empty() ||
+      (access.loopback_host &&
+       !is_local_http_host(request[http::field::host], *access.loopback_host))) {
+    return make_error(ErrorCode::kInsufficientPrivilege,
+                      "the request has an Origin header, or a Host header that is not loopback");
+  }
+  path.remove_prefix(kAdminPathPrefix.size());
+  if (access.secret.empty()) return path;
+  const std::string prefix = access.secret + '/';
+  if (are_secrets_equal(path.substr(0, prefix.size()), prefix)) return path.substr(prefix.size());
+  return make_error(ErrorCode::kInsufficientPrivilege,
+                    "the path lacks the admin secret; use the admin_url of `fenceline cluster "
+                    "status --json`");
+}
+
+Result<json> route_request(EmulatorState& state, const AdminAccess& access,
+                           const HttpRequest& request, const RequestTarget& target) {
+  ASSIGN_OR_RETURN(const std::string_view call, authorize_request(access, request, target.path));
+  const std::string route = fmt::format("{} {}", std::string_view(request.method_string()), call);
   const std::string_view body = absl::StripAsciiWhitespace(request.body());
   if (route == "GET stats") return state.statistics.to_json();
   if (route == "GET profile") return state.performance.get_profile().name;
@@ -107,13 +128,14 @@ HttpResponse make_json_response(http::status status, const json& body) {
 
 }  // namespace
 
-HttpResponse handle_admin_request(EmulatorState& state, const HttpRequest& request,
-                                  const RequestTarget& target) {
-  const Result<json> result = route_request(state, request, target);
+HttpResponse handle_admin_request(EmulatorState& state, const AdminAccess& access,
+                                  const HttpRequest& request, const RequestTarget& target) {
+  const Result<json> result = route_request(state, access, request, target);
   if (result) return make_json_response(http::status::ok, *result);
-  const bool is_unknown = result.error().code == ErrorCode::kNotFound;
-  return make_json_response(is_unknown ? http::status::not_found : http::status::bad_request,
-                            {{"error", result.error().message}});
+  http::status status = http::status::bad_request;
+  if (result.error().code == ErrorCode::kNotFound) status = http::status::not_found;
+  if (result.error().code == ErrorCode::kInsufficientPrivilege) status = http::status::forbidden;
+  return make_json_response(status, {{"error", result.error().message}});
 }
 
 }  // namespace fenceline::emulator

@@ -6,8 +6,16 @@ namespace fenceline::emulator {
 
 inline constexpr std::string_view kAdminPathPrefix = "/_admin/";
 
-/// Answers a request whose path starts with kAdminPathPrefix. It needs no credentials.
-HttpResponse handle_admin_request(EmulatorState& state, const HttpRequest& request,
-                                  const RequestTarget& target);
+/// Who may use the admin API.
+struct AdminAccess {
+  /// If not empty, it must be the path segment after kAdminPathPrefix.
+  std::string secret;
+  /// The host of --listen, if that is on loopback. Then a foreign Host header is refused.
+  std::optional<std::string> loopback_host;
+};
+
+/// Answers a request whose path starts with kAdminPathPrefix.
+HttpResponse handle_admin_request(EmulatorState& state, const AdminAccess& access,
+                                  const HttpRequest& request, const RequestTarget& target);
 
 }  // namespace fenceline::emulator

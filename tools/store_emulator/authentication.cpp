@@ -4,8 +4,6 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
-#include <openssl/evp.h>
-#include <openssl/md5.h>
 
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
@@ -20,13 +18,6 @@ constexpr std::string_view kPayloadHashHeader = "x-amz-content-sha256";
 
 std::string compute_sha256_hex(std::string_view bytes) {
   return absl::BytesToHexString(compute_sha256(bytes));
-}
-
-std::string compute_md5_base64(std::string_view bytes) {
-  std::string digest(MD5_DIGEST_LENGTH, '\0');
-  EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()), nullptr,
-             EVP_md5(), nullptr);
-  return absl::Base64Escape(digest);
 }
 
 std::string build_canonical_request(const HttpRequest& request, const RequestTarget& target,
@@ -72,7 +63,7 @@ S3Result<void> verify_body(const HttpRequest& request) {
                          "x-amz-content-sha256 is neither UNSIGNED-PAYLOAD nor the body's hash");
   }
   const std::string_view md5 = request["Content-MD5"];
-  if (!md5.empty() && md5 != compute_md5_base64(request.body())) {
+  if (!md5.empty() && md5 != absl::Base64Escape(compute_md5(request.body()))) {
     return make_s3_error(http::status::bad_request, "BadDigest",
                          "Content-MD5 does not match the body");
   }

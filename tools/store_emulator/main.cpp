@@ -1,10 +1,12 @@
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <iostream>
 
 #include "common/resource_limits.h"
+#include "common/tcp_listener.h"
 #include "store_emulator/admin_api.h"
 #include "store_emulator/s3_api.h"
 #include "store_emulator/s3_operations.h"
@@ -24,14 +26,22 @@ Account load_account(const std::string& access_key, const char* secret_variable,
   return {access_key, secret != nullptr ? secret : access_key + "-secret", can_write};
 }
 
-Task<HttpReply> handle_request(EmulatorState& state, HttpRequest& request) {
+AdminAccess load_admin_access(const NetworkAddress& address) {
+  AdminAccess access;
+  if (const char* secret = std::getenv("FENCELINE_EMULATOR_ADMIN_SECRET")) access.secret = secret;
+  if (is_loopback_address(address)) access.loopback_host = address.host;
+  return access;
+}
+
+Task<HttpReply> handle_request(EmulatorState& state, const AdminAccess& admin_access,
+                               HttpRequest& request) {
   std::optional<RequestTarget> target = parse_target(request.target());
   HttpReply reply;
   if (!target) {
     reply.response = make_error_response(
         {http::status::bad_request, "InvalidURI", "the request target is malformed"});
   } else if (target->path.starts_with(kAdminPathPrefix)) {
-    reply.response = handle_admin_request(state, request, *target);
+    reply.response = handle_admin_request(state, admin_access, request, *target);
   } else {
     reply = co_await handle_s3_request(state, request, *std::move(target));
   }
@@ -49,17 +59,19 @@ void run_emulator(const Options& options) {
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
   raise_file_descriptor_limit();
 
+  umask(S_IRWXG | S_IRWXO);
   std::filesystem::create_directories(options.directory);
   lock_directory(options.directory);
   sync_directory(options.directory / "..");
+  const AdminAccess admin_access = load_admin_access(*address);
   Runtime runtime(options.thread_count, 0);
   EmulatorState state{
       .accounts = {load_account("candidate", "FENCELINE_EMULATOR_CANDIDATE_SECRET", true),
                    load_account("replica", "FENCELINE_EMULATOR_REPLICA_SECRET", false)},
       .store = SegmentStore(options.directory),
       .performance = PerformanceModel(*find_profile(options.profile_name))};
-  const Result<NetworkAddress> bound_address =
-      start_http_server(runtime, *address, std::bind_front(handle_request, std::ref(state)));
+  const Result<NetworkAddress> bound_address = start_http_server(
+      runtime, *address, std::bind_front(handle_request, std::ref(state), std::cref(admin_access)));
   if (!bound_address) throw std::runtime_error(bound_address.error().message);
   std::cout << "listening on " << format_as(*bound_address) << std::endl;
 
@@ -80,7 +92,7 @@ int main(int argc, char** argv) {
   application.add_option("--listen", options.listen_address,
                          "HOST:PORT; port 0 selects a free port");
   application.add_option("--profile", options.profile_name, "Latency and rate limit")
-      ->check(CLI::IsMember({"fast", "s3", "slow-map"}));
+      ->check(CLI::IsMember({"fast", "s3", "s3-cold", "slow-map"}));
   application.add_option("--threads", options.thread_count, "Number of event loops")
       ->check(CLI::Range(1, 256));
   CLI11_PARSE(application, argc, argv);

@@ -1,5 +1,6 @@
 #include "store_emulator/performance_model.h"
 
+#include <absl/hash/hash.h>
 #include <absl/random/random.h>
 
 #include <algorithm>
@@ -8,11 +9,15 @@
 namespace fenceline::emulator {
 namespace {
 
-constexpr std::array<Profile, 3> kProfiles = {{
+constexpr std::array<Profile, 4> kProfiles = {{
     {"fast"},
     {"s3", {30, 100}, {100, 200}, {100, 200}, 85e6, 3500},
+    {"s3-cold", {30, 100}, {100, 200}, {100, 200}, 85e6, 3500, LatencyDistribution{90, 200}},
     {"slow-map", {30, 100}, {100, 200}, {3000, 3000}, 85e6, 3500},
 }};
+
+/// An object is cold after this long without a GET.
+constexpr Duration kWarmPeriod = std::chrono::minutes(10);
 
 /// The 99th percentile of the standard normal distribution.
 constexpr double kNormalP99 = 2.3263;
@@ -48,8 +53,34 @@ bool PerformanceModel::admit_request() {
   return true;
 }
 
-Duration PerformanceModel::sample_latency(const S3Request& request) const {
+Duration PerformanceModel::sample_get_latency(const Profile& profile, const S3Request& request,
+                                              TimePoint now) {
+  const auto is_cold = [&](const auto& entry) {
+    return now - entry.second.read_time > kWarmPeriod;
+  };
+  const std::lock_guard lock(mutex_);
+  if (now >= sweep_time_) {
+    std::erase_if(object_reads_, is_cold);
+    sweep_time_ = now + kWarmPeriod;
+  }
+  const auto [entry, is_new] = object_reads_.try_emplace(absl::HashOf(request.bucket, request.key));
+  const bool was_cold = is_new || is_cold(*entry);
+  ObjectReads& reads = entry->second;
+  reads.read_time = now;
+  if (!profile.cold_read_latency || (!was_cold && now >= reads.cold_read_end_time)) {
+    return sample_distribution(profile.read_latency);
+  }
+  const Duration half_latency = sample_distribution(*profile.cold_read_latency) / 2;
+  if (was_cold) {
+    reads.shared_delay_end_time = now + half_latency;
+    reads.cold_read_end_time = now + 2 * half_latency;
+  }
+  return std::max(reads.shared_delay_end_time - now, Duration::zero()) + half_latency;
+}
+
+Duration PerformanceModel::sample_latency(const S3Request& request, TimePoint now) {
   const Profile& profile = get_profile();
+  if (request.method == Method::kGet) return sample_get_latency(profile, request, now);
   if (request.method == Method::kPut &&
       (request.key.ends_with(".table") || request.key.ends_with(".map"))) {
     return sample_distribution(profile.map_write_latency);

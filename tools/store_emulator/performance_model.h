@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <unordered_map>
 
 #include "store_emulator/s3_request.h"
 
@@ -23,6 +24,8 @@ struct Profile {
   double bytes_per_second = 0;
   /// For all clients together; 0 is unlimited.
   int requests_per_second = 0;
+  /// If set, applies to the GET of an object that was not read in the last 10 minutes.
+  std::optional<LatencyDistribution> cold_read_latency;
 };
 
 /// Returns null if there is no profile of that name.
@@ -40,15 +43,32 @@ class PerformanceModel {
 
   /// Returns false if the request exceeds the rate limit. A burst may use one second's requests.
   bool admit_request();
-  Duration sample_latency(const S3Request& request) const;
+  /// Also records a GET, in every profile. The first half of a cold GET's latency is shared: a GET
+  /// that overlaps it waits until that half has passed, and then for half of a cold latency of its
+  /// own.
+  Duration sample_latency(const S3Request& request, TimePoint now);
   Duration get_transfer_time(std::size_t byte_count) const;
 
  private:
+  struct ObjectReads {
+    /// The start of the newest GET.
+    TimePoint read_time;
+    /// The middle and the end of the latency of the newest GET that found the object cold.
+    TimePoint shared_delay_end_time;
+    TimePoint cold_read_end_time;
+  };
+
+  Duration sample_get_latency(const Profile& profile, const S3Request& request, TimePoint now);
+
   std::atomic<const Profile*> profile_;
   std::atomic<int> request_limit_ = 0;
   std::mutex mutex_;
   /// When the token bucket is full again.
   TimePoint refill_time_;
+  /// By the hash of bucket and key.
+  std::unordered_map<std::size_t, ObjectReads> object_reads_;
+  /// When the entries of cold objects are next removed from `object_reads_`.
+  TimePoint sweep_time_;
 };
 
 }  // namespace fenceline::emulator

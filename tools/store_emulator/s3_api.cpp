@@ -90,7 +90,7 @@ Task<HttpReply> execute_with_faults(EmulatorState& state, HttpRequest& message,
     co_return make_injected_error_reply(*rule);
   }
 
-  const Duration latency = state.performance.sample_latency(context.request) +
+  const Duration latency = state.performance.sample_latency(context.request, Clock::now()) +
                            state.performance.get_transfer_time(message.body().size());
   if (latency > Duration::zero()) co_await sleep_for(latency);
   HttpResponse response = co_await execute_operation(state, message, context);

@@ -3,32 +3,39 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 #include <system_error>
 
 #include "common/checksum.h"
+#include "common/cryptography.h"
 
 namespace fenceline::emulator {
 namespace {
 
-/// Precedes the key and the value.
+/// Precedes the key, the MD5 digest of the value, and the value.
 struct RecordHeader {
   /// Not covered by `checksum`.
   std::uint64_t is_deleted = 0;
-  /// Covers the fields below and the key.
+  /// Covers the fields below, the key and the digest.
   std::uint64_t checksum = 0;
-  std::uint64_t key_size = 0;
-  ObjectMetadata metadata;
+  std::uint32_t key_size = 0;
+  /// 0 in the records of release 1, which have no digest.
+  std::uint32_t digest_size = 0;
+  std::uint64_t value_size = 0;
+  std::uint64_t value_checksum = 0;
+  std::int64_t modified_unix_seconds = 0;
 };
 
-std::string encode_header(const RecordHeader& header, std::string_view key) {
-  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)).append(key);
+std::string encode_header(const RecordHeader& header, std::string_view key_and_digest) {
+  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)).append(key_and_digest);
 }
 
-std::uint64_t compute_header_checksum(const RecordHeader& header, std::string_view key) {
-  const std::string bytes = encode_header(header, key);
+std::uint64_t compute_header_checksum(const RecordHeader& header, std::string_view key_and_digest) {
+  const std::string bytes = encode_header(header, key_and_digest);
   return compute_checksum(std::string_view(bytes).substr(offsetof(RecordHeader, key_size))).value;
 }
 
@@ -40,19 +47,25 @@ T check_system_call(T result, std::string_view operation, const std::filesystem:
 }
 
 int open_file(const std::filesystem::path& path, int flags) {
-  return check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0644), "open", path);
+  return check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0600), "open", path);
 }
 
 }  // namespace
 
-std::uint64_t Record::get_total_size() const {
-  return sizeof(RecordHeader) + key_size + metadata.size;
+Md5Digest compute_md5_digest(std::string_view value) {
+  Md5Digest digest{};
+  std::ranges::copy(compute_md5(value), digest.begin());
+  return digest;
 }
+
+std::uint64_t Record::get_total_size() const { return header_size + metadata.size; }
 
 Segment::Segment(std::filesystem::path path)
     : path_(std::move(path)),
       descriptor_(open_file(path_, O_RDWR | O_CREAT)),
       size_(std::filesystem::file_size(path_)) {
+  // An existing segment may be readable by other users.
+  check_system_call(fchmod(descriptor_, 0600), "fchmod", path_);
   if (size_ == 0) sync_directory(path_.parent_path());
 }
 
@@ -65,10 +78,13 @@ std::vector<std::pair<std::string, Record>> Segment::scan_records(bool may_be_to
   while (size_ - offset >= sizeof(RecordHeader)) {
     RecordHeader header;
     std::memcpy(&header, read_bytes(offset, sizeof(header)).data(), sizeof(header));
-    if (header.key_size > size_ - offset - sizeof(header)) break;
-    std::string key = read_bytes(offset + sizeof(header), header.key_size);
-    const Record record{offset, header.key_size, header.metadata};
-    if (compute_header_checksum(header, key) != header.checksum ||
+    Record record{offset,
+                  sizeof(header) + header.key_size + header.digest_size,
+                  {header.value_size, header.value_checksum, header.modified_unix_seconds}};
+    if (record.header_size > size_ - offset) break;
+    const std::string key_and_digest =
+        read_bytes(offset + sizeof(header), record.header_size - sizeof(header));
+    if (compute_header_checksum(header, key_and_digest) != header.checksum ||
         record.get_total_size() > size_ - offset) {
       break;
     }
@@ -79,7 +95,12 @@ std::vector<std::pair<std::string, Record>> Segment::scan_records(bool may_be_to
     offset += record.get_total_size();
     if (header.is_deleted != 0) continue;
     live_size_ += record.get_total_size();
-    records.emplace_back(std::move(key), record);
+    if (header.digest_size == 0) {
+      record.metadata.md5 = compute_md5_digest(read_value(record, 0, record.metadata.size));
+    } else {
+      key_and_digest.copy(record.metadata.md5.data(), record.metadata.md5.size(), header.key_size);
+    }
+    records.emplace_back(key_and_digest.substr(0, header.key_size), record);
   }
   if (offset == size_) return records;
   if (!may_be_torn) {
@@ -93,11 +114,17 @@ std::vector<std::pair<std::string, Record>> Segment::scan_records(bool may_be_to
 
 Record Segment::append_record(std::string_view key, std::string_view value,
                               ObjectMetadata metadata) {
-  RecordHeader header{.key_size = key.size(), .metadata = metadata};
-  header.checksum = compute_header_checksum(header, key);
-  const Record record{size_, key.size(), metadata};
-  write_bytes(size_, encode_header(header, key));
-  write_bytes(size_ + sizeof(header) + key.size(), value);
+  RecordHeader header{.key_size = static_cast<std::uint32_t>(key.size()),
+                      .digest_size = sizeof(Md5Digest),
+                      .value_size = metadata.size,
+                      .value_checksum = metadata.checksum,
+                      .modified_unix_seconds = metadata.modified_unix_seconds};
+  const std::string key_and_digest =
+      std::string(key).append(metadata.md5.data(), metadata.md5.size());
+  header.checksum = compute_header_checksum(header, key_and_digest);
+  const Record record{size_, sizeof(header) + key_and_digest.size(), metadata};
+  write_bytes(size_, encode_header(header, key_and_digest));
+  write_bytes(size_ + record.header_size, value);
   size_ += record.get_total_size();
   live_size_ += record.get_total_size();
   return record;
@@ -110,7 +137,7 @@ void Segment::delete_record(const Record& record) {
 
 std::string Segment::read_value(const Record& record, std::uint64_t offset,
                                 std::uint64_t length) const {
-  return read_bytes(record.offset + sizeof(RecordHeader) + record.key_size + offset, length);
+  return read_bytes(record.offset + record.header_size + offset, length);
 }
 
 void Segment::sync_file() {

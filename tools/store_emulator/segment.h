@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -8,16 +9,22 @@
 
 namespace fenceline::emulator {
 
+using Md5Digest = std::array<char, 16>;
+
 struct ObjectMetadata {
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
   std::int64_t modified_unix_seconds = 0;
+  Md5Digest md5{};
 };
+
+Md5Digest compute_md5_digest(std::string_view value);
 
 /// The location of one object in a segment.
 struct Record {
   std::uint64_t offset = 0;
-  std::uint64_t key_size = 0;
+  /// The bytes that precede the value, the key included.
+  std::uint64_t header_size = 0;
   ObjectMetadata metadata;
 
   std::uint64_t get_total_size() const;

@@ -1,5 +1,6 @@
 #include "store_emulator/segment_store.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/time/clock.h>
 #include <fmt/format.h>
 
@@ -11,11 +12,12 @@
 namespace fenceline::emulator {
 
 std::string format_etag(const ObjectMetadata& metadata) {
-  return fmt::format("\"{:016x}{:016x}\"", metadata.checksum, metadata.size);
+  return fmt::format("\"{}\"", absl::BytesToHexString({metadata.md5.data(), metadata.md5.size()}));
 }
 
 ObjectMetadata make_metadata(std::string_view value) {
-  return {value.size(), compute_checksum(value).value, absl::ToUnixSeconds(absl::Now())};
+  return {value.size(), compute_checksum(value).value, absl::ToUnixSeconds(absl::Now()),
+          compute_md5_digest(value)};
 }
 
 WriteOutcome check_precondition(const Precondition& precondition,

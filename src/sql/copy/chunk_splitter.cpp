@@ -9,7 +9,6 @@
 namespace fenceline {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::size_t kExtensionSizeOffset = kBinaryCopySignature.size() + sizeof(std::uint32_t);
 constexpr std::size_t kBinaryHeaderSize = kExtensionSizeOffset + sizeof(std::uint32_t);
 constexpr std::size_t kNotFound = std::string_view::npos;

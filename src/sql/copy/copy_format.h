@@ -13,6 +13,8 @@
 
 namespace fenceline {
 
+inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
 enum class CopyEncoding : std::uint8_t { kText, kCsv, kBinary };
 enum class CopyHeader : std::uint8_t { kAbsent, kPresent, kMatched };
 

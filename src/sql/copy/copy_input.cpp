@@ -94,11 +94,14 @@ Task<Status> CopyInput::start_parsing(std::string chunk) {
   const std::size_t max_pending_count =
       std::min(kMaxPendingChunkCount, runtime_.get_compute_thread_count());
   const std::size_t memory_size = chunk.size() * kParsingMemoryFactor;
-  PendingChunk pending;
+  // One chunk at a time suffices, so the memory of any further one is optional.
+  MemoryReservation optional_memory("COPY input", MemoryPriority::kOptional);
   while (!pending_chunks_.empty() &&
-         (pending_chunks_.size() > max_pending_count || !pending.memory.resize(memory_size))) {
+         (pending_chunks_.size() > max_pending_count || !optional_memory.resize(memory_size))) {
     CO_RETURN_IF_ERROR(co_await insert_oldest_chunk());
   }
+  PendingChunk pending{pending_chunks_.empty() ? MemoryReservation("COPY input")
+                                               : std::move(optional_memory)};
   CO_RETURN_IF_ERROR(pending.memory.resize(memory_size));
   asio::post(runtime_.get_compute_executor(),
              [format = format_, chunk = std::move(chunk),

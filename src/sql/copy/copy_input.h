@@ -12,7 +12,7 @@
 #include "common/runtime.h"
 #include "sql/copy/chunk_parser.h"
 #include "sql/copy/chunk_splitter.h"
-#include "sql/query/statement_planner.h"
+#include "sql/dialect/statement_planner.h"
 
 namespace fenceline {
 
@@ -45,7 +45,7 @@ class CopyInput {
   };
 
   struct PendingChunk {
-    MemoryReservation memory{"COPY input"};
+    MemoryReservation memory;
     AsyncValue<std::shared_ptr<ParsedChunk>> rows;
   };
 

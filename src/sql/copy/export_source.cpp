@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "catalog/table_scan.h"
-#include "common/event.h"
+#include "common/interruptible_wait.h"
 #include "common/memory_budget.h"
 
 namespace fenceline {
@@ -41,7 +41,7 @@ class QuerySource final : public ExportSource {
 Task<> read_block(ObjectCache& cache, ObjectReference object,
                   AsyncValue<Result<SharedBytes>> bytes) {
   const RequestOptions options{RequestClass::kScan};
-  Result<SharedBytes> result = co_await cache.read_uncached(object, options);
+  Result<SharedBytes> result = co_await CacheReader(cache).read_uncached(object, options);
   bytes.set(std::move(result));
 }
 
@@ -66,19 +66,22 @@ Result<std::vector<RowBatch>> decode_row_groups(const BlockReader& reader, const
 
 class TableSource final : public ExportSource {
  public:
-  TableSource(ObjectCache& cache, std::shared_ptr<const TableVersion> table,
-              std::vector<ColumnId> columns)
+  TableSource(ObjectCache& cache, const Interruption& interruption,
+              std::shared_ptr<const TableVersion> table, std::vector<ColumnId> columns)
       : cache_(cache),
+        interruption_(interruption),
         definition_(table->definition),
         columns_(std::move(columns)),
-        scan_(cache, std::move(table), columns_, {}),
+        scan_({cache, &interruption}, std::move(table), columns_, {}),
         partitions_(scan_.get_partitions()) {}
 
   Task<Result<std::optional<ChunkLoader>>> take_chunk() override {
     CO_RETURN_IF_ERROR(co_await start_reads());
     if (reads_.empty()) co_return std::nullopt;
     BlockRead& read = reads_.front();
-    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read.bytes.wait());
+    CO_ASSIGN_OR_RETURN(Result<SharedBytes> result,
+                        co_await wait_interruptibly(read.bytes, interruption_));
+    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, std::move(result));
     ChunkLoader loader = [&cache = cache_, definition = definition_, columns = columns_,
                           block = read.block, bytes,
                           row_groups = take_row_groups(read.remaining_row_groups)] {
@@ -137,6 +140,7 @@ class TableSource final : public ExportSource {
   }
 
   ObjectCache& cache_;
+  const Interruption& interruption_;
   std::shared_ptr<const TableDefinition> definition_;
   std::vector<ColumnId> columns_;
   TableScan scan_;
@@ -154,9 +158,10 @@ std::unique_ptr<ExportSource> make_query_source(
 }
 
 std::unique_ptr<ExportSource> make_table_source(ObjectCache& cache,
+                                                const Interruption& interruption,
                                                 std::shared_ptr<const TableVersion> table,
                                                 std::vector<ColumnId> columns) {
-  return std::make_unique<TableSource>(cache, std::move(table), std::move(columns));
+  return std::make_unique<TableSource>(cache, interruption, std::move(table), std::move(columns));
 }
 
 }  // namespace fenceline

@@ -13,6 +13,7 @@
 namespace fenceline {
 
 class ObjectCache;
+struct Interruption;
 struct TableVersion;
 
 /// The rows of COPY TO, in chunks whose size is bounded.
@@ -32,8 +33,9 @@ std::unique_ptr<ExportSource> make_query_source(
     std::function<Task<Result<std::optional<RowBatch>>>()> fetch_batch);
 
 /// Exports `columns` of `table` without a query plan. It reads each block with one request, and
-/// adds nothing to the cache.
+/// adds nothing to the cache. `interruption` must outlive the source.
 std::unique_ptr<ExportSource> make_table_source(ObjectCache& cache,
+                                                const Interruption& interruption,
                                                 std::shared_ptr<const TableVersion> table,
                                                 std::vector<ColumnId> columns);
 

@@ -54,12 +54,15 @@ class FieldEscaper {
   /// The field is the part of `output` from `start` on.
   void escape_field(std::string& output, std::size_t start, bool is_always_quoted) {
     const std::string_view field = std::string_view(output).substr(start);
+    // COPY FROM skips a byte order mark at the start of its input, unless it is quoted or escaped.
+    const bool has_mark = field.starts_with(kByteOrderMark);
     const bool needs_quotes = is_csv_ && (is_always_quoted || field == format_.null_text ||
                                           (format_.columns.size() == 1 && field == "\\."));
     const auto is_special = [&](char character) { return special_characters_.contains(character); };
-    if (!needs_quotes && std::ranges::none_of(field, is_special)) return;
+    if (!needs_quotes && !has_mark && std::ranges::none_of(field, is_special)) return;
     original_.assign(field);
     output.resize(start);
+    if (has_mark && !is_csv_) output.push_back('\\');
     is_csv_ ? append_quoted(output) : append_escaped(output);
   }
 

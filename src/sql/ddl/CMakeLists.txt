@@ -1,1 +1,1 @@
-fenceline_add_library(sql_ddl PUBLIC fenceline_sql_query)
+fenceline_add_library(sql_ddl PUBLIC fenceline_sql_dialect)

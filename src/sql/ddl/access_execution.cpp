@@ -19,22 +19,32 @@ std::unexpected<Error> make_undefined_user_error(std::string_view name) {
   return make_error(ErrorCode::kUndefinedObject, "role \"{}\" does not exist", name);
 }
 
-/// Returns the users and schemas for a change that only a superuser may make.
+/// Returns the users and schemas for a change. Errors: kInvalidAuthorization if the session's
+/// user was dropped during the wait for the lock.
+Task<Result<SystemDefinition>> lock_as_session_user(Environment& environment) {
+  CO_ASSIGN_OR_RETURN(SystemDefinition system,
+                      co_await lock_system_definition(environment.get_transaction()));
+  const SessionAuthorization& session_user = *environment.context.authorization;
+  const UserDefinition* user = system.find_user(session_user.identity.user);
+  if (user && user->id == session_user.user_id) co_return system;
+  co_return make_error(ErrorCode::kInvalidAuthorization, "role \"{}\" does not exist",
+                       session_user.identity.user);
+}
+
+/// Like `lock_as_session_user`, for a change that only a superuser may make.
 Task<Result<SystemDefinition>> lock_as_superuser(Environment& environment,
                                                  std::string_view action) {
   const SessionAuthorization& session_user = *environment.context.authorization;
   if (session_user.is_superuser) {
-    CO_ASSIGN_OR_RETURN(SystemDefinition system,
-                        co_await lock_system_definition(environment.get_transaction()));
+    CO_ASSIGN_OR_RETURN(SystemDefinition system, co_await lock_as_session_user(environment));
     // The attribute may have been revoked during the wait.
-    const UserDefinition* user = system.find_user(session_user.identity.user);
-    if (user && user->is_superuser) co_return system;
+    if (system.find_user(session_user.identity.user)->is_superuser) co_return system;
   }
   co_return make_error(ErrorCode::kInsufficientPrivilege, "must be superuser to {}", action);
 }
 
 /// Like `lock_as_superuser`, after every transaction that made a table depend on one of `names` has
-/// ended. The statement then sees those tables, whatever the isolation level.
+/// ended. The statement then sees those tables.
 Task<Result<SystemDefinition>> lock_for_drop(Environment& environment, std::string_view action,
                                              const std::vector<std::string>& names,
                                              decltype(&lock_schema) lock_name) {
@@ -158,13 +168,11 @@ std::unexpected<Error> make_undefined_schema_error(std::string_view name) {
 }
 
 Task<Result<UserId>> lock_referenced_user(Environment& environment, std::string name) {
-  const SessionAuthorization& session_user = *environment.context.authorization;
-  const bool is_session_user = name.empty();
-  if (is_session_user) name = session_user.identity.user;
-  CO_RETURN_IF_ERROR(co_await lock_user(environment.context, name, LockMode::kShared));
-  CO_ASSIGN_OR_RETURN(const auto system, co_await environment.load_latest_system());
-  const UserDefinition* user = system->find_user(name);
-  if (user && (!is_session_user || user->id == session_user.user_id)) co_return user->id;
+  StatementContext& context = environment.context;
+  if (name.empty()) name = context.authorization->identity.user;
+  CO_RETURN_IF_ERROR(co_await lock_user(context, name, LockMode::kShared));
+  const UserDefinition* user = context.authorization->system->find_user(name);
+  if (user) co_return user->id;
   co_return make_undefined_user_error(name);
 }
 
@@ -209,7 +217,7 @@ Task<Status> execute(Environment& environment, const DefineUser& statement) {
   const bool changes_only_own_password =
       is_own_role && !statement.is_superuser && !statement.can_login;
   Task<Result<SystemDefinition>> locking =
-      changes_only_own_password ? lock_system_definition(environment.get_transaction())
+      changes_only_own_password ? lock_as_session_user(environment)
                                 : lock_as_superuser(environment, "create or alter a role");
   CO_ASSIGN_OR_RETURN(SystemDefinition system, co_await std::move(locking));
   // This keeps at least one superuser who can log in.
@@ -220,7 +228,10 @@ Task<Status> execute(Environment& environment, const DefineUser& statement) {
   if (statement.is_new) CO_RETURN_IF_ERROR(add_user(system, name));
   const auto user = system.users.find(name);
   if (user == system.users.end()) co_return make_undefined_user_error(name);
-  CO_RETURN_IF_ERROR(apply_attributes(statement, user->second));
+  // Deriving the verifier of a password takes milliseconds.
+  const Runtime& runtime = environment.get_transaction().get_writer_services().runtime;
+  const auto apply = [&] { return apply_attributes(statement, user->second); };
+  CO_RETURN_IF_ERROR(co_await run_on(runtime.get_compute_executor(), apply));
   co_return co_await store_system_definition(environment.get_transaction(), system);
 }
 

@@ -22,13 +22,6 @@ Task<Result<std::optional<TableState>>> Environment::lock_owned_table(const Tabl
   co_return *std::move(table);
 }
 
-Task<Result<std::shared_ptr<const SystemDefinition>>> Environment::load_latest_system() const {
-  const std::shared_ptr<const CatalogSnapshot> snapshot = context.catalog->get_snapshot();
-  co_return co_await system_cache.load_definition(*context.catalog,
-                                                  get_transaction().get_writer_services().cache,
-                                                  *snapshot, context.transaction);
-}
-
 Task<Status> execute_statement(Environment& environment, const Statement& statement) {
   return std::visit([&](const auto& alternative) { return execute(environment, alternative); },
                     statement);

@@ -4,14 +4,15 @@
 #include <vector>
 
 #include "sql/ddl/ddl_statement.h"
+#include "sql/dialect/statement_planner.h"
 #include "sql/query/notice.h"
-#include "sql/query/statement_planner.h"
 #include "sql/query/system_table.h"
 #include "transaction/table_editor.h"
 
 namespace fenceline::ddl {
 
-/// What the execution of one statement uses. `context.transaction` is set.
+/// What the execution of one statement uses. `context.transaction` is set, and
+/// `context.snapshot` is the newest one at every isolation level.
 struct Environment {
   Transaction& get_transaction() const { return *context.transaction; }
 
@@ -22,12 +23,7 @@ struct Environment {
   Task<Result<std::optional<TableState>>> lock_owned_table(const TableName& name,
                                                            bool if_exists = false);
 
-  /// Returns the users and schemas as last committed, whatever the isolation level, with the
-  /// changes of the transaction.
-  Task<Result<std::shared_ptr<const SystemDefinition>>> load_latest_system() const;
-
   StatementContext context;
-  SystemDefinitionCache& system_cache;
   const StatementPlanner& planner;
   std::vector<Notice>& notices;
 };

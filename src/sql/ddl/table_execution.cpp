@@ -17,8 +17,8 @@ std::unexpected<Error> make_duplicate_relation_error(std::string_view name) {
   return make_error(ErrorCode::kDuplicateTable, "relation \"{}\" already exists", name);
 }
 
-Status check_creator(const SessionAuthorization& user, const SystemDefinition& system,
-                     const std::string& schema) {
+Status check_creator(const SessionAuthorization& user, const std::string& schema) {
+  const SystemDefinition& system = *user.system;
   const auto definition = system.schemas.find(schema);
   if (definition != system.schemas.end()) {
     const std::set<UserId>& creators = definition->second.creators;
@@ -41,11 +41,9 @@ Task<Result<std::string>> lock_target_schema(Environment& environment, const Tab
                            "no schema has been selected to create in");
     schema = schemas.front();
   }
-  const SessionAuthorization& user = *context.authorization;
-  CO_RETURN_IF_ERROR(check_creator(user, *user.system, schema));
+  CO_RETURN_IF_ERROR(check_creator(*context.authorization, schema));
   CO_RETURN_IF_ERROR(co_await lock_schema(context, schema, LockMode::kShared));
-  CO_ASSIGN_OR_RETURN(const auto system, co_await environment.load_latest_system());
-  CO_RETURN_IF_ERROR(check_creator(user, *system, schema));
+  CO_RETURN_IF_ERROR(check_creator(*context.authorization, schema));
   co_return schema;
 }
 

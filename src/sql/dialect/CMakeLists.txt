@@ -1,1 +1,1 @@
-fenceline_add_library(sql_dialect PUBLIC fenceline_sql_query duckdb PRIVATE nlohmann_json::nlohmann_json re2)
+fenceline_add_library(sql_dialect PUBLIC fenceline_sql_query PRIVATE nlohmann_json::nlohmann_json re2)

@@ -2,7 +2,8 @@
 
 #include <cstdint>
 
-#include "sql/dialect/duckdb_errors.h"
+#include "sql/dialect/sql_exception.h"
+#include "sql/query/lexer.h"
 
 namespace fenceline::dialect {
 
@@ -16,6 +17,21 @@ template <typename... Arguments>
 
 [[noreturn]] inline void throw_unsupported(std::string_view feature, std::uint32_t position = 0) {
   throw_error_at(position, ErrorCode::kFeatureNotSupported, "{} is not supported", feature);
+}
+
+/// Calls `function`, and turns what it throws into an error whose position counts the characters of
+/// `sql`.
+[[nodiscard]] Status catch_errors(std::string_view sql, auto function) {
+  try {
+    function();
+    return {};
+  } catch (const SqlException& exception) {
+    Error error = exception.get_error();
+    // The position may be one in the text of a default or a view.
+    const bool is_in_text = error.position != 0 && error.position - 1 <= sql.size();
+    error.position = is_in_text ? get_position(sql, sql.substr(error.position - 1)) : 0;
+    return std::unexpected(std::move(error));
+  }
 }
 
 }  // namespace fenceline::dialect

@@ -9,10 +9,12 @@
 
 #include "common/allocation_guard.h"
 #include "common/assertion.h"
-#include "sql/dialect/duckdb_conversion.h"
-#include "sql/dialect/duckdb_errors.h"
-#include "sql/dialect/duckdb_setup.h"
-#include "sql/engine/guarded_planning.h"
+#include "common/interruptible_wait.h"
+#include "common/memory_account.h"
+#include "sql/dialect/sql_exception.h"
+#include "sql/engine/duckdb_conversion.h"
+#include "sql/engine/duckdb_errors.h"
+#include "sql/engine/duckdb_setup.h"
 #include "sql/engine/parallel_workers.h"
 #include "sql/engine/query_memory.h"
 #include "sql/engine/scan/scan_function.h"
@@ -21,8 +23,8 @@
 namespace fenceline {
 namespace {
 
-/// We use DuckDB's internal headers, which match exactly one version of the library.
-constexpr std::string_view kDuckDbVersion = "v1.4.3";
+/// One long scan does not hold up all others.
+constexpr std::size_t kMinScanSlotCount = 2;
 /// Up to this many keys of a join prune by their values, and more only by their bounds.
 constexpr std::size_t kMaxJoinFilterSize = 1000;
 /// DuckDB counts 16 bytes for a string of any length, so its default can hold gigabytes.
@@ -32,7 +34,6 @@ constexpr std::size_t kTargetBatchSize = 16 << 20;
 constexpr std::size_t kParseTreeSizeFactor = 8;
 /// A fetch collects batches up to this size, which spreads the cost of its thread switches.
 constexpr std::size_t kTargetFetchSize = 512 << 10;
-constexpr Duration kInterruptionCheckInterval = std::chrono::milliseconds(20);
 
 /// DuckDB otherwise parses the default of a setting at each use, 5% of a small statement's time.
 void store_default_settings(duckdb::DBConfig& config) {
@@ -44,7 +45,6 @@ void store_default_settings(duckdb::DBConfig& config) {
 }
 
 std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
-  FENCELINE_ASSERT(duckdb::DuckDB::LibraryVersion() == kDuckDbVersion);
   duckdb::DBConfig config;
   config.options.maximum_threads = options.thread_count;
   // All threads are ours. See parallel_workers.h.
@@ -62,7 +62,6 @@ std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   store_default_settings(config);
   config.options.lock_configuration = true;
   auto database = std::make_unique<duckdb::DuckDB>(nullptr, &config);
-  prepare_guarded_planning(*database->instance);
   register_postgres_functions(*database->instance);
   register_scan_function(*database->instance);
   register_session_functions(*database->instance);
@@ -90,7 +89,10 @@ bool is_last_batch(const Result<std::optional<RowBatch>>& batch) { return !batch
 }  // namespace
 
 DuckDbInstance::DuckDbInstance(const EngineOptions& options)
-    : database_(open_database(options)), threads_(options.thread_count) {}
+    : database_(open_database(options)),
+      scan_slots_(
+          std::make_shared<ScanSlots>(std::max(kMinScanSlotCount, options.thread_count / 2))),
+      threads_(options.thread_count) {}
 
 class DuckDbStream::Query {
  public:
@@ -98,7 +100,7 @@ class DuckDbStream::Query {
       : instance_(instance),
         request_(std::move(request)),
         signal_(request_.state->progress_signal),
-        planning_guard_("planning", request_.state->context.interruption.get()) {}
+        planning_guard_("planning", request_.state->context.interruption.get(), &is_interrupted_) {}
 
   /// Thread-safe.
   void interrupt() {
@@ -160,6 +162,9 @@ class DuckDbStream::Query {
 
   /// Runs part of one task, and never waits.
   Progress run_step() {
+    const MemoryAccountScope scope(request_.state->context.memory);
+    if (const auto& account = request_.state->context.memory)
+      get_or_throw(account->check_overdraft());
     if (next_row_ < row_sizes_.size()) return Progress::kHasRows;
     if (request_.state->is_large) workers_->start_workers(1);
     if (!result_) {
@@ -192,20 +197,20 @@ class DuckDbStream::Query {
       }
       open_connection();
     }
+    const MemoryAccountScope scope(request_.state->context.memory);
     workers_ = ParallelWorkers::attach_to_executor(connection_->context->GetExecutor(),
                                                    instance_.get_threads(), signal_);
   }
 
   /// Also plans the query.
   void open_connection() {
+    const MemoryAccountScope scope(request_.state->context.memory);
     auto connection = std::make_unique<duckdb::Connection>(instance_.get_database());
     {
       const std::scoped_lock lock(connection_mutex_);
       connection_ = std::move(connection);
     }
     if (is_interrupted_) throw duckdb::InterruptException();
-    grant_small_statement_allowance();
-    prepare_guarded_planning(*connection_->context);
     get_or_throw(planning_guard_.call_function([&] { pending_ = plan_query(); }));
     if (pending_->HasError()) pending_->ThrowError();
   }
@@ -225,10 +230,7 @@ class DuckDbStream::Query {
     const StatementContext& context = request_.state->context;
     connection_->context->config.streaming_buffer_size = kStreamingBufferSize;
     connection_->context->registered_state->Insert(ExecutionState::kKey, request_.state);
-    set_execution_settings(
-        *connection_->context,
-        {context.settings->format_options, absl::ToUnixMicros(context.transaction_start_time),
-         absl::ToUnixMicros(context.statement_start_time)});
+    set_execution_settings(*connection_->context, make_execution_settings(context));
     // The parse tree comes from malloc, which the guard does not see.
     MemoryReservation parse_tree("parsing");
     get_or_throw(parse_tree.resize(kParseTreeSizeFactor * request_.sql.size()));
@@ -244,6 +246,7 @@ class DuckDbStream::Query {
   }
 
   Result<RowBatch> convert_next_rows() {
+    const MemoryAccountScope scope(request_.state->context.memory);
     const std::size_t first_row = next_row_;
     std::size_t batch_size = row_sizes_[next_row_++];
     RETURN_IF_ERROR(check_batch_size(batch_size));
@@ -312,7 +315,7 @@ Task<Result<std::optional<RowBatch>>> DuckDbStream::fetch_batch() {
     }
     if (!batches_.empty()) break;
     if (!next_batches_) start_fetch();
-    auto batches = co_await next_batches_->wait_until(make_deadline(kInterruptionCheckInterval));
+    auto batches = co_await next_batches_->wait_until(get_next_check_time(*context_.interruption));
     if (!batches) continue;
     batches_ = *std::move(batches);
     next_batches_.reset();

@@ -27,10 +27,12 @@ class DuckDbInstance {
   QueryThreads& get_threads() { return threads_; }
   CatalogCache& get_catalog_cache() { return catalog_cache_; }
   Executor get_read_executor() const { return threads_.get_read_executor(); }
+  std::shared_ptr<ScanSlots> get_scan_slots() const { return scan_slots_; }
 
  private:
   std::unique_ptr<duckdb::DuckDB> database_;
   CatalogCache catalog_cache_;
+  std::shared_ptr<ScanSlots> scan_slots_;
   QueryThreads threads_;
 };
 

@@ -13,6 +13,7 @@
 #include "sql/engine/progress_signal.h"
 #include "sql/engine/query_engine.h"
 #include "sql/engine/scan/row_estimator.h"
+#include "sql/engine/scan/scan_slots.h"
 
 namespace fenceline {
 
@@ -32,7 +33,7 @@ struct ExecutionState final : duckdb::ClientContextState {
   static constexpr const char* kKey = "fenceline_execution";
 
   ExecutionState(EngineServices engine_services, StatementContext statement_context)
-      : services(engine_services), context(std::move(statement_context)) {}
+      : services(std::move(engine_services)), context(std::move(statement_context)) {}
 
   void OnTaskStop(duckdb::ClientContext&) override { progress_signal->notify_driver(); }
 
@@ -43,12 +44,13 @@ struct ExecutionState final : duckdb::ClientContextState {
   std::shared_ptr<const CatalogObjects> objects;
   /// Null if `objects` is.
   std::shared_ptr<const TableSummaries> summaries;
-  /// Empty unless the statement reads fenceline.partitions.
-  std::map<QualifiedName, std::shared_ptr<const TableVersion>> partitioned_tables;
+  /// Empty unless the statement reads fenceline.partitions or fenceline.cache.
+  std::map<QualifiedName, std::shared_ptr<const TableVersion>> table_versions;
   /// Indexed by the argument of the scan function.
   std::vector<ScanSource> sources;
   /// Where a read continues after it has waited.
   Executor read_executor;
+  std::shared_ptr<ScanSlots> scan_slots;
   const std::shared_ptr<ProgressSignal> progress_signal = std::make_shared<ProgressSignal>();
   /// Set once the statement is known to be large enough for several threads.
   mutable std::atomic<bool> is_large = false;

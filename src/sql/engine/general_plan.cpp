@@ -2,9 +2,12 @@
 
 #include <absl/strings/str_split.h>
 
+#include <ranges>
+
 #include "common/concurrency.h"
-#include "sql/dialect/duckdb_conversion.h"
 #include "sql/engine/buffered_stream.h"
+#include "sql/engine/catalog/catalog_context.h"
+#include "sql/engine/duckdb_conversion.h"
 #include "sql/engine/duckdb_instance.h"
 #include "sql/engine/session_functions.h"
 #include "sql/engine/write/row_modification.h"
@@ -15,6 +18,8 @@ namespace {
 
 constexpr DataType kTextType{TypeId::kText};
 constexpr std::size_t kMaxConcurrentLoads = 32;
+/// Converting more would delay the other connections of the I/O thread.
+constexpr std::size_t kMaxInlineParameterSize = 4 << 10;
 
 QueryKind get_query_kind(const TranslatedStatement& statement) {
   if (statement.explain_mode != ExplainMode::kNone) return QueryKind::kExplain;
@@ -68,10 +73,10 @@ std::optional<std::string> find_required_string(const TranslatedStatement& state
 }
 
 /// With `table_name`, reads no version of a table that has another name.
-Task<Status> load_partitioned_tables(ExecutionState& state, std::optional<std::string> table_name,
-                                     Executor executor) {
+Task<Status> load_table_versions(ExecutionState& state, const StatementContext& context,
+                                 std::optional<std::string> table_name, Executor executor) {
   const auto list_entries = [&] {
-    std::vector<const TableEntry*> entries = list_tables(state.context);
+    std::vector<const TableEntry*> entries = list_tables(context);
     std::erase_if(entries, [&](const TableEntry* entry) {
       return table_name && entry->name.name != *table_name;
     });
@@ -80,19 +85,16 @@ Task<Status> load_partitioned_tables(ExecutionState& state, std::optional<std::s
   const std::vector<const TableEntry*> entries = co_await run_on(executor, list_entries);
   std::vector<Task<Result<std::shared_ptr<const TableVersion>>>> loads;
   loads.reserve(entries.size());
-  for (const TableEntry* entry : entries) loads.push_back(load_version(state.context, *entry));
+  for (const TableEntry* entry : entries) loads.push_back(load_version(context, *entry));
   CO_ASSIGN_OR_RETURN(const auto versions,
                       co_await await_all(std::move(loads), kMaxConcurrentLoads));
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    if (versions[index]->definition->partition_method != PartitionMethod::kNone)
-      state.partitioned_tables.emplace(entries[index]->name, versions[index]);
-  }
+  for (std::size_t index = 0; index < entries.size(); ++index)
+    state.table_versions.emplace(entries[index]->name, versions[index]);
   co_return Status();
 }
 
 bool needs_catalog_objects(const TranslatedStatement& statement, const PlanRelations& relations) {
-  return calls_catalog_function(statement.duckdb_sql) ||
-         std::ranges::any_of(relations.sources, [](const auto& source) {
+  return statement.reads_catalog || std::ranges::any_of(relations.sources, [](const auto& source) {
            const auto* view = std::get_if<const SystemView*>(&source);
            return view != nullptr && (*view)->needs_catalog_objects;
          });
@@ -125,7 +127,7 @@ Task<Result<std::unique_ptr<RowStream>>> format_explanation(RowStream& source) {
 
 GeneralPlan::GeneralPlan(EngineServices services, DuckDbInstance& duckdb,
                          TranslatedStatement statement, PlanRelations relations)
-    : services_(services),
+    : services_(std::move(services)),
       duckdb_(duckdb),
       statement_(std::move(statement)),
       relations_(std::move(relations)),
@@ -165,15 +167,32 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
                         {},
                         get_output_types(),
                         duckdb::make_shared_ptr<ExecutionState>(services_, context)};
-  for (std::size_t index = 0; index < parameters.size(); ++index) {
-    request.parameters.push_back(
-        to_duckdb_value(statement_.parameter_types[index], parameters[index]));
+  const auto convert_parameters = [&] {
+    std::vector<duckdb::Value> values;
+    for (const auto& [type, value] : std::views::zip(statement_.parameter_types, parameters))
+      values.push_back(to_duckdb_value(type, value));
+    return values;
+  };
+  if (get_values_size(parameters) > kMaxInlineParameterSize) {
+    request.parameters = co_await run_on(duckdb_.get_executor(), convert_parameters);
+  } else {
+    request.parameters = convert_parameters();
   }
   ExecutionState& state = *request.state;
   state.read_executor = duckdb_.get_read_executor();
-  if (needs_catalog_objects(statement_, relations_)) {
+  state.scan_slots = duckdb_.get_scan_slots();
+  const bool needs_objects = needs_catalog_objects(statement_, relations_);
+  const bool reads_view = std::ranges::any_of(relations_.sources, [](const auto& source) {
+    return std::holds_alternative<const SystemView*>(source);
+  });
+  StatementContext catalog_context = context;
+  if (context.latest_snapshot && (needs_objects || reads_view)) {
+    const auto make_context = [&] { return make_catalog_context(context); };
+    catalog_context = co_await run_on(duckdb_.get_executor(), make_context);
+  }
+  if (needs_objects) {
     CO_ASSIGN_OR_RETURN(const auto catalog, co_await duckdb_.get_catalog_cache().load_entry(
-                                                context, duckdb_.get_executor()));
+                                                catalog_context, duckdb_.get_executor()));
     state.objects = catalog->objects;
     state.summaries = catalog->summaries;
   }
@@ -183,12 +202,14 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
                           co_await open_table(context, relations_.dependencies[*index].name));
       state.sources.push_back(std::move(source));
     } else {
-      if (std::get<const SystemView*>(relation)->name == QualifiedName{"fenceline", "partitions"}) {
+      const QualifiedName& view_name = std::get<const SystemView*>(relation)->name;
+      if (view_name == QualifiedName{"fenceline", "partitions"} ||
+          view_name == QualifiedName{"fenceline", "cache"}) {
         std::optional<std::string> table_name;
         if (relations_.sources.size() == 1)
           table_name = find_required_string(statement_, parameters, "table_name");
-        CO_RETURN_IF_ERROR(
-            co_await load_partitioned_tables(state, std::move(table_name), duckdb_.get_executor()));
+        CO_RETURN_IF_ERROR(co_await load_table_versions(
+            state, catalog_context, std::move(table_name), duckdb_.get_executor()));
       }
       // A large catalog would delay the other connections of the I/O thread.
       const auto open = [&] { return open_view(state, *std::get<const SystemView*>(relation)); };

@@ -1,10 +1,16 @@
 #include "sql/engine/lifo_thread_pool.h"
 
+#include <absl/time/time.h>
+#include <fmt/format.h>
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/asio/execution.hpp>
+#include <fstream>
+#include <ranges>
 
 namespace fenceline {
 namespace {
@@ -12,6 +18,19 @@ namespace {
 namespace execution = asio::execution;
 
 thread_local const LifoThreadPool* current_pool = nullptr;
+
+Duration read_cpu_time(std::jthread& thread) {
+  clockid_t clock{};
+  timespec time{};
+  if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
+  return absl::ToChronoNanoseconds(absl::DurationFromTimespec(time));
+}
+
+bool is_runnable(pid_t thread_id) {
+  std::string status;
+  std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", thread_id)), status);
+  return status.contains(") R ");
+}
 
 }  // namespace
 
@@ -32,7 +51,7 @@ struct LifoThreadPool::PoolExecutor {
 
 LifoThreadPool::LifoThreadPool(std::string name, std::size_t thread_count, int niceness)
     : name_(std::move(name)), niceness_(niceness) {
-  for (std::size_t index = 0; index < thread_count; ++index) add_thread();
+  set_concurrency(thread_count);
 }
 
 LifoThreadPool::~LifoThreadPool() {
@@ -40,7 +59,7 @@ LifoThreadPool::~LifoThreadPool() {
     const std::scoped_lock lock(mutex_);
     is_stopped_ = true;
   }
-  for (std::condition_variable& wake_up : wake_ups_) wake_up.notify_one();
+  for (Worker& worker : workers_) worker.wake_up.notify_one();
   threads_.clear();
   // Destroying a function can push another.
   while (true) {
@@ -58,30 +77,61 @@ bool LifoThreadPool::has_queued_functions() const {
   return !functions_.empty();
 }
 
+std::size_t LifoThreadPool::count_long_functions(TimePoint time, Duration min_cpu_time) {
+  std::size_t count = 0;
+  for (auto&& [worker, thread] : std::views::zip(workers_, threads_)) {
+    std::unique_lock lock(mutex_);
+    const TimePoint start_time = worker.start_time;
+    lock.unlock();
+    if (start_time == kNoDeadline) continue;
+    const Duration cpu_time = read_cpu_time(thread);
+    if (std::exchange(worker.observed_start_time, start_time) != start_time) {
+      worker.observed_cpu_time = cpu_time;
+    } else if (start_time < time && (cpu_time - worker.observed_cpu_time >= min_cpu_time ||
+                                     !is_runnable(worker.thread_id))) {
+      ++count;
+    }
+  }
+  return count;
+}
+
+void LifoThreadPool::set_concurrency(std::size_t concurrency) {
+  while (threads_.size() < concurrency) add_thread();
+  const std::scoped_lock lock(mutex_);
+  for (; concurrency_ < concurrency && !idle_threads_.empty(); ++concurrency_) {
+    idle_threads_.back()->notify_one();
+    idle_threads_.pop_back();
+  }
+  concurrency_ = concurrency;
+}
+
 void LifoThreadPool::add_thread() {
-  threads_.emplace_back([this, &wake_up = wake_ups_.emplace_back()] {
+  const std::scoped_lock lock(mutex_);
+  threads_.emplace_back([this, &worker = workers_.emplace_back()] {
     pthread_setname_np(pthread_self(), name_.c_str());
     // Linux applies this to the calling thread only.
     setpriority(PRIO_PROCESS, 0, niceness_);
     current_pool = this;
-    run_functions(wake_up);
+    worker.thread_id = static_cast<pid_t>(syscall(SYS_gettid));
+    run_functions(worker);
   });
 }
 
 void LifoThreadPool::push_function(std::move_only_function<void()> function) {
   std::unique_lock lock(mutex_);
   functions_.push_back(std::move(function));
-  if (idle_threads_.empty()) return;
+  if (idle_threads_.empty() || running_count_ >= concurrency_) return;
   std::condition_variable* wake_up = idle_threads_.back();
   idle_threads_.pop_back();
   lock.unlock();
   wake_up->notify_one();
 }
 
-void LifoThreadPool::run_functions(std::condition_variable& wake_up) {
+void LifoThreadPool::run_functions(Worker& worker) {
+  std::condition_variable& wake_up = worker.wake_up;
   std::unique_lock lock(mutex_);
   while (!is_stopped_) {
-    if (functions_.empty()) {
+    if (functions_.empty() || running_count_ >= concurrency_) {
       idle_threads_.push_back(&wake_up);
       wake_up.wait(lock,
                    [&] { return is_stopped_ || !std::ranges::contains(idle_threads_, &wake_up); });
@@ -89,9 +139,13 @@ void LifoThreadPool::run_functions(std::condition_variable& wake_up) {
     }
     std::move_only_function<void()> function = std::move(functions_.front());
     functions_.pop_front();
+    ++running_count_;
+    worker.start_time = Clock::now();
     lock.unlock();
     std::exchange(function, nullptr)();
     lock.lock();
+    --running_count_;
+    worker.start_time = kNoDeadline;
   }
 }
 

@@ -57,6 +57,7 @@ void ParallelWorkers::post_worker() {
 }
 
 void ParallelWorkers::run_worker() {
+  const MemoryAccountScope scope(account_);
   const TimePoint slice_end = Clock::now() + QueryThreads::kTimeSlice;
   while (duckdb::shared_ptr<duckdb::Task> task = take_task()) {
     start_workers(0);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 
+#include "common/memory_budget.h"
 #include "sql/engine/progress_signal.h"
 #include "sql/engine/query_threads.h"
 
@@ -36,6 +37,8 @@ class ParallelWorkers : public std::enable_shared_from_this<ParallelWorkers> {
   const std::size_t max_worker_count_;
   const std::shared_ptr<ProgressSignal> signal_;
 
+  /// That of the creating thread.
+  const std::shared_ptr<MemoryAccount> account_ = MemoryAccountScope::get_current_account();
   std::mutex mutex_;
   /// Null once the statement has ended.
   duckdb::ProducerToken* queue_;

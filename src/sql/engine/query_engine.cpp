@@ -7,6 +7,7 @@
 #include "common/concurrency.h"
 #include "sql/engine/duckdb_instance.h"
 #include "sql/engine/general_plan.h"
+#include "sql/engine/partial/partial_requests.h"
 #include "sql/engine/scan/scan_function.h"
 #include "sql/engine/session_functions.h"
 #include "sql/engine/write/values_insert.h"
@@ -15,8 +16,11 @@
 namespace fenceline {
 namespace {
 
-/// Translating a longer statement would delay the other connections of the I/O thread.
+/// More work than these bounds would delay the other connections of the I/O thread. Each is that of
+/// about half a millisecond.
 constexpr std::size_t kMaxInlineStatementSize = 2048;
+constexpr std::size_t kMaxInlineBindingCost = 4096;
+constexpr std::size_t kMaxInlineSqlLength = std::size_t{32} << 10;
 
 using LoadedDefinitions = std::map<TableId, std::shared_ptr<const TableDefinition>>;
 
@@ -26,7 +30,7 @@ Privilege get_required_privilege(RelationUse use) {
   return kPrivileges[std::to_underlying(use)];
 }
 
-/// Resolves the relations of one translation. Translation cannot wait, so it fails at a table whose
+/// Resolves the relations of one statement. Binding cannot wait, so it fails at a table whose
 /// definition is not loaded, and is repeated once that is.
 class RelationResolver {
  public:
@@ -35,16 +39,14 @@ class RelationResolver {
 
   Result<Relation> resolve_relation(const std::string& schema, const std::string& name,
                                     RelationUse use) {
-    const TableName table_name{schema, name};
-    Relation relation{format_scan_call(relations.sources.size())};
+    TableName table_name{schema, name};
     if (const SystemView* view = find_system_view(table_name)) {
       if (use != RelationUse::kSelect) {
         return make_error(ErrorCode::kWrongObjectType, "cannot change the view \"{}\"", table_name);
       }
-      return resolve_view(*view, [&](const SystemView& source) {
-        relations.sources.emplace_back(&source);
-        return format_scan_call(relations.sources.size() - 1);
-      });
+      Relation relation = describe_view(*view);
+      if (view->query.empty()) relation.duckdb_sql = format_scan_call(scan_count_++);
+      return relation;
     }
     ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context_, table_name));
     const std::shared_ptr<const TableDefinition> definition = find_definition(*entry);
@@ -52,12 +54,9 @@ class RelationResolver {
       unloaded_table = entry;
       return make_error(ErrorCode::kInternal, "the definition of \"{}\" is not loaded", table_name);
     }
-    if (use != RelationUse::kSelect) relations.write_target = relations.dependencies.size();
-    relations.sources.emplace_back(relations.dependencies.size());
-    relations.dependencies.push_back(
-        {table_name, entry->id, definition, get_required_privilege(use)});
-    relation.primary_key_name = definition->primary_key_name;
-    relation.is_partitioned = definition->partition_method != PartitionMethod::kNone;
+    Relation relation{format_scan_call(scan_count_++)};
+    relation.table = {std::move(table_name), entry->id, definition, get_required_privilege(use)};
+    relation.columns.reserve(definition->columns.size());
     for (const ColumnDefinition& column : definition->columns) {
       relation.columns.push_back({column.name, column.type, column.default_expression,
                                   std::ranges::contains(definition->primary_key, column.id)});
@@ -65,7 +64,6 @@ class RelationResolver {
     return relation;
   }
 
-  PlanRelations relations;
   const TableEntry* unloaded_table = nullptr;
 
  private:
@@ -78,79 +76,117 @@ class RelationResolver {
 
   const StatementContext& context_;
   const LoadedDefinitions& definitions_;
+  std::size_t scan_count_ = 0;
 };
+
+/// Lists the scans in the order in which `RelationResolver` has numbered them.
+PlanRelations list_relations(const dialect::BoundStatement& statement) {
+  PlanRelations relations;
+  for (const Relation* relation : statement.relations) {
+    if (const std::optional<TableDependency>& table = relation->table) {
+      if (table->privileges != kSelectPrivilege)
+        relations.write_target = relations.dependencies.size();
+      relations.sources.emplace_back(relations.dependencies.size());
+      relations.dependencies.push_back(*table);
+    } else if (relation->view_query.empty()) {
+      relations.sources.emplace_back(
+          find_system_view({relation->view_name->schema, relation->view_name->name}));
+    }
+  }
+  return relations;
+}
+
+/// Calls `function` within the memory budget and the time limit of the statement.
+template <typename Function>
+auto call_guarded(std::string_view purpose, const Interruption* interruption, Function function)
+    -> decltype(function()) {
+  decltype(function()) result;
+  AllocationGuard guard(purpose, interruption);
+  RETURN_IF_ERROR(guard.call_function([&] { result = function(); }));
+  return result;
+}
+
+/// Whether an attempt within the bounds of the I/O thread must be repeated without them.
+bool exceeds_bounds(const auto& result) {
+  return !result && result.error().code == ErrorCode::kStatementTooComplex;
+}
 
 }  // namespace
 
 QueryEngine::QueryEngine(EngineServices services, const EngineOptions& options)
-    : services_(services), duckdb_(std::make_unique<DuckDbInstance>(options)) {}
+    : services_(std::move(services)), duckdb_(std::make_unique<DuckDbInstance>(options)) {}
 
 QueryEngine::~QueryEngine() = default;
 
-Task<Result<std::shared_ptr<QueryPlan>>> QueryEngine::prepare(
-    std::string_view sql, std::span<const DataType> parameter_types,
-    const StatementContext& context) {
-  const Executor executor = co_await choose_parsing_executor(sql);
-  CO_ASSIGN_OR_RETURN(auto plan,
-                      co_await plan_values_insert(sql, parameter_types, context, executor, *this));
-  if (plan) co_return plan;
-  co_return co_await plan_for_duckdb(sql, parameter_types, context);
+Task<Result<SharedBytes>> QueryEngine::answer_partial_request(std::string body,
+                                                              RequestOptions options) {
+  // A refusal must arrive before the asking server gives up, and takes this one for stalled.
+  const TimePoint now = Clock::now();
+  const Deadline deadline = now + (options.deadline - now) / 2;
+  const auto compute_reply = [&] {
+    return compute_partial_reply(services_.cache, duckdb_->get_database(), body, deadline);
+  };
+  co_return co_await run_on(duckdb_->get_threads().get_partial_executor(), compute_reply);
 }
 
 Task<Status> QueryEngine::check_syntax(std::string_view sql, const Interruption* interruption) {
-  const auto parse = [&]() -> Status {
-    Status status;
-    AllocationGuard guard("parsing", interruption);
-    RETURN_IF_ERROR(guard.call_function([&] { status = check_query_syntax(sql); }));
-    return status;
+  const auto parse = [&] {
+    return call_guarded("parsing", interruption, [&] { return dialect::check_query_syntax(sql); });
   };
-  const Executor executor = co_await choose_parsing_executor(sql);
-  co_return co_await run_on(executor, parse);
+  if (sql.size() <= kMaxInlineStatementSize) co_return parse();
+  co_return co_await run_on(duckdb_->get_executor(), parse);
 }
 
-Task<Executor> QueryEngine::choose_parsing_executor(std::string_view sql) const {
-  if (sql.size() > kMaxInlineStatementSize) co_return duckdb_->get_executor();
-  co_return co_await asio::this_coro::executor;
-}
-
-Task<Result<std::shared_ptr<QueryPlan>>> QueryEngine::plan_for_duckdb(
+Task<Result<BoundStatementPointer>> QueryEngine::bind_statement(
     std::string_view sql, std::span<const DataType> parameter_types,
     const StatementContext& context) {
-  const Executor executor = co_await choose_parsing_executor(sql);
   LoadedDefinitions definitions;
+  bool is_inline = sql.size() <= kMaxInlineStatementSize;
   while (true) {
     RelationResolver resolver(context, definitions);
-    const TranslationContext translation{
-        std::bind_front(&RelationResolver::resolve_relation, &resolver), get_session_functions(),
-        parameter_types};
-    const auto translate = [&]() -> Result<TranslatedStatement> {
-      Result<TranslatedStatement> result;
-      AllocationGuard guard("planning", context.interruption.get());
-      RETURN_IF_ERROR(guard.call_function([&] { result = translate_statement(sql, translation); }));
-      return result;
+    const BindingContext binding{
+        [&](const auto&... arguments) { return resolver.resolve_relation(arguments...); },
+        get_session_functions(), parameter_types, context.settings->format_options,
+        is_inline ? kMaxInlineBindingCost : kMaxBindingCost};
+    const auto bind = [&] { return dialect::bind_statement(sql, binding); };
+    const auto bind_guarded = [&] {
+      return call_guarded("planning", context.interruption.get(), bind);
     };
-    Result<TranslatedStatement> statement = co_await run_on(executor, translate);
+    Result<BoundStatementPointer> statement;
+    if (is_inline) {
+      statement = bind();
+    } else {
+      statement = co_await run_on(duckdb_->get_executor(), bind_guarded);
+    }
     if (const TableEntry* entry = resolver.unloaded_table) {
       CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
       definitions[entry->id] = version->definition;
-      continue;
+    } else if (!std::exchange(is_inline, false) || !exceeds_bounds(statement)) {
+      co_return statement;
     }
-    if (!statement) co_return std::unexpected(std::move(statement).error());
-    for (const ResultColumn& column : statement->result_columns) {
-      if (column.type.id == TypeId::kRecord ||
-          (column.type.is_array && is_catalog_type(column.type))) {
-        co_return make_error(ErrorCode::kFeatureNotSupported,
-                             "a result of type {} is not supported", column.type);
-      }
-    }
-    if (statement->explain_mode == ExplainMode::kAnalyze &&
-        statement->kind != RelationUse::kSelect) {
-      co_return make_error(ErrorCode::kFeatureNotSupported,
-                           "EXPLAIN ANALYZE is supported only for SELECT");
-    }
-    co_return std::make_shared<GeneralPlan>(services_, *duckdb_, *std::move(statement),
-                                            std::move(resolver.relations));
   }
+}
+
+Task<Result<std::shared_ptr<QueryPlan>>> QueryEngine::plan_statement(
+    BoundStatementPointer statement, const StatementContext& context) {
+  if (auto plan = plan_values_insert(statement, *this)) co_return plan;
+  co_return co_await plan_for_duckdb(std::move(statement), context);
+}
+
+Task<Result<std::shared_ptr<QueryPlan>>> QueryEngine::plan_for_duckdb(
+    BoundStatementPointer statement, const StatementContext& context) {
+  const auto translate = [&] {
+    return call_guarded("planning", context.interruption.get(),
+                        [&] { return translate_statement(*statement); });
+  };
+  const bool is_inline = statement->cost <= kMaxInlineBindingCost;
+  Result<TranslatedStatement> translated;
+  if (is_inline) translated = translate_statement(*statement, kMaxInlineSqlLength);
+  if (!is_inline || exceeds_bounds(translated))
+    translated = co_await run_on(duckdb_->get_executor(), translate);
+  if (!translated) co_return std::unexpected(std::move(translated).error());
+  co_return std::make_shared<GeneralPlan>(services_, *duckdb_, *std::move(translated),
+                                          list_relations(*statement));
 }
 
 }  // namespace fenceline

@@ -1,12 +1,12 @@
 #include "sql/engine/query_memory.h"
 
-#include <absl/cleanup/cleanup.h>
-
-#include <atomic>
+#include <algorithm>
+#include <cstring>
 #include <duckdb/common/allocator.hpp>
 #include <duckdb/main/config.hpp>
 
-#include "common/memory_budget.h"
+#include "common/allocation_guard.h"
+#include "common/memory_account.h"
 
 namespace fenceline {
 namespace {
@@ -16,50 +16,63 @@ using duckdb::data_ptr_t;
 using duckdb::idx_t;
 using duckdb::PrivateAllocatorData;
 
-constexpr std::size_t kSmallStatementSize = 512 << 10;
-constexpr std::size_t kMinPurgeSize = 64 << 20;
+/// Precedes each allocation, because any thread may free it. Null if it is charged to no account.
+using AllocationHeader = std::shared_ptr<MemoryAccount>;
 
-thread_local std::size_t small_statement_allowance = 0;
-
-/// Counts `size` bytes as allocated, unless `allocate` throws.
-data_ptr_t allocate_within_limit(std::size_t size, auto allocate) {
-  const bool is_small = size <= small_statement_allowance;
-  small_statement_allowance = is_small ? small_statement_allowance - size : 0;
-  const Status status = reserve_memory(
-      size, is_small ? MemoryPriority::kSmall : MemoryPriority::kNormal, "a running statement");
-  if (!status) throw duckdb::OutOfMemoryException(status.error().message);
-  absl::Cleanup release = [size] { release_memory(size); };
-  data_ptr_t pointer = allocate();
-  if (pointer != nullptr) std::move(release).Cancel();
-  return pointer;
+Status reserve_allocation(const AllocationHeader& account, std::size_t size) {
+  constexpr std::string_view kPurpose = "a running statement";
+  // DuckDB's destructors allocate vectors, and an exception there would end the process.
+  constexpr std::size_t kMaxVectorSize = 64 << 10;
+  if (!account) {
+    return reserve_memory(
+        size, size > kMaxVectorSize ? MemoryPriority::kNormal : MemoryPriority::kOverdraft,
+        kPurpose);
+  }
+  if (size > kMaxVectorSize) return account->reserve(size, MemoryPriority::kNormal, kPurpose);
+  account->reserve_or_overdraw(size, kPurpose);
+  return {};
 }
 
-/// DuckDB's jemalloc keeps freed memory resident in each of its arenas, in total several times the
-/// budget. This returns it to the system whenever a quarter of the budget has been freed.
-void release_allocation(std::size_t size) {
-  static std::atomic<std::size_t> freed_size;
-  release_memory(size);
-  const std::size_t threshold = std::max(get_memory_budget() / 4, kMinPurgeSize);
-  if ((freed_size += size) >= threshold && freed_size.exchange(0) >= threshold)
-    Allocator::FlushAll();
+void release_allocation(const AllocationHeader& account, std::size_t size) {
+  account ? account->release(size, MemoryPriority::kNormal) : release_memory(size);
+}
+
+data_ptr_t allocate_data(PrivateAllocatorData*, idx_t size) {
+  AllocationHeader account = MemoryAccountScope::get_current_account();
+  const Status status = reserve_allocation(account, size);
+  if (!status) throw duckdb::OutOfMemoryException(status.error().message);
+  // DuckDB's default is malloc. A guard must not count these bytes a second time.
+  const UnguardedScope scope;
+  auto* header =
+      static_cast<data_ptr_t>(operator new(sizeof(AllocationHeader) + size, std::nothrow));
+  if (header == nullptr) {
+    release_allocation(account, size);
+    return nullptr;
+  }
+  new (header) AllocationHeader(std::move(account));
+  return header + sizeof(AllocationHeader);
+}
+
+void free_data(PrivateAllocatorData*, data_ptr_t pointer, idx_t size) {
+  data_ptr_t header = pointer - sizeof(AllocationHeader);
+  auto* account = std::launder(reinterpret_cast<AllocationHeader*>(header));
+  release_allocation(*account, size);
+  std::destroy_at(account);
+  const UnguardedScope scope;
+  operator delete(header);
+}
+
+data_ptr_t reallocate_data(PrivateAllocatorData* data, data_ptr_t pointer, idx_t old_size,
+                           idx_t size) {
+  data_ptr_t result = allocate_data(data, size);
+  if (result == nullptr) return nullptr;
+  std::memcpy(result, pointer, std::min(old_size, size));
+  free_data(data, pointer, old_size);
+  return result;
 }
 
 duckdb::unique_ptr<Allocator> make_limited_allocator() {
-  return duckdb::make_uniq<Allocator>(
-      [](PrivateAllocatorData* data, idx_t size) {
-        return allocate_within_limit(size, [&] { return Allocator::DefaultAllocate(data, size); });
-      },
-      [](PrivateAllocatorData* data, data_ptr_t pointer, idx_t size) {
-        Allocator::DefaultFree(data, pointer, size);
-        release_allocation(size);
-      },
-      [](PrivateAllocatorData* data, data_ptr_t pointer, idx_t old_size, idx_t size) {
-        data_ptr_t result = allocate_within_limit(
-            size, [&] { return Allocator::DefaultReallocate(data, pointer, old_size, size); });
-        if (result != nullptr) release_allocation(old_size);
-        return result;
-      },
-      nullptr);
+  return duckdb::make_uniq<Allocator>(allocate_data, free_data, reallocate_data, nullptr);
 }
 
 }  // namespace
@@ -72,7 +85,5 @@ void limit_query_memory(duckdb::DBConfig& config) {
   config.allocator = make_limited_allocator();
   config.options.maximum_memory = std::min(get_memory_budget(), std::size_t{1} << 60);
 }
-
-void grant_small_statement_allowance() { small_statement_allowance = kSmallStatementSize; }
 
 }  // namespace fenceline

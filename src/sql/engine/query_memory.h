@@ -6,13 +6,9 @@ struct DBConfig;
 
 namespace fenceline {
 
-/// Charges DuckDB's allocators to the memory budget. DuckDB's own limit covers only its buffer
-/// pool; this one adds the strings of vectors and the states of aggregates. It applies to the whole
-/// process, as DuckDB's default allocator does.
+/// Charges DuckDB's allocators to the current `MemoryAccount`. DuckDB's own limit covers only its
+/// buffer pool; this one adds the strings of vectors and the states of aggregates. It applies to
+/// the whole process, as DuckDB's default allocator does.
 void limit_query_memory(duckdb::DBConfig& config);
-
-/// Gives MemoryPriority::kSmall to the next allocations of this thread, up to what a trivial
-/// statement needs.
-void grant_small_statement_allowance();
 
 }  // namespace fenceline

@@ -9,7 +9,8 @@
 namespace fenceline {
 
 /// The low-priority threads of the general path. Planning and some operators occupy a thread to
-/// their end, so threads are added while work waits for one. Thread-safe.
+/// their end, so each such function gets an additional thread. A backlog of short ones does not,
+/// because further threads would only take CPU time from lookups. Thread-safe.
 class QueryThreads {
  public:
   /// After this long, a statement lets any waiting statement have its thread.
@@ -23,19 +24,24 @@ class QueryThreads {
   /// Continues scans' reads. It is separate because DuckDB busy-waits for those of a recursive
   /// query.
   Executor get_read_executor() const { return read_loop_.get_executor(); }
+  /// Computes partial aggregates for other servers, in the order of their requests.
+  Executor get_partial_executor() const { return partial_loop_.get_executor(); }
+
   /// Runs the further tasks of large statements. No statement depends on these threads.
   LifoThreadPool& get_worker_pool() { return worker_pool_; }
   std::size_t get_worker_count() const { return worker_count_; }
 
  private:
-  void add_threads_while_blocked(const std::stop_token& stop_token);
+  void adjust_concurrency(const std::stop_token& stop_token);
 
   const std::size_t worker_count_;
   /// Stops after `pool_`, whose statements wait for the tasks on it.
   LifoThreadPool worker_pool_;
+  const std::size_t base_concurrency_;
   LifoThreadPool pool_;
   const Executor executor_ = pool_.get_executor();
   EventLoop read_loop_;
+  EventLoop partial_loop_;
   std::jthread monitor_;
 };
 

@@ -7,11 +7,11 @@
 
 #include "catalog/catalog_snapshot.h"
 #include "schema/array_text.h"
-#include "sql/dialect/duckdb_conversion.h"
-#include "sql/dialect/duckdb_errors.h"
 #include "sql/dialect/functions/function_catalog.h"
-#include "sql/dialect/functions/interruption.h"
+#include "sql/dialect/sql_exception.h"
+#include "sql/engine/duckdb_conversion.h"
 #include "sql/engine/execution_state.h"
+#include "sql/engine/functions/interruption.h"
 #include "sql/query/name_resolution.h"
 
 namespace fenceline {
@@ -49,7 +49,7 @@ Value sleep_for_seconds(const FunctionCall& call) {
   const std::chrono::duration<double> duration(std::get<double>(call.arguments[0]));
   const TimePoint start_time = Clock::now();
   while (duration > Clock::now() - start_time) {
-    dialect::check_interruption();
+    check_statement_limits();
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
   return "";
@@ -102,6 +102,7 @@ struct FunctionTable {
         signature.duckdb_sql += fmt::format("{}{{{}}}", index == 0 ? "" : ", ", index);
       }
       signature.duckdb_sql += ")";
+      signature.reads_catalog = prefix == kCatalogFunctionPrefix;
     }
   }
 
@@ -114,6 +115,7 @@ const FunctionTable& get_function_table() {
   static const FunctionTable table = [] {
     FunctionTable result;
     result.add_functions(kSessionFunctionPrefix, declare_session_functions());
+    result.add_functions(kSessionFunctionPrefix, declare_pool_functions());
     result.add_functions(kCatalogFunctionPrefix, declare_catalog_functions());
     return result;
   }();
@@ -126,7 +128,8 @@ void call_function(const SessionFunction& function, const FunctionSignature& sig
   const ExecutionState& execution = get_execution_state(state.GetContext());
   const bool is_constant = input.AllConstant() && !function.is_volatile;
   for (duckdb::idx_t row = 0; row < (is_constant ? 1 : input.size()); ++row) {
-    FunctionCall call{execution.context, execution.objects.get(), execution.summaries.get()};
+    FunctionCall call{execution.context, execution.services, execution.objects.get(),
+                      execution.summaries.get()};
     for (const DataType& type : signature.argument_types) {
       call.arguments.push_back(from_duckdb_value(type, input.GetValue(call.arguments.size(), row)));
     }
@@ -164,8 +167,9 @@ std::span<const FunctionSignature> get_session_functions() {
   return get_function_table().signatures;
 }
 
-bool calls_catalog_function(std::string_view duckdb_sql) {
-  return duckdb_sql.contains(kCatalogFunctionPrefix);
+bool is_session_function(std::string_view duckdb_name) {
+  return duckdb_name.starts_with(kSessionFunctionPrefix) ||
+         duckdb_name.starts_with(kCatalogFunctionPrefix);
 }
 
 }  // namespace fenceline

@@ -15,6 +15,7 @@ class DatabaseInstance;
 namespace fenceline {
 
 struct CatalogObjects;
+struct EngineServices;
 struct TableSummaries;
 
 /// The inputs of one evaluation.
@@ -28,6 +29,7 @@ struct FunctionCall {
   }
 
   const StatementContext& context;
+  const EngineServices& services;
   /// Both may be null, except for the functions of `declare_catalog_functions`.
   const CatalogObjects* objects;
   const TableSummaries* summaries;
@@ -41,16 +43,20 @@ struct SessionFunction {
   Value (*evaluate)(const FunctionCall&);
   /// If true, the result is NULL, without a call, when an argument is NULL.
   bool is_strict = true;
-  /// If true, it is called for each row, never during planning, and may use `check_interruption`.
+  /// If true, it is called for each row, never during planning, and may use
+  /// `check_statement_limits`.
   bool is_volatile = false;
 };
 
 /// In catalog/.
 std::vector<SessionFunction> declare_catalog_functions();
+/// In pool_functions.cpp.
+std::vector<SessionFunction> declare_pool_functions();
 
 void register_session_functions(duckdb::DatabaseInstance& database);
 std::span<const FunctionSignature> get_session_functions();
-/// Whether `duckdb_sql` may call a function that reads `CatalogObjects`.
-bool calls_catalog_function(std::string_view duckdb_sql);
+
+/// Whether `duckdb_name` is that of a function that reads the session or the catalog.
+bool is_session_function(std::string_view duckdb_name);
 
 }  // namespace fenceline

@@ -8,11 +8,10 @@
 #include "schema/text_format.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/engine/session_functions.h"
+#include "sql/query/name_resolution.h"
 
 namespace fenceline {
 namespace {
-
-using AddScan = std::function<std::string(const SystemView&)>;
 
 const SystemView* find_view(std::span<const SystemView> views, const TableName& name) {
   const QualifiedName full_name{name.schema.empty() ? "pg_catalog" : name.schema, name.name};
@@ -20,32 +19,18 @@ const SystemView* find_view(std::span<const SystemView> views, const TableName& 
   return view == views.end() ? nullptr : &*view;
 }
 
-Result<Relation> resolve_view(std::span<const SystemView> views, const SystemView& view,
-                              const AddScan& add_scan);
-
-Result<TranslatedStatement> translate_view(std::span<const SystemView> views,
-                                           const SystemView& view, const AddScan& add_scan) {
-  const auto resolve_relation = [&](const std::string& schema, const std::string& name,
-                                    RelationUse) {
-    const SystemView* source = find_view(views, {schema, name});
+/// `view` has a query, which reads only `views`.
+std::vector<ResultColumn> find_query_columns(std::span<const SystemView> views,
+                                             const SystemView& view) {
+  const auto resolve_relation = [&](std::string_view schema, std::string_view name, RelationUse) {
+    const SystemView* source = find_view(views, {std::string(schema), std::string(name)});
     FENCELINE_ASSERT(source != nullptr);
-    return resolve_view(views, *source, add_scan);
+    return describe_view(*source);
   };
-  return translate_statement(view.query, {resolve_relation, get_session_functions()});
-}
-
-Result<Relation> resolve_view(std::span<const SystemView> views, const SystemView& view,
-                              const AddScan& add_scan) {
-  Relation relation;
-  for (const ResultColumn& column : view.columns)
-    relation.columns.push_back({column.name, column.type});
-  if (view.query.empty()) {
-    relation.duckdb_sql = add_scan(view);
-  } else {
-    ASSIGN_OR_RETURN(const TranslatedStatement statement, translate_view(views, view, add_scan));
-    relation.duckdb_sql = fmt::format("({})", statement.duckdb_sql);
-  }
-  return relation;
+  const auto statement =
+      dialect::bind_statement(view.query, {resolve_relation, get_session_functions()});
+  FENCELINE_ASSERT(statement.has_value());
+  return (*statement)->get_result_columns();
 }
 
 std::vector<SystemView> declare_views() {
@@ -54,12 +39,7 @@ std::vector<SystemView> declare_views() {
        {declare_fenceline_views, declare_relation_catalogs, declare_type_catalogs,
         declare_server_catalogs, declare_empty_catalogs, declare_derived_views}) {
     for (SystemView& view : declare()) {
-      if (!view.query.empty()) {
-        const auto statement =
-            translate_view(views, view, [](const SystemView& source) { return source.name.name; });
-        FENCELINE_ASSERT(statement.has_value());
-        view.columns = statement->result_columns;
-      }
+      if (!view.query.empty()) view.columns = find_query_columns(views, view);
       views.push_back(std::move(view));
     }
   }
@@ -110,11 +90,16 @@ const std::vector<SystemView>& get_system_views() {
 }
 
 const SystemView* find_system_view(const TableName& name) {
-  return find_view(get_system_views(), name);
+  const bool may_be_view =
+      name.schema.empty() ? name.name.starts_with("pg_") : is_system_schema(name.schema);
+  return may_be_view ? find_view(get_system_views(), name) : nullptr;
 }
 
-Result<Relation> resolve_view(const SystemView& view, const AddScan& add_scan) {
-  return resolve_view(get_system_views(), view, add_scan);
+Relation describe_view(const SystemView& view) {
+  Relation relation{.view_name = &view.name, .view_query = view.query};
+  for (const ResultColumn& column : view.columns)
+    relation.columns.push_back({column.name, column.type});
+  return relation;
 }
 
 }  // namespace fenceline

@@ -71,10 +71,8 @@ const std::vector<SystemView>& get_system_views();
 /// An unqualified `name` is searched in pg_catalog. Returns null if there is no such view.
 const SystemView* find_system_view(const TableName& name);
 
-/// Returns the FROM item of `view`. `add_scan` is called for each view without a query that this
-/// reads, and returns the FROM item that scans it.
-Result<Relation> resolve_view(const SystemView& view,
-                              const std::function<std::string(const SystemView&)>& add_scan);
+/// Leaves `Relation::duckdb_sql` empty.
+Relation describe_view(const SystemView& view);
 
 // The declarations, in catalog/.
 std::vector<SystemView> declare_fenceline_views();

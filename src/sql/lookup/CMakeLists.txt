@@ -1,1 +1,1 @@
-fenceline_add_library(sql_lookup PUBLIC fenceline_sql_query fenceline_catalog)
+fenceline_add_library(sql_lookup PUBLIC fenceline_sql_dialect fenceline_catalog)

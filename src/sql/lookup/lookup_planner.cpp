@@ -1,23 +1,25 @@
 #include "sql/lookup/lookup_planner.h"
 
-#include <absl/strings/match.h>
-
 #include <ranges>
 
-#include "catalog/catalog_snapshot.h"
 #include "common/metrics.h"
-#include "sql/lookup/aggregation.h"
-#include "sql/lookup/lookup_execution.h"
-#include "sql/query/name_resolution.h"
+#include "sql/dialect/sql_exception.h"
+#include "sql/lookup/execution.h"
 
 namespace fenceline {
 namespace {
 
 using StreamResult = Result<std::unique_ptr<RowStream>>;
 
+/// Bounds the choice of access paths, which cannot yield.
+constexpr std::size_t kMaxStatementCost = 20'000;
+/// Nor can the parsing of an array.
+constexpr std::size_t kMaxParameterSize = 32 << 10;
+
 class SingleBatchStream final : public RowStream {
  public:
-  explicit SingleBatchStream(std::optional<RowBatch> rows) : rows_(std::move(rows)) {}
+  SingleBatchStream(std::optional<RowBatch> rows, MemoryReservation memory)
+      : rows_(std::move(rows)), memory_(std::move(memory)) {}
 
   Task<Result<std::optional<RowBatch>>> fetch_batch() override {
     co_return std::exchange(rows_, std::nullopt);
@@ -26,10 +28,11 @@ class SingleBatchStream final : public RowStream {
 
  private:
   std::optional<RowBatch> rows_;
+  MemoryReservation memory_;
 };
 
 /// Gives the rows of the general engine the types that the lookup has described. They differ where
-/// the engine holds an aggregate of type numeric with a fixed precision.
+/// the engine holds an unconstrained numeric with a fixed precision.
 class FallbackStream final : public RowStream {
  public:
   FallbackStream(std::unique_ptr<RowStream> rows, const QueryPlan& general_plan,
@@ -51,7 +54,11 @@ class FallbackStream final : public RowStream {
         co_return make_error(ErrorCode::kInternal, "result column \"{}\" has type {}, expected {}",
                              target.name, source.type, target.type);
       }
-      values = lookup::convert_to_unconstrained(*values, source.type.scale);
+      auto texts = std::make_shared<ColumnVector>(PhysicalType::kBytes);
+      for (std::size_t row = 0; row < values->size(); ++row)
+        lookup::append_datum(*texts, lookup::load_datum(*values, row, source.type.scale),
+                             target.type);
+      values = std::move(texts);
     }
     co_return batch;
   }
@@ -63,55 +70,34 @@ class FallbackStream final : public RowStream {
   std::span<const ResultColumn> target_columns_;
 };
 
-/// The parts of a plan that do not depend on how it runs.
-class ReadOnlyPlan : public QueryPlan {
+class LookupPlan final : public QueryPlan {
  public:
-  QueryKind get_kind() const final { return kind_; }
-  const std::vector<DataType>& get_parameter_types() const final { return parameter_types_; }
-  const std::vector<ResultColumn>& get_result_columns() const final { return result_columns_; }
-  const std::vector<TableDependency>& get_table_dependencies() const final { return tables_; }
-  const TableDependency* get_write_target() const final { return nullptr; }
+  /// It does not keep `statement`, which is several times as large as `plan`.
+  LookupPlan(const LookupPlanner::Services& services, std::string_view sql,
+             const dialect::BoundStatement& statement, lookup::StatementPlan plan,
+             std::shared_ptr<const SessionSettings> settings)
+      : services_(services),
+        sql_(sql),
+        plan_(std::move(plan)),
+        parameter_types_(statement.parameter_types),
+        tables_(statement.get_table_dependencies()),
+        columns_(statement.get_result_columns()),
+        planning_settings_(std::move(settings)),
+        is_explain_(statement.explain_mode != ExplainMode::kNone) {}
 
- protected:
-  QueryKind kind_ = QueryKind::kSelect;
-  std::vector<DataType> parameter_types_;
-  std::vector<ResultColumn> result_columns_;
-  std::vector<TableDependency> tables_;
-};
-
-/// Clients poll this statement, so it costs no more than a lookup.
-class ReplayLsnPlan final : public ReadOnlyPlan {
- public:
-  static constexpr std::string_view kStatement = "SELECT fenceline_replay_lsn()";
-
-  ReplayLsnPlan() { result_columns_ = {{"fenceline_replay_lsn", {TypeId::kBigint}}}; }
-
-  std::size_t get_memory_size() const override { return sizeof(*this); }
-
-  Task<StreamResult> start(const StatementContext& context, std::span<const Value>) override {
-    ColumnVector column(PhysicalType::kInteger);
-    column.integers.push_back(static_cast<std::int64_t>(context.snapshot->get_lsn().value));
-    co_return std::make_unique<SingleBatchStream>(make_row_batch({std::move(column)}));
+  QueryKind get_kind() const override {
+    return is_explain_ ? QueryKind::kExplain : QueryKind::kSelect;
   }
-};
-
-class LookupPlan final : public ReadOnlyPlan {
- public:
-  LookupPlan(const LookupPlanner::Services& services, std::string_view sql, bool is_explain,
-             TableDependency table, lookup::LookupQuery query)
-      : services_(services), sql_(sql), query_(std::move(query)) {
-    parameter_types_ = std::move(query_.parameter_types);
-    result_columns_ = std::move(query_.result_columns);
-    tables_.push_back(std::move(table));
-    if (is_explain) {
-      kind_ = QueryKind::kExplain;
-      result_columns_ = {{"QUERY PLAN", {TypeId::kText}}};
-    }
+  const std::vector<DataType>& get_parameter_types() const override { return parameter_types_; }
+  const std::vector<ResultColumn>& get_result_columns() const override {
+    static const std::vector<ResultColumn> kExplainColumns = {{"QUERY PLAN", {TypeId::kText}}};
+    return is_explain_ ? kExplainColumns : columns_;
   }
-
+  const std::vector<TableDependency>& get_table_dependencies() const override { return tables_; }
+  const TableDependency* get_write_target() const override { return nullptr; }
   std::size_t get_memory_size() const override {
-    // The operands and predicates take memory in proportion to their text.
-    return sizeof(*this) + sql_.size() * 8 + result_columns_.size() * 64 +
+    return sizeof(*this) + sql_.size() + plan_.memory_size +
+           columns_.size() * sizeof(ResultColumn) +
            (general_plan_ ? general_plan_->get_memory_size() : 0);
   }
 
@@ -119,74 +105,75 @@ class LookupPlan final : public ReadOnlyPlan {
                            std::span<const Value> parameters) override {
     static auto& lookup_count =
         get_counter("fenceline_lookups_total", "Statements that the lookup path answered");
-    CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, tables_.front().name));
-    CO_ASSIGN_OR_RETURN(auto table, co_await load_version(context, *entry));
-    const std::size_t partition_count = table->partitions.size();
-    CO_ASSIGN_OR_RETURN(
-        std::optional<lookup::LookupResult> result,
-        co_await lookup::execute_lookup(query_, services_.cache, std::move(table), parameters,
-                                        context.settings->format_options));
-    if (!result) co_return co_await start_general_plan(context, parameters);
-    lookup_count.Increment();
-    if (kind_ == QueryKind::kExplain) result->rows = explain_result(*result, partition_count);
-    co_return std::make_unique<SingleBatchStream>(std::move(result->rows));
-  }
-
- private:
-  Task<StreamResult> start_general_plan(const StatementContext& context,
-                                        std::span<const Value> parameters) {
-    static auto& fallback_count = get_counter("fenceline_lookup_fallbacks_total",
-                                              "Executions of lookups that the general engine ran");
-    fallback_count.Increment();
+    if (context.settings->enables_lookups && get_values_size(parameters) <= kMaxParameterSize) {
+      try {
+        lookup::Execution execution(plan_, context, services_.cache);
+        CO_ASSIGN_OR_RETURN(
+            std::optional<RowBatch> rows,
+            co_await execution.compute_result(parameters, get_parameter_types(), columns_));
+        if (!plan_.tables.empty()) lookup_count.Increment();
+        if (is_explain_) rows = execution.explain_plan();
+        execution.usage.memory.shrink(execution.result_size);
+        co_return std::make_unique<SingleBatchStream>(std::move(rows),
+                                                      std::move(execution.usage.memory));
+      } catch (const SqlException&) {
+        static auto& fallback_count =
+            get_counter("fenceline_lookup_fallbacks_total",
+                        "Executions of lookups that the general engine ran");
+        fallback_count.Increment();
+      }
+    }
     if (!general_plan_) {
-      CO_ASSIGN_OR_RETURN(general_plan_, co_await services_.general_planner.prepare(
-                                             sql_, parameter_types_, context));
+      const StatementContext planning_context = context.copy_with_settings(planning_settings_);
+      GeneralPlanner& planner = services_.general_planner;
+      CO_ASSIGN_OR_RETURN(auto statement, co_await planner.bind_statement(sql_, parameter_types_,
+                                                                          planning_context));
+      CO_ASSIGN_OR_RETURN(general_plan_,
+                          co_await planner.plan_statement(std::move(statement), context));
     }
     CO_ASSIGN_OR_RETURN(auto rows, co_await general_plan_->start(context, parameters));
     co_return std::make_unique<FallbackStream>(std::move(rows), *general_plan_, *this);
   }
 
-  RowBatch explain_result(const lookup::LookupResult& result, std::size_t partition_count) const {
-    ColumnVector lines(PhysicalType::kBytes);
-    lines.append_bytes(fmt::format("Lookup on {}", tables_.front().name));
-    lines.append_bytes(
-        fmt::format("  Partitions: {} of {}", result.partition_count, partition_count));
-    lines.append_bytes(fmt::format("  Row groups: {}", result.row_group_count));
-    if (query_.is_grouped()) lines.append_bytes("  Aggregate");
-    if (!query_.sort_keys.empty()) {
-      const bool needs_sort = query_.scan_order == lookup::ScanOrder::kNeedsSort;
-      lines.append_bytes(needs_sort ? "  Order: sort" : "  Order: primary key");
-    }
-    return make_row_batch({std::move(lines)});
-  }
-
+ private:
   const LookupPlanner::Services& services_;
   std::string sql_;
-  lookup::LookupQuery query_;
+  lookup::StatementPlan plan_;
+  std::vector<DataType> parameter_types_;
+  std::vector<TableDependency> tables_;
+  std::vector<ResultColumn> columns_;
+  std::shared_ptr<const SessionSettings> planning_settings_;
+  bool is_explain_;
   /// Null until an execution needs it.
   std::shared_ptr<QueryPlan> general_plan_;
 };
+
+std::optional<lookup::StatementPlan> try_compile_plan(const dialect::BoundStatement& statement) {
+  if (statement.kind != RelationUse::kSelect || statement.locks_rows ||
+      statement.cost > kMaxStatementCost)
+    return std::nullopt;
+  for (const dialect::BoundOutput& output : statement.query->get_columns()) {
+    if (output.expression->type.is_array) return std::nullopt;
+  }
+  try {
+    return lookup::compile_plan(statement);
+  } catch (const SqlException&) {
+    return std::nullopt;
+  }
+}
 
 }  // namespace
 
 Task<Result<std::shared_ptr<QueryPlan>>> LookupPlanner::prepare(
     std::string_view sql, std::span<const DataType> parameter_types,
     const StatementContext& context) {
-  if (parameter_types.empty() && absl::EqualsIgnoreCase(sql, ReplayLsnPlan::kStatement)) {
-    co_return std::make_shared<ReplayLsnPlan>();
-  }
-  std::optional<lookup::SelectSyntax> select = lookup::parse_select(sql);
-  // A view of pg_catalog hides a table of the same name.
-  if (!select || select->table.name.starts_with("pg_")) co_return nullptr;
-  const TableEntry* entry = find_table(context, select->table);
-  if (entry == nullptr || is_system_schema(entry->name.schema)) co_return nullptr;
-  CO_ASSIGN_OR_RETURN(const auto table, co_await load_version(context, *entry));
-  std::optional<lookup::LookupQuery> query = lookup::bind_lookup(
-      *select, *table->definition, parameter_types, context.settings->format_options);
-  if (!query) co_return nullptr;
-  co_return std::make_shared<LookupPlan>(
-      services_, sql, select->is_explain,
-      TableDependency{std::move(select->table), entry->id, table->definition}, *std::move(query));
+  GeneralPlanner& general_planner = services_.general_planner;
+  CO_ASSIGN_OR_RETURN(BoundStatementPointer statement,
+                      co_await general_planner.bind_statement(sql, parameter_types, context));
+  std::optional<lookup::StatementPlan> plan = try_compile_plan(*statement);
+  if (!plan) co_return co_await general_planner.plan_statement(std::move(statement), context);
+  co_return std::make_shared<LookupPlan>(services_, sql, *statement, *std::move(plan),
+                                         context.settings);
 }
 
 }  // namespace fenceline

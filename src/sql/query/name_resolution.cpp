@@ -76,7 +76,7 @@ std::shared_ptr<const TableVersion> find_loaded_version(const StatementContext& 
 Task<Result<std::shared_ptr<const TableVersion>>> load_version(const StatementContext& context,
                                                                const TableEntry& entry) {
   if (auto version = find_loaded_version(context, entry)) co_return version;
-  co_return co_await context.catalog->load_table(entry);
+  co_return co_await context.catalog->load_table(entry, context.interruption.get());
 }
 
 }  // namespace fenceline

@@ -18,6 +18,10 @@
 
 namespace fenceline {
 
+namespace dialect {
+struct BoundStatement;
+}
+
 /// A stored table that a plan reads or writes.
 struct TableDependency {
   TableName name;
@@ -26,6 +30,15 @@ struct TableDependency {
   /// The `Privilege` flags that the statement needs. The session checks them.
   std::uint8_t privileges = kSelectPrivilege;
 };
+
+/// The memory of the values of a statement's parameters.
+inline std::size_t get_values_size(std::span<const Value> values) {
+  std::size_t size = values.size() * sizeof(Value);
+  for (const Value& value : values) {
+    if (const auto* bytes = std::get_if<std::string>(&value)) size += bytes->size();
+  }
+  return size;
+}
 
 /// Selects the command tag.
 enum class QueryKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete, kMerge, kExplain };
@@ -79,16 +92,37 @@ class QueryPlanner {
   virtual ~QueryPlanner() = default;
 
   /// Plans the single statement `sql`. Infers the parameter types that are kUnknown or missing.
-  /// Returns null to leave the statement to the next planner.
   virtual Task<Result<std::shared_ptr<QueryPlan>>> prepare(
       std::string_view sql, std::span<const DataType> parameter_types,
       const StatementContext& context) = 0;
 
-  /// Parses the single statement `sql`, and resolves no name. Only the last planner is asked.
+  /// Parses the single statement `sql`, and resolves no name.
   virtual Task<Status> check_syntax(std::string_view /*sql*/,
                                     const Interruption* /*interruption*/) {
     co_return Status();
   }
+};
+
+using BoundStatementPointer = std::shared_ptr<const dialect::BoundStatement>;
+
+/// The steps of planning that accept every statement. Each leaves the calling thread if the
+/// statement is costly. Thread-safe.
+class GeneralPlanner {
+ public:
+  virtual ~GeneralPlanner() = default;
+
+  /// As in `QueryPlanner`.
+  virtual Task<Status> check_syntax(std::string_view sql, const Interruption* interruption) = 0;
+
+  /// Parses and binds the single statement `sql`, and loads the definitions of its tables.
+  virtual Task<Result<BoundStatementPointer>> bind_statement(
+      std::string_view sql, std::span<const DataType> parameter_types,
+      const StatementContext& context) = 0;
+
+  /// A result column that is an unconstrained numeric in `statement` may have a precision in the
+  /// plan.
+  virtual Task<Result<std::shared_ptr<QueryPlan>>> plan_statement(
+      BoundStatementPointer statement, const StatementContext& context) = 0;
 };
 
 }  // namespace fenceline

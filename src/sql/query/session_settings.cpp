@@ -181,6 +181,8 @@ std::vector<SettingDefinition> define_settings() {
        access_field(&Settings::is_read_only_by_default, parse_flag, format_flag)},
       define_choice("default_tablespace", "The tablespace of new tables.", ""),
       define_choice("extra_float_digits", "Each value selects the shortest exact text.", "1|2|3"),
+      {"fenceline.enable_lookups", "Whether key-driven queries run without the general engine.",
+       access_field(&Settings::enables_lookups, parse_flag, format_flag)},
       {"fenceline.min_lsn", "The log position that each statement waits for.",
        access_field(&Settings::min_lsn, parse_lsn, [](Lsn lsn) { return fmt::to_string(lsn); })},
       {"fenceline.read_consistency", "Whether statements see every acknowledged change.",

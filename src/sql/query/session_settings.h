@@ -30,6 +30,7 @@ struct SessionSettings {
   std::chrono::milliseconds statement_timeout{};
   std::chrono::milliseconds lock_timeout{};
   std::chrono::milliseconds idle_in_transaction_timeout{};
+  bool enables_lookups = true;
   IsolationLevel default_isolation_level = IsolationLevel::kReadCommitted;
   bool is_read_only_by_default = false;
   /// The modes of the current transaction, where they differ from the defaults.

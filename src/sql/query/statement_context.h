@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/identifiers.h"
@@ -16,6 +17,8 @@ namespace fenceline {
 
 class Catalog;
 class CatalogSnapshot;
+class MemoryAccount;
+class SystemDefinitionCache;
 class Transaction;
 struct SystemDefinition;
 
@@ -23,6 +26,8 @@ struct SessionIdentity {
   std::string user;
   std::string database;
   std::int32_t process_id = 0;
+  /// The user whose password was verified. If absent, the first statement resolves `user`.
+  std::optional<UserId> login_id;
 };
 
 /// A session's user and the schemas, as of one version of the system definition.
@@ -39,9 +44,27 @@ struct StatementContext {
   /// Errors: kQueryCanceled after a cancel request or statement_timeout.
   [[nodiscard]] Status check_interrupts() const { return interruption->check(); }
 
+  /// The snapshot that `authorization` is from.
+  const CatalogSnapshot& get_newest_snapshot() const {
+    return latest_snapshot ? *latest_snapshot : *snapshot;
+  }
+
+  /// Returns the context for planning again a statement whose first plan had `planning_settings`,
+  /// so that its literals keep their values.
+  StatementContext copy_with_settings(
+      std::shared_ptr<const SessionSettings> planning_settings) const {
+    StatementContext copy = *this;
+    copy.settings = std::move(planning_settings);
+    return copy;
+  }
+
   Catalog* catalog = nullptr;
+  SystemDefinitionCache* system_cache = nullptr;
   /// The committed state. The functions of name_resolution.h add the changes of `transaction`.
   std::shared_ptr<const CatalogSnapshot> snapshot;
+  /// Null unless REPEATABLE READ has pinned `snapshot`. The server's newest position, which
+  /// privileges and definitions come from.
+  std::shared_ptr<const CatalogSnapshot> latest_snapshot;
   /// Null until the session's transaction writes. A read may use it only while it is planned and
   /// started.
   Transaction* transaction = nullptr;
@@ -54,6 +77,8 @@ struct StatementContext {
   absl::Time statement_start_time;
   /// Shared by the statements of the session.
   std::shared_ptr<Interruption> interruption;
+  /// What work on other threads charges, with a `MemoryAccountScope`. Null during planning.
+  std::shared_ptr<MemoryAccount> memory;
 };
 
 }  // namespace fenceline

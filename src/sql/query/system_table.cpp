@@ -9,7 +9,7 @@ namespace {
 const QualifiedName kSystemTableName{"fenceline", "system_definition"};
 constexpr DataType kContentType{TypeId::kBytea};
 
-Task<Result<SystemDefinition>> read_definition(ObjectCache& cache,
+Task<Result<SystemDefinition>> read_definition(CacheReader cache,
                                                std::shared_ptr<const TableVersion> table) {
   const std::array columns{table->definition->columns[0].id};
   const TableScan scan(cache, std::move(table), columns, {});
@@ -44,8 +44,8 @@ Task<Status> store_system_definition(Transaction& transaction, const SystemDefin
 }
 
 Task<Result<std::shared_ptr<const SystemDefinition>>> SystemDefinitionCache::load_definition(
-    const Catalog& catalog, ObjectCache& cache, const CatalogSnapshot& snapshot,
-    const Transaction* transaction) {
+    const Catalog& catalog, const CatalogSnapshot& snapshot, const Transaction* transaction,
+    const Interruption* interruption) {
   const TableEntry* entry = transaction ? transaction->find_relation(snapshot, kSystemTableName)
                                         : snapshot.find_relation(kSystemTableName);
   if (!entry) co_return std::make_shared<const SystemDefinition>();
@@ -54,9 +54,11 @@ Task<Result<std::shared_ptr<const SystemDefinition>>> SystemDefinitionCache::loa
   const bool is_committed = table == nullptr;
   if (is_committed) {
     if (const std::scoped_lock lock(mutex_); version_ == entry->version) co_return definition_;
-    CO_ASSIGN_OR_RETURN(table, co_await catalog.load_table(*entry));
+    CO_ASSIGN_OR_RETURN(table, co_await catalog.load_table(*entry, interruption));
   }
-  CO_ASSIGN_OR_RETURN(SystemDefinition loaded, co_await read_definition(cache, std::move(table)));
+  CO_ASSIGN_OR_RETURN(
+      SystemDefinition loaded,
+      co_await read_definition(catalog.make_reader(interruption), std::move(table)));
   auto definition = std::make_shared<const SystemDefinition>(std::move(loaded));
   if (is_committed) {
     const std::scoped_lock lock(mutex_);

@@ -13,8 +13,8 @@ namespace fenceline {
 
 class Catalog;
 class CatalogSnapshot;
-class ObjectCache;
 class Transaction;
+struct Interruption;
 
 /// Locks the table, which it creates if necessary, and returns the latest definition.
 Task<Result<SystemDefinition>> lock_system_definition(Transaction& transaction);
@@ -25,10 +25,10 @@ Task<Status> store_system_definition(Transaction& transaction, const SystemDefin
 /// on the store or on cache eviction. Thread-safe.
 class SystemDefinitionCache {
  public:
-  /// Includes the changes of `transaction`, which may be null.
+  /// Includes the changes of `transaction`. It and `interruption` may be null.
   Task<Result<std::shared_ptr<const SystemDefinition>>> load_definition(
-      const Catalog& catalog, ObjectCache& cache, const CatalogSnapshot& snapshot,
-      const Transaction* transaction);
+      const Catalog& catalog, const CatalogSnapshot& snapshot, const Transaction* transaction,
+      const Interruption* interruption);
 
  private:
   std::mutex mutex_;

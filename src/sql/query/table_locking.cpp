@@ -1,40 +1,21 @@
 #include "sql/query/table_locking.h"
 
-#include <algorithm>
-
+#include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
 
 namespace fenceline {
 namespace {
 
-bool is_read_committed(const StatementContext& context) {
-  return context.settings->get_isolation_level() == IsolationLevel::kReadCommitted;
-}
-
-void renew_snapshot(StatementContext& context) {
-  if (is_read_committed(context)) context.snapshot = context.catalog->get_snapshot();
-}
-
 template <typename T>
-Task<Result<T>> wait_for_lock(StatementContext& context, const QualifiedName& name,
-                              Task<Result<T>> locking) {
-  const Deadline statement_deadline = context.interruption->deadline;
-  const auto timeout = context.settings->lock_timeout;
-  if (timeout.count() != 0)
-    context.interruption->deadline = std::min(statement_deadline, make_deadline(timeout));
-  Result<T> result = co_await std::move(locking);
-  context.interruption->deadline = statement_deadline;
-  if (!result && result.error().code == ErrorCode::kQueryCanceled && context.check_interrupts()) {
-    co_return make_error(ErrorCode::kLockNotAvailable,
-                         "canceling statement due to lock timeout on \"{}\"", name.name);
-  }
-  renew_snapshot(context);
+Task<Result<T>> wait_and_renew(StatementContext& context, Task<Result<T>> waiting) {
+  Result<T> result = co_await std::move(waiting);
+  if (result) CO_RETURN_IF_ERROR(co_await renew_context(context));
   co_return result;
 }
 
 Task<Status> lock_dependency(StatementContext& context, QualifiedName name, LockMode mode) {
-  co_return co_await wait_for_lock(context, name, context.transaction->lock_dependency(name, mode));
+  co_return co_await wait_and_renew(context, context.transaction->lock_dependency(name, mode));
 }
 
 }  // namespace
@@ -49,7 +30,7 @@ Task<Status> lock_user(StatementContext& context, std::string name, LockMode mod
 }
 
 Task<Result<bool>> lock_unused_name(StatementContext& context, QualifiedName name) {
-  co_return co_await wait_for_lock(context, name, context.transaction->lock_unused_name(name));
+  co_return co_await wait_and_renew(context, context.transaction->lock_unused_name(name));
 }
 
 Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context, TableName name,
@@ -58,6 +39,8 @@ Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context,
     return check_privileges(*context.authorization, *version.definition, entry.name.name,
                             privileges);
   };
+  if (context.latest_snapshot)
+    CO_RETURN_IF_ERROR(co_await check_definition_current(context, name, privileges));
   // The table can be dropped or renamed during the wait, which may uncover another one.
   while (const TableEntry* entry = find_relation(context, name)) {
     CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
@@ -65,12 +48,12 @@ Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context,
     const QualifiedName full_name{entry->name.schema, name.name};
     CO_ASSIGN_OR_RETURN(
         std::optional<TableState> table,
-        co_await wait_for_lock(context, full_name, context.transaction->lock_relation(full_name)));
+        co_await wait_and_renew(context, context.transaction->lock_relation(full_name)));
     if (table) {
       CO_RETURN_IF_ERROR(check_access(table->entry, *table->version));
       co_return table;
     }
-    if (!is_read_committed(context)) {
+    if (context.latest_snapshot) {
       co_return make_error(
           ErrorCode::kSerializationFailure,
           "relation \"{}\" was dropped after the transaction's snapshot; retry the transaction",
@@ -91,9 +74,7 @@ Task<Result<TableState>> lock_table(StatementContext& context, TableName name,
 }
 
 Task<Status> wait_for_predecessors(StatementContext& context) {
-  CO_RETURN_IF_ERROR(co_await context.transaction->wait_for_predecessors());
-  renew_snapshot(context);
-  co_return Status();
+  return wait_and_renew(context, context.transaction->wait_for_predecessors());
 }
 
 }  // namespace fenceline

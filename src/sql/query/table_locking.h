@@ -6,9 +6,9 @@
 #include "sql/query/table_name.h"
 #include "transaction/transaction.h"
 
-/// The waits of a statement whose `context.transaction` is set. Under READ COMMITTED each function
-/// then renews `context.snapshot`, so that the statement sees what it waited for. A wait for a
-/// lock fails with kLockNotAvailable after lock_timeout.
+/// The waits of a statement whose `context.transaction` is set. Each function then calls
+/// `renew_context`, so that the statement sees what it waited for, revoked privileges too. A wait
+/// for a lock fails with kLockNotAvailable after lock_timeout.
 namespace fenceline {
 
 /// See `Transaction::lock_dependency`. The schema or the user need not exist.

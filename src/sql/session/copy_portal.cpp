@@ -1,7 +1,9 @@
 #include "sql/session/copy_portal.h"
 
+#include "common/statement_memory.h"
 #include "sql/copy/copy_input.h"
 #include "sql/copy/copy_output.h"
+#include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
 #include "sql/query/setting_values.h"
@@ -11,6 +13,11 @@
 
 namespace fenceline {
 namespace {
+
+/// A COPY FROM with more input than this waits for a grant, since it cannot start again.
+constexpr std::size_t kMaxUngrantedInputSize = 256 << 10;
+/// What a COPY FROM needs at least, for parsing, sorting and encoding one part of its input.
+constexpr std::size_t kInputGrantSize = 32 << 20;
 
 std::string make_source_query(const CopyStatement& copy) {
   if (!copy.query.empty()) return copy.query;
@@ -25,7 +32,10 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
  public:
   CopyPortal(SessionState& session, std::shared_ptr<const PreparedStatement> statement,
              const CopyStatement& copy)
-      : session_(session), statement_(std::move(statement)), copy_(copy) {}
+      : session_(session),
+        statement_(std::move(statement)),
+        copy_(copy),
+        memory_(session.memory->get_user()) {}
 
   const std::vector<ResultColumn>& get_result_columns() const override { return kNoColumns; }
 
@@ -51,23 +61,33 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   std::size_t get_column_count() const override { return get_format().columns.size(); }
 
   Task<Status> write_data(std::string_view data) override {
-    Status status = co_await input_->write_data(data);
+    CO_RETURN_IF_ERROR(context_.check_interrupts());
+    const StatementMemory::ActiveScope activity(memory_);
+    const bool was_small = input_size_ <= kMaxUngrantedInputSize;
+    input_size_ += data.size();
+    if (was_small && input_size_ > kMaxUngrantedInputSize)
+      CO_RETURN_IF_ERROR(co_await memory_.wait_for_grant(kInputGrantSize, *context_.interruption));
+    Status status = co_await run_with_account(memory_.get_account(), input_->write_data(data));
     if (status) co_return status;
-    co_return co_await session_.transaction.confirm_status(std::move(status));
+    co_return co_await confirm_status(std::move(status));
   }
 
   Task<Status> finish_input() override {
-    Status status = co_await input_->finish();
-    CO_RETURN_IF_ERROR(co_await session_.transaction.confirm_status(std::move(status)));
+    const StatementMemory::ActiveScope activity(memory_);
+    Status status = co_await run_with_account(memory_.get_account(), input_->finish());
+    memory_.release_grant();
+    CO_RETURN_IF_ERROR(co_await confirm_status(std::move(status)));
     input_row_count_ = input_->get_row_count();
     input_.reset();
     writer_.reset();
+    context_ = {};
     co_return Status();
   }
 
   Task<Result<bool>> read_messages(std::string& output) override {
-    CO_RETURN_IF_ERROR(output_context_.check_interrupts());
-    co_return co_await output_->read_messages(output);
+    CO_RETURN_IF_ERROR(context_.check_interrupts());
+    const StatementMemory::ActiveScope activity(memory_);
+    co_return co_await run_with_account(memory_.get_account(), output_->read_messages(output));
   }
 
  private:
@@ -75,33 +95,39 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     return input_ ? input_->get_format() : output_->get_format();
   }
 
+  Task<Status> confirm_status(Status status) {
+    return session_.transaction.confirm_status(
+        redact_column_values(context_, copy_.table, std::move(status)));
+  }
+
   Task<Status> start_input() {
     constexpr std::string_view kCommand = "COPY FROM";
     CO_RETURN_IF_ERROR(session_.transaction.check_writable(kCommand));
-    CO_ASSIGN_OR_RETURN(StatementContext context, co_await session_.make_context());
+    CO_ASSIGN_OR_RETURN(context_, co_await session_.make_context());
     CO_ASSIGN_OR_RETURN(writer_, session_.transaction.get_writer(kCommand));
-    context.transaction = writer_.get();
-    input_ = std::make_unique<CopyInput>(std::move(context), session_.planner,
-                                         session_.services.runtime);
+    context_.transaction = writer_.get();
+    // `confirm_status` needs the privileges as of the end of the wait for the lock.
+    CO_RETURN_IF_ERROR(co_await lock_table(context_, copy_.table, kInsertPrivilege));
+    input_ = std::make_unique<CopyInput>(context_, session_.planner, session_.services.runtime);
     co_return co_await input_->start(copy_);
   }
 
   Task<Status> start_output() {
-    CO_ASSIGN_OR_RETURN(output_context_, co_await session_.make_context());
-    if (output_context_.transaction)
-      CO_RETURN_IF_ERROR(co_await wait_for_predecessors(output_context_));
-    const TableEntry* entry =
-        copy_.query.empty() ? find_table(output_context_, copy_.table) : nullptr;
+    CO_ASSIGN_OR_RETURN(context_, co_await session_.make_context());
+    if (context_.transaction) CO_RETURN_IF_ERROR(co_await wait_for_predecessors(context_));
+    const TableEntry* entry = copy_.query.empty() ? find_table(context_, copy_.table) : nullptr;
     Task<Status> start = entry ? start_table_output(*entry) : start_query_output();
     co_return co_await std::move(start);
   }
 
   Task<Status> start_table_output(const TableEntry& entry) {
-    CO_RETURN_IF_ERROR(session_.transaction.check_structure_current(entry.id));
-    CO_ASSIGN_OR_RETURN(const auto table, co_await load_version(output_context_, entry));
+    if (context_.latest_snapshot)
+      CO_RETURN_IF_ERROR(
+          co_await check_definition_current(context_, copy_.table, kSelectPrivilege));
+    CO_ASSIGN_OR_RETURN(const auto table, co_await load_version(context_, entry));
     const TableDefinition& definition = *table->definition;
-    CO_RETURN_IF_ERROR(check_privileges(*output_context_.authorization, definition,
-                                        copy_.table.name, kSelectPrivilege));
+    CO_RETURN_IF_ERROR(
+        check_privileges(*context_.authorization, definition, copy_.table.name, kSelectPrivilege));
     CO_ASSIGN_OR_RETURN(const auto indexes, resolve_copy_columns(copy_, definition));
     std::vector<ResultColumn> columns;
     std::vector<ColumnId> column_ids;
@@ -110,7 +136,8 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
       column_ids.push_back(definition.columns[index].id);
     }
     co_return create_output(
-        columns, make_table_source(session_.services.cache, table, std::move(column_ids)));
+        columns, make_table_source(session_.services.cache, *context_.interruption, table,
+                                   std::move(column_ids)));
   }
 
   /// Also serves a name that is no stored table, such as that of a system view.
@@ -128,7 +155,7 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   Status create_output(std::span<const ResultColumn> columns,
                        std::unique_ptr<ExportSource> source) {
     ASSIGN_OR_RETURN(CopyFormat format,
-                     make_copy_format(copy_, columns, output_context_.settings->format_options));
+                     make_copy_format(copy_, columns, context_.settings->format_options));
     output_.emplace(std::move(format), std::move(source), session_.services.runtime);
     return {};
   }
@@ -136,11 +163,13 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   SessionState& session_;
   std::shared_ptr<const PreparedStatement> statement_;
   const CopyStatement& copy_;
+  StatementMemory memory_;
+  std::size_t input_size_ = 0;
   std::shared_ptr<Transaction> writer_;
   std::unique_ptr<CopyInput> input_;
   std::uint64_t input_row_count_ = 0;
   /// Its snapshot keeps the exported blocks from being collected.
-  StatementContext output_context_;
+  StatementContext context_;
   std::optional<CopyOutput> output_;
 };
 

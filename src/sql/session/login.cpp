@@ -9,7 +9,7 @@ Task<Result<std::optional<UserDefinition>>> find_login(const SessionServices& se
                                                        std::string user_name) {
   const std::shared_ptr<const CatalogSnapshot> snapshot = services.catalog.get_snapshot();
   CO_ASSIGN_OR_RETURN(const auto system, co_await services.system_cache->load_definition(
-                                             services.catalog, services.cache, *snapshot, nullptr));
+                                             services.catalog, *snapshot, nullptr, nullptr));
   const UserDefinition* user = system->find_user(user_name);
   if (!user || !user->can_login || user->scram_verifier.empty()) co_return std::nullopt;
   co_return *user;

@@ -1,36 +1,38 @@
 #include "sql/session/planned_query.h"
 
-#include "catalog/catalog.h"
+#include "catalog/catalog_snapshot.h"
+#include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
 #include "sql/session/session_state.h"
 
 namespace fenceline {
 
-bool PlannedQuery::is_current(const SessionState& session, const StatementContext& context) const {
+bool PlannedQuery::is_current(const StatementContext& context) const {
   return validated_lsn_ == context.snapshot->get_lsn() && !context.transaction &&
-         !session.transaction.get_pinned_snapshot() && has_same_settings(*context.settings);
+         !context.latest_snapshot && search_path_ == context.settings->search_path;
+}
+
+bool PlannedQuery::matches_new_statement(const SessionSettings& settings) const {
+  return plan_count_ == 1 && time_zone_ == settings.format_options.time_zone;
 }
 
 Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementContext& context) {
   validated_lsn_.reset();
-  bool is_reusable = plan_ && has_same_settings(*context.settings);
+  bool is_reusable = plan_ && search_path_ == context.settings->search_path;
   if (is_reusable) {
     CO_ASSIGN_OR_RETURN(is_reusable, co_await has_same_definitions(context));
   }
   if (!is_reusable) CO_RETURN_IF_ERROR(co_await replace_plan(session, context));
 
   for (const TableDependency& table : plan_->get_table_dependencies()) {
-    CO_RETURN_IF_ERROR(session.transaction.check_structure_current(table.id));
+    if (context.latest_snapshot)
+      CO_RETURN_IF_ERROR(co_await check_definition_current(context, table.name, table.privileges));
     CO_RETURN_IF_ERROR(check_privileges(*context.authorization, *table.definition, table.name.name,
                                         table.privileges));
   }
   if (!context.transaction) validated_lsn_ = context.snapshot->get_lsn();
   co_return Status();
-}
-
-bool PlannedQuery::has_same_settings(const SessionSettings& settings) const {
-  return time_zone_ == settings.format_options.time_zone && search_path_ == settings.search_path;
 }
 
 Task<Result<bool>> PlannedQuery::has_same_definitions(const StatementContext& context) const {
@@ -52,10 +54,10 @@ Task<Result<bool>> PlannedQuery::has_same_definitions(const StatementContext& co
 Task<Status> PlannedQuery::replace_plan(SessionState& session, const StatementContext& context) {
   Result<std::shared_ptr<QueryPlan>> plan =
       co_await session.planner.plan_query(sql_, parameter_types_, context);
-  if (!plan && session.transaction.get_pinned_snapshot()) {
+  if (!plan && context.latest_snapshot) {
     // The error may stem from an outdated definition, such as one that lacks a new column.
     StatementContext latest_context = context;
-    latest_context.snapshot = session.services.catalog.get_snapshot();
+    latest_context.snapshot = context.latest_snapshot;
     if (latest_context.snapshot->get_lsn() != context.snapshot->get_lsn()) {
       const auto latest_plan =
           co_await session.planner.plan_query(sql_, parameter_types_, latest_context);

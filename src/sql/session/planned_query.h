@@ -11,7 +11,8 @@ namespace fenceline {
 
 struct SessionState;
 
-/// A query with its most recent plan, which is replaced when a definition or a setting changes.
+/// A query with its most recent plan, which is replaced when a definition or the search path
+/// changes. As in PostgreSQL, a plan keeps the values of its literals when the time zone changes.
 class PlannedQuery {
  public:
   /// Parameter types that are kUnknown or missing are inferred by the first plan.
@@ -19,7 +20,7 @@ class PlannedQuery {
       : sql_(std::move(sql)), parameter_types_(std::move(parameter_types)) {}
 
   /// True if an earlier `update_plan` has done the work for `context`. This is the fast path.
-  bool is_current(const SessionState& session, const StatementContext& context) const;
+  bool is_current(const StatementContext& context) const;
 
   /// Makes the plan valid for `context`, and checks the user's privileges.
   /// Errors: kSerializationFailure if REPEATABLE READ would read an outdated definition.
@@ -27,10 +28,12 @@ class PlannedQuery {
 
   /// Null before the first `update_plan`.
   const std::shared_ptr<QueryPlan>& get_plan() const { return plan_; }
-  std::size_t get_plan_count() const { return plan_count_; }
+
+  /// Whether the plan can serve a statement with the same text that is prepared with `settings`.
+  /// Only the first plan is known to match the statement's description.
+  bool matches_new_statement(const SessionSettings& settings) const;
 
  private:
-  bool has_same_settings(const SessionSettings& settings) const;
   Task<Result<bool>> has_same_definitions(const StatementContext& context) const;
   Task<Status> replace_plan(SessionState& session, const StatementContext& context);
 
@@ -38,7 +41,7 @@ class PlannedQuery {
   std::vector<DataType> parameter_types_;
   std::shared_ptr<QueryPlan> plan_;
   std::size_t plan_count_ = 0;
-  /// The settings that `plan_` depends on.
+  /// The settings with which `plan_` was made.
   std::vector<std::string> search_path_;
   absl::TimeZone time_zone_;
   /// The committed position at which `update_plan` last succeeded.

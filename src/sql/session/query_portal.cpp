@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/query/authorization.h"
 #include "sql/query/table_locking.h"
 #include "sql/session/session_state.h"
 
@@ -21,7 +22,7 @@ Task<Result<std::shared_ptr<QueryPortal>>> QueryPortal::bind(SessionState& sessi
                                                              std::shared_ptr<PlannedQuery> query,
                                                              std::vector<Value> parameters) {
   CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());
-  if (!query->is_current(session, context))
+  if (!query->is_current(context))
     CO_RETURN_IF_ERROR(co_await query->update_plan(session, context));
   auto portal = std::make_shared<QueryPortal>(session, std::move(query), std::move(context),
                                               std::move(parameters));
@@ -36,12 +37,12 @@ QueryPortal::QueryPortal(SessionState& session, std::shared_ptr<PlannedQuery> qu
     : session_(session),
       query_(std::move(query)),
       plan_(query_->get_plan()),
+      memory_(session.memory->get_user()),
       context_(std::move(context)),
       parameters_(std::move(parameters)) {
-  memory_size = sizeof(*this) + plan_->get_memory_size() + parameters_.size() * sizeof(Value);
-  for (const Value& parameter : parameters_) {
-    if (const auto* bytes = std::get_if<std::string>(&parameter)) memory_size += bytes->size();
-  }
+  context_.memory = memory_.get_account();
+  pending_memory_.set_account(session.memory);
+  memory_size = sizeof(*this) + plan_->get_memory_size() + get_values_size(parameters_);
 }
 
 Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_row_count) {
@@ -50,17 +51,24 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
   CO_RETURN_IF_ERROR(context_.check_interrupts());
   if (!has_started_ && !is_read()) {
     Status status = co_await execute_write();
+    status = redact_column_values(context_, plan_->get_write_target()->name, std::move(status));
     CO_RETURN_IF_ERROR(co_await session_.transaction.confirm_status(std::move(status)));
-  } else if (!pending_rows_ && (stream_ || !has_started_)) {
-    if (!std::exchange(has_started_, true)) {
-      CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
-    }
+  } else if (!std::exchange(has_started_, true)) {
+    const StatementMemory::ActiveScope activity(memory_);
+    memory_.allow_restart();
+    Status status = co_await run_attempt();
+    if (!status) CO_RETURN_IF_ERROR(co_await restart_after_refusal(std::move(status), nullptr));
+    memory_.forbid_restart();
+  } else if (!pending_rows_ && stream_) {
+    const StatementMemory::ActiveScope activity(memory_);
     CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
   }
   if (!pending_rows_) {
+    memory_.release_grant();
     stream_.reset();
     writer_.reset();
     context_.snapshot.reset();
+    context_.latest_snapshot.reset();
   }
   const bool keeps_rows = pending_rows_ && pending_rows_->row_count > max_row_count;
   CO_RETURN_IF_ERROR(pending_memory_.resize(keeps_rows ? pending_rows_->get_memory_size() : 0));
@@ -95,14 +103,41 @@ Task<Status> QueryPortal::execute_write() {
     CO_RETURN_IF_ERROR(co_await wait_for_predecessors(context_));
   }
   CO_RETURN_IF_ERROR(co_await update_plan());
-  CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
-  CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
+  {
+    const StatementMemory::ActiveScope activity(memory_);
+    const auto restart_point = session_.transaction.create_restart_point();
+    if (restart_point) memory_.allow_restart();
+    Status status = co_await run_with_account(context_.memory, run_attempt());
+    if (!status && restart_point)
+      status = co_await restart_after_refusal(std::move(status), &*restart_point);
+    memory_.release_grant();
+    CO_RETURN_IF_ERROR(std::move(status));
+  }
   affected_row_count_ = stream_->get_affected_row_count();
   // In a block, the client receives the row count before any commit has validated it.
   if (!plan_->is_blind_insert() && session_.transaction.get_status() != TransactionStatus::kIdle) {
     co_return co_await writer_->wait_for_predecessors();
   }
   co_return Status();
+}
+
+Task<Status> QueryPortal::run_attempt() {
+  CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
+  CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
+  co_return Status();
+}
+
+Task<Status> QueryPortal::restart_after_refusal(Status status,
+                                                const Transaction::Savepoint* restart_point) {
+  while (!status && status.error().code == ErrorCode::kOutOfMemory) {
+    stream_.reset();
+    context_.memory.reset();
+    if (restart_point != nullptr) writer_->roll_back_to(*restart_point);
+    CO_RETURN_IF_ERROR(co_await memory_.wait_for_restart(status.error(), *context_.interruption));
+    context_.memory = memory_.get_account();
+    status = co_await run_with_account(context_.memory, run_attempt());
+  }
+  co_return status;
 }
 
 Task<Status> QueryPortal::update_plan() {

@@ -3,8 +3,10 @@
 #include <memory>
 #include <vector>
 
+#include "common/statement_memory.h"
 #include "sql/session/planned_query.h"
 #include "sql/session/session_portal.h"
+#include "transaction/transaction.h"
 
 namespace fenceline {
 
@@ -30,6 +32,11 @@ class QueryPortal final : public SessionPortal {
  private:
   Task<Status> start_read_of_own_changes();
   Task<Status> execute_write();
+  /// Starts the plan, and fetches its first rows.
+  Task<Status> run_attempt();
+  /// Handles the failure of an attempt: repeats it if it was refused memory that other statements
+  /// release. `restart_point` is null for a read.
+  Task<Status> restart_after_refusal(Status status, const Transaction::Savepoint* restart_point);
   Task<Status> update_plan();
 
   SessionState& session_;
@@ -37,6 +44,7 @@ class QueryPortal final : public SessionPortal {
   std::shared_ptr<QueryPlan> plan_;
   std::shared_ptr<QueryPlan> previous_plan_;
   std::shared_ptr<Transaction> writer_;
+  StatementMemory memory_;
   StatementContext context_;
   std::vector<Value> parameters_;
   std::unique_ptr<RowStream> stream_;

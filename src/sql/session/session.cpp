@@ -5,10 +5,15 @@
 
 namespace fenceline {
 
-Session::Session(const SessionServices& services, SessionIdentity identity)
-    : state_(std::make_unique<SessionState>(services, std::move(identity))) {}
+Session::Session(const SessionServices& services, SessionIdentity identity) {
+  const MemoryAccountScope scope(std::make_shared<MemoryAccount>(get_user_memory(identity.user),
+                                                                 MemoryAccount::Kind::kSession));
+  state_ = std::make_unique<SessionState>(services, std::move(identity));
+}
 
 Session::~Session() = default;
+
+const std::shared_ptr<MemoryAccount>& Session::get_memory_account() const { return state_->memory; }
 
 Status Session::set_parameter(std::string_view name, std::string_view value) {
   return state_->settings.set_initial(name, value);
@@ -103,13 +108,20 @@ void Session::close_portal(std::string_view name) {
   state_->transaction.get_portals().remove(name);
 }
 
+void Session::pause_statement() { state_->activity.finish(); }
+
 Task<Status> Session::finish_implicit_transaction() {
-  state_->activity.finish();
   SessionTransaction& transaction = state_->transaction;
-  if (transaction.get_status() != TransactionStatus::kIdle) co_return Status();
-  if (transaction.find_writer()) co_return co_await transaction.commit();
-  transaction.commit_read_only();
-  co_return Status();
+  const bool is_implicit = transaction.get_status() == TransactionStatus::kIdle;
+  Status status;
+  if (is_implicit && transaction.find_writer()) {
+    state_->resume_statement();
+    status = co_await transaction.commit();
+  } else if (is_implicit) {
+    transaction.commit_read_only();
+  }
+  state_->activity.finish();
+  co_return status;
 }
 
 void Session::abort_statement() {

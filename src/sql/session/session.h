@@ -37,6 +37,9 @@ class Session {
   Session(const SessionServices& services, SessionIdentity identity);
   ~Session();
 
+  /// What the buffers of the connection charge.
+  const std::shared_ptr<MemoryAccount>& get_memory_account() const;
+
   /// Sets a start-up parameter, which RESET restores.
   [[nodiscard]] Status set_parameter(std::string_view name, std::string_view value);
 
@@ -83,7 +86,10 @@ class Session {
   [[nodiscard]] Result<std::shared_ptr<Portal>> find_portal(std::string_view name) const;
   void close_portal(std::string_view name);
 
-  /// Commits, unless a transaction block is open. Call it at Sync, after an error too.
+  /// Stops statement_timeout while the server waits for the next message of the client.
+  void pause_statement();
+  /// Commits, unless a transaction block is open. Call it at Sync, after an error too. The timeout
+  /// and the cancellation of the last statement apply until the commit is proposed.
   Task<Status> finish_implicit_transaction();
   /// Rolls back an implicit transaction, or marks the transaction block as failed.
   void abort_statement();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "sql/query/system_table.h"
 
@@ -21,8 +20,7 @@ struct SessionServices {
   /// Null on a replica.
   TransactionManager* transactions;
   ReplicationStatus& replication;
-  /// Tried in order. The last one plans every statement.
-  std::vector<QueryPlanner*> planners;
+  QueryPlanner* planner;
   Runtime& runtime;
   std::shared_ptr<SystemDefinitionCache> system_cache = std::make_shared<SystemDefinitionCache>();
 };

@@ -3,8 +3,9 @@
 #include <algorithm>
 
 #include "catalog/catalog.h"
+#include "common/interruptible_wait.h"
 #include "replication/replication_status.h"
-#include "sql/query/system_table.h"
+#include "sql/query/authorization.h"
 
 namespace fenceline {
 namespace {
@@ -23,26 +24,13 @@ SessionSettings make_initial_settings(const SessionIdentity& identity) {
   return settings;
 }
 
-/// A user that was dropped and created again has another ID, and does not inherit the session.
-Result<std::shared_ptr<const SessionAuthorization>> authorize_user(
-    const SessionIdentity& identity, std::shared_ptr<const SystemDefinition> system,
-    const SessionAuthorization* previous) {
-  const UserDefinition* user = system->find_user(identity.user);
-  if (!user || (previous && previous->user_id != user->id)) {
-    return make_error(ErrorCode::kInvalidAuthorization, "role \"{}\" does not exist",
-                      identity.user);
-  }
-  return std::make_shared<const SessionAuthorization>(identity, user->id, user->is_superuser,
-                                                      std::move(system));
-}
-
 }  // namespace
 
 SessionState::SessionState(const SessionServices& session_services,
                            SessionIdentity session_identity)
     : services(session_services),
       identity(std::move(session_identity)),
-      planner(services.planners),
+      planner(*services.planner),
       settings(make_initial_settings(identity)),
       statement_cache(kStatementCacheCapacity),
       statements(kStatementKind),
@@ -77,36 +65,29 @@ Task<Status> SessionState::wait_for_required_lsn() {
         "fenceline.min_lsn={} is after the transaction's snapshot at lsn={}; retry the transaction",
         required_lsn, pinned->get_lsn());
   }
-  const Deadline deadline = std::min(activity.get_interruption()->deadline.load(),
-                                     make_deadline(current->replay_timeout));
+  const Interruption& interruption = *activity.get_interruption();
+  const Deadline deadline = make_deadline(current->replay_timeout);
   if (needs_latest_lsn()) {
-    const Result<Lsn> latest_lsn = co_await services.replication.fetch_latest_lsn(deadline);
+    const Result<Lsn> latest_lsn =
+        co_await run_interruptibly(services.replication.fetch_latest_lsn(deadline), interruption);
     if (!latest_lsn) {
+      CO_RETURN_IF_ERROR(interruption.check());
       co_return make_error(ErrorCode::kSerializationFailure,
                            "cannot obtain the latest position: {}; retry the query",
                            latest_lsn.error().message);
     }
     required_lsn = std::max(required_lsn, *latest_lsn);
   }
-  const bool has_replayed = co_await services.catalog.wait_for_lsn(required_lsn, deadline);
-  if (has_replayed) co_return Status();
-  CO_RETURN_IF_ERROR(activity.get_interruption()->check());
+  do {
+    const Deadline check_time = std::min(deadline, get_next_check_time(interruption));
+    const bool has_replayed = co_await services.catalog.wait_for_lsn(required_lsn, check_time);
+    if (has_replayed) co_return Status();
+    CO_RETURN_IF_ERROR(interruption.check());
+  } while (Clock::now() < deadline);
   co_return make_error(
       ErrorCode::kSerializationFailure,
       "the statement requires lsn={}, but replay_lsn={} after timeout_ms={}; retry the query",
       required_lsn, services.catalog.get_snapshot()->get_lsn(), current->replay_timeout.count());
-}
-
-Task<Status> SessionState::update_authorization(const CatalogSnapshot& snapshot) {
-  CO_ASSIGN_OR_RETURN(auto system,
-                      co_await services.system_cache->load_definition(
-                          services.catalog, services.cache, snapshot, transaction.find_writer()));
-  if (!authorization_ || authorization_->system != system) {
-    CO_ASSIGN_OR_RETURN(authorization_,
-                        authorize_user(identity, std::move(system), authorization_.get()));
-  }
-  authorization_lsn_ = transaction.find_writer() ? std::nullopt : std::optional(snapshot.get_lsn());
-  co_return Status();
 }
 
 Task<Result<StatementContext>> SessionState::make_context() {
@@ -116,20 +97,29 @@ Task<Result<StatementContext>> SessionState::make_context() {
       min_lsn != Lsn() &&
       min_lsn > (pinned ? pinned->get_lsn() : services.catalog.get_snapshot()->get_lsn());
   if (is_behind || needs_latest_lsn()) CO_RETURN_IF_ERROR(co_await wait_for_required_lsn());
-
-  std::shared_ptr<const CatalogSnapshot> snapshot = transaction.take_snapshot();
-  if (transaction.find_writer() || authorization_lsn_ != snapshot->get_lsn()) {
-    CO_RETURN_IF_ERROR(co_await update_authorization(*snapshot));
+  if (!services.replication.check_staleness()) {
+    CO_RETURN_IF_ERROR(co_await run_interruptibly(services.replication.wait_for_confirmation(),
+                                                  *activity.get_interruption()));
   }
-  co_return StatementContext{.catalog = &services.catalog,
-                             .snapshot = std::move(snapshot),
-                             .transaction = transaction.find_writer(),
-                             .settings = settings.get_current(),
-                             .authorization = authorization_,
-                             .last_commit_lsn = transaction.get_last_commit_lsn(),
-                             .transaction_start_time = transaction.get_start_time(),
-                             .statement_start_time = activity.get_start_time(),
-                             .interruption = activity.get_interruption()};
+
+  StatementContext context{.catalog = &services.catalog,
+                           .system_cache = services.system_cache.get(),
+                           .snapshot = transaction.take_snapshot(),
+                           .transaction = transaction.find_writer(),
+                           .settings = settings.get_current(),
+                           .authorization = authorization_,
+                           .last_commit_lsn = transaction.get_last_commit_lsn(),
+                           .transaction_start_time = transaction.get_start_time(),
+                           .statement_start_time = activity.get_start_time(),
+                           .interruption = activity.get_interruption()};
+  if (transaction.get_pinned_snapshot()) context.latest_snapshot = services.catalog.get_snapshot();
+  const Lsn newest_lsn = context.get_newest_snapshot().get_lsn();
+  if (context.transaction || authorization_lsn_ != newest_lsn) {
+    CO_RETURN_IF_ERROR(co_await update_authorization(context, identity));
+    authorization_ = context.authorization;
+    authorization_lsn_ = context.transaction ? std::nullopt : std::optional(newest_lsn);
+  }
+  co_return context;
 }
 
 }  // namespace fenceline

@@ -4,7 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "sql/query/statement_planner.h"
+#include "common/memory_account.h"
+#include "sql/dialect/statement_planner.h"
 #include "sql/session/named_objects.h"
 #include "sql/session/session_transaction.h"
 #include "sql/session/settings_state.h"
@@ -33,6 +34,8 @@ struct SessionState {
 
   const SessionServices services;
   const SessionIdentity identity;
+  /// For what outlives a statement. It is the current account during construction.
+  const std::shared_ptr<MemoryAccount> memory = MemoryAccountScope::get_current_account();
   const StatementPlanner planner;
   SettingsState settings;
   /// The settings that the client knows from ParameterStatus messages.
@@ -47,7 +50,6 @@ struct SessionState {
  private:
   bool needs_latest_lsn() const;
   Task<Status> wait_for_required_lsn();
-  Task<Status> update_authorization(const CatalogSnapshot& snapshot);
 
   /// The client may have chosen this server as the primary, and then relies on current reads.
   bool was_primary_ = false;

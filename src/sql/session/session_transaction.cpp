@@ -52,19 +52,6 @@ std::shared_ptr<const CatalogSnapshot> SessionTransaction::take_snapshot() {
   return snapshot;
 }
 
-Status SessionTransaction::check_structure_current(TableId table) const {
-  // A table that this transaction created is not in its snapshot.
-  const TableEntry* pinned = pinned_snapshot_ ? pinned_snapshot_->find_table(table) : nullptr;
-  if (!pinned) return {};
-  const std::shared_ptr<const CatalogSnapshot> latest_snapshot = services_.catalog.get_snapshot();
-  const TableEntry* latest = latest_snapshot->find_table(table);
-  if (latest && latest->definition_version == pinned->definition_version) return {};
-  return make_error(ErrorCode::kSerializationFailure,
-                    "the structure of table \"{}\" changed after the transaction's snapshot at "
-                    "lsn={}; retry the transaction",
-                    pinned->name.name, pinned_snapshot_->get_lsn());
-}
-
 Status SessionTransaction::check_writable(std::string_view command) const {
   const SessionSettings& settings = *settings_.get_current();
   if (!services_.transactions || settings.is_hot_standby) {
@@ -83,6 +70,7 @@ Result<std::shared_ptr<Transaction>> SessionTransaction::get_writer(std::string_
     ASSIGN_OR_RETURN(writer_,
                      Transaction::begin(*services_.transactions, pinned_snapshot_, interruption_));
   }
+  writer_->set_lock_timeout(settings_.get_current()->lock_timeout);
   release_replaced_objects();
   return writer_;
 }
@@ -91,6 +79,16 @@ void SessionTransaction::discard_writer() {
   // A portal that is older than a savepoint survives a rollback to it, and can share the writer.
   if (writer_) writer_->release_all_locks();
   writer_.reset();
+  saved_table_count_ = 0;
+}
+
+std::optional<Transaction::Savepoint> SessionTransaction::create_restart_point() {
+  constexpr std::size_t kMaxSavedTableCount = 256;
+  if (!writer_->get_insert_buffer().is_empty() || saved_table_count_ > kMaxSavedTableCount)
+    return std::nullopt;
+  Transaction::Savepoint savepoint = writer_->create_savepoint();
+  saved_table_count_ = savepoint.tables.size();
+  return savepoint;
 }
 
 void SessionTransaction::release_replaced_objects() {

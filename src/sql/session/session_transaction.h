@@ -42,10 +42,6 @@ class SessionTransaction {
   /// The committed state that a REPEATABLE READ transaction reads, or null.
   const CatalogSnapshot* get_pinned_snapshot() const { return pinned_snapshot_.get(); }
 
-  /// A server that has replayed a structure change never answers with the definition before it.
-  /// Errors: kSerializationFailure if that of `table` changed after the pinned snapshot.
-  [[nodiscard]] Status check_structure_current(TableId table) const;
-
   /// Null until the transaction writes.
   Transaction* find_writer() const { return writer_.get(); }
   /// Errors: kReadOnlyTransaction, naming `command`.
@@ -53,6 +49,10 @@ class SessionTransaction {
   /// Begins the `Transaction` if there is none. A statement calls this once, before it reads or
   /// writes rows, and keeps the pointer while it uses it.
   [[nodiscard]] Result<std::shared_ptr<Transaction>> get_writer(std::string_view command);
+
+  /// Requires a writer. Returns the state to which a statement can roll back in order to start
+  /// again, or nothing if saving it would be expensive.
+  std::optional<Transaction::Savepoint> create_restart_point();
 
   /// See `InsertBuffer`.
   Task<Status> flush_inserts();
@@ -101,6 +101,8 @@ class SessionTransaction {
   bool has_taken_snapshot_ = false;
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
   std::shared_ptr<Transaction> writer_;
+  /// The number of tables in the last restart point of `writer_`.
+  std::size_t saved_table_count_ = 0;
   std::vector<NamedSavepoint> savepoints_;
   MemoryReservation savepoint_memory_{"savepoints"};
   Lsn last_commit_lsn_;

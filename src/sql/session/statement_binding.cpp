@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "common/concurrency.h"
+#include "common/runtime.h"
 #include "sql/ddl/ddl_execution.h"
 #include "sql/session/command_portal.h"
 #include "sql/session/copy_portal.h"
@@ -62,6 +64,15 @@ Result<std::shared_ptr<StatementBody>> parse_body(std::string_view text,
   return utility::parse_statement(sql, tokens).transform(make_body<utility::Statement>);
 }
 
+/// Like `parse_body`, on a compute thread if `text` is long.
+Task<Result<std::shared_ptr<StatementBody>>> parse_body_without_blocking(
+    SessionState& session, std::string_view text, const std::vector<DataType>& parameter_types) {
+  constexpr std::size_t kMaxInlineTextSize = 8 << 10;
+  const auto parse = [&] { return parse_body(text, parameter_types); };
+  if (text.size() <= kMaxInlineTextSize) co_return parse();
+  co_return co_await run_on(session.services.runtime.get_compute_executor(), parse);
+}
+
 PlannedQuery* find_query(StatementBody* body) {
   if (auto* set_config = std::get_if<SetConfigQuery>(body)) return &set_config->arguments;
   return std::get_if<PlannedQuery>(body);
@@ -95,8 +106,9 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
   CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());
   CO_ASSIGN_OR_RETURN(const auto writer, session.transaction.get_writer(tag));
   context.transaction = writer.get();
-  ddl::Environment environment{std::move(context), *session.services.system_cache, session.planner,
-                               session.notices};
+  // DDL reads only definitions. `writer` refuses a table that changed after a pinned snapshot.
+  if (context.latest_snapshot) context.snapshot = std::exchange(context.latest_snapshot, nullptr);
+  ddl::Environment environment{std::move(context), session.planner, session.notices};
   Status status = co_await ddl::execute_statement(environment, statement);
   CO_RETURN_IF_ERROR(co_await session.transaction.confirm_status(std::move(status)));
   co_return CommandResult{std::string(tag)};
@@ -117,7 +129,8 @@ Task<Status> plan_statement(SessionState& session, PlannedQuery& query,
 
 Task<Result<StatementPointer>> prepare_new_statement(SessionState& session, std::string_view sql,
                                                      std::vector<DataType> parameter_types) {
-  CO_ASSIGN_OR_RETURN(std::shared_ptr<StatementBody> body, parse_body(sql, parameter_types));
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<StatementBody> body,
+                      co_await parse_body_without_blocking(session, sql, parameter_types));
   CO_RETURN_IF_ERROR(check_statement_allowed(session, body.get()));
   auto statement = std::make_shared<PreparedStatement>();
   statement->sql = sql;
@@ -166,7 +179,8 @@ Task<Result<PortalPointer>> bind_command(SessionState& session, StatementPointer
 }  // namespace
 
 Task<Status> check_statement_syntax(SessionState& session, std::string_view sql) {
-  const Result<std::shared_ptr<StatementBody>> body = parse_body(sql, {});
+  const std::vector<DataType> no_types;
+  const auto body = co_await parse_body_without_blocking(session, sql, no_types);
   Status status = body.transform([](const auto&) {});
   if (body && find_query(body->get())) {
     status = co_await session.planner.check_syntax(sql, session.activity.get_interruption().get());
@@ -184,9 +198,8 @@ Task<Result<StatementPointer>> prepare_statement(SessionState& session, std::str
     PlannedQuery& query = *find_query(cached->body.get());
     CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context());
     Status status;
-    if (!query.is_current(session, context)) status = co_await query.update_plan(session, context);
-    // Only the first plan is known to match the statement's description.
-    if (status && query.get_plan_count() == 1) co_return cached;
+    if (!query.is_current(context)) status = co_await query.update_plan(session, context);
+    if (status && query.matches_new_statement(*context.settings)) co_return cached;
   }
   co_return co_await prepare_new_statement(session, sql, std::move(parameter_types));
 }

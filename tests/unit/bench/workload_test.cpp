@@ -4,6 +4,8 @@
 #include <set>
 
 #include "bench/job_plan.h"
+#include "bench/options.h"
+#include "bench/replica_counters.h"
 #include "bench/samples.h"
 #include "bench/traffic.h"
 
@@ -36,6 +38,49 @@ TEST(JobPlanner, plans_equal_numbers_of_valid_adds_exchanges_and_drops) {
     EXPECT_GT(counts["daily"], 0);
     EXPECT_GT(counts["recreate"], 0);
   }
+}
+
+TEST(JobPlanner, plans_two_of_each_change_on_the_table_of_large_partitions) {
+  const BenchmarkOptions options = make_profile_options("large-partitions");
+  const Dataset dataset(options.dataset);
+  JobPlanner planner(dataset, DatabaseState(dataset), 1);
+  for (int job = 0; job < 20; ++job) {
+    const std::uint32_t newest_month = planner.get_final_state().get_end_partition(0) - 1;
+    std::map<std::string, int> counts;
+    for (const ChangeSequence& sequence : planner.plan_job(options.change_count)) {
+      for (const auto& [content, previous_generation] : sequence) {
+        ASSERT_EQ(content.table, 0);
+        const char* exchange = content.partition == newest_month ? "newest" : "exchange";
+        ++counts[previous_generation == kAbsent  ? "add"
+                 : content.generation == kAbsent ? "drop"
+                                                 : exchange];
+      }
+    }
+    EXPECT_EQ(counts, (decltype(counts){{"add", 2}, {"drop", 2}, {"exchange", 1}, {"newest", 1}}));
+  }
+}
+
+TEST(Traffic, moves_to_an_added_month_and_never_back) {
+  const Dataset dataset({.table_count = 1});
+  Traffic traffic(dataset, DatabaseState(dataset), {.mix = {0, 0, 1, 0, 0}});
+  std::mt19937_64 random(1);
+  EXPECT_EQ(traffic.draw_query(random, 0s, 0).end_partition, 24);
+  traffic.announce_partition({0, 24, 1});
+  EXPECT_EQ(traffic.draw_query(random, 0s, 0).end_partition, 25);
+  traffic.announce_partition({0, 22, 2});
+  EXPECT_EQ(traffic.draw_query(random, 0s, 0).end_partition, 25);
+}
+
+TEST(Traffic, gives_unique_reports_distinct_parameters) {
+  const Dataset dataset({.table_count = 1});
+  const Traffic traffic(dataset, DatabaseState(dataset),
+                        {.mix = {0, 0, 0, 0, 1}, .has_unique_reports = true});
+  std::mt19937_64 random(1);
+  std::set<std::vector<std::string>> parameters;
+  for (int index = 0; index < 2000; ++index) {
+    parameters.insert(format_parameters(dataset, traffic.draw_query(random, 0s, 0)));
+  }
+  EXPECT_EQ(parameters.size(), 2000);
 }
 
 TEST(Traffic, draws_the_mix_and_the_skew) {
@@ -86,6 +131,33 @@ TEST(Dataset, makes_random_invoice_numbers_distinct_and_unordered) {
   }
   EXPECT_FALSE(std::ranges::is_sorted(numbers));
   EXPECT_EQ(std::set(numbers.begin(), numbers.end()).size(), numbers.size());
+}
+
+TEST(Dataset, shuffles_invoice_numbers_within_each_month) {
+  const Dataset ordered({});
+  const Dataset shuffled({.has_shuffled_invoice_numbers = true});
+  for (const std::uint32_t table : {0U, 89U, ordered.get_daily_table()}) {
+    std::vector<std::uint64_t> expected_numbers;
+    std::vector<std::uint64_t> numbers;
+    for (std::uint32_t account = 0; account < ordered.get_account_count(table); ++account) {
+      expected_numbers.push_back(ordered.get_invoice_id(table, 3, account, 1));
+      numbers.push_back(shuffled.get_invoice_id(table, 3, account, 1));
+    }
+    EXPECT_TRUE(std::ranges::is_permutation(numbers, expected_numbers));
+    if (table != 0) continue;
+    // The first 100 accounts' numbers are spread over the month's range.
+    const auto [lowest, highest] = std::ranges::minmax(std::span(numbers).first(100));
+    EXPECT_GT(highest - lowest, (expected_numbers.back() - expected_numbers.front()) * 9 / 10);
+  }
+}
+
+TEST(CounterTotal, adds_up_one_counter_across_restarts) {
+  CounterTotal total("reads_total");
+  total.record_metrics("# TYPE reads_total counter\nreads_total 1e+06\nreads_total_bytes 5\n");
+  total.record_metrics("reads_total 1000002\n");
+  EXPECT_EQ(total.get_total(), 1'000'002);
+  total.record_metrics("reads_total 3\n");
+  EXPECT_EQ(total.get_total(), 1'000'005);
 }
 
 TEST(Samples, computes_nearest_rank_percentiles) {

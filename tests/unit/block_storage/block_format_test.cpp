@@ -2,7 +2,6 @@
 #include <numeric>
 #include <ranges>
 
-#include "block_storage/block_index.h"
 #include "block_storage/parquet_splice.h"
 #include "block_storage/partition_content.h"
 #include "block_storage/row_group_slice.h"
@@ -39,11 +38,7 @@ Block draw_block(const TransactionId& writer) {
       group.extent.size += group.chunk_sizes.emplace_back(draw_integer<std::uint32_t>());
     return group;
   });
-  if (draw_boolean()) {
-    block.index_object = draw_object(ObjectKind::kIndex);
-    block.indexes[draw_column_id()] =
-        draw_list(1, 3, [&] { return draw_extent(block.index_object->id); });
-  }
+  if (draw_boolean()) block.index_object = draw_object(ObjectKind::kIndex);
   block.decoded_size = draw_integer<std::uint64_t>();
   return block;
 }
@@ -58,7 +53,7 @@ bool are_equal(const Block& left, const Block& right) {
   };
   const auto tie_block = [](const Block& block) {
     return std::tie(block.object, block.column_ids, block.constants, block.index_object,
-                    block.indexes, block.decoded_size);
+                    block.decoded_size);
   };
   return tie_block(left) == tie_block(right) &&
          std::ranges::equal(left.summaries, right.summaries, {}, tie_summary, tie_summary) &&
@@ -108,37 +103,6 @@ TEST(BlockFormat, round_trips_manifest_lists) {
   });
 }
 
-TEST(BlockFormat, finds_each_occurrence_in_index_pages) {
-  check_property([] {
-    // Up to three pages.
-    const auto value_count = draw_integer<std::size_t>(5000);
-    const auto ordinal_step = draw_integer<std::size_t>(kMaxIndexOrdinalCount);
-    const std::string prefix = draw_bytes();
-    const auto get_value = [&](std::size_t index) { return prefix + std::to_string(index / 2); };
-    std::vector<IndexOccurrence> occurrences;
-    for (std::size_t index = 0; index < value_count; ++index) {
-      occurrences.emplace_back(hash_index_value(get_value(index)),
-                               index * ordinal_step % kMaxIndexOrdinalCount);
-    }
-    std::vector<IndexPage> pages;
-    std::vector<Extent> extents;
-    for (const std::string& bytes : encode_index_pages(occurrences)) {
-      extents.push_back({.offset = pages.size()});
-      pages.push_back(decode_index_page(bytes).value());
-    }
-    std::size_t match_count = 0;
-    for (std::size_t index = 0; index < value_count; ++index) {
-      const EncodedKey value = get_value(index);
-      std::vector<std::size_t> ordinals;
-      find_ordinals(pages[select_index_page(extents, value).offset], value, ordinals);
-      if (!std::ranges::contains(ordinals, occurrences[index].second)) RC_FAIL(value);
-      match_count += ordinals.size();
-    }
-    // Each value occurs twice, and hashes rarely collide.
-    RC_ASSERT(match_count <= 3 * value_count);
-  });
-}
-
 TEST(BlockFormat, round_trips_columns_through_parquet_and_slices) {
   check_property([] {
     const std::size_t row_count = 1 + draw_integer<std::size_t>(70);
@@ -162,9 +126,10 @@ TEST(BlockFormat, round_trips_columns_through_parquet_and_slices) {
     for (const auto& [definition, size] : std::views::zip(definitions, group.chunk_sizes))
       chunks.push_back(
           {std::exchange(offset, offset + size), size, get_chunk_type(definition.type)});
-    const std::string request = encode_slice_request(row_count, chunks, {});
+    std::vector<std::optional<ChunkType>> types;
+    for (const ChunkLocation& chunk : chunks) types.emplace_back(chunk.type);
     const RowBatch slice =
-        decode_slice(evaluate_slice_request(bytes, request).value(), chunks).value();
+        decode_slice(evaluate_slice(bytes, row_count, chunks, {}).value(), types).value();
     const std::size_t first = draw_integer(row_count);
     const RowRange range{first, first + 1 + draw_integer(row_count - first)};
     for (const auto& [column, chunk, sliced] : std::views::zip(columns, chunks, slice.columns)) {

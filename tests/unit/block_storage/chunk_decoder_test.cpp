@@ -13,7 +13,7 @@
 namespace fenceline {
 namespace {
 
-/// Writes one chunk with the Parquet library, and decodes all of it and ranges within it.
+/// Encodes one chunk, and decodes all of it and ranges within it.
 void expect_round_trip(TypeId type_id, std::size_t row_count,
                        const std::function<Value(std::size_t)>& get_value) {
   const ColumnDefinition definition{.name = "value", .type = {type_id}};
@@ -65,7 +65,6 @@ TEST(ChunkDecoderTest, decodes_chunks_without_values_or_without_bytes) {
 }
 
 TEST(ChunkDecoderTest, decodes_chunks_of_several_pages) {
-  // The library ends a page at about 1 MiB.
   constexpr std::size_t kRowCount = 200'000;
   const auto add_nulls = [](auto get_value) {
     return [=](std::size_t row) {

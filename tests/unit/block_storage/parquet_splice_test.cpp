@@ -24,8 +24,8 @@ struct Table {
 };
 
 /// Splices the row groups in reverse order, after renaming a column, and compares the file with the
-/// one that the Parquet library writes.
-void expect_library_output(Table table, std::size_t group_size) {
+/// one that `encode_parquet` writes.
+void expect_encoder_output(Table table, std::size_t group_size) {
   std::vector<std::uint32_t> order(table.columns[0].size());
   std::ranges::iota(order, 0U);
   std::vector<RowList> group_rows;
@@ -43,7 +43,7 @@ void expect_library_output(Table table, std::size_t group_size) {
                                  &RowGroup::extent));
 }
 
-TEST(ParquetSpliceTest, writes_the_bytes_of_the_library_for_every_type) {
+TEST(ParquetSpliceTest, writes_the_bytes_of_the_encoder_for_every_type) {
   using enum TypeId;
   constexpr std::size_t kRowCount = 30;
   Table table;
@@ -54,15 +54,15 @@ TEST(ParquetSpliceTest, writes_the_bytes_of_the_library_for_every_type) {
     table.add_column({id}, std::string(16, 'a'), kRowCount);
   table.add_column({.id = kNumeric, .precision = 18}, std::int64_t{1}, kRowCount);
   // Thrift lists have a longer header from 15 elements, here columns and row groups.
-  expect_library_output(table, 3);
+  expect_encoder_output(table, 3);
   table.add_column({.id = kNumeric, .precision = 30}, Int128{1}, kRowCount);
-  for (const std::size_t group_size : {1, 2, 30}) expect_library_output(table, group_size);
+  for (const std::size_t group_size : {1, 2, 30}) expect_encoder_output(table, group_size);
 }
 
-TEST(ParquetSpliceTest, writes_the_bytes_of_the_library_for_chunks_of_several_pages) {
+TEST(ParquetSpliceTest, writes_the_bytes_of_the_encoder_for_chunks_of_several_pages) {
   Table table;
   table.add_column({TypeId::kText}, std::string(1000, 'a'), 8000);
-  expect_library_output(table, 5000);
+  expect_encoder_output(table, 5000);
 }
 
 }  // namespace

@@ -65,14 +65,14 @@ struct TestRowGroup {
     bytes = file.bytes.substr(row_group.extent.offset, row_group.extent.size);
     for (std::size_t offset = 0; const std::size_t size : row_group.chunk_sizes) {
       chunks.push_back({offset, size, get_chunk_type(definitions[chunks.size()].type)});
+      types.emplace_back(chunks.back().type);
       offset += size;
     }
   }
 
   void expect_slice(const RowSelector& selector, const std::vector<std::size_t>& rows) const {
-    const std::string request = encode_slice_request(kRowCount, chunks, selector);
-    const RowBatch batch =
-        expect_ok(decode_slice(expect_ok(evaluate_slice_request(bytes, request)), chunks));
+    const RowBatch batch = expect_ok(
+        decode_slice(expect_ok(evaluate_slice(bytes, kRowCount, chunks, selector)), types));
     ASSERT_EQ(batch.row_count, rows.size());
     for (std::size_t position = 0; position < columns.size(); ++position) {
       for (std::size_t index = 0; index < rows.size(); ++index) {
@@ -86,6 +86,7 @@ struct TestRowGroup {
   std::vector<ColumnVector> columns;
   std::string bytes;
   std::vector<ChunkLocation> chunks;
+  std::vector<std::optional<ChunkType>> types;
 };
 
 constexpr std::array<std::size_t, 1> kKeyPositions = {0};
@@ -121,18 +122,16 @@ TEST(RowGroupSliceTest, returns_only_rows_with_filter_values) {
   row_group.expect_slice({kKeyPositions, encode_integer(3), std::nullopt, 0, values}, {});
 }
 
-TEST(RowGroupSliceTest, rejects_truncated_request_row_group_and_slice) {
+TEST(RowGroupSliceTest, rejects_truncated_row_group_and_slice) {
   const TestRowGroup row_group(20, 0.3);
-  const std::string request =
-      encode_slice_request(kRowCount, row_group.chunks, {kKeyPositions, "", encode_integer(1)});
-  for (std::size_t size = 0; size < request.size(); ++size) {
-    EXPECT_FALSE(evaluate_slice_request(row_group.bytes, request.substr(0, size)));
-  }
+  const EncodedKey upper = encode_integer(1);
+  const RowSelector selector{kKeyPositions, "", upper};
+  const std::string_view bytes = row_group.bytes;
   EXPECT_FALSE(
-      evaluate_slice_request(row_group.bytes.substr(0, row_group.bytes.size() - 1), request));
-  const std::string slice = expect_ok(evaluate_slice_request(row_group.bytes, request));
+      evaluate_slice(bytes.substr(0, bytes.size() - 1), kRowCount, row_group.chunks, selector));
+  const std::string slice = expect_ok(evaluate_slice(bytes, kRowCount, row_group.chunks, selector));
   for (std::size_t size = 0; size < slice.size(); ++size) {
-    EXPECT_FALSE(decode_slice(slice.substr(0, size), row_group.chunks));
+    EXPECT_FALSE(decode_slice(slice.substr(0, size), row_group.types));
   }
 }
 

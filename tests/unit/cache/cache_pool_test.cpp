@@ -5,7 +5,10 @@
 #include <boost/asio/post.hpp>
 #include <future>
 
+#include "cache/extent_request.h"
 #include "cache/object_cache.h"
+#include "cache/peer_messages.pb.h"
+#include "cache/peer_server.h"
 #include "common/concurrency.h"
 #include "support/memory_object_store.h"
 #include "support/result_matchers.h"
@@ -22,27 +25,25 @@ const std::string kSecret(32, 's');
 
 Task<Result<SharedBytes>> return_result(Result<SharedBytes> result) { co_return result; }
 
-Result<std::string> count_byte(const Extent&, std::string_view bytes, std::string_view request) {
-  return std::to_string(std::ranges::count(bytes, request.front()));
-}
-
 /// One server's cache on a loopback socket. It has its own copy of the store, to count its reads.
 struct Node {
-  explicit Node(const CachePoolOptions& pool_options, const std::string& secret = kSecret,
+  explicit Node(const PeerTimeouts& timeouts, const std::string& secret = kSecret,
                 std::uint16_t port = 0)
-      : network(loop.get_executor(), secret), pool(network, pool_options) {
+      : network(loop.get_executor(), secret), cache(store, &network, {.peer_timeouts = timeouts}) {
     for (std::uint32_t index = 0; index < kObjectCount; ++index) {
       store.put_object(make_test_object(index));
     }
-    pool.serve_peers(
-        [this](const Extent& extent, RequestOptions options) {
-          ++served_count;
-          return forced_reply ? return_result(*forced_reply) : cache.read_locally(extent, options);
-        },
-        std::bind_front(&ObjectCache::read_slice_locally, &cache, count_byte));
+    const auto answer = [this](const std::string& body, RequestOptions options) {
+      ++served_count;
+      return forced_reply ? return_result(*forced_reply)
+                          : cache.answer_extent_request(body, options);
+    };
+    serve_peers(network, {{PeerRequestKind::kExtent, answer}}, pool);
     address = {"127.0.0.1", expect_ok(network.listen({"127.0.0.1", port}))};
   }
   ~Node() { loop.stop(); }
+
+  void set_members(const std::vector<PoolMember>& members) { pool.set_members(members, {address}); }
 
   /// Replaces the answer to every peer's request.
   void force_reply(std::optional<Result<SharedBytes>> reply) {
@@ -51,18 +52,16 @@ struct Node {
 
   Result<SharedBytes> read_object(std::uint32_t index) {
     const Extent extent = make_test_object(index).reference.get_extent();
-    return block_on(loop.get_executor(), cache.read_extent(extent, {}));
+    return block_on(loop.get_executor(), read_extent(extent));
   }
 
-  void check_slice(std::uint32_t index, const std::string& request) {
-    const StoredObject object = make_test_object(index);
-    const Extent extent = object.reference.get_extent();
-    const SharedBytes expected(*count_byte(extent, object.bytes.get_view(), request));
-    EXPECT_EQ(expect_ok(block_on(loop.get_executor(),
-                                 cache.read_slice(count_byte, extent, get_default_placement(extent),
-                                                  request, {}))),
-              expected);
-    EXPECT_EQ(cache.find_slice(extent, request), expected);
+  Result<SharedBytes> read_placed_object(std::uint32_t index, const Placement& placement) {
+    const Extent extent = make_test_object(index).reference.get_extent();
+    return block_on(loop.get_executor(), cache.read_extent(extent, placement, {}));
+  }
+
+  Task<Result<SharedBytes>> read_extent(const Extent& extent, RequestOptions options = {}) {
+    return cache.read_extent(extent, get_default_placement(extent), options);
   }
 
   /// Reads all objects concurrently, and checks their bytes.
@@ -71,7 +70,7 @@ struct Node {
     std::vector<SharedBytes> expected;
     for (std::uint32_t index = 0; index < kObjectCount; ++index) {
       const StoredObject object = make_test_object(index);
-      reads.push_back(cache.read_extent(object.reference.get_extent(), {}));
+      reads.push_back(read_extent(object.reference.get_extent()));
       expected.push_back(object.bytes);
     }
     EXPECT_TRUE(expect_ok(block_on(loop.get_executor(),
@@ -81,15 +80,18 @@ struct Node {
   EventLoop loop{"node"};
   MemoryObjectStore store;
   PeerNetwork network;
-  CachePool pool;
-  ObjectCache cache{store, &pool, {}};
+  ObjectCache cache;
+  CachePool& pool = cache.get_pool();
   NetworkAddress address;
   std::atomic<std::size_t> served_count = 0;
   std::optional<Result<SharedBytes>> forced_reply;
 };
 
 /// With these, a healthy owner on a loaded test machine is not bypassed.
-constexpr CachePoolOptions kLongTimeouts{.probe_timeout = 30s, .owner_timeout = 60s};
+constexpr PeerTimeouts kLongTimeouts{
+    .probe_timeout = 30s, .request_timeout = 60s, .min_hedge_delay = 30s};
+/// A late request is hedged, but a silent owner is not bypassed.
+constexpr PeerTimeouts kHedgingTimeouts{.probe_timeout = 30s, .request_timeout = 60s};
 
 class CachePoolTest : public testing::Test {
  protected:
@@ -98,30 +100,46 @@ class CachePoolTest : public testing::Test {
     spdlog::default_logger();
   }
 
-  void start_nodes(std::size_t count, const CachePoolOptions& options = kLongTimeouts) {
+  void start_nodes(std::size_t count, const PeerTimeouts& options = kLongTimeouts) {
     for (std::size_t i = 0; i < count; ++i) nodes_.push_back(std::make_unique<Node>(options));
     publish_members();
   }
 
   void publish_members() {
-    std::vector<NetworkAddress> members;
-    for (const auto& node : nodes_) members.push_back(node->address);
-    for (const auto& node : nodes_) node->pool.set_members(members, node->address);
+    std::vector<PoolMember> members;
+    for (const auto& node : nodes_) members.push_back({node->address});
+    for (const auto& node : nodes_) node->pool.set_members(members, {node->address});
   }
 
   /// Starts two nodes, of which node 1 owns every extent as far as node 0 knows.
-  void start_client_and_owner(const CachePoolOptions& options = kLongTimeouts) {
+  void start_client_and_owner(const PeerTimeouts& options = kLongTimeouts) {
     start_nodes(2, options);
-    nodes_[0]->pool.set_members({nodes_[1]->address}, nodes_[0]->address);
+    nodes_[0]->set_members({{nodes_[1]->address}});
   }
 
   bool is_served_by_owner() {
     const Extent extent = make_test_object(0).reference.get_extent();
+    proto::ExtentRequest request;
+    encode_reference({extent.object, extent.size, extent.checksum}, *request.mutable_extent());
     Node& client = *nodes_[0];
     return block_on(client.loop.get_executor(),
-                    client.pool.read_from_owner(extent, get_default_placement(extent),
-                                                RequestClass::kLookup))
+                    client.pool.ask_owner({}, {.body = request.SerializeAsString()}))
         .has_value();
+  }
+
+  /// Node 0 reads an object of which nodes 1 and 2 are the owners. Node 1 is in its zone.
+  Result<SharedBytes> read_from_owners(std::uint32_t index, std::size_t copy_count) {
+    const std::vector<PoolMember> members = {
+        {nodes_[0]->address, "a"}, {nodes_[1]->address, "a"}, {nodes_[2]->address, "b"}};
+    Node& client = *nodes_[0];
+    client.pool.set_members(members, members[0]);
+    return client.read_placed_object(index, make_placement(copy_count));
+  }
+
+  Placement make_placement(std::size_t copy_count) const {
+    return {0,
+            {compute_member_id(nodes_[1]->address), compute_member_id(nodes_[2]->address)},
+            copy_count};
   }
 
   void read_on_all_nodes() {
@@ -165,7 +183,7 @@ TEST_F(CachePoolTest, waits_for_owner_whose_store_read_is_slow_and_merges_reques
   for (int index = 0; index < 5; ++index) {
     const RequestOptions options{.deadline = make_deadline(50ms)};
     const Extent extent = make_test_object(0).reference.get_extent();
-    EXPECT_FALSE(block_on(client.loop.get_executor(), client.cache.read_extent(extent, options)));
+    EXPECT_FALSE(block_on(client.loop.get_executor(), client.read_extent(extent, options)));
   }
   wait_until([&] { return nodes_[1]->served_count > 0; });
   EXPECT_EQ(nodes_[1]->served_count, 1);
@@ -174,24 +192,77 @@ TEST_F(CachePoolTest, waits_for_owner_whose_store_read_is_slow_and_merges_reques
   EXPECT_EQ(client.store.get_read_count(), 0);
 }
 
-TEST_F(CachePoolTest, evaluates_slices_at_owner_with_one_store_read) {
-  start_client_and_owner();
-  for (const char* request : {"a", "b", "c"}) nodes_[0]->check_slice(0, request);
-  EXPECT_FALSE(nodes_[0]->cache.find_slice(make_test_object(0).reference.get_extent(), "d"));
-  EXPECT_EQ(nodes_[0]->store.get_read_count(), 0);
-  EXPECT_EQ(nodes_[1]->store.get_read_count(), 1);
+TEST_F(CachePoolTest, prefers_the_nearest_copy_and_then_the_next_available_owner) {
+  start_nodes(4);
+  const std::vector<PoolMember> members = {{nodes_[0]->address, "a"},
+                                           {nodes_[1]->address, "b"},
+                                           {nodes_[2]->address, "a"},
+                                           {nodes_[3]->address, "c"}};
+  Node& client = *nodes_[0];
+  client.pool.set_members(members, members[0]);
+  const MemberIds owners = make_placement(1).owners;
+  const auto read_object = [&](std::uint32_t index, std::size_t copy_count) {
+    expect_ok(client.read_placed_object(index, {index, owners, copy_count}));
+  };
+  for (std::uint32_t index = 0; index < 30; ++index) read_object(index, index < 10 ? 1 : 2);
+  EXPECT_EQ(nodes_[1]->served_count, 10);
+  EXPECT_EQ(nodes_[2]->served_count, 20);
+  nodes_[1].reset();
+  for (std::uint32_t index = 30; index < 40; ++index) read_object(index, 1);
+  EXPECT_EQ(nodes_[2]->served_count, 30);
+  EXPECT_EQ(nodes_[3]->served_count, 0);
 }
 
-TEST_F(CachePoolTest, evaluates_slice_itself_if_owner_is_paused_or_dead) {
-  start_client_and_owner({});
-  wait_until([&] { return is_served_by_owner(); });
+TEST_F(CachePoolTest, hedges_to_the_second_copy_and_demotes_a_frozen_owner_until_it_resumes) {
+  start_nodes(3, kHedgingTimeouts);
   std::promise<void> resume;
   asio::post(nodes_[1]->loop.get_executor(), [future = resume.get_future()] { future.wait(); });
-  nodes_[0]->check_slice(1, "a");
+  for (std::uint32_t index = 0; index < 2; ++index)
+    EXPECT_EQ(expect_ok(read_from_owners(index, 2)), make_test_object(index).bytes);
+  EXPECT_EQ(nodes_[0]->store.get_read_count(), 0);
+  wait_until([&] {
+    expect_ok(read_from_owners(0, 2));
+    return nodes_[0]->pool.find_owner(make_placement(2)) == compute_member_id(nodes_[2]->address);
+  });
   resume.set_value();
-  nodes_[1].reset();
-  nodes_[0]->check_slice(2, "a");
-  EXPECT_EQ(nodes_[0]->store.get_read_count(), 2);
+  wait_until([&] {
+    return nodes_[0]->pool.find_owner(make_placement(2)) == compute_member_id(nodes_[1]->address);
+  });
+}
+
+TEST_F(CachePoolTest, prefers_a_distant_copy_to_a_near_one_that_is_still_loading) {
+  start_nodes(3);
+  nodes_[1]->pool.set_loading(true);
+  expect_ok(read_from_owners(0, 2));
+  EXPECT_EQ(nodes_[0]->pool.find_owner(make_placement(2)), compute_member_id(nodes_[2]->address));
+  EXPECT_EQ(nodes_[0]->pool.find_owner(make_placement(1)), compute_member_id(nodes_[1]->address));
+}
+
+TEST_F(CachePoolTest, asks_the_second_copy_if_the_first_owner_is_out_of_quota) {
+  start_nodes(3);
+  nodes_[1]->force_reply(make_error(ErrorCode::kThrottled, "the quota is used"));
+  EXPECT_EQ(expect_ok(read_from_owners(0, 2)), make_test_object(0).bytes);
+  EXPECT_EQ(get_error_code(read_from_owners(1, 1)), ErrorCode::kThrottled);
+}
+
+TEST_F(CachePoolTest, asks_the_next_owner_for_misses_of_an_owner_whose_store_is_stalled) {
+  start_nodes(3, kHedgingTimeouts);
+  expect_ok(read_from_owners(0, 1));
+  const AsyncValue<Status> release;
+  nodes_[1]->store.before_read = [release] { return release.wait(); };
+  EXPECT_EQ(expect_ok(read_from_owners(1, 1)), make_test_object(1).bytes);
+  EXPECT_EQ(nodes_[2]->store.get_read_count(), 1);
+  const Extent extent = make_test_object(3).reference.get_extent();
+  const PeerRequest request{.body = encode_extent_request(extent)};
+  const MemberId stalled = compute_member_id(nodes_[1]->address);
+  EXPECT_FALSE(
+      block_on(nodes_[0]->loop.get_executor(), nodes_[0]->pool.ask_member(stalled, request)));
+  // The stalled owner's own misses go there too, and its cached data stays in use.
+  EXPECT_EQ(expect_ok(nodes_[1]->read_placed_object(2, make_placement(1))),
+            make_test_object(2).bytes);
+  EXPECT_EQ(nodes_[2]->store.get_read_count(), 2);
+  EXPECT_EQ(nodes_[0]->pool.find_owner(make_placement(1)), compute_member_id(nodes_[1]->address));
+  release.set({});
 }
 
 TEST_F(CachePoolTest, gives_extents_with_one_placement_to_one_owner) {
@@ -199,8 +270,7 @@ TEST_F(CachePoolTest, gives_extents_with_one_placement_to_one_owner) {
   for (std::uint32_t index = 0; index < kObjectCount; ++index) {
     Node& node = *nodes_[index % nodes_.size()];
     const Extent extent = make_test_object(index).reference.get_extent();
-    expect_ok(block_on(node.loop.get_executor(),
-                       node.cache.read_placed_extent(extent, Placement{7}, {})));
+    expect_ok(block_on(node.loop.get_executor(), node.cache.read_extent(extent, Placement{7}, {})));
   }
   const auto get_read_count = [](const auto& node) { return node->store.get_read_count(); };
   EXPECT_EQ(std::ranges::count(nodes_, kObjectCount, get_read_count), 1);
@@ -208,7 +278,7 @@ TEST_F(CachePoolTest, gives_extents_with_one_placement_to_one_owner) {
 
 TEST_F(CachePoolTest, serves_nodes_that_disagree_on_owner) {
   start_client_and_owner();
-  nodes_[1]->pool.set_members({nodes_[0]->address}, nodes_[1]->address);
+  nodes_[1]->set_members({{nodes_[0]->address}});
   read_on_all_nodes();
 }
 
@@ -239,6 +309,17 @@ TEST_F(CachePoolTest, bypasses_paused_owner_and_sends_it_no_read_until_it_resume
   EXPECT_LT(nodes_[1]->served_count - served_count, 10);
 }
 
+TEST_F(CachePoolTest, scan_does_not_bypass_owner_after_one_probe_timeout) {
+  start_client_and_owner({.probe_timeout = 300ms, .request_timeout = 60s});
+  wait_until([&] { return is_served_by_owner(); });
+  asio::post(nodes_[1]->loop.get_executor(), [] { std::this_thread::sleep_for(900ms); });
+  const Extent extent = make_test_object(1).reference.get_extent();
+  Node& client = *nodes_[0];
+  expect_ok(
+      block_on(client.loop.get_executor(), client.read_extent(extent, {RequestClass::kScan})));
+  EXPECT_EQ(client.store.get_read_count(), 0);
+}
+
 TEST_F(CachePoolTest, bypasses_owner_that_returns_corrupt_bytes) {
   start_client_and_owner();
   nodes_[1]->force_reply(make_test_object(kObjectCount).bytes);
@@ -265,7 +346,7 @@ TEST_F(CachePoolTest, reads_store_itself_if_owner_cannot) {
 TEST_F(CachePoolTest, does_not_add_to_overload_that_owner_reports) {
   start_client_and_owner();
   nodes_[1]->force_reply(make_error(ErrorCode::kThrottled, "the quota is used"));
-  EXPECT_EQ(get_error_code(nodes_[0]->read_object(0)), ErrorCode::kSerializationFailure);
+  EXPECT_EQ(get_error_code(nodes_[0]->read_object(0)), ErrorCode::kThrottled);
   EXPECT_EQ(count_store_reads(), 0);
 }
 
@@ -274,8 +355,7 @@ TEST_F(CachePoolTest, returns_right_bytes_while_membership_changes) {
   const std::jthread publisher([&](const std::stop_token& stop) {
     for (std::minstd_rand random; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
       Node& node = *nodes_[random() % 4];
-      node.pool.set_members({nodes_[random() % 2]->address, nodes_[2 + random() % 2]->address},
-                            node.address);
+      node.set_members({{nodes_[random() % 2]->address}, {nodes_[2 + random() % 2]->address}});
     }
   });
   for (int round = 0; round < 30; ++round) read_on_all_nodes();

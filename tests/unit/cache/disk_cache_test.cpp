@@ -122,17 +122,6 @@ TEST_F(DiskCacheTest, keeps_entries_in_use_and_evicts_others) {
   EXPECT_EQ(count_hits(20'000, 500), 500);
 }
 
-TEST_F(DiskCacheTest, evicts_demoted_entries_like_unused_ones) {
-  open_cache(kCapacity, DiskAdmission::kFirstMiss);
-  write_objects(0, 40);
-  ASSERT_EQ(count_hits(0, 40), 40);
-  for (std::uint32_t index = 0; index < 20; ++index)
-    cache_->demote_entry(make_test_object(index).reference.get_extent());
-  write_objects(1000, 1300);
-  EXPECT_EQ(count_hits(0, 20), 0);
-  EXPECT_EQ(count_hits(20, 20), 20);
-}
-
 TEST_F(DiskCacheTest, keeps_idle_working_set_during_scan_of_20_times_its_capacity) {
   for (const DiskAdmission admission : {DiskAdmission::kSecondMiss, DiskAdmission::kFirstMiss}) {
     std::filesystem::remove_all(directory_);

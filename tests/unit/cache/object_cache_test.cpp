@@ -30,7 +30,7 @@ class ObjectCacheTest : public testing::Test {
   }
 
   Result<SharedBytes> read_extent(const Extent& extent, RequestOptions options = {}) {
-    return block_on(loop_.get_executor(), cache_->read_extent(extent, options));
+    return block_on(loop_.get_executor(), cache_->read_extent(extent, {}, options));
   }
 
   void hold_store_reads() {
@@ -40,7 +40,7 @@ class ObjectCacheTest : public testing::Test {
   /// Starts a read that continues after its caller's deadline.
   void abandon_read(RequestClass request_class) {
     EXPECT_EQ(get_error_code(read_extent(extent_, {request_class, make_deadline(1ms)})),
-              ErrorCode::kSerializationFailure);
+              ErrorCode::kTimeout);
   }
 
   const StoredObject object_ = make_test_object(1);
@@ -62,20 +62,6 @@ TEST_F(ObjectCacheTest, reads_each_range_from_store_once) {
   EXPECT_EQ(store_.get_read_count(), 2);
 }
 
-TEST_F(ObjectCacheTest, prefetches_extents_with_one_request_and_skips_corrupt_one) {
-  const auto make_extent = [&](std::uint64_t offset) {
-    return Extent{extent_.object, offset, 50,
-                  compute_checksum(object_.bytes.slice(offset, 50).get_view())};
-  };
-  std::vector<Extent> extents = {make_extent(100), make_extent(150), make_extent(900)};
-  ++extents[1].checksum.value;
-  expect_ok(block_on(loop_.get_executor(), cache_->prefetch_extents(extents, RequestClass::kScan)));
-  EXPECT_EQ(expect_ok(read_extent(extents[0])), object_.bytes.slice(100, 50));
-  EXPECT_EQ(expect_ok(read_extent(extents[2])), object_.bytes.slice(900, 50));
-  EXPECT_FALSE(cache_->has_locally(extents[1]));
-  EXPECT_EQ(store_.get_read_count(), 1);
-}
-
 TEST_F(ObjectCacheTest, prefers_slices_only_while_memory_is_nearly_full) {
   struct Decoded {
     std::size_t size = 2 << 20;
@@ -83,12 +69,12 @@ TEST_F(ObjectCacheTest, prefers_slices_only_while_memory_is_nearly_full) {
   };
   cache_.emplace(store_, nullptr, CacheOptions{.memory_size = 64 << 20});
   Extent extent = extent_;
-  while (!cache_->prefers_slices()) {
+  while (!cache_->get_memory().prefers_slices()) {
     ASSERT_LT(++extent.checksum.value - extent_.checksum.value, 32);
-    cache_->insert_decoded(extent, Decoded());
+    cache_->get_memory().insert_decoded(extent, Decoded());
   }
-  cache_->erase_from_memory(extent);
-  EXPECT_FALSE(cache_->prefers_slices());
+  cache_->get_memory().erase_extent(extent);
+  EXPECT_FALSE(cache_->get_memory().prefers_slices());
 }
 
 TEST_F(ObjectCacheTest, merges_concurrent_misses_and_applies_deadline_to_each) {
@@ -108,13 +94,11 @@ TEST_F(ObjectCacheTest, does_not_queue_lookup_behind_scan) {
   expect_ok(read_extent(extent_));
 }
 
-TEST_F(ObjectCacheTest, reports_store_failure_as_retryable_and_does_not_cache_it) {
+TEST_F(ObjectCacheTest, reports_store_failure_and_does_not_cache_it) {
   const StoredObject missing = make_test_object(2);
-  EXPECT_EQ(get_error_code(read_extent(missing.reference.get_extent())),
-            ErrorCode::kSerializationFailure);
+  EXPECT_EQ(get_error_code(read_extent(missing.reference.get_extent())), ErrorCode::kNotFound);
   store_.put_object({missing.reference, object_.bytes});
-  EXPECT_EQ(get_error_code(read_extent(missing.reference.get_extent())),
-            ErrorCode::kSerializationFailure);
+  EXPECT_EQ(get_error_code(read_extent(missing.reference.get_extent())), ErrorCode::kCorruptData);
   store_.put_object(missing);
   EXPECT_EQ(expect_ok(read_extent(missing.reference.get_extent())), missing.bytes);
 }
@@ -130,10 +114,10 @@ TEST_F(ObjectCacheTest, reads_again_after_one_corrupt_response) {
 }
 
 TEST_F(ObjectCacheTest, inserts_only_verified_objects) {
-  cache_->insert_object({object_.reference, make_test_object(2).bytes});
+  cache_->get_memory().insert_object({object_.reference, make_test_object(2).bytes});
   EXPECT_EQ(expect_ok(read_extent(extent_)), object_.bytes);
   const StoredObject streamed = make_test_object(3);
-  cache_->insert_object(streamed);
+  cache_->get_memory().insert_object(streamed);
   EXPECT_EQ(expect_ok(read_extent(streamed.reference.get_extent())), streamed.bytes);
 }
 
@@ -141,27 +125,28 @@ TEST_F(ObjectCacheTest, serves_pinned_object_until_pin_is_released) {
   const StoredObject unwritten = make_test_object(2);
   const SharedBytes part = unwritten.bytes.slice(10, 20);
   const Extent extent{unwritten.reference.id, 10, 20, compute_checksum(part.get_view())};
-  CachePin pin = cache_->pin_object(unwritten);
+  CachePin pin = cache_->get_pinned_objects().pin_object(unwritten);
   EXPECT_EQ(expect_ok(read_extent(extent)), part);
   pin.reset();
   EXPECT_FALSE(read_extent(extent));
 }
 
-TEST_F(ObjectCacheTest, decodes_once_and_separates_variants) {
-  struct Decoded {
+TEST_F(ObjectCacheTest, separates_the_decoded_and_derived_forms_of_an_extent) {
+  struct Form {
     std::size_t size;
     std::size_t get_memory_size() const { return size; }
   };
-  int decode_count = 0;
-  const auto decode = [&](std::string_view bytes) -> Result<Decoded> {
-    ++decode_count;
-    return Decoded{bytes.size()};
-  };
-  for (int round = 0; round < 2; ++round) {
-    auto load = cache_->load_decoded<Decoded>(extent_, {}, decode);
-    EXPECT_EQ(expect_ok(block_on(loop_.get_executor(), std::move(load)))->size, extent_.size);
-  }
-  EXPECT_EQ(decode_count, 1);
+  struct OtherForm : Form {};
+  MemoryTier& memory = cache_->get_memory();
+  memory.insert_decoded(extent_, Form{1});
+  memory.insert_derived(extent_, "a", Form{2});
+  memory.insert_derived(extent_, "b", Form{3});
+  EXPECT_EQ(expect_ok(read_extent(extent_)), object_.bytes);
+  EXPECT_EQ(memory.find_decoded<Form>(extent_)->size, 1);
+  EXPECT_EQ(memory.find_derived<Form>(extent_, "a")->size, 2);
+  EXPECT_EQ(memory.find_derived<Form>(extent_, "b")->size, 3);
+  EXPECT_EQ(memory.find_derived<Form>(extent_, "c"), nullptr);
+  EXPECT_EQ(memory.find_derived<OtherForm>(extent_, "a"), nullptr);
 }
 
 TEST_F(ObjectCacheTest, reads_from_disk_after_restart_unless_disk_is_corrupt) {

@@ -1,7 +1,7 @@
 #include <boost/asio/io_context.hpp>
 
 #include "cache/cache_pool.h"
-#include "common/checksum.h"
+#include "cache/peer_server.h"
 #include "support/memory_network.h"
 #include "support/property.h"
 
@@ -11,9 +11,9 @@ namespace {
 using namespace std::chrono_literals;
 
 struct Request {
-  Extent extent;
+  PeerRequestKind kind;
   RequestClass request_class;
-  std::string slice_request;
+  std::string body;
 
   friend bool operator==(const Request&, const Request&) = default;
 };
@@ -21,23 +21,19 @@ struct Request {
 struct Exchange {
   Request request;
   Result<SharedBytes> owner_result;
-  /// Reorders the replies of one batch.
+  /// Reorders the replies.
   int yield_count = 0;
   std::optional<Result<SharedBytes>> reply;
 };
 
 Exchange draw_exchange() {
   const std::string body = draw_bytes();
-  Exchange exchange{{draw_extent(draw_reference().id),
+  Exchange exchange{{*rc::gen::element(PeerRequestKind::kExtent, PeerRequestKind::kFragment),
                      *rc::gen::element(RequestClass::kMetadata, RequestClass::kLookup,
                                        RequestClass::kScan, RequestClass::kCollection),
-                     draw_boolean() ? draw_bytes() : ""},
+                     draw_bytes()},
                     SharedBytes(body),
                     draw_integer(4)};
-  if (exchange.request.slice_request.empty()) {
-    exchange.request.extent.size = body.size();
-    exchange.request.extent.checksum = compute_checksum(body);
-  }
   if (draw_integer(3) == 0) {
     exchange.owner_result =
         make_error(draw_boolean() ? ErrorCode::kThrottled : ErrorCode::kUnavailable, "{}", body);
@@ -52,25 +48,27 @@ Task<Result<SharedBytes>> answer_request(const Exchange& exchange) {
 
 Task<> send_request(CachePool& client, Exchange& exchange) {
   const Request& request = exchange.request;
-  exchange.reply = co_await client.read_from_owner(request.extent, Placement{0},
-                                                   request.request_class, request.slice_request);
+  const Placement placement;
+  PeerRequest message{request.kind, request.request_class, request.body};
+  exchange.reply = co_await client.ask_owner(placement, std::move(message));
 }
 
 /// Sends all requests concurrently and sets their replies. Returns the requests that the owner got.
 std::vector<Request> run_exchanges(std::vector<Exchange>& exchanges) {
   asio::io_context context;
   MemoryNetwork network(context.get_executor());
-  CachePool owner(network);
-  CachePool client(network, {.probe_timeout = 30s, .owner_timeout = 60s});
+  CachePool client(&network, {.probe_timeout = 30s, .request_timeout = 60s});
   std::vector<Request> received;
-  const auto read_slice = [&](Extent extent, std::string slice_request, RequestOptions options) {
-    received.emplace_back(extent, options.request_class, std::move(slice_request));
-    return answer_request(exchanges.at(received.size() - 1));
-  };
-  owner.serve_peers(
-      [&](Extent extent, RequestOptions options) { return read_slice(extent, "", options); },
-      read_slice);
-  client.set_members({{"owner", 1}}, {"client", 1});
+  PeerHandlers handlers;
+  for (const PeerRequestKind kind : {PeerRequestKind::kExtent, PeerRequestKind::kFragment}) {
+    handlers[kind] = [&, kind](std::string body, RequestOptions options) {
+      received.emplace_back(kind, options.request_class, std::move(body));
+      return answer_request(exchanges.at(received.size() - 1));
+    };
+  }
+  CachePool owner(&network);
+  serve_peers(network, handlers, owner);
+  client.set_members(std::array{PoolMember{{"owner", 1}}}, {{"client", 1}});
   for (Exchange& exchange : exchanges)
     spawn_task(context.get_executor(), send_request(client, exchange));
   context.run();

@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "catalog/index_summary.h"
 #include "catalog/object_graph.h"
 #include "catalog/table_version.h"
 #include "support/value_generator.h"
@@ -43,7 +42,9 @@ Partition draw_partition() {
                       {draw_integer<std::uint64_t>(), draw_integer<std::uint64_t>(), draw_bytes()}};
   if (draw_boolean()) partition.bounds.upper = draw_bytes() + '\1';
   PartitionContent& content = partition.content;
-  (draw_boolean() ? content.inline_manifest : content.manifest_list) = draw_bytes();
+  // An inline manifest begins with its magic.
+  (draw_boolean() ? content.inline_manifest : content.manifest_list) = "FLMA" + draw_bytes();
+  content.indexes = draw_bytes();
   return partition;
 }
 
@@ -58,7 +59,7 @@ bool has_partitions(const PartitionMap& map, const std::vector<Partition>& expec
     const PartitionContent& content = partition.content;
     return std::tie(partition.name, partition.bounds.lower, partition.bounds.upper,
                     partition.list_values, content.row_count, content.byte_count, content.summaries,
-                    content.inline_manifest, content.manifest_list);
+                    content.inline_manifest, content.manifest_list, content.indexes);
   };
   std::vector<Partition> actual;
   while (actual.size() < map.size()) actual.push_back(map[actual.size()]);
@@ -87,59 +88,14 @@ TEST(CatalogFormat, round_trips_table_versions) {
     }
     if (pages.empty()) pages.push_back(std::make_shared<PartitionPage>(make_page(partitions)));
     TableVersion version{std::make_shared<TableDefinition>(draw_definition()), PartitionMap(pages)};
-    for (const ColumnId column : version.definition->get_indexed_columns())
-      version.index_summaries[column] = draw_reference(ObjectKind::kIndexSummary);
     version.table_id = {draw_integer<std::uint64_t>()};
 
     const StoredTableVersion stored = decode_table_version(encode_table_version(version)).value();
     RC_ASSERT((*stored.version.definition == *version.definition));
-    RC_ASSERT(stored.version.index_summaries == version.index_summaries);
     RC_ASSERT(stored.version.table_id == version.table_id);
     RC_ASSERT(stored.pages == references);
     RC_ASSERT(has_partitions(stored.version.partitions,
                              references.empty() ? partitions : std::vector<Partition>()));
-  });
-}
-
-IndexSummary draw_summary() {
-  IndexSummary summary;
-  for (int count = draw_integer(4); count > 0; --count) {
-    SummarySegment segment{draw_reference(ObjectKind::kIndex)};
-    segment.pages = draw_list(1, 3, [&] { return draw_extent(segment.object.id); });
-    segment.blocks = draw_list(1, 4, [] {
-      return BlockColumn(draw_reference(ObjectKind::kBlock).id, draw_integer<std::uint32_t>());
-    });
-    segment.row_count = draw_integer<std::uint64_t>();
-    segment.is_full = draw_boolean();
-    summary.add_segment(std::move(segment));
-    const auto block_count = static_cast<std::uint32_t>(summary.block_ordinals.size());
-    const auto ordinals = draw_list(0, 6, [&] { return draw_integer(block_count); });
-    summary.contents[draw_integer<std::uint64_t>()] = {{ordinals.begin(), ordinals.end()},
-                                                       draw_boolean()};
-  }
-  return summary;
-}
-
-TEST(CatalogFormat, round_trips_index_summaries_and_lists_their_segments_as_children) {
-  check_property([] {
-    const IndexSummary summary = draw_summary();
-    const StoredObject object =
-        make_stored_object({.kind = ObjectKind::kIndexSummary}, encode_index_summary(summary));
-    const IndexSummary decoded = decode_index_summary(object.bytes.get_view()).value();
-    const auto tie_fields = [](const SummarySegment& segment) {
-      return std::tie(segment.object, segment.pages, segment.blocks, segment.row_count,
-                      segment.is_full);
-    };
-    RC_ASSERT(std::ranges::equal(decoded.segments, summary.segments, {}, tie_fields, tie_fields));
-    RC_ASSERT(decoded.block_ordinals == summary.block_ordinals);
-    RC_ASSERT(decoded.contents.size() == summary.contents.size());
-    for (const auto& [identity, covered] : summary.contents) {
-      RC_ASSERT(decoded.contents.at(identity).block_ordinals == covered.block_ordinals);
-      RC_ASSERT(decoded.contents.at(identity).has_constant_block == covered.has_constant_block);
-    }
-    RC_ASSERT(
-        std::ranges::equal(list_child_objects(object.reference, object.bytes.get_view()).value(),
-                           summary.segments, {}, {}, &SummarySegment::object));
   });
 }
 

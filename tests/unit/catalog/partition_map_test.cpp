@@ -109,17 +109,17 @@ TEST(Catalog, releases_replaced_version_once_no_snapshot_names_it) {
   ObjectCache cache(store, nullptr, {});
   Catalog catalog(cache);
   const StoredObject version = make_stored_object({}, "version");
-  cache.insert_object(version);
+  cache.get_memory().insert_object(version);
   TableChange creation = make_change(1, "a");
   creation.new_entry->version = version.reference;
   catalog.apply_commit(Lsn{1}, {&creation, 1});
   std::shared_ptr<const CatalogSnapshot> pinned = catalog.get_snapshot();
   catalog.apply_commit(Lsn{2}, std::array{TableChange{TableId{1}, version.reference}});
   catalog.release_replaced_versions();
-  EXPECT_TRUE(cache.has_in_memory(version.reference.get_extent()));
+  EXPECT_TRUE(cache.get_memory().find_bytes(version.reference.get_extent()));
   pinned.reset();
   catalog.release_replaced_versions();
-  EXPECT_FALSE(cache.has_in_memory(version.reference.get_extent()));
+  EXPECT_FALSE(cache.get_memory().find_bytes(version.reference.get_extent()));
 }
 
 }  // namespace

@@ -30,12 +30,12 @@ TEST_F(MemoryBudget, refuses_by_priority) {
   EXPECT_FALSE(optional.resize(5 * kMiB));
 
   MemoryReservation large("a sort");
-  ASSERT_TRUE(large.resize(3 * kMiB));
-  const Status status = large.resize(3 * kMiB + MemoryReservation::kGranularity);
+  ASSERT_TRUE(large.resize(7 * kMiB / 2));
+  const Status status = large.resize(7 * kMiB / 2 + MemoryReservation::kGranularity);
   ASSERT_FALSE(status);
   EXPECT_EQ(status.error().code, ErrorCode::kOutOfMemory);
   EXPECT_TRUE(status.error().message.contains("a sort"));
-  EXPECT_EQ(get_reserved_memory(), 7 * kMiB);
+  EXPECT_EQ(get_reserved_memory(), 15 * kMiB / 2);
 
   MemoryReservation small("a message");
   EXPECT_TRUE(small.resize(MemoryReservation::kMaxSmallSize));

@@ -22,8 +22,12 @@ class LogReaderTest : public testing::Test, private LogObserver {
   }
 
   void truncate_log() {
-    const Checkpoint checkpoint = encode_checkpoint(log_);
     std::erase_if(bucket_, [](const auto& entry) { return entry.first != format_slot_key(0); });
+    write_checkpoint();
+  }
+
+  void write_checkpoint() {
+    const Checkpoint checkpoint = encode_checkpoint(log_);
     bucket_[std::string(kCheckpointKey)] = encode_log_object(checkpoint.pointer);
     bucket_[format_snapshot_key(checkpoint.pointer)] = checkpoint.snapshot;
   }
@@ -31,11 +35,11 @@ class LogReaderTest : public testing::Test, private LogObserver {
   Status read_log() {
     std::optional<Status> status;
     reader_.read_to_end([&](const Status& result) { status = result; });
-    while (!status) {
+    while (!status && !queue_.get_stop_reason()) {
       for (const auto& [id, effect] : queue_.take_effects())
         queue_.complete_effect(id, read_object(std::get<ReadEffect>(effect).key));
     }
-    return *status;
+    return status.value_or(make_error(ErrorCode::kUnavailable, "the protocol has stopped"));
   }
 
   void expect_reader_reaches_end() {
@@ -44,6 +48,19 @@ class LogReaderTest : public testing::Test, private LogObserver {
     EXPECT_EQ(applied_epochs_, std::set{Epoch{1}});
   }
 
+  void expect_stop(std::string_view reason) {
+    EXPECT_FALSE(read_log());
+    EXPECT_TRUE(queue_.get_stop_reason().value_or("").contains(reason));
+  }
+
+  SharedBytes append_slot(const proto::LogSlot& slot) {
+    const SharedBytes bytes = encode_log_object(slot);
+    expect_ok(log_.apply_slot(slot, bytes));
+    return bucket_[format_slot_key(slot.index())] = bytes;
+  }
+
+  LogState log_{IncarnationId{1}};
+  std::size_t read_count_ = 0;
   /// Called once.
   std::function<void()> before_snapshot_read_;
   EffectQueue queue_;
@@ -51,13 +68,8 @@ class LogReaderTest : public testing::Test, private LogObserver {
   LogReader reader_{queue_, IncarnationId{1}, *this};
 
  private:
-  SharedBytes append_slot(const proto::LogSlot& slot) {
-    const SharedBytes bytes = encode_log_object(slot);
-    expect_ok(log_.apply_slot(slot, bytes));
-    return bucket_[format_slot_key(slot.index())] = bytes;
-  }
-
   EffectResult read_object(const std::string& key) {
+    ++read_count_;
     if (key.starts_with(kSnapshotPrefix) && before_snapshot_read_)
       std::exchange(before_snapshot_read_, nullptr)();
     if (bucket_.contains(key)) return EffectOutput{bucket_.at(key)};
@@ -69,7 +81,6 @@ class LogReaderTest : public testing::Test, private LogObserver {
   }
   void handle_reset(const LogState&) override {}
 
-  LogState log_{IncarnationId{1}};
   std::set<Epoch> applied_epochs_;
 };
 
@@ -88,11 +99,31 @@ TEST_F(LogReaderTest, follows_checkpoint_that_replaces_snapshot_during_read) {
   expect_reader_reaches_end();
 }
 
-TEST_F(LogReaderTest, fails_if_current_snapshot_is_missing) {
+TEST_F(LogReaderTest, stops_if_current_snapshot_is_missing) {
   before_snapshot_read_ = [this] {
     bucket_.erase(bucket_.lower_bound(std::string(kSnapshotPrefix)));
   };
-  EXPECT_EQ(get_error_code(read_log()), ErrorCode::kNotFound);
+  expect_stop("the bucket lacks snapshots/");
+}
+
+TEST_F(LogReaderTest, stops_if_applied_slot_disappears) {
+  expect_reader_reaches_end();
+  bucket_.erase(format_slot_key(2));
+  expect_stop("no longer has the log/0000000000000002");
+}
+
+TEST_F(LogReaderTest, stops_if_required_slot_is_missing) {
+  reader_.require_slots(4, "a test requires it");
+  expect_stop("the log lacks log/0000000000000003");
+}
+
+TEST_F(LogReaderTest, loads_checkpoint_instead_of_replaying_retained_slots) {
+  expect_reader_reaches_end();
+  for (int count = 0; count < 1000; ++count) append_slot(log_.start_slot(Epoch{1}, 1));
+  write_checkpoint();
+  read_count_ = 0;
+  expect_reader_reaches_end();
+  EXPECT_LT(read_count_, 50);
 }
 
 }  // namespace

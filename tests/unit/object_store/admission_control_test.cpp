@@ -37,10 +37,11 @@ RC_GTEST_PROP(DivideRequestLimit, is_max_min_fair_and_keeps_reserve, ()) {
       rc::gen::container<std::vector<int>>(rc::gen::inRange(0, *rc::gen::element(5, 100, 5000))));
   const std::vector<double> demands(integers.begin(), integers.end());
   const int reserved_usage = *rc::gen::element(0, 100, 300, 5000);
+  std::vector<StoreUsage> usages;
+  for (const double demand : demands) usages.push_back({.demand = demand});
+  usages.back().reserved_usage = reserved_usage;
   std::vector<double> quotas;
-  for (const StoreQuota& quota : divide_request_limit(1000, demands, reserved_usage)) {
-    quotas.push_back(quota.rate);
-  }
+  for (const StoreQuota& quota : divide_request_limit(1000, usages)) quotas.push_back(quota.rate);
   const double read_limit = std::clamp(950 - reserved_usage, 500, 850);
   RC_ASSERT(std::abs(std::reduce(quotas.begin(), quotas.end()) - read_limit) < kTolerance);
   for (std::size_t index = 0; index < demands.size(); ++index) {
@@ -56,7 +57,7 @@ RC_GTEST_PROP(AdmissionController, never_schedules_more_than_quota_and_burst, ()
   for (const std::uint8_t step : *rc::gen::scale(20, rc::gen::arbitrary<std::vector<uint8_t>>())) {
     now += std::chrono::microseconds(step * 10);
     const Result<Duration> wait =
-        controller.admit_request(static_cast<RequestClass>(2 + step % 4), now);
+        controller.admit_request(static_cast<RequestClass>(2 + step % 5), now);
     if (!wait) continue;
     RC_ASSERT(*wait >= 0ms && *wait <= 200ms);
     const std::chrono::duration<double> period = now + *wait - kStartTime + 1s;
@@ -102,7 +103,15 @@ TEST(AdmissionController, prefers_metadata_to_lookups_and_lookups_to_scans) {
 TEST(AdmissionController, gives_unused_quota_to_scans) {
   AdmissionController controller(1);
   controller.set_quota({100, 100});
-  EXPECT_NEAR(count_admissions(controller, {RequestClass::kScan})[0], 1050, 2);
+  EXPECT_NEAR(count_admissions(controller, {RequestClass::kScan})[0], 1025, 2);
+}
+
+TEST(AdmissionController, gives_a_low_rate_to_scans_before_a_large_burst_has_accumulated) {
+  AdmissionController controller(1);
+  ASSERT_TRUE(controller.admit_request(RequestClass::kLookup, kStartTime));
+  controller.set_quota({.rate = 4, .burst_size = 120});
+  // 10 s of the rate, less the reserve of 1 s for lookups.
+  EXPECT_NEAR(count_admissions(controller, {RequestClass::kScan})[0], 36, 1);
 }
 
 TEST(AdmissionController, counts_refused_requests_as_demand) {
@@ -136,16 +145,16 @@ ClusterCounts simulate_cluster(double total_rate, std::size_t busy_count) {
   while (servers.size() < 200) servers.emplace_back(15);
   std::mt19937 random;
   std::poisson_distribution<int> arrivals(total_rate / 1000);
-  std::vector<double> demands(servers.size());
+  std::vector<StoreUsage> usages(servers.size());
   ClusterCounts counts;
   for (int step = 0; step < 25'000; ++step) {
     const TimePoint now = kStartTime + step * 1ms;
     if (step == 5000) counts = {};
     if (step % 100 == 0) {
-      const std::vector<StoreQuota> quotas = divide_request_limit(3500, demands, 0);
+      const std::vector<StoreQuota> quotas = divide_request_limit(3500, usages);
       for (std::size_t index = 0; index < servers.size(); ++index) {
         servers[index].set_quota(quotas[index]);
-        demands[index] = servers[index].measure_usage(now).demand;
+        usages[index] = servers[index].measure_usage(now);
       }
     }
     for (int count = arrivals(random); count > 0; --count) {

@@ -35,9 +35,10 @@ class ScriptedTransport final : public HttpTransport {
 class HedgingTransportTest : public testing::Test {
  protected:
   /// Returns the status of the last of `count` requests.
-  long send_requests(const HedgingOptions& options, std::vector<long> statuses, int count = 1,
+  long send_requests(HedgingOptions options, std::vector<long> statuses, int count = 1,
                      RequestClass request_class = RequestClass::kLookup) {
     attempt_count_ = 0;
+    options.is_adaptive = is_adaptive_;
     const auto transport = create_hedging_transport(
         std::make_unique<ScriptedTransport>(std::move(statuses), attempt_count_), controller_,
         options);
@@ -52,6 +53,7 @@ class HedgingTransportTest : public testing::Test {
 
   AdmissionController controller_{10'000};
   std::size_t attempt_count_ = 0;
+  bool is_adaptive_ = false;
 };
 
 TEST_F(HedgingTransportTest, returns_first_success_and_fails_only_if_both_attempts_fail) {
@@ -60,6 +62,15 @@ TEST_F(HedgingTransportTest, returns_first_success_and_fails_only_if_both_attemp
   EXPECT_EQ(send_requests({1}, {206, kStalled}), 206);
   EXPECT_EQ(send_requests({1}, {503, 206}), 206);
   EXPECT_EQ(send_requests({1}, {503, 503}), 503);
+}
+
+TEST_F(HedgingTransportTest, sends_a_second_duplicate_only_from_a_nearly_full_burst) {
+  EXPECT_EQ(send_requests({2}, {kStalled, 503, 206}), 206);
+  controller_.set_quota({.rate = 1, .burst_size = 100});
+  // No token is added after this time.
+  ASSERT_TRUE(controller_.admit_hedge(Clock::now() + 1h));
+  send_requests({2}, {206}, 20);
+  EXPECT_EQ(attempt_count_, 20 + 20 + 7);
 }
 
 TEST_F(HedgingTransportTest, duplicates_only_its_share_of_pending_lookups) {
@@ -71,8 +82,22 @@ TEST_F(HedgingTransportTest, duplicates_only_its_share_of_pending_lookups) {
   EXPECT_EQ(attempt_count_, 100);
 }
 
-TEST_F(HedgingTransportTest, leaves_three_quarters_of_burst_to_lookups) {
+TEST_F(HedgingTransportTest, duplicates_no_read_of_a_fast_store) {
+  is_adaptive_ = true;
+  send_requests({}, {206}, 200);
+  EXPECT_EQ(attempt_count_, 200);
+}
+
+TEST_F(HedgingTransportTest, leaves_half_of_burst_to_lookups_unless_saturated) {
   controller_.set_quota({.rate = 1, .burst_size = 40});
+  // No token is added before this time.
+  ASSERT_TRUE(controller_.admit_hedge(Clock::now() + 1h));
+  send_requests({1}, {206}, 100);
+  EXPECT_EQ(attempt_count_, 119);
+}
+
+TEST_F(HedgingTransportTest, leaves_three_quarters_of_burst_to_lookups) {
+  controller_.set_quota({.rate = 1, .burst_size = 40, .is_saturated = true});
   // No token is added before this time.
   ASSERT_TRUE(controller_.admit_hedge(Clock::now() + 1h));
   send_requests({1}, {206}, 100);

@@ -33,6 +33,11 @@ TEST(StoreEndpoint, rejects_other_schemes) {
   }
 }
 
+TEST(StoreEndpoint, rejects_query_and_fragment) {
+  for (const char* endpoint : {"https://store.invalid?a", "https://store.invalid/#a"})
+    EXPECT_FALSE(validate_url(endpoint)) << endpoint;
+}
+
 TEST(BucketUrl, is_virtual_hosted_unless_bucket_name_has_dot) {
   EXPECT_EQ(format_bucket_url("", "billing", "eu-west-1"),
             "https://billing.s3.eu-west-1.amazonaws.com");

@@ -22,6 +22,18 @@ TEST(pool_simulation, repeats_a_seed_exactly) {
   }
 }
 
+// In this seed the primary crashes after it has granted a low rate and a large burst size.
+TEST(pool_simulation, ends_queued_scans_after_the_loss_of_the_primary) {
+  constexpr std::uint64_t kSeed = 9446;
+  EXPECT_EQ(run_simulation(generate_scenario(kSeed), kSeed).violation, std::nullopt);
+}
+
+// In this seed the lookups' connection is blocked while the background one carries replies.
+TEST(pool_simulation, bypasses_an_owner_that_answers_only_background_requests) {
+  constexpr std::uint64_t kSeed = 350;
+  EXPECT_EQ(run_simulation(generate_scenario(kSeed), kSeed).violation, std::nullopt);
+}
+
 TEST(pool_simulation, detects_a_read_without_verification) {
   expect_detection(Defect::kSkipsVerification, {.store_corruption_rate = 0.1}, "wrong bytes");
 }

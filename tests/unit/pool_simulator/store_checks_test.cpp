@@ -5,8 +5,10 @@
 #include <gmock/gmock.h>
 
 #include <boost/asio/io_context.hpp>
+#include <random>
 #include <set>
 
+#include "common/concurrency.h"
 #include "pool_simulator/virtual_time.h"
 #include "support/memory_object_store.h"
 #include "support/result_matchers.h"
@@ -28,6 +30,8 @@ struct StoreBehavior {
   std::optional<Duration> race_window;
   /// Per write. Half of the errors come after the write has taken effect.
   double error_rate = 0;
+  /// Gives writes the latency of the emulator's s3 profile.
+  bool has_s3_latency = false;
 };
 
 /// Gives each write and its reply a random latency.
@@ -42,11 +46,12 @@ class SimulatedWriter final : public ObjectWriter {
 
   Task<Result<EntityTag>> write_object(std::string key, SharedBytes bytes, WriteCondition condition,
                                        RequestOptions) override {
-    co_await sleep_for(scheduler_.draw_duration(kMaxLatency));
+    co_await sleep_for(behavior_.has_s3_latency ? draw_s3_latency()
+                                                : scheduler_.draw_duration(kMaxLatency));
     if (scheduler_.draw_chance(behavior_.error_rate / 2))
       co_return make_error(ErrorCode::kThrottled, "the store throttles key={}", key);
     const Result<EntityTag> result = co_await apply_write(key, bytes, condition);
-    co_await sleep_for(scheduler_.draw_duration(kMaxLatency));
+    if (!behavior_.has_s3_latency) co_await sleep_for(scheduler_.draw_duration(kMaxLatency));
     if (scheduler_.draw_chance(behavior_.error_rate / 2))
       co_return make_error(ErrorCode::kTimeout, "the reply for key={} is lost", key);
     co_return result;
@@ -63,9 +68,16 @@ class SimulatedWriter final : public ObjectWriter {
   }
 
  private:
+  /// Log-normal, with a p50 of 100 ms and a p99 of 200 ms.
+  Duration draw_s3_latency() {
+    std::mt19937_64 generator(scheduler_.draw_duration(1000s).count());
+    return std::chrono::round<Duration>(100ms * std::lognormal_distribution(0.0, 0.298)(generator));
+  }
+
   Task<Result<EntityTag>> apply_write(std::string key, SharedBytes bytes,
                                       WriteCondition condition) {
     const bool is_defective =
+        (condition.must_be_absent || condition.expected_entity_tag) &&
         behavior_.defective_precondition == kPreconditions[condition.must_be_absent ? 0 : 1];
     if (is_defective && behavior_.race_window) {
       const Result<ObjectContent> current = co_await store_.read_object(key, {});
@@ -99,21 +111,43 @@ Task<> run_check(simulator::Scheduler& scheduler, StoreBehavior behavior, CheckR
   EXPECT_EQ(remaining_objects->size(), 0U);
 }
 
+void run_simulation(std::uint64_t seed,
+                    const std::function<Task<>(simulator::Scheduler&)>& start_task) {
+  simulator::Scheduler scheduler(seed);
+  run_in_virtual_time(scheduler, [&] {
+    asio::io_context context;
+    spawn_task(context.get_executor(), start_task(scheduler));
+    for (context.poll(); !context.stopped(); context.poll()) {
+      scheduler.schedule_action(kPollInterval, [] {});
+      scheduler.run_next_action();
+    }
+  });
+}
+
 /// Returns one result for each seed.
 std::vector<CheckResult> simulate_checks(const StoreBehavior& behavior) {
   std::vector<CheckResult> results(kSeedCount);
-  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
-    simulator::Scheduler scheduler(seed);
-    run_in_virtual_time(scheduler, [&] {
-      asio::io_context context;
-      spawn_task(context.get_executor(), run_check(scheduler, behavior, results[seed]));
-      for (context.poll(); !context.stopped(); context.poll()) {
-        scheduler.schedule_action(kPollInterval, [] {});
-        scheduler.run_next_action();
-      }
-    });
-  }
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed)
+    run_simulation(seed,
+                   [&](auto& scheduler) { return run_check(scheduler, behavior, results[seed]); });
   return results;
+}
+
+Task<> run_qualification(simulator::Scheduler& scheduler, MemoryObjectStore& store,
+                         const StoreBehavior& behavior, Status& status, Duration* duration) {
+  SimulatedWriter writer(store, scheduler, behavior);
+  const TimePoint start_time = Clock::now();
+  status = co_await qualify_store(store, writer);
+  if (duration != nullptr) *duration = Clock::now() - start_time;
+}
+
+Status simulate_qualification(std::uint64_t seed, MemoryObjectStore& store,
+                              const StoreBehavior& behavior, Duration* duration = nullptr) {
+  Status status;
+  run_simulation(seed, [&](simulator::Scheduler& scheduler) {
+    return run_qualification(scheduler, store, behavior, status, duration);
+  });
+  return status;
 }
 
 /// Requires a refusal that names the precondition if and only if the store violated it during the
@@ -163,6 +197,44 @@ TEST(store_checks, refuses_a_store_that_checks_a_precondition_non_atomically) {
 TEST(store_checks, refuses_a_store_with_a_short_race_window_whenever_writes_overlap) {
   for (const std::string_view precondition : kPreconditions)
     EXPECT_GT(count_refusals({precondition, kMaxLatency / 20}), kSeedCount / 3);
+}
+
+TEST(store_qualification, refuses_a_race_window_of_one_millisecond) {
+  for (std::uint64_t seed = 0; seed < 2 * kSeedCount; ++seed) {
+    MemoryObjectStore store;
+    const StoreBehavior behavior{kPreconditions[seed % 2], 1ms, 0, seed < kSeedCount};
+    const Status status = simulate_qualification(seed, store, behavior);
+    ASSERT_EQ(get_error_code(status), ErrorCode::kObjectNotInPrerequisiteState) << "seed=" << seed;
+    EXPECT_THAT(status.error().message, testing::HasSubstr(behavior.defective_precondition));
+  }
+}
+
+TEST(store_qualification, refuses_until_the_record_is_deleted) {
+  MemoryObjectStore store;
+  ASSERT_FALSE(simulate_qualification(0, store, {kPreconditions[0], std::nullopt, 0.3}));
+  const Status status = simulate_qualification(1, store, {});
+  ASSERT_EQ(get_error_code(status), ErrorCode::kObjectNotInPrerequisiteState);
+  EXPECT_THAT(status.error().message, testing::HasSubstr("does not enforce If-None-Match"));
+  expect_ok(run_to_completion(store.delete_objects({std::string(kStoreRefusalKey)}, {})));
+  expect_ok(simulate_qualification(2, store, {}));
+}
+
+TEST(store_qualification, accepts_a_correct_store_with_s3_latency_within_two_seconds) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    MemoryObjectStore store;
+    Duration duration{};
+    expect_ok(simulate_qualification(seed, store, {.has_s3_latency = true}, &duration));
+    EXPECT_LT(duration, 2s);
+    EXPECT_TRUE(expect_ok(run_to_completion(store.list_objects("", "", {}))).empty());
+  }
+}
+
+TEST(store_qualification, never_refuses_a_correct_store_that_loses_replies) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    MemoryObjectStore store;
+    EXPECT_NE(get_error_code(simulate_qualification(seed, store, {.error_rate = 0.1})),
+              ErrorCode::kObjectNotInPrerequisiteState);
+  }
 }
 
 }  // namespace

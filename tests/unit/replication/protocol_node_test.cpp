@@ -128,8 +128,12 @@ class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
 
   void handle_slot(const LogState&, std::span<const Commit>) override {}
   void handle_reset(const LogState&) override {}
-  void publish_objects(const std::vector<StoredObject>&) override {}
+  void publish_objects(const std::vector<StoredObject>&, const std::vector<TableChange>&) override {
+  }
+  void publish_unconfirmed_slot(const SharedBytes&) override {}
+  void publish_confirmation(Checksum) override {}
   void publish_slot(const SharedBytes&) override {}
+  void send_probe(const std::string&, const proto::PositionProbe&) override {}
   void follow_primary(const std::string&) override {}
 
   std::multimap<TimePoint, std::pair<EffectId, Effect>> running_;

@@ -1,5 +1,6 @@
 #include <boost/asio/io_context.hpp>
 
+#include "replication/quota_messages.h"
 #include "replication/stream_publisher.h"
 #include "replication/stream_subscriber.h"
 #include "support/memory_network.h"
@@ -71,7 +72,9 @@ TEST(StreamMessages, slots_and_objects_round_trip_from_the_reported_slot) {
     Stream stream;
     for (std::size_t index = 0; index < publications.size(); ++index) {
       if (index == connection_index) stream.send_report(report);
-      stream.publisher.publish_objects(base_slot + index, publications[index].objects);
+      stream.publisher.publish_objects(
+          base_slot + index,
+          encode_streamed_objects(publications[index].objects, {}, stream.cache.get_memory()));
       stream.publisher.publish_slot(base_slot + index, SharedBytes(publications[index].slot));
     }
     stream.deliver_messages();
@@ -80,7 +83,7 @@ TEST(StreamMessages, slots_and_objects_round_trip_from_the_reported_slot) {
     for (std::size_t index = first_index; index < publications.size(); ++index) {
       RC_ASSERT(stream.received[index - first_index].slot() == publications[index].slot);
       for (const auto& [reference, bytes] : publications[index].objects)
-        RC_ASSERT(stream.cache.find_part(reference, reference.get_extent()) == bytes);
+        RC_ASSERT(stream.cache.get_memory().find_bytes(reference.get_extent()) == bytes);
     }
   });
 }
@@ -92,7 +95,12 @@ proto::FollowerReport draw_report() {
   report.set_is_candidate(draw_boolean());
   report.set_replay_lsn(draw_integer<std::uint64_t>());
   report.set_oldest_pinned_lsn(draw_integer<std::uint64_t>());
-  report.set_demand(draw_integer(100'000) / 7.0);
+  const auto draw_rate = [] { return draw_integer(100'000) / 7.0; };
+  const StoreUsage usage{draw_rate(), draw_rate(), {draw_rate(), draw_rate(), draw_rate()}};
+  encode_usage(usage, report);
+  RC_ASSERT(report.demand() == usage.demand);
+  RC_ASSERT(decode_usage(report).distinct_demand == usage.distinct_demand);
+  RC_ASSERT(decode_usage(report).secondary_demands == usage.secondary_demands);
   return report;
 }
 
@@ -136,11 +144,9 @@ TEST(StreamMessages, heartbeats_round_trip) {
               std::vector(report.is_candidate() ? 0 : 1, report.peer_address()));
     const proto::Heartbeat& heartbeat = stream.received[1].heartbeat();
     const StoreQuota expected =
-        divide_request_limit(request_limit, std::array{report.demand(), own_usage.demand}, 0)
-            .front();
+        divide_request_limit(request_limit, std::array{decode_usage(report), own_usage}).front();
     RC_ASSERT(heartbeat.next_slot() == next_slot);
-    RC_ASSERT(heartbeat.quota() == expected.rate);
-    RC_ASSERT(heartbeat.burst_size() == expected.burst_size);
+    RC_ASSERT(decode_quota(heartbeat) == expected);
     RC_ASSERT(heartbeat.server_count() == 2U);
     RC_ASSERT(!heartbeat.has_membership());
   });

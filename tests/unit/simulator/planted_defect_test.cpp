@@ -34,6 +34,10 @@ class AcknowledgesBeforeUpload final : public ServerBehavior {
   bool waits_for_uploads() const override { return false; }
 };
 
+class AppliesUnconfirmedSlots final : public ServerBehavior {
+  bool waits_for_confirmation() const override { return false; }
+};
+
 class DeletesFenceSlots final : public ServerBehavior {
   void intercept_effect(Effect& effect, const LogState& state) const override {
     auto* deletion = std::get_if<DeleteEffect>(&effect);
@@ -68,6 +72,10 @@ TEST(PlantedDefect, DetectsCacheKeyedByName) {
 
 TEST(PlantedDefect, DetectsAcknowledgmentBeforeUpload) {
   EXPECT_TRUE(is_detected(AcknowledgesBeforeUpload(), Promise::kDurability));
+}
+
+TEST(PlantedDefect, DetectsSlotAppliedBeforeConfirmation) {
+  EXPECT_TRUE(is_detected(AppliesUnconfirmedSlots(), Promise::kDurability));
 }
 
 // The deletion itself is not checked: the violation is a slot that a fenced primary takes as

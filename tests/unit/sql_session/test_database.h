@@ -104,6 +104,9 @@ class ImmediateLog final : public CommitLog, public ReplicationStatus {
 
   ServerRole get_role() const override { return role; }
   bool is_takeover_imminent() const override { return false; }
+  Duration get_staleness() const override { return {}; }
+  Status check_staleness() const override { return {}; }
+  Task<Status> wait_for_confirmation() const override { co_return Status(); }
   Task<Result<Lsn>> fetch_latest_lsn(Deadline) override {
     co_return make_error(ErrorCode::kUnavailable, "no primary");
   }

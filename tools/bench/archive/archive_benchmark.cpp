@@ -87,9 +87,9 @@ class ArchiveBenchmark {
     ASSIGN_OR_RETURN(const nlohmann::json status, fetch_status());
     RETURN_IF_ERROR(set_store_profile(cluster_, "fast"));
     const S3Options store_options{status["store"].at("url"), status["store"].at("endpoint")};
-    ASSIGN_OR_RETURN(const auto store,
-                     create_s3_store(store_options,
-                                     {"candidate", "candidate-secret", "", "us-east-1"}, nullptr));
+    const StoreCredentials credentials{status["store"].at("access_key"),
+                                       status["store"].at("secret_key"), "", "us-east-1"};
+    ASSIGN_OR_RETURN(const auto store, create_s3_store(store_options, credentials, nullptr));
     const TimePoint start = Clock::now();
     ASSIGN_OR_RETURN(const ArchiveSize size,
                      generate_archive(layout_, *store, cluster_.primary_dsn));

@@ -1,61 +1,11 @@
-#include <duckdb/common/value_operations/value_operations.hpp>
-#include <duckdb/execution/expression_executor.hpp>
-#include <duckdb/planner/expression/bound_constant_expression.hpp>
-#include <duckdb/planner/expression/bound_operator_expression.hpp>
-
+#include "schema/array_text.h"
 #include "sql/dialect/functions/function_registry.h"
 
 namespace fenceline::dialect {
-namespace {
-
-using duckdb::LogicalType;
-
-duckdb::Value find_element(const duckdb::Value& value, const duckdb::Value& array) {
-  if (array.IsNull()) return duckdb::Value(LogicalType::BOOLEAN);
-  duckdb::Value result = duckdb::Value::BOOLEAN(false);
-  for (const duckdb::Value& element : duckdb::ListValue::GetChildren(array)) {
-    if (value.IsNull() || element.IsNull()) {
-      result = duckdb::Value(LogicalType::BOOLEAN);
-    } else if (duckdb::ValueOperations::Equals(value, element)) {
-      return duckdb::Value::BOOLEAN(true);
-    }
-  }
-  return result;
-}
-
-void execute_any(duckdb::DataChunk& input, duckdb::ExpressionState&, duckdb::Vector& output) {
-  for (std::size_t row = 0; row < input.size(); ++row) {
-    output.SetValue(row, find_element(input.GetValue(0, row), input.GetValue(1, row)));
-  }
-}
-
-/// Turns a constant array into an IN list, which DuckDB hashes and pushes down to the scan.
-duckdb::unique_ptr<duckdb::Expression> expand_constant_array(
-    duckdb::FunctionBindExpressionInput& input) {
-  duckdb::Value array;
-  if (!input.children[1]->IsFoldable() ||
-      !duckdb::ExpressionExecutor::TryEvaluateScalar(input.context, *input.children[1], array) ||
-      array.IsNull() || duckdb::ListValue::GetChildren(array).empty()) {
-    return nullptr;
-  }
-  auto in_list = duckdb::make_uniq<duckdb::BoundOperatorExpression>(
-      duckdb::ExpressionType::COMPARE_IN, LogicalType::BOOLEAN);
-  in_list->children.push_back(std::move(input.children[0]));
-  for (const duckdb::Value& element : duckdb::ListValue::GetChildren(array)) {
-    in_list->children.push_back(duckdb::make_uniq<duckdb::BoundConstantExpression>(element));
-  }
-  return in_list;
-}
-
-}  // namespace
 
 void add_array_functions(FunctionRegistry& registry) {
-  // `value = ANY(array)`, where the elements have the type of the value.
-  duckdb::ScalarFunction any("pg_any", {LogicalType::ANY, LogicalType::ANY}, LogicalType::BOOLEAN,
-                             execute_any);
-  any.bind_expression = expand_constant_array;
-  registry.add_internal_scalar(std::move(any));
-
+  registry.add_internal("pg_split_array",
+                        [](std::string_view text) { return get_or_throw(split_array_text(text)); });
   // DuckDB would count a negative bound from the end.
   registry.add_internal("pg_slice_bound", [](std::int32_t bound) { return std::max(bound, 0); });
 

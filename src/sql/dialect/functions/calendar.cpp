@@ -9,6 +9,7 @@
 #include <cmath>
 #include <utility>
 
+#include "schema/interval_text.h"
 #include "schema/time_zone.h"
 #include "sql/dialect/rounding.h"
 #include "sql/dialect/statement_error.h"
@@ -151,7 +152,8 @@ Timestamp make_timestamp(Int128 microseconds) {
 Interval make_interval(Int128 months, Int128 days, Int128 microseconds) {
   const Interval interval{static_cast<std::int32_t>(months), static_cast<std::int32_t>(days),
                           static_cast<std::int64_t>(microseconds)};
-  if (interval.months != months || interval.days != days || interval.microseconds != microseconds) {
+  if (interval.months != months || interval.days != days || interval.microseconds != microseconds ||
+      is_infinite(interval)) {
     throw_out_of_range("interval");
   }
   return interval;

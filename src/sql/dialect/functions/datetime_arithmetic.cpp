@@ -100,7 +100,7 @@ Interval get_age_in_zone(Settings settings, TimestampTz end, TimestampTz start) 
   return end < start ? -subtract_fields(later, earlier) : subtract_fields(later, earlier);
 }
 
-Timestamp get_midnight(Settings settings) {
+Timestamp get_midnight(ClockSettings settings) {
   return to_timestamp(
       to_date(to_local({settings.transaction_time}, settings.format_options.time_zone)));
 }
@@ -110,6 +110,8 @@ T find_bin(Interval stride, T timestamp, T origin) {
   if (!timestamp.is_finite()) return timestamp;
   if (stride.months != 0) throw_unsupported("a date_bin stride of months or years");
   const Int128 length = get_length(stride);
+  if (length > std::numeric_limits<std::int64_t>::max())
+    throw_error(ErrorCode::kDatetimeFieldOverflow, "interval out of range");
   if (length <= 0 || !origin.is_finite()) {
     throw_error(ErrorCode::kDatetimeFieldOverflow,
                 "stride must be greater than zero, and origin must be finite");
@@ -238,10 +240,10 @@ void add_datetime_arithmetic(FunctionRegistry& registry) {
   registry.add("justify_interval", justify_interval);
   registry.add("age", get_age);
   registry.add("age", get_age_in_zone);
-  registry.add("age", [](Settings settings, Timestamp start) {
+  registry.add("age", [](ClockSettings settings, Timestamp start) {
     return get_age(get_midnight(settings), start);
   });
-  registry.add("age", [](Settings settings, TimestampTz start) {
+  registry.add("age", [](ClockSettings settings, TimestampTz start) {
     const TimestampTz end = to_utc(get_midnight(settings), settings.format_options.time_zone);
     return get_age_in_zone(settings, end, start);
   });
@@ -273,10 +275,9 @@ void add_datetime_arithmetic(FunctionRegistry& registry) {
     }
     return offset;
   });
-  // A frame needs DuckDB's INTERVAL, which has the same layout. If the call were folded to such a
-  // constant, DuckDB would merge a window over '1 month' with one over '30 days'.
-  registry.scalar_functions.back().return_type = duckdb::LogicalType::INTERVAL;
-  registry.scalar_functions.back().stability = duckdb::FunctionStability::VOLATILE;
+  // If the call were folded to a constant, DuckDB would merge a window over '1 month' with one over
+  // '30 days'.
+  registry.kernels.back().stability = Stability::kVolatile;
 }
 
 }  // namespace fenceline::dialect

@@ -19,7 +19,7 @@ TimestampTz from_session_time(Settings settings, Timestamp timestamp) {
   return to_utc(timestamp, settings.format_options.time_zone);
 }
 
-Timestamp get_local_now(Settings settings) {
+Timestamp get_local_now(ClockSettings settings) {
   return to_session_time(settings, {settings.transaction_time});
 }
 
@@ -112,7 +112,7 @@ void add_constructors(FunctionRegistry& registry) {
   registry.add("make_date", make_date_from_fields);
   registry.add("make_time", make_time);
   registry.add("make_timestamp", make_timestamp_from_fields);
-  registry.add("make_timestamptz", [](Settings settings, Field year, Field month, Field day,
+  registry.add("make_timestamptz", [](ClockSettings settings, Field year, Field month, Field day,
                                       Field hour, Field minute, double seconds) {
     return from_session_time(settings,
                              make_timestamp_from_fields(year, month, day, hour, minute, seconds));
@@ -136,19 +136,21 @@ void add_constructors(FunctionRegistry& registry) {
 
 void add_clock_functions(FunctionRegistry& registry) {
   for (const std::string_view name : {"now", "current_timestamp", "transaction_timestamp"}) {
-    registry.add(name, [](Settings settings) { return TimestampTz{settings.transaction_time}; });
+    registry.add(name,
+                 [](ClockSettings settings) { return TimestampTz{settings.transaction_time}; });
   }
-  registry.add("current_timestamp", [](Settings settings, std::int32_t digit_count) {
+  registry.add("current_timestamp", [](ClockSettings settings, std::int32_t digit_count) {
     return round_fraction(TimestampTz{settings.transaction_time}, digit_count);
   });
   registry.add("statement_timestamp",
-               [](Settings settings) { return TimestampTz{settings.statement_time}; });
+               [](ClockSettings settings) { return TimestampTz{settings.statement_time}; });
   registry.add("clock_timestamp", [] { return TimestampTz{absl::ToUnixMicros(absl::Now())}; });
-  registry.scalar_functions.back().stability = duckdb::FunctionStability::VOLATILE;
+  registry.kernels.back().stability = Stability::kVolatile;
   registry.add("localtimestamp", get_local_now);
   registry.add("localtime",
-               [](Settings settings) { return get_time_of_day(get_local_now(settings)); });
-  registry.add("current_date", [](Settings settings) { return to_date(get_local_now(settings)); });
+               [](ClockSettings settings) { return get_time_of_day(get_local_now(settings)); });
+  registry.add("current_date",
+               [](ClockSettings settings) { return to_date(get_local_now(settings)); });
 }
 
 }  // namespace

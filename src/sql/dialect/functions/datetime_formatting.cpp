@@ -192,6 +192,14 @@ std::optional<std::string> format_interval(Interval interval, const DatetimePatt
   return output;
 }
 
+/// A POSIX zone, such as `<+05:30>-05:30` or `GMT+3`, has its abbreviation before its offset.
+std::string_view get_zone_abbreviation(Settings settings, std::string_view database_abbreviation) {
+  const std::string_view name = settings.time_zone_name;
+  if (name == settings.format_options.time_zone.name()) return database_abbreviation;
+  if (name.starts_with('<')) return name.substr(1, name.find('>') - 1);
+  return name.substr(0, name.find_first_of("+-0123456789"));
+}
+
 }  // namespace
 
 void add_datetime_formatting(FunctionRegistry& registry) {
@@ -199,15 +207,14 @@ void add_datetime_formatting(FunctionRegistry& registry) {
   registry.add("to_char", [](Timestamp timestamp, const DatetimePattern& pattern) {
     return format_timestamp(timestamp, pattern, {});
   });
-  registry.add("to_char",
-               [](Settings settings, TimestampTz timestamp, const DatetimePattern& pattern) {
-                 const absl::TimeZone& time_zone = settings.format_options.time_zone;
-                 const Timestamp local = to_local(timestamp, time_zone);
-                 if (time_zone == absl::UTCTimeZone())
-                   return format_timestamp(local, pattern, {0, "UTC"});
-                 const auto reading = time_zone.At(absl::FromUnixMicros(timestamp.microseconds));
-                 return format_timestamp(local, pattern, {reading.offset, reading.zone_abbr});
-               });
+  registry.add(
+      "to_char", [](Settings settings, TimestampTz timestamp, const DatetimePattern& pattern) {
+        const absl::TimeZone& time_zone = settings.format_options.time_zone;
+        const Timestamp local = to_local(timestamp, time_zone);
+        const auto reading = time_zone.At(absl::FromUnixMicros(timestamp.microseconds));
+        return format_timestamp(
+            local, pattern, {reading.offset, get_zone_abbreviation(settings, reading.zone_abbr)});
+      });
 }
 
 }  // namespace fenceline::dialect

@@ -49,8 +49,8 @@ DatetimePattern parse_datetime_pattern(std::string_view text);
 
 template <>
 struct SqlTraits<DatetimePattern> : StringTraits<TypeId::kText> {
-  static DatetimePattern load(const Storage& value) {
-    return parse_datetime_pattern(StringTraits::load(value));
+  static DatetimePattern load(const InputColumn& input, std::size_t index) {
+    return parse_datetime_pattern(StringTraits::load(input, index));
   }
 };
 

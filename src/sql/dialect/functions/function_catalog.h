@@ -4,7 +4,8 @@
 #include <span>
 #include <string_view>
 
-#include "sql/dialect/statement_translation.h"
+#include "sql/dialect/binder/binding_context.h"
+#include "sql/dialect/functions/scalar_kernel.h"
 
 namespace fenceline::dialect {
 
@@ -14,6 +15,22 @@ namespace fenceline::dialect {
 /// anycompatiblearray. A set-returning function returns its rows as an array. The conversions
 /// between types are the overloads of "cast".
 std::span<const FunctionSignature> find_builtin_functions(std::string_view name);
+
+/// Returns the overload of a function that only generated plans call, such as "pg_like", or null.
+const ScalarKernel* find_internal_function(std::string_view name,
+                                           std::span<const DataType> argument_types);
+
+/// Whether two calls of the built-in function `name` with equal arguments may differ.
+inline bool is_volatile_function(std::string_view name) {
+  return name == "random" || name == "gen_random_uuid" || name == "uuidv4" || name == "uuidv7" ||
+         name == "clock_timestamp";
+}
+
+inline bool returns_set(std::string_view name) {
+  return name == "generate_series" || name == "generate_subscripts" || name == "unnest" ||
+         name == "string_to_table" || name == "regexp_split_to_table" ||
+         name == "pg_partition_ancestors" || name == "information_schema._pg_expandarray";
+}
 
 /// Parses a type of the program's own declarations: an internal name such as "int4[]", or "any".
 DataType parse_declared_type(std::string_view name);

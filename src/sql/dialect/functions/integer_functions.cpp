@@ -1,6 +1,7 @@
 #include <limits>
 #include <numeric>
 
+#include "sql/dialect/duckdb_type_names.h"
 #include "sql/dialect/functions/function_registry.h"
 #include "sql/dialect/functions/range_checks.h"
 
@@ -35,7 +36,8 @@ void add_overloads(FunctionRegistry& registry) {
     add_binary(name, fmt::format("({{0}} {} {{1}})", name));
   }
   add_binary("#", "xor({0}, {1})");
-  registry.add_sql(fmt::format("+({0}) {0}", type), "{0}");
+  // In a grouping set, `+a` is another key than `a`.
+  registry.add_sql(fmt::format("+({0}) {0}", type), "coalesce({0})");
   registry.add_sql(fmt::format("~({0}) {0}", type), "(~ {0})");
   registry.add("-", [](T value) { return narrow_integer<T>(-Int128{value}); });
   for (const std::string_view name : {"abs", "@"}) {
@@ -66,7 +68,7 @@ void add_wide_overloads(FunctionRegistry& registry) {
     return fmt::format("{:x}", static_cast<std::make_unsigned_t<T>>(value));
   });
   const std::string_view type = describe_type(SqlTraits<T>::kType.id).internal_name;
-  const std::string list_type = to_duckdb_type(SqlTraits<Array<T>>::kType).ToString();
+  const std::string list_type = get_duckdb_type_name(SqlTraits<Array<T>>::kType);
   registry.add_sql(fmt::format("generate_series({0}, {0}, {0}) {0}[]", type),
                    fmt::format("CAST(pg_integer_series({{0}}, {{1}}, {{2}}) AS {})", list_type));
   registry.add_sql(fmt::format("generate_series({0}, {0}) {0}[]", type),
@@ -97,7 +99,7 @@ void add_integer_functions(FunctionRegistry& registry) {
   });
   // A condition that the optimizer cannot remove.
   registry.add_internal("pg_opaque_true", [] { return true; });
-  registry.scalar_functions.back().stability = duckdb::FunctionStability::VOLATILE;
+  registry.kernels.back().stability = Stability::kVolatile;
   registry.add("cast", [](bool value) { return std::int32_t{value}; });
   registry.add("cast", [](std::int32_t value) { return value != 0; });
 }

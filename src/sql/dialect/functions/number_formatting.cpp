@@ -104,10 +104,11 @@ void parse_pattern_item(std::string_view& text, NumberPattern& pattern) {
 
 template <>
 struct SqlTraits<NumberPattern> : StringTraits<TypeId::kText> {
-  static NumberPattern load(const Storage& value) {
-    if (value.GetSize() > Numeric::kMaxScale) throw_unsupported("a number pattern of this length");
+  static NumberPattern load(const InputColumn& input, std::size_t index) {
+    if (StringTraits::load(input, index).size() > Numeric::kMaxScale)
+      throw_unsupported("a number pattern of this length");
     NumberPattern pattern;
-    for (std::string_view text = StringTraits::load(value); !text.empty();) {
+    for (std::string_view text = StringTraits::load(input, index); !text.empty();) {
       parse_pattern_item(text, pattern);
     }
     if (pattern.has_point && pattern.fraction_digit_count == 0) {

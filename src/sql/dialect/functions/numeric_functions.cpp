@@ -85,7 +85,7 @@ void add_numeric_functions(FunctionRegistry& registry) {
   registry.add("%", get_remainder);
   registry.add("mod", get_remainder);
   registry.add("div", divide_truncating);
-  registry.add_sql("+(numeric) numeric", "{0}");
+  registry.add_sql("+(numeric) numeric", "coalesce({0})");
   registry.add("-", [](Number value) { return -value; });
   registry.add("abs", get_absolute_value);
   registry.add("@", get_absolute_value);

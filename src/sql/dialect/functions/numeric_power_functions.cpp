@@ -66,12 +66,15 @@ Numeric get_square_root(Number value) {
   return value.get_square_root(choose_scale(value.get_weight() * 2 + 1, value.get_scale()));
 }
 
-Numeric get_exponential(const Real& exponent, int argument_scale) {
+/// The scale of the result derives from `exponent_estimate`.
+Numeric get_exponential(const Real& exponent, const Real& exponent_estimate, int argument_scale) {
   constexpr double kMaxExponent = 6000;
   if (exponent >= kMaxExponent) throw_numeric_overflow();
   if (exponent <= -kMaxExponent) return Numeric(0, Numeric::kMaxInexactScale);
+  // PostgreSQL rounds log10(e) to 15 digits, which decides the scale of a power of ten.
+  constexpr double kRoundedLog10E = 0.434294481903252;  // NOLINT(modernize-use-std-numbers)
   const auto result_exponent =
-      static_cast<int>(exponent.convert_to<double>() * std::numbers::log10e);
+      static_cast<int>(exponent_estimate.convert_to<double>() * kRoundedLog10E);
   return round_real(exp(exponent), choose_scale(result_exponent, argument_scale));
 }
 
@@ -120,8 +123,14 @@ Numeric raise_to_power(Number base, Number exponent) {
                                   argument_scale);
   }
   if (base.get_sign() == 0) return Numeric(0, Numeric::kMinSignificantDigits);
+  const Numeric magnitude = base.get_sign() < 0 ? -base : base;
+  const Real logarithm = get_logarithm(magnitude);
+  // PostgreSQL estimates the result from about 8 significant digits of the logarithm.
+  const int estimate_scale = std::max(8 - estimate_logarithm_exponent(magnitude), 0);
+  const Numeric estimate =
+      (round_real(logarithm, estimate_scale) * exponent).rescale(estimate_scale);
   const Numeric power =
-      get_exponential(log(abs(to_real(base))) * to_real(exponent), argument_scale);
+      get_exponential(logarithm * to_real(exponent), to_real(estimate), argument_scale);
   return base.get_sign() < 0 && integer.get_unscaled() % 2 != 0 ? -power : power;
 }
 
@@ -129,8 +138,10 @@ Numeric raise_to_power(Number base, Number exponent) {
 
 void add_numeric_power_functions(FunctionRegistry& registry) {
   registry.add("sqrt", get_square_root);
-  registry.add("exp",
-               [](Number value) { return get_exponential(to_real(value), value.get_scale()); });
+  registry.add("exp", [](Number value) {
+    const Real exponent = to_real(value);
+    return get_exponential(exponent, exponent, value.get_scale());
+  });
   registry.add("ln", get_natural_logarithm);
   registry.add("log", get_logarithm_to_base);
   for (const std::string_view name : {"log", "log10"}) {

@@ -11,16 +11,16 @@ namespace fenceline::dialect {
 
 template <>
 struct SqlTraits<Numeric> : StringTraits<TypeId::kNumeric> {
-  static Numeric load(const Storage& value) {
-    return Numeric::from_text(StringTraits::load(value));
+  static Numeric load(const InputColumn& input, std::size_t index) {
+    return Numeric::from_text(StringTraits::load(input, index));
   }
-  static Storage store(const Numeric& value, duckdb::Vector& output) {
+  static void store(const Numeric& value, OutputColumn& output, std::size_t row) {
     const std::string text = value.to_text();
     if (text.size() > Numeric::kMaxIntegerDigits &&
         value.get_exponent() >= Numeric::kMaxIntegerDigits) {
       throw_numeric_overflow();
     }
-    return StringTraits::store(text, output);
+    StringTraits::store(text, output, row);
   }
 };
 

@@ -46,7 +46,7 @@ void for_each_match(Text text, Regex& regex, bool needs_groups, auto visit) {
   for (std::size_t offset = 0;
        offset <= text.size() && regex.find_match(text, offset, needs_groups, match);) {
     if (!visit(match)) return;
-    check_interruption();
+    check_statement_limits();
     offset = match[0].end() - text.begin();
     if (match[0].empty())
       offset += std::max<std::size_t>(get_prefix(text.substr(offset), 1).size(), 1);
@@ -64,6 +64,12 @@ std::optional<Array<Text>> find_groups(Text text, Text pattern, Text flags) {
     return false;
   });
   return groups;
+}
+
+std::optional<Text> find_first_group(Text text, Text pattern) {
+  return find_groups(text, pattern, "").and_then([](const Array<Text>& groups) {
+    return groups[0];
+  });
 }
 
 void append_replacement(std::string& output, Text replacement, const Match& match) {
@@ -181,7 +187,7 @@ bool matches_like_pattern(Text text, Text pattern) {
     const Text segment = pattern;
     const bool starts_with_literal = !Text("%_\\").contains(segment[0]);
     for (Text start = text;; take_character(start)) {
-      check_interruption();
+      check_statement_limits();
       if (starts_with_literal) start.remove_prefix(std::min(start.find(segment[0]), start.size()));
       text = start;
       pattern = segment;
@@ -195,13 +201,21 @@ bool matches_like_pattern(Text text, Text pattern) {
 void add_like_operators(FunctionRegistry& registry) {
   registry.add_internal("pg_fold_case", [](Text text) { return absl::AsciiStrToLower(text); });
   registry.add_internal("pg_like", matches_like_pattern);
-  for (const auto& [prefix, negation] : {std::pair("", ""), std::pair("!", "NOT ")}) {
-    registry.add_sql(fmt::format("{}~~(text, text) bool", prefix),
-                     fmt::format("({}pg_like({{0}}, {{1}}))", negation));
-    registry.add_sql(
-        fmt::format("{}~~*(text, text) bool", prefix),
+  const auto add_operators = [&]<bool IsNegated>(Text prefix, Text negation) {
+    registry.add(
+        fmt::format("{}~~", prefix),
+        [](Text text, Text pattern) { return matches_like_pattern(text, pattern) != IsNegated; },
+        fmt::format("({}pg_like({{0}}, {{1}}))", negation));
+    registry.add(
+        fmt::format("{}~~*", prefix),
+        [](Text text, Text pattern) {
+          return matches_like_pattern(absl::AsciiStrToLower(text),
+                                      absl::AsciiStrToLower(pattern)) != IsNegated;
+        },
         fmt::format("({}pg_like(pg_fold_case({{0}}), pg_fold_case({{1}})))", negation));
-  }
+  };
+  add_operators.operator()<false>("", "");
+  add_operators.operator()<true>("!", "NOT ");
   registry.add("like_escape", normalize_like_escape);
   registry.add("similar_to_escape", convert_similar_pattern);
   registry.add("similar_to_escape",
@@ -222,10 +236,9 @@ void add_pattern_functions(FunctionRegistry& registry) {
   registry.add("regexp_match", find_groups);
   registry.add("regexp_match",
                [](Text text, Text pattern) { return find_groups(text, pattern, ""); });
-  registry.add("substring", [](Text text, Text pattern) {
-    return find_groups(text, pattern, "").and_then([](const Array<Text>& groups) {
-      return groups[0];
-    });
+  registry.add("substring", find_first_group);
+  registry.add("substring", [](Text text, Text pattern, Text escape) {
+    return find_first_group(text, convert_similar_pattern(pattern, escape));
   });
   registry.add("regexp_substr", [](Text text, Text pattern) {
     std::optional<Text> first;

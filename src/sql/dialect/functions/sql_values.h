@@ -1,24 +1,25 @@
 #pragma once
 
-#include <bit>
 #include <cstdint>
-#include <duckdb/common/types/vector.hpp>
+#include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "schema/data_type.h"
-#include "sql/dialect/duckdb_errors.h"
 #include "sql/dialect/functions/calendar.h"
+#include "sql/dialect/functions/scalar_kernel.h"
+#include "sql/dialect/sql_exception.h"
 
-/// The C++ types that functions take and return, and how each is held in a DuckDB vector.
+/// The C++ types that functions take and return, and how each is held in a column.
 namespace fenceline::dialect {
 
 /// The bound on the size of a string that a function builds.
 inline constexpr std::size_t kMaxResultLength = std::size_t{64} << 20;
 
 inline void check_result_length(std::size_t length) {
+  check_statement_limits();
   if (length <= kMaxResultLength) return;
   throw_error(ErrorCode::kProgramLimitExceeded, "requested length {} exceeds {} bytes", length,
               kMaxResultLength);
@@ -36,17 +37,21 @@ inline void check_element_count(std::size_t count) {
   check_result_length(count * sizeof(std::int64_t));
 }
 
-/// Has the SQL type `kType`, and converts between T and its `Storage` in a vector with `load` and
-/// `store`.
+/// Has the SQL type `kType`, and `load` and `store`, which access one index of a column.
 template <typename T>
 struct SqlTraits;
 
-template <typename T, TypeId Id, typename Stored = T>
+template <typename T, TypeId Id>
 struct FixedWidthTraits {
   static constexpr DataType kType{Id};
-  using Storage = Stored;
-  static T load(Storage value) { return std::bit_cast<T>(value); }
-  static Storage store(T value, duckdb::Vector&) { return std::bit_cast<Storage>(value); }
+  static T load(const InputColumn& input, std::size_t index) {
+    T value;
+    std::memcpy(&value, static_cast<const T*>(input.values) + index, sizeof(T));
+    return value;
+  }
+  static void store(T value, OutputColumn& output, std::size_t row) {
+    std::memcpy(static_cast<T*>(output.values) + row, &value, sizeof(T));
+  }
 };
 
 // clang-format off
@@ -66,11 +71,12 @@ template <> struct SqlTraits<Interval> : FixedWidthTraits<Interval, TypeId::kInt
 template <TypeId Id>
 struct StringTraits {
   static constexpr DataType kType{Id};
-  using Storage = duckdb::string_t;
-  static std::string_view load(const Storage& value) { return {value.GetData(), value.GetSize()}; }
-  static Storage store(std::string_view value, duckdb::Vector& output) {
+  static std::string_view load(const InputColumn& input, std::size_t index) {
+    return input.read_string(input.values, index);
+  }
+  static void store(std::string_view value, OutputColumn& output, std::size_t row) {
     check_result_length(value.size());
-    return duckdb::StringVector::AddStringOrBlob(output, value.data(), value.size());
+    output.set_string(row, value);
   }
 };
 
@@ -81,21 +87,25 @@ struct SqlTraits<std::string> : StringTraits<TypeId::kText> {};
 
 template <>
 struct SqlTraits<Bytea> : StringTraits<TypeId::kBytea> {
-  static Bytea load(const Storage& value) { return {value.GetString()}; }
-  static Storage store(const Bytea& value, duckdb::Vector& output) {
-    return StringTraits::store(value.bytes, output);
+  static Bytea load(const InputColumn& input, std::size_t index) {
+    return {std::string(StringTraits::load(input, index))};
+  }
+  static void store(const Bytea& value, OutputColumn& output, std::size_t row) {
+    StringTraits::store(value.bytes, output, row);
   }
 };
 
 template <>
 struct SqlTraits<DateUnit> : StringTraits<TypeId::kText> {
-  static DateUnit load(const Storage& value) { return parse_date_unit(StringTraits::load(value)); }
+  static DateUnit load(const InputColumn& input, std::size_t index) {
+    return parse_date_unit(StringTraits::load(input, index));
+  }
 };
 
 template <>
 struct SqlTraits<absl::TimeZone> : StringTraits<TypeId::kText> {
-  static absl::TimeZone load(const Storage& value) {
-    return parse_time_zone(StringTraits::load(value));
+  static absl::TimeZone load(const InputColumn& input, std::size_t index) {
+    return parse_time_zone(StringTraits::load(input, index));
   }
 };
 
@@ -109,38 +119,31 @@ struct SqlTraits<Array<T>> {
   static constexpr DataType kType{.id = SqlTraits<T>::kType.id, .is_array = true};
 };
 
-/// Reads the rows of a vector in any format. Decodes a constant only once.
+/// Reads the rows of `input`, which must outlive it. Decodes a constant only once.
 template <typename T>
-class VectorReader {
+class ColumnReader {
  public:
-  VectorReader(duckdb::Vector& input, std::size_t row_count) {
-    input.ToUnifiedFormat(row_count, format_);
-  }
+  explicit ColumnReader(const InputColumn& input) : input_(input) {}
 
   /// Whether `read` may be called for `row`.
-  bool can_read(std::size_t row) const {
-    return format_.validity.RowIsValid(format_.sel->get_index(row));
-  }
+  bool can_read(std::size_t row) const { return input_.has_value(row); }
 
   const T& read(std::size_t row) {
-    const std::size_t index = format_.sel->get_index(row);
-    if (index != std::exchange(value_index_, index)) {
-      using Storage = SqlTraits<T>::Storage;
-      value_ = SqlTraits<T>::load(reinterpret_cast<const Storage*>(format_.data)[index]);
-    }
+    const std::size_t index = input_.get_index(row);
+    if (index != std::exchange(value_index_, index)) value_ = SqlTraits<T>::load(input_, index);
     return value_;
   }
 
  private:
-  duckdb::UnifiedVectorFormat format_;
+  InputColumn input_;
   T value_{};
   std::size_t value_index_ = SIZE_MAX;
 };
 
 template <typename T>
-class VectorReader<std::optional<T>> {
+class ColumnReader<std::optional<T>> {
  public:
-  VectorReader(duckdb::Vector& input, std::size_t row_count) : values_(input, row_count) {}
+  explicit ColumnReader(const InputColumn& input) : values_(input) {}
   bool can_read(std::size_t) const { return true; }
   std::optional<T> read(std::size_t row) {
     if (!values_.can_read(row)) return std::nullopt;
@@ -148,60 +151,51 @@ class VectorReader<std::optional<T>> {
   }
 
  private:
-  VectorReader<T> values_;
+  ColumnReader<T> values_;
 };
 
 template <>
-struct SqlTraits<duckdb::list_entry_t> : FixedWidthTraits<duckdb::list_entry_t, TypeId::kUnknown> {
-};
+struct SqlTraits<ArraySlice> : FixedWidthTraits<ArraySlice, TypeId::kUnknown> {};
 
 template <typename T>
-class VectorReader<Array<T>> {
+class ColumnReader<Array<T>> {
  public:
-  VectorReader(duckdb::Vector& input, std::size_t row_count)
-      : entries_(input, row_count),
-        elements_(duckdb::ListVector::GetEntry(input), duckdb::ListVector::GetListSize(input)) {}
-  bool can_read(std::size_t row) const { return entries_.can_read(row); }
+  explicit ColumnReader(const InputColumn& input) : slices_(input), elements_(*input.elements) {}
+  bool can_read(std::size_t row) const { return slices_.can_read(row); }
   Array<T> read(std::size_t row) {
-    const duckdb::list_entry_t entry = entries_.read(row);
+    const ArraySlice slice = slices_.read(row);
     Array<T> array;
-    for (std::size_t index = 0; index < entry.length; ++index) {
-      array.push_back(elements_.read(entry.offset + index));
+    for (std::size_t index = 0; index < slice.length; ++index) {
+      check_statement_limits();
+      array.push_back(elements_.read(slice.offset + index));
     }
     return array;
   }
 
  private:
-  VectorReader<duckdb::list_entry_t> entries_;
-  VectorReader<std::optional<T>> elements_;
+  ColumnReader<ArraySlice> slices_;
+  ColumnReader<std::optional<T>> elements_;
 };
 
-/// `output` is flat.
 template <typename T>
-void write_value(duckdb::Vector& output, std::size_t row, const T& value) {
-  duckdb::FlatVector::GetDataUnsafe<typename SqlTraits<T>::Storage>(output)[row] =
-      SqlTraits<T>::store(value, output);
+void write_value(OutputColumn& output, std::size_t row, const T& value) {
+  SqlTraits<T>::store(value, output, row);
 }
 
 template <typename T>
-void write_value(duckdb::Vector& output, std::size_t row, const std::optional<T>& value);
+void write_value(OutputColumn& output, std::size_t row, const std::optional<T>& value);
 
 template <typename T>
-void write_value(duckdb::Vector& output, std::size_t row, const Array<T>& array) {
-  const std::size_t offset = duckdb::ListVector::GetListSize(output);
-  check_element_count(offset + array.size());
-  duckdb::ListVector::Reserve(output, offset + array.size());
-  for (std::size_t index = 0; index < array.size(); ++index) {
-    write_value(duckdb::ListVector::GetEntry(output), offset + index, array[index]);
-  }
-  duckdb::ListVector::SetListSize(output, offset + array.size());
-  write_value(output, row, duckdb::list_entry_t(offset, array.size()));
+void write_value(OutputColumn& output, std::size_t row, const Array<T>& array) {
+  const auto [elements, offset] = output.allocate_array(row, array.size());
+  for (std::size_t index = 0; index < array.size(); ++index)
+    write_value(elements, offset + index, array[index]);
 }
 
 template <typename T>
-void write_value(duckdb::Vector& output, std::size_t row, const std::optional<T>& value) {
+void write_value(OutputColumn& output, std::size_t row, const std::optional<T>& value) {
   if (value) return write_value(output, row, *value);
-  duckdb::FlatVector::SetNull(output, row, true);
+  output.set_null(row);
 }
 
 }  // namespace fenceline::dialect

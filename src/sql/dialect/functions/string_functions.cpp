@@ -52,7 +52,7 @@ Integer find_position(Text text, Text substring) {
 
 Text trim_left(Text text, Text characters) {
   while (!text.empty() && characters.contains(get_prefix(text, 1))) {
-    check_interruption();
+    check_statement_limits();
     take_character(text);
   }
   return text;
@@ -60,7 +60,7 @@ Text trim_left(Text text, Text characters) {
 
 Text trim_right(Text text, Text characters) {
   while (!text.empty()) {
-    check_interruption();
+    check_statement_limits();
     std::size_t start = text.size() - 1;
     while (is_continuation_byte(text[start])) --start;
     if (!characters.contains(text.substr(start))) break;
@@ -74,8 +74,13 @@ Text trim_both(Text text, Text characters) {
 }
 
 std::string repeat_text(Text text, std::int64_t count) {
-  check_result_length(text.size() * std::max<std::int64_t>(count, 0));
+  const std::size_t length = text.size() * std::max<std::int64_t>(count, 0);
+  check_result_length(length);
+  // The callers copy the result up to twice.
+  AllocationGuard* const guard = AllocationGuard::get_current();
+  if (guard != nullptr && !guard->can_allocate(3 * length)) throw_error(guard->get_error());
   std::string output;
+  output.reserve(length);
   for (; count > 0 && !text.empty(); --count) output += text;
   return output;
 }
@@ -103,7 +108,7 @@ std::string translate_characters(Text text, Text from, Text to) {
   std::string output;
   while (!text.empty()) {
     const Text character = take_character(text);
-    check_interruption();
+    check_statement_limits();
     const Integer position = find_position(from, character);
     output += position == 0 ? character : get_substring(to, position, 1);
   }

@@ -10,26 +10,27 @@ namespace {
 constexpr std::array<std::string_view, 7> kIntervalParameters = {"years", "months", "weeks", "days",
                                                                  "hours", "mins",   "secs"};
 
-Expression make_number(std::string text) { return {ExpressionKind::kNumber, 0, std::move(text)}; }
+Expression make_number(std::string_view text) { return {ExpressionKind::kNumber, 0, text}; }
 
-std::vector<Expression> parse_extract_arguments(QueryCursor& cursor) {
+ExpressionList parse_extract_arguments(QueryCursor& cursor) {
   Expression field{ExpressionKind::kString, cursor.get_byte_position()};
   field.text =
       cursor.peek().kind == TokenKind::kString ? cursor.take_text() : cursor.take_identifier();
   cursor.expect("from");
-  return make_arguments(std::move(field), parse_expression(cursor));
+  return make_arguments(cursor, field, parse_expression(cursor));
 }
 
-std::vector<Expression> parse_position_arguments(QueryCursor& cursor) {
-  Expression substring = parse_operand(cursor);
-  if (cursor.accept(",")) return make_arguments(std::move(substring), parse_expression(cursor));
+ExpressionList parse_position_arguments(QueryCursor& cursor) {
+  const Expression substring = parse_operand(cursor);
+  if (cursor.accept(",")) return make_arguments(cursor, substring, parse_expression(cursor));
   cursor.expect("in");
-  return make_arguments(parse_operand(cursor), std::move(substring));
+  return make_arguments(cursor, parse_operand(cursor), substring);
 }
 
 /// Serves SUBSTRING and OVERLAY.
-std::vector<Expression> parse_substring_arguments(QueryCursor& cursor) {
-  std::vector<Expression> arguments = parse_expression_list(cursor);
+ExpressionList parse_substring_arguments(QueryCursor& cursor) {
+  const ExpressionList list = parse_expression_list(cursor);
+  ExpressionBuffer arguments(list.begin(), list.end());
   cursor.reject_keywords({"similar"});
   if (cursor.accept("placing")) arguments.push_back(parse_expression(cursor));
   std::optional<Expression> length;
@@ -39,26 +40,27 @@ std::vector<Expression> parse_substring_arguments(QueryCursor& cursor) {
     if (!length && cursor.accept("for")) length = parse_expression(cursor);
   } else if (length) {
     arguments.push_back(make_number("1"));
-    length = make_cast(*std::move(length), {"int4"}, 0);
+    length = make_cast(cursor, *length, cursor.arena.create_object(TypeSyntax{"int4"}), 0);
   }
-  if (length) arguments.push_back(*std::move(length));
-  return arguments;
+  if (length) arguments.push_back(*length);
+  return cursor.arena.copy_range(arguments);
 }
 
-std::vector<Expression> parse_trim_arguments(QueryCursor& cursor, std::string& name) {
+ExpressionList parse_trim_arguments(QueryCursor& cursor, std::string_view& name) {
   name = cursor.matches("leading") ? "ltrim" : cursor.matches("trailing") ? "rtrim" : "btrim";
   if (cursor.matches_any({"leading", "trailing", "both"})) cursor.take_text();
-  std::vector<Expression> arguments;
+  ExpressionList arguments;
   if (!cursor.matches("from")) arguments = parse_expression_list(cursor);
-  if (arguments.size() <= 1 && cursor.accept("from")) {
-    arguments.insert(arguments.begin(), parse_expression(cursor));
-  }
-  return arguments;
+  if (arguments.size() > 1 || !cursor.accept("from")) return arguments;
+  const Expression text = parse_expression(cursor);
+  return arguments.empty() ? make_arguments(cursor, text)
+                           : make_arguments(cursor, text, arguments[0]);
 }
 
 /// Every parameter of make_interval has a name and the default 0.
-std::vector<Expression> parse_make_interval_arguments(QueryCursor& cursor) {
-  std::vector<Expression> arguments(kIntervalParameters.size(), make_number("0"));
+ExpressionList parse_make_interval_arguments(QueryCursor& cursor) {
+  const std::span<Expression> arguments = cursor.arena.generate_array(
+      kIntervalParameters.size(), [](std::size_t) { return make_number("0"); });
   if (cursor.matches(")")) return arguments;
   std::size_t index = 0;
   do {
@@ -76,8 +78,7 @@ std::vector<Expression> parse_make_interval_arguments(QueryCursor& cursor) {
   return arguments;
 }
 
-std::vector<Expression> parse_arguments(QueryCursor& cursor, std::string& name,
-                                        CallClauses& clauses) {
+ExpressionList parse_arguments(QueryCursor& cursor, std::string_view& name, CallClauses& clauses) {
   if (name == "extract" && cursor.matches("from", 1)) return parse_extract_arguments(cursor);
   if (name == "position") return parse_position_arguments(cursor);
   if (name == "substring" || name == "overlay") return parse_substring_arguments(cursor);
@@ -86,7 +87,7 @@ std::vector<Expression> parse_arguments(QueryCursor& cursor, std::string& name,
   clauses.has_star = cursor.accept("*");
   if (clauses.has_star || cursor.matches(")")) return {};
   clauses.is_distinct = !cursor.accept("all") && cursor.accept("distinct");
-  std::vector<Expression> arguments = cursor.parse_list([](QueryCursor& inner) {
+  const ExpressionList arguments = cursor.parse_list([](QueryCursor& inner) {
     inner.reject_keywords({"variadic"});
     if (inner.matches("=>", 1)) throw_unsupported("a named argument", inner.get_byte_position());
     return parse_expression(inner);
@@ -113,17 +114,16 @@ void parse_trailing_clauses(QueryCursor& cursor, CallClauses& clauses) {
 
 }  // namespace
 
-Expression parse_function_call(QueryCursor& cursor, std::string name, std::uint32_t position) {
+Expression parse_function_call(QueryCursor& cursor, std::string_view name, std::uint32_t position) {
   CallClauses clauses;
   cursor.expect("(");
-  std::vector<Expression> arguments = parse_arguments(cursor, name, clauses);
+  const ExpressionList arguments = parse_arguments(cursor, name, clauses);
   cursor.expect(")");
   parse_trailing_clauses(cursor, clauses);
-  Expression call =
-      make_expression(ExpressionKind::kFunction, position, std::move(name), std::move(arguments));
+  Expression call = {ExpressionKind::kFunction, position, name, arguments};
   if (clauses.has_star || clauses.is_distinct || !clauses.order_by.empty() || clauses.filter ||
       clauses.window) {
-    call.clauses = std::make_shared<CallClauses>(std::move(clauses));
+    call.clauses = cursor.arena.create_object(clauses);
   }
   return call;
 }

@@ -8,7 +8,7 @@ using enum ExpressionKind;
 
 Expression parse_subquery(QueryCursor& cursor, ExpressionKind kind, std::uint32_t position) {
   Expression expression{kind, position};
-  expression.subquery = std::make_shared<Query>(cursor.parse_in_parentheses(parse_query));
+  expression.subquery = cursor.arena.create_object(cursor.parse_in_parentheses(parse_query));
   return expression;
 }
 
@@ -16,23 +16,23 @@ Expression parse_parenthesized(QueryCursor& cursor, std::uint32_t position) {
   cursor.expect("(");
   Expression expression{kScalarSubquery, position};
   if (cursor.has_query()) {
-    expression.subquery = std::make_shared<Query>(parse_query(cursor));
-  } else if (std::vector<Expression> fields = parse_expression_list(cursor); fields.size() == 1) {
-    expression = std::move(fields[0]);
+    expression.subquery = cursor.arena.create_object(parse_query(cursor));
+  } else if (const ExpressionList fields = parse_expression_list(cursor); fields.size() == 1) {
+    expression = fields[0];
   } else {
-    expression = make_expression(kRow, position, "", std::move(fields));
+    expression = {kRow, position, "", fields};
   }
   cursor.expect(")");
   if (!cursor.accept(".")) return expression;
   // The only records are those of information_schema._pg_expandarray.
   if (!cursor.matches_any({"x", "n"}))
     throw_unsupported("field selection", cursor.get_byte_position());
-  return make_expression(kFunction, position, "." + cursor.take_text(),
-                         make_arguments(std::move(expression)));
+  return {kFunction, position, cursor.take_text() == "x" ? ".x" : ".n",
+          make_arguments(cursor, expression)};
 }
 
 Expression parse_case(QueryCursor& cursor, std::uint32_t position) {
-  std::vector<Expression> arguments;
+  ExpressionBuffer arguments;
   const bool has_operand = !cursor.matches("when");
   if (has_operand) arguments.push_back(parse_expression(cursor));
   cursor.expect("when");
@@ -43,49 +43,52 @@ Expression parse_case(QueryCursor& cursor, std::uint32_t position) {
   } while (cursor.accept("when"));
   arguments.push_back(cursor.accept("else") ? parse_expression(cursor) : Expression{});
   cursor.expect("end");
-  return make_expression(has_operand ? kSimpleCase : kCase, position, "", std::move(arguments));
+  return {has_operand ? kSimpleCase : kCase, position, "", cursor.arena.copy_range(arguments)};
 }
 
 Expression parse_array(QueryCursor& cursor, std::uint32_t position) {
   if (cursor.matches("(")) return parse_subquery(cursor, kArray, position);
   cursor.expect("[");
   if (cursor.matches("[")) throw_unsupported("a multidimensional array", position);
-  std::vector<Expression> elements;
+  ExpressionList elements;
   if (!cursor.matches("]")) elements = parse_expression_list(cursor);
   cursor.expect("]");
-  return make_expression(kArray, position, "", std::move(elements));
+  return {kArray, position, "", elements};
 }
 
 Expression parse_cast(QueryCursor& cursor, std::uint32_t position) {
   cursor.expect("(");
   Expression operand = parse_expression(cursor);
   cursor.expect("as");
-  TypeSyntax type = cursor.take_type();
+  const TypeSyntax* type = cursor.take_type();
   cursor.expect(")");
-  return make_cast(std::move(operand), std::move(type), position);
+  return make_cast(cursor, operand, type, position);
 }
 
 /// Parses a column reference or a function call.
 Expression parse_name(QueryCursor& cursor, std::uint32_t position) {
   const bool is_function_keyword = cursor.matches_any({"left", "right"}) && cursor.matches("(", 1);
-  std::vector<std::string> names{is_function_keyword ? cursor.take_text()
-                                                     : cursor.take_identifier()};
+  absl::InlinedVector<std::string_view, 4> names{is_function_keyword ? cursor.take_text()
+                                                                     : cursor.take_identifier()};
   bool is_star = false;
   while (!is_star && cursor.accept(".")) {
     is_star = cursor.accept("*");
     names.push_back(is_star ? "" : cursor.take_label());
   }
   if (names.size() > 3) throw_unsupported("a cross-database reference", position);
-  std::string qualifier = names.size() > 1 ? names[names.size() - 2] : "";
+  std::string_view qualifier = names.size() > 1 ? names[names.size() - 2] : "";
   if (!is_star && cursor.matches("(")) {
     const bool is_builtin = qualifier.empty() || qualifier == "pg_catalog";
-    return parse_function_call(cursor, is_builtin ? names.back() : qualifier + "." + names.back(),
-                               position);
+    return parse_function_call(
+        cursor,
+        is_builtin ? names.back()
+                   : cursor.arena.copy_text(fmt::format("{}.{}", qualifier, names.back())),
+        position);
   }
   return {.kind = is_star ? kStar : kColumn,
           .position = position,
-          .text = std::move(names.back()),
-          .qualifier = std::move(qualifier)};
+          .text = names.back(),
+          .qualifier = qualifier};
 }
 
 Expression parse_word(QueryCursor& cursor, std::uint32_t position) {
@@ -98,19 +101,18 @@ Expression parse_word(QueryCursor& cursor, std::uint32_t position) {
   if (cursor.matches("(", 1)) {
     if (cursor.accept("exists")) return parse_subquery(cursor, kExists, position);
     if (cursor.accept("row")) {
-      return make_expression(kRow, position, "",
-                             cursor.parse_in_parentheses(parse_expression_list));
+      return {kRow, position, "", cursor.parse_in_parentheses(parse_expression_list)};
     }
   }
   cursor.reject_keywords({"current_time", "system_user"});
   if (cursor.matches_any({"current_date", "current_timestamp", "localtime", "localtimestamp",
                           "current_user", "current_role", "session_user", "user", "current_catalog",
                           "current_schema"})) {
-    std::string name = cursor.take_text();
-    if (cursor.matches("(")) return parse_function_call(cursor, std::move(name), position);
-    return {kFunction, position, std::move(name)};
+    std::string_view name = cursor.take_text();
+    if (cursor.matches("(")) return parse_function_call(cursor, name, position);
+    return {kFunction, position, name};
   }
-  if (std::optional<Expression> literal = parse_typed_literal(cursor)) return *std::move(literal);
+  if (std::optional<Expression> literal = parse_typed_literal(cursor)) return *literal;
   return parse_name(cursor, position);
 }
 

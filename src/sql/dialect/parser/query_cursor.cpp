@@ -7,14 +7,19 @@
 namespace fenceline::dialect {
 
 void check_nesting_depth(std::size_t depth) {
+  check_statement_limits();
   if (depth <= kMaxNestingDepth) return;
   throw_error(ErrorCode::kStatementTooComplex, "statement is nested more than {} levels deep",
               kMaxNestingDepth);
 }
 
-QueryCursor::QueryCursor(std::string_view sql, std::span<const Token> tokens)
-    : TokenCursor(sql, tokens), first_token_(position), group_ends_(tokens.size()) {
-  std::vector<std::uint32_t> open_groups;
+QueryCursor::QueryCursor(std::string_view sql, std::span<const Token> tokens, Arena& tree_arena)
+    : TokenCursor(sql, tokens),
+      arena(tree_arena),
+      first_token_(position),
+      group_ends_(
+          arena.generate_array(tokens.size(), [](std::size_t) { return std::uint32_t{0}; })) {
+  absl::InlinedVector<std::uint32_t, 16> open_groups;
   for (std::uint32_t index = 0; index < tokens.size(); ++index) {
     const Token& token = tokens[index];
     if (token.kind == TokenKind::kOtherLiteral) {
@@ -33,7 +38,19 @@ std::uint32_t QueryCursor::get_byte_position(const Token& token) const {
   return static_cast<std::uint32_t>(token.text.data() - get_sql().data()) + 1;
 }
 
-std::string QueryCursor::take_text() {
+std::string_view QueryCursor::take_identifier() {
+  if (!has_identifier()) throw_syntax_error();
+  return take_label();
+}
+
+std::string_view QueryCursor::take_label() {
+  const Token& token = peek();
+  const bool is_folded = token.kind == TokenKind::kWord && token.text.size() <= kMaxNameSize &&
+                         std::ranges::none_of(token.text, absl::ascii_isupper);
+  return is_folded ? position++->text : arena.copy_text(require_match(consume_label()));
+}
+
+std::string_view QueryCursor::take_text() {
   const Token& token = peek();
   switch (token.kind) {
     case TokenKind::kEnd:
@@ -42,11 +59,16 @@ std::string QueryCursor::take_text() {
     case TokenKind::kQuotedIdentifier:
       return take_label();
     case TokenKind::kString:
-      return require_match(consume_string());
+      // Most strings have no escape, and no other string continues them.
+      if (token.text[0] == '\'' && token.text.find('\'', 1) + 1 == token.text.size() &&
+          peek(1).kind != TokenKind::kString) {
+        return position++->text.substr(1, token.text.size() - 2);
+      }
+      return arena.copy_text(require_match(consume_string()));
     default:
       ++position;
-      if (token.kind == TokenKind::kParameter) return std::string(token.text.substr(1));
-      return std::string(token.text == "!=" ? "<>" : token.text);
+      if (token.kind == TokenKind::kParameter) return token.text.substr(1);
+      return token.text == "!=" ? "<>" : token.text;
   }
 }
 

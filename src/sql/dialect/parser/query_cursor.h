@@ -1,13 +1,15 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <initializer_list>
-#include <string>
 #include <string_view>
 #include <utility>
-#include <vector>
 
+#include "sql/dialect/arena.h"
+#include "sql/dialect/statement_error.h"
 #include "sql/query/token_cursor.h"
 
 namespace fenceline::dialect {
@@ -20,7 +22,7 @@ void check_nesting_depth(std::size_t depth);
 class QueryCursor : public TokenCursor {
  public:
   /// Throws kStatementTooComplex, or kFeatureNotSupported for a kOtherLiteral.
-  QueryCursor(std::string_view sql, std::span<const Token> tokens);
+  QueryCursor(std::string_view sql, std::span<const Token> tokens, Arena& tree_arena);
 
   /// The one-based byte index of the next token.
   std::uint32_t get_byte_position() const { return get_byte_position(peek()); }
@@ -28,13 +30,14 @@ class QueryCursor : public TokenCursor {
   void expect(std::convertible_to<std::string_view> auto... texts) {
     ((accept(texts) ? void() : throw_syntax_error()), ...);
   }
-  std::string take_identifier() { return require_match(consume_identifier()); }
-  std::string take_label() { return require_match(consume_label()); }
-  TableName take_table_name() { return require_match(consume_table_name()); }
-  TypeSyntax take_type() { return require_match(consume_type_syntax()); }
+  std::string_view take_identifier();
+  std::string_view take_label();
+  const TypeSyntax* take_type() {
+    return arena.create_object(require_match(consume_type_syntax()));
+  }
   /// Takes any token. Returns a word in lower case, an identifier or a string without quotes and
   /// escapes, the number of a parameter, "<>" for "!=", and otherwise the token as written.
-  std::string take_text();
+  std::string_view take_text();
 
   bool has_operator() const;
   /// Whether a query follows, possibly in parentheses, and extends to the closing parenthesis.
@@ -43,11 +46,11 @@ class QueryCursor : public TokenCursor {
   /// Parses one or more items that commas separate.
   template <typename Parse>
   auto parse_list(Parse parse_item) {
-    std::vector<decltype(parse_item(*this))> items;
+    absl::InlinedVector<decltype(parse_item(*this)), 4> items;
     do {
       items.push_back(parse_item(*this));
     } while (accept(","));
-    return items;
+    return arena.copy_range(items);
   }
 
   template <typename Parse>
@@ -68,6 +71,7 @@ class QueryCursor : public TokenCursor {
     explicit NestingGuard(QueryCursor& cursor)
         : cursor_(cursor), sibling_height_(std::exchange(cursor.height_, 0)) {
       check_nesting_depth(++cursor.depth_);
+      check_statement_limits();
     }
     NestingGuard(const NestingGuard&) = delete;
     ~NestingGuard() {
@@ -83,6 +87,9 @@ class QueryCursor : public TokenCursor {
   /// Counts a node that a loop puts above everything that the current rule has parsed.
   void add_tree_level() { check_nesting_depth(++height_); }
 
+  /// Holds the syntax tree.
+  Arena& arena;
+
  private:
   std::uint32_t get_byte_position(const Token& token) const;
   /// Throws the error that `finish` reports.
@@ -96,7 +103,7 @@ class QueryCursor : public TokenCursor {
 
   const Token* const first_token_;
   /// For each opening parenthesis, the index of the token after its closing parenthesis.
-  std::vector<std::uint32_t> group_ends_;
+  std::span<std::uint32_t> group_ends_;
   std::size_t depth_ = 0;
   std::size_t height_ = 0;
 };

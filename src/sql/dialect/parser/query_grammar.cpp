@@ -18,9 +18,9 @@ FrameBound parse_frame_bound(QueryCursor& cursor) {
   if (cursor.accept("unbounded", "following")) return {FrameBoundKind::kEnd};
   if (cursor.accept("current", "row")) return {FrameBoundKind::kCurrentRow};
   Expression offset = parse_expression(cursor);
-  if (cursor.accept("preceding")) return {FrameBoundKind::kPreceding, std::move(offset)};
+  if (cursor.accept("preceding")) return {FrameBoundKind::kPreceding, offset};
   cursor.expect("following");
-  return {FrameBoundKind::kFollowing, std::move(offset)};
+  return {FrameBoundKind::kFollowing, offset};
 }
 
 WindowFrame parse_frame(QueryCursor& cursor) {
@@ -48,10 +48,10 @@ WindowFrame parse_frame(QueryCursor& cursor) {
 }
 
 Window parse_named_window(QueryCursor& cursor) {
-  std::string name = cursor.take_identifier();
+  std::string_view name = cursor.take_identifier();
   cursor.expect("as");
   Window window = cursor.parse_in_parentheses(parse_window);
-  window.name = std::move(name);
+  window.name = name;
   return window;
 }
 
@@ -66,7 +66,7 @@ FromItem parse_from_primary(QueryCursor& cursor) {
   if (cursor.accept("(")) {
     if (cursor.has_query()) {
       item.kind = FromKind::kSubquery;
-      item.subquery = std::make_shared<Query>(parse_query(cursor));
+      item.subquery = cursor.arena.create_object(parse_query(cursor));
     } else {
       item = parse_from_item(cursor);
       if (item.kind != FromKind::kJoin) cursor.throw_syntax_error();
@@ -102,8 +102,8 @@ FromItem parse_join(QueryCursor& cursor, FromItem left) {
   }
   cursor.expect("join");
   const bool has_condition = !is_cross && !join.is_natural;
-  join.join_inputs.push_back(std::move(left));
-  join.join_inputs.push_back(has_condition ? parse_from_item(cursor) : parse_from_primary(cursor));
+  join.join_inputs = cursor.arena.copy_range(
+      std::array{left, has_condition ? parse_from_item(cursor) : parse_from_primary(cursor)});
   if (!has_condition) return join;
   if (cursor.accept("using")) {
     join.using_columns = parse_name_list(cursor);
@@ -129,9 +129,8 @@ GroupingItem parse_grouping_item(QueryCursor& cursor) {
     return item;
   }
   Expression expression = parse_expression(cursor);
-  item.expressions = expression.kind == ExpressionKind::kRow
-                         ? std::move(expression.arguments)
-                         : make_arguments(std::move(expression));
+  item.expressions = expression.kind == ExpressionKind::kRow ? expression.arguments
+                                                             : make_arguments(cursor, expression);
   return item;
 }
 
@@ -157,18 +156,16 @@ Query parse_select(QueryCursor& cursor) {
   return query;
 }
 
-Query select_all_from(FromItem item) {
-  Query query;
-  query.select_list.push_back({{ExpressionKind::kStar}});
-  query.from.push_back(std::move(item));
-  return query;
+Query select_all_from(QueryCursor& cursor, const FromItem& item) {
+  return {.select_list = cursor.arena.copy_range(std::array{SelectItem{{ExpressionKind::kStar}}}),
+          .from = cursor.arena.copy_range(std::array{item})};
 }
 
 Query parse_query_primary(QueryCursor& cursor) {
   if (cursor.accept("select")) return parse_select(cursor);
-  if (cursor.accept("table")) return select_all_from(parse_table_name(cursor));
+  if (cursor.accept("table")) return select_all_from(cursor, parse_table_name(cursor));
   if (!cursor.accept("values")) return cursor.parse_in_parentheses(parse_query);
-  return {.kind = QueryKind::kValues, .rows = cursor.parse_list([](QueryCursor& inner) {
+  return {.kind = QueryForm::kValues, .rows = cursor.parse_list([](QueryCursor& inner) {
             return inner.parse_in_parentheses(parse_expression_list);
           })};
 }
@@ -182,13 +179,12 @@ Query parse_set_operations(QueryCursor& cursor, bool is_intersection) {
   while (is_intersection ? cursor.matches("intersect") : cursor.matches_any({"union", "except"})) {
     cursor.add_tree_level();
     const bool is_union = cursor.take_text() == "union";
-    Query operation{is_intersection ? QueryKind::kIntersect
-                    : is_union      ? QueryKind::kUnion
-                                    : QueryKind::kExcept};
+    Query operation{is_intersection ? QueryForm::kIntersect
+                    : is_union      ? QueryForm::kUnion
+                                    : QueryForm::kExcept};
     operation.is_distinct = cursor.accept("distinct") || !cursor.accept("all");
-    operation.inputs.push_back(std::move(query));
-    operation.inputs.push_back(parse_input());
-    query = std::move(operation);
+    operation.inputs = cursor.arena.copy_range(std::array{query, parse_input()});
+    query = operation;
   }
   return query;
 }
@@ -224,7 +220,7 @@ CommonTable parse_common_table(QueryCursor& cursor) {
   if (!cursor.accept("materialized")) cursor.accept("not", "materialized");
   cursor.expect("(");
   cursor.reject_keywords({"insert", "update", "delete", "merge"});
-  table.query = std::make_shared<Query>(parse_query(cursor));
+  table.query = cursor.arena.create_object(parse_query(cursor));
   cursor.expect(")");
   cursor.reject_keywords({"search", "cycle"});
   return table;
@@ -248,7 +244,7 @@ Query parse_query_after(QueryCursor& cursor, WithClause with) {
   if (!query.with.tables.empty()) {
     throw_error(ErrorCode::kSyntaxError, "multiple WITH clauses not allowed");
   }
-  query.with = std::move(with);
+  query.with = with;
   return query;
 }
 
@@ -270,28 +266,29 @@ FromItem parse_from_item(QueryCursor& cursor) {
   FromItem item = parse_from_primary(cursor);
   while (has_join(cursor)) {
     cursor.add_tree_level();
-    item = parse_join(cursor, std::move(item));
+    item = parse_join(cursor, item);
   }
   return item;
 }
 
 FromItem parse_table_name(QueryCursor& cursor) {
   const bool has_only_keyword = cursor.accept("only");
-  const std::uint32_t position = cursor.get_byte_position();
-  TableName table = cursor.take_table_name();
-  return {.position = position,
-          .schema = std::move(table.schema),
-          .name = std::move(table.name),
-          .has_only_keyword = has_only_keyword};
+  FromItem item{.position = cursor.get_byte_position(),
+                .name = cursor.take_identifier(),
+                .has_only_keyword = has_only_keyword};
+  if (cursor.accept(".")) item.schema = std::exchange(item.name, cursor.take_label());
+  if (cursor.matches("."))
+    throw_unsupported("a database name in a table name", cursor.get_byte_position());
+  return item;
 }
 
-std::vector<std::string> parse_name_list(QueryCursor& cursor) {
+NameList parse_name_list(QueryCursor& cursor) {
   return cursor.parse_in_parentheses([](QueryCursor& inner) {
     return inner.parse_list([](QueryCursor& names) { return names.take_identifier(); });
   });
 }
 
-std::vector<SortItem> parse_order_by(QueryCursor& cursor) {
+std::span<const SortItem> parse_order_by(QueryCursor& cursor) {
   if (!cursor.accept("order", "by")) return {};
   return cursor.parse_list(parse_sort_item);
 }

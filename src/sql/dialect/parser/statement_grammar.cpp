@@ -1,5 +1,6 @@
 #include <set>
 
+#include "common/utf8.h"
 #include "sql/dialect/parser/grammar.h"
 #include "sql/dialect/statement_error.h"
 
@@ -9,8 +10,8 @@ namespace {
 /// Returns whether the option turns ANALYZE on.
 bool parse_explain_option(QueryCursor& cursor) {
   const std::uint32_t position = cursor.get_byte_position();
-  const std::string name = cursor.take_label();
-  const std::string value = cursor.matches_any({",", ")"}) ? "true" : cursor.take_text();
+  const std::string_view name = cursor.take_label();
+  const std::string_view value = cursor.matches_any({",", ")"}) ? "true" : cursor.take_text();
   if (name == "analyze" || name == "analyse") {
     return value != "false" && value != "off" && value != "0";
   }
@@ -39,19 +40,23 @@ ExplainMode parse_explain(QueryCursor& cursor) {
 void parse_assignment(QueryCursor& cursor, std::vector<Assignment>& assignments,
                       std::vector<AssignedSubquery>* subqueries) {
   const bool is_row = cursor.matches("(");
-  const std::vector<std::string> columns =
-      is_row ? parse_name_list(cursor) : std::vector{cursor.take_identifier()};
+  const NameList columns = is_row ? parse_name_list(cursor)
+                                  : cursor.arena.copy_range(std::array{cursor.take_identifier()});
   cursor.expect("=");
   Expression value = parse_expression(cursor);
-  if (!is_row) return assignments.push_back({columns[0], std::move(value)});
+  if (!is_row) return assignments.push_back({columns[0], value});
   if (value.kind == ExpressionKind::kScalarSubquery && subqueries != nullptr) {
-    const std::string table_name = '\0' + std::to_string(subqueries->size());
+    const std::string_view table_name =
+        cursor.arena.copy_text('\0' + std::to_string(subqueries->size()));
     for (std::size_t index = 0; index < columns.size(); ++index) {
-      assignments.push_back(
-          {columns[index],
-           {ExpressionKind::kColumn, value.position, std::to_string(index), {}, table_name}});
+      assignments.push_back({columns[index],
+                             {ExpressionKind::kColumn,
+                              value.position,
+                              cursor.arena.copy_text(std::to_string(index)),
+                              {},
+                              table_name}});
     }
-    return subqueries->push_back({table_name, std::move(value), columns.size()});
+    return subqueries->push_back({table_name, value, columns.size()});
   }
   if (value.kind != ExpressionKind::kRow) {
     throw_unsupported("a multiple-column assignment from anything but a row", value.position);
@@ -61,18 +66,18 @@ void parse_assignment(QueryCursor& cursor, std::vector<Assignment>& assignments,
                    "number of columns does not match number of values");
   }
   for (std::size_t index = 0; index < columns.size(); ++index) {
-    assignments.push_back({columns[index], std::move(value.arguments[index])});
+    assignments.push_back({columns[index], value.arguments[index]});
   }
 }
 
-std::vector<Assignment> parse_set_clause(QueryCursor& cursor,
-                                         std::vector<AssignedSubquery>* subqueries = nullptr) {
+std::span<const Assignment> parse_set_clause(QueryCursor& cursor,
+                                             std::vector<AssignedSubquery>* subqueries = nullptr) {
   std::vector<Assignment> assignments;
   cursor.expect("set");
   do {
     parse_assignment(cursor, assignments, subqueries);
   } while (cursor.accept(","));
-  return assignments;
+  return cursor.arena.copy_range(assignments);
 }
 
 void parse_conflict_clause(QueryCursor& cursor, Statement& statement) {
@@ -102,8 +107,8 @@ void parse_insert(QueryCursor& cursor, Statement& statement) {
   }
   cursor.reject_keywords({"overriding"});
   if (statement.insert_columns.empty() && cursor.accept("default", "values")) {
-    statement.query.kind = QueryKind::kValues;
-    statement.query.rows.emplace_back();
+    statement.query.kind = QueryForm::kValues;
+    statement.query.rows = cursor.arena.copy_range(std::array{ExpressionList()});
   } else {
     statement.query = parse_query(cursor);
   }
@@ -120,8 +125,9 @@ void parse_target(QueryCursor& cursor, Statement& statement, RelationUse kind) {
 
 void parse_update_or_delete(QueryCursor& cursor, Statement& statement, RelationUse kind) {
   parse_target(cursor, statement, kind);
-  if (kind == RelationUse::kUpdate)
-    statement.assignments = parse_set_clause(cursor, &statement.assigned_subqueries);
+  std::vector<AssignedSubquery> subqueries;
+  if (kind == RelationUse::kUpdate) statement.assignments = parse_set_clause(cursor, &subqueries);
+  statement.assigned_subqueries = cursor.arena.copy_range(subqueries);
   if (cursor.accept(kind == RelationUse::kUpdate ? "from" : "using")) {
     statement.query.from = cursor.parse_list(parse_from_item);
   }
@@ -161,39 +167,59 @@ MergeAction parse_merge_action(QueryCursor& cursor) {
 void parse_merge(QueryCursor& cursor, Statement& statement) {
   parse_target(cursor, statement, RelationUse::kMerge);
   cursor.expect("using");
-  statement.query.from.push_back(parse_from_item(cursor));
+  statement.query.from = cursor.arena.copy_range(std::array{parse_from_item(cursor)});
   cursor.expect("on");
   statement.query.where = parse_expression(cursor);
   cursor.expect("when");
   std::set<MergeMatch> exhausted_matches;
+  std::vector<MergeAction> actions;
   do {
-    const MergeAction& action = statement.merge_actions.emplace_back(parse_merge_action(cursor));
+    const MergeAction& action = actions.emplace_back(parse_merge_action(cursor));
     if (exhausted_matches.contains(action.match)) {
       throw_error(ErrorCode::kSyntaxError,
                   "unreachable WHEN clause specified after unconditional WHEN clause");
     }
     if (!action.condition) exhausted_matches.insert(action.match);
   } while (cursor.accept("when"));
+  statement.merge_actions = cursor.arena.copy_range(actions);
   cursor.reject_keywords({"returning"});
 }
 
 /// Returns the names that follow OF.
-std::vector<std::string> parse_locking_clause(QueryCursor& cursor) {
+NameList parse_locking_clause(QueryCursor& cursor) {
   cursor.reject_keywords({"read"});
   if (!cursor.accept("share") && !cursor.accept("key", "share")) {
     cursor.accept("no", "key");
     cursor.expect("update");
   }
-  std::vector<std::string> names;
+  NameList names;
   if (cursor.accept("of"))
     names = cursor.parse_list([](QueryCursor& inner) { return inner.take_identifier(); });
   cursor.reject_keywords({"nowait", "skip", "for", "limit", "offset", "fetch"});
   return names;
 }
 
+/// The lexer counts characters, and the errors that are thrown count bytes.
+Error convert_position_to_bytes(std::string_view sql, Error error) {
+  if (error.position != 0)
+    error.position = static_cast<std::uint32_t>(get_prefix(sql, error.position - 1).size() + 1);
+  return error;
+}
+
 }  // namespace
 
-Statement parse_statement(QueryCursor& cursor) {
+Expression parse_stored_expression(std::string_view sql, Arena& arena) {
+  const std::vector<Token> tokens = get_or_throw(read_tokens(sql));
+  QueryCursor cursor(sql, tokens, arena);
+  const Expression expression = parse_expression(cursor);
+  if (cursor.peek().kind != TokenKind::kEnd) cursor.throw_syntax_error();
+  return expression;
+}
+
+Statement parse_statement(std::string_view sql, Arena& arena) {
+  Result<std::vector<Token>> tokens = read_tokens(sql);
+  if (!tokens) throw_error(convert_position_to_bytes(sql, std::move(tokens).error()));
+  QueryCursor cursor(sql, *tokens, arena);
   Statement statement{.explain_mode = parse_explain(cursor), .with = parse_with_clause(cursor)};
   if (cursor.accept("merge", "into")) {
     parse_merge(cursor, statement);

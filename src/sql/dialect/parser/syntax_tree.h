@@ -1,20 +1,24 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <optional>
-#include <string>
-#include <vector>
+#include <span>
+#include <string_view>
 
-#include "sql/dialect/statement_translation.h"
+#include "sql/dialect/binder/binding_context.h"
 #include "sql/query/type_syntax.h"
 
 /// The syntax of queries and row changes. Identifiers are already folded to lower case. Each
-/// `position` is a one-based byte index in the statement text.
+/// `position` is a one-based byte index in the statement text. The views, spans and pointers refer
+/// to that text or to the arena of the parser.
 namespace fenceline::dialect {
 
+struct Expression;
 struct Query;
 struct CallClauses;
+
+using NameList = std::span<const std::string_view>;
+using ExpressionList = std::span<const Expression>;
 
 enum class ExpressionKind : std::uint8_t {
   kNull,
@@ -29,7 +33,7 @@ enum class ExpressionKind : std::uint8_t {
   kAnd,             ///< Two or more arguments
   kOr,              ///< Two or more arguments
   kNot,             ///< One argument
-  kIs,              ///< IS [NOT] `text`, which is "null", "true", "false" or "unknown"
+  kIs,              ///< IS `text`, which is NULL, TRUE, FALSE or UNKNOWN, or NOT and one of them
   kIsDistinct,      ///< Two arguments
   kBetween,         ///< The operand and two bounds; `text` is empty or "symmetric"
   kIn,              ///< The operand, then the list
@@ -49,15 +53,13 @@ enum class ExpressionKind : std::uint8_t {
 struct Expression {
   ExpressionKind kind = ExpressionKind::kNull;
   std::uint32_t position = 0;
-  std::string text;
-  std::vector<Expression> arguments;
-  std::string qualifier;
-  /// IS NOT, for kIs.
-  bool is_negated = false;
-  TypeSyntax type;
-  std::shared_ptr<const Query> subquery;
+  std::string_view text;
+  ExpressionList arguments;
+  std::string_view qualifier;
+  const TypeSyntax* type = nullptr;
+  const Query* subquery = nullptr;
   /// Null for a call without any of them.
-  std::shared_ptr<const CallClauses> clauses;
+  const CallClauses* clauses = nullptr;
 };
 
 struct SortItem {
@@ -76,19 +78,19 @@ struct FrameBound {
 
 struct WindowFrame {
   /// "rows", "range" or "groups".
-  std::string unit;
+  std::string_view unit;
   FrameBound start;
   FrameBound end;
   /// "current row", "group", "ties" or "no others".
-  std::string exclusion = "no others";
+  std::string_view exclusion = "no others";
 };
 
 struct Window {
   /// The name that the WINDOW clause gives it.
-  std::string name;
-  std::string base_name;
-  std::vector<Expression> partition_by;
-  std::vector<SortItem> order_by;
+  std::string_view name;
+  std::string_view base_name;
+  ExpressionList partition_by;
+  std::span<const SortItem> order_by;
   std::optional<WindowFrame> frame;
 };
 
@@ -97,7 +99,7 @@ struct CallClauses {
   bool is_distinct = false;
   /// `order_by` is that of WITHIN GROUP.
   bool is_within_group = false;
-  std::vector<SortItem> order_by;
+  std::span<const SortItem> order_by;
   std::optional<Expression> filter;
   std::optional<Window> window;
 };
@@ -108,86 +110,93 @@ enum class JoinKind : std::uint8_t { kInner, kLeft, kRight, kFull };
 struct FromItem {
   FromKind kind = FromKind::kTable;
   std::uint32_t position = 0;
-  std::string alias;
-  std::vector<std::string> column_aliases;
+  std::string_view alias;
+  NameList column_aliases;
 
-  std::string schema;
-  std::string name;
+  std::string_view schema;
+  std::string_view name;
   bool has_only_keyword = false;
 
-  std::shared_ptr<const Query> subquery;
+  const Query* subquery = nullptr;
   bool is_lateral = false;
 
   Expression function;
   bool has_ordinality = false;
 
   JoinKind join_kind = JoinKind::kInner;
-  std::vector<FromItem> join_inputs;
+  std::span<const FromItem> join_inputs;
   bool is_natural = false;
-  std::vector<std::string> using_columns;
+  NameList using_columns;
   std::optional<Expression> join_condition;
 };
 
 struct SelectItem {
   Expression expression;
-  std::string alias;
+  std::string_view alias;
 };
 
 enum class GroupingKind : std::uint8_t { kExpressions, kRollup, kCube, kSets };
 
 struct GroupingItem {
   GroupingKind kind = GroupingKind::kExpressions;
-  std::vector<Expression> expressions;
-  std::vector<GroupingItem> items;
+  ExpressionList expressions;
+  std::span<const GroupingItem> items;
 };
 
 struct CommonTable {
-  std::string name;
-  std::vector<std::string> column_aliases;
-  std::shared_ptr<const Query> query;
+  std::string_view name;
+  NameList column_aliases;
+  const Query* query = nullptr;
 };
 
 struct WithClause {
   bool is_recursive = false;
-  std::vector<CommonTable> tables;
+  std::span<const CommonTable> tables;
 };
 
-enum class QueryKind : std::uint8_t { kSelect, kValues, kUnion, kIntersect, kExcept };
+enum class QueryForm : std::uint8_t { kSelect, kValues, kUnion, kIntersect, kExcept };
+
+/// `form` is that of a set operation.
+inline std::string_view get_keyword(QueryForm form) {
+  return form == QueryForm::kUnion       ? "UNION"
+         : form == QueryForm::kIntersect ? "INTERSECT"
+                                         : "EXCEPT";
+}
 
 struct Query {
-  QueryKind kind = QueryKind::kSelect;
+  QueryForm kind = QueryForm::kSelect;
   WithClause with;
   /// SELECT DISTINCT, or a set operation without ALL.
   bool is_distinct = false;
 
-  std::vector<Expression> distinct_on;
-  std::vector<SelectItem> select_list;
-  std::vector<FromItem> from;
+  ExpressionList distinct_on;
+  std::span<const SelectItem> select_list;
+  std::span<const FromItem> from;
   std::optional<Expression> where;
-  std::vector<GroupingItem> group_by;
+  std::span<const GroupingItem> group_by;
   std::optional<Expression> having;
-  std::vector<Window> windows;
+  std::span<const Window> windows;
 
-  std::vector<std::vector<Expression>> rows;
+  std::span<const ExpressionList> rows;
 
   /// The two inputs of a set operation.
-  std::vector<Query> inputs;
+  std::span<const Query> inputs;
 
-  std::vector<SortItem> order_by;
+  std::span<const SortItem> order_by;
   std::optional<Expression> limit;
   std::optional<Expression> offset;
   bool keeps_ties = false;
 };
 
 struct Assignment {
-  std::string column;
+  std::string_view column;
   Expression value;
 };
 
 /// The right side of `SET (a, b) = (SELECT ...)`. The assignments refer to its columns by their
 /// zero-based indexes, as those of `table_name`, which no statement can spell.
 struct AssignedSubquery {
-  std::string table_name;
+  std::string_view table_name;
   Expression subquery;
   std::size_t column_count = 0;
 };
@@ -200,17 +209,17 @@ struct MergeAction {
   std::optional<Expression> condition;
   /// Absent for DO NOTHING.
   std::optional<RelationUse> kind;
-  std::vector<Assignment> assignments;
-  std::vector<std::string> insert_columns;
-  std::vector<Expression> insert_values;
+  std::span<const Assignment> assignments;
+  NameList insert_columns;
+  ExpressionList insert_values;
 };
 
 /// ON CONFLICT. DO UPDATE has its assignments in the statement, and DO NOTHING has none.
 struct ConflictClause {
   bool has_target() const { return !key_columns.empty() || !constraint_name.empty(); }
 
-  std::vector<std::string> key_columns;
-  std::string constraint_name;
+  NameList key_columns;
+  std::string_view constraint_name;
   std::optional<Expression> update_condition;
 };
 
@@ -221,16 +230,16 @@ struct Statement {
   /// `where` are set.
   Query query;
   /// For FOR UPDATE and its variants, the names that follow OF.
-  std::optional<std::vector<std::string>> locked_tables;
+  std::optional<NameList> locked_tables;
 
   WithClause with;
   FromItem target;
-  std::vector<std::string> insert_columns;
+  NameList insert_columns;
   std::optional<ConflictClause> on_conflict;
-  std::vector<Assignment> assignments;
-  std::vector<AssignedSubquery> assigned_subqueries;
-  std::vector<MergeAction> merge_actions;
-  std::vector<SelectItem> returning;
+  std::span<const Assignment> assignments;
+  std::span<const AssignedSubquery> assigned_subqueries;
+  std::span<const MergeAction> merge_actions;
+  std::span<const SelectItem> returning;
 };
 
 }  // namespace fenceline::dialect

@@ -8,7 +8,6 @@ namespace {
 
 /// Whether a type name and a string follow.
 bool has_typed_literal(const QueryCursor& cursor) {
-  if (!cursor.has_identifier()) return false;
   std::size_t distance = cursor.matches("pg_catalog") && cursor.matches(".", 1) ? 3 : 1;
   if (cursor.matches_any({"precision", "varying"}, distance)) ++distance;
   if (cursor.matches("(", distance)) {
@@ -20,13 +19,13 @@ bool has_typed_literal(const QueryCursor& cursor) {
   if (cursor.matches_any({"with", "without"}, distance) && cursor.matches("time", distance + 1)) {
     distance += 3;
   }
-  return cursor.peek(distance).kind == TokenKind::kString;
+  return cursor.peek(distance).kind == TokenKind::kString && cursor.has_identifier();
 }
 
 /// Moves the field of INTERVAL '3' DAY into the string.
-void apply_interval_field(QueryCursor& cursor, std::string& text) {
+std::string_view apply_interval_field(QueryCursor& cursor, std::string_view text) {
   const std::uint32_t position = cursor.get_byte_position();
-  const std::string field = cursor.take_text();
+  const std::string_view field = cursor.take_text();
   std::int64_t integer = 0;
   double fraction = 0;
   const bool is_number =
@@ -34,20 +33,20 @@ void apply_interval_field(QueryCursor& cursor, std::string& text) {
   if (!is_number || cursor.matches_any({"to", "("})) {
     throw_unsupported("an interval field with anything but one number", position);
   }
-  text += " " + field;
+  return cursor.arena.copy_text(fmt::format("{} {}", text, field));
 }
 
 }  // namespace
 
 std::optional<Expression> parse_typed_literal(QueryCursor& cursor) {
   if (!has_typed_literal(cursor)) return std::nullopt;
-  TypeSyntax type = cursor.take_type();
+  const TypeSyntax* type = cursor.take_type();
   const std::uint32_t position = cursor.get_byte_position();
   if (cursor.peek().kind != TokenKind::kString) cursor.throw_syntax_error();
-  std::string text = cursor.take_text();
-  if (type.name == "interval" && cursor.has_interval_field()) apply_interval_field(cursor, text);
-  return make_cast(make_expression(ExpressionKind::kString, position, std::move(text)),
-                   std::move(type), position);
+  std::string_view text = cursor.take_text();
+  if (type->name == "interval" && cursor.has_interval_field())
+    text = apply_interval_field(cursor, text);
+  return make_cast(cursor, Expression{ExpressionKind::kString, position, text}, type, position);
 }
 
 }  // namespace fenceline::dialect

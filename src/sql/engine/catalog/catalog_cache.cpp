@@ -53,12 +53,11 @@ Task<Result<std::shared_ptr<const CatalogCache::Entry>>> CatalogCache::load_entr
     const std::scoped_lock lock(mutex_);
     previous = entry_ ? entry_ : std::make_shared<const Entry>();
   }
-  Entry next{context.snapshot->get_lsn(), context.authorization->system,
-             get_search_schemas(context)};
+  Entry next{context.snapshot, context.authorization->system, get_search_schemas(context)};
   const bool has_same_system = next.system == previous->system;
   const bool has_same_path = next.search_schemas == previous->search_schemas;
-  if (context.transaction == nullptr && next.lsn == previous->lsn && has_same_system &&
-      has_same_path) {
+  if (context.transaction == nullptr && context.snapshot == previous->snapshot.lock() &&
+      has_same_system && has_same_path) {
     co_return previous;
   }
 

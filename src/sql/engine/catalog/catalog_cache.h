@@ -13,7 +13,8 @@ namespace fenceline {
 class CatalogCache {
  public:
   struct Entry {
-    Lsn lsn;
+    /// Compared by identity, because a snapshot of `make_catalog_context` has no LSN of its own.
+    std::weak_ptr<const CatalogSnapshot> snapshot;
     std::shared_ptr<const SystemDefinition> system;
     std::vector<std::string> search_schemas;
     std::shared_ptr<const TableSummaries> summaries = std::make_shared<TableSummaries>();

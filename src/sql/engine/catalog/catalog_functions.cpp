@@ -6,7 +6,7 @@
 
 #include <ranges>
 
-#include "sql/dialect/duckdb_errors.h"
+#include "sql/dialect/sql_exception.h"
 #include "sql/engine/catalog/catalog_objects.h"
 #include "sql/engine/catalog/catalog_types.h"
 #include "sql/engine/session_functions.h"

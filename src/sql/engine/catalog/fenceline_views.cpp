@@ -6,6 +6,7 @@
 
 #include "catalog/catalog.h"
 #include "replication/replication_status.h"
+#include "residency/pool_state.h"
 #include "sql/engine/execution_state.h"
 #include "sql/engine/system_views.h"
 
@@ -47,8 +48,9 @@ std::string format_bounds(const Partition& partition, const DataType& type,
 }
 
 void add_partition_rows(const ExecutionState& state, ViewRows& rows) {
-  for (const auto& [name, version] : state.partitioned_tables) {
+  for (const auto& [name, version] : state.table_versions) {
     const TableDefinition& definition = *version->definition;
+    if (definition.partition_method == PartitionMethod::kNone) continue;
     const ColumnDefinition& column = definition.get_column(definition.partition_column);
     for (std::size_t index = 0; index < version->partitions.size(); ++index) {
       const Partition partition = version->partitions[index];
@@ -65,11 +67,30 @@ void add_partition_rows(const ExecutionState& state, ViewRows& rows) {
   }
 }
 
+void add_cache_rows(const ExecutionState& state, ViewRows& rows) {
+  const std::shared_ptr<const PoolState> pool = state.services.get_pool_state();
+  if (!pool) return;
+  for (const auto& [name, version] : state.table_versions) {
+    const std::vector<PartitionResidency> residencies = pool->describe_partitions(*version);
+    for (std::size_t index = 0; index < residencies.size(); ++index) {
+      const PartitionView partition = version->partitions.get_view(index);
+      rows.add_row({{"schema_name", name.schema},
+                    {"table_name", name.name},
+                    {"partition_name",
+                     partition.name.empty() ? Value() : Value(std::string(partition.name))},
+                    {"bytes", partition.content.byte_count},
+                    {"target_copies", residencies[index].target_copy_count},
+                    {"cached_fraction", Value(residencies[index].cached_fraction)}});
+    }
+  }
+}
+
 void add_pending_change_rows(const ExecutionState& state, ViewRows& rows) {
   for (const PendingChange& pending : state.services.replication.get_pending_changes()) {
     for (const TableChange& change : pending.changes) {
-      const TableEntry* entry =
-          change.new_entry ? &*change.new_entry : state.context.snapshot->find_table(change.id);
+      const TableEntry* entry = change.new_entry
+                                    ? &*change.new_entry
+                                    : state.context.get_newest_snapshot().find_table(change.id);
       rows.add_row({{"epoch", pending.transaction.epoch.value},
                     {"transaction_sequence", pending.transaction.sequence},
                     {"table_id", change.id.value},
@@ -82,14 +103,18 @@ void add_pending_change_rows(const ExecutionState& state, ViewRows& rows) {
 }
 
 void add_replica_rows(const ExecutionState& state, ViewRows& rows) {
-  const Lsn lsn = state.context.snapshot->get_lsn();
+  const Lsn lsn = state.context.get_newest_snapshot().get_lsn();
   for (const ReplicaStatus& replica : state.services.replication.get_replicas()) {
-    rows.add_row({{"name", replica.name},
-                  {"role", replica.role == ServerRole::kStandby ? "standby" : "replica"},
-                  {"peer_address", replica.peer_address},
-                  {"replay_lsn", replica.replay_lsn.value},
-                  {"lag_commit_count", replica.compute_lag(lsn)},
-                  {"oldest_pinned_lsn", replica.oldest_pinned_lsn.value}});
+    rows.add_row(
+        {{"name", replica.name},
+         {"role", replica.role == ServerRole::kStandby ? "standby" : "replica"},
+         {"peer_address", replica.peer_address},
+         {"replay_lsn", replica.replay_lsn.value},
+         {"lag_commit_count", replica.compute_lag(lsn)},
+         {"oldest_pinned_lsn", replica.oldest_pinned_lsn.value},
+         {"zone", replica.zone.empty() ? replica.name : replica.zone},
+         {"sql_address", replica.sql_address.empty() ? Value() : Value(replica.sql_address)},
+         {"lag_seconds", replica.lag_seconds ? Value(*replica.lag_seconds) : Value()}});
   }
 }
 
@@ -112,13 +137,19 @@ std::vector<SystemView> declare_fenceline_views() {
           "schema_name text, table_name text, partition_name text, bounds text, row_count "
           "int8, byte_count int8, column_name text",
           add_partition_rows)),
+      omit_catalog_objects(
+          declare_view({"fenceline", "cache"}, 0,
+                       "table_name text, partition_name text, bytes int8, "
+                       "target_copies int4, cached_fraction float8, schema_name text",
+                       add_cache_rows)),
       omit_catalog_objects(declare_view({"fenceline", "pending_changes"}, 0,
                                         "epoch int8, transaction_sequence int8, table_id int8, "
                                         "table_name text, definition_version int8",
                                         add_pending_change_rows)),
       omit_catalog_objects(declare_view({"fenceline", "replicas"}, 0,
                                         "name text, role text, peer_address text, replay_lsn int8, "
-                                        "lag_commit_count int8, oldest_pinned_lsn int8",
+                                        "lag_commit_count int8, oldest_pinned_lsn int8, zone text, "
+                                        "sql_address text, lag_seconds float8",
                                         add_replica_rows)),
   };
 }

@@ -14,7 +14,7 @@
 #include <duckdb/planner/filter/optional_filter.hpp>
 #include <optional>
 
-#include "sql/dialect/duckdb_conversion.h"
+#include "sql/engine/duckdb_conversion.h"
 
 namespace fenceline {
 namespace {

@@ -114,13 +114,15 @@ duckdb::ScalarFunction make_encoding_function() {
 
 void encode_group_keys(duckdb::LogicalAggregate& aggregate, duckdb::ClientContext& context) {
   if (aggregate.children[0]->EstimateCardinality(context) < kMinInputRowCount) return;
-  for (auto& key : aggregate.groups) {
-    if (key->return_type != duckdb::LogicalType::VARCHAR) continue;
-    duckdb::vector<duckdb::unique_ptr<duckdb::Expression>> arguments;
-    arguments.push_back(std::move(key));
-    key = duckdb::make_uniq<duckdb::BoundFunctionExpression>(
-        duckdb::LogicalType::VARCHAR, make_encoding_function(), std::move(arguments), nullptr);
-  }
+  std::ranges::for_each(aggregate.groups, encode_group_key);
+}
+
+void encode_group_key(duckdb::unique_ptr<duckdb::Expression>& key) {
+  if (key->return_type != duckdb::LogicalType::VARCHAR) return;
+  duckdb::vector<duckdb::unique_ptr<duckdb::Expression>> arguments;
+  arguments.push_back(std::move(key));
+  key = duckdb::make_uniq<duckdb::BoundFunctionExpression>(
+      duckdb::LogicalType::VARCHAR, make_encoding_function(), std::move(arguments), nullptr);
 }
 
 }  // namespace fenceline

@@ -13,7 +13,7 @@
 #include <duckdb/planner/operator/logical_top_n.hpp>
 
 #include "block_storage/block_builder.h"
-#include "sql/dialect/duckdb_conversion.h"
+#include "sql/engine/duckdb_conversion.h"
 #include "sql/engine/scan/join_filters.h"
 #include "sql/engine/scan/scan_binding.h"
 #include "sql/engine/scan/scan_function.h"

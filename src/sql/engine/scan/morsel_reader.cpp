@@ -12,17 +12,12 @@ constexpr std::size_t kMaxReadAheadCount = 8;
 /// too.
 constexpr std::size_t kBudgetPerRowGroup = 16 << 20;
 
-Task<Result<Morsel::Batches>> read_batches(const TableScan& scan,
-                                           Result<std::vector<RowGroupLocation>> locations,
-                                           RequestClass request_class) {
-  if (!locations) co_return std::unexpected(std::move(locations).error());
+Morsel::Batches make_batches(std::span<const RowGroupLocation> locations,
+                             std::vector<RowBatch> row_groups) {
   Morsel::Batches batches;
-  if (locations->empty()) co_return batches;
-  CO_ASSIGN_OR_RETURN(auto row_groups, co_await scan.read_row_groups(*locations, request_class));
-  for (RowBatch& rows : row_groups) {
-    batches.push_back({std::move(rows), (*locations)[batches.size()].get_row_id(0)});
-  }
-  co_return batches;
+  for (RowBatch& rows : row_groups)
+    batches.push_back({std::move(rows), locations[batches.size()].get_row_id(0)});
+  return batches;
 }
 
 }  // namespace
@@ -58,6 +53,14 @@ struct MorselReader::Read {
   std::shared_ptr<Morsel> morsel = std::make_shared<Morsel>();
 };
 
+MorselReader::MorselReader(TableScan scan, const ScanBinding& binding, const ExecutionState& state)
+    : scan_(std::move(scan)),
+      table_(binding.source.table),
+      pool_(state.read_executor),
+      queue_(scan_, binding),
+      pipeline_(scan_, queue_, pool_, state.scan_slots,
+                absl::ToUnixMicros(state.context.statement_start_time)) {}
+
 MorselReader::Read MorselReader::create_read() {
   Read read;
   read.previous_claim = std::exchange(last_claim_, read.claim);
@@ -92,15 +95,49 @@ Task<> MorselReader::run_read(std::shared_ptr<MorselReader> reader, Read read) {
   if (read.previous_claim) co_await read.previous_claim->wait();
   const std::size_t max_count =
       std::clamp<std::size_t>(get_memory_budget() / kBudgetPerRowGroup, 1, kRowGroupsPerMorsel);
-  Result<std::vector<RowGroupLocation>> locations =
-      co_await reader->queue_.take_row_groups(max_count);
-  const RequestClass request_class = reader->queue_.get_request_class();
-  if (!read.previous_claim) reader->remaining_count_ = reader->queue_.estimate_remaining_count();
-  reader->allows_read_ahead_ = reader->queue_.allows_read_ahead();
-  read.claim->set();
-  Result<Morsel::Batches> batches =
-      co_await read_batches(reader->scan_, std::move(locations), request_class);
+  if (!reader->table_row_count_) {
+    if (Status status = co_await reader->queue_.prepare_next(); !status) {
+      reader->release_claim(read);
+      co_return read.morsel->complete_read(std::unexpected(std::move(status).error()));
+    }
+    if (reader->queue_.is_large()) reader->table_row_count_ = count_table_rows(*reader->table_);
+  }
+  Task<Result<Morsel::Batches>> task = reader->table_row_count_
+                                           ? reader->read_from_pipeline(read, max_count)
+                                           : reader->read_separately(read, max_count);
+  Result<Morsel::Batches> batches = co_await std::move(task);
   read.morsel->complete_read(std::move(batches));
+}
+
+Task<Result<Morsel::Batches>> MorselReader::read_separately(const Read& read,
+                                                            std::size_t max_count) {
+  const std::vector<RowGroupLocation> locations = queue_.take_row_groups(max_count);
+  const RequestClass request_class = queue_.get_request_class();
+  if (!read.previous_claim) remaining_count_ = queue_.estimate_remaining_count();
+  release_claim(read);
+  if (locations.empty()) co_return Morsel::Batches();
+  CO_ASSIGN_OR_RETURN(auto row_groups, co_await scan_.read_row_groups(locations, request_class));
+  co_return make_batches(locations, std::move(row_groups));
+}
+
+Task<Result<Morsel::Batches>> MorselReader::read_from_pipeline(const Read& read,
+                                                               std::size_t max_count) {
+  if (!read.previous_claim) remaining_count_ = queue_.estimate_remaining_count();
+  const std::uint64_t table_row_count = *table_row_count_;
+  const Result<FetchPipeline::Share> share =
+      co_await pipeline_.take_share(max_count, shared_from_this());
+  release_claim(read);
+  if (!share) co_return std::unexpected(share.error());
+  if (!share->fetch) co_return Morsel::Batches();
+  CO_ASSIGN_OR_RETURN(auto row_groups, co_await share->fetch->decode_row_groups(
+                                           share->first, share->count, table_row_count));
+  co_return make_batches(share->fetch->get_locations().subspan(share->first),
+                         std::move(row_groups));
+}
+
+void MorselReader::release_claim(const Read& read) {
+  allows_read_ahead_ = queue_.allows_read_ahead();
+  read.claim->set();
 }
 
 }  // namespace fenceline

@@ -9,7 +9,7 @@
 #include "catalog/table_scan.h"
 #include "common/event.h"
 #include "common/memory_budget.h"
-#include "sql/engine/scan/row_group_queue.h"
+#include "sql/engine/scan/fetch_pipeline.h"
 
 namespace fenceline {
 
@@ -45,9 +45,8 @@ class Morsel {
 /// Divides a scan into morsels, and reads them without blocking a thread. Thread-safe.
 class MorselReader : public std::enable_shared_from_this<MorselReader> {
  public:
-  /// Reads that have to wait continue on `pool`.
-  MorselReader(TableScan scan, const ScanBinding& binding, Executor pool)
-      : scan_(std::move(scan)), pool_(std::move(pool)), queue_(scan_, binding) {}
+  /// Reads that have to wait continue on `state.read_executor`.
+  MorselReader(TableScan scan, const ScanBinding& binding, const ExecutionState& state);
 
   /// Of the row groups after the first morsel. See `RowGroupQueue::estimate_remaining_count`.
   std::size_t estimate_remaining_count() const { return remaining_count_; }
@@ -59,14 +58,22 @@ class MorselReader : public std::enable_shared_from_this<MorselReader> {
   /// are read concurrently, up to a limit, so a scan that ends early wastes few requests.
   void extend_read_ahead();
 
+  /// Call this when no further morsel is needed. A scan that waits for a slot leaves the queue.
+  void cancel_reads() { pipeline_.cancel_fetches(); }
+
  private:
   struct Read;
 
   /// Requires `mutex_`.
   Read create_read();
   static Task<> run_read(std::shared_ptr<MorselReader> reader, Read read);
+  /// Both take the next row groups, and release the claim of `read` before they read them.
+  Task<Result<Morsel::Batches>> read_separately(const Read& read, std::size_t max_count);
+  Task<Result<Morsel::Batches>> read_from_pipeline(const Read& read, std::size_t max_count);
+  void release_claim(const Read& read);
 
   TableScan scan_;
+  const std::shared_ptr<const TableVersion> table_;
   const Executor pool_;
 
   std::mutex mutex_;
@@ -75,8 +82,11 @@ class MorselReader : public std::enable_shared_from_this<MorselReader> {
   /// Set once the newest read has claimed its row groups. Null before the first read.
   std::shared_ptr<Event> last_claim_;
 
-  /// Reads claim row groups one after another, and only the claiming read uses this.
+  /// Reads claim row groups one after another, and only the claiming read uses these three.
   RowGroupQueue queue_;
+  FetchPipeline pipeline_;
+  /// Set once the scan is large. Its morsels then come from `pipeline_`.
+  std::optional<std::uint64_t> table_row_count_;
   std::atomic<std::size_t> remaining_count_ = queue_.estimate_remaining_count();
   std::atomic<bool> allows_read_ahead_ = queue_.allows_read_ahead();
 };

@@ -15,16 +15,6 @@ constexpr std::size_t kMaxSampleSize = 16;
 /// A smaller scan is cheap on either side of a join.
 constexpr std::uint64_t kMinRowCount = 4096;
 
-bool has_selective_constraint(const ScanBinding& scan) {
-  const TableDefinition& definition = *scan.source.table->definition;
-  std::set<ColumnId> columns = definition.get_indexed_columns();
-  columns.erase(definition.partition_column);
-  if (!definition.primary_key.empty()) columns.insert(definition.primary_key.front());
-  return std::ranges::any_of(scan.constraints.get_all(), [&](const ColumnConstraint& constraint) {
-    return constraint.has_only_points && columns.contains(constraint.column);
-  });
-}
-
 /// Returns evenly spaced `elements`, and multiplies `weight` by their distance.
 template <typename T>
 std::vector<T> take_sample(std::span<const T> elements, std::uint64_t& weight) {
@@ -34,7 +24,7 @@ std::vector<T> take_sample(std::span<const T> elements, std::uint64_t& weight) {
 }
 
 Task<Result<std::uint64_t>> sample_row_count(TableScan& scan) {
-  if (scan.can_apply_index_summary()) CO_RETURN_IF_ERROR(co_await scan.apply_index_summary());
+  if (scan.can_apply_index()) CO_RETURN_IF_ERROR(co_await scan.apply_index());
   std::uint64_t weight = 1;
   const auto manifests = scan.select_manifests(take_sample(scan.get_partitions(), weight));
   CO_ASSIGN_OR_RETURN(const auto locations,
@@ -54,6 +44,16 @@ Task<> compute_estimate(TableScan scan, std::uint64_t max_count,
 }
 
 }  // namespace
+
+bool has_selective_constraint(const ScanBinding& scan) {
+  const TableDefinition& definition = *scan.source.table->definition;
+  std::set<ColumnId> columns = definition.get_indexed_columns();
+  columns.erase(definition.partition_column);
+  if (!definition.primary_key.empty()) columns.insert(definition.primary_key.front());
+  return std::ranges::any_of(scan.constraints.get_all(), [&](const ColumnConstraint& constraint) {
+    return constraint.has_only_points && columns.contains(constraint.column);
+  });
+}
 
 std::uint64_t RowEstimator::estimate_row_count(const ScanBinding& scan,
                                                const ExecutionState& state) {

@@ -30,4 +30,7 @@ class RowEstimator {
   bool has_provisional_estimate_ = false;
 };
 
+/// Whether `scan`, of a table, needs only some values of its first key column or of an indexed one.
+bool has_selective_constraint(const ScanBinding& scan);
+
 }  // namespace fenceline

@@ -1,6 +1,9 @@
 #include "sql/engine/scan/row_group_queue.h"
 
 #include <algorithm>
+#include <limits>
+
+#include "catalog/read_sampling.h"
 
 namespace fenceline {
 namespace {
@@ -14,6 +17,13 @@ constexpr std::size_t kMinCountForReadAhead = 8;
 constexpr std::size_t kMaxQueuedRowGroupCount = 16'384;
 /// A scan of more row groups is a report, which yields to lookups at the store.
 constexpr std::size_t kMaxLookupRowGroupCount = 32;
+/// A scan is dense if its blocks have at most this multiple of the size of its row groups.
+constexpr std::uint64_t kMaxDenseBlockRatio = 4;
+/// The stored sizes from which a scan is large.
+constexpr std::uint64_t kMinDenseScanSize = 4 << 20;
+constexpr std::uint64_t kMinSparseScanSize = 64 << 20;
+/// Smaller blocks are taken together.
+constexpr std::uint64_t kMinBlocksSize = 1 << 20;
 
 Disjunction restrict_terms(Disjunction disjunction, const ScanConstraints& constraints) {
   for (ScanConstraints& term : disjunction.terms) add_constraints(term, constraints);
@@ -81,20 +91,56 @@ RowGroupQueue::RowGroupQueue(TableScan& scan, const ScanBinding& binding)
       table_(binding.source.table),
       bounds_(*table_->definition, restrict_terms(binding.disjunction, scan.get_constraints())),
       limits_(binding.limits),
-      uses_bounds_(!limits_.empty() || binding.disjunction.terms.size() > 1) {}
+      uses_bounds_(!limits_.empty() || binding.disjunction.terms.size() > 1) {
+  if (!has_limit()) scan_.bypass_memory_if_large();
+}
 
-Task<Result<std::vector<RowGroupLocation>>> RowGroupQueue::take_row_groups(std::size_t max_count) {
+Task<Status> RowGroupQueue::prepare_next() {
   if (status_) status_ = co_await fill_queue();
-  CO_RETURN_IF_ERROR(Status(status_));
-  if (!limits_.empty())
-    max_count = std::min(max_count, 1 + taken_row_group_count_ / kRowGroupGrowthDivisor);
+  co_return status_;
+}
+
+std::vector<RowGroupLocation> RowGroupQueue::take_row_groups(std::size_t max_count) {
+  max_count = std::min(max_count, get_step_count());
+  std::vector<RowGroupLocation> locations;
+  while (locations.size() < max_count && has_next_row_group()) take_next(locations);
+  return locations;
+}
+
+Task<Result<std::vector<RowGroupLocation>>> RowGroupQueue::take_blocks(std::size_t max_size) {
+  CO_RETURN_IF_ERROR(co_await prepare_next());
+  const std::size_t max_count = get_step_count();
+  const std::uint64_t initial_size = taken_size_;
   std::vector<RowGroupLocation> locations;
   while (locations.size() < max_count && has_next_row_group()) {
-    locations.push_back(row_groups_.pop_value());
-    discard_excluded_rows();
+    const std::uint64_t size = taken_size_ - initial_size;
+    const RowGroupLocation& next = row_groups_.get_top_value();
+    if (size > 0 && size + next.row_group->extent.size > max_size) break;
+    if (size >= kMinBlocksSize && next.block != locations.back().block) break;
+    take_next(locations);
   }
-  taken_row_group_count_ += locations.size();
   co_return locations;
+}
+
+std::size_t RowGroupQueue::get_step_count() const {
+  return has_limit() ? 1 + taken_row_group_count_ / kRowGroupGrowthDivisor
+                     : std::numeric_limits<std::size_t>::max();
+}
+
+void RowGroupQueue::take_next(std::vector<RowGroupLocation>& locations) {
+  taken_size_ += locations.emplace_back(row_groups_.pop_value()).row_group->extent.size;
+  ++taken_row_group_count_;
+  const std::size_t partition_index = locations.back().partition_index;
+  if (read_partitions_.insert(partition_index).second)
+    record_partition_reads(cache_, *table_, {&partition_index, 1}, get_request_class());
+  discard_excluded_rows();
+}
+
+bool RowGroupQueue::is_large() const {
+  const std::uint64_t size = has_limit() ? taken_size_ : selected_size_;
+  const bool is_dense = selected_size_ >= selected_blocks_size_ / kMaxDenseBlockRatio;
+  return get_request_class() == RequestClass::kScan &&
+         size >= (is_dense ? kMinDenseScanSize : kMinSparseScanSize);
 }
 
 std::size_t RowGroupQueue::estimate_remaining_count() const {
@@ -116,20 +162,23 @@ bool RowGroupQueue::allows_read_ahead() const {
   return limits_.empty() || taken_row_group_count_ >= kMinCountForReadAhead;
 }
 
-/// Afterwards there is a next row group, or the queue is exhausted.
 Task<Status> RowGroupQueue::fill_queue() {
-  if (pass_count_ == 0 && scan_.can_apply_index_summary())
-    CO_RETURN_IF_ERROR(co_await scan_.apply_index_summary());
+  if (pass_count_ == 0 && scan_.can_apply_index()) CO_RETURN_IF_ERROR(co_await scan_.apply_index());
   for (discard_excluded_rows(); !has_next_row_group() && !is_exhausted(); discard_excluded_rows()) {
     if (partitions_.size() + manifests_.size() == 0) {
       start_pass();
       continue;
     }
     CO_ASSIGN_OR_RETURN(auto locations, co_await scan_.search_manifests(take_manifests()));
+    const Block* last_block = nullptr;
     for (RowGroupLocation& location : locations) {
       const RowGroup& group = *location.row_group;
       std::optional<SortKey> bound = compute_bound(
           {group.summaries, {}, location.block->summaries, group.first_key, group.last_key});
+      if (!bound) continue;
+      selected_size_ += group.extent.size;
+      if (std::exchange(last_block, location.block.get()) != location.block.get())
+        selected_blocks_size_ += last_block->object.size;
       const RowId first_row = location.get_row_id(0);
       row_groups_.push_value(std::move(bound), first_row, std::move(location));
     }

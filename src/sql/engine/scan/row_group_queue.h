@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <memory>
 #include <vector>
@@ -20,8 +22,17 @@ class RowGroupQueue {
   /// `scan` must outlive this object, and `binding` need not.
   RowGroupQueue(TableScan& scan, const ScanBinding& binding);
 
-  /// Returns none at the end. After an error, each call returns that error.
-  Task<Result<std::vector<RowGroupLocation>>> take_row_groups(std::size_t max_count);
+  /// Loads manifests until there is a next row group, or the queue is exhausted. After an error,
+  /// each call returns that error.
+  Task<Status> prepare_next();
+  /// Requires `prepare_next`. Returns none at the end.
+  std::vector<RowGroupLocation> take_row_groups(std::size_t max_count);
+  /// Returns the next row groups up to the end of a block, or of several small blocks, unless they
+  /// exceed `max_size` stored bytes. Returns none at the end.
+  Task<Result<std::vector<RowGroupLocation>>> take_blocks(std::size_t max_size);
+  /// Whether the scan has turned out to read much of many blocks, or very many row groups.
+  bool is_large() const;
+  bool has_limit() const { return !limits_.empty(); }
   /// Returns the number of row groups that are left. Until all manifests are loaded, it is an
   /// estimate from the size of the partitions.
   std::size_t estimate_remaining_count() const;
@@ -41,6 +52,9 @@ class RowGroupQueue {
     const Priority* find_top() const;
     /// Discards `value` if there is no `bound`.
     void push_value(std::optional<SortKey> bound, RowId first_row, T value);
+    const T& get_top_value() const {
+      return (is_top_sorted() ? sorted_.front() : entries_.front()).second;
+    }
     T pop_value();
     /// Returns whether `limit` excluded the entries.
     bool clear_if_excluded(const RowLimit& limit);
@@ -57,6 +71,9 @@ class RowGroupQueue {
 
   bool is_exhausted() const;
   Task<Status> fill_queue();
+  /// With a limit, the number of row groups that one step may take.
+  std::size_t get_step_count() const;
+  void take_next(std::vector<RowGroupLocation>& locations);
   void start_pass();
   bool has_next_row_group() const;
   void discard_excluded_rows();
@@ -84,6 +101,13 @@ class RowGroupQueue {
   Heap<RowGroupLocation> row_groups_;
   std::size_t taken_manifest_count_ = 0;
   std::size_t taken_row_group_count_ = 0;
+  /// The stored sizes of the row groups that were taken, of those that were ever queued, and of the
+  /// blocks of the latter.
+  std::uint64_t taken_size_ = 0;
+  std::uint64_t selected_size_ = 0;
+  std::uint64_t selected_blocks_size_ = 0;
+  /// Those that were counted towards their popularity.
+  absl::flat_hash_set<std::size_t> read_partitions_;
 };
 
 }  // namespace fenceline

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <duckdb/common/insertion_order_preserving_map.hpp>
 #include <duckdb/function/function.hpp>
 
 #include "catalog/table_scan.h"
@@ -13,6 +14,13 @@ inline std::uint64_t count_rows(const TableVersion& table,
                                 std::span<const std::size_t> partitions) {
   std::uint64_t row_count = 0;
   for (const std::size_t index : partitions)
+    row_count += table.partitions.get_view(index).content.row_count;
+  return row_count;
+}
+
+inline std::uint64_t count_table_rows(const TableVersion& table) {
+  std::uint64_t row_count = 0;
+  for (std::size_t index = 0; index < table.partitions.size(); ++index)
     row_count += table.partitions.get_view(index).content.row_count;
   return row_count;
 }
@@ -40,6 +48,17 @@ struct ScanBinding final : duckdb::TableFunctionData {
   std::uint64_t count_partition_rows() const {
     if (!source.table) return source.view_rows.row_count;
     return count_rows(*source.table, create_scan({}).get_partitions());
+  }
+
+  /// For EXPLAIN.
+  duckdb::InsertionOrderPreservingMap<std::string> describe_scan() const {
+    duckdb::InsertionOrderPreservingMap<std::string> description;
+    description["Table"] = source.name;
+    if (source.table) {
+      description["Partitions"] = fmt::format("{} of {}", create_scan({}).get_partitions().size(),
+                                              source.table->partitions.size());
+    }
+    return description;
   }
 
   ObjectCache& cache;

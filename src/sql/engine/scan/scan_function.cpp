@@ -3,12 +3,15 @@
 #include <duckdb/function/table_function.hpp>
 #include <duckdb/main/config.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/planner/binder.hpp>
 #include <duckdb/storage/statistics/base_statistics.hpp>
 #include <duckdb/storage/statistics/node_statistics.hpp>
 
 #include "common/allocation_guard.h"
-#include "sql/dialect/duckdb_conversion.h"
+#include "sql/engine/duckdb_conversion.h"
+#include "sql/engine/partial/aggregate_splitting.h"
 #include "sql/engine/scan/filter_pushdown.h"
 #include "sql/engine/scan/group_key_dictionary.h"
 #include "sql/engine/scan/join_filters.h"
@@ -100,6 +103,11 @@ unique_ptr<duckdb::BaseStatistics> find_statistics(ClientContext&, const duckdb:
 
 void adapt_plan(duckdb::OptimizerExtensionInput& input, unique_ptr<duckdb::LogicalOperator>& plan) {
   push_down_limit(plan, input.optimizer);
+  if (plan->type == duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY &&
+      split_aggregate(plan->Cast<duckdb::LogicalAggregate>(), input.context,
+                      input.optimizer.binder.GenerateTableIndex())) {
+    return;
+  }
   for (auto& child : plan->children) adapt_plan(input, child);
   if (plan->type == duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY)
     encode_group_keys(plan->Cast<duckdb::LogicalAggregate>(), input.context);

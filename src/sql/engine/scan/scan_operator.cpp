@@ -5,8 +5,8 @@
 #include <duckdb/parallel/interrupt.hpp>
 #include <duckdb/planner/operator/logical_extension_operator.hpp>
 
-#include "sql/dialect/duckdb_conversion.h"
-#include "sql/dialect/duckdb_errors.h"
+#include "sql/dialect/sql_exception.h"
+#include "sql/engine/duckdb_conversion.h"
 #include "sql/engine/scan/join_filters.h"
 #include "sql/engine/scan/morsel_reader.h"
 #include "sql/engine/scan/scan_binding.h"
@@ -21,6 +21,10 @@ using duckdb::SourceResultType;
 using duckdb::unique_ptr;
 
 struct SharedScan final : duckdb::GlobalSourceState {
+  ~SharedScan() override {
+    if (reader) reader->cancel_reads();
+  }
+
   duckdb::idx_t MaxThreads() override { return thread_count; }
 
   std::shared_ptr<Morsel> take_morsel() {
@@ -67,13 +71,7 @@ class PhysicalScan final : public duckdb::PhysicalOperator {
   bool ParallelSource() const override { return true; }
 
   duckdb::InsertionOrderPreservingMap<std::string> ParamsToString() const override {
-    duckdb::InsertionOrderPreservingMap<std::string> description;
-    description["Table"] = binding_.source.name;
-    if (binding_.source.table) {
-      description["Partitions"] =
-          fmt::format("{} of {}", binding_.create_scan({}).get_partitions().size(),
-                      binding_.source.table->partitions.size());
-    }
+    duckdb::InsertionOrderPreservingMap<std::string> description = binding_.describe_scan();
     SetEstimatedCardinality(description, estimated_cardinality);
     return description;
   }
@@ -99,7 +97,7 @@ class PhysicalScan final : public duckdb::PhysicalOperator {
     for (const auto& limit : binding_.limits) limit->clear_rows();
     shared->reader = std::make_shared<MorselReader>(
         TableScan(binding_.cache, source.table, columns, std::move(constraints)), binding_,
-        get_execution_state(context).read_executor);
+        get_execution_state(context));
     // This selects the row groups before other threads would have to wait for that.
     shared->first_morsel = shared->reader->take_morsel();
     const std::size_t row_group_count = shared->reader->estimate_remaining_count();

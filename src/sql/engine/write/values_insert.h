@@ -6,9 +6,7 @@ namespace fenceline {
 
 /// Plans an INSERT of literals and parameters, which runs without DuckDB. Returns null for every
 /// other statement. `engine` runs the executions whose parameters cannot be converted, and
-/// must outlive the plan. The statement is parsed on `executor`.
-Task<Result<std::shared_ptr<QueryPlan>>> plan_values_insert(
-    std::string_view sql, std::span<const DataType> parameter_types,
-    const StatementContext& context, Executor executor, QueryEngine& engine);
+/// must outlive the plan.
+std::shared_ptr<QueryPlan> plan_values_insert(BoundStatementPointer statement, QueryEngine& engine);
 
 }  // namespace fenceline

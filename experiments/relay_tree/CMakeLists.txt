@@ -1,0 +1,2 @@
+add_executable(relay_tree_experiment EXCLUDE_FROM_ALL relay_tree.cpp)
+target_link_libraries(relay_tree_experiment PRIVATE fenceline_rpc fenceline_allocator)

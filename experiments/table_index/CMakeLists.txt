@@ -1,0 +1,2 @@
+add_executable(table_index_experiment EXCLUDE_FROM_ALL table_index.cpp)
+target_link_libraries(table_index_experiment PRIVATE fenceline_block_storage fenceline_allocator)

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "cache/object_cache.h"
+#include "common/interruptible_wait.h"
+
+namespace fenceline {
+
+/// Returns the error that a statement reports for a failed read.
+Error make_retryable_error(const Error& cause);
+
+/// Reads through an `ObjectCache` on behalf of one statement. A read fails with
+/// kSerializationFailure, or with kQueryCanceled once the statement is interrupted. The cache's
+/// read then continues, for the other statements that share it. Cheap to copy. Thread-safe.
+class CacheReader {
+ public:
+  /// `interruption` is null for background work. Both must outlive every copy and its reads.
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  CacheReader(ObjectCache& cache, const Interruption* interruption = nullptr)
+      : cache_(&cache), interruption_(interruption) {}
+
+  /// For the cache's methods that do not wait, and for reads that outlive the statement.
+  ObjectCache& operator*() const { return *cache_; }
+  ObjectCache* operator->() const { return cache_; }
+
+  const Interruption* find_interruption() const { return interruption_; }
+
+  Task<Result<SharedBytes>> read_extent(const Extent& extent, RequestOptions options) const {
+    return read_placed_extent(extent, get_default_placement(extent), options);
+  }
+  Task<Result<SharedBytes>> read_placed_extent(Extent extent, Placement placement,
+                                               RequestOptions options) const;
+
+  /// Reads a whole object that is about to be replaced, without caching it.
+  Task<Result<SharedBytes>> read_uncached(const ObjectReference& object,
+                                          RequestOptions options) const {
+    return await_read(
+        cache_->get_local_reader().read_uncached(object.get_extent(), options.request_class));
+  }
+
+  /// Returns the decoded form of `extent`. `decode` maps its bytes to a Result<T>.
+  template <typename T, typename Decode>
+  Task<Result<std::shared_ptr<const T>>> load_decoded(Extent extent, RequestOptions options,
+                                                      Decode decode) const {
+    return decode_extent<T>(*this, extent, options, std::move(decode));
+  }
+
+  /// Awaits any other read of the cache. `read` must not refer to the caller's state.
+  Task<Result<SharedBytes>> await_read(Task<Result<SharedBytes>> read) const;
+
+ private:
+  template <typename T, typename Decode>
+  static Task<Result<std::shared_ptr<const T>>> decode_extent(CacheReader reader, Extent extent,
+                                                              RequestOptions options,
+                                                              Decode decode) {
+    if (auto cached = reader->get_memory().find_decoded<T>(extent)) co_return cached;
+    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await reader.read_extent(extent, options));
+    CO_ASSIGN_OR_RETURN(T decoded, decode(bytes.get_view()));
+    co_return reader->get_memory().insert_decoded(extent, std::move(decoded));
+  }
+
+  ObjectCache* cache_;
+  const Interruption* interruption_;
+};
+
+}  // namespace fenceline

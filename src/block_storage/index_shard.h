@@ -1,0 +1,110 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "block_storage/hash_filter.h"
+#include "common/object_reference.h"
+
+/// The format of an index object: its pages, then its filters, then its directory. The leading bits
+/// of a hash select the shard, the filter and the page. See docs/storage-format.md.
+namespace fenceline {
+
+/// Says that rows whose value has `hash` have keys from `first` up to those that begin with `last`.
+struct IndexEntry {
+  std::uint64_t hash = 0;
+  std::string_view first;
+  std::string_view last;
+};
+
+using EntryVisitor = std::function<void(const IndexEntry&)>;
+
+/// How a segment divides the hashes.
+struct SegmentLayout {
+  /// Aims at pages of about 6 KB and shards of about 4 MB.
+  static SegmentLayout choose_layout(std::uint64_t entry_count);
+
+  std::size_t get_shard_page_count() const {
+    return std::size_t{1} << (page_bit_count - shard_bit_count);
+  }
+
+  /// The number of a shard's filters outside its directory.
+  std::size_t count_filters() const;
+
+  /// The numbers of leading bits that select a page and a shard.
+  int page_bit_count = 0;
+  int shard_bit_count = 0;
+};
+
+struct EncodedShard {
+  std::string bytes;
+  /// The directory is the end of `bytes`.
+  std::size_t directory_size = 0;
+  Checksum directory_checksum;
+};
+
+class ShardEncoder {
+ public:
+  ShardEncoder(SegmentLayout layout, std::size_t shard_index);
+
+  /// Ignores an entry of another shard. Entries in the order of their keys take the least space.
+  void add_entry(const IndexEntry& entry);
+  EncodedShard finish() &&;
+
+ private:
+  struct Page {
+    std::vector<std::uint64_t> hashes;
+    std::string locators;
+    std::string previous_key;
+  };
+
+  std::string encode_page(const Page& page) const;
+
+  SegmentLayout layout_;
+  std::size_t shard_index_;
+  std::vector<Page> pages_;
+};
+
+/// Reads the directory of a shard in place. Each `hash` must belong to that shard.
+class ShardDirectory {
+ public:
+  /// `bytes` must outlive the result. Errors: kCorruptData.
+  [[nodiscard]] static Result<ShardDirectory> parse_directory(const ObjectId& object,
+                                                              std::string_view bytes);
+
+  /// Empty unless the shard has few pages. It then has no other filter.
+  std::string_view get_inline_filter() const { return inline_filter_; }
+  std::optional<Extent> locate_filter(std::uint64_t hash) const;
+  Extent locate_page(std::uint64_t hash) const { return get_extent(get_page_index(hash)); }
+  /// Returns the adjacent pages that hold the hashes from `first_hash` to `last_hash`.
+  std::vector<Extent> locate_pages(std::uint64_t first_hash, std::uint64_t last_hash) const;
+
+  /// Visits the entries of `page`, which is that of `hash`, that may have `hash`.
+  /// Errors: kCorruptData.
+  [[nodiscard]] Status find_entries(std::string_view page, std::uint64_t hash,
+                                    const EntryVisitor& visit) const;
+  /// Visits the entries of the pages that hold the hashes from `first_hash` to `last_hash`, with
+  /// truncated hashes. `shard` is the whole object. Errors: kCorruptData.
+  [[nodiscard]] Status scan_entries(std::string_view shard, std::uint64_t first_hash,
+                                    std::uint64_t last_hash, const EntryVisitor& visit) const;
+
+ private:
+  std::size_t get_page_index(std::uint64_t hash) const;
+  /// The pages have the first indexes, and the filters follow.
+  Extent get_extent(std::size_t index) const;
+  Status decode_page(std::string_view page, std::uint64_t page_number,
+                     std::optional<std::uint64_t> selected_hash, const EntryVisitor& visit) const;
+  std::unexpected<Error> make_malformed_error() const;
+
+  ObjectId object_;
+  SegmentLayout layout_;
+  std::string_view extents_;
+  std::string_view inline_filter_;
+};
+
+/// Returns the length of the longest common prefix.
+std::size_t count_common_bytes(std::string_view left, std::string_view right);
+
+}  // namespace fenceline

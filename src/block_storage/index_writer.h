@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <span>
+#include <vector>
+
+#include "block_storage/rewrite_plan.h"
+#include "block_storage/segment_writer.h"
+
+namespace fenceline {
+
+/// Derives the indexes of one new content of a partition. Call one of the `start` methods, then
+/// `add_block` for each block that is written, and then `finish`. Its arguments must outlive it.
+/// Used from one single-threaded executor.
+class IndexWriter {
+ public:
+  /// Discards the indexes of `content` that the definition lacks. So a change never leaves an index
+  /// behind that misses rows.
+  IndexWriter(WriterServices services, const BlockReader& reader, const ContentView& content);
+
+  /// Extends the indexes by the rows that `delta` inserts, or rebuilds them if one has no
+  /// segments, or has degraded and `delta` is large beside the partition. `rewrites` apply `delta`
+  /// to `old_blocks`.
+  void start_change(const RowDelta& delta, std::span<const ManifestBlock> old_blocks,
+                    std::span<const BlockRewrite> rewrites);
+  /// Builds the indexes that the content lacks, and keeps the others.
+  void start_build();
+
+  /// Whether `add_block` reads its `bytes`.
+  bool needs_block_bytes() const { return !pending_.empty() && inserted_rows_ == nullptr; }
+  /// `block` has its object ID and its row groups, and `bytes` is its file.
+  Task<Status> add_block(const Block& block, std::string_view bytes);
+  /// Like `add_block`. `lists` has the block's entries for each index that is built or extended, in
+  /// the order of their column IDs after `start_build`.
+  Task<Status> add_entries(const Block& block, std::vector<EntryList> lists);
+  /// Takes the blocks of the manifests that are replaced, including the unchanged ones.
+  void check_block_order(std::span<const ManifestBlock> blocks);
+
+  /// Returns `content`, which is the new one, with its indexes.
+  Task<Result<PartitionContent>> finish(PartitionContent content);
+
+ private:
+  struct PendingIndex {
+    PartitionIndex index;
+    /// The entries that no segment has yet.
+    std::vector<EntryList> lists;
+    std::size_t entry_count = 0;
+  };
+
+  void start_rebuild();
+  Task<Status> add_kept_blocks(const ContentView& content);
+  Task<Status> add_kept_block(const ManifestBlock& stored);
+  Task<Status> write_entries(PendingIndex& pending, std::size_t merged_segment_count);
+  Task<Status> finish_index(PendingIndex& pending, const ContentView& content);
+
+  WriterServices services_;
+  const BlockReader& reader_;
+  ContentView old_content_;
+  /// The indexes that stay as they are, and those that gain entries.
+  std::vector<PartitionIndex> kept_;
+  std::vector<PendingIndex> pending_;
+  /// Null if every row of an added block gets an entry.
+  const SortedRows* inserted_rows_ = nullptr;
+  /// Whether the blocks that are not written need entries too.
+  bool is_rebuild_ = false;
+  absl::flat_hash_set<ObjectId> added_blocks_;
+  std::uint64_t added_row_count_ = 0;
+};
+
+/// Whether `content` has rows, but not each index of `definition`.
+bool lacks_indexes(const TableDefinition& definition, const ContentView& content);
+
+/// Whether an index of `content` has so many stale entries that it should be rebuilt.
+bool has_degraded_index(const TableDefinition& definition, const ContentView& content);
+
+}  // namespace fenceline

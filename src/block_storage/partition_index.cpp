@@ -1,0 +1,136 @@
+#include "block_storage/partition_index.h"
+
+#include <bit>
+#include <ranges>
+
+#include "common/checksum.h"
+
+namespace fenceline {
+namespace {
+
+std::size_t get_shard_index(const IndexSegment& segment, std::uint64_t hash) {
+  return get_hash_prefix(hash, std::countr_zero(segment.shards.size()));
+}
+
+std::string pack_segments(std::span<const IndexSegment> segments) {
+  std::string packed;
+  for (const IndexSegment& segment : segments) {
+    std::string shards;
+    for (const IndexShard& shard : segment.shards) {
+      append_reference(shards, shard.object);
+      append_varint(shards, shard.directory.size);
+      append_big_endian(shards, shard.directory.checksum.value);
+    }
+    append_varint(packed, segment.entry_count);
+    append_sized_bytes(packed, shards);
+  }
+  return packed;
+}
+
+IndexShard read_shard(RecordReader& reader) {
+  const ObjectReference object = read_reference(reader, ObjectKind::kIndex);
+  const std::uint64_t size = reader.read_varint();
+  return {object, {object.id, object.size - size, size, Checksum{reader.read_big_endian()}}};
+}
+
+IndexView read_index(RecordReader& reader) {
+  const std::uint64_t header = reader.read_varint();
+  return {ColumnId{static_cast<std::uint32_t>(header >> 1)}, (header & 1) != 0,
+          reader.read_varint(), reader.read_sized_bytes(), reader.read_sized_bytes()};
+}
+
+/// Calls `visit(shard, its_hashes)` for each shard that holds hashes of `interval`.
+void visit_shards(const ContentView& content, HashInterval interval, const auto& visit) {
+  for (RecordReader reader(content.indexes); !reader.is_at_end();) {
+    for (const IndexSegment& segment : read_index(reader).unpack_segments()) {
+      const std::uint64_t mask = HashInterval().last >> std::countr_zero(segment.shards.size());
+      const std::size_t last = get_shard_index(segment, interval.last);
+      for (std::size_t index = get_shard_index(segment, interval.first); index <= last; ++index) {
+        const std::uint64_t first_hash = index * (mask + 1);
+        visit(segment.shards[index], HashInterval{first_hash, first_hash | mask});
+      }
+    }
+  }
+}
+
+}  // namespace
+
+const IndexShard& IndexSegment::select_shard(std::uint64_t hash) const {
+  return shards[get_shard_index(*this, hash)];
+}
+
+std::vector<IndexSegment> IndexView::unpack_segments() const {
+  std::vector<IndexSegment> unpacked;
+  for (RecordReader reader(segments); !reader.is_at_end();) {
+    IndexSegment& segment = unpacked.emplace_back(reader.read_varint());
+    // Even a truncated record yields a shard, whose read then fails.
+    RecordReader shards(reader.read_sized_bytes());
+    do {
+      segment.shards.push_back(read_shard(shards));
+    } while (!shards.is_at_end());
+  }
+  return unpacked;
+}
+
+std::uint64_t hash_index_value(std::string_view encoded_value) {
+  return compute_checksum(encoded_value).value;
+}
+
+std::string pack_indexes(std::span<const PartitionIndex> indexes) {
+  std::string packed;
+  for (const PartitionIndex& index : indexes) {
+    append_varint(packed, std::uint64_t{index.column.value} << 1 | (index.is_ordered ? 1U : 0U));
+    append_varint(packed, index.changed_row_count);
+    append_sized_bytes(packed, index.filter);
+    append_sized_bytes(packed, pack_segments(index.segments));
+  }
+  return packed;
+}
+
+std::vector<PartitionIndex> unpack_indexes(std::string_view packed) {
+  std::vector<PartitionIndex> indexes;
+  for (RecordReader reader(packed); !reader.is_at_end();) {
+    const IndexView view = read_index(reader);
+    indexes.push_back({view.column, view.is_ordered, view.changed_row_count,
+                       std::string(view.filter), view.unpack_segments()});
+  }
+  return indexes;
+}
+
+std::optional<IndexView> find_index(std::string_view packed, ColumnId column) {
+  for (RecordReader reader(packed); !reader.is_at_end();) {
+    if (const IndexView index = read_index(reader); index.column == column) return index;
+  }
+  return std::nullopt;
+}
+
+std::vector<ObjectReference> list_index_objects(const ContentView& content, HashInterval interval) {
+  std::vector<ObjectReference> objects;
+  visit_shards(content, interval,
+               [&](const IndexShard& shard, HashInterval) { objects.push_back(shard.object); });
+  return objects;
+}
+
+std::vector<IndexPart> list_index_parts(const ContentView& content, HashInterval interval) {
+  constexpr std::uint64_t kMaxUndividedSize = 32 << 10;
+  std::vector<IndexPart> parts;
+  visit_shards(content, interval, [&](const IndexShard& shard, HashInterval hashes) {
+    const HashInterval common{std::max(hashes.first, interval.first),
+                              std::min(hashes.last, interval.last)};
+    if ((common.first == hashes.first && common.last == hashes.last) ||
+        shard.object.size <= kMaxUndividedSize) {
+      parts.emplace_back(shard.object.get_extent());
+    } else {
+      parts.emplace_back(shard.directory, common);
+    }
+  });
+  return parts;
+}
+
+std::uint64_t compute_index_size(const ContentView& content) {
+  std::uint64_t size = 0;
+  for (const ObjectReference& object : list_index_objects(content)) size += object.size;
+  return size;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "block_storage/partition_content.h"
+
+/// A partition has one index for each indexed column. It maps the hash of a value to locators: key
+/// ranges that together hold every row with that value. These are the descriptors that the
+/// partition map stores. See journal/partition-index.md.
+namespace fenceline {
+
+/// One index object, which holds an interval of the hashes. See index_shard.h.
+struct IndexShard {
+  ObjectReference object;
+  /// The end of the object.
+  Extent directory;
+
+  friend bool operator==(const IndexShard&, const IndexShard&) = default;
+};
+
+/// The entries of some of a partition's rows. Immutable.
+struct IndexSegment {
+  const IndexShard& select_shard(std::uint64_t hash) const;
+
+  std::uint64_t entry_count = 0;
+  /// In the order of their hash intervals, which are equal in size. Their number is a power of 2.
+  std::vector<IndexShard> shards;
+
+  friend bool operator==(const IndexSegment&, const IndexSegment&) = default;
+};
+
+struct PartitionIndex {
+  ColumnId column;
+  /// Whether the bounds of the blocks and row groups locate each value without the index.
+  bool is_ordered = true;
+  /// The rows that were deleted, or inserted between others, since the index was built. They leave
+  /// stale entries and imprecise locators.
+  std::uint64_t changed_row_count = 0;
+  /// A small, ordered partition has no segments. It may have a filter of its values instead; see
+  /// hash_filter.h.
+  std::string filter;
+  /// The oldest comes first.
+  std::vector<IndexSegment> segments;
+
+  friend bool operator==(const PartitionIndex&, const PartitionIndex&) = default;
+};
+
+/// A PartitionIndex that refers to the bytes of a partition's content.
+struct IndexView {
+  std::vector<IndexSegment> unpack_segments() const;
+
+  ColumnId column;
+  bool is_ordered = true;
+  std::uint64_t changed_row_count = 0;
+  std::string_view filter;
+  /// Packed.
+  std::string_view segments;
+};
+
+std::uint64_t hash_index_value(std::string_view encoded_value);
+
+/// Returns the leading `bit_count` bits of `hash`. `bit_count` may be 0.
+constexpr std::uint64_t get_hash_prefix(std::uint64_t hash, int bit_count) {
+  return bit_count == 0 ? 0 : hash >> (64 - bit_count);
+}
+
+/// Returns the stored form of a list of indexes, which `find_index` searches in place.
+std::string pack_indexes(std::span<const PartitionIndex> indexes);
+std::vector<PartitionIndex> unpack_indexes(std::string_view packed);
+/// Returns nothing in a partition of format 1, whose index is not yet built.
+std::optional<IndexView> find_index(std::string_view packed, ColumnId column);
+
+/// The hashes in [first, last].
+struct HashInterval {
+  std::uint64_t first = 0;
+  std::uint64_t last = std::numeric_limits<std::uint64_t>::max();
+};
+
+/// Returns the index objects of `content` that hold hashes of `interval`. Reads nothing.
+std::vector<ObjectReference> list_index_objects(const ContentView& content,
+                                                HashInterval interval = {});
+
+/// What the owner of a hash interval holds of one index object.
+struct IndexPart {
+  /// The whole object, or its directory if other intervals share the object.
+  Extent extent;
+  /// With a directory, the hashes of the pages that the owner holds too.
+  std::optional<HashInterval> page_hashes;
+};
+
+/// Returns one part for each object of `list_index_objects`.
+std::vector<IndexPart> list_index_parts(const ContentView& content, HashInterval interval = {});
+/// The size of all index objects of `content`.
+std::uint64_t compute_index_size(const ContentView& content);
+
+}  // namespace fenceline

@@ -1,0 +1,144 @@
+#include "block_storage/segment_writer.h"
+
+#include <algorithm>
+#include <bit>
+#include <ranges>
+
+namespace fenceline {
+namespace {
+
+/// A segment of up to this many entries is merged with any successor.
+constexpr std::uint64_t kMinSegmentEntryCount = 2048;
+/// So is one that has at most this many times the entries of its successors.
+constexpr std::uint64_t kSegmentSizeRatio = 2;
+/// A larger merge waits for `kMinLargeMergeCount` segments, so that a load copies an entry rarely.
+constexpr std::uint64_t kMaxEagerEntryCount = 1 << 15;
+constexpr std::size_t kMinLargeMergeCount = 4;
+constexpr std::uint64_t kMaxMergedEntryCount = 1 << 24;
+constexpr std::size_t kMaxConcurrentReads = 8;
+/// The approximate memory size of an entry.
+constexpr std::size_t kEntrySize = 32;
+
+/// Returns the hashes whose `bit_count` leading bits are `prefix`.
+HashInterval get_prefix_interval(std::uint64_t prefix, int bit_count) {
+  if (bit_count == 0) return {};
+  const std::uint64_t first = prefix << (64 - bit_count);
+  return {first, first | (HashInterval().last >> bit_count)};
+}
+
+/// The shard of a merged segment that covers the shard being written. A merged segment never has
+/// more shards than the result.
+struct MergeInput {
+  const IndexShard* shard = nullptr;
+  SharedBytes bytes;
+};
+
+Task<Status> load_input(WriterServices services, const IndexShard& shard, MergeInput& input) {
+  if (input.shard == &shard) co_return Status();
+  const RequestOptions options{services.read_class};
+  CO_ASSIGN_OR_RETURN(input.bytes, co_await services.cache.read_uncached(shard.object, options));
+  input.shard = &shard;
+  co_return Status();
+}
+
+Result<EncodedShard> encode_shard(SegmentLayout layout, std::size_t shard_index,
+                                  std::span<const MergeInput> inputs,
+                                  std::span<const EntryList> lists) {
+  ShardEncoder encoder(layout, shard_index);
+  const auto add_entry = [&](const IndexEntry& entry) { encoder.add_entry(entry); };
+  const HashInterval interval = get_prefix_interval(shard_index, layout.shard_bit_count);
+  for (const MergeInput& input : inputs) {
+    const std::string_view bytes = input.bytes.get_view();
+    const Extent& extent = input.shard->directory;
+    ASSIGN_OR_RETURN(const ShardDirectory directory,
+                     ShardDirectory::parse_directory(
+                         extent.object, bytes.substr(std::min(extent.offset, bytes.size()))));
+    RETURN_IF_ERROR(directory.scan_entries(bytes, interval.first, interval.last, add_entry));
+  }
+  for (const EntryList& list : lists) list.visit_entries(add_entry);
+  return std::move(encoder).finish();
+}
+
+}  // namespace
+
+std::size_t count_merged_segments(std::span<const std::uint64_t> entry_counts) {
+  std::size_t count = 1;
+  std::size_t eager_count = 1;
+  std::uint64_t total = entry_counts.back();
+  for (const std::uint64_t previous : entry_counts | std::views::reverse | std::views::drop(1)) {
+    if (previous > std::max(kMinSegmentEntryCount, kSegmentSizeRatio * total) ||
+        total + previous > kMaxMergedEntryCount) {
+      break;
+    }
+    total += previous;
+    ++count;
+    if (total <= kMaxEagerEntryCount) eager_count = count;
+  }
+  return count >= kMinLargeMergeCount ? count : eager_count;
+}
+
+Task<Result<IndexSegment>> write_segment(WriterServices services,
+                                         std::vector<IndexSegment> segments,
+                                         std::vector<EntryList> lists) {
+  IndexSegment result;
+  for (const IndexSegment& segment : segments) result.entry_count += segment.entry_count;
+  for (const EntryList& list : lists) result.entry_count += list.size();
+  const SegmentLayout layout = SegmentLayout::choose_layout(result.entry_count);
+  const std::size_t shard_count = std::size_t{1} << layout.shard_bit_count;
+  for (const IndexSegment& segment : segments) {
+    if (segment.shards.size() > shard_count) {
+      co_return make_error(ErrorCode::kCorruptData, "an index segment of {} entries has {} shards",
+                           segment.entry_count, segment.shards.size());
+    }
+  }
+  std::vector<MergeInput> inputs(segments.size());
+  for (std::size_t shard_index = 0; shard_index < shard_count; ++shard_index) {
+    const std::uint64_t hash = get_prefix_interval(shard_index, layout.shard_bit_count).first;
+    const auto start_read = [&](std::size_t index) {
+      return load_input(services, segments[index].select_shard(hash), inputs[index]);
+    };
+    CO_RETURN_IF_ERROR(co_await run_concurrently(inputs.size(), kMaxConcurrentReads, start_read));
+    const auto encode = [&] { return encode_shard(layout, shard_index, inputs, lists); };
+    CO_ASSIGN_OR_RETURN(EncodedShard encoded,
+                        co_await services.compute(result.entry_count * kEntrySize, encode));
+    CO_ASSIGN_OR_RETURN(
+        const ObjectReference object,
+        co_await services.sink.add_object(ObjectKind::kIndex, std::move(encoded.bytes)));
+    result.shards.push_back({object,
+                             {object.id, object.size - encoded.directory_size,
+                              encoded.directory_size, encoded.directory_checksum}});
+  }
+  discard_segments(services.sink, segments);
+  for (const MergeInput& input : inputs)
+    services.cache->get_memory().erase_extent(input.shard->object.get_extent());
+  co_return result;
+}
+
+Task<Result<PartitionContent>> compact_indexes(WriterServices services, PartitionContent content) {
+  std::vector<PartitionIndex> indexes = unpack_indexes(content.indexes);
+  for (PartitionIndex& index : indexes) {
+    if (index.is_ordered) continue;
+    const std::vector<IndexSegment> segments = std::exchange(index.segments, {});
+    for (auto next = segments.begin(); next != segments.end();) {
+      std::vector<IndexSegment> merged;
+      std::uint64_t entry_count = 0;
+      do {
+        entry_count += next->entry_count;
+        merged.push_back(*next++);
+      } while (next != segments.end() && entry_count + next->entry_count <= kMaxMergedEntryCount);
+      IndexSegment& result = index.segments.emplace_back(merged.front());
+      if (merged.size() == 1) continue;
+      CO_ASSIGN_OR_RETURN(result, co_await write_segment(services, std::move(merged), {}));
+    }
+  }
+  content.indexes = pack_indexes(indexes);
+  co_return content;
+}
+
+void discard_segments(ObjectSink& sink, std::span<const IndexSegment> segments) {
+  for (const IndexSegment& segment : segments) {
+    for (const IndexShard& shard : segment.shards) sink.discard_object({shard.object});
+  }
+}
+
+}  // namespace fenceline

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "block_storage/index_entries.h"
+#include "block_storage/partition_index.h"
+#include "block_storage/writer_services.h"
+
+namespace fenceline {
+
+/// Returns how many of the last segments, whose entry counts are `entry_counts`, should be merged:
+/// 1 for no merge. The counts then fall geometrically, up to a limit that bounds one merge's time.
+std::size_t count_merged_segments(std::span<const std::uint64_t> entry_counts);
+
+/// Writes one segment with the entries of `segments` and `lists`, and discards `segments`. Holds
+/// one shard of each in memory.
+Task<Result<IndexSegment>> write_segment(WriterServices services,
+                                         std::vector<IndexSegment> segments,
+                                         std::vector<EntryList> lists);
+
+/// Merges the segments of each index that is not ordered into as few as their size limit allows.
+/// It copies all entries, so call it only after a load that wrote most of them.
+Task<Result<PartitionContent>> compact_indexes(WriterServices services, PartitionContent content);
+
+void discard_segments(ObjectSink& sink, std::span<const IndexSegment> segments);
+
+}  // namespace fenceline

@@ -1,0 +1,202 @@
+#include "cache/peer_client.h"
+
+#include "common/assertion.h"
+#include "common/byte_order.h"
+#include "common/checksum.h"
+#include "common/metrics.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A peer that is silent for this long is sent a probe, which it answers without the store.
+constexpr Duration kProbeDelay = 40ms;
+constexpr Duration kRecoveryProbeInterval = 1s;
+/// A reported state expires, because a peer that gets no requests cannot report its end.
+constexpr Duration kStallReportLifetime = 1s;
+constexpr Duration kLoadingReportLifetime = 4s;
+/// A thread of low priority can be preempted between reading the clock and sending its probe, and a
+/// false bypass would send the peer's lookups to the store.
+constexpr int kBackgroundProbeTimeoutFactor = 10;
+
+prometheus::Gauge& get_bypassed_gauge() {
+  static auto& gauge =
+      get_gauge("fenceline_cache_bypassed_members", "Replicas that this server bypasses");
+  return gauge;
+}
+
+}  // namespace
+
+PeerClient::~PeerClient() {
+  end_bypass();
+  for (const Connection* connection : {&foreground_, &background_}) {
+    if (connection->channel) connection->channel->close();
+  }
+}
+
+bool PeerClient::check_availability(TimePoint now) {
+  if (!is_bypassed_) return true;
+  if (now >= next_probe_time_.load()) {
+    next_probe_time_ = now + kRecoveryProbeInterval;
+    send_probe();
+  }
+  return false;
+}
+
+bool PeerClient::is_demoted(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  return ranking_.is_demoted(now);
+}
+
+void PeerClient::record_timely_reply() {
+  const std::scoped_lock lock(mutex_);
+  ranking_.record_timely_reply();
+}
+
+void PeerClient::record_lost_race() {
+  static auto& demotion_count = get_counter(
+      "fenceline_cache_demotions_total", "Times that a slow owner was ranked below other copies");
+  const std::scoped_lock lock(mutex_);
+  if (ranking_.record_lost_race(Clock::now())) demotion_count.Increment();
+}
+
+auto PeerClient::start_request(const PeerRequest& request) -> PendingRequest {
+  static auto& message_count =
+      get_counter("fenceline_cache_request_batches_total", "Messages sent to cache owners");
+  message_count.Increment();
+  const std::scoped_lock lock(mutex_);
+  PendingRequest pending{++last_request_id_, is_background(request.request_class), Clock::now(),
+                         request.expected_checksum};
+  Connection& connection = pending.is_background ? background_ : foreground_;
+  const bool is_new = connection.pending_replies.emplace(pending.id, pending.reply).second;
+  FENCELINE_ASSERT(is_new && pending.id != kProbeRequestId);
+  std::string header;
+  append_big_endian(header, pending.id);
+  header += {std::to_underlying(request.kind), static_cast<char>(request.request_class)};
+  open_channel(connection).send_message(header, request.body);
+  return pending;
+}
+
+Task<PeerReply> PeerClient::finish_request(std::shared_ptr<PeerClient> client,
+                                           PendingRequest request, Deadline deadline) {
+  const SharedBytes reply = co_await client->wait_for_reply(request, deadline);
+  if (reply.size() > 0) co_return client->decode_reply(request, reply);
+  const std::scoped_lock lock(client->mutex_);
+  (request.is_background ? client->background_ : client->foreground_)
+      .pending_replies.erase(request.id);
+  co_return std::nullopt;
+}
+
+Task<SharedBytes> PeerClient::wait_for_reply(const PendingRequest& request, Deadline deadline) {
+  const AsyncValue<SharedBytes>& pending = request.reply;
+  const int timeout_factor = request.is_background ? kBackgroundProbeTimeoutFactor : 1;
+  std::optional<SharedBytes> reply = co_await pending.wait_until(request.start_time + kProbeDelay);
+  // The peer may be waiting for the store, and reading the store here too would not be faster.
+  while (!reply && Clock::now() < deadline) {
+    const TimePoint probe_time = Clock::now();
+    // Any reply shows that the peer is alive, and the waiting requests share one probe.
+    const TimePoint silence_start = probe_time - kProbeDelay;
+    if (last_reply_time_.load() < silence_start && last_probe_time_.load() < silence_start) {
+      send_probe();
+      last_probe_time_ = probe_time;
+    }
+    // A background request also ends once a lookup has found the peer silent.
+    for (int count = 0; count < timeout_factor && !reply; ++count) {
+      if (count > 0 && is_bypassed_) co_return SharedBytes();
+      reply = co_await pending.wait_until(probe_time + timeouts_.probe_timeout * (count + 1));
+    }
+    if (!reply && last_reply_time_.load() < silence_start - kProbeDelay) {
+      start_bypass();
+      break;
+    }
+  }
+  co_return std::move(reply).value_or(SharedBytes());
+}
+
+PeerReply PeerClient::decode_reply(const PendingRequest& request, const SharedBytes& reply) {
+  if (reply.size() == 0) return std::nullopt;
+  const auto outcome = static_cast<PeerOutcome>(
+      static_cast<std::uint8_t>(reply.get_view().front()) & ~(kStalledFlag | kLoadingFlag));
+  const std::string_view body = reply.get_view().substr(1);
+  if (outcome == PeerOutcome::kThrottled)
+    return make_error(ErrorCode::kThrottled, "cache owner {}: {}", address_, body);
+  if (outcome != PeerOutcome::kResult || body.size() < sizeof(Checksum)) return std::nullopt;
+  const Checksum checksum{load_big_endian<std::uint64_t>(body.data())};
+  SharedBytes result = reply.slice(1 + sizeof(Checksum), body.size() - sizeof(Checksum));
+  if (compute_checksum(result.get_view()) == request.expected_checksum.value_or(checksum))
+    return result;
+  start_bypass();
+  return std::nullopt;
+}
+
+void PeerClient::start_bypass() {
+  static auto& bypass_count =
+      get_counter("fenceline_cache_bypasses_total", "Times that a cache owner was found unusable");
+  next_probe_time_ = make_deadline(kRecoveryProbeInterval);
+  if (is_bypassed_.exchange(true)) return;
+  bypass_count.Increment();
+  get_bypassed_gauge().Increment();
+}
+
+void PeerClient::end_bypass() {
+  if (is_bypassed_.exchange(false)) get_bypassed_gauge().Decrement();
+}
+
+void PeerClient::send_probe() {
+  const std::scoped_lock lock(mutex_);
+  probe_times_.push_back(Clock::now());
+  open_channel(foreground_).send_message("");
+}
+
+Channel& PeerClient::open_channel(Connection& connection) {
+  if (connection.channel) return *connection.channel;
+  const auto on_message = [weak = weak_from_this(), &connection](std::string_view message) {
+    if (const auto self = weak.lock()) self->handle_reply(connection, message);
+  };
+  const auto on_close = [weak = weak_from_this(), &connection] {
+    if (const auto self = weak.lock()) self->handle_close(connection);
+  };
+  connection.channel = network_.connect(address_, connection.service, {on_message, on_close});
+  return *connection.channel;
+}
+
+void PeerClient::handle_reply(Connection& connection, std::string_view message) {
+  if (message.size() < kReplyHeaderSize) return;
+  const TimePoint now = Clock::now();
+  // A lost packet can block the lookups' connection while the other one carries replies.
+  if (&connection == &foreground_) last_reply_time_ = now;
+  const auto outcome = static_cast<std::uint8_t>(message[sizeof(std::uint64_t)]);
+  stall_end_time_ = (outcome & kStalledFlag) != 0 ? now + kStallReportLifetime : now;
+  loading_end_time_ = (outcome & kLoadingFlag) != 0 ? now + kLoadingReportLifetime : now;
+  const auto request_id = load_big_endian<std::uint64_t>(message.data());
+  if (request_id == kProbeRequestId) return handle_probe_reply();
+  std::unique_lock lock(mutex_);
+  const auto pending = connection.pending_replies.extract(request_id);
+  lock.unlock();
+  if (pending.empty()) return;
+  FENCELINE_ASSERT(!pending.mapped().is_set());
+  pending.mapped().set(SharedBytes(std::string(message.substr(sizeof(request_id)))));
+}
+
+/// A late reply does not end a bypass, because the peer's network may still be slow.
+void PeerClient::handle_probe_reply() {
+  std::unique_lock lock(mutex_);
+  if (probe_times_.empty()) return;
+  if (Clock::now() <= probe_times_.front() + timeouts_.probe_timeout) end_bypass();
+  probe_times_.pop_front();
+  const bool needs_probe = is_bypassed_ && probe_times_.empty();
+  lock.unlock();
+  if (needs_probe) send_probe();
+}
+
+void PeerClient::handle_close(Connection& connection) {
+  start_bypass();
+  const std::scoped_lock lock(mutex_);
+  connection.channel = nullptr;
+  if (&connection == &foreground_) probe_times_.clear();
+  for (const auto& [request_id, reply] : std::exchange(connection.pending_replies, {}))
+    reply.set({});
+}
+
+}  // namespace fenceline

@@ -1,0 +1,242 @@
+#include "cache/resident_store.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/assertion.h"
+#include "common/byte_order.h"
+#include "common/checksum.h"
+#include "common/file.h"
+#include "common/metrics.h"
+
+namespace fenceline {
+namespace {
+
+/// The file of a derived piece starts with `compute_derived_checksum`.
+constexpr std::size_t kDerivedHeaderSize = sizeof(std::uint64_t);
+
+std::uint64_t compute_derived_checksum(const PieceId& id, std::string_view bytes) {
+  return compute_checksum(bytes).value ^ id.fingerprint.value;
+}
+
+std::string format_file_name(const PieceId& id) {
+  const ObjectId& object = id.object;
+  return fmt::format("{}-{}-{}-{}-{}-{}-{}-{}", object.transaction.epoch,
+                     object.transaction.sequence, object.counter, std::to_underlying(object.kind),
+                     std::to_underlying(id.kind), id.offset, id.size, id.fingerprint);
+}
+
+std::optional<PieceId> parse_file_name(const std::string& name) {
+  std::array<std::uint64_t, 8> fields{};
+  std::size_t count = 0;
+  for (const std::string_view field : absl::StrSplit(name, '-')) {
+    if (count == fields.size() || !absl::SimpleAtoi(field, &fields[count++])) return std::nullopt;
+  }
+  const auto [epoch, sequence, counter, object_kind, piece_kind, offset, size, fingerprint] =
+      fields;
+  const ObjectId object{{Epoch{static_cast<std::uint32_t>(epoch)}, sequence},
+                        static_cast<std::uint32_t>(counter),
+                        static_cast<ObjectKind>(object_kind)};
+  const PieceId id{object, static_cast<PieceKind>(piece_kind), offset, size, {fingerprint}};
+  return format_file_name(id) == name ? std::optional(id) : std::nullopt;
+}
+
+/// Whether a file of `file_size` bytes can be the piece `id` of an earlier process.
+bool is_recoverable(const PieceId& id, std::uint64_t file_size) {
+  if (id.kind == PieceKind::kDerived) return file_size >= kDerivedHeaderSize;
+  return id.kind == PieceKind::kPlanned && file_size == id.size;
+}
+
+}  // namespace
+
+PieceId make_derived_piece_id(const Extent& source, std::string_view parameter) {
+  PieceId id = make_piece_id(source, PieceKind::kDerived);
+  id.fingerprint.value ^= compute_checksum(parameter).value;
+  return id;
+}
+
+ResidentStore::ResidentStore(std::filesystem::path directory, std::uint64_t capacity)
+    : directory_(std::move(directory)), capacity_(capacity) {
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_, ignored)) {
+    const std::optional<PieceId> id = parse_file_name(entry.path().filename());
+    if (!id) continue;
+    std::error_code error;
+    const std::uint64_t file_size = entry.file_size(error);
+    if (!error && is_recoverable(*id, file_size) &&
+        reserve_space(compute_allocated_size(file_size))) {
+      index_piece(*id, file_size);
+    } else {
+      std::filesystem::remove(entry.path(), ignored);
+    }
+  }
+}
+
+bool ResidentStore::write_piece(const PieceId& id, std::string_view bytes) {
+  FENCELINE_ASSERT(id.kind == PieceKind::kDerived || bytes.size() == id.size);
+  if (contains(id)) return true;
+  std::string header;
+  if (id.kind == PieceKind::kDerived)
+    append_big_endian(header, compute_derived_checksum(id, bytes));
+  const std::uint64_t file_size = header.size() + bytes.size();
+  if (!reserve_space(compute_allocated_size(file_size))) return false;
+  std::error_code ignored;
+  // The directory may have been deleted since the last write.
+  std::filesystem::create_directories(directory_, ignored);
+  // No fsync: a read detects the content that a power loss leaves.
+  if (File(get_path(id)).write(0, header, bytes)) {
+    index_piece(id, file_size);
+    return true;
+  }
+  std::filesystem::remove(get_path(id), ignored);
+  size_ -= compute_allocated_size(file_size);
+  return false;
+}
+
+void ResidentStore::erase_piece(const PieceId& id) { remove_piece(id); }
+
+std::optional<SharedBytes> ResidentStore::read_extent(const Extent& extent, bool may_block) {
+  const std::vector<Part> parts = find_parts(extent.object, {extent.offset, extent.size});
+  std::optional<std::string> bytes = read_parts(parts, may_block);
+  if (!bytes) return std::nullopt;
+  if (verify_extent(extent, *bytes)) return SharedBytes(*std::move(bytes));
+  if (may_block) {
+    for (const Part& part : parts) record_loss(part.piece);
+  }
+  return std::nullopt;
+}
+
+std::optional<SharedBytes> ResidentStore::read_derived(const PieceId& id, bool may_block) {
+  std::unique_lock lock(mutex_);
+  const auto entry = file_sizes_.find(id);
+  if (entry == file_sizes_.end()) return std::nullopt;
+  const std::uint64_t file_size = entry->second;
+  lock.unlock();
+  if (auto content = File::open_existing(get_path(id), may_block).read(0, file_size, may_block)) {
+    const auto checksum = load_big_endian<std::uint64_t>(content->data());
+    SharedBytes bytes =
+        SharedBytes(*std::move(content)).slice(kDerivedHeaderSize, file_size - kDerivedHeaderSize);
+    if (checksum == compute_derived_checksum(id, bytes.get_view())) return bytes;
+  }
+  if (may_block) record_loss(id);
+  return std::nullopt;
+}
+
+std::optional<SharedBytes> ResidentStore::read_range(const ObjectId& object, ByteRange range) {
+  std::optional<std::string> bytes = read_parts(find_parts(object, range), true);
+  if (!bytes) return std::nullopt;
+  return SharedBytes(*std::move(bytes));
+}
+
+bool ResidentStore::contains(const PieceId& id) const {
+  const std::scoped_lock lock(mutex_);
+  return file_sizes_.contains(id);
+}
+
+bool ResidentStore::contains_range(const ObjectId& object, ByteRange range) const {
+  return !find_parts(object, range).empty();
+}
+
+auto ResidentStore::list_pieces() const -> std::vector<StoredPiece> {
+  const std::scoped_lock lock(mutex_);
+  std::vector<StoredPiece> pieces;
+  pieces.reserve(file_sizes_.size());
+  for (const auto& [id, file_size] : file_sizes_)
+    pieces.push_back({id, compute_allocated_size(file_size)});
+  return pieces;
+}
+
+std::vector<PieceId> ResidentStore::take_lost_pieces() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(lost_pieces_, {});
+}
+
+std::filesystem::path ResidentStore::get_path(const PieceId& id) const {
+  return directory_ / format_file_name(id);
+}
+
+auto ResidentStore::find_parts(const ObjectId& object, ByteRange range) const -> std::vector<Part> {
+  std::vector<Part> parts;
+  const std::scoped_lock lock(mutex_);
+  const auto first = file_sizes_.lower_bound({.object = object});
+  while (range.length > 0) {
+    Part longest;
+    for (auto entry = first; entry != file_sizes_.end() && entry->first.object == object; ++entry) {
+      const PieceId& id = entry->first;
+      if (id.kind == PieceKind::kDerived || range.offset < id.offset ||
+          range.offset - id.offset >= id.size) {
+        continue;
+      }
+      const std::uint64_t length = std::min(range.length, id.size - (range.offset - id.offset));
+      if (length > longest.range.length) longest = {id, {range.offset, length}};
+    }
+    if (longest.range.length == 0) return {};
+    parts.push_back(longest);
+    range = {range.offset + longest.range.length, range.length - longest.range.length};
+  }
+  return parts;
+}
+
+std::optional<std::string> ResidentStore::read_parts(const std::vector<Part>& parts,
+                                                     bool may_block) {
+  std::optional<std::string> result;
+  for (const auto& [piece, range] : parts) {
+    std::optional<std::string> bytes =
+        File::open_existing(get_path(piece), may_block)
+            .read(range.offset - piece.offset, range.length, may_block);
+    if (!bytes) {
+      if (may_block) record_loss(piece);
+      return std::nullopt;
+    }
+    if (result) {
+      *result += *bytes;
+    } else {
+      result = std::move(bytes);
+    }
+  }
+  return result;
+}
+
+bool ResidentStore::reserve_space(std::uint64_t allocated_size) {
+  if ((size_ += allocated_size) <= capacity_) return true;
+  size_ -= allocated_size;
+  return false;
+}
+
+void ResidentStore::index_piece(const PieceId& id, std::uint64_t file_size) {
+  const std::scoped_lock lock(mutex_);
+  if (!file_sizes_.emplace(id, file_size).second) {
+    size_ -= compute_allocated_size(file_size);
+  } else if (id.kind == PieceKind::kStaged) {
+    staged_size_ += compute_allocated_size(file_size);
+  }
+}
+
+bool ResidentStore::remove_piece(const PieceId& id) {
+  std::unique_lock lock(mutex_);
+  const auto entry = file_sizes_.extract(id);
+  lock.unlock();
+  if (entry.empty()) return false;
+  std::error_code ignored;
+  std::filesystem::remove(get_path(id), ignored);
+  const std::uint64_t allocated_size = compute_allocated_size(entry.mapped());
+  FENCELINE_ASSERT(allocated_size <= size_);
+  size_ -= allocated_size;
+  if (id.kind == PieceKind::kStaged) staged_size_ -= allocated_size;
+  return true;
+}
+
+void ResidentStore::record_loss(const PieceId& id) {
+  static auto& loss_count = get_counter("fenceline_cache_lost_pieces_total",
+                                        "Pieces whose file was missing or failed verification");
+  if (!remove_piece(id)) return;
+  loss_count.Increment();
+  const std::scoped_lock lock(mutex_);
+  if (id.kind != PieceKind::kStaged) lost_pieces_.push_back(id);
+}
+
+}  // namespace fenceline

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "catalog/fragment.h"
+#include "catalog/table_version.h"
+
+namespace fenceline {
+
+/// A manifest that may hold rows of a scan.
+struct ManifestCandidate {
+  std::size_t partition_index = 0;
+  ManifestEntry entry;
+  /// The last key of the partition's previous manifest, or empty.
+  std::string_view previous_key;
+  /// The key ranges that may hold matches in this partition. Not empty.
+  std::span<const KeyRange> search_ranges;
+};
+
+/// Returns the rows of `query` in `sources`: one batch for each row group, in key order within each
+/// source. Sends one message to the owner of each key range whose results are not in memory.
+/// Returns nothing if that would read too much. The table has a primary key, and the caller's
+/// executor has one thread.
+Task<Result<std::optional<std::vector<RowBatch>>>> read_from_owners(
+    CacheReader cache, const TableVersion& table, const RowQuery& query,
+    std::span<const ManifestCandidate> sources);
+
+}  // namespace fenceline

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "catalog/table_scan.h"
+#include "common/memory_budget.h"
+
+/// Reads the few rows that match a scan's constraints, on the caller's thread.
+namespace fenceline {
+
+/// The work of all table accesses of one execution, which is bounded, and their reserved memory.
+struct LookupUsage {
+  static constexpr std::size_t kMaxPartitionCount = 4096;
+  static constexpr std::size_t kMaxReadSize = 64 << 20;
+  static constexpr std::size_t kMaxRowCount = 32'768;
+
+  /// Whether the execution is too large, and needs the general path.
+  bool exceeds_limits() const {
+    return partition_count > kMaxPartitionCount || read_size > kMaxReadSize ||
+           row_count > kMaxRowCount ||
+           row_group_count > partition_count + key_range_count + kMaxExtraRowGroupCount;
+  }
+  /// Errors: kOutOfMemory.
+  [[nodiscard]] Status reserve_memory(std::size_t size) {
+    return memory.resize(memory_size += size);
+  }
+
+  std::size_t partition_count = 0;
+  std::size_t key_range_count = 0;
+  std::size_t row_group_count = 0;
+  /// In stored bytes.
+  std::size_t read_size = 0;
+  std::size_t row_count = 0;
+  std::size_t memory_size = 0;
+  MemoryReservation memory{"a lookup's rows"};
+};
+
+/// Rows of batches that have the same columns. No value is copied.
+struct LookupRows {
+  struct Row {
+    std::uint32_t batch_index;
+    /// The index in that batch's columns.
+    std::uint32_t index;
+  };
+
+  std::vector<RowBatch> batches;
+  std::vector<Row> rows;
+};
+
+/// Appends to `result` the first `limit.count` rows of `scan` that satisfy its column constraints.
+/// Their order, which `limit` may reverse, is by partition and then by primary key; or, unless
+/// `merge_positions` is empty, by the leading key columns at those positions of the scan's columns.
+/// Stops early once `usage` exceeds its limits. The caller's executor has one thread.
+Task<Status> read_lookup_rows(TableScan& scan, MatchLimit limit,
+                              std::span<const std::size_t> merge_positions, LookupUsage& usage,
+                              LookupRows& result);
+
+}  // namespace fenceline

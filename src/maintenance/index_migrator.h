@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "replication/replication_status.h"
+#include "transaction/transaction.h"
+
+namespace fenceline {
+
+/// While this server is the primary, builds the indexes that partitions of format 1 lack, and
+/// releases their old index objects and summaries. It also rebuilds degraded indexes. Each step is
+/// an ordinary commit, so the migration needs no state of its own. It has a thread of its own. Its
+/// arguments must outlive it.
+class IndexMigrator {
+ public:
+  /// Examines the tables that have changed, once in each `interval`.
+  IndexMigrator(Catalog& catalog, ObjectCache& cache, TransactionManager& transactions,
+                const ReplicationStatus& replication, Duration interval);
+
+ private:
+  enum class StepOutcome : std::uint8_t { kFinished, kCommitted, kConflict };
+
+  Task<> run_rounds(Duration interval);
+  Task<Status> migrate_table(TableId id);
+  /// Migrates some partitions in one transaction. Unless `locks_first`, it blocks no writer while
+  /// it builds, and has no effect if one changes a partition of format 1 meanwhile.
+  Task<Result<StepOutcome>> migrate_partitions(TableId id, bool locks_first);
+
+  Catalog& catalog_;
+  ObjectCache& cache_;
+  TransactionManager& transactions_;
+  const ReplicationStatus& replication_;
+  /// The last version of each table that was examined without an error.
+  absl::flat_hash_map<TableId, ObjectId> examined_versions_;
+  /// The last member, so that its thread ends first.
+  EventLoop loop_{"migration"};
+};
+
+}  // namespace fenceline

@@ -1,0 +1,192 @@
+#include "replication/staleness_tracker.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/assertion.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaxProbeInterval = 250ms;
+constexpr int kMinProbesPerLimit = 8;
+/// A read of the log that takes this long counts as failed until it succeeds, because its timeout
+/// can exceed `max_staleness`.
+constexpr Duration kStalledReadDuration = 500ms;
+/// A candidate stays known until member lists have omitted it for this long, which covers its
+/// restart and its reconnection after a takeover.
+constexpr Duration kOmissionTimeout = 5s;
+constexpr std::size_t kMaxPendingPositionCount = 1024;
+
+/// A server without a limit still measures its staleness.
+Duration get_effective_limit(const ProtocolOptions& options) {
+  return options.has_staleness_limit() ? options.max_staleness : ProtocolOptions().max_staleness;
+}
+
+}  // namespace
+
+StalenessTracker::StalenessTracker(EffectQueue& queue, const ProtocolOptions& options,
+                                   LogReader& log, ProbeSender& sender,
+                                   std::function<TimePoint()> get_lease_expiry)
+    : effects_(queue),
+      options_(options),
+      log_(log),
+      sender_(sender),
+      get_lease_expiry_(std::move(get_lease_expiry)) {
+  if (options.is_candidate) add_candidate(options.peer_address);
+  effects_.start_timer({}, [this] { send_probes(); });
+}
+
+Duration StalenessTracker::get_staleness() const {
+  return confirmation_ ? get_time() - confirmation_->time : Duration::max();
+}
+
+bool StalenessTracker::is_log_read_due() const {
+  return get_staleness() > get_effective_limit(options_) / 4;
+}
+
+bool StalenessTracker::knows_candidate(const std::string& address) const {
+  return candidates_.contains(address);
+}
+
+void StalenessTracker::add_candidate(const std::string& address) {
+  candidates_.try_emplace(address);
+}
+
+void StalenessTracker::add_suspension(Duration duration) {
+  FENCELINE_ASSERT(duration > Duration::zero());
+  suspended_duration_ += duration;
+  suspended_lease_expiry_ = effects_.get_time() + options_.get_lease_validity();
+}
+
+bool StalenessTracker::holds_lease() const {
+  return get_lease_expiry_() > std::max(effects_.get_time(), suspended_lease_expiry_);
+}
+
+bool StalenessTracker::has_lost_store() const {
+  return has_read_failed_ ||
+         (read_start_time_ && get_time() >= *read_start_time_ + kStalledReadDuration);
+}
+
+void StalenessTracker::read_log(LogReader::Callback callback) {
+  FENCELINE_ASSERT(!read_start_time_);
+  read_start_time_ = get_time();
+  log_.read_to_end([this, start_time = get_time(), callback](const Status& status) {
+    read_start_time_.reset();
+    has_read_failed_ = !status;
+    if (status) confirm_position(start_time, Evidence::kEndOfLog);
+    callback(status);
+  });
+}
+
+void StalenessTracker::send_probes() {
+  effects_.start_timer(
+      std::min(kMaxProbeInterval, get_effective_limit(options_) / kMinProbesPerLimit),
+      [this] { send_probes(); });
+  proto::PositionProbe probe;
+  probe.set_send_time(get_time().time_since_epoch() / 1ns);
+  probe.set_next_slot(log_.get_state().next_slot);
+  if (options_.is_candidate) handle_answer(options_.peer_address, answer_probe(probe));
+  if (holds_lease()) return;
+  for (const std::string& address : candidates_ | std::views::keys) {
+    if (!options_.is_candidate || address != options_.peer_address)
+      sender_.send_probe(address, probe);
+  }
+}
+
+proto::PositionAnswer StalenessTracker::answer_probe(const proto::PositionProbe& probe) const {
+  FENCELINE_ASSERT(options_.is_candidate);
+  proto::PositionAnswer answer;
+  answer.set_send_time(probe.send_time());
+  answer.set_lsn(log_.get_state().lsn.value);
+  if (holds_lease()) {
+    answer.set_standing(proto::PositionAnswer::LEASE_HOLDER);
+    answer.set_epoch(log_.get_state().get_epoch().value);
+    answer.add_candidate_addresses(options_.peer_address);
+    for (const std::string& address : standbys_) answer.add_candidate_addresses(address);
+    return answer;
+  }
+  // Before its first confirmation, a process may lack commits that its predecessor acknowledged.
+  if (!confirmation_ || member_list_epoch_ == Epoch() || !has_lost_store()) return answer;
+  answer.set_standing(proto::PositionAnswer::WITHOUT_STORE);
+  for (const std::string& address : candidates_ | std::views::keys)
+    answer.add_candidate_addresses(address);
+  for (const SharedBytes& slot : log_.get_recent_slots(probe.next_slot()))
+    answer.add_slots(slot.get_view());
+  return answer;
+}
+
+void StalenessTracker::handle_answer(const std::string& address,
+                                     const proto::PositionAnswer& answer) {
+  const TimePoint send_time{std::chrono::nanoseconds(answer.send_time())};
+  if (send_time > get_time()) return;
+  if (answer.standing() == proto::PositionAnswer::LEASE_HOLDER)
+    return handle_lease_holder(send_time, answer);
+  if (answer.standing() != proto::PositionAnswer::WITHOUT_STORE) return;
+  for (const std::string& known_address : answer.candidate_addresses())
+    add_candidate(known_address);
+  // The last slots before an outage may have reached only some servers.
+  for (const std::string& slot : answer.slots()) log_.add_durable_slot(SharedBytes(slot));
+  std::optional<OutageReport>& report = candidates_[address].report;
+  if (!report || report->send_time < send_time) report = {send_time, Lsn{answer.lsn()}};
+}
+
+void StalenessTracker::handle_lease_holder(TimePoint send_time,
+                                           const proto::PositionAnswer& answer) {
+  has_read_failed_ = false;
+  update_member_list(send_time, answer);
+  TimePoint& time = pending_positions_.try_emplace(Lsn{answer.lsn()}, send_time).first->second;
+  time = std::max(time, send_time);
+  if (pending_positions_.size() > kMaxPendingPositionCount)
+    pending_positions_.erase(std::prev(pending_positions_.end()));
+}
+
+void StalenessTracker::update_member_list(TimePoint send_time,
+                                          const proto::PositionAnswer& answer) {
+  const Epoch epoch{answer.epoch()};
+  if (epoch < member_list_epoch_ || send_time < member_list_time_) return;
+  // Only an uninterrupted series of one primary's lists shows that a candidate has left.
+  const bool is_continuation = epoch == member_list_epoch_ && member_list_time_ &&
+                               send_time < *member_list_time_ + kOmissionTimeout / 2;
+  member_list_epoch_ = epoch;
+  member_list_time_ = send_time;
+  for (const std::string& address : answer.candidate_addresses()) add_candidate(address);
+  for (auto& [address, candidate] : candidates_) {
+    // An earlier report must not become sufficient through the removal of another candidate.
+    if (candidate.report && candidate.report->send_time <= send_time) candidate.report.reset();
+    if (std::ranges::contains(answer.candidate_addresses(), address) ||
+        (options_.is_candidate && address == options_.peer_address)) {
+      candidate.omission_time.reset();
+    } else if (!is_continuation || !candidate.omission_time) {
+      candidate.omission_time = send_time;
+    }
+  }
+  std::erase_if(candidates_, [&](const auto& entry) {
+    const std::optional<TimePoint>& omission_time = entry.second.omission_time;
+    return omission_time && send_time >= *omission_time + kOmissionTimeout;
+  });
+}
+
+void StalenessTracker::update_confirmation() {
+  FENCELINE_ASSERT(!options_.is_candidate || knows_candidate(options_.peer_address));
+  const Lsn lsn = log_.get_state().lsn;
+  while (!pending_positions_.empty() && pending_positions_.begin()->first <= lsn) {
+    confirm_position(pending_positions_.begin()->second, Evidence::kLeaseHolder);
+    pending_positions_.erase(pending_positions_.begin());
+  }
+  if (candidates_.empty()) return;
+  TimePoint earliest_send_time = TimePoint::max();
+  for (const Candidate& candidate : candidates_ | std::views::values) {
+    if (!candidate.report || candidate.report->lsn > lsn) return;
+    earliest_send_time = std::min(earliest_send_time, candidate.report->send_time);
+  }
+  confirm_position(earliest_send_time, Evidence::kCandidatesWithoutStore);
+}
+
+void StalenessTracker::confirm_position(TimePoint time, Evidence evidence) {
+  if (!confirmation_ || time > confirmation_->time) confirmation_ = {time, evidence};
+}
+
+}  // namespace fenceline

@@ -1,0 +1,1 @@
+fenceline_add_library(residency PUBLIC fenceline_catalog)

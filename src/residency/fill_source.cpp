@@ -1,0 +1,148 @@
+#include "residency/fill_source.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+#include "block_storage/index_shard.h"
+#include "block_storage/manifest_section.h"
+#include "cache/resident_store.h"
+
+namespace fenceline {
+namespace {
+
+/// Bounds the peer requests that precede a read from the store.
+constexpr std::size_t kMaxPeerCount = 4;
+constexpr std::size_t kNoRank = std::numeric_limits<std::size_t>::max();
+
+std::size_t find_rank(const MemberIds& owners, MemberId member) {
+  const auto entry = std::ranges::find(owners, member);
+  return entry == owners.end() ? kNoRank : static_cast<std::size_t>(entry - owners.begin());
+}
+
+std::vector<Extent> list_row_group_extents(const ManifestBlock& stored, const KeyRange& bounds) {
+  if (stored.last_key < bounds.lower || (bounds.upper && stored.first_key >= *bounds.upper))
+    return {};
+  const Result<Block> block = decompress_block(stored);
+  if (!block) return {};
+  return find_row_groups(*block, {&bounds, 1}) | std::views::transform(&RowGroup::extent) |
+         std::ranges::to<std::vector>();
+}
+
+}  // namespace
+
+AssignedRanges list_assigned_ranges(const TablePlan& plan, const TablePlan& previous_plan,
+                                    MemberId member) {
+  AssignedRanges ranges;
+  for (std::size_t index = 0; index < plan.ranges.size(); ++index) {
+    const OwnedRange& owned = plan.ranges[index];
+    const std::size_t rank = find_rank(owned.owners, member);
+    const std::size_t next_rank = find_rank(owned.next_owners, member);
+    if (rank == kNoRank && next_rank == kNoRank) continue;
+    AssignedRange range{
+        index, plan.get_key_bounds(index), {owned.lower_hash}, std::min(rank, next_rank)};
+    if (next_rank < rank) range.incoming_copy_id = plan.compute_copy_id(index, next_rank);
+    if (index + 1 < plan.ranges.size()) range.hashes.last = plan.ranges[index + 1].lower_hash - 1;
+    const OwnedRange& previous =
+        previous_plan.ranges[previous_plan.find_key_range(owned.lower_key)];
+    for (const MemberIds* owners : {&owned.owners, &owned.next_owners, &previous.owners}) {
+      for (const MemberId owner : *owners) {
+        if (owner != member && range.peers.size() < kMaxPeerCount &&
+            !std::ranges::contains(range.peers, owner)) {
+          range.peers.push_back(owner);
+        }
+      }
+    }
+    ranges.push_back(std::make_shared<const AssignedRange>(std::move(range)));
+  }
+  return ranges;
+}
+
+PieceId FillSource::compute_key() const {
+  return make_derived_piece_id(extent, encode_section_bounds(range->bounds));
+}
+
+std::optional<PieceId> FillSource::find_metadata_piece() const {
+  if (!inline_bytes.empty()) return std::nullopt;
+  if (extent.object.kind == ObjectKind::kManifest && range->bounds != KeyRange())
+    return compute_key();
+  return make_piece_id(extent, PieceKind::kPlanned);
+}
+
+std::vector<FillSource> list_fill_sources(const PartitionView& partition, const TablePlan& plan,
+                                          const AssignedRanges& ranges) {
+  std::vector<FillSource> sources;
+  const ResidencyTarget& target = plan.find_target(partition.lower_bound);
+  const std::size_t metadata_copy_count = std::max(target.metadata_copy_count, target.copy_count);
+  if (metadata_copy_count == 0) return sources;
+  const auto add_source = [&](const Extent& extent, const auto& range) -> FillSource& {
+    return sources.emplace_back(FillSource{.extent = extent,
+                                           .range = range,
+                                           .partition_bound = EncodedKey(partition.lower_bound),
+                                           .priority = target.priority,
+                                           .estimated_metadata_size = extent.size});
+  };
+  std::string_view previous_key;
+  for (const ManifestEntry& entry : partition.content.list_manifests()) {
+    const std::size_t first_index = plan.find_key_range(previous_key);
+    const std::size_t last_index =
+        entry.last_key.empty() ? plan.ranges.size() - 1 : plan.find_key_range(entry.last_key);
+    previous_key = entry.last_key;
+    for (const auto& range : ranges) {
+      const bool holds_blocks = range->owner_rank < target.copy_count;
+      if (range->range_index < first_index || range->range_index > last_index ||
+          range->owner_rank >= metadata_copy_count || (entry.is_inline() && !holds_blocks)) {
+        continue;
+      }
+      const std::size_t range_count = last_index - first_index + 1;
+      FillSource& source = add_source(entry.object.get_extent(), range);
+      source.inline_bytes = entry.inline_bytes;
+      source.holds_blocks = holds_blocks;
+      source.estimated_metadata_size = entry.object.size / range_count + 1;
+      source.estimated_block_size = entry.byte_count / range_count + 1;
+    }
+  }
+  for (const auto& range : ranges) {
+    if (range->owner_rank >= metadata_copy_count) continue;
+    for (const IndexPart& part : list_index_parts(partition.content, range->hashes)) {
+      FillSource& source = add_source(part.extent, range);
+      source.page_hashes = part.page_hashes;
+      source.holds_blocks = part.page_hashes.has_value();
+      source.estimated_block_size = 1;
+    }
+  }
+  return sources;
+}
+
+std::vector<BlockPiece> list_block_pieces(const FillSource& source, std::string_view metadata,
+                                          std::optional<ObjectId> selected_object) {
+  std::vector<BlockPiece> pieces;
+  const auto add_piece = [&](std::vector<Extent> extents, Checksum fingerprint) {
+    if (extents.empty()) return;
+    std::ranges::sort(extents, {}, &Extent::offset);
+    const std::uint64_t offset = extents.front().offset;
+    const std::uint64_t end = extents.back().offset + extents.back().size;
+    const PieceId id{extents.front().object, PieceKind::kPlanned, offset, end - offset,
+                     fingerprint};
+    pieces.emplace_back(id, std::move(extents));
+  };
+  if (const auto& hashes = source.page_hashes) {
+    if (const auto directory = ShardDirectory::parse_directory(source.extent.object, metadata))
+      add_piece(directory->locate_pages(hashes->first, hashes->last), source.extent.checksum);
+    return pieces;
+  }
+  const Result<Manifest> section = decode_manifest_section(source.extent.object, metadata);
+  if (!section) return pieces;
+  for (const ManifestBlock& stored : section->blocks) {
+    const ObjectReference& object = stored.block.object;
+    if (object.id == selected_object.value_or(object.id))
+      add_piece(list_row_group_extents(stored, source.range->bounds), object.checksum);
+  }
+  return pieces;
+}
+
+std::vector<PieceId> get_piece_ids(std::span<const BlockPiece> pieces) {
+  return pieces | std::views::transform(&BlockPiece::id) | std::ranges::to<std::vector>();
+}
+
+}  // namespace fenceline

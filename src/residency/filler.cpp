@@ -1,0 +1,233 @@
+#include "residency/filler.h"
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+
+#include "common/metrics.h"
+#include "residency/range_handover.h"
+
+namespace fenceline {
+namespace {
+
+constexpr Duration kTickInterval = std::chrono::milliseconds(FillScheduler::kTickMilliseconds);
+/// After a restart, the pieces on the disk are kept for this long while there is no plan.
+constexpr std::uint64_t kPlanWaitTickCount = std::chrono::minutes(1) / kTickInterval;
+constexpr std::uint64_t kTableRetryTickCount = 8;
+constexpr std::size_t kMaxConcurrentTableCount = 16;
+constexpr std::size_t kMaxConcurrentListingCount = 4;
+constexpr std::uint64_t kMinTransferSize = 8 << 20;
+constexpr std::uint64_t kMaxTransferSize = 64 << 20;
+/// Planned pieces leave the disk's capacity divided by this to the demand-filled cache. Unplanned
+/// pieces leave as much unused, so that the demand-filled cache can grow.
+constexpr std::uint64_t kHeadroomFraction = 16;
+/// Readers prefer other copies while a replica holds less than this share of its planned pieces.
+constexpr double kLoadedShare = 0.9;
+
+}  // namespace
+
+Filler::Filler(ObjectReader& store, ObjectCache& cache, Catalog& catalog, Executor executor,
+               MemberId own_id, std::size_t memory_size, StagedOwnerLookup find_staged_owners)
+    : cache_(cache),
+      disk_(*cache.get_local_reader().get_disk()),
+      catalog_(catalog),
+      executor_(std::move(executor)),
+      own_id_(own_id),
+      max_transfer_size_(
+          std::clamp<std::uint64_t>(memory_size / 4, kMinTransferSize, kMaxTransferSize)),
+      fetcher_(store, cache, disk_, std::move(find_staged_owners)),
+      progress_(std::make_shared<FillProgress>(disk_.get_capacity())) {}
+
+void Filler::start_filling() {
+  // The tables may have changed since the pieces on the disk were written.
+  cache_.get_pool().set_loading(true);
+  spawn_task(executor_, follow_commits());
+  spawn_task(executor_, run_fill_loop());
+}
+
+void Filler::notify_plan_change() {
+  asio::post(executor_, [this] { wakeup_->set(); });
+}
+
+std::shared_ptr<const FillProgress> Filler::get_progress() const {
+  const std::scoped_lock lock(mutex_);
+  return progress_;
+}
+
+Task<> Filler::run_fill_loop() {
+  static auto& eviction_count =
+      get_counter("fenceline_fill_evictions_total", "Pieces that the fill evicted");
+  for (const auto& [id, size] : disk_.get_resident_store().list_pieces()) {
+    if (id.kind != PieceKind::kStaged) scheduler_.add_stored_piece(id, size);
+  }
+  for (TimePoint tick_time = make_deadline(kTickInterval);;) {
+    const std::shared_ptr<Event> wakeup = wakeup_ = std::make_shared<Event>();
+    follow_plan();
+    if (Clock::now() >= tick_time) {
+      advance_tick();
+      tick_time = make_deadline(kTickInterval);
+    }
+    start_discovery();
+    scheduler_.set_limits(compute_limits());
+    FillActions actions = scheduler_.take_actions();
+    for (const PieceId& piece : actions.evictions) inventory_.handle_piece_change(piece);
+    eviction_count.Increment(static_cast<double>(actions.evictions.size()));
+    // The sources are copied now, because a commit may remove them during the erasure.
+    std::vector<Task<>> transfers;
+    for (const FillTransfer& transfer : actions.transfers)
+      transfers.push_back(run_transfer(transfer, inventory_.get_source(transfer.piece)));
+    co_await disk_.erase_pieces(std::move(actions.evictions));
+    for (Task<>& transfer : transfers) spawn_task(executor_, std::move(transfer));
+    co_await wakeup->wait(tick_time);
+  }
+}
+
+Task<> Filler::follow_commits() {
+  for (std::shared_ptr<const CatalogSnapshot> known = catalog_.get_snapshot();;) {
+    co_await catalog_.wait_for_lsn(known->get_lsn().get_next(), kNoDeadline);
+    std::shared_ptr<const CatalogSnapshot> current = catalog_.get_snapshot();
+    for (const TableId id : current->list_changed_tables(*known)) mark_table(id);
+    known = std::move(current);
+  }
+}
+
+void Filler::follow_plan() {
+  if (cache_.get_pool().get_plan() == plan_) return;
+  const auto old_plan = std::exchange(plan_, cache_.get_pool().get_plan());
+  for (const auto& [id, table] : plan_->tables) {
+    std::shared_ptr<const TablePlan> old_table = old_plan->get_table_plan(id);
+    if (old_table == table) continue;
+    if (old_table->ranges != table->ranges) previous_plan_.tables[id] = std::move(old_table);
+    mark_table(id);
+  }
+  for (const auto& [id, table] : old_plan->tables) {
+    if (plan_->tables.contains(id)) continue;
+    previous_plan_.tables.erase(id);
+    mark_table(id);
+  }
+}
+
+void Filler::mark_table(TableId id) {
+  if (!owns_any_range(*plan_->get_table_plan(id), own_id_)) return inventory_.remove_table(id);
+  changed_tables_.insert(id);
+  wakeup_->set();
+}
+
+void Filler::advance_tick() {
+  ++tick_count_;
+  for (const PieceId& piece : disk_.get_resident_store().take_lost_pieces()) {
+    scheduler_.record_loss(piece);
+    inventory_.handle_piece_change(piece);
+  }
+  // Stopping the scheduler's clock extends the grace period of unplanned pieces.
+  const bool is_awaiting_plan = plan_->tables.empty() && tick_count_ < kPlanWaitTickCount;
+  if (!is_awaiting_plan && !is_discovering()) scheduler_.advance_tick();
+  if (tick_count_ % kTableRetryTickCount == 0) {
+    for (const TableId id : std::exchange(failed_tables_, {})) mark_table(id);
+  }
+  inventory_.set_full(scheduler_.is_full() && !is_discovering());
+  publish_progress();
+}
+
+bool Filler::is_discovering() const {
+  return !changed_tables_.empty() || !updating_tables_.empty() || inventory_.has_listings() ||
+         running_listing_count_ > 0;
+}
+
+void Filler::start_discovery() {
+  for (auto id = changed_tables_.begin();
+       id != changed_tables_.end() && updating_tables_.size() < kMaxConcurrentTableCount;) {
+    if (updating_tables_.insert(*id).second) {
+      spawn_task(executor_, update_table(*id));
+      id = changed_tables_.erase(id);
+    } else {
+      ++id;
+    }
+  }
+  while (running_listing_count_ < kMaxConcurrentListingCount) {
+    std::optional<FillInventory::Listing> listing = inventory_.take_listing();
+    if (!listing) break;
+    ++running_listing_count_;
+    spawn_task(executor_, list_blocks(*std::move(listing)));
+  }
+}
+
+Task<> Filler::update_table(TableId id) {
+  std::optional<ObjectReference> reference;
+  {
+    const std::shared_ptr<const CatalogSnapshot> snapshot = catalog_.get_snapshot();
+    if (const TableEntry* entry = snapshot->find_table(id)) reference = entry->version;
+  }
+  Result<std::shared_ptr<const TableVersion>> version;
+  if (reference) version = co_await load_table_version(cache_, *reference, RequestClass::kFill);
+  std::shared_ptr<const TablePlan> plan = plan_->get_table_plan(id);
+  if (!reference || !owns_any_range(*plan, own_id_)) {
+    inventory_.remove_table(id);
+  } else if (version) {
+    inventory_.update_table(id, (*version)->partitions, std::move(plan),
+                            *previous_plan_.get_table_plan(id));
+  } else {
+    failed_tables_.insert(id);
+  }
+  updating_tables_.erase(id);
+  wakeup_->set();
+}
+
+/// If the section is lost, it is loaded and listed again.
+Task<> Filler::list_blocks(FillInventory::Listing listing) {
+  if (const auto metadata = co_await fetcher_.read_stored_metadata(listing.source))
+    inventory_.complete_listing(
+        listing, get_piece_ids(list_block_pieces(listing.source, metadata->get_view())));
+  --running_listing_count_;
+  wakeup_->set();
+}
+
+FillLimits Filler::compute_limits() const {
+  const std::uint64_t usable_size = disk_.get_capacity() - disk_.get_capacity() / kHeadroomFraction;
+  const std::uint64_t capacity = usable_size - std::min(usable_size, disk_.get_staged_space());
+  return {.capacity = capacity,
+          .retention_size = capacity - std::min(capacity, disk_.get_demand_size()),
+          .max_transfer_size = max_transfer_size_};
+}
+
+Task<> Filler::run_transfer(FillTransfer transfer, FillSource source) {
+  const PieceId& piece = transfer.piece;
+  std::optional<SharedBytes> bytes;
+  if (!source.is_refill || !plan_->is_refill_paused)
+    bytes = co_await fetcher_.fetch_piece(transfer, source);
+  bool is_written = false;
+  if (bytes) is_written = co_await disk_.write_piece(piece, *bytes);
+  if (bytes && !is_written) {
+    scheduler_.fail_write(piece);
+  } else if (is_written && disk_.get_resident_store().contains(piece)) {
+    scheduler_.complete_transfer(piece, compute_allocated_size(bytes->size()));
+    inventory_.handle_piece_change(piece);
+  } else {
+    scheduler_.fail_transfer(piece);
+  }
+  wakeup_->set();
+}
+
+void Filler::publish_progress() {
+  static auto& held_gauge =
+      get_gauge("fenceline_fill_held_bytes", "Disk space of the planned pieces that are stored");
+  static auto& expected_gauge =
+      get_gauge("fenceline_fill_expected_bytes", "Disk space of all planned pieces");
+  std::optional<std::vector<TableFillProgress>> tables = inventory_.take_progress();
+  if (!tables) return;
+  std::uint64_t held_size = 0;
+  std::uint64_t expected_size = 0;
+  for (const TableFillProgress& table : *tables) {
+    held_size += table.held_size;
+    expected_size += table.expected_size;
+  }
+  cache_.get_pool().set_loading(!scheduler_.is_full() &&
+                                static_cast<double>(held_size) <
+                                    kLoadedShare * static_cast<double>(expected_size));
+  expected_gauge.Set(static_cast<double>(expected_size));
+  held_gauge.Set(static_cast<double>(held_size));
+  auto progress = std::make_shared<const FillProgress>(disk_.get_capacity(), *std::move(tables));
+  const std::scoped_lock lock(mutex_);
+  progress_.swap(progress);
+}
+
+}  // namespace fenceline

@@ -1,0 +1,216 @@
+#include "residency/plan_controller.h"
+
+#include <boost/asio/post.hpp>
+#include <ranges>
+
+#include "common/concurrency.h"
+#include "common/metrics.h"
+#include "residency/key_sampling.h"
+#include "residency/range_handover.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTickInterval = 500ms;
+/// The first plan waits this long, so that it covers the replicas that connect together.
+constexpr Duration kFirstPlanDelay = 1s;
+/// It waits this long for tables that cannot be read, because they lose their owners.
+constexpr Duration kLayoutTimeout = 60s;
+/// Within this time after a takeover, every running replica has reported to the new primary, and
+/// has received its list of members.
+constexpr Duration kMemberDiscoveryTime = 6s;
+/// Between plans if only the reads have changed, and if nothing has: grace periods still expire.
+constexpr Duration kTrafficPlanInterval = 2s;
+constexpr Duration kIdlePlanInterval = 30s;
+/// Planning takes at most this fraction of the thread's time.
+constexpr int kPlanningTimeDivisor = 4;
+/// Within this many ticks, a replica has applied a plan or a commit, and has reported the result.
+constexpr std::size_t kReportDelayTickCount = 4;
+constexpr std::size_t kMaxConcurrentSampleRequests = 8;
+/// More requests would delay the next update of the layouts. The planner repeats the others.
+constexpr std::size_t kMaxSampleRequestCount = 128;
+constexpr Duration kSaveTimeout = 30s;
+
+}  // namespace
+
+PlanController::PlanController(Executor executor, PlanControllerServices services,
+                               IncarnationId incarnation, const PlannerOptions& options)
+    : executor_(std::move(executor)),
+      services_(std::move(services)),
+      options_(options),
+      store_(services_.reader, services_.writer, incarnation),
+      layout_tracker_(services_.catalog, services_.cache) {
+  spawn_task(executor_, run_planning());
+  spawn_task(executor_, run_table_reads());
+  spawn_task(executor_, run_saves());
+}
+
+ChannelHandlers PlanController::accept_follower(const std::shared_ptr<Channel>& channel) {
+  const auto on_message = [this, channel](std::string_view bytes) {
+    proto::ResidencyReport report;
+    if (!services_.is_primary() || !report.ParseFromString(bytes)) return channel->close();
+    publisher_.handle_report(channel, report, Clock::now());
+  };
+  return {on_message, [this, channel] { publisher_.remove_follower(channel); }};
+}
+
+std::shared_ptr<const PoolState> PlanController::get_pool_state() const {
+  if (!services_.is_primary()) return nullptr;
+  const std::scoped_lock lock(mutex_);
+  return state_;
+}
+
+void PlanController::request_drain(MemberId member) {
+  asio::post(executor_, [this, member] { publisher_.request_drain(member); });
+}
+
+void PlanController::set_refill(bool is_enabled) {
+  asio::post(executor_, [this, is_enabled] {
+    if (term_) term_->is_refill_paused = !is_enabled;
+  });
+}
+
+Task<> PlanController::run_planning() {
+  for (;; co_await sleep_for(kTickInterval)) {
+    if (!services_.is_primary()) {
+      term_.reset();
+      publisher_.close_all();
+      recent_inputs_.clear();
+    }
+    publisher_.close_silent_followers(Clock::now());
+    MemberStates members = publisher_.list_members();
+    if (!term_ && !members.empty()) co_await start_term();
+    if (term_) {
+      update_plan(members);
+      update_handovers(members);
+    } else {
+      publisher_.take_read_counts();
+    }
+    publish_state(std::move(members));
+  }
+}
+
+Task<> PlanController::start_term() {
+  // The plan that a standby has received is at least as recent as the saved one.
+  std::shared_ptr<const ResidencyPlan> plan = services_.cache.get_pool().get_plan();
+  if (plan->tables.empty()) plan = co_await store_.load_plan();
+  term_.emplace().plan = plan;
+  term_->planner = ResidencyPlanner(options_);
+  layout_tracker_.require_update();
+  if (!plan->tables.empty()) term_->discovery_end_time = make_deadline(kMemberDiscoveryTime);
+  term_->is_refill_paused = plan->is_refill_paused;
+  term_->planner.restore_plan(extract_target_plan(*plan));
+  // Replicas that have outlived the plan keep theirs until there is a new one.
+  if (!plan->tables.empty()) install_plan(std::move(plan));
+}
+
+void PlanController::update_plan(const MemberStates& members) {
+  static auto& duration_gauge =
+      get_gauge("fenceline_plan_duration_seconds", "Time that the last residency plan took");
+  Term& term = *term_;
+  const TimePoint now = Clock::now();
+  if (now < term.start_time + (layout_tracker_.is_complete() ? kFirstPlanDelay : kLayoutTimeout))
+    return;
+  const std::shared_ptr<const TableLayouts>& layouts = layout_tracker_.get_layouts();
+  if (!std::exchange(term.is_popularity_seeded, true))
+    term.popularity.seed_from_plan(*layouts, *term.plan);
+  const std::vector<PartitionReadCount> counts = publisher_.take_read_counts();
+  term.popularity.record_reads(*layouts, counts, now);
+  term.has_new_reads |= !counts.empty();
+
+  std::vector<PlannerMember> owners;
+  for (const auto& state : members | std::views::values) owners.push_back(state->member);
+  Duration interval = term.has_new_reads ? kTrafficPlanInterval : kIdlePlanInterval;
+  if (layouts != term.planned_layouts || owners != term.planned_members ||
+      term.has_new_key_samples) {
+    interval = {};
+  }
+  if (term.planned_layouts &&
+      now < term.planning_time + std::max(interval, term.planning_duration * kPlanningTimeDivisor))
+    return;
+
+  if (now >= term.discovery_end_time) {
+    if (auto plan = extract_target_plan(*term.plan, &members))
+      term.planner.restore_plan(std::move(plan));
+  }
+  PlanningResult result = term.planner.make_plan(*layouts, term.popularity, owners, now);
+  term.target_plan = std::move(result.plan);
+  term.key_sample_requests = std::move(result.key_sample_requests);
+  term.planned_layouts = layouts;
+  term.planned_members = std::move(owners);
+  term.has_new_reads = term.has_new_key_samples = false;
+  term.planning_time = now;
+  term.planning_duration = Clock::now() - now;
+  duration_gauge.Set(std::chrono::duration<double>(term.planning_duration).count());
+}
+
+void PlanController::update_handovers(const MemberStates& members) {
+  static auto& moving_gauge =
+      get_gauge("fenceline_plan_moving_ranges", "Ranges whose next owners are still copying them");
+  const Term& term = *term_;
+  if (!term.target_plan) return;
+  const bool are_members_known = Clock::now() >= term.discovery_end_time;
+  std::shared_ptr<const ResidencyPlan> plan = advance_handovers(
+      term.plan, {*term.target_plan, members, are_members_known, term.is_refill_paused});
+  moving_gauge.Set(static_cast<double>(count_moving_ranges(*plan)));
+  if (plan != term.plan) install_plan(std::move(plan));
+}
+
+void PlanController::install_plan(std::shared_ptr<const ResidencyPlan> plan) {
+  term_->plan = plan;
+  services_.cache.get_pool().set_plan(plan);
+  publisher_.publish_plan(std::move(plan));
+}
+
+void PlanController::publish_state(MemberStates members) {
+  auto state =
+      std::make_shared<PoolState>(services_.cache.get_pool().get_plan(), std::move(members));
+  recent_inputs_.emplace_back(state->plan, layout_tracker_.get_layouts());
+  if (recent_inputs_.size() > kReportDelayTickCount + 1) recent_inputs_.pop_front();
+  std::tie(state->reported_plan, state->reported_layouts) = recent_inputs_.front();
+  const std::scoped_lock lock(mutex_);
+  state_ = std::move(state);
+}
+
+Task<> PlanController::run_table_reads() {
+  for (;; co_await sleep_for(kTickInterval)) {
+    if (term_) co_await layout_tracker_.update_layouts();
+    if (!term_) continue;
+    std::vector<KeySampleRequest> requests = std::exchange(term_->key_sample_requests, {});
+    std::ignore = co_await run_concurrently(
+        std::min(requests.size(), kMaxSampleRequestCount), kMaxConcurrentSampleRequests,
+        [&](std::size_t index) { return answer_sample_request(std::move(requests[index])); });
+  }
+}
+
+/// Ignores a failed read: the next plan repeats the request.
+Task<Status> PlanController::answer_sample_request(KeySampleRequest request) {
+  const TableId id = request.table;
+  std::shared_ptr<const CatalogSnapshot> snapshot = services_.catalog.get_snapshot();
+  const TableEntry* entry = snapshot->find_table(id);
+  if (entry == nullptr) co_return Status();
+  const ObjectReference version = entry->version;
+  snapshot = nullptr;
+  auto samples = co_await read_key_samples(services_.cache, version, std::move(request));
+  if (!samples || !term_) co_return Status();
+  term_->planner.set_key_samples(id, *std::move(samples));
+  std::erase_if(term_->key_sample_requests, [&](const auto& other) { return other.table == id; });
+  term_->has_new_key_samples = true;
+  co_return Status();
+}
+
+Task<> PlanController::run_saves() {
+  for (;; co_await sleep_for(kTickInterval)) {
+    if (term_ && store_.is_save_due(term_->plan, Clock::now()))
+      co_await save_plan(make_deadline(kSaveTimeout));
+  }
+}
+
+Task<> PlanController::save_plan(Deadline deadline) {
+  if (term_ && services_.is_primary())
+    co_await store_.save_plan(term_->plan, services_.is_primary, deadline);
+}
+
+}  // namespace fenceline

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "residency/layout_tracker.h"
+#include "residency/plan_publisher.h"
+#include "residency/plan_store.h"
+#include "residency/pool_commands.h"
+#include "residency/residency_planner.h"
+
+namespace fenceline {
+
+struct PlanControllerServices {
+  ObjectReader& reader;
+  ObjectWriter& writer;
+  ObjectCache& cache;
+  const Catalog& catalog;
+  std::function<bool()> is_primary;
+};
+
+/// While this candidate is the primary, runs the residency planner on the followers' reports and
+/// the catalog, publishes its plans, and saves them. Without a replica it makes no store request.
+/// See journal/plan-control.md. Thread-safe.
+class PlanController {
+ public:
+  /// Runs on `executor`, which has one thread of low priority and also runs the channels of
+  /// PeerService::kResidencyPlan. Stop it before destroying this.
+  PlanController(Executor executor, PlanControllerServices services, IncarnationId incarnation,
+                 const PlannerOptions& options = {});
+
+  /// The handler of PeerService::kResidencyPlan.
+  ChannelHandlers accept_follower(const std::shared_ptr<Channel>& channel);
+
+  /// Returns null unless this server is the primary. At most a second old.
+  std::shared_ptr<const PoolState> get_pool_state() const;
+
+  /// See PoolCommands.
+  void request_drain(MemberId member);
+  void set_refill(bool is_enabled);
+
+  /// Saves the latest plan, if this server is the primary. Run it on the executor.
+  Task<> save_plan(Deadline deadline);
+
+ private:
+  /// Exists from a primary's first replica until it loses that role.
+  struct Term {
+    TimePoint start_time = Clock::now();
+    /// The published plan, and the planner's. See range_handover.h.
+    std::shared_ptr<const ResidencyPlan> plan;
+    std::shared_ptr<const ResidencyPlan> target_plan;
+    bool is_refill_paused = false;
+    /// See `HandoverInputs::are_members_known`. In the past if there was no earlier plan.
+    TimePoint discovery_end_time;
+    ResidencyPlanner planner;
+    PopularityModel popularity;
+    bool is_popularity_seeded = false;
+    std::vector<KeySampleRequest> key_sample_requests;
+    /// What the last plan was made from.
+    std::shared_ptr<const TableLayouts> planned_layouts;
+    std::vector<PlannerMember> planned_members;
+    bool has_new_reads = false;
+    bool has_new_key_samples = false;
+    TimePoint planning_time;
+    Duration planning_duration{};
+  };
+
+  /// Each of these three repeats for ever, so that a slow store delays no plan.
+  Task<> run_planning();
+  Task<> run_table_reads();
+  Task<> run_saves();
+
+  Task<> start_term();
+  void update_plan(const MemberStates& members);
+  void update_handovers(const MemberStates& members);
+  void install_plan(std::shared_ptr<const ResidencyPlan> plan);
+  void publish_state(MemberStates members);
+  Task<Status> answer_sample_request(KeySampleRequest request);
+
+  const Executor executor_;
+  const PlanControllerServices services_;
+  const PlannerOptions options_;
+
+  // Used only on the thread of `executor_`.
+  PlanPublisher publisher_;
+  PlanStore store_;
+  LayoutTracker layout_tracker_;
+  std::optional<Term> term_;
+  /// The plans and the layouts of the last few seconds, oldest first.
+  std::deque<std::pair<std::shared_ptr<const ResidencyPlan>, std::shared_ptr<const TableLayouts>>>
+      recent_inputs_;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const PoolState> state_ = std::make_shared<PoolState>();
+};
+
+}  // namespace fenceline

@@ -1,0 +1,202 @@
+#include "residency/residency_planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "cache/piece_id.h"
+#include "common/assertion.h"
+#include "residency/range_assignment.h"
+#include "residency/read_priority.h"
+#include "residency/target_selection.h"
+
+namespace fenceline {
+namespace {
+
+/// The usual sizes of a row group and an index page. Two ranges hold the one at their boundary.
+constexpr std::uint64_t kRowGroupBytes = 28'000;
+constexpr std::uint64_t kIndexPageBytes = 8'000;
+constexpr std::size_t kMaxSampledPartitionCount = 16;
+/// In each partition, because the samples of partitions with the same keys coincide.
+constexpr double kSampleCountPerRange = 16;
+/// Key samples are renewed once the table's size or range count has grown by this factor.
+constexpr double kResamplingFactor = 1.5;
+/// One plan may start the moves of this period.
+constexpr Duration kMoveBurstPeriod = std::chrono::seconds(30);
+
+float estimate_disk_bytes(std::uint64_t bytes, std::size_t file_count) {
+  return static_cast<float>(compute_allocated_size((bytes + file_count - 1) / file_count) *
+                            file_count);
+}
+
+/// Each range has a file for its manifest sections, and one for its pages of each index segment.
+float estimate_metadata_bytes(const PartitionSize& size, std::size_t range_count) {
+  const std::uint64_t file_count = range_count * (size.index_segment_count + 1);
+  const std::uint64_t duplicate_bytes =
+      (range_count - 1) * size.index_segment_count * kIndexPageBytes;
+  return estimate_disk_bytes(size.metadata_bytes + std::min(size.metadata_bytes, duplicate_bytes),
+                             file_count);
+}
+
+/// Returns a draft with the ranges of `previous`, priorities, and no copies.
+PlanDraft make_draft(const TableLayouts& tables, std::span<const float> read_shares,
+                     const ResidencyPlan& previous) {
+  double total_bytes = 0;
+  for (const auto& layout : tables | std::views::values) total_bytes += sum_bytes(*layout);
+  PlanDraft draft;
+  draft.partitions.reserve(read_shares.size());
+  for (const auto& [id, layout] : tables) {
+    const std::shared_ptr<const TablePlan> plan = previous.get_table_plan(id);
+    const std::uint64_t duplicate_bytes = (plan->ranges.size() - 1) * kRowGroupBytes;
+    auto target = plan->targets.begin();
+    for (const PartitionSize& size : *layout) {
+      while (target + 1 != plan->targets.end() && target[1].lower_bound <= size.lower_bound)
+        ++target;
+      const float read_share = read_shares[draft.partitions.size()];
+      const double density =
+          read_share * (total_bytes + 1) / static_cast<double>(size.get_total_bytes() + 1);
+      draft.partitions.push_back({
+          .block_bytes = estimate_disk_bytes(
+              size.block_bytes + std::min(size.block_bytes, duplicate_bytes), plan->ranges.size()),
+          .metadata_bytes = estimate_metadata_bytes(size, plan->ranges.size()),
+          .read_share = read_share,
+          .table_index = static_cast<std::uint32_t>(draft.tables.size()),
+          .priority = compute_priority(density, target->priority),
+          .previous_copy_count = target->copy_count,
+          .previous_metadata_copy_count = target->metadata_copy_count,
+      });
+    }
+    draft.tables.emplace_back(id, layout.get(), std::span(draft.partitions).last(layout->size()),
+                              plan->ranges);
+  }
+  return draft;
+}
+
+/// Asks for partitions that are spread evenly over those that the owners hold or mostly read.
+KeySampleRequest make_sample_request(const TableDraft& table, double range_count) {
+  std::uint8_t min_priority = 0;
+  for (const PartitionDraft& partition : table.partitions)
+    min_priority = std::clamp(partition.priority, min_priority, kPopularPriority);
+  std::vector<const EncodedKey*> bounds;
+  for (const auto& [partition, size] : std::views::zip(table.partitions, *table.layout)) {
+    if (partition.copy_count > 0 || partition.priority >= min_priority)
+      bounds.push_back(&size.lower_bound);
+  }
+  KeySampleRequest request{table.id};
+  const std::size_t count = std::min(bounds.size(), kMaxSampledPartitionCount);
+  for (std::size_t index = 1; index <= count; ++index)
+    request.partitions.push_back(*bounds[index * bounds.size() / count - 1]);
+  request.sample_count = count * static_cast<std::size_t>(kSampleCountPerRange * range_count);
+  return request;
+}
+
+std::vector<ResidencyTarget> make_targets(const TableDraft& table) {
+  std::vector<ResidencyTarget> targets;
+  const auto get_fields = [](const auto& value) {
+    return std::tuple(value.copy_count, value.metadata_copy_count, value.priority);
+  };
+  for (const auto& [partition, size] : std::views::zip(table.partitions, *table.layout)) {
+    if (!targets.empty() && get_fields(targets.back()) == get_fields(partition)) continue;
+    targets.push_back({targets.empty() ? EncodedKey() : size.lower_bound, partition.copy_count,
+                       partition.metadata_copy_count, partition.priority});
+  }
+  if (targets.empty()) targets.emplace_back();
+  return targets;
+}
+
+}  // namespace
+
+void ResidencyPlanner::restore_plan(std::shared_ptr<const ResidencyPlan> plan) {
+  FENCELINE_ASSERT(plan != nullptr);
+  plan_ = std::move(plan);
+  is_plan_restored_ = true;
+}
+
+void ResidencyPlanner::set_key_samples(TableId table, std::vector<KeySample> samples) {
+  sampled_keys_.insert_or_assign(table, SampledKeys{KeyDistribution(std::move(samples))});
+}
+
+PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
+                                           const PopularityModel& popularity,
+                                           std::span<const PlannerMember> members, TimePoint now) {
+  if (std::ranges::all_of(members, &PlannerMember::is_draining)) return {plan_};
+  const std::vector<PlannerMember> owners = update_members(members, now);
+  std::erase_if(sampled_keys_, [&](const auto& entry) { return !tables.contains(entry.first); });
+  PlanDraft draft = make_draft(tables, popularity.estimate_read_shares(tables), *plan_);
+  TargetSelection selection(draft, owners, options_);
+  selection.select_for_pool();
+  std::vector<KeySampleRequest> requests;
+  for (TableDraft& table : draft.tables) update_ranges(table, owners, requests);
+  using Seconds = std::chrono::duration<double>;
+  const double move_rate = options_.moved_bytes_per_second;
+  move_end_time_ = std::max(move_end_time_, now);
+  const double moved_bytes = assign_owners(
+      draft.tables, owners, move_rate * Seconds(now + kMoveBurstPeriod - move_end_time_).count());
+  move_end_time_ += std::chrono::round<Duration>(Seconds(moved_bytes / move_rate));
+  selection.select_for_owners();
+  publish_draft(draft);
+  return {plan_, std::move(requests)};
+}
+
+std::vector<PlannerMember> ResidencyPlanner::update_members(
+    std::span<const PlannerMember> connected, TimePoint now) {
+  for (KnownMember& known : members_ | std::views::values) known.member.is_absent = true;
+  for (const PlannerMember& member : connected) members_[member.id] = {member, now};
+  if (std::exchange(is_plan_restored_, false)) {
+    // A plan has no zones or capacities, so an absent owner is assumed to be like the others.
+    const auto capacity = static_cast<std::uint64_t>(sum_capacities(connected)) / connected.size();
+    for (const auto& table : plan_->tables | std::views::values) {
+      for (const OwnedRange& range : table->ranges) {
+        for (const MemberId id : range.owners)
+          members_.try_emplace(
+              id, PlannerMember{.id = id, .capacity_bytes = capacity, .is_absent = true}, now);
+      }
+    }
+  }
+  std::erase_if(members_, [&](const auto& entry) {
+    return now - entry.second.last_seen_time > options_.grace_period;
+  });
+  return members_ | std::views::values | std::views::transform(&KnownMember::member) |
+         std::views::filter(std::not_fn(&PlannerMember::is_draining)) |
+         std::ranges::to<std::vector>();
+}
+
+void ResidencyPlanner::update_ranges(TableDraft& table, std::span<const PlannerMember> members,
+                                     std::vector<KeySampleRequest>& requests) {
+  const auto entry = sampled_keys_.find(table.id);
+  SampledKeys* keys = entry == sampled_keys_.end() ? nullptr : &entry->second;
+  table.range_shares =
+      compute_range_shares(table.ranges, keys != nullptr ? &keys->distribution : nullptr);
+  const double max_share = compute_max_range_share(table, members);
+  merge_smallest_ranges(table, max_share);
+  if (max_share >= 1) return;
+  const SamplingState state{sum_bytes(*table.layout), std::ceil(1 / max_share),
+                            table.layout->back().lower_bound};
+  if (keys != nullptr && !keys->state) keys->state = state;
+  if (keys == nullptr || state.table_bytes > kResamplingFactor * keys->state->table_bytes ||
+      state.range_count > kResamplingFactor * keys->state->range_count ||
+      state.newest_partition != keys->state->newest_partition) {
+    requests.push_back(make_sample_request(table, state.range_count));
+    return;
+  }
+  split_ranges(table, keys->distribution, max_share);
+}
+
+void ResidencyPlanner::publish_draft(PlanDraft& draft) {
+  auto plan = std::make_shared<ResidencyPlan>();
+  plan->tables.reserve(draft.tables.size());
+  bool has_changed = draft.tables.size() != plan_->tables.size();
+  for (TableDraft& table : draft.tables) {
+    TablePlan updated{std::move(table.ranges), make_targets(table)};
+    FENCELINE_ASSERT(updated.is_valid());
+    std::shared_ptr<const TablePlan> table_plan = plan_->get_table_plan(table.id);
+    if (*table_plan != updated) {
+      table_plan = std::make_shared<const TablePlan>(std::move(updated));
+      has_changed = true;
+    }
+    plan->tables.emplace(table.id, std::move(table_plan));
+  }
+  if (has_changed) plan_ = std::move(plan);
+}
+
+}  // namespace fenceline

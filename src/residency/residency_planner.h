@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "residency/planner_types.h"
+#include "residency/popularity_model.h"
+#include "residency/range_splitting.h"
+
+namespace fenceline {
+
+struct KeySampleRequest {
+  TableId table;
+  /// The lower bounds of the partitions to sample.
+  std::vector<EncodedKey> partitions;
+  /// The number of samples that suffices, for all of `partitions` together.
+  std::size_t sample_count = 0;
+};
+
+struct PlanningResult {
+  /// The same pointer as in the previous result if nothing changed.
+  std::shared_ptr<const ResidencyPlan> plan;
+  /// The tables that stay in too few ranges until `set_key_samples` is called. Each result repeats
+  /// the unanswered requests.
+  std::vector<KeySampleRequest> key_sample_requests;
+};
+
+/// Decides which replicas own each key range, and how many copies of each partition they hold.
+/// Deterministic; performs no I/O. See journal/residency-plan.md.
+class ResidencyPlanner {
+ public:
+  explicit ResidencyPlanner(const PlannerOptions& options = {}) : options_(options) {}
+
+  /// Continues from a plan of an earlier primary. The grace period of its absent owners starts with
+  /// the next `make_plan`. Call `PopularityModel::seed_from_plan` too.
+  void restore_plan(std::shared_ptr<const ResidencyPlan> plan);
+
+  /// Answers a KeySampleRequest. `samples` may be in any order, and fewer than requested.
+  void set_key_samples(TableId table, std::vector<KeySample> samples);
+
+  /// `members` are the replicas that are connected now. Without any that is not draining, the plan
+  /// stays unchanged.
+  PlanningResult make_plan(const TableLayouts& tables, const PopularityModel& popularity,
+                           std::span<const PlannerMember> members, TimePoint now);
+
+ private:
+  struct KnownMember {
+    PlannerMember member;
+    TimePoint last_seen_time;
+  };
+
+  /// The properties of a table whose change outdates its key samples.
+  struct SamplingState {
+    double table_bytes = 0;
+    double range_count = 0;
+    EncodedKey newest_partition;
+  };
+
+  struct SampledKeys {
+    KeyDistribution distribution;
+    /// Set by the first plan that uses `distribution`.
+    std::optional<SamplingState> state;
+  };
+
+  /// Returns `connected` and the members in their grace period, except those that drain, sorted by
+  /// ID.
+  std::vector<PlannerMember> update_members(std::span<const PlannerMember> connected,
+                                            TimePoint now);
+  /// Merges and splits the table's ranges, or requests the samples that this needs.
+  void update_ranges(TableDraft& table, std::span<const PlannerMember> members,
+                     std::vector<KeySampleRequest>& requests);
+  /// Replaces `plan_`, unless it equals `draft`.
+  void publish_draft(PlanDraft& draft);
+
+  PlannerOptions options_;
+  std::shared_ptr<const ResidencyPlan> plan_ = std::make_shared<ResidencyPlan>();
+  bool is_plan_restored_ = false;
+  /// When the moves so far would end at `PlannerOptions::moved_bytes_per_second`.
+  TimePoint move_end_time_;
+  std::map<MemberId, KnownMember> members_;
+  std::map<TableId, SampledKeys> sampled_keys_;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,193 @@
+#include "residency/target_selection.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "residency/read_priority.h"
+
+namespace fenceline {
+namespace {
+
+/// The limit of one member's resident data, as a fraction of its capacity. The filler uses 15/16.
+constexpr double kMemberResidentShare = 0.935;
+/// A copy that the previous plan lacks is added only while this fraction of the capacity is left
+/// below the limit, so that small changes of sizes and priorities do not move data.
+constexpr double kHysteresisShare = 0.02;
+/// In a pool that cannot hold the popular partitions, demand filling keeps their most read row
+/// groups. A whole partition is better only if its priority exceeds by this much that of the
+/// partition at which the pool would be full.
+constexpr int kSmallPoolPriorityMargin = 2;
+
+}  // namespace
+
+TargetSelection::TargetSelection(PlanDraft& draft, std::span<const PlannerMember> members,
+                                 const PlannerOptions& options)
+    : draft_(draft),
+      members_(members),
+      options_(options),
+      capacity_bytes_(sum_capacities(members)) {
+  for (const PlannerMember& member : members) {
+    if (member.capacity_bytes > 0 && max_copy_count_ < kMaxCopyCount) ++max_copy_count_;
+  }
+  // 8 bits of inverted priority, 24 of age and 32 of the partition's index.
+  std::vector<std::uint64_t> sort_keys;
+  sort_keys.reserve(draft.partitions.size());
+  for (const TableDraft& table : draft.tables) {
+    std::uint64_t age = table.partitions.size();
+    for (const PartitionDraft& partition : table.partitions) {
+      sort_keys.push_back((std::uint64_t{255} - partition.priority) << 56 |
+                          std::min<std::uint64_t>(--age, 0xffffff) << 32 | sort_keys.size());
+    }
+  }
+  std::ranges::sort(sort_keys);
+  order_.reserve(sort_keys.size());
+  for (const std::uint64_t key : sort_keys) order_.push_back(&draft.partitions[key & 0xffffffff]);
+  popular_ = {order_.begin(), std::ranges::partition_point(order_, [](const auto* partition) {
+                return partition->priority >= kPopularPriority;
+              })};
+}
+
+void TargetSelection::select_for_pool() {
+  owner_shares_.clear();
+  select_copies();
+  compute_loads();
+}
+
+void TargetSelection::select_for_owners() {
+  owner_shares_.assign(draft_.tables.size(), {});
+  member_bytes_.assign(members_.size(), 0);
+  for (auto&& [table, copies] : std::views::zip(draft_.tables, owner_shares_)) {
+    for (const auto& [range, share] : std::views::zip(table.ranges, table.range_shares)) {
+      for (auto&& [owner, shares] : std::views::zip(range.owners, copies)) {
+        const std::size_t index = *find_member_index(members_, owner);
+        auto entry = std::ranges::find(shares, index, &MemberShare::member_index);
+        if (entry == shares.end()) entry = shares.insert(entry, {index});
+        entry->share += share;
+      }
+    }
+  }
+  select_copies();
+}
+
+void TargetSelection::select_copies() {
+  planned_bytes_ = 0;
+  double metadata_bytes = 0;
+  double popular_block_bytes = 0;
+  double popular_metadata_bytes = 0;
+  for (PartitionDraft& partition : draft_.partitions) {
+    partition.copy_count = partition.metadata_copy_count = 0;
+    metadata_bytes += partition.metadata_bytes;
+    if (partition.priority < kPopularPriority) continue;
+    popular_block_bytes += partition.block_bytes;
+    popular_metadata_bytes += partition.metadata_bytes;
+  }
+  const double limit = options_.resident_share;
+  const double single_bytes = metadata_bytes + popular_block_bytes;
+  const double single_limit = had_popular_copies(1) ? limit : limit - kHysteresisShare;
+  if (single_bytes > single_limit * capacity_bytes_) return select_for_small_pool();
+
+  // Both fit in the pool. If one member is full, it must lack other metadata, not a popular block.
+  add_copies(popular_, Content::kAll, 0, limit);
+  add_copies(order_, Content::kMetadata, 0, limit);
+  // A statement that reads several partitions needs all of them after a zone is lost, so second
+  // copies of only some popular partitions would not be worth their space.
+  const double replicated_limit = had_popular_copies(2) ? limit : options_.replicated_share;
+  if (single_bytes + popular_block_bytes + popular_metadata_bytes <=
+      replicated_limit * capacity_bytes_) {
+    add_copies(popular_, Content::kAll, 1, limit);
+    add_copies(order_, Content::kMetadata, 1, options_.replicated_share);
+  }
+  if (add_copies(order_, Content::kAll, 0, limit)) add_copies(order_, Content::kAll, 1, limit);
+}
+
+void TargetSelection::select_for_small_pool() {
+  add_copies(popular_, Content::kMetadata, 0, options_.small_pool_metadata_share);
+  double bytes = 0;
+  int marginal_priority = 0;
+  for (const PartitionDraft* partition : order_) {
+    marginal_priority = partition->priority;
+    bytes += partition->block_bytes + partition->metadata_bytes;
+    if (bytes > capacity_bytes_) break;
+  }
+  const auto end = std::ranges::partition_point(order_, [&](const PartitionDraft* partition) {
+    return partition->priority >= marginal_priority + kSmallPoolPriorityMargin;
+  });
+  add_copies({order_.begin(), end}, Content::kAll, 0, options_.resident_share);
+}
+
+bool TargetSelection::add_copies(std::span<PartitionDraft* const> partitions, Content content,
+                                 std::size_t copy_index, double limit_share) {
+  if (copy_index >= max_copy_count_) return false;
+  const bool has_blocks = content == Content::kAll;
+  const double limit_bytes = limit_share * capacity_bytes_;
+  const double admission_bytes = limit_bytes - kHysteresisShare * capacity_bytes_;
+  bool is_complete = true;
+  for (PartitionDraft* partition : partitions) {
+    std::uint8_t& count = has_blocks ? partition->copy_count : partition->metadata_copy_count;
+    if (count > copy_index) continue;
+    const bool is_held = copy_index < (has_blocks ? partition->previous_copy_count
+                                                  : partition->previous_metadata_copy_count);
+    const bool has_metadata = partition->metadata_copy_count <= copy_index;
+    const double bytes =
+        (has_blocks ? partition->block_bytes : 0) + (has_metadata ? partition->metadata_bytes : 0);
+    if (count < copy_index || planned_bytes_ + bytes > limit_bytes ||
+        (!is_held && planned_bytes_ > admission_bytes) ||
+        (!owner_shares_.empty() &&
+         !reserve_at_owners(owner_shares_[partition->table_index][copy_index], bytes, is_held))) {
+      is_complete = false;
+      continue;
+    }
+    planned_bytes_ += bytes;
+    ++count;
+    partition->metadata_copy_count = std::max(partition->metadata_copy_count, count);
+  }
+  return is_complete;
+}
+
+bool TargetSelection::reserve_at_owners(std::span<const MemberShare> owners, double bytes,
+                                        bool is_held) {
+  const double limit_share = kMemberResidentShare - (is_held ? 0 : kHysteresisShare);
+  for (const auto& [index, share] : owners) {
+    const auto capacity = static_cast<double>(members_[index].capacity_bytes);
+    if (member_bytes_[index] + share * bytes > limit_share * capacity) return false;
+  }
+  for (const auto& [index, share] : owners) member_bytes_[index] += share * bytes;
+  return true;
+}
+
+bool TargetSelection::had_popular_copies(std::size_t copy_count) const {
+  double balance = 0;
+  for (const PartitionDraft* partition : popular_)
+    balance += (partition->previous_copy_count >= copy_count ? 1.0 : -1.0) * partition->read_share;
+  return balance > 0;
+}
+
+void TargetSelection::compute_loads() {
+  double demand_read_share = 0;
+  for (const PartitionDraft& partition : draft_.partitions) {
+    if (partition.copy_count == 0) demand_read_share += partition.read_share;
+  }
+  // The space beyond `resident_share` is not counted, because every member must keep it free, also
+  // one that is only a second owner.
+  const double demand_bytes = options_.resident_share * capacity_bytes_ - planned_bytes_;
+  const double demand_bytes_per_read =
+      demand_read_share == 0 ? 0 : std::max(demand_bytes, 0.0) / demand_read_share;
+  for (TableDraft& table : draft_.tables) {
+    table.loads = {};
+    for (const PartitionDraft& partition : table.partitions) {
+      for (std::size_t copy = 0; copy < partition.metadata_copy_count; ++copy)
+        table.loads[copy].bytes += partition.metadata_bytes;
+      for (std::size_t copy = 0; copy < partition.copy_count; ++copy) {
+        table.loads[copy].bytes += partition.block_bytes;
+        table.loads[copy].read_share +=
+            static_cast<double>(partition.read_share) / partition.copy_count;
+      }
+      if (partition.copy_count > 0) continue;
+      table.loads[0].bytes +=
+          std::min<double>(partition.block_bytes, partition.read_share * demand_bytes_per_read);
+      table.loads[0].read_share += partition.read_share;
+    }
+  }
+}
+
+}  // namespace fenceline

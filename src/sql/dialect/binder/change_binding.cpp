@@ -1,0 +1,310 @@
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+#include "sql/dialect/binder/binding.h"
+#include "sql/dialect/parser/grammar.h"
+
+namespace fenceline::dialect {
+namespace {
+
+const Relation& resolve_target(const Statement& statement, Binder& binder) {
+  if (statement.kind != RelationUse::kMerge)
+    return *resolve_relation(binder, statement.target, statement.kind);
+  check_nesting_depth(statement.merge_actions.size());
+  const Relation* relation = nullptr;
+  for (const MergeAction& action : statement.merge_actions) {
+    if (action.kind) relation = resolve_relation(binder, statement.target, *action.kind);
+  }
+  if (relation == nullptr) throw_unsupported("a MERGE whose only action is DO NOTHING");
+  return *relation;
+}
+
+class ChangeBinder {
+ public:
+  ChangeBinder(const Statement& statement, Scope& outer)
+      : statement_(statement),
+        outer_(outer),
+        binder_(outer.binder),
+        relation_(resolve_target(statement, binder_)),
+        defaults_(relation_.columns.size()) {}
+
+  BoundChange bind_statement() && {
+    change_.with = bind_with(statement_.with, outer_);
+    change_.target = binder_.arena.create_object(
+        BoundFrom{.source = binder_.create_source(), .relation = &relation_});
+    tables_ = {make_target_table(change_.target->source)};
+    if (statement_.kind == RelationUse::kInsert) {
+      bind_insert();
+    } else {
+      change_.from = bind_from(statement_.query.from, outer_, tables_);
+      statement_.kind == RelationUse::kMerge ? bind_merge() : bind_update_or_delete();
+    }
+    if (statement_.on_conflict) bind_conflict_clause(*statement_.on_conflict);
+    if (!statement_.returning.empty()) bind_returning_clause();
+    if (tables_[0]->is_read) resolve_relation(binder_, statement_.target, RelationUse::kSelect);
+    return std::move(change_);
+  }
+
+ private:
+  ScopeTable* make_target_table(SourceId source) {
+    return make_table(binder_, source, relation_, statement_.target);
+  }
+
+  /// Returns the index of each of `names`.
+  std::vector<std::size_t> find_columns(auto&& names, ErrorCode duplicate_code) {
+    std::vector<std::size_t> indexes;
+    const std::vector<RelationColumn>& columns = relation_.columns;
+    for (const std::string_view name : names) {
+      binder_.add_cost(columns.size() / 16);
+      const std::size_t index =
+          std::ranges::find(columns, name, &RelationColumn::name) - columns.begin();
+      if (index == columns.size()) {
+        throw_error(ErrorCode::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
+                    name, statement_.target.name);
+      }
+      if (std::ranges::contains(indexes, index))
+        throw_error(duplicate_code, "column \"{}\" specified more than once", name);
+      indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  /// Returns the columns that receive the `value_count` values of each inserted row.
+  std::vector<std::size_t> find_insert_columns(NameList names, std::size_t value_count) {
+    std::vector<std::size_t> indexes = find_columns(names, ErrorCode::kDuplicateColumn);
+    if (indexes.empty()) {
+      indexes.resize(std::min(value_count, relation_.columns.size()));
+      std::iota(indexes.begin(), indexes.end(), 0);
+    }
+    if (value_count != indexes.size()) {
+      throw_error(ErrorCode::kSyntaxError, "INSERT has more {}",
+                  value_count > indexes.size() ? "expressions than target columns"
+                                               : "target columns than expressions");
+    }
+    return indexes;
+  }
+
+  Bound coerce_to_column(Bound value, std::size_t index) {
+    const RelationColumn& column = relation_.columns[index];
+    if (!can_cast(value->type, column.type, CastContext::kAssignment)) {
+      throw_error_at(value->position, ErrorCode::kDatatypeMismatch,
+                     "column \"{}\" is of type {} but expression is of type {}", column.name,
+                     get_base_type(column.type), get_base_type(value->type));
+    }
+    return coerce(binder_, value, column.type, CastContext::kAssignment);
+  }
+
+  Bound bind_default(std::size_t index) {
+    const RelationColumn& column = relation_.columns[index];
+    Bound& value = defaults_[index];
+    if (value == nullptr && column.default_expression.empty()) {
+      value = binder_.create_constant(column.type, Null());
+    } else if (value == nullptr) {
+      binder_.add_cost(column.default_expression.size());
+      Scope scope{binder_};
+      const Expression expression =
+          parse_stored_expression(column.default_expression, binder_.scratch);
+      value = coerce_to_column(bind_expression(expression, scope), index);
+    }
+    binder_.add_cost(value->node_count);
+    if (value->flags.is_volatile) ++binder_.volatile_call_count;
+    return value;
+  }
+
+  /// `expression` may be DEFAULT.
+  Bound bind_new_value(const Expression& expression, std::size_t index, Scope& scope) {
+    if (expression.kind == ExpressionKind::kDefault) return bind_default(index);
+    // For a long VALUES list, this saves the node that has the literal's own type.
+    const DataType& type = relation_.columns[index].type;
+    if (expression.kind == ExpressionKind::kString ||
+        (expression.kind == ExpressionKind::kNumber && is_exact_number_type(type.id))) {
+      if (Result<Value> value = parse_text(type, expression.text, binder_.context.format_options))
+        return binder_.create_constant(type, *std::move(value), expression.position);
+    }
+    return coerce_to_column(bind_expression(expression, scope), index);
+  }
+
+  /// Returns a row with `get_value(position)` in each column `indexes[position]`, and defaults.
+  std::vector<Bound> make_inserted_row(std::span<const std::size_t> indexes, auto get_value) {
+    std::vector<Bound> row(relation_.columns.size());
+    for (std::size_t position = 0; position < indexes.size(); ++position)
+      row[indexes[position]] = get_value(position);
+    for (std::size_t index = 0; index < row.size(); ++index) {
+      if (row[index] == nullptr) row[index] = bind_default(index);
+    }
+    return row;
+  }
+
+  /// Returns the row of the target after a SET clause.
+  std::vector<Bound> apply_assignments(std::span<const Assignment> assignments, Scope& scope) {
+    binder_.add_cost(relation_.columns.size());
+    std::vector<Bound> row;
+    for (const ScopeColumn& column : tables_[0]->columns) row.push_back(column.value);
+    const std::vector<std::size_t> indexes = find_columns(
+        assignments | std::views::transform(&Assignment::column), ErrorCode::kSyntaxError);
+    for (const auto& [assignment, index] : std::views::zip(assignments, indexes))
+      row[index] = bind_new_value(assignment.value, index, scope);
+    return row;
+  }
+
+  const BoundFrom* make_subquery_item(const BoundQuery* query) {
+    return binder_.arena.create_object(BoundFrom{
+        .kind = BoundFromKind::kSubquery, .source = binder_.create_source(), .subquery = query});
+  }
+
+  void bind_insert() {
+    const Query& query = statement_.query;
+    BoundQuery* rows = nullptr;
+    std::vector<std::size_t> indexes;
+    if (query.kind == QueryForm::kValues && query.with.tables.empty() && query.order_by.empty() &&
+        !query.limit && !query.offset) {
+      // Unlike in a query, each value is cast to its column by itself.
+      check_row_lengths(query);
+      indexes = find_insert_columns(statement_.insert_columns, query.rows[0].size());
+      rows = bind_typed_values(query, outer_,
+                               [&](const Expression& cell, std::size_t position, Scope& scope) {
+                                 return bind_new_value(cell, indexes[position], scope);
+                               });
+    } else {
+      rows = bind_query(query, outer_, UntypedOutputs::kKeep);
+      indexes = find_insert_columns(statement_.insert_columns, rows->column_count);
+    }
+    change_.from = {make_subquery_item(rows)};
+    const auto get_value = [&](std::size_t position) {
+      Bound& output = rows->outputs[position].expression;
+      if (is_unknown(output->type)) output = coerce_to_column(output, indexes[position]);
+      const Bound column = binder_.create_column(change_.from[0]->source, position, output->type);
+      return coerce_to_column(column, indexes[position]);
+    };
+    change_.actions.push_back(
+        {.kind = RelationUse::kInsert, .new_row = make_inserted_row(indexes, get_value)});
+  }
+
+  void bind_update_or_delete() {
+    Scope scope = outer_.make_child(tables_, Clause::kRowChange);
+    change_.where = bind_condition(statement_.query.where, scope, Clause::kWhere, "WHERE");
+    for (const AssignedSubquery& assigned : statement_.assigned_subqueries) {
+      const BoundQuery* query =
+          bind_subquery(BoundKind::kSubquery, assigned.subquery, scope, assigned.column_count)
+              .subquery;
+      const BoundFrom* item = change_.assigned_subqueries.emplace_back(make_subquery_item(query));
+      ScopeTable* table = make_table(binder_, item->source, query->get_columns());
+      table->name = assigned.table_name;
+      table->has_visible_columns = false;
+      for (const auto& [index, column] : std::views::enumerate(table->columns))
+        column.name = binder_.arena.copy_text(std::to_string(index));
+      scope.tables.push_back(table);
+    }
+    BoundAction& action = change_.actions.emplace_back(statement_.kind);
+    if (statement_.kind == RelationUse::kUpdate)
+      action.new_row = apply_assignments(statement_.assignments, scope);
+  }
+
+  void bind_merge() {
+    Scope join_scope = outer_.make_child(tables_);
+    change_.where = bind_condition(statement_.query.where, join_scope, Clause::kFrom, "ON");
+    for (const MergeAction& action : statement_.merge_actions) {
+      // An action sees only the tables that have a row for it.
+      auto* const source = tables_.begin() + 1;
+      Scope scope = outer_.make_child(
+          std::span(action.match == MergeMatch::kSourceOnly ? source : tables_.begin(),
+                    action.match == MergeMatch::kTargetOnly ? source : tables_.end()),
+          Clause::kRowChange);
+      BoundAction& bound = change_.actions.emplace_back(
+          action.kind, action.match,
+          bind_condition(action.condition, scope, Clause::kWhere, "AND"));
+      if (action.kind == RelationUse::kUpdate)
+        bound.new_row = apply_assignments(action.assignments, scope);
+      if (action.kind != RelationUse::kInsert) continue;
+      const auto indexes = find_insert_columns(action.insert_columns, action.insert_values.size());
+      bound.new_row = make_inserted_row(indexes, [&](std::size_t position) {
+        return bind_new_value(action.insert_values[position], indexes[position], scope);
+      });
+    }
+  }
+
+  /// The primary key is the only constraint that rows can conflict on.
+  void bind_conflict_clause(const ConflictClause& clause) {
+    std::vector<std::size_t> key;
+    for (std::size_t index = 0; index < relation_.columns.size(); ++index) {
+      if (relation_.columns[index].is_in_primary_key) key.push_back(index);
+    }
+    const std::string_view constraint = clause.constraint_name;
+    if (!constraint.empty() && (key.empty() || !relation_.table ||
+                                constraint != relation_.table->definition->primary_key_name)) {
+      throw_error(ErrorCode::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist",
+                  constraint, statement_.target.name);
+    }
+    const auto named = find_columns(clause.key_columns, ErrorCode::kDuplicateColumn);
+    if (!named.empty() && !std::ranges::is_permutation(named, key)) {
+      throw_error(ErrorCode::kInvalidColumnReference,
+                  "there is no unique constraint matching the ON CONFLICT specification");
+    }
+    if (key.empty()) return;
+    tables_[0]->is_read = clause.has_target();
+    change_.excluded_source = binder_.create_source();
+    BoundAction& action = change_.on_conflict.emplace();
+    if (statement_.assignments.empty()) return;
+    resolve_relation(binder_, statement_.target, RelationUse::kUpdate);
+    ScopeTable* excluded = make_target_table(change_.excluded_source);
+    excluded->name = "excluded";
+    Scope scope = outer_.make_child(std::array{tables_[0], excluded}, Clause::kRowChange);
+    action.kind = RelationUse::kUpdate;
+    action.condition = bind_condition(clause.update_condition, scope, Clause::kWhere, "WHERE");
+    action.new_row = apply_assignments(statement_.assignments, scope);
+  }
+
+  /// Returns the row that RETURNING calls `name`, which is all NULL without a `source`.
+  ScopeTable* make_row_version(std::string_view name, std::optional<SourceId> source) {
+    ScopeTable* table = make_target_table(source.value_or(0));
+    table->name = name;
+    table->has_visible_columns = false;
+    table->is_nullable = true;
+    if (source) return table;
+    for (ScopeColumn& column : table->columns) {
+      column.value = binder_.copy_with_modifier(binder_.create_constant(column.value->type, Null()),
+                                                column.value->type_modifier);
+    }
+    return table;
+  }
+
+  void bind_returning_clause() {
+    std::optional<SourceId> old_source;
+    std::optional<SourceId> new_source;
+    if (statement_.kind != RelationUse::kInsert || !statement_.assignments.empty())
+      old_source = change_.target->source;
+    Scope scope = outer_.make_child(tables_, Clause::kRowChange);
+    if (statement_.kind != RelationUse::kDelete) {
+      new_source = change_.new_source = binder_.create_source();
+      scope.tables[0] = make_target_table(change_.new_source);
+    }
+    const std::array versions{make_row_version("old", old_source),
+                              make_row_version("new", new_source)};
+    for (ScopeTable* version : versions) {
+      if (!std::ranges::contains(tables_, version->name, &ScopeTable::name))
+        scope.tables.push_back(version);
+    }
+    change_.returning = bind_returning(statement_.returning, scope);
+    tables_[0]->is_read |=
+        scope.tables[0]->is_read || std::ranges::any_of(versions, &ScopeTable::is_read);
+  }
+
+  const Statement& statement_;
+  Scope& outer_;
+  Binder& binder_;
+  const Relation& relation_;
+  /// For each column, its default, or null until that is needed.
+  std::vector<Bound> defaults_;
+  /// The target, and then the FROM or USING items.
+  ScopeTables tables_;
+  BoundChange change_;
+};
+
+}  // namespace
+
+const BoundChange* bind_change(const Statement& statement, Scope& outer) {
+  return outer.binder.arena.create_object(ChangeBinder(statement, outer).bind_statement());
+}
+
+}  // namespace fenceline::dialect

@@ -1,0 +1,201 @@
+#include "sql/dialect/binder/scope.h"
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+
+namespace fenceline::dialect {
+namespace {
+
+/// The number of comparisons of names that take the time of one unit of cost.
+constexpr std::size_t kComparisonsPerCostUnit = 32;
+
+bool is_searched(const ScopeTable* table, std::string_view qualifier) {
+  return qualifier.empty() ? table->has_visible_columns : table->name == qualifier;
+}
+
+const ScopeColumn* find_column(Scope& scope, const Expression& reference) {
+  const ScopeColumn* found = nullptr;
+  for (ScopeTable* table : scope.tables) {
+    if (!is_searched(table, reference.qualifier)) continue;
+    scope.binder.statement.cost += table->columns.size() / kComparisonsPerCostUnit;
+    for (const ScopeColumn& column : table->columns) {
+      if (column.name != reference.text) continue;
+      if (std::exchange(found, &column) != nullptr) {
+        throw_error_at(reference.position, ErrorCode::kAmbiguousColumn,
+                       "column reference \"{}\" is ambiguous", reference.text);
+      }
+      table->is_read = true;
+    }
+    if (found == nullptr && !reference.qualifier.empty()) {
+      throw_error_at(reference.position, ErrorCode::kUndefinedColumn, "column {}.{} does not exist",
+                     reference.qualifier, reference.text);
+    }
+  }
+  return found;
+}
+
+[[noreturn]] void throw_missing_table(const Expression& reference) {
+  throw_error_at(reference.position, ErrorCode::kUndefinedTable,
+                 "missing FROM-clause entry for table \"{}\"", reference.qualifier);
+}
+
+/// Returns `column` after the grouping of `owner`, or null. The key `column::text` also determines
+/// a varchar column, which operators and functions cast to text implicitly.
+Bound find_grouped_column(Scope& owner, Bound column) {
+  Bound key = owner.find_group_key(column);
+  if (key != nullptr || owner.query->group_keys.empty() || !has_id(column->type, TypeId::kVarchar))
+    return key;
+  key = owner.find_group_key(coerce(owner.binder, column, kTextType));
+  return key != nullptr ? coerce(owner.binder, key, column->type) : nullptr;
+}
+
+Bound make_whole_row(Scope& scope, Scope& owner, const ScopeTable& table, std::uint32_t position) {
+  Binder& binder = scope.binder;
+  BoundList arguments{table.is_nullable ? nullptr
+                                        : binder.create_constant(kBooleanType, std::int64_t{1})};
+  for (const auto& [index, column] : std::views::enumerate(table.columns)) {
+    const Bound value = scope.use_column(owner, column, position);
+    const auto name = table.relation != nullptr ? table.relation->columns[index].name : column.name;
+    arguments.insert(arguments.end(),
+                     {binder.create_constant(kTextType, std::string(name)), value});
+    if (arguments[0] == nullptr && column.is_in_primary_key)
+      arguments[0] = binder.create_node(BoundKind::kIs, kBooleanType, {&value, 1}, "NOT NULL");
+  }
+  if (arguments[0] == nullptr) {
+    throw_unsupported("a whole row without a primary key on the nullable side of an outer join",
+                      position);
+  }
+  return binder.create_node(BoundKind::kGenericCall, {TypeId::kRecord}, arguments, "whole_row");
+}
+
+}  // namespace
+
+std::string_view format_as(Clause clause) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"the select list", "HAVING", "window function calls", "aggregate function calls", "FROM",
+       "WHERE", "GROUP BY", "LIMIT", "VALUES", "SET or RETURNING"});
+  return kNames[std::to_underlying(clause)];
+}
+
+Bound Scope::resolve_column(const Expression& reference) {
+  for (Scope* scope = this; scope != nullptr; scope = scope->parent) {
+    if (const ScopeColumn* column = find_column(*scope, reference))
+      return use_column(*scope, *column, reference.position);
+  }
+  if (!reference.qualifier.empty()) throw_missing_table(reference);
+  for (const Scope* scope = this; scope != nullptr; scope = scope->parent) {
+    if (std::ranges::contains(scope->tables, reference.text, &ScopeTable::name))
+      throw_unsupported("a whole-row reference", reference.position);
+  }
+  throw_error_at(reference.position, ErrorCode::kUndefinedColumn, "column \"{}\" does not exist",
+                 reference.text);
+}
+
+Bound Scope::resolve_whole_row(const Expression& reference) {
+  const bool is_name = reference.kind == ExpressionKind::kColumn && reference.qualifier.empty();
+  if (!is_name && reference.kind != ExpressionKind::kStar) return nullptr;
+  for (const Scope* scope = this; is_name && scope != nullptr; scope = scope->parent) {
+    if (scope->has_column(reference.text)) return nullptr;
+  }
+  const std::string_view name = is_name ? reference.text : reference.qualifier;
+  for (Scope* scope = this; scope != nullptr; scope = scope->parent) {
+    const auto* table = std::ranges::find(scope->tables, name, &ScopeTable::name);
+    if (table == scope->tables.end()) continue;
+    if ((*table)->is_scalar) return nullptr;
+    (*table)->is_read = true;
+    return make_whole_row(*this, *scope, **table, reference.position);
+  }
+  return nullptr;
+}
+
+bool Scope::has_column(std::string_view name) const {
+  return std::ranges::any_of(tables, [&](const ScopeTable* table) {
+    return table->has_visible_columns &&
+           std::ranges::contains(table->columns, name, &ScopeColumn::name);
+  });
+}
+
+std::pair<std::vector<ScopeColumn>, Scope*> Scope::expand_star(const Expression& star) {
+  const auto is_named = [&](const ScopeTable* table) { return is_searched(table, star.qualifier); };
+  Scope* scope = this;
+  while (std::ranges::none_of(scope->tables, is_named)) {
+    if (star.qualifier.empty()) {
+      throw_error_at(star.position, ErrorCode::kSyntaxError,
+                     "SELECT * with no tables specified is not valid");
+    }
+    scope = scope->parent;
+    if (scope == nullptr) throw_missing_table(star);
+  }
+  std::vector<ScopeColumn> columns;
+  for (ScopeTable* table : scope->tables | std::views::filter(is_named)) {
+    table->is_read = true;
+    columns.insert(columns.end(), table->columns.begin(), table->columns.end());
+  }
+  return {std::move(columns), scope};
+}
+
+Bound Scope::use_column(Scope& owner, const ScopeColumn& column, std::uint32_t position) {
+  if (owner.clause == Clause::kLimit) {
+    throw_error_at(position, ErrorCode::kInvalidColumnReference,
+                   "argument of LIMIT or OFFSET must not contain variables");
+  }
+  binder.add_cost(column.value->node_count);
+  Bound value = column.value;
+  if (owner.clause <= Clause::kWindow) {
+    const Bound key = find_grouped_column(owner, value);
+    if (key == nullptr && !owner.ungrouped_column) owner.ungrouped_column = {column.name, position};
+    if (key != nullptr) value = key;
+  }
+  if (owner.query != query)
+    visit_columns(*value, [&](Bound reference) { add_outer_references({&reference, 1}); });
+  return value;
+}
+
+Bound Scope::find_group_key(Bound value) {
+  std::vector<Bound>& keys = query->group_keys;
+  if (keys.empty()) return nullptr;
+  if (value->kind == BoundKind::kGroupKey && value->source == query->source) return value;
+  const auto is_value = [&](Bound key) { return are_equal(*key, *value); };
+  binder.add_cost((keys.size() + dependent_columns.size()) / kComparisonsPerCostUnit);
+  const auto index =
+      static_cast<std::uint32_t>(std::ranges::find_if(keys, is_value) - keys.begin());
+  if (index == keys.size()) {
+    if (std::ranges::none_of(dependent_columns, is_value)) return nullptr;
+    keys.push_back(value);
+  }
+  return binder.arena.create_object(
+      BoundExpression{.kind = BoundKind::kGroupKey,
+                      .flags = {.is_variable = true},
+                      .type = value->type,
+                      .type_modifier = value->type_modifier,
+                      .node_count = value->node_count,
+                      .source = query->source,
+                      .index = index,
+                      .arguments = binder.arena.copy_range(std::array{keys[index]})});
+}
+
+void Scope::add_outer_references(std::span<const Bound> columns) {
+  for (const Bound column : columns) {
+    if (query == nullptr || column->source >= query->source) continue;
+    binder.add_cost(query->outer_references.size() / kComparisonsPerCostUnit);
+    const auto is_same = [&](Bound other) {
+      return other->source == column->source && other->index == column->index;
+    };
+    if (std::ranges::none_of(query->outer_references, is_same))
+      query->outer_references.push_back(column);
+  }
+}
+
+NamedQuery* Scope::find_named_query(std::string_view name) {
+  const auto found = std::ranges::find(named_queries, name, &NamedQuery::name);
+  if (found != named_queries.end()) return *found;
+  return parent != nullptr ? parent->find_named_query(name) : nullptr;
+}
+
+std::size_t Scope::count_enclosing_levels() const {
+  const std::size_t outer_count = parent != nullptr ? parent->count_enclosing_levels() : 0;
+  return outer_count + (clause != Clause::kFrom || !tables.empty() ? 1 : 0);
+}
+
+}  // namespace fenceline::dialect

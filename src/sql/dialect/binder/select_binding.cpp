@@ -1,0 +1,240 @@
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "sql/dialect/binder/binding.h"
+
+namespace fenceline::dialect {
+namespace {
+
+/// Binds a select list, and the clauses that can refer to its items by name or position.
+class SelectList {
+ public:
+  SelectList(std::span<const SelectItem> items, Scope& scope);
+
+  /// Binds an expression of GROUP BY, where an input column precedes an item of its name.
+  Bound bind_group_key(const Expression& expression, bool has_grouping_sets);
+  std::vector<BoundOutput> bind_items(UntypedOutputs untyped_outputs);
+  /// Binds ORDER BY, DISTINCT ON, OFFSET and LIMIT. The items must be the outputs of `scope.query`.
+  void bind_order_and_limits(const Query& query);
+
+ private:
+  struct Item {
+    /// Null for a column of a star.
+    const SelectItem* syntax;
+    std::uint32_t position;
+    /// Its value is null until the item is bound.
+    ScopeColumn column;
+    /// The scope that defines the column, if that is already bound but not yet grouped.
+    Scope* owner = nullptr;
+    bool is_group_key = false;
+  };
+
+  Item* find_item(const Expression& reference, std::string_view clause);
+  /// Returns the index of the output that `expression` denotes, which it adds if there is none.
+  std::size_t bind_sort_key(const Expression& expression, std::string_view clause);
+  void bind_distinct_on(std::span<const Expression> keys);
+  Bound bind_row_count(const std::optional<Expression>& expression, std::string_view keyword);
+
+  Scope& scope_;
+  absl::InlinedVector<Item, 16> items_;
+};
+
+SelectList::SelectList(std::span<const SelectItem> items, Scope& scope) : scope_(scope) {
+  for (const SelectItem& item : items) {
+    const Expression& expression = item.expression;
+    if (expression.kind != ExpressionKind::kStar) {
+      items_.push_back({&item, expression.position, {choose_column_name(item, scope.binder)}});
+    } else {
+      const auto [columns, owner] = scope.expand_star(expression);
+      for (const ScopeColumn& column : columns)
+        items_.push_back({nullptr, expression.position, column, owner});
+    }
+    if (items_.size() > kMaxResultColumnCount) {
+      throw_error(ErrorCode::kTooManyColumns, "target lists can have at most {} entries",
+                  kMaxResultColumnCount);
+    }
+  }
+}
+
+SelectList::Item* SelectList::find_item(const Expression& reference, std::string_view clause) {
+  using enum ExpressionKind;
+  if (reference.kind == kNumber || reference.kind == kString || reference.kind == kNull ||
+      reference.kind == kBoolean) {
+    int position = 0;
+    if (reference.kind != kNumber || !absl::SimpleAtoi(reference.text, &position)) {
+      throw_error_at(reference.position, ErrorCode::kSyntaxError, "non-integer constant in {}",
+                     clause);
+    }
+    if (position < 1 || position > std::ssize(items_)) {
+      throw_error_at(reference.position, ErrorCode::kInvalidColumnReference,
+                     "{} position {} is not in select list", clause, position);
+    }
+    return &items_[position - 1];
+  }
+  if (reference.kind != kColumn || !reference.qualifier.empty()) return nullptr;
+  scope_.binder.add_cost(items_.size() / 8);
+  Item* found = nullptr;
+  for (Item& item : items_) {
+    if (item.column.name != reference.text) continue;
+    if (found == nullptr) {
+      found = &item;
+    } else if (item.column.value == nullptr || found->column.value == nullptr ||
+               !are_equal(*item.column.value, *found->column.value)) {
+      throw_error_at(reference.position, ErrorCode::kAmbiguousColumn, "{} \"{}\" is ambiguous",
+                     clause, reference.text);
+    }
+  }
+  return found;
+}
+
+Bound SelectList::bind_group_key(const Expression& expression, bool has_grouping_sets) {
+  const ClauseGuard guard(scope_, Clause::kGroupBy);
+  const bool is_input_column =
+      expression.kind == ExpressionKind::kColumn && scope_.has_column(expression.text);
+  Item* item = is_input_column ? nullptr : find_item(expression, "GROUP BY");
+  if (item == nullptr) return resolve_unknown(scope_.binder, bind_expression(expression, scope_));
+  if (!std::exchange(item->is_group_key, true)) {
+    item->column.value =
+        item->syntax != nullptr
+            ? resolve_unknown(scope_.binder, bind_expression(item->syntax->expression, scope_))
+            : scope_.use_column(*item->owner, item->column, item->position);
+    item->owner = &scope_;
+  }
+  const auto is_same_key = [&](const Item& other) {
+    return other.is_group_key && are_equal(*other.column.value, *item->column.value);
+  };
+  if (has_grouping_sets && std::ranges::count_if(items_, is_same_key) > 1) {
+    throw_unsupported("grouping sets over two select items with one expression",
+                      expression.position);
+  }
+  return item->column.value;
+}
+
+std::vector<BoundOutput> SelectList::bind_items(UntypedOutputs untyped_outputs) {
+  Binder& binder = scope_.binder;
+  std::vector<BoundOutput> outputs;
+  outputs.reserve(items_.size());
+  for (auto& [syntax, position, column, owner, is_group_key] : items_) {
+    column.value = owner != nullptr ? scope_.use_column(*owner, column, position)
+                                    : bind_expression(syntax->expression, scope_);
+    if (syntax != nullptr && column.value->flags.has_subquery)
+      column.name = choose_column_name(*syntax, binder);
+    if (untyped_outputs == UntypedOutputs::kResolve)
+      column.value = resolve_unknown(binder, column.value);
+    outputs.push_back({binder.arena.copy_text(column.name), column.value});
+  }
+  return outputs;
+}
+
+std::size_t SelectList::bind_sort_key(const Expression& expression, std::string_view clause) {
+  std::vector<BoundOutput>& outputs = scope_.query->outputs;
+  if (const Item* item = find_item(expression, clause)) {
+    const auto index = static_cast<std::size_t>(item - items_.data());
+    outputs[index].expression = resolve_unknown(scope_.binder, outputs[index].expression);
+    return index;
+  }
+  const Bound key = resolve_unknown(scope_.binder, bind_expression(expression, scope_));
+  scope_.binder.add_cost(outputs.size() / 8);
+  const auto is_key = [&](const BoundOutput& output) {
+    return are_equal(*output.expression, *key);
+  };
+  const auto index = std::ranges::find_if(outputs, is_key) - outputs.begin();
+  if (index == std::ssize(outputs)) outputs.push_back({"", key});
+  return static_cast<std::size_t>(index);
+}
+
+void SelectList::bind_distinct_on(std::span<const Expression> keys) {
+  BoundQuery& bound = *scope_.query;
+  for (const Expression& key : keys) bound.distinct_on.push_back(bind_sort_key(key, "DISTINCT ON"));
+  scope_.binder.add_cost(keys.size() * bound.order_by.size() / 32);
+  const auto first_other = std::ranges::find_if(bound.order_by, [&](const OutputOrder& key) {
+    return !std::ranges::contains(bound.distinct_on, key.index);
+  });
+  const auto leads_order = [&](std::size_t index) {
+    return std::ranges::contains(bound.order_by.begin(), first_other, index, &OutputOrder::index);
+  };
+  if (first_other != bound.order_by.end() && !std::ranges::all_of(bound.distinct_on, leads_order)) {
+    throw_error(ErrorCode::kInvalidColumnReference,
+                "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+  }
+}
+
+Bound SelectList::bind_row_count(const std::optional<Expression>& expression,
+                                 std::string_view keyword) {
+  if (!expression) return nullptr;
+  return coerce_argument(scope_.binder, bind_in_clause(*expression, scope_, Clause::kLimit),
+                         kBigintType, keyword);
+}
+
+void SelectList::bind_order_and_limits(const Query& query) {
+  BoundQuery& bound = *scope_.query;
+  bound.column_count = bound.outputs.size();
+  const bool must_be_selected =
+      query.kind == QueryForm::kSelect && query.is_distinct && query.distinct_on.empty();
+  for (const SortItem& item : query.order_by) {
+    const std::size_t index = bind_sort_key(item.expression, "ORDER BY");
+    if (must_be_selected && index >= bound.column_count) {
+      throw_error_at(item.expression.position, ErrorCode::kInvalidColumnReference,
+                     "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+    bound.order_by.push_back({index, item.is_descending, item.has_nulls_first});
+  }
+  bind_distinct_on(query.distinct_on);
+  bound.offset = bind_row_count(query.offset, "OFFSET");
+  bound.limit = bind_row_count(query.limit, "LIMIT");
+  bound.keeps_ties = query.keeps_ties;
+  if (query.keeps_ties && query.limit && query.limit->kind == ExpressionKind::kNull) {
+    throw_error(ErrorCode::kInvalidRowCountInLimit,
+                "row count cannot be null in FETCH FIRST ... WITH TIES clause");
+  }
+}
+
+}  // namespace
+
+void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_outputs) {
+  BoundQuery& bound = *outer.query;
+  Scope scope = outer.make_child({}, Clause::kSelectList);
+  bound.from = bind_from(query.from, outer, scope.tables);
+  scope.windows = query.windows;
+  SelectList list(query.select_list, scope);
+  bound.where = bind_condition(query.where, scope, Clause::kWhere, "WHERE");
+  const bool has_grouping_sets = std::ranges::any_of(query.group_by, [](const GroupingItem& item) {
+    return item.kind != GroupingKind::kExpressions;
+  });
+  bind_group_by(query.group_by, scope,
+                [&](const Expression& key) { return list.bind_group_key(key, has_grouping_sets); });
+  bound.outputs = list.bind_items(query.is_distinct ? UntypedOutputs::kResolve : untyped_outputs);
+  bound.having = bind_condition(query.having, scope, Clause::kHaving, "HAVING");
+  list.bind_order_and_limits(query);
+  check_window_definitions(scope);
+  bound.is_grouped = !bound.aggregates.empty() || !query.group_by.empty() || query.having;
+  if (bound.is_grouped && scope.ungrouped_column) {
+    const auto& [name, position] = *scope.ungrouped_column;
+    throw_error_at(
+        position, ErrorCode::kGroupingError,
+        "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
+        name);
+  }
+}
+
+void bind_result_clauses(const Query& query, std::span<const BoundOutput> columns, Scope& outer) {
+  for (const SortItem& item : query.order_by) {
+    if (query.kind != QueryForm::kValues && !item.expression.arguments.empty()) {
+      throw_unsupported("an expression in the ORDER BY of a set operation",
+                        item.expression.position);
+    }
+  }
+  Scope scope =
+      outer.make_child(std::array{make_table(outer.binder, outer.query->source, columns)});
+  const SelectItem star{{ExpressionKind::kStar}};
+  SelectList list({&star, 1}, scope);
+  outer.query->outputs = list.bind_items(UntypedOutputs::kResolve);
+  list.bind_order_and_limits(query);
+}
+
+std::vector<BoundOutput> bind_returning(std::span<const SelectItem> items, Scope& scope) {
+  return SelectList(items, scope).bind_items(UntypedOutputs::kResolve);
+}
+
+}  // namespace fenceline::dialect

@@ -1,0 +1,87 @@
+#include "sql/dialect/binder/statement_binding.h"
+
+#include <algorithm>
+
+#include "sql/dialect/binder/binding.h"
+#include "sql/dialect/parser/grammar.h"
+
+namespace fenceline::dialect {
+namespace {
+
+void collect_items(std::span<const FromItem> from, std::vector<const FromItem*>& items) {
+  for (const FromItem& item : from)
+    item.kind == FromKind::kJoin ? collect_items(item.join_inputs, items) : items.push_back(&item);
+}
+
+/// Resolves the table that FOR UPDATE locks, as the target of the statement. `names` follow OF.
+void resolve_locked_table(const Query& query, NameList names, Binder& binder) {
+  if (query.kind != QueryForm::kSelect || query.is_distinct || binder.statement.query->is_grouped)
+    throw_unsupported("a row locking clause with DISTINCT, grouping or a set operation");
+  std::vector<const FromItem*> items;
+  collect_items(query.from, items);
+  if (names.size() == 1) {
+    std::erase_if(items, [&](const FromItem* item) {
+      return (item->alias.empty() ? item->name : item->alias) != names[0];
+    });
+    if (items.empty()) {
+      throw_error(ErrorCode::kUndefinedTable,
+                  "relation \"{}\" in a row locking clause not found in FROM clause", names[0]);
+    }
+  }
+  if (names.size() > 1 || items.size() != 1 || items[0]->kind != FromKind::kTable ||
+      std::ranges::contains(query.with.tables, items[0]->name, &CommonTable::name)) {
+    throw_unsupported("a row locking clause on anything but one table");
+  }
+  resolve_relation(binder, *items[0], RelationUse::kUpdate);
+  binder.statement.locks_rows = true;
+}
+
+void check_result_types(const BoundStatement& statement) {
+  for (const BoundOutput& output : statement.get_outputs()) {
+    const DataType& type = output.expression->type;
+    if (type.id == TypeId::kRecord || (type.is_array && is_catalog_type(type)))
+      throw_unsupported(fmt::format("a result of type {}", type));
+  }
+}
+
+void bind_text(std::string_view sql, const BindingContext& context, BoundStatement& bound) {
+  Arena scratch;
+  const Statement syntax = parse_statement(sql, scratch);
+  bound.kind = syntax.kind;
+  bound.explain_mode = syntax.explain_mode;
+  bound.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());
+  Binder binder{context, bound, scratch};
+  Scope scope{binder};
+  if (syntax.kind != RelationUse::kSelect) {
+    bound.change = bind_change(syntax, scope);
+  } else {
+    bound.query = bind_query(syntax.query, scope);
+    if (syntax.locked_tables) resolve_locked_table(syntax.query, *syntax.locked_tables, binder);
+    if (bound.query->column_count == 0) throw_unsupported("a result without columns");
+  }
+  check_result_types(bound);
+  if (bound.explain_mode == ExplainMode::kAnalyze && bound.kind != RelationUse::kSelect)
+    throw_error(ErrorCode::kFeatureNotSupported, "EXPLAIN ANALYZE is supported only for SELECT");
+  const auto untyped = std::ranges::find_if(bound.parameter_types, is_unknown);
+  if (untyped != bound.parameter_types.end()) {
+    throw_error(ErrorCode::kIndeterminateDatatype, "could not determine data type of parameter ${}",
+                untyped - bound.parameter_types.begin() + 1);
+  }
+}
+
+}  // namespace
+
+Status check_query_syntax(std::string_view sql) {
+  Arena arena;
+  return catch_errors(sql, [&] { parse_statement(sql, arena); });
+}
+
+Result<std::shared_ptr<const BoundStatement>> bind_statement(std::string_view sql,
+                                                             const BindingContext& context) {
+  auto bound = std::make_shared<BoundStatement>();
+  bound->text = bound->arena.copy_text(sql);
+  RETURN_IF_ERROR(catch_errors(sql, [&] { bind_text(sql, context, *bound); }));
+  return bound;
+}
+
+}  // namespace fenceline::dialect

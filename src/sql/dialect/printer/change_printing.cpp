@@ -1,0 +1,254 @@
+#include <algorithm>
+#include <ranges>
+
+#include "sql/dialect/printer/printer.h"
+
+namespace fenceline::dialect {
+namespace {
+
+using Row = std::vector<TypedSql>;
+
+/// A condition that holds if `number` is 1, and otherwise throws kCardinalityViolation.
+std::string make_first_change_check(std::string_view number, std::string_view command) {
+  const Error error{ErrorCode::kCardinalityViolation,
+                    fmt::format("{} command cannot affect row a second time", command)};
+  return fmt::format("({} = -1)", make_minimum_check({fmt::format("-{}", number)}, -1, error));
+}
+
+/// Prints a row change as a SELECT of the columns that `TranslatedStatement::duckdb_sql` lists.
+class ChangePrinter {
+ public:
+  ChangePrinter(const BoundChange& change, Printer& printer) : change_(change), printer_(printer) {
+    visit_sources(change.from, [&](const BoundFrom& item) { add_live_source(item.source); });
+  }
+
+  PrintedQuery print_statement() {
+    const RelationUse kind = printer_.statement.kind;
+    kind == RelationUse::kInsert  ? print_insert()
+    : kind == RelationUse::kMerge ? print_merge()
+                                  : print_update_or_delete();
+    if (change_.on_conflict) resolve_conflicts(*change_.on_conflict);
+    Row returned;
+    if (!change_.returning.empty()) {
+      // RETURNING reads the result of an inner query, so that a volatile value is computed once.
+      nest_source();
+      if (kind != RelationUse::kDelete) printer_.sources[change_.new_source].columns = new_row_;
+      for (const BoundOutput& output : change_.returning)
+        returned.push_back(print_expression(output.expression, printer_));
+    }
+    Row columns = row_id_;
+    columns.insert(columns.end(), new_row_.begin(), new_row_.end());
+    columns.insert(columns.end(), returned.begin(), returned.end());
+    std::string sql = select_columns(std::move(columns)).sql;
+    if (!row_number_.empty()) sql += " ORDER BY " + row_number_[0].sql;
+    return {std::move(sql), std::move(returned)};
+  }
+
+ private:
+  void add_live_source(SourceId source) { live_rows_.push_back(&printer_.sources[source].columns); }
+  const Row& get_stored_row() const { return printer_.sources[change_.target->source].columns; }
+
+  PrintedQuery select_columns(Row columns) const {
+    return {
+        fmt::format("SELECT {}{} FROM {}", distinct_sql_, format_select_list(columns), source_sql_),
+        std::move(columns)};
+  }
+
+  /// Moves the source into an inner query, which computes each column of `live_rows_` once.
+  void nest_source() {
+    Row columns;
+    for (const Row* row : live_rows_) columns.insert(columns.end(), row->begin(), row->end());
+    const PrintedSource source = make_source(select_columns(std::move(columns)), printer_);
+    auto nested = source.columns.begin();
+    for (Row* row : live_rows_) {
+      for (TypedSql& column : *row) column = *nested++;
+    }
+    distinct_sql_.clear();
+    source_sql_ = source.sql;
+  }
+
+  /// Returns the scan of the target, and sets `row_id_`.
+  std::string print_target() {
+    std::string sql = print_from({&change_.target, 1}, printer_);
+    add_live_source(change_.target->source);
+    row_id_ = {make_sql(kBigintType, "{}.rowid", printer_.sources[change_.target->source].alias)};
+    return sql;
+  }
+
+  void print_insert() {
+    const BoundFrom& item = *change_.from[0];
+    PrintedSource& source = printer_.sources[item.source];
+    source = make_source(print_query(*item.subquery, printer_), printer_);
+    source_sql_ = std::move(source.sql);
+    new_row_ = print_expressions(change_.actions[0].new_row, printer_);
+    source.columns.clear();
+  }
+
+  /// Evaluates the subquery of `SET (a, b) = (SELECT ...)` once for each row.
+  void print_assigned_subquery(const BoundFrom& item) {
+    const PrintedSource result = make_source(print_query(*item.subquery, printer_), printer_);
+    std::vector<std::string> members;
+    for (const TypedSql& field : result.columns)
+      members.push_back(fmt::format("f{} := {}", members.size(), field.sql));
+    Row& fields = printer_.sources[item.source].columns;
+    fields = {make_sql(kTextType, "(SELECT struct_pack({}) FROM {})", fmt::join(members, ", "),
+                       result.sql)};
+    add_live_source(item.source);
+    nest_source();
+    const std::string packed = std::exchange(fields, {})[0].sql;
+    for (const TypedSql& field : result.columns) {
+      fields.push_back(make_duckdb_cast(
+          fmt::format("struct_extract({}, 'f{}')", packed, fields.size()), field.type));
+    }
+  }
+
+  void print_update_or_delete() {
+    source_sql_ = print_target();
+    if (!change_.from.empty()) {
+      distinct_sql_ = fmt::format("DISTINCT ON ({}) ", row_id_[0].sql);
+      source_sql_ += ", " + print_from(change_.from, printer_);
+    }
+    source_sql_ += print_condition("WHERE", change_.where, printer_);
+    for (const BoundFrom* item : change_.assigned_subqueries) print_assigned_subquery(*item);
+    new_row_ = print_expressions(change_.actions[0].new_row, printer_);
+  }
+
+  /// Returns the columns of `row` that are in the primary key, with commas between them.
+  std::string format_key(const Row& row) const {
+    std::vector<std::string_view> key;
+    for (const auto& [column, value] : std::views::zip(change_.target->relation->columns, row)) {
+      if (column.is_in_primary_key) key.emplace_back(value.sql);
+    }
+    return fmt::format("{}", fmt::join(key, ", "));
+  }
+
+  /// Returns a condition with which the scan of the target can prune by its column `index`.
+  std::string restrict_to_proposed_values(std::size_t index) {
+    const Bound value = change_.actions[0].new_row[index];
+    const auto& rows = change_.from[0]->subquery->rows;
+    if (value->kind != BoundKind::kColumn || rows.empty()) return "";
+    std::vector<std::string> constants;
+    for (const std::span<const Bound> row : rows) {
+      if (row[value->index]->flags.is_variable) return "";
+      constants.push_back(print_expression(row[value->index], printer_).sql);
+    }
+    return fmt::format(" AND {} IN ({})", get_stored_row()[index].sql, fmt::join(constants, ", "));
+  }
+
+  /// Joins the proposed rows with the stored ones. The table is locked, so none can appear later.
+  /// Returns the number of each row among those with its key, in the order of their insertion.
+  std::string join_proposed_rows() {
+    row_number_ = {{"row_number() OVER ()", kBigintType}};
+    nest_source();
+    choice_ = {make_sql(kBigintType, "row_number() OVER (PARTITION BY {} ORDER BY {})",
+                        format_key(new_row_), row_number_[0].sql)};
+    nest_source();
+    // Clients match the returned rows to the proposed ones by position, and the join reorders them.
+    if (change_.returning.empty()) row_number_.clear();
+    printer_.sources[change_.excluded_source].columns = new_row_;
+    source_sql_ += fmt::format(" LEFT JOIN {} ON true", print_target());
+    for (std::size_t index = 0; index < new_row_.size(); ++index) {
+      if (!change_.target->relation->columns[index].is_in_primary_key) continue;
+      source_sql_ += fmt::format(" AND {} = {}{}", get_stored_row()[index].sql, new_row_[index].sql,
+                                 restrict_to_proposed_values(index));
+    }
+    return std::exchange(choice_, {})[0].sql;
+  }
+
+  void resolve_conflicts(const BoundAction& action) {
+    std::string number = join_proposed_rows();
+    const std::string is_new = fmt::format("{} IS NULL", row_id_[0].sql);
+    if (!action.kind) {
+      source_sql_ += fmt::format(" WHERE {} AND {} = 1", is_new, number);
+      return row_id_.clear();
+    }
+    if (action.condition != nullptr) {
+      // Among the rows with one key, those before the first that passes it change nothing.
+      number = fmt::format(
+          "({0} + 1 - min(CASE WHEN {1} THEN {0} WHEN {2} THEN {0} END) OVER (PARTITION BY {3}))",
+          number, is_new, print_expression(action.condition, printer_).sql, format_key(new_row_));
+    }
+    source_sql_ += fmt::format(" {} {}", action.condition != nullptr ? "QUALIFY" : "WHERE",
+                               make_first_change_check(number, "ON CONFLICT DO UPDATE"));
+    for (const auto& [column, updated] : std::views::zip(new_row_, action.new_row)) {
+      column = make_sql(column.type, "CASE WHEN {} THEN {} ELSE {} END", is_new, column.sql,
+                        print_expression(updated, printer_).sql);
+    }
+  }
+
+  /// Joins the source with the target, and sets `choice_` to the index of each row's action, or to
+  /// NULL if that changes nothing.
+  void choose_merge_actions() {
+    const auto has_action = [&](MergeMatch match) {
+      return std::ranges::contains(change_.actions, match, &BoundAction::match);
+    };
+    const bool keeps_source = has_action(MergeMatch::kSourceOnly);
+    const std::string_view kind = has_action(MergeMatch::kTargetOnly)
+                                      ? (keeps_source ? "FULL" : "LEFT")
+                                      : (keeps_source ? "RIGHT" : "INNER");
+    const std::string target = print_target();
+    const std::string source = print_from(change_.from, printer_);
+    // Its column is NULL where a row of the target has no source row.
+    const PrintedSource marker = make_source({"SELECT true", {{"", kBooleanType}}}, printer_);
+    source_sql_ = fmt::format("{} {} JOIN ({} CROSS JOIN {}){}", target, kind, source, marker.sql,
+                              print_condition("ON", change_.where, printer_));
+    std::string branches;
+    for (const auto& [index, action] : std::views::enumerate(change_.actions)) {
+      branches +=
+          fmt::format(" WHEN {} IS {}NULL AND {} IS {}NULL{} THEN {}", row_id_[0].sql,
+                      action.match == MergeMatch::kSourceOnly ? "" : "NOT ", marker.columns[0].sql,
+                      action.match == MergeMatch::kTargetOnly ? "" : "NOT ",
+                      print_condition("AND", action.condition, printer_),
+                      action.kind ? std::to_string(index) : "NULL");
+    }
+    choice_ = {make_sql(kIntegerType, "CASE{} END", branches)};
+    nest_source();
+  }
+
+  void print_merge() {
+    choose_merge_actions();
+    const std::string& choice = choice_[0].sql;
+    // The last column says whether there is a new row.
+    new_row_ = get_stored_row();
+    new_row_.push_back({"false", kBooleanType});
+    for (const auto& [index, action] : std::views::enumerate(change_.actions)) {
+      if (action.new_row.empty()) continue;
+      Row replacements = print_expressions(action.new_row, printer_);
+      replacements.push_back({"true", kBooleanType});
+      for (const auto& [column, replacement] : std::views::zip(new_row_, replacements)) {
+        column = make_sql(column.type, "CASE WHEN {} = {} THEN {} ELSE {} END", choice, index,
+                          replacement.sql, column.sql);
+        printer_.count_printed_bytes(column.sql.size());
+      }
+    }
+    const std::string number = fmt::format("row_number() OVER (PARTITION BY {})", row_id_[0].sql);
+    source_sql_ +=
+        fmt::format(" WHERE {} IS NOT NULL QUALIFY CASE WHEN {} IS NULL THEN true ELSE {} END",
+                    choice, row_id_[0].sql, make_first_change_check(number, "MERGE"));
+  }
+
+  const BoundChange& change_;
+  Printer& printer_;
+  std::string distinct_sql_;
+  /// From FROM on.
+  std::string source_sql_;
+  Row new_row_;
+  /// Each of these has one column or none: the replaced row, the order of RETURNING, and the value
+  /// that decides what happens to a row.
+  Row row_id_;
+  Row row_number_;
+  Row choice_;
+  /// The columns that later expressions can read.
+  std::vector<Row*> live_rows_{&row_id_, &new_row_, &row_number_, &choice_};
+};
+
+}  // namespace
+
+PrintedQuery print_change(const BoundChange& change, Printer& printer) {
+  const std::string with = print_with(change.with, 0, printer);
+  PrintedQuery result = ChangePrinter(change, printer).print_statement();
+  result.sql.insert(0, with);
+  return result;
+}
+
+}  // namespace fenceline::dialect

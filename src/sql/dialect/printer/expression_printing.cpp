@@ -1,0 +1,145 @@
+#include <algorithm>
+
+#include "sql/dialect/printer/printer.h"
+
+namespace fenceline::dialect {
+namespace {
+
+using enum BoundKind;
+
+TypedSql print_constant(const BoundExpression& node) {
+  if (node.type != kNumericType) return make_constant(node.type, *node.value);
+  if (is_null(*node.value)) return make_constant(make_decimal_type(1, 0), Null());
+  return make_numeric_constant(std::get<std::string>(*node.value));
+}
+
+TypedSql print_cast(const BoundExpression& node, Printer& printer) {
+  TypedSql value = print_expression(node.arguments[0], printer);
+  return node.type == kNumericType ? convert_to_numeric(std::move(value))
+                                   : convert(std::move(value), node.type, node.cast_context);
+}
+
+TypedSql print_array(const BoundExpression& node, Printer& printer) {
+  if (node.subquery == nullptr) {
+    std::vector<TypedSql> elements = print_expressions(node.arguments, printer);
+    const DataType type =
+        elements.empty() ? node.type : get_array_type(unify_representations(elements));
+    return make_duckdb_cast(fmt::format("[{}]", fmt::join(get_sql_list(elements), ", ")), type);
+  }
+  // DuckDB applies only an ORDER BY of the subquery itself to the elements.
+  PrintedQuery query =
+      print_query(*node.subquery, printer,
+                  node.subquery->order_by.empty() ? QueryUse::kOrderedRows : QueryUse::kRows);
+  if (!query.order.empty()) {
+    const PrintedSource source = make_source(query, printer);
+    query = select_from(source.columns, source.sql + format_order_by(source.row_order));
+  }
+  return make_sql(get_array_type(query.columns[0].type), "ARRAY({})", query.sql);
+}
+
+TypedSql print_grouping(const BoundExpression& node, const QueryLevel& level) {
+  std::vector<std::string_view> keys;
+  for (const Bound key : node.arguments) keys.emplace_back(level.group_keys[key->index]);
+  // In a correlated subquery without input rows, DuckDB gives NULL for the empty grouping set.
+  return make_duckdb_cast(fmt::format("coalesce(GROUPING({}), {})", fmt::join(keys, ", "),
+                                      (std::int64_t{1} << keys.size()) - 1),
+                          kIntegerType);
+}
+
+TypedSql print_unnest(const BoundExpression& node, Printer& printer) {
+  const TypedSql array = print_expression(node.arguments[0], printer);
+  ++printer.sequence_count;
+  if (!array.is_volatile) printer.level->expanded_arrays.push_back(array.sql);
+  return make_sql(get_element_type(array.type), "unnest({})", array.sql);
+}
+
+TypedSql print_by_kind(const BoundExpression& node, Printer& printer) {
+  switch (node.kind) {
+    case kConstant:
+      return print_constant(node);
+    case kParameter:
+      return make_duckdb_cast(fmt::format("${}", node.index + 1),
+                              printer.statement.parameter_types[node.index]);
+    case kColumn:
+    case kGroupKey:
+      return printer.sources[node.source].columns[node.index];
+    case kCast:
+      return print_cast(node, printer);
+    case kCall:
+      return print_call(node, printer);
+    case kGenericCall:
+      return print_generic_call(node, printer);
+    case kCase:
+      return print_case(node, printer);
+    case kCoalesce:
+      return print_coalesce(node, printer);
+    case kArray:
+      return print_array(node, printer);
+    case kLet:
+      return evaluate_once(print_expression(node.arguments[0], printer), [&](TypedSql variable) {
+        printer.sources[node.source].columns = {std::move(variable)};
+        return print_expression(node.arguments[1], printer);
+      });
+    case kSubquery: {
+      if (!node.arguments.empty()) return print_predicate(node, printer);
+      const PrintedQuery query = print_query(*node.subquery, printer, QueryUse::kScalar);
+      return make_sql(query.columns[0].type, "({})", query.sql);
+    }
+    case kAggregate:
+      return print_aggregate(node, printer);
+    case kWindowCall:
+      return print_window_call(node, printer);
+    case kGrouping:
+      return print_grouping(node, *printer.level);
+    case kUnnest:
+      return print_unnest(node, printer);
+    default:
+      return print_predicate(node, printer);
+  }
+}
+
+}  // namespace
+
+void Printer::count_printed_bytes(std::size_t byte_count) {
+  // A byte is counted once for every construct that contains it.
+  constexpr std::size_t kUsualNestingDepth = 8;
+  check_sql_length(byte_count, max_sql_length);
+  check_sql_length((printed_byte_count += byte_count) / kUsualNestingDepth, max_total_length);
+  check_statement_limits();
+}
+
+std::optional<TypedSql> Printer::make_unique_call_condition(const BoundExpression& call) const {
+  if (!call.flags.is_volatile) return std::nullopt;
+  std::vector<Bound>& calls = level->volatile_calls;
+  if (level->is_in_sort_key &&
+      std::ranges::any_of(calls, [&](Bound other) { return are_equal(*other, call); })) {
+    throw_unsupported("a sort key that repeats a volatile aggregate or window call", call.position);
+  }
+  calls.push_back(&call);
+  if (calls.size() == 1) return std::nullopt;
+  return make_sql(kBooleanType, "(CAST(pg_opaque_true() AS INTEGER) < {})", calls.size());
+}
+
+TypedSql print_expression(Bound expression, Printer& printer) {
+  TypedSql value = print_by_kind(*expression, printer);
+  value.is_constant = !expression->flags.is_variable;
+  value.is_volatile = expression->flags.is_volatile;
+  if (expression->subquery != nullptr && value.is_volatile) ++printer.volatile_subquery_count;
+  printer.count_printed_bytes(value.sql.size());
+  return value;
+}
+
+std::vector<TypedSql> print_expressions(std::span<const Bound> expressions, Printer& printer) {
+  std::vector<TypedSql> values;
+  values.reserve(expressions.size());
+  for (const Bound expression : expressions)
+    values.push_back(print_expression(expression, printer));
+  return values;
+}
+
+std::string print_condition(std::string_view keyword, Bound condition, Printer& printer) {
+  if (condition == nullptr) return "";
+  return fmt::format(" {} {}", keyword, print_expression(condition, printer).sql);
+}
+
+}  // namespace fenceline::dialect

@@ -1,0 +1,196 @@
+#include <algorithm>
+#include <array>
+
+#include "sql/dialect/printer/printer.h"
+
+namespace fenceline::dialect {
+namespace {
+
+/// Gives `item.sql`, which is a FROM item, a new alias.
+PrintedSource add_alias(const PrintedQuery& item, Printer& printer) {
+  PrintedSource source{.alias = printer.make_alias()};
+  std::string names = "c0";
+  for (std::size_t index = 0; index < item.columns.size(); ++index) {
+    if (index > 0) names += fmt::format(", c{}", index);
+    source.columns.push_back(make_sql(item.columns[index].type, "{}.c{}", source.alias, index));
+  }
+  printer.count_printed_bytes(item.sql.size() + item.columns.size() * sizeof(TypedSql));
+  for (const auto& [index, is_descending, has_nulls_first] : item.order) {
+    source.row_order.push_back(
+        {fmt::format("{}.c{}", source.alias, index), is_descending, has_nulls_first});
+  }
+  source.sql = fmt::format("{} AS {}({})", item.sql, source.alias, names);
+  return source;
+}
+
+/// DuckDB's table function streams the series, which may therefore have any length.
+PrintedQuery print_integer_series(const BoundExpression& call, bool is_correlated,
+                                  Printer& printer) {
+  std::vector<std::string> arguments(3, "1");
+  for (std::size_t index = 0; index < call.arguments.size(); ++index)
+    arguments[index] = convert(print_expression(call.arguments[index], printer), kBigintType).sql;
+  // With a negative step, the complements of the elements ascend.
+  const std::string sort_key =
+      call.arguments.size() < 3
+          ? "series.element"
+          : fmt::format("CASE WHEN {} < 0 THEN ~series.element ELSE series.element END",
+                        arguments[2]);
+  const TypedSql element = make_duckdb_cast("series.element", get_element_type(call.type));
+  return {
+      fmt::format("SELECT {}{} FROM generate_series({}, {}, pg_check_step({})) AS series(element)",
+                  element.sql, is_correlated ? format_hidden_column(sort_key, 1) : "", arguments[0],
+                  arguments[1], arguments[2]),
+      {element}};
+}
+
+/// Returns a SELECT of the rows of set-returning functions, and then their ordinals if needed.
+PrintedQuery print_arrays(const BoundFrom& item, bool needs_ordinals, Printer& printer) {
+  std::vector<TypedSql> arrays;
+  std::vector<TypedSql> columns;
+  for (const Bound function : item.functions) {
+    const TypedSql& array = arrays.emplace_back(print_expression(function->arguments[0], printer));
+    if (item.has_ordinality && array.is_volatile)
+      throw_unsupported("WITH ORDINALITY of a volatile function");
+    columns.push_back(make_sql(get_element_type(array.type), "unnest({})", array.sql));
+  }
+  std::string sql = "SELECT " + format_select_list(columns);
+  if (needs_ordinals) {
+    sql += format_hidden_column(fmt::format("unnest(range(1, greatest(len({})) + 1))",
+                                            fmt::join(get_sql_list(arrays), "), len(")),
+                                arrays.size());
+  }
+  return {std::move(sql), std::move(columns)};
+}
+
+PrintedQuery print_function(const BoundFrom& item, Printer& printer) {
+  bool is_correlated = false;
+  for (const Bound function : item.functions)
+    visit_columns(*function, [&](Bound) { is_correlated = true; });
+  // DuckDB calls it once for each distinct value of its parameters, so rows would share a result.
+  if (is_correlated && std::ranges::any_of(item.functions, [](Bound function) {
+        return function->flags.is_volatile;
+      })) {
+    throw_unsupported("a volatile function in a correlated FROM item");
+  }
+  const Bound first = item.functions[0];
+  PrintedQuery query;
+  if (first->kind != BoundKind::kUnnest) {
+    query.columns = {print_expression(first, printer)};
+    query.sql = fmt::format("SELECT {}, CAST(1 AS BIGINT)", query.columns[0].sql);
+  } else {
+    ++printer.sequence_count;
+    const BoundExpression& call = *first->arguments[0];
+    query = call.name == "generate_series" && is_integer(first->type) && !item.has_ordinality
+                ? print_integer_series(call, is_correlated, printer)
+                : print_arrays(item, item.has_ordinality || is_correlated, printer);
+    // DuckDB keeps the order of the rows unless the function is correlated.
+    if (is_correlated) query.order = {{item.functions.size()}};
+  }
+  if (item.has_ordinality) query.columns.push_back({"", kBigintType});
+  return query;
+}
+
+/// Whether a LEFT JOIN of DuckDB accepts `term`: it has no subquery, reads only the source `right`,
+/// or is a comparison whose subqueries read one input. It disregards sources before `first_source`.
+bool is_native_join_term(const BoundExpression& term, SourceId first_source, SourceId right) {
+  if (!term.flags.has_subquery) return true;
+  bool reads_left = false;
+  const auto is_left = [&](Bound column) {
+    return column->source >= first_source && column->source != right;
+  };
+  visit_columns(term, [&](Bound column) { reads_left |= is_left(column); });
+  bool subquery_reads_left = false;
+  bool subquery_reads_right = false;
+  const auto visit_subqueries = [&](this const auto& self, Bound node) -> void {
+    visit_operands(*node, self);
+    if (node->subquery == nullptr) return;
+    const std::vector<Bound>& columns = node->subquery->outer_references;
+    subquery_reads_left |= std::ranges::any_of(columns, is_left);
+    subquery_reads_right |= std::ranges::contains(columns, right, &BoundExpression::source);
+  };
+  visit_subqueries(&term);
+  return !reads_left ||
+         (term.kind == BoundKind::kComparison && !(subquery_reads_left && subquery_reads_right));
+}
+
+std::string print_item(const BoundFrom& item, Printer& printer);
+
+std::string print_join(const BoundFrom& join, Printer& printer) {
+  constexpr std::array<std::string_view, 4> kKeywords = {"INNER", "LEFT", "RIGHT", "FULL"};
+  const std::string left = print_item(*join.left, printer);
+  std::string right = print_item(*join.right, printer);
+  std::string condition =
+      join.condition != nullptr ? print_expression(join.condition, printer).sql : "true";
+  const BoundFrom* first = &join;
+  while (first->kind == BoundFromKind::kJoin) first = first->left;
+  const auto is_native = [&](Bound term) {
+    return is_native_join_term(*term, first->source, join.right->source);
+  };
+  // DuckDB's outer joins accept few conditions on a LATERAL item. A filter within one may be
+  // any condition, but is slower.
+  if (join.join_kind == JoinKind::kLeft && join.right->kind != BoundFromKind::kJoin &&
+      (join.right->is_lateral || !std::ranges::all_of(get_conjuncts(join.condition), is_native))) {
+    right =
+        fmt::format("(SELECT * FROM {} WHERE {}) AS {}", right, std::exchange(condition, "true"),
+                    printer.sources[join.right->source].alias);
+  }
+  return fmt::format("({} {} JOIN {} ON {})", left, kKeywords[std::to_underlying(join.join_kind)],
+                     right, condition);
+}
+
+PrintedSource print_source(const BoundFrom& item, Printer& printer) {
+  if (item.kind == BoundFromKind::kSubquery)
+    return make_source(print_query(*item.subquery, printer, QueryUse::kOrderedRows), printer);
+  if (item.kind == BoundFromKind::kFunction)
+    return make_source(print_function(item, printer), printer);
+  if (item.kind == BoundFromKind::kCommonTable)
+    return add_alias(printer.common_tables.at(item.common_table->id), printer);
+  PrintedQuery scan{item.relation->duckdb_sql};
+  for (const RelationColumn& column : item.relation->columns)
+    scan.columns.push_back({"", column.type});
+  return add_alias(scan, printer);
+}
+
+std::string print_item(const BoundFrom& item, Printer& printer) {
+  if (item.kind == BoundFromKind::kJoin) return print_join(item, printer);
+  return std::move((printer.sources[item.source] = print_source(item, printer)).sql);
+}
+
+}  // namespace
+
+std::string print_from(std::span<const BoundFrom* const> items, Printer& printer) {
+  std::string sql;
+  for (const BoundFrom* item : items) sql += (sql.empty() ? "" : ", ") + print_item(*item, printer);
+  return sql;
+}
+
+PrintedSource make_source(const PrintedQuery& query, Printer& printer) {
+  return add_alias({fmt::format("({})", query.sql), query.columns, query.order}, printer);
+}
+
+void visit_sources(std::span<const BoundFrom* const> items,
+                   absl::FunctionRef<void(const BoundFrom&)> visit) {
+  for (const BoundFrom* item : items) {
+    item->kind == BoundFromKind::kJoin ? visit_sources(std::array{item->left, item->right}, visit)
+                                       : visit(*item);
+  }
+}
+
+std::vector<SortKey> get_input_order(const Printer& printer) {
+  std::vector<SortKey> keys;
+  std::size_t key_count = 0;
+  visit_sources(printer.level->query.from, [&](const BoundFrom& item) {
+    const PrintedSource& source = printer.sources[item.source];
+    for (std::size_t index = 0; item.relation != nullptr && index < source.columns.size();
+         ++index) {
+      if (item.relation->columns[index].is_in_primary_key)
+        keys.push_back({source.columns[index].sql});
+    }
+    keys.insert(keys.end(), source.row_order.begin(), source.row_order.end());
+    if (!source.row_order.empty()) key_count = keys.size();
+  });
+  keys.resize(key_count);
+  return keys;
+}
+
+}  // namespace fenceline::dialect

@@ -1,0 +1,124 @@
+#include "sql/dialect/printer/comparison.h"
+#include "sql/dialect/printer/printer.h"
+
+namespace fenceline::dialect {
+namespace {
+
+using enum BoundKind;
+
+/// Prints the kComparison `node` with the operator `name`.
+TypedSql print_comparison(std::string_view name, const BoundExpression& node, Printer& printer) {
+  const auto print_operand = [&](Bound operand, Bound other) {
+    // A date column stays one, so that the scan can prune with it.
+    const Bound source = strip_implicit_cast(operand);
+    const bool is_date_column = has_id(source->type, TypeId::kDate) && source->flags.is_variable &&
+                                !other->flags.is_variable;
+    return print_expression(is_date_column ? source : operand, printer);
+  };
+  TypedSql left = print_operand(node.arguments[0], node.arguments[1]);
+  return make_comparison(name, std::move(left),
+                         print_operand(node.arguments[1], node.arguments[0]));
+}
+
+/// For a comparison of rows that is not printed so as to evaluate `condition` once for each row.
+void reject_volatile(Bound condition) {
+  if (condition->flags.is_volatile)
+    throw_unsupported("a volatile function in this comparison of rows", condition->position);
+}
+
+TypedSql print_row_comparison(const BoundExpression& node, Printer& printer) {
+  const std::string strict(node.name.substr(0, 1));
+  TypedSql result = print_expression(node.arguments.back(), printer);
+  for (std::size_t index = node.arguments.size() - 1; index-- > 0;) {
+    const Bound fields = node.arguments[index];
+    reject_volatile(fields);
+    // The bound on the first field stands alone, so that the scan can prune with it.
+    result = make_sql(kBooleanType, "({} AND ({} OR CASE WHEN {} THEN {} END))",
+                      print_comparison(strict + "=", *fields, printer).sql,
+                      print_comparison(strict, *fields, printer).sql,
+                      print_comparison("=", *fields, printer).sql, result.sql);
+  }
+  return result;
+}
+
+std::vector<TypedSql> print_keys(const BoundExpression& node, Printer& printer) {
+  return make_comparison_keys(print_expressions(node.arguments, printer));
+}
+
+/// Prints a kAny, kAll or kSubquery whose argument reads the rows of its subquery.
+TypedSql compare_with_subquery(const BoundExpression& node, Printer& printer) {
+  const PrintedSource& source = printer.sources[node.source] =
+      make_source(print_query(*node.subquery, printer), printer);
+  const Bound condition = node.arguments[0];
+  const bool is_any = node.kind == kAny;
+  if (node.kind != kSubquery && condition->kind == kComparison) {
+    const std::vector<TypedSql> keys = print_keys(*condition, printer);
+    return make_sql(kBooleanType, "({} {} {} (SELECT {} FROM {}))", keys[0].sql, condition->name,
+                    is_any ? "ANY" : "ALL", keys[1].sql, source.sql);
+  }
+  reject_volatile(condition);
+  const std::string test = print_expression(condition, printer).sql;
+  if (node.kind == kSubquery)
+    return make_sql(kBooleanType, "(SELECT {} FROM {})", test, source.sql);
+  if (node.subquery->is_volatile)
+    throw_unsupported("a volatile subquery in a comparison of rows", node.position);
+  // The first row with the deciding result decides; otherwise an unknown result does.
+  return make_sql(kBooleanType,
+                  "CASE WHEN EXISTS (SELECT 1 FROM {0} WHERE {1}{2}) THEN {3} "
+                  "WHEN NOT EXISTS (SELECT 1 FROM {0} WHERE {2} IS NULL) THEN NOT {3} END",
+                  source.sql, is_any ? "" : "NOT ", test, is_any);
+}
+
+TypedSql compare_with_array(const BoundExpression& node, Printer& printer) {
+  const bool is_any = node.kind == kAny;
+  const Bound condition = node.arguments[1];
+  std::string needle = is_any ? "true" : "false";
+  const TypedSql haystack =
+      transform_elements(print_expression(node.arguments[0], printer), [&](TypedSql element) {
+        printer.sources[node.source].columns = {std::move(element)};
+        if (condition->kind != kComparison || condition->name != (is_any ? "=" : "<>"))
+          return print_expression(condition, printer);
+        std::vector<TypedSql> keys = print_keys(*condition, printer);
+        needle = std::move(keys[0].sql);
+        return std::move(keys[1]);
+      });
+  return make_sql(kBooleanType, "({}pg_any({}, {}))", is_any ? "" : "NOT ", needle, haystack.sql);
+}
+
+}  // namespace
+
+TypedSql print_predicate(const BoundExpression& node, Printer& printer) {
+  switch (node.kind) {
+    case kComparison:
+      return print_comparison(node.name, node, printer);
+    case kRowComparison:
+      return print_row_comparison(node, printer);
+    case kIsDistinct:
+      return make_sql(kBooleanType, "({})",
+                      fmt::join(get_sql_list(print_keys(node, printer)), " IS DISTINCT FROM "));
+    case kIn: {
+      const std::vector<std::string> keys = get_sql_list(print_keys(node, printer));
+      return make_sql(kBooleanType, "({} IN ({}))", keys[0],
+                      fmt::join(std::span(keys).subspan(1), ", "));
+    }
+    case kAnd:
+    case kOr:
+      return make_sql(kBooleanType, "({})",
+                      fmt::join(get_sql_list(print_expressions(node.arguments, printer)),
+                                node.kind == kAnd ? " AND " : " OR "));
+    case kNot:
+      // The cast keeps DuckDB from inverting a comparison, which would no longer match GROUP BY.
+      return make_sql(kBooleanType, "(NOT CAST({} AS BOOLEAN))",
+                      print_expression(node.arguments[0], printer).sql);
+    case kIs:
+      return make_sql(kBooleanType, "({} IS {})", print_expression(node.arguments[0], printer).sql,
+                      node.name);
+    case kExists:
+      return make_sql(kBooleanType, "(EXISTS ({}))", print_query(*node.subquery, printer).sql);
+    default:
+      return node.subquery != nullptr ? compare_with_subquery(node, printer)
+                                      : compare_with_array(node, printer);
+  }
+}
+
+}  // namespace fenceline::dialect

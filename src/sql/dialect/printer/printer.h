@@ -1,0 +1,176 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/dialect/printer/conversion.h"
+
+/// Prints each construct of the bound tree as DuckDB SQL. A construct that DuckDB cannot compute as
+/// PostgreSQL does throws kFeatureNotSupported.
+namespace fenceline::dialect {
+
+/// A key of an ORDER BY clause.
+struct SortKey {
+  std::string sql;
+  bool is_descending = false;
+  bool has_nulls_first = false;
+};
+
+/// What the consumer of a query needs. In PostgreSQL, an aggregate, ARRAY, LIMIT or DISTINCT ON
+/// reads a sorted subquery in order. DuckDB's parallel pipelines and the joins that implement
+/// subqueries do not, so with kOrderedRows the consumer sorts by the same keys again.
+enum class QueryUse : std::uint8_t { kRows, kOrderedRows, kScalar };
+
+struct PrintedQuery {
+  std::string sql;
+  /// The expressions within `sql`; only their types are of use outside.
+  std::vector<TypedSql> columns;
+  /// With kOrderedRows, the order of the rows. An index beyond `columns` denotes a hidden column.
+  std::vector<OutputOrder> order;
+};
+
+/// A FROM item with an alias.
+struct PrintedSource {
+  std::string sql;
+  std::string alias;
+  std::vector<TypedSql> columns;
+  /// The order in which PostgreSQL reads the rows. Empty if it is unspecified, or if DuckDB keeps
+  /// it.
+  std::vector<SortKey> row_order;
+};
+
+/// The state of the SELECT whose expressions are being printed.
+struct QueryLevel {
+  const BoundQuery& query;
+  /// What GROUP BY lists, for each listed key.
+  std::vector<std::string> group_keys;
+  /// The arrays whose elements the set-returning calls return, unless they are volatile.
+  std::vector<std::string> expanded_arrays;
+  /// The volatile aggregate and window calls.
+  std::vector<Bound> volatile_calls;
+  /// Whether the current expression is a sort key outside the select list.
+  bool is_in_sort_key = false;
+  bool calls_aggregates = false;
+  /// Whether a window has PARTITION BY or ORDER BY, and so reorders the rows.
+  bool has_sorting_windows = false;
+};
+
+struct Printer {
+  /// Returns a DuckDB table alias that is unique in the statement.
+  std::string make_alias() { return fmt::format("t{}", alias_count++); }
+  /// Bounds the memory and time of printing. Throws kStatementTooComplex, or if interrupted.
+  void count_printed_bytes(std::size_t byte_count);
+  /// DuckDB computes equal aggregate or window calls once, even if they are volatile. For a
+  /// repeated volatile `call`, returns a true condition that makes it unique.
+  std::optional<TypedSql> make_unique_call_condition(const BoundExpression& call) const;
+
+  const BoundStatement& statement;
+  /// The bound on the SQL of any construct.
+  std::size_t max_sql_length;
+  /// The bound on the SQL of all constructs, divided by their usual nesting depth.
+  std::size_t max_total_length;
+  /// How expressions read each source, by its ID.
+  std::vector<PrintedSource> sources = std::vector<PrintedSource>(statement.source_count);
+  /// By the ID of each WITH query. Its `sql` is a name, or the whole query in parentheses.
+  std::map<SourceId, PrintedQuery> common_tables;
+  /// Null outside of any SELECT.
+  QueryLevel* level = nullptr;
+  std::size_t alias_count = 0;
+  std::size_t printed_byte_count = 0;
+  /// Counts the volatile subqueries in expressions and WITH, which PostgreSQL runs only once.
+  std::size_t volatile_subquery_count = 0;
+  /// Counts VALUES lists and set-returning calls, whose rows have an order.
+  std::size_t sequence_count = 0;
+};
+
+// expression_printing.cpp
+TypedSql print_expression(Bound expression, Printer& printer);
+std::vector<TypedSql> print_expressions(std::span<const Bound> expressions, Printer& printer);
+/// Returns ` <keyword> <condition>`, or nothing if `condition` is null.
+std::string print_condition(std::string_view keyword, Bound condition, Printer& printer);
+
+// predicate_printing.cpp: the boolean kinds, and a kSubquery with an argument.
+TypedSql print_predicate(const BoundExpression& node, Printer& printer);
+
+// conditional_printing.cpp
+TypedSql print_case(const BoundExpression& node, Printer& printer);
+TypedSql print_coalesce(const BoundExpression& node, Printer& printer);
+/// `name` is "greatest" or "least".
+TypedSql print_extremum(std::string_view name, std::vector<TypedSql> arguments);
+/// `CASE WHEN condition THEN value END`.
+TypedSql make_null_unless(const TypedSql& condition, TypedSql value);
+
+// call_printing.cpp
+TypedSql print_call(const BoundExpression& call, Printer& printer);
+TypedSql print_generic_call(const BoundExpression& call, Printer& printer);
+/// Calls the overload of `name` whose parameters have the base types of `arguments`.
+TypedSql call_builtin(std::string_view name, std::vector<TypedSql> arguments);
+
+// json_printing.cpp. The text of each value is PostgreSQL's, including the white space.
+TypedSql print_json_call(const BoundExpression& call, Printer& printer);
+/// Prints the arguments of json_agg or json_object_agg as the value that it collects.
+TypedSql print_json_aggregate_input(const BoundExpression& call, Printer& printer);
+/// `inputs` is the array of those values.
+TypedSql finish_json_aggregate(std::string_view name, const TypedSql& inputs);
+
+// aggregate_printing.cpp
+TypedSql print_aggregate(const BoundExpression& call, Printer& printer);
+
+// window_printing.cpp
+TypedSql print_window_call(const BoundExpression& call, Printer& printer);
+/// Returns ` OVER (...)`.
+std::string print_over_clause(const BoundExpression& call, Printer& printer);
+
+// from_printing.cpp
+/// Returns the items with commas between them, and defines their sources.
+std::string print_from(std::span<const BoundFrom* const> items, Printer& printer);
+/// Returns `query` as a FROM item with a new alias.
+PrintedSource make_source(const PrintedQuery& query, Printer& printer);
+/// Calls `visit` for each item within `items` that is not a join.
+void visit_sources(std::span<const BoundFrom* const> items,
+                   absl::FunctionRef<void(const BoundFrom&)> visit);
+/// The order of nested loops over the FROM items of the current level, up to the last one that has
+/// a `row_order`. A stored table before that one contributes its primary key.
+std::vector<SortKey> get_input_order(const Printer& printer);
+
+// select_printing.cpp
+PrintedQuery print_select(const BoundQuery& query, QueryUse use, Printer& printer);
+/// Applies the ORDER BY, LIMIT and OFFSET of `query` to the result of VALUES or a set operation.
+PrintedQuery sort_and_limit(PrintedQuery input, const BoundQuery& query, QueryUse use,
+                            Printer& printer);
+/// Returns `SELECT <expression> AS o0, ... FROM <source>`.
+PrintedQuery select_from(std::vector<TypedSql> columns, std::string_view source);
+std::string format_select_list(std::span<const TypedSql> columns);
+/// Returns `, <sql> AS <name>` for a select list, where `make_source` finds it as the column
+/// `index`.
+std::string format_hidden_column(std::string_view sql, std::size_t index);
+std::string format_sort_key(const SortKey& key);
+/// Returns ` ORDER BY ...`, or nothing.
+std::string format_order_by(std::span<const SortKey> keys);
+
+// query_printing.cpp
+PrintedQuery print_query(const BoundQuery& query, Printer& printer, QueryUse use = QueryUse::kRows);
+/// Returns `WITH ... `, or nothing. `depth` is that of the query that has the clause.
+std::string print_with(std::span<const BoundCommonTable* const> tables, std::size_t depth,
+                       Printer& printer);
+
+// set_operation_printing.cpp
+/// Omits ORDER BY, LIMIT and OFFSET. `is_order_used` says whether the order of the rows matters.
+PrintedQuery print_set_operation(const BoundQuery& query, bool is_order_used, Printer& printer);
+/// Returns the type in which `operation` represents each column of its inputs.
+std::vector<DataType> choose_column_types(const BoundQuery& operation, const PrintedQuery& left,
+                                          const PrintedQuery& right);
+PrintedQuery convert_columns(const PrintedQuery& query, std::span<const DataType> types,
+                             Printer& printer);
+/// Turns the last `key_count` columns of `query` into hidden columns that state its order.
+PrintedQuery hide_order_columns(const PrintedQuery& query, std::size_t key_count, Printer& printer);
+
+// change_printing.cpp
+/// The columns of the result are those of RETURNING.
+PrintedQuery print_change(const BoundChange& change, Printer& printer);
+
+}  // namespace fenceline::dialect

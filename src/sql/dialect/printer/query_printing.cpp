@@ -1,0 +1,134 @@
+#include <algorithm>
+#include <ranges>
+
+#include "sql/dialect/printer/comparison.h"
+#include "sql/dialect/printer/printer.h"
+
+namespace fenceline::dialect {
+namespace {
+
+/// DuckDB takes far longer to plan a value of a VALUES list than to read an element of an array.
+constexpr std::size_t kMinColumnarRowCount = 16;
+
+/// Yields the constants `values`, one for each row.
+TypedSql unnest_constants(std::span<const TypedSql> values) {
+  const DataType& type = values[0].type;
+  std::vector<ArrayElement> texts;
+  for (const TypedSql& value : values) {
+    if (!value.input_text)
+      return make_sql(type, "unnest([{}])", fmt::join(get_sql_list(values), ", "));
+    texts.push_back(*value.input_text);
+  }
+  return make_input(
+      make_sql(kTextType, "unnest(pg_split_array({}))", quote_string(join_array_text(texts))),
+      type);
+}
+
+/// Omits ORDER BY, LIMIT and OFFSET.
+PrintedQuery print_values(const BoundQuery& query, bool is_order_used, Printer& printer) {
+  ++printer.sequence_count;
+  const std::size_t row_count = query.rows.size();
+  const bool is_columnar = row_count >= kMinColumnarRowCount &&
+                           std::ranges::none_of(query.rows | std::views::join,
+                                                [](Bound cell) { return cell->flags.is_variable; });
+  // DuckDB does not keep the order of rows that read columns of an outer query.
+  const bool numbers_rows = is_order_used && row_count > 1 && query.is_correlated() && !is_columnar;
+  PrintedQuery result;
+  std::vector<std::string> rows(is_columnar ? 0 : row_count);
+  for (std::size_t index = 0; index < query.column_count + (numbers_rows ? 1 : 0); ++index) {
+    std::vector<TypedSql> cells;
+    for (const std::span<const Bound> row : query.rows) {
+      cells.push_back(index < row.size() ? print_expression(row[index], printer)
+                                         : make_constant(kBigintType, std::ssize(cells)));
+    }
+    const DataType type = unify_representations(cells);
+    result.columns.push_back(is_columnar      ? unnest_constants(cells)
+                             : row_count == 1 ? cells[0]
+                                              : TypedSql{"", type});
+    for (const auto& [row, cell] : std::views::zip(rows, cells))
+      row += (index == 0 ? "" : ", ") + cell.sql;
+  }
+  result.sql = row_count == 1 || is_columnar ? "SELECT " + format_select_list(result.columns)
+                                             : fmt::format("VALUES ({})", fmt::join(rows, "), ("));
+  return numbers_rows ? hide_order_columns(result, 1, printer) : result;
+}
+
+/// Prints the UNION of `table`, whose second input reads it as `name`.
+PrintedQuery print_recursive_union(const BoundCommonTable& table, const std::string& name,
+                                   Printer& printer) {
+  const BoundQuery& query = *table.query;
+  const std::string with = print_with(query.with, query.depth, printer);
+  const PrintedQuery first = print_query(*query.left, printer);
+  std::vector<DataType> types = get_types(first.columns);
+  for (DataType& type : types) type = query.is_distinct ? type : get_base_type(type);
+  PrintedQuery result = convert_columns(first, types, printer);
+  printer.common_tables[table.id] = {name, result.columns};
+  const std::size_t volatile_subquery_count = printer.volatile_subquery_count;
+  const PrintedQuery second = print_query(*query.right, printer);
+  // DuckDB runs it again in each iteration.
+  if (printer.volatile_subquery_count > volatile_subquery_count)
+    throw_unsupported("a volatile function in a subquery of a recursive term");
+  if (query.is_distinct &&
+      (std::ranges::any_of(types, needs_sort_key) ||
+       choose_column_types(query, first, second) != types ||
+       !std::ranges::equal(types, second.columns, [](auto& type, auto& column) {
+         return type.max_length == 0 || type == column.type;
+       }))) {
+    throw_unsupported("a recursive UNION without ALL of intervals or computed numerics");
+  }
+  result.sql = fmt::format("{}({}) UNION {}({})", with, result.sql, query.is_distinct ? "" : "ALL ",
+                           convert_columns(second, types, printer).sql);
+  return result;
+}
+
+}  // namespace
+
+PrintedQuery print_query(const BoundQuery& query, Printer& printer, QueryUse use) {
+  // DuckDB runs it once for each distinct value of its parameters, so rows would share a value.
+  if (query.is_correlated() && query.is_volatile)
+    throw_unsupported("a volatile function in a correlated subquery");
+  const std::string with = print_with(query.with, query.depth, printer);
+  const bool is_order_used =
+      query.order_by.empty() &&
+      (use == QueryUse::kOrderedRows || query.limit != nullptr || query.offset != nullptr);
+  PrintedQuery result =
+      query.form == QueryForm::kSelect
+          ? print_select(query, use, printer)
+          : sort_and_limit(query.form == QueryForm::kValues
+                               ? print_values(query, is_order_used, printer)
+                               : print_set_operation(query, is_order_used, printer),
+                           query, use, printer);
+  result.sql.insert(0, with);
+  return result;
+}
+
+std::string print_with(std::span<const BoundCommonTable* const> tables, std::size_t depth,
+                       Printer& printer) {
+  const bool is_recursive = std::ranges::any_of(tables, &BoundCommonTable::is_recursive);
+  std::vector<std::string> definitions;
+  for (const BoundCommonTable* table : tables) {
+    const std::string name = printer.make_alias();
+    PrintedQuery query = table->is_recursive
+                             ? print_recursive_union(*table, name, printer)
+                             : print_query(*table->query, printer, QueryUse::kOrderedRows);
+    std::string body = fmt::format("({})", query.sql);
+    // DuckDB keeps the duplicates of a UNION that could recurse but does not.
+    if (is_recursive && !table->is_recursive) body = fmt::format("(SELECT * FROM {})", body);
+    if (table->query->is_volatile) ++printer.volatile_subquery_count;
+    // DuckDB misreads a named query of a correlated subquery from a nested subquery, so each
+    // reference gets a copy. A volatile query must run only once.
+    if (depth == 0 || table->query->is_volatile) {
+      definitions.push_back(fmt::format("{} AS {}", name, body));
+      query.sql = name;
+    } else if (table->is_recursive) {
+      query.sql = fmt::format("(WITH RECURSIVE {0} AS {1} SELECT * FROM {0})", name, body);
+    } else {
+      query.sql = std::move(body);
+    }
+    printer.common_tables[table->id] = std::move(query);
+  }
+  if (definitions.empty()) return "";
+  return fmt::format("WITH {}{} ", is_recursive ? "RECURSIVE " : "", fmt::join(definitions, ", "));
+}
+
+}  // namespace fenceline::dialect

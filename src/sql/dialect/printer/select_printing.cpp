@@ -1,0 +1,298 @@
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "sql/dialect/printer/comparison.h"
+#include "sql/dialect/printer/printer.h"
+
+namespace fenceline::dialect {
+namespace {
+
+/// Prints the clauses of one SELECT, and is the current level of the printer for its lifetime.
+class SelectPrinter {
+ public:
+  SelectPrinter(const BoundQuery& query, Printer& printer)
+      : query_(query), printer_(printer), outer_level_(std::exchange(printer.level, &level_)) {}
+  SelectPrinter(const SelectPrinter&) = delete;
+  ~SelectPrinter() { printer_.level = outer_level_; }
+
+  PrintedQuery print_select(QueryUse use);
+  /// For VALUES or a set operation, whose rows are `input`.
+  PrintedQuery print_result_clauses(const PrintedSource& input, QueryUse use);
+
+ private:
+  bool is_select_distinct() const {
+    return query_.form == QueryForm::kSelect && query_.is_distinct;
+  }
+  bool has_set_returning_calls() const {
+    return std::ranges::any_of(query_.outputs, [](const BoundOutput& output) {
+      return output.expression->flags.has_unnest;
+    });
+  }
+  /// Whether DuckDB sorts by the position of the output `index`, rather than by an expression.
+  bool is_sorted_by_position(std::size_t index) const {
+    return index < query_.column_count && !needs_sort_key(outputs_[index].type);
+  }
+
+  std::string print_group_key(std::size_t index);
+  std::string print_group_by();
+  bool needs_row_count(QueryUse use) const;
+  void print_outputs();
+  std::string get_sort_key(std::size_t index) const;
+  std::string print_distinct() const;
+  std::string print_row_count(Bound count, std::string_view keyword, ErrorCode code);
+  std::string print_order(std::span<const SortKey> keys) const;
+  /// The rank of a row in the order of the query, for WITH TIES.
+  std::string print_rank() const;
+  /// Returns the clauses from QUALIFY on.
+  std::string print_limits(const std::string& order);
+  /// `input_order` is that of a query without ORDER BY, by which it sorts again if
+  /// `restores_order`.
+  PrintedQuery assemble_query(std::string_view clauses, std::vector<SortKey> input_order,
+                              bool restores_order, QueryUse use);
+
+  const BoundQuery& query_;
+  Printer& printer_;
+  QueryLevel level_{query_};
+  QueryLevel* outer_level_;
+  std::vector<TypedSql> outputs_;
+};
+
+/// Defines the value of the key after grouping, and returns what GROUP BY lists.
+std::string SelectPrinter::print_group_key(std::size_t index) {
+  const Bound key = query_.group_keys[index];
+  const TypedSql value = print_expression(key, printer_);
+  const bool has_sets = !query_.grouping_sets.empty();
+  // DuckDB does not replace such a key with NULL in the sets that omit it.
+  if (has_sets && reads_only_outer_columns(*key, &query_))
+    throw_unsupported("a column of an outer query in a grouping set", key->position);
+  if (needs_sort_key(value.type) && value.is_volatile)
+    throw_unsupported("grouping by a random numeric or interval", key->position);
+  std::string key_sql = make_sort_key(value);
+  std::string sql = value.sql;
+  if (needs_sort_key(value.type) || index >= query_.listed_key_count) {
+    sql = has_sets ? fmt::format("CASE WHEN GROUPING({}) = 0 THEN first({}) END", key_sql, sql)
+                   : fmt::format("first({})", sql);
+  }
+  printer_.sources[query_.source].columns.push_back({std::move(sql), value.type});
+  return key_sql;
+}
+
+std::string SelectPrinter::print_group_by() {
+  std::vector<std::string>& keys = level_.group_keys;
+  printer_.sources[query_.source] = {};
+  for (std::size_t index = 0; index < query_.group_keys.size(); ++index)
+    keys.push_back(print_group_key(index));
+  keys.resize(query_.listed_key_count);
+  if (query_.grouping_sets.empty())
+    return keys.empty() ? "" : fmt::format(" GROUP BY {}", fmt::join(keys, ", "));
+  // Some casts print as their operand, and DuckDB would then merge the two keys.
+  if (std::set(keys.begin(), keys.end()).size() < keys.size())
+    throw_unsupported("grouping sets over both a value and its cast");
+  const auto get_key = [&](std::uint32_t index) -> const std::string& { return keys[index]; };
+  std::vector<std::string> sets;
+  for (const std::vector<std::uint32_t>& set : query_.grouping_sets) {
+    sets.push_back(fmt::format("({})", fmt::join(set | std::views::transform(get_key), ", ")));
+    printer_.count_printed_bytes(sets.back().size());
+  }
+  return fmt::format(" GROUP BY GROUPING SETS ({})", fmt::join(sets, ", "));
+}
+
+/// Whether DuckDB forms the right groups only if it sees a count. In a correlated query, it
+/// otherwise omits the group of an empty input, which is right only for a subquery whose value is
+/// an aggregate. Without any aggregate, it returns one row for several empty grouping sets.
+bool SelectPrinter::needs_row_count(QueryUse use) const {
+  const bool repeats_empty_set =
+      std::ranges::count(query_.grouping_sets, 0U, &std::vector<std::uint32_t>::size) > 1;
+  if (repeats_empty_set && query_.is_correlated())
+    throw_unsupported("a repeated empty grouping set in a correlated subquery");
+  const bool has_keys = !query_.group_keys.empty();
+  if (repeats_empty_set || (query_.is_grouped && !has_keys && !level_.calls_aggregates))
+    return true;
+  const Bound value = use == QueryUse::kScalar ? query_.outputs[0].expression : nullptr;
+  const bool is_aggregate_value = value != nullptr && !has_keys &&
+                                  value->kind == BoundKind::kAggregate &&
+                                  !value->arguments.empty() && value->call->filter == nullptr &&
+                                  value->call->order_by.empty() && !value->call->is_distinct;
+  return query_.is_grouped && query_.depth > 0 && !is_aggregate_value;
+}
+
+void SelectPrinter::print_outputs() {
+  for (const BoundOutput& output : query_.outputs) {
+    level_.is_in_sort_key = outputs_.size() >= query_.column_count;
+    outputs_.push_back(print_expression(output.expression, printer_));
+  }
+  level_.is_in_sort_key = false;
+}
+
+std::string SelectPrinter::get_sort_key(std::size_t index) const {
+  if (is_sorted_by_position(index)) return std::to_string(index + 1);
+  if (index < query_.column_count && outputs_[index].is_volatile) {
+    throw_unsupported("sorting by a random numeric or interval of the select list",
+                      query_.outputs[index].expression->position);
+  }
+  return make_sort_key(outputs_[index]);
+}
+
+std::string SelectPrinter::print_distinct() const {
+  if (!is_select_distinct()) return "";
+  std::vector<std::string> keys;
+  for (const std::size_t index : query_.distinct_on) keys.push_back(get_sort_key(index));
+  if (keys.empty()) {
+    if (std::ranges::none_of(outputs_, needs_sort_key, &TypedSql::type)) return "DISTINCT ";
+    for (std::size_t index = 0; index < outputs_.size(); ++index)
+      keys.push_back(get_sort_key(index));
+  } else if (has_set_returning_calls()) {
+    throw_unsupported("a set-returning function in the select list with DISTINCT ON");
+  }
+  return fmt::format("DISTINCT ON ({}) ", fmt::join(keys, ", "));
+}
+
+std::string SelectPrinter::print_row_count(Bound count, std::string_view keyword, ErrorCode code) {
+  if (count == nullptr) return "NULL";
+  return make_minimum_check(print_expression(count, printer_), 0,
+                            {code, fmt::format("{} must not be negative", keyword)});
+}
+
+std::string SelectPrinter::print_order(std::span<const SortKey> keys) const {
+  std::string order = format_order_by(keys);
+  if (order.empty() || is_select_distinct() || !has_set_returning_calls()) return order;
+  // PostgreSQL calls set-returning functions after it sorts, and DuckDB before. Further keys keep
+  // the elements of each input row adjacent and in order.
+  order += ", row_number() OVER ()";
+  for (const std::string& array : level_.expanded_arrays)
+    order += fmt::format(", unnest(range(len({}))) ASC NULLS LAST", array);
+  return order;
+}
+
+std::string SelectPrinter::print_rank() const {
+  std::vector<SortKey> keys;
+  for (const auto& [index, is_descending, has_nulls_first] : query_.order_by) {
+    const ExpressionFlags flags = query_.outputs[index].expression->flags;
+    if (is_select_distinct() || has_set_returning_calls() || flags.has_window_call ||
+        flags.is_volatile) {
+      throw_unsupported(
+          "WITH TIES with DISTINCT, a set-returning function, or sorting by a window or random "
+          "function");
+    }
+    keys.push_back({make_sort_key(outputs_[index]), is_descending, has_nulls_first});
+  }
+  return fmt::format("rank() OVER ({})", format_order_by(keys));
+}
+
+std::string SelectPrinter::print_limits(const std::string& order) {
+  if (query_.limit == nullptr && query_.offset == nullptr) return order;
+  const std::string offset =
+      print_row_count(query_.offset, "OFFSET", ErrorCode::kInvalidRowCountInOffset);
+  const std::string limit =
+      print_row_count(query_.limit, "LIMIT", ErrorCode::kInvalidRowCountInLimit);
+  const std::string offset_clause = query_.offset != nullptr ? " OFFSET " + offset : "";
+  if (query_.keeps_ties) {
+    return fmt::format(" QUALIFY coalesce({0} > 0 AND {1} - coalesce({2}, 0) <= {0}, true){3}{4}",
+                       limit, print_rank(), offset, order, offset_clause);
+  }
+  if (query_.offset == nullptr) return fmt::format("{} LIMIT {}", order, limit);
+  // A correlated subquery returns no rows if the sum of its limit and offset overflows. DuckDB
+  // reads a NULL limit as the largest one, and least ignores NULL.
+  return fmt::format("{} LIMIT least({}, {} - coalesce({}, 0)){}", order, limit,
+                     std::numeric_limits<std::int64_t>::max(), offset, offset_clause);
+}
+
+PrintedQuery SelectPrinter::assemble_query(std::string_view clauses,
+                                           std::vector<SortKey> input_order, bool restores_order,
+                                           QueryUse use) {
+  const bool is_sorted = !query_.order_by.empty();
+  std::vector<SortKey> keys = is_sorted ? std::vector<SortKey>() : std::move(input_order);
+  for (const auto& [index, is_descending, has_nulls_first] : query_.order_by)
+    keys.push_back({get_sort_key(index), is_descending, has_nulls_first});
+  PrintedQuery result{
+      .columns = {outputs_.begin(), outputs_.begin() + std::ssize(query_.get_columns())}};
+  std::string select_list = print_distinct() + format_select_list(result.columns);
+  // The rows of one set-returning call have equal keys, so another sort would reorder them.
+  const bool exports_order = use == QueryUse::kOrderedRows && !has_set_returning_calls();
+  std::size_t column_count = std::max<std::size_t>(query_.column_count, 1);
+  for (std::size_t index = 0; exports_order && index < keys.size(); ++index) {
+    const SortKey& key = keys[index];
+    if (is_sorted && is_sorted_by_position(query_.order_by[index].index)) {
+      result.order.push_back(query_.order_by[index]);
+    } else {
+      select_list += format_hidden_column(key.sql, column_count);
+      result.order.push_back({column_count++, key.is_descending, key.has_nulls_first});
+    }
+  }
+  const std::string limits = print_limits(is_sorted || restores_order ? print_order(keys) : "");
+  result.sql = fmt::format("SELECT {}{}{}", select_list, clauses, limits);
+  return result;
+}
+
+PrintedQuery SelectPrinter::print_select(QueryUse use) {
+  std::string clauses = query_.from.empty() ? "" : " FROM " + print_from(query_.from, printer_);
+  const std::size_t alias_count = printer_.alias_count;
+  clauses += print_condition("WHERE", query_.where, printer_);
+  clauses += print_group_by();
+  print_outputs();
+  clauses += print_condition("HAVING", query_.having, printer_);
+  // DuckDB's optimizer removes this condition.
+  if (needs_row_count(use))
+    clauses +=
+        fmt::format(" {} (count(*) = 0 OR true)", query_.having != nullptr ? "AND" : "HAVING");
+  if (query_.is_grouped || level_.has_sorting_windows || has_set_returning_calls() ||
+      (query_.is_distinct && query_.distinct_on.empty())) {
+    return assemble_query(clauses, {}, false, use);
+  }
+  // Whether DuckDB may select or return the rows in another order than it reads them. It implements
+  // a subquery as a join, also if that is this query itself.
+  const bool can_reorder =
+      query_.from.size() == 1 && query_.from[0]->kind != BoundFromKind::kJoin &&
+      (!query_.distinct_on.empty() ||
+       (query_.is_correlated() ? query_.limit != nullptr || query_.offset != nullptr
+                               : printer_.alias_count > alias_count));
+  return assemble_query(clauses, get_input_order(printer_), can_reorder, use);
+}
+
+PrintedQuery SelectPrinter::print_result_clauses(const PrintedSource& input, QueryUse use) {
+  print_outputs();
+  return assemble_query(" FROM " + input.sql, input.row_order, true, use);
+}
+
+}  // namespace
+
+PrintedQuery print_select(const BoundQuery& query, QueryUse use, Printer& printer) {
+  return SelectPrinter(query, printer).print_select(use);
+}
+
+PrintedQuery sort_and_limit(PrintedQuery input, const BoundQuery& query, QueryUse use,
+                            Printer& printer) {
+  if (query.order_by.empty() && query.limit == nullptr && query.offset == nullptr) return input;
+  const PrintedSource& source = printer.sources[query.source] = make_source(input, printer);
+  return SelectPrinter(query, printer).print_result_clauses(source, use);
+}
+
+PrintedQuery select_from(std::vector<TypedSql> columns, std::string_view source) {
+  return {fmt::format("SELECT {} FROM {}", format_select_list(columns), source),
+          std::move(columns)};
+}
+
+std::string format_select_list(std::span<const TypedSql> columns) {
+  std::string sql;
+  for (std::size_t index = 0; index < columns.size(); ++index)
+    sql += fmt::format("{}{} AS o{}", index == 0 ? "" : ", ", columns[index].sql, index);
+  return sql.empty() ? "NULL" : sql;
+}
+
+std::string format_hidden_column(std::string_view sql, std::size_t index) {
+  return fmt::format(", {} AS c{}", sql, index);
+}
+
+std::string format_sort_key(const SortKey& key) {
+  return fmt::format("{} {} NULLS {}", key.sql, key.is_descending ? "DESC" : "ASC",
+                     key.has_nulls_first ? "FIRST" : "LAST");
+}
+
+std::string format_order_by(std::span<const SortKey> keys) {
+  if (keys.empty()) return "";
+  return fmt::format(" ORDER BY {}",
+                     fmt::join(keys | std::views::transform(format_sort_key), ", "));
+}
+
+}  // namespace fenceline::dialect

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "sql/query/query_plan.h"
+
+namespace fenceline {
+
+/// Plans statements and evaluates expressions that are given as text.
+class StatementPlanner {
+ public:
+  /// `planner` must outlive this object.
+  explicit StatementPlanner(QueryPlanner& planner) : planner_(planner) {}
+
+  Task<Result<std::shared_ptr<QueryPlan>>> plan_query(std::string_view sql,
+                                                      std::span<const DataType> parameter_types,
+                                                      const StatementContext& context) const {
+    return planner_.prepare(sql, parameter_types, context);
+  }
+
+  Task<Status> check_syntax(std::string_view sql, const Interruption* interruption) const {
+    return planner_.check_syntax(sql, interruption);
+  }
+
+  /// Returns the value of `expression` as `type`. It may refer to no table and no parameter.
+  Task<Result<Value>> evaluate_constant(std::string_view expression, DataType type,
+                                        const StatementContext& context) const;
+
+  /// Like `evaluate_constant`, with a separate evaluation for each of `row_count` rows.
+  Task<Result<ColumnVector>> evaluate_for_rows(std::string_view expression, DataType type,
+                                               std::size_t row_count,
+                                               const StatementContext& context) const;
+
+ private:
+  QueryPlanner& planner_;
+};
+
+/// True if `expression` may give another value for each row.
+bool is_volatile_expression(std::string_view expression);
+
+}  // namespace fenceline

@@ -1,0 +1,29 @@
+#include "sql/engine/catalog/catalog_context.h"
+
+#include <vector>
+
+#include "catalog/catalog_snapshot.h"
+
+namespace fenceline {
+
+StatementContext make_catalog_context(StatementContext context) {
+  const CatalogSnapshot& pinned = *context.snapshot;
+  const CatalogSnapshot& latest = context.get_newest_snapshot();
+  if (&latest == &pinned) return context;
+  std::vector<TableChange> changes;
+  for (const TableEntry* entry : pinned.list_tables()) {
+    if (!latest.find_table(entry->id)) changes.push_back({.id = entry->id});
+  }
+  for (const TableEntry* entry : latest.list_tables()) {
+    const TableEntry* previous = pinned.find_table(entry->id);
+    if (!previous || previous->definition_version != entry->definition_version)
+      changes.push_back({.id = entry->id, .new_entry = *entry});
+  }
+  if (!changes.empty()) {
+    context.snapshot =
+        std::make_shared<const CatalogSnapshot>(pinned.apply_changes(pinned.get_lsn(), changes));
+  }
+  return context;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <duckdb/function/aggregate_function.hpp>
+#include <duckdb/function/scalar_function.hpp>
+#include <vector>
+
+namespace fenceline::dialect {
+
+/// The functions that generated SQL calls and DuckDB lacks.
+struct DuckDbFunctions {
+  /// `function` handles NULL itself and may throw.
+  void add_scalar(duckdb::ScalarFunction function);
+
+  std::vector<duckdb::ScalarFunction> scalar_functions;
+  std::vector<duckdb::AggregateFunction> aggregate_functions;
+};
+
+/// Returns every kernel of the `FunctionRegistry`, and the functions below. Thread-safe.
+const DuckDbFunctions& get_duckdb_functions();
+
+void add_aggregates(DuckDbFunctions& functions);
+void add_array_comparison(DuckDbFunctions& functions);
+void add_decimal_functions(DuckDbFunctions& functions);
+void add_text_conversion_functions(DuckDbFunctions& functions);
+
+}  // namespace fenceline::dialect

@@ -1,0 +1,108 @@
+#include "sql/engine/optimizer/evaluation_order.h"
+
+#include <algorithm>
+#include <duckdb/main/config.hpp>
+#include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_filter.hpp>
+#include <duckdb/planner/operator/logical_limit.hpp>
+#include <duckdb/planner/operator/logical_materialized_cte.hpp>
+
+namespace fenceline::dialect {
+namespace {
+
+using duckdb::LogicalOperatorType;
+using ExpressionPointer = duckdb::unique_ptr<duckdb::Expression>;
+using OperatorPointer = duckdb::unique_ptr<duckdb::LogicalOperator>;
+
+/// `pg_opaque_true` is declared volatile, but always has the same value.
+bool is_volatile(const ExpressionPointer& expression) {
+  if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
+    const auto& function = expression->Cast<duckdb::BoundFunctionExpression>().function;
+    if (function.stability == duckdb::FunctionStability::VOLATILE)
+      return function.name != "pg_opaque_true";
+  }
+  bool has_volatile_child = false;
+  duckdb::ExpressionIterator::EnumerateChildren(
+      *expression, [&](ExpressionPointer& child) { has_volatile_child |= is_volatile(child); });
+  return has_volatile_child;
+}
+
+/// A barrier is a limit without bounds. The optimizer moves no filter across it.
+void add_barrier(OperatorPointer& plan) {
+  auto limit =
+      duckdb::make_uniq<duckdb::LogicalLimit>(duckdb::BoundLimitNode(), duckdb::BoundLimitNode());
+  limit->AddChild(std::move(plan));
+  plan = std::move(limit);
+}
+
+bool is_barrier(const duckdb::LogicalOperator& plan) {
+  if (plan.type != LogicalOperatorType::LOGICAL_LIMIT) return false;
+  const auto& limit = plan.Cast<duckdb::LogicalLimit>();
+  return limit.limit_val.Type() == duckdb::LimitNodeType::UNSET &&
+         limit.offset_val.Type() == duckdb::LimitNodeType::UNSET;
+}
+
+/// Gives each volatile condition of the filter `plan` a filter of its own above a barrier, since
+/// DuckDB also merges equal conditions. The other conditions can still reach the scans.
+void separate_volatile_conditions(OperatorPointer& plan) {
+  duckdb::vector<ExpressionPointer> conditions = std::exchange(plan->expressions, {});
+  duckdb::LogicalFilter::SplitPredicates(conditions);
+  for (ExpressionPointer& condition : conditions) {
+    if (!is_volatile(condition)) plan->expressions.push_back(std::move(condition));
+  }
+  if (plan->expressions.empty()) plan = std::move(plan->children[0]);
+  for (ExpressionPointer& condition : conditions) {
+    if (!condition) continue;
+    add_barrier(plan);
+    auto filter = duckdb::make_uniq<duckdb::LogicalFilter>(std::move(condition));
+    filter->AddChild(std::move(plan));
+    plan = std::move(filter);
+  }
+}
+
+bool has_volatile_expression(duckdb::LogicalOperator& plan) {
+  bool is_found = std::ranges::any_of(
+      plan.children, [](const OperatorPointer& child) { return has_volatile_expression(*child); });
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+      plan, [&](ExpressionPointer* expression) { is_found |= is_volatile(*expression); });
+  return is_found;
+}
+
+void protect_volatile_expressions(OperatorPointer& plan) {
+  for (OperatorPointer& child : plan->children) protect_volatile_expressions(child);
+  if (plan->type == LogicalOperatorType::LOGICAL_FILTER) {
+    if (std::ranges::any_of(plan->expressions, is_volatile)) separate_volatile_conditions(plan);
+  } else if (plan->type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
+    // A filter that is pushed below an aggregate evaluates a key such as `random()` a second time.
+    if (std::ranges::any_of(plan->Cast<duckdb::LogicalAggregate>().groups, is_volatile))
+      add_barrier(plan);
+  } else if (plan->type == LogicalOperatorType::LOGICAL_MATERIALIZED_CTE &&
+             has_volatile_expression(*plan->children[0])) {
+    plan->Cast<duckdb::LogicalMaterializedCTE>().materialize =
+        duckdb::CTEMaterialize::CTE_MATERIALIZE_ALWAYS;
+  }
+}
+
+void finish_filters(OperatorPointer& plan) {
+  for (OperatorPointer& child : plan->children) finish_filters(child);
+  if (is_barrier(*plan)) {
+    plan = std::move(plan->children[0]);
+  } else if (plan->type == LogicalOperatorType::LOGICAL_FILTER) {
+    std::ranges::stable_partition(plan->expressions, [](const ExpressionPointer& condition) {
+      return !condition->CanThrow();
+    });
+  }
+}
+
+}  // namespace
+
+void restrict_evaluation_order(duckdb::DatabaseInstance& database) {
+  auto& extension = duckdb::DBConfig::GetConfig(database).optimizer_extensions.emplace_back();
+  extension.pre_optimize_function = [](auto&, auto& plan) { protect_volatile_expressions(plan); };
+  extension.optimize_function = [](auto&, auto& plan) { finish_filters(plan); };
+}
+
+}  // namespace fenceline::dialect

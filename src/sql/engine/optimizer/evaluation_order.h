@@ -1,0 +1,17 @@
+#pragma once
+
+namespace duckdb {
+class DatabaseInstance;
+}  // namespace duckdb
+
+namespace fenceline::dialect {
+
+/// Restricts the rows for which DuckDB evaluates volatile and fallible expressions:
+/// - A volatile condition runs once for each input row of its own query level. DuckDB would push it
+///   below windows, aggregates and `unnest`, and copy it into each input of a set operation.
+/// - A volatile WITH query runs once. DuckDB would inline it into the step of a recursive query.
+/// - A condition that can fail runs after those that cannot, as in `b > 0 AND a / b > c`. DuckDB
+///   would put the comparisons with constants last.
+void restrict_evaluation_order(duckdb::DatabaseInstance& database);
+
+}  // namespace fenceline::dialect

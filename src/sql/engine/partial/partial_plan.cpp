@@ -1,0 +1,140 @@
+#include "sql/engine/partial/partial_plan.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/ranges.h>
+
+#include <duckdb/common/serializer/binary_deserializer.hpp>
+#include <duckdb/common/serializer/binary_serializer.hpp>
+#include <duckdb/common/serializer/memory_stream.hpp>
+#include <duckdb/main/database.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+
+#include "common/cryptography.h"
+#include "sql/dialect/functions/function_registry.h"
+#include "sql/engine/partial/partial_messages.pb.h"
+#include "sql/engine/scan/group_key_dictionary.h"
+#include "sql/engine/session_functions.h"
+
+namespace fenceline {
+namespace {
+
+using duckdb::Expression;
+using EncodedExpressions = google::protobuf::RepeatedPtrField<std::string>;
+
+/// The names of the kernels are numbered, so another build may give a name to another function.
+const std::string& get_engine_fingerprint() {
+  static const std::string kFingerprint = [] {
+    std::string description = fmt::format("{} {}", FENCELINE_VERSION, duckdb::DuckDB::SourceID());
+    std::set<std::string> overloads;
+    for (const auto& [name, signatures] : dialect::get_function_registry().signatures) {
+      for (const FunctionSignature& signature : signatures) {
+        overloads.insert(fmt::format("{}({}) {}", name, fmt::join(signature.argument_types, ","),
+                                     signature.duckdb_sql));
+      }
+    }
+    return compute_sha256(fmt::format("{} {}", description, fmt::join(overloads, " ")));
+  }();
+  return kFingerprint;
+}
+
+bool reads_clock(const std::string& function_name) {
+  static const auto kNames = [] {
+    absl::flat_hash_set<std::string> names;
+    for (const dialect::ScalarKernel& kernel : dialect::get_function_registry().kernels) {
+      if (kernel.reads_clock) names.insert(kernel.duckdb_name);
+    }
+    return names;
+  }();
+  return kNames.contains(function_name);
+}
+
+/// Sets `reads_settings` if a function of `expressions` does.
+void encode_expressions(const Expressions& expressions, EncodedExpressions& encoded,
+                        bool& reads_settings) {
+  for (const auto& expression : expressions) {
+    reads_settings |= !expression->IsConsistent();
+    duckdb::MemoryStream stream;
+    duckdb::BinarySerializer::Serialize(*expression, stream);
+    encoded.Add({reinterpret_cast<const char*>(stream.GetData()), stream.GetPosition()});
+  }
+}
+
+Expressions decode_expressions(EncodedExpressions& encoded, duckdb::ClientContext& context) {
+  Expressions expressions;
+  duckdb::bound_parameter_map_t parameters;
+  for (std::string& bytes : encoded) {
+    duckdb::MemoryStream stream(reinterpret_cast<duckdb::data_ptr_t>(bytes.data()), bytes.size());
+    expressions.push_back(
+        duckdb::BinaryDeserializer::Deserialize<Expression>(stream, context, parameters));
+  }
+  return expressions;
+}
+
+}  // namespace
+
+duckdb::vector<duckdb::LogicalType> PartialPlan::get_result_types() const {
+  duckdb::vector<duckdb::LogicalType> types;
+  for (const auto& key : groups) types.push_back(key->return_type);
+  for (const auto& call : aggregates) types.push_back(call->return_type);
+  return types;
+}
+
+bool can_run_in_partial_plan(const Expression& expression) {
+  if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_PARAMETER) return false;
+  if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
+    const auto& function = expression.Cast<duckdb::BoundFunctionExpression>().function;
+    if (function.stability == duckdb::FunctionStability::VOLATILE || reads_clock(function.name) ||
+        is_session_function(function.name)) {
+      return false;
+    }
+  }
+  bool can_run = true;
+  duckdb::ExpressionIterator::EnumerateChildren(
+      expression, [&](const Expression& child) { can_run &= can_run_in_partial_plan(child); });
+  return can_run;
+}
+
+std::string encode_partial_plan(const PartialPlan& plan) {
+  proto::PartialPlan message;
+  message.set_engine_fingerprint(get_engine_fingerprint());
+  for (const DataType& type : plan.column_types)
+    message.add_column_types(dialect::encode_type(type));
+  bool reads_settings = false;
+  for (const PartialPlan::Step& step : plan.steps) {
+    proto::PartialStep& encoded = *message.add_steps();
+    encoded.set_is_filter(step.is_filter);
+    encode_expressions(step.expressions, *encoded.mutable_expressions(), reads_settings);
+  }
+  encode_expressions(plan.groups, *message.mutable_groups(), reads_settings);
+  encode_expressions(plan.aggregates, *message.mutable_aggregates(), reads_settings);
+  if (reads_settings) {
+    message.set_time_zone(plan.settings.format_options.time_zone.name());
+    message.set_time_zone_name(plan.settings.time_zone_name);
+  }
+  return message.SerializeAsString();
+}
+
+PartialPlan decode_partial_plan(std::string_view bytes, duckdb::ClientContext& context) {
+  proto::PartialPlan message;
+  if (!message.ParseFromString(bytes) || message.engine_fingerprint() != get_engine_fingerprint())
+    throw_error(ErrorCode::kCorruptData, "the partial plan is malformed, or of another version");
+  PartialPlan plan;
+  for (const std::int64_t code : message.column_types())
+    plan.column_types.push_back(dialect::decode_type(code));
+  for (proto::PartialStep& step : *message.mutable_steps())
+    plan.steps.push_back(
+        {step.is_filter(), decode_expressions(*step.mutable_expressions(), context)});
+  plan.groups = decode_expressions(*message.mutable_groups(), context);
+  std::ranges::for_each(plan.groups, encode_group_key);
+  plan.aggregates = decode_expressions(*message.mutable_aggregates(), context);
+  if (message.time_zone().empty()) return plan;
+  plan.settings.time_zone_name = message.time_zone_name();
+  if (!absl::LoadTimeZone(message.time_zone(), &plan.settings.format_options.time_zone)) {
+    throw_error(ErrorCode::kInvalidParameterValue, "time zone \"{}\" is not recognized",
+                message.time_zone());
+  }
+  return plan;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,151 @@
+#include "transfer/csv_dialect.h"
+
+#include <algorithm>
+
+namespace fenceline::transfer {
+namespace {
+
+struct EscapeEvidence {
+  /// Whether a backslash and the next character may be an escape sequence other than `\N`.
+  bool suggests_escapes = false;
+  /// Whether there is text that no writer of backslash escapes produces, such as `C:\data`.
+  bool excludes_escapes = false;
+};
+
+EscapeEvidence find_escape_evidence(std::string_view line, char delimiter) {
+  const auto is_field_boundary = [&](char character) {
+    return character == delimiter || std::string_view("\"\r\n").contains(character);
+  };
+  EscapeEvidence evidence;
+  for (std::size_t index = 0; index + 1 < line.size(); ++index) {
+    const char next = line[index + 1];
+    if (line[index] == '"' && next == '"' && delimiter != '\t') {
+      // A doubled quote, unless it is an empty field.
+      evidence.excludes_escapes |=
+          index > 0 && line[index - 1] != delimiter && line[index - 1] != ' ';
+    }
+    if (line[index] != '\\') continue;
+    const bool is_null =
+        next == 'N' && index + 2 < line.size() && is_field_boundary(line[index + 2]);
+    // Only the writers of tab-delimited files escape control characters with letters.
+    const bool is_control = std::string_view("bfnrtv").contains(next);
+    if (next == '\\' || next == '0' || is_field_boundary(next) ||
+        (is_control && delimiter == '\t')) {
+      evidence.suggests_escapes = true;
+    } else if (!is_null && !is_control) {
+      evidence.excludes_escapes = true;
+    }
+    ++index;
+  }
+  return evidence;
+}
+
+/// Whether COPY would write `field` without its quotes.
+bool has_redundant_quotes(const CsvField& field) {
+  return field.is_quoted && !field.text.empty() && field.text != "\\." &&
+         !field.text.starts_with("\uFEFF") &&
+         field.text.find_first_of(",\"\r\n") == std::string::npos;
+}
+
+/// Whether the file is well-formed without escapes, and each record satisfies `predicate`.
+Result<bool> check_all_records(const std::filesystem::path& path, const CsvHeader& header,
+                               const ImportOptions& options, auto predicate) {
+  const CsvSyntax syntax{header.delimiter, options.has_quoting.value_or(true)};
+  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
+  for (CsvRecord record;;) {
+    const Result<bool> has_record = reader.read_record(record);
+    if (!has_record || !*has_record) return has_record.has_value();
+    if (record.line < header.line) continue;
+    if (std::ranges::any_of(record.fields, &CsvField::has_trailing_text) || !predicate(record))
+      return false;
+  }
+}
+
+Result<bool> has_export_mark(const std::filesystem::path& path, const CsvHeader& header,
+                             const ImportOptions& options) {
+  if (header.line != 1 || header.delimiter != ',' || !header.has_exact_names) return false;
+  return check_all_records(path, header, options, [&](const CsvRecord& record) {
+    const bool is_header = record.line == header.line;
+    return record.fields.size() == header.names.size() &&
+           (!is_header || record.fields.front().is_quoted) &&
+           std::ranges::none_of(std::span(record.fields).subspan(is_header ? 1 : 0),
+                                has_redundant_quotes);
+  });
+}
+
+Result<bool> detect_escapes(const std::filesystem::path& path, const CsvHeader& header,
+                            const ImportOptions& options) {
+  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, {header.delimiter}));
+  std::string ambiguity;
+  while (true) {
+    reader.read_plain_lines();
+    const std::uint64_t line_number = reader.get_line();
+    ASSIGN_OR_RETURN(const std::string_view line, reader.read_line());
+    if (line.empty()) break;
+    if (line_number <= header.line || !(line.contains('\\') || line.contains('"'))) continue;
+    const EscapeEvidence evidence = find_escape_evidence(line, header.delimiter);
+    if (evidence.excludes_escapes) return false;
+    if (ambiguity.empty() && evidence.suggests_escapes)
+      ambiguity = fmt::format("line {}: a backslash may be an escape or text", line_number);
+  }
+  if (ambiguity.empty()) return false;
+  ASSIGN_OR_RETURN(const bool is_well_formed,
+                   check_all_records(path, header, options, [](const CsvRecord&) { return true; }));
+  // A tab-delimited file may be malformed only because its quotes are ordinary characters.
+  if (!is_well_formed && header.delimiter != '\t') return true;
+  return make_error(ErrorCode::kBadCopyFileFormat,
+                    "{}; pass --escape backslash for a file of MariaDB or MySQL, or --escape none",
+                    ambiguity);
+}
+
+/// MariaDB and COPY quote no field of a tab-delimited file by default. Only a header shows that
+/// the writer was told to.
+Result<bool> detect_tab_quoting(const std::filesystem::path& path, const CsvHeader& header,
+                                const ImportOptions& options) {
+  if (options.has_header) return header.is_quoted;
+  const CsvSyntax syntax{header.delimiter, /*has_quoting=*/false, /*has_escapes=*/true};
+  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
+  for (CsvRecord record; reader.read_record(record).value_or(false);) {
+    for (const CsvField& field : record.fields) {
+      if (!field.text.starts_with('"')) continue;
+      return make_error(
+          ErrorCode::kBadCopyFileFormat,
+          "line {}: a quote may enclose a field or be text; pass --quote double or --quote none",
+          record.line);
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+Result<CsvDialect> detect_csv_dialect(const std::filesystem::path& path, const CsvHeader& header,
+                                      const ImportOptions& options) {
+  CsvDialect dialect{{header.delimiter, options.has_quoting.value_or(true)}};
+  if (options.escape_style == EscapeStyle::kBackslash) {
+    dialect.syntax.has_escapes = true;
+    if (!options.has_quoting && header.delimiter == '\t') {
+      ASSIGN_OR_RETURN(dialect.syntax.has_quoting, detect_tab_quoting(path, header, options));
+    }
+    return dialect;
+  }
+  ASSIGN_OR_RETURN(dialect.is_marked_export, has_export_mark(path, header, options));
+  if (!dialect.is_marked_export && !options.escape_style) {
+    ASSIGN_OR_RETURN(dialect.syntax.has_escapes, detect_escapes(path, header, options));
+  }
+  return dialect;
+}
+
+bool requires_export_mark(std::string_view record) {
+  return record.find_first_not_of(",\" \t\n\v\f\r") == std::string_view::npos ||
+         record.contains("NULL") ||
+         (record.contains('\\') &&
+          (record.contains(kEscapedNull) || find_escape_evidence(record, ',').suggests_escapes));
+}
+
+std::string add_export_mark(std::string header_record) {
+  if (header_record.starts_with('"')) return header_record;
+  return '"' + header_record.insert(header_record.find_first_of(",\n"), "\"");
+}
+
+}  // namespace fenceline::transfer

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "transfer/csv_header.h"
+
+/// Determines how a file writes backslashes and NULL.
+///
+/// The text `a\\b`, the field `\N` and a row of empty fields each have two readings. If `fenceline
+/// export` writes one of them, it marks the file: it quotes the first column name, and no other
+/// field that needs no quotes. Other CSV readers see the same values with or without the mark.
+namespace fenceline::transfer {
+
+struct CsvDialect {
+  CsvSyntax syntax;
+  /// Whether the file has the mark. Then each record is a row, and only an unquoted empty field is
+  /// NULL.
+  bool is_marked_export = false;
+};
+
+/// Reads the whole file, unless `options.escape_style` is set.
+/// Errors: the file is valid both with and without backslash escapes, and its values differ.
+Result<CsvDialect> detect_csv_dialect(const std::filesystem::path& path, const CsvHeader& header,
+                                      const ImportOptions& options);
+
+/// Whether a file with `record`, a record of COPY's CSV format, needs the mark.
+bool requires_export_mark(std::string_view record);
+
+/// Returns `header_record`, a record of COPY's CSV format, with the mark.
+std::string add_export_mark(std::string header_record);
+
+}  // namespace fenceline::transfer

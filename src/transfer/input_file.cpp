@@ -1,0 +1,140 @@
+#include "transfer/input_file.h"
+
+#include <arrow/io/compressed.h>
+#include <arrow/util/compression.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "transfer/arrow_status.h"
+
+namespace fenceline::transfer {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kBufferSize = 1 << 20;
+
+/// Hive, Spark and Arrow treat these as metadata: `_SUCCESS`, `_temporary`, `.part-0.crc`.
+bool is_metadata_name(const std::string& name) {
+  return name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
+}
+
+Status list_data_files(const fs::path& directory, std::vector<fs::path>& paths) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    if (name == "_delta_log" || name == ".hoodie" || name == "_spark_metadata") {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "{} is a transaction log, so some files may hold deleted rows; export the "
+                        "table to plain Parquet or CSV first",
+                        entry.path().string());
+    }
+    if (is_metadata_name(name)) continue;
+    if (entry.is_directory()) {
+      RETURN_IF_ERROR(list_data_files(entry.path(), paths));
+    } else if (entry.file_size() > 0) {
+      paths.push_back(entry.path());
+    }
+  }
+  return {};
+}
+
+Result<std::vector<fs::path>> expand_directory(const fs::path& path) {
+  if (!fs::is_directory(path)) return std::vector{path};
+  std::vector<fs::path> paths;
+  RETURN_IF_ERROR(list_data_files(path, paths));
+  if (paths.empty())
+    return make_error(ErrorCode::kIoError, "{}: the directory has no data files", path.string());
+  std::ranges::sort(paths);
+  return paths;
+}
+
+/// `read_bytes` fills a buffer, and returns the number of bytes, which is 0 at the end.
+Status copy_bytes(auto read_bytes, arrow::io::OutputStream& output) {
+  for (std::vector<char> buffer(kBufferSize);;) {
+    ASSIGN_OR_RETURN(const std::int64_t size, read_bytes(std::span(buffer)));
+    if (size == 0) return {};
+    if (const Status status = from_arrow(output.Write(buffer.data(), size)); !status) {
+      return make_error(ErrorCode::kIoError, "cannot write a temporary copy to {}: {}; set TMPDIR",
+                        fs::temp_directory_path().string(), status.error().message);
+    }
+  }
+}
+
+std::unexpected<Error> make_system_error(const fs::path& path) {
+  return make_error(ErrorCode::kIoError, "{}: {}", path.string(),
+                    std::generic_category().message(errno));
+}
+
+}  // namespace
+
+Result<InputFile> InputFile::open(const fs::path& name) {
+  const bool is_standard_input = name == "-";
+  if (!is_standard_input && fs::is_regular_file(name)) return InputFile(name);
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> stream(
+      is_standard_input ? fdopen(dup(STDIN_FILENO), "rb") : std::fopen(name.c_str(), "rb"),
+      std::fclose);
+  if (!stream) return make_system_error(name);
+  ASSIGN_OR_RETURN(InputFile copy, create_temporary(name));
+  const auto read_bytes = [&](std::span<char> buffer) -> Result<std::int64_t> {
+    const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), stream.get());
+    if (std::ferror(stream.get()) != 0) return make_system_error(name);
+    return size;
+  };
+  RETURN_IF_ERROR(copy_bytes(read_bytes, *copy.temporary_file_));
+  return copy;
+}
+
+Result<InputFile> InputFile::decompress() const {
+  const bool is_gzip = starts_with("\x1F\x8B");
+  // pzstd starts with a skippable frame.
+  if (!is_gzip && !starts_with("\x28\xB5\x2F\xFD") && !starts_with("\x50\x2A\x4D\x18"))
+    return *this;
+  ASSIGN_OR_RETURN(const auto codec,
+                   from_arrow(arrow::util::Codec::Create(is_gzip ? arrow::Compression::GZIP
+                                                                 : arrow::Compression::ZSTD)));
+  ASSIGN_OR_RETURN(const auto file, from_arrow(arrow::io::ReadableFile::Open(content_path_)));
+  ASSIGN_OR_RETURN(const auto stream,
+                   from_arrow(arrow::io::CompressedInputStream::Make(codec.get(), file)));
+  ASSIGN_OR_RETURN(InputFile copy, create_temporary(name_));
+  const auto read_bytes = [&](std::span<char> buffer) {
+    return from_arrow(stream->Read(std::ssize(buffer), buffer.data()));
+  };
+  RETURN_IF_ERROR(copy_bytes(read_bytes, *copy.temporary_file_));
+  return copy;
+}
+
+bool InputFile::is_parquet() const { return starts_with("PAR1"); }
+
+Result<InputFile> InputFile::create_temporary(const fs::path& name) {
+  std::string path = fs::temp_directory_path() / "fenceline-import-XXXXXX";
+  const int descriptor = mkostemp(path.data(), O_CLOEXEC);
+  if (descriptor < 0) return make_system_error(path);
+  unlink(path.c_str());
+  InputFile file(name);
+  file.content_path_ = fmt::format("/proc/self/fd/{}", descriptor);
+  ASSIGN_OR_RETURN(file.temporary_file_, from_arrow(arrow::io::FileOutputStream::Open(descriptor)));
+  return file;
+}
+
+bool InputFile::starts_with(std::string_view magic_number) const {
+  std::string prefix(magic_number.size(), '\0');
+  std::ifstream(content_path_, std::ios::binary).read(prefix.data(), std::ssize(prefix));
+  return prefix == magic_number;
+}
+
+Result<std::vector<InputFile>> open_input_files(std::span<const fs::path> paths) {
+  std::vector<InputFile> files;
+  for (const fs::path& path : paths) {
+    ASSIGN_OR_RETURN(const std::vector<fs::path> names, expand_directory(path));
+    for (const fs::path& name : names) {
+      ASSIGN_OR_RETURN(InputFile file, InputFile::open(name));
+      files.push_back(std::move(file));
+    }
+  }
+  return files;
+}
+
+}  // namespace fenceline::transfer

@@ -1,0 +1,94 @@
+#include "transfer/parquet_metadata.h"
+
+#include <absl/strings/escaping.h>
+#include <arrow/extension_type.h>
+#include <arrow/io/memory.h>
+#include <arrow/ipc/dictionary.h>
+#include <arrow/ipc/reader.h>
+#include <arrow/util/key_value_metadata.h>
+
+#include <algorithm>
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "transfer/arrow_status.h"
+
+namespace fenceline::transfer {
+namespace {
+
+using nlohmann::json;
+
+/// The extension types that `find_equivalent_type` interprets, and no extension.
+constexpr std::array<std::string_view, 4> kSupportedExtensions = {"arrow.bool8", "arrow.json",
+                                                                  "arrow.uuid", ""};
+
+std::string get_extension_name(const arrow::Field& field) {
+  if (field.type()->id() == arrow::Type::EXTENSION)
+    return static_cast<const arrow::ExtensionType&>(*field.type()).extension_name();
+  // Arrow represents an unregistered extension as its storage type with this key.
+  return field.metadata() ? field.metadata()->Get("ARROW:extension:name").ValueOr("") : "";
+}
+
+Status add_arrow_schema(const std::string& encoded_schema, WriterMetadata& metadata) {
+  std::string bytes;
+  if (!absl::Base64Unescape(encoded_schema, &bytes))
+    return make_error(ErrorCode::kBadCopyFileFormat, "the metadata ARROW:schema is not Base64");
+  arrow::io::BufferReader input(arrow::Buffer::FromString(std::move(bytes)));
+  arrow::ipc::DictionaryMemo dictionaries;
+  ASSIGN_OR_RETURN(const auto schema, from_arrow(arrow::ipc::ReadSchema(&input, &dictionaries)));
+  for (const auto& field : schema->fields()) {
+    OriginalType& original = metadata.types_by_column[field->name()];
+    if (const std::string name = get_extension_name(*field);
+        !std::ranges::contains(kSupportedExtensions, name))
+      original.encoded_type_name = name;
+    const arrow::DataType* type = field->type().get();
+    if (type->id() == arrow::Type::DICTIONARY)
+      type = static_cast<const arrow::DictionaryType*>(type)->value_type().get();
+    if (type->id() == arrow::Type::DURATION) original.encoded_type_name = type->ToString();
+    if (type->id() == arrow::Type::TIMESTAMP)
+      original.time_zone = static_cast<const arrow::TimestampType*>(type)->timezone();
+  }
+  return {};
+}
+
+std::string get_string(const json& object, const char* pointer) {
+  const json value = object.value(json::json_pointer(pointer), json());
+  return value.is_string() ? value.get<std::string>() : "";
+}
+
+/// Throws json::exception. Adds only what `ARROW:schema`, which fastparquet omits, left unset.
+void add_pandas_metadata(const json& pandas, WriterMetadata& metadata) {
+  for (const json& column : pandas.value("columns", json::array())) {
+    OriginalType& original = metadata.types_by_column[get_string(
+        column, column.contains("field_name") ? "/field_name" : "/name")];
+    const std::string numpy_type = get_string(column, "/numpy_type");
+    if (numpy_type.starts_with("period") || numpy_type.starts_with("timedelta"))
+      original.encoded_type_name = numpy_type;
+    if (!original.time_zone && numpy_type.starts_with("datetime64"))
+      original.time_zone = get_string(column, "/metadata/timezone");
+  }
+  for (const json& index : pandas.value("index_columns", json::array())) {
+    if (!index.is_object() || get_string(index, "/kind") != "range") continue;
+    if (const std::string name = get_string(index, "/name"); !name.empty())
+      metadata.range_indexes.push_back({name, index.at("start"), index.at("step")});
+  }
+}
+
+}  // namespace
+
+Result<WriterMetadata> read_writer_metadata(const parquet::FileMetaData& file) {
+  WriterMetadata metadata;
+  const auto& entries = file.key_value_metadata();
+  if (!entries) return metadata;
+  if (const auto schema = entries->Get("ARROW:schema"); schema.ok())
+    RETURN_IF_ERROR(add_arrow_schema(*schema, metadata));
+  try {
+    add_pandas_metadata(json::parse(entries->Get("pandas").ValueOr("{}")), metadata);
+  } catch (const json::exception& error) {
+    return make_error(ErrorCode::kBadCopyFileFormat, "the metadata of pandas is malformed: {}",
+                      error.what());
+  }
+  return metadata;
+}
+
+}  // namespace fenceline::transfer

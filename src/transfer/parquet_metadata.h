@@ -1,0 +1,39 @@
+#pragma once
+
+#include <arrow/type_fwd.h>
+#include <parquet/metadata.h>
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+/// What the writer of a Parquet file recorded about its columns beyond their Parquet types: the
+/// key-value metadata `ARROW:schema` and `pandas`.
+namespace fenceline::transfer {
+
+struct OriginalType {
+  /// If not empty, a type such as `pandas.period`, whose stored values are an internal encoding.
+  std::string encoded_type_name;
+  /// Set for a timestamp. Empty if it has no time zone.
+  std::optional<std::string> time_zone;
+};
+
+/// A column that pandas stores only in the metadata. Row `n` has the value `start + n * step`.
+struct RangeIndex {
+  std::string name;
+  std::int64_t start = 0;
+  std::int64_t step = 1;
+};
+
+struct WriterMetadata {
+  std::map<std::string, OriginalType> types_by_column;
+  std::vector<RangeIndex> range_indexes;
+};
+
+/// Errors: the metadata is malformed.
+Result<WriterMetadata> read_writer_metadata(const parquet::FileMetaData& file);
+
+}  // namespace fenceline::transfer

@@ -1,0 +1,206 @@
+#include "capacity_simulator/simulation.h"
+
+#include <absl/random/distributions.h>
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "block_storage/manifest.h"
+#include "common/checksum.h"
+#include "residency/range_handover.h"
+
+namespace fenceline::capacity_simulator {
+namespace {
+
+/// The interval of quota updates.
+constexpr Duration kStep = std::chrono::milliseconds(100);
+constexpr std::size_t kSamplingPeriod = 16;
+
+// A GET takes a log-normal time with a median of 30 ms and a p99 of 100 ms, plus its transfer.
+constexpr double kGetMedianMilliseconds = 30;
+constexpr double kGetSigma = 0.5176;
+constexpr double kGetBytesPerMillisecond = 85'000;
+
+}  // namespace
+
+std::size_t Statistics::compute_p99_milliseconds() const {
+  double slower_count = 0.01 * (query_count - refused_count);
+  std::size_t latency = kMaxLatencyMilliseconds;
+  while (latency > 0 && (slower_count -= latency_counts[latency]) >= 0) --latency;
+  return latency;
+}
+
+Simulation::Simulation(const Configuration& configuration)
+    : configuration_(configuration),
+      generator_(configuration.seed),
+      workload_(configuration),
+      pool_(configuration, workload_),
+      fill_(configuration_, pool_),
+      planner_(configuration.planner),
+      sample_counts_(configuration.table_count) {
+  update_plan();
+}
+
+Statistics Simulation::run_for(Duration duration) {
+  statistics_ = {duration};
+  const double step_seconds = Seconds(kStep).count();
+  for (const TimePoint end = now_ + duration; now_ < end;) {
+    if (now_ >= plan_time_ + configuration_.plan_interval) update_plan();
+    update_quotas();
+    const int count = absl::Poisson<int>(generator_, configuration_.query_rate * step_seconds);
+    for (int index = 0; index < count; ++index) run_lookup(now_ + kStep * index / count);
+    now_ += kStep;
+    run_scans();
+    fill_.announce_blocks(announced_bytes_per_second_ * step_seconds / kBlockBytes);
+    if (has_refill_)
+      statistics_.fill_request_count += static_cast<double>(fill_.run_step(now_, kStep));
+  }
+  return statistics_;
+}
+
+Statistics Simulation::run_staging(Duration duration, double bytes) {
+  announced_bytes_per_second_ = bytes / Seconds(duration).count();
+  const Statistics statistics = run_for(duration);
+  announced_bytes_per_second_ = 0;
+  staged_fraction_ = std::min(1.0, fill_.take_staged_block_count() * kBlockBytes / bytes);
+  return statistics;
+}
+
+void Simulation::update_plan() {
+  plan_time_ = now_;
+  std::vector<PartitionReadCount> counts;
+  for (std::size_t table = 0; table < sample_counts_.size(); ++table) {
+    for (std::size_t age = 0; age < kMonthCount; ++age) {
+      const std::uint32_t count = std::exchange(sample_counts_[table][age], 0);
+      const std::size_t month = pool_.get_table(table).end_month - 1 - age;
+      if (count > 0) counts.emplace_back(TableId{table}, encode_month(month), count);
+    }
+  }
+  popularity_.record_reads(pool_.get_layouts(), counts, now_);
+  for (;;) {
+    const TimePoint start_time = Clock::now();
+    const PlanningResult result =
+        planner_.make_plan(pool_.get_layouts(), popularity_, pool_.list_members(), now_);
+    max_planning_time_ = std::max<Seconds>(max_planning_time_, Clock::now() - start_time);
+    if (result.key_sample_requests.empty()) {
+      plan_ = advance_handovers(plan_, {*result.plan, pool_.collect_reports(), true, !has_refill_});
+      return pool_.apply_plan(*plan_);
+    }
+    for (const KeySampleRequest& request : result.key_sample_requests) {
+      const std::size_t count = request.sample_count / request.partitions.size();
+      std::vector<KeySample> samples;
+      for (std::size_t index = 0; index < count; ++index) {
+        const double fraction = static_cast<double>(index) / static_cast<double>(count);
+        samples.emplace_back(encode_key_fraction(fraction), 1);
+      }
+      planner_.set_key_samples(request.table, std::move(samples));
+    }
+  }
+}
+
+void Simulation::update_quotas() {
+  auto replicas = pool_.get_replicas() | std::views::filter(&Replica::is_alive);
+  std::vector<StoreUsage> usages;
+  for (Replica& replica : replicas) usages.push_back(replica.admission.measure_usage(now_));
+  // The primary's.
+  usages.emplace_back();
+  const std::vector<StoreQuota> quotas = divide_request_limit(configuration_.request_limit, usages);
+  for (auto&& [replica, quota] : std::views::zip(replicas, quotas))
+    replica.admission.set_quota(quota);
+}
+
+void Simulation::run_scans() {
+  const double mean_count = configuration_.scan_request_rate * Seconds(kStep).count() /
+                            static_cast<double>(configuration_.replica_count);
+  for (Replica& replica : pool_.get_replicas() | std::views::filter(&Replica::is_alive)) {
+    for (int count = absl::Poisson<int>(generator_, mean_count); count > 0; --count)
+      std::ignore = replica.admission.admit_request(RequestClass::kScan, now_);
+  }
+}
+
+void Simulation::run_lookup(TimePoint now) {
+  const Lookup lookup = workload_.draw_lookup(generator_);
+  const Table& table = pool_.get_table(lookup.table_index);
+  const std::size_t range_index = table.find_range(lookup.key_fraction);
+  const bool is_sampled = ++lookup_count_ % kSamplingPeriod == 0;
+  Unit first_unit = table.manifest_bytes > 0 ? Unit::kManifest : Unit::kRowGroup;
+  if (lookup.uses_index && table.index_bytes > 0) first_unit = Unit::kIndexPage;
+  double latency = 0;
+  bool is_refused = false;
+  for (std::size_t age = lookup.first_age; age < lookup.first_age + lookup.month_count; ++age) {
+    if (is_sampled) ++sample_counts_[lookup.table_index][age];
+    const CellAddress address{lookup.table_index, table.end_month - 1 - age, range_index};
+    double partition_latency = 0;
+    for (const Unit unit : {Unit::kIndexPage, Unit::kManifest, Unit::kRowGroup}) {
+      if (unit < first_unit) continue;
+      const std::optional<double> wait = read_unit(address, lookup.key_fraction, unit, now);
+      is_refused |= !wait;
+      if (!wait) break;
+      partition_latency += *wait;
+    }
+    latency = std::max(latency, partition_latency);
+  }
+  ++statistics_.query_count;
+  ++(is_refused ? statistics_.refused_count
+                : statistics_.latency_counts[std::min(static_cast<std::size_t>(std::ceil(latency)),
+                                                      Statistics::kMaxLatencyMilliseconds)]);
+}
+
+std::optional<double> Simulation::read_unit(const CellAddress& address, double key_fraction,
+                                            Unit unit, TimePoint now) {
+  const Cell& cell = pool_.get_cell(address);
+  const Content content = unit == Unit::kRowGroup ? Content::kBlocks : Content::kMetadata;
+  std::deque<Replica>& replicas = pool_.get_replicas();
+  // A second owner that lacks the unit asks the first, which alone reads the store.
+  std::size_t owner = cell.owners[0];
+  const auto has_copy = [&](std::size_t index) {
+    return replicas[index].is_alive && cell.is_held(content, index);
+  };
+  if (has_copy(owner)) return 0;
+  if (cell.copy_counts[std::to_underlying(Content::kBlocks)] > 1 && has_copy(cell.owners[1]) &&
+      absl::Bernoulli(generator_, 0.5)) {
+    return 0;
+  }
+  if (!replicas[owner].is_alive) owner = cell.owners[1];
+  while (!replicas[owner].is_alive) owner = (owner + 1) % replicas.size();
+  if (cell.is_held(content, owner) || key_fraction < cell.staged_fraction) return 0;
+
+  const Table& table = pool_.get_table(address.table_index);
+  const auto [total_bytes, max_unit_bytes] = std::array<std::pair<double, double>, 3>{{
+      {table.index_bytes, kIndexPageBytes},
+      {table.manifest_bytes, kBlockBytes * kMaxManifestBlockCount * kManifestBytesPerByte},
+      {table.block_bytes, kRowGroupBytes},
+  }}[std::to_underlying(unit)];
+  const double unit_count = std::ceil(total_bytes / max_unit_bytes);
+  const double unit_bytes = total_bytes / unit_count;
+  const std::array<std::uint64_t, 5> identity = {
+      address.table_index, address.month, cell.version, std::to_underlying(unit),
+      static_cast<std::uint64_t>(key_fraction * unit_count)};
+  const std::uint64_t key =
+      compute_checksum({reinterpret_cast<const char*>(identity.data()), sizeof(identity)}).value;
+  if (replicas[owner].demand_cache.read_entry(key)) return 0;
+  const std::optional<double> wait = read_from_store(replicas[owner], unit_bytes, now);
+  // An owner keeps only its section of a manifest.
+  const double section_bytes = total_bytes * table.get_range_share(address.range_index);
+  if (wait) {
+    replicas[owner].demand_cache.offer_entry(
+        key, unit == Unit::kManifest ? std::min(unit_bytes, section_bytes) : unit_bytes);
+  }
+  return wait;
+}
+
+std::optional<double> Simulation::read_from_store(Replica& replica, double bytes, TimePoint now) {
+  ++statistics_.lookup_request_count;
+  const Result<Duration> wait = replica.admission.admit_request(RequestClass::kLookup, now);
+  if (!wait) return std::nullopt;
+  auto deviation = absl::Gaussian<double>(generator_);
+  if (replica.admission.admit_hedge(now)) {
+    ++statistics_.hedge_request_count;
+    deviation = std::min(deviation, absl::Gaussian<double>(generator_));
+  }
+  return std::chrono::duration<double, std::milli>(*wait).count() +
+         kGetMedianMilliseconds * std::exp(kGetSigma * deviation) + bytes / kGetBytesPerMillisecond;
+}
+
+}  // namespace fenceline::capacity_simulator

@@ -1,0 +1,24 @@
+-- A key that a correlation or a join makes equal to another key is still NULL in the sets that omit it.
+SELECT a.id, t.* FROM accounts a, LATERAL (SELECT account_id, sum(amount) FROM lines WHERE account_id = a.id GROUP BY ROLLUP (account_id)) t;
+SELECT a.id, t.* FROM accounts a, LATERAL (SELECT account_id, quantity, count(*) FROM lines WHERE account_id = a.id GROUP BY CUBE (account_id, quantity)) t;
+SELECT a.id, t.* FROM accounts a, LATERAL (SELECT account_id, quantity, count(*) FROM lines WHERE account_id = a.id GROUP BY GROUPING SETS (account_id, quantity)) t;
+SELECT a.id, t.* FROM accounts a LEFT JOIN LATERAL (SELECT parent_id, count(*) FROM accounts WHERE parent_id IS NOT DISTINCT FROM a.parent_id GROUP BY ROLLUP (parent_id)) t ON true;
+SELECT sum(t.total) FROM accounts a JOIN LATERAL (SELECT account_id, sum(amount) total FROM lines WHERE account_id = a.id GROUP BY ROLLUP (account_id)) t ON t.account_id = a.id;
+SELECT id, (SELECT count(account_id) FROM (SELECT account_id FROM lines WHERE account_id = a.id GROUP BY ROLLUP (account_id)) t) FROM accounts a;
+SELECT id FROM accounts a WHERE EXISTS (SELECT FROM lines WHERE account_id = a.id GROUP BY ROLLUP (account_id) HAVING account_id IS NULL AND count(*) > 9);
+SELECT a.id, l.account_id, count(*) FROM accounts a JOIN lines l ON l.account_id = a.id GROUP BY ROLLUP (a.id, l.account_id);
+SELECT a.id, l.account_id, count(*) FROM accounts a JOIN lines l ON l.account_id = a.id GROUP BY GROUPING SETS (a.id, l.account_id);
+SELECT x, y, count(*) FROM (SELECT account_id AS x, account_id AS y FROM lines) t GROUP BY CUBE (x, y);
+CREATE TABLE subtotals (account_id integer, line_count bigint);
+INSERT INTO subtotals SELECT t.* FROM accounts a, LATERAL (SELECT account_id, count(*) FROM lines WHERE account_id = a.id GROUP BY ROLLUP (account_id)) t RETURNING *;
+MERGE INTO subtotals s USING (SELECT t.* FROM accounts a, LATERAL (SELECT account_id, count(*) FROM lines WHERE account_id = a.id GROUP BY ROLLUP (account_id)) t) t ON s.account_id = t.account_id WHEN MATCHED THEN UPDATE SET line_count = line_count + t.count;
+SELECT * FROM subtotals;
+DROP TABLE subtotals;
+-- Each empty grouping set gives a row.
+SELECT 'total' FROM lines GROUP BY GROUPING SETS ((), ());
+SELECT 'total' FROM lines WHERE id < 0 GROUP BY GROUPING SETS ((), (), ()), GROUPING SETS ((), ());
+SELECT count(*) FROM (SELECT 1 FROM lines GROUP BY GROUPING SETS ((), ())) t;
+SELECT count(*) FROM lines WHERE false GROUP BY GROUPING SETS ((), ());
+SELECT quantity, count(*) FROM lines WHERE id < 0 GROUP BY GROUPING SETS (ROLLUP (quantity), CUBE (quantity));
+SELECT 1 GROUP BY GROUPING SETS ((), ());
+SELECT (SELECT count(*) FROM lines GROUP BY GROUPING SETS ((), ())) FROM accounts;

@@ -1,0 +1,12 @@
+-- Lists of twelve or more constants are hashed.
+SELECT id, quantity IN (-1, 0, 2, 10, 11, 12, 13, 14, 15, 16, 17, 18), quantity NOT IN (-1, 0, 2, 10, 11, 12, 13, 14, 15, 16, 17, 18) FROM lines;
+SELECT id, quantity IN (NULL, 0, 2, 10, 11, 12, 13, 14, 15, 16, 17, 18), quantity IN (1, 0, 2, 10, 11, 12, 13, 14, 15, 16, 17, 18) FROM lines;
+SELECT id FROM lines WHERE id IN (1, 3, 5, 7, 9, 11, 13, 17, 19, 23, 29, 5000000000) AND id NOT IN (2, 3, 4, 6, 8, 10, 12, 14, 16, 18, 20, 23);
+SELECT id, note IN ('', 'fee', 'naïve café', 'Usage: 12 GB ', 'a', 'b', 'c', 'd', 'e', 'f', 'g', 'h') FROM lines;
+SELECT id, discount IN (0.750, 1.5, 3, 10, 11, 12, 13, 14, 15, 16, 17, 18), amount / 3 IN (1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12) FROM lines;
+SELECT id, billed_on = ANY ('{2025-12-09,2025-12-20,infinity,-infinity,2020-01-01,2020-01-02,2020-01-03,2020-01-04,2020-01-05,2020-01-06,2020-01-07,2020-01-08}') FROM lines;
+SELECT value IN (0, 'NaN', 'Infinity', 3, 4, 5, 6, 7, 8, 9, 10, 11) FROM unnest('{-0,0,NaN,-NaN,Infinity,-Infinity,1,NULL}'::float8[]) WITH ORDINALITY t (value, position) ORDER BY position;
+SELECT id, ARRAY[quantity] IN ('{1}', '{NULL}', '{}', '{1,2}', '{3}', '{10}', '{11}', '{12}', '{13}', '{14}', '{15}', '{16}') FROM lines;
+SELECT count(*) FILTER (WHERE quantity IN (1, 3, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19)), count(*) FILTER (WHERE quantity IN (2, 3, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19)) FROM lines GROUP BY account_id IN (1, 2, 3, 4, 5, 6, 20, 21, 22, 23, 24, 25);
+SELECT id, sum((id IN (1, 3, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19))::integer) OVER (ORDER BY id), sum((id IN (2, 4, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19))::integer) OVER (ORDER BY id) FROM accounts;
+SELECT a.id, l.id FROM accounts a LEFT JOIN lines l ON l.id IN (a.id) AND a.id + l.quantity IN (1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23);

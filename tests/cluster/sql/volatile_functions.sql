@@ -1,0 +1,22 @@
+-- Each result is certain, or its bounds are at least 10 standard deviations from the mean.
+-- A random condition selects result rows, not the input rows of an aggregate, DISTINCT or a join.
+SELECT min(row_count) FROM (SELECT count(*) AS row_count FROM generate_series(1, 20000) n GROUP BY n % 1000 HAVING random() < 0.5) g
+SELECT min(row_count) FROM (SELECT k, count(*) AS row_count FROM (SELECT n % 1000 AS k FROM generate_series(1, 20000) n) s GROUP BY k HAVING random() + k * 0 < 0.5 AND k > 3) g
+SELECT count(*) BETWEEN 330 AND 670 FROM (SELECT DISTINCT n % 1000 FROM generate_series(1, 20000) n) d WHERE random() < 0.5
+SELECT count(*) BETWEEN 330 AND 670 FROM (SELECT DISTINCT ON (n % 1000) n % 1000 FROM generate_series(1, 20000) n) d WHERE gen_random_uuid()::text < '8'
+SELECT count(*) BETWEEN 330 AND 670 FROM (SELECT n FROM generate_series(1, 1000) n EXCEPT SELECT 0) e WHERE floor(random() * 4)::integer IN (0, 1)
+SELECT count(DISTINCT a), count(DISTINCT b) FROM generate_series(1, 100) a, generate_series(1, 100) b WHERE random() < 0.5
+SELECT count(DISTINCT a.id) FROM accounts a JOIN (SELECT n % 3 + 1 AS id FROM generate_series(1, 600) n) b ON a.id = b.id WHERE random() < 0.5
+-- An operand is evaluated once for each row.
+SELECT count(*) FROM generate_series(1, 2000) WHERE floor(random() * 2)::integer IN (0, 1)
+SELECT count(*) FROM generate_series(1, 2000) WHERE floor(random() * 2)::numeric NOT IN (0, 1)
+SELECT count(*) FROM generate_series(1, 2000) WHERE floor(random() * 2)::integer = ANY (ARRAY[0, 1])
+SELECT count(*) BETWEEN 4500 AND 5500 FROM generate_series(1, 10000) WHERE random() < ALL (ARRAY[0.5, 0.5])
+SELECT DISTINCT cardinality(array_remove(ARRAY[1, 1, 1], floor(random() * 2)::integer)) FROM generate_series(1, 2000)
+SELECT DISTINCT CASE WHEN random() < 0.5 THEN ARRAY[1] END || NULL::integer[] FROM generate_series(1, 2000)
+SELECT count(n + 1) FILTER (WHERE random() < 0.5) BETWEEN 4500 AND 5500 FROM generate_series(1, 10000) n
+SELECT avg(n - n + 3) FILTER (WHERE random() < 0.5) FROM generate_series(1, 10000) n
+SELECT avg(CASE WHEN random() < 0.5 THEN 7 END), avg(nullif(floor(random() * 2), 0)), avg(CASE WHEN random() < 0.5 THEN 1.25 END) FROM generate_series(1, 10000)
+SELECT n % 3, avg(CASE WHEN random() < 0.5 THEN INTERVAL '2 hours' END), avg(CASE WHEN random() < 0.5 THEN 5::bigint END) FROM generate_series(1, 3000) n GROUP BY 1
+SELECT avg(random()), avg((random() * 9)::integer) FROM accounts WHERE id < 0
+SELECT avg(random()) BETWEEN 0.45 AND 0.55, avg(DISTINCT floor(random() * 3)) FROM generate_series(1, 10000)

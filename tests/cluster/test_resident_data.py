@@ -1,0 +1,125 @@
+"""Replicas load what the residency plan assigns to them, and answer from it."""
+
+import hashlib
+import itertools
+import shutil
+
+import pytest
+from support.server import fetch_metrics
+from support.waiting import wait_until
+
+REPLICAS = ("replica-1", "replica-2")
+ROW_COUNT = 40_000
+STORE_READS = 'fenceline_cache_reads_total{tier="store"}'
+STORE_FILLS = 'fenceline_fill_requests_total{source="store"}'
+PEER_FILLS = 'fenceline_fill_requests_total{source="peer"}'
+LOST_PIECES = "fenceline_cache_lost_pieces_total"
+
+
+class Pool:
+    """Two replicas, which have space for two copies of a table of one partition."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.writer = cluster.connect()
+        self.months = []
+        # Each read uses new keys, so that no cached result answers it.
+        self.key_offsets = itertools.count(1)
+        self.writer.execute(
+            """CREATE TABLE bills (account int, month int, note text, PRIMARY KEY (account, month))
+            PARTITION BY RANGE (month)"""
+        )
+        self.add_month(1)
+
+        def is_planned_and_filled():
+            self.read_accounts([1])
+            return self.is_filled()
+
+        wait_until(is_planned_and_filled)
+
+    def add_month(self, month):
+        self.writer.execute(
+            f"""ALTER TABLE bills ADD PARTITION p{month} FOR VALUES FROM ({month}) TO ({month + 1});
+            INSERT INTO bills SELECT g, {month}, md5((g + {month})::text)
+            FROM generate_series(1, {ROW_COUNT}) g"""
+        )
+        self.months.append(month)
+
+    def get_metric(self, name, replicas=REPLICAS):
+        urls = (self.cluster.http_urls[replica] for replica in replicas)
+        return sum(fetch_metrics(url).get(name, 0) for url in urls)
+
+    def is_filled(self):
+        # An MD5 value does not compress below 16 bytes.
+        minimum_size = len(self.months) * ROW_COUNT * 16
+        return all(
+            self.get_metric("fenceline_fill_held_bytes", [replica])
+            == self.get_metric("fenceline_fill_expected_bytes", [replica])
+            > minimum_size
+            for replica in REPLICAS
+        )
+
+    def read_accounts(self, accounts):
+        query = "SELECT month, note FROM bills WHERE account = %s ORDER BY month"
+        for replica in REPLICAS:
+            with self.cluster.connect_after(self.writer, replica) as reader:
+                for account in accounts:
+                    expected = [(month, compute_note(account, month)) for month in self.months]
+                    assert reader.execute(query, [account]).fetchall() == expected
+
+    def count_store_reads_of_lookups(self):
+        """Reads an account of each row group on each replica."""
+        earlier_count = self.get_metric(STORE_READS)
+        self.read_accounts(range(next(self.key_offsets), ROW_COUNT, 200))
+        return self.get_metric(STORE_READS) - earlier_count
+
+    def get_piece_directory(self, replica):
+        return self.cluster.directory / replica / "cache" / "resident"
+
+
+def compute_note(account, month):
+    return hashlib.md5(str(account + month).encode()).hexdigest()
+
+
+@pytest.fixture(params=["always"])
+def pool(start_cluster, request):
+    options = (f"--slice-reads={request.param}", "--memory-cache=1MiB", "--disk-cache=64MiB")
+    return Pool(start_cluster(*options, replicas=len(REPLICAS), zones=len(REPLICAS)))
+
+
+@pytest.mark.parametrize("pool", ["always", "never"], indirect=True)
+def test_answers_planned_and_added_partitions_without_the_store(pool):
+    assert pool.count_store_reads_of_lookups() == 0
+    pool.add_month(2)
+    wait_until(pool.is_filled)
+    assert pool.count_store_reads_of_lookups() == 0
+    assert pool.get_metric(PEER_FILLS) > 0
+
+
+def overwrite_files(directory):
+    for path in directory.iterdir():
+        path.write_bytes(bytes(path.stat().st_size))
+
+
+@pytest.mark.parametrize("damage_directory", [overwrite_files, shutil.rmtree])
+def test_copies_damaged_pieces_from_the_other_owner(pool, damage_directory):
+    store_fill_count = pool.get_metric(STORE_FILLS)
+    peer_fill_count = pool.get_metric(PEER_FILLS)
+    damage_directory(pool.get_piece_directory("replica-1"))
+    pool.count_store_reads_of_lookups()
+    assert pool.get_metric(LOST_PIECES) > 0
+    wait_until(lambda: pool.get_metric(PEER_FILLS) > peer_fill_count)
+    # The replica learns of a damaged piece only by reading it, which one pass may not do.
+    wait_until(lambda: pool.count_store_reads_of_lookups() == 0 and pool.is_filled())
+    assert pool.get_metric(STORE_FILLS) == store_fill_count
+
+
+def test_restart_of_all_servers_loads_nothing_again(pool):
+    pool.cluster.stop()
+    pool.cluster.start()
+    pool.writer = pool.cluster.connect()
+    # The first login reads the users from the store.
+    pool.read_accounts([])
+    wait_until(pool.is_filled)
+    assert pool.count_store_reads_of_lookups() == 0
+    assert pool.get_metric(STORE_FILLS) + pool.get_metric(PEER_FILLS) == 0

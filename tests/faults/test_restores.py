@@ -1,0 +1,425 @@
+"""Restores and copies a bucket while servers run or are paused, and damages its log."""
+
+import contextlib
+import os
+import subprocess
+import time
+
+import psycopg
+import pytest
+from faults.deployment import KEY_PREFIX, Deployment, make_credentials
+from faults.fault_steps import (
+    EAGER_COLLECTION,
+    LOG_KEYS,
+    SHORT_LEASE,
+    add_commit_fault,
+    wait_for_fault,
+    wait_for_truncation,
+)
+from faults.workload import run_in_background
+from support.programs import BIN_DIRECTORY
+from support.store_emulator import BUCKET, create_s3_client
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.emulator
+
+FOREIGN_HISTORY_STATUS = 3
+
+
+class Database:
+    """A deployment with the table `notes`, and direct access to its bucket."""
+
+    def __init__(self, deployment):
+        self.deployment = deployment
+        self.store = deployment.store
+        self.primary = deployment.candidates[0]
+        self.s3 = create_s3_client(deployment.endpoint)
+        self.store.set_listing_delay(0)
+        with deployment.connect() as connection:
+            connection.execute("CREATE TABLE notes (id integer PRIMARY KEY)")
+
+    def insert_notes(self, ids):
+        with self.deployment.connect() as connection:
+            for note_id in ids:
+                connection.execute(f"INSERT INTO notes VALUES ({note_id})")
+
+    def read_notes(self, server):
+        with self.deployment.connect(server.name) as connection:
+            connection.execute("SET fenceline.read_consistency = 'latest'")
+            return [note_id for (note_id,) in connection.execute("SELECT id FROM notes ORDER BY 1")]
+
+    def read_objects(self, keys=None):
+        """Skips the keys that no longer exist, as a copying tool does."""
+        objects = {}
+        for key in sorted(self.deployment.list_keys()) if keys is None else keys:
+            with contextlib.suppress(self.s3.exceptions.NoSuchKey):
+                objects[key] = self.s3.get_object(Bucket=BUCKET, Key=KEY_PREFIX + key)[
+                    "Body"
+                ].read()
+        return objects
+
+    def read_database_objects(self):
+        """Omits the temporary objects of the store check."""
+        return {key: body for key, body in self.read_objects().items() if "probes/" not in key}
+
+    def write_objects(self, objects):
+        for key, body in objects.items():
+            self.s3.put_object(Bucket=BUCKET, Key=KEY_PREFIX + key, Body=body)
+
+    def delete_objects(self, keys):
+        for key in keys:
+            self.s3.delete_object(Bucket=BUCKET, Key=KEY_PREFIX + key)
+
+    def restore_objects(self, objects):
+        self.write_objects(objects)
+        self.delete_objects(self.deployment.list_keys() - objects.keys())
+
+    def stop_primary(self):
+        """The primary releases its lease."""
+        self.primary.process.terminate()
+        assert self.primary.process.wait(30) == 0
+        self.primary.kill()
+
+    def start_candidate(self, *options):
+        candidate = self.deployment.add_server("candidate")
+        self.deployment.candidates = [candidate]
+        candidate.restart(*options)
+        return self.deployment.wait_for_primary()
+
+    def run_reincarnation(self, *options):
+        return subprocess.run(
+            [BIN_DIRECTORY / "fenceline", "reincarnate", *self.deployment.store_options, *options],
+            env={**os.environ, **make_credentials("candidate")},
+            capture_output=True,
+            text=True,
+        )
+
+    def reincarnate(self, *options):
+        result = self.run_reincarnation(*options)
+        assert result.returncode == 0, result.stderr
+
+    def assert_refused(self, message, roles=("candidate", "replica")):
+        """Requires `verify`, `reincarnate` and `serve` to refuse the bucket and not change it."""
+        objects = self.read_database_objects()
+        for result in (self.deployment.run_verify(), self.run_reincarnation()):
+            assert result.returncode == 1
+            assert message in result.stdout + result.stderr
+        for role in roles:
+            server = self.deployment.add_server(role)
+            server.start()
+            wait_for_exit(server, message)
+            assert "ready:" not in server.read_log()
+        assert self.read_database_objects() == objects
+
+
+def wait_for_exit(server, message="stopping: ", status=FOREIGN_HISTORY_STATUS):
+    wait_until(lambda: server.process.poll() is not None)
+    assert server.process.returncode == status
+    assert message in server.read_log()
+    server.kill()
+
+
+@pytest.fixture
+def start_database(tmp_path):
+    with contextlib.ExitStack() as stack:
+
+        def create_database(*options, candidates=1, replicas=0):
+            deployment = Deployment(
+                tmp_path, SHORT_LEASE, *options, candidates=candidates, replicas=replicas
+            )
+            stack.callback(deployment.stop)
+            deployment.start()
+            return Database(deployment)
+
+        yield create_database
+
+
+def take_backup(database):
+    """Returns a complete copy with the note 1, and then commits the notes 2 to 9."""
+    database.insert_notes([1])
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    database.primary.pause_process()
+    # The lease and the checkpoint are read before the objects that they name are listed.
+    backup = database.read_objects(["lease", "checkpoint"])
+    backup = database.read_objects() | backup
+    database.primary.resume_process()
+    database.deployment.wait_for_primary()
+    database.insert_notes(range(2, 10))
+    # Otherwise a restore would not move the lease back.
+    wait_until(lambda: database.read_objects(["lease"])["lease"] != backup["lease"])
+    return backup
+
+
+def test_paused_servers_of_an_earlier_incarnation_exit_without_writing(start_database):
+    database = start_database(candidates=2, replicas=1)
+    old_servers = list(database.deployment.servers.values())
+    backup = take_backup(database)
+    for server in old_servers:
+        server.pause_process()
+    database.restore_objects(backup)
+    database.reincarnate()
+    database.primary = database.start_candidate()
+    database.insert_notes([100])
+    database.stop_primary()
+    objects = database.read_database_objects()
+
+    for server in old_servers:
+        server.resume_process()
+        wait_for_exit(server, "another incarnation")
+    assert database.read_database_objects() == objects
+    assert database.read_notes(database.start_candidate()) == [1, 100]
+    assert database.deployment.run_verify().returncode == 0
+
+
+def test_commit_that_lands_after_a_restore_is_not_acknowledged(start_database):
+    database = start_database()
+    backup = take_backup(database)
+    hold = add_commit_fault(database.store, "hold_before")
+    insertion = run_in_background(database.insert_notes, [10])
+    wait_for_fault(database.store, hold)
+    database.primary.pause_process()
+    database.restore_objects(backup)
+    database.reincarnate()
+    slots = database.deployment.list_keys("log/")
+    database.store.remove_fault(hold)
+    wait_until(lambda: database.deployment.list_keys("log/") - slots)
+    database.primary.resume_process()
+    with pytest.raises(psycopg.OperationalError):
+        insertion.result()
+    wait_for_exit(database.primary, "another incarnation")
+
+    # The new history is longer than the old one, and does not meet its slot.
+    primary = database.start_candidate()
+    database.insert_notes(range(100, 120))
+    assert database.read_notes(primary) == [1, *range(100, 120)]
+    assert database.deployment.run_verify().returncode == 0
+
+
+def test_replica_stops_when_the_bucket_is_restored(start_database):
+    database = start_database(replicas=1)
+    (replica,) = database.deployment.replicas
+    backup = take_backup(database)
+    assert database.read_notes(replica) == list(range(1, 10))
+    database.stop_primary()
+    database.restore_objects(backup)
+    with pytest.raises(psycopg.OperationalError):
+        database.read_notes(replica)
+    wait_for_exit(replica)
+
+    database.reincarnate()
+    replica.restart()
+    assert database.read_notes(replica) == [1]
+
+
+@pytest.mark.parametrize("is_emptied", [False, True], ids=["overwritten", "emptied"])
+def test_running_servers_exit_when_the_bucket_is_restored(start_database, is_emptied):
+    database = start_database(candidates=2, replicas=1)
+    backup = take_backup(database)
+    if is_emptied:
+        database.delete_objects(sorted(database.deployment.list_keys()))
+    else:
+        database.restore_objects(backup)
+    for server in database.deployment.servers.values():
+        wait_for_exit(server)
+    database.restore_objects(backup)
+    database.reincarnate()
+    assert database.read_notes(database.start_candidate()) == [1]
+
+
+def test_own_lease_write_that_lands_after_its_successor_is_no_restore(start_database):
+    """The store checks the precondition, and writes only after the request has timed out."""
+    database = start_database()
+    leases = []
+
+    def has_lease_changed_after_late_write():
+        assert database.primary.process.poll() is None, database.primary.read_log()
+        lease = database.read_objects(["lease"])["lease"]
+        if time.monotonic() > late_write_time + 1 and lease not in leases:
+            leases.append(lease)
+        return len(leases) >= 3
+
+    fault = database.store.add_fault(
+        "non_atomic_preconditions", method="PUT", key="*/lease", count=1, delay_ms=2000
+    )
+    wait_until(lambda: database.store.get_fault(fault)["injected"])
+    late_write_time = time.monotonic() + 2
+    wait_until(has_lease_changed_after_late_write)
+    assert "cannot reach the lease" in database.primary.read_log()
+    database.deployment.wait_for_primary()
+    database.insert_notes([1])
+
+
+def test_running_primary_replaces_a_deleted_lease(start_database):
+    database = start_database()
+    database.delete_objects(["lease"])
+    wait_until(lambda: "role=primary epoch=2" in database.primary.read_log())
+    database.insert_notes([1])
+    assert database.read_notes(database.primary) == [1]
+
+
+@pytest.mark.parametrize(
+    "missing_slots", [slice(-20, -19), slice(-20, -5), slice(-3, None)], ids=["one", "many", "last"]
+)
+def test_log_with_missing_slots_is_refused(start_database, missing_slots):
+    database = start_database()
+    database.insert_notes(range(20))
+    database.stop_primary()
+    missing_keys = sorted(database.deployment.list_keys("log/"))[missing_slots]
+    database.delete_objects(missing_keys)
+    database.assert_refused(f"the log lacks {missing_keys[0]}")
+
+
+@pytest.mark.parametrize("missing_count", [1, 10])
+def test_gap_after_the_last_lease_renewal_is_refused(start_database, missing_count):
+    database = start_database()
+    lease = database.read_objects(["lease"])
+    # One missing slot is found without a listing.
+    database.store.set_listing_delay(10_000 if missing_count == 1 else 0)
+    last_slot = int(max(database.deployment.list_keys("log/")).removeprefix("log/"), 16)
+    database.insert_notes(range(10))
+    database.primary.kill()
+    database.write_objects(lease)
+    missing_keys = [f"log/{last_slot + 3 + offset:016x}" for offset in range(missing_count)]
+    database.delete_objects(missing_keys)
+    database.assert_refused(f"the log lacks {missing_keys[0]}", roles=["candidate"])
+
+
+def test_standby_does_not_take_over_across_a_gap(start_database):
+    database = start_database(candidates=2)
+    standby = database.deployment.candidates[1]
+    database.primary.proxy.block_traffic()
+    outage = database.store.add_fault("error", key=LOG_KEYS, access_key=standby.name)
+    wait_for_fault(database.store, outage, "injected")
+    database.insert_notes(range(10))
+    database.primary.kill()
+    missing_key = sorted(database.deployment.list_keys("log/"))[-4]
+    database.delete_objects([missing_key])
+    database.store.remove_fault(outage)
+    wait_for_exit(standby, f"the log lacks {missing_key}")
+    assert missing_key not in database.deployment.list_keys("log/")
+
+
+def test_operator_can_give_up_the_commits_after_a_gap(start_database):
+    database = start_database()
+    database.insert_notes(range(5))
+    missing_key = f"log/{int(max(database.deployment.list_keys('log/'))[4:], 16) + 1:016x}"
+    database.insert_notes(range(5, 10))
+    database.stop_primary()
+    database.delete_objects([missing_key])
+    option, _, lsn = database.run_reincarnation().stderr.split()[-1].partition("=")
+    assert database.run_reincarnation(f"{option}={int(lsn) - 1}").returncode == 1
+    database.reincarnate(f"{option}={lsn}")
+    primary = database.start_candidate()
+    database.insert_notes([100])
+    assert database.read_notes(primary) == [*range(5), 100]
+    assert database.deployment.run_verify().returncode == 0
+
+
+def copy_slowly(database):
+    """Lists all keys, and reads the slots only after the primary has checkpointed past them."""
+    database.insert_notes(range(3))
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    early_objects = database.read_objects(["checkpoint"])
+    early_objects |= database.read_objects(database.deployment.list_keys("snapshots/"))
+    database.insert_notes(range(3, 10))
+    # The second renewal from now was sent after the last commit.
+    for _ in range(2):
+        lease = database.read_objects(["lease"])
+        wait_until(lambda lease=lease: database.read_objects(["lease"]) != lease)
+    keys = database.deployment.list_keys()
+    early_objects = database.read_objects(key for key in keys if "log/" not in key) | early_objects
+    database.insert_notes(range(10, 60))
+    return early_objects, [key for key in keys if "log/" in key]
+
+
+def test_copy_that_is_slower_than_the_retention_period_is_refused(start_database):
+    database = start_database("--retention=0s")
+    early_objects, slot_keys = copy_slowly(database)
+    wait_until(lambda: max(slot_keys) not in database.deployment.list_keys("log/"))
+    copy = early_objects | database.read_objects(slot_keys)
+    database.stop_primary()
+    database.restore_objects(copy)
+    database.assert_refused("the log lacks")
+
+
+def test_copy_within_the_retention_period_is_complete(start_database):
+    database = start_database()
+    early_objects, slot_keys = copy_slowly(database)
+    # The truncation that follows a checkpoint ends before the next one begins.
+    for first_id in (100, 200):
+        checkpoint = database.read_objects(["checkpoint"])
+        database.insert_notes(range(first_id, first_id + 33))
+        wait_until(lambda old=checkpoint: database.read_objects(["checkpoint"]) != old)
+    copy = early_objects | database.read_objects(slot_keys)
+    database.stop_primary()
+    database.restore_objects(copy)
+    assert database.deployment.run_verify().returncode == 0
+    database.reincarnate()
+    assert database.read_notes(database.start_candidate()) == list(range(10))
+
+
+@pytest.mark.parametrize(
+    ("prefix", "message"),
+    [("lease", "lacks `lease`"), ("snapshots/", "snapshots/0"), ("checkpoint", "lacks log/")],
+)
+def test_copy_without_a_part_of_the_log_is_refused(start_database, prefix, message):
+    database = start_database(*EAGER_COLLECTION)
+    truncation = run_in_background(wait_for_truncation, database.store)
+    note_ids = iter(range(10**6))
+    wait_until(lambda: database.insert_notes([next(note_ids)]) or truncation.done())
+    truncation.result()
+    database.stop_primary()
+    database.delete_objects(database.deployment.list_keys(prefix))
+    database.assert_refused(message)
+
+
+def test_copy_without_a_block_is_not_reincarnated(start_database):
+    database = start_database()
+    with database.deployment.connect() as connection:
+        connection.execute("INSERT INTO notes SELECT generate_series(1, 10000)")
+    database.stop_primary()
+    missing_key = max(key for key in database.deployment.list_keys() if key.endswith(".parquet"))
+    database.delete_objects([missing_key])
+    database.assert_refused(missing_key, roles=[])
+
+
+@pytest.mark.parametrize("kept_prefix", ["", "objects/"], ids=["all_other_keys", "only_objects"])
+def test_copy_without_identity_does_not_become_a_new_database(start_database, kept_prefix):
+    database = start_database()
+    database.stop_primary()
+    objects = database.read_database_objects()
+    objects = {key: objects[key] for key in objects.keys() - {"identity"} if kept_prefix in key}
+    database.restore_objects(objects)
+    database.primary.start()
+    wait_for_exit(database.primary, "lacks `identity`", status=1)
+    assert database.read_database_objects() == objects
+
+
+def test_sweeps_keep_nested_databases_and_foreign_files(start_database):
+    database = start_database(*EAGER_COLLECTION)
+    database.insert_notes([1])
+    database.stop_primary()
+    nested_prefixes = ["probes/", "log/0000000000000001/", "snapshots/0000000000000001/"]
+    nested_prefixes += ["objects/00000001/", "objects/00000001/ffffffffffff/"]
+    objects = database.read_database_objects()
+    foreign_objects = {prefix + key: objects[key] for prefix in nested_prefixes for key in objects}
+    for key in ("probes/0123456789abcdef01234567", "log/1", "log/0000000000000001.bak"):
+        foreign_objects[key] = b"0123456789abcdef"
+    foreign_objects |= {"log/ffffffffffffffff.txt": b"text", "snapshots/00": b"text"}
+    database.write_objects(foreign_objects)
+
+    # The sweeps of the next candidate show that they have run by deleting keys of the database.
+    hold = database.store.add_fault("hold_before", method="DELETE")
+    database.primary.start()
+    wait_for_fault(database.store, hold)
+    database.primary.kill()
+    database.store.remove_fault(hold, discard=True)
+    database.write_objects({"objects/00000001/ffffffffffff/00000001.table": b"upload"})
+    own_keys = database.deployment.list_keys() - foreign_objects.keys()
+    garbage_keys = {key for key in own_keys if key.startswith(("probes/", "snapshots/"))}
+    assert any(key.startswith("probes/") for key in garbage_keys)
+    garbage_keys.add("objects/00000001/ffffffffffff/00000001.table")
+    database.start_candidate()
+    wait_until(lambda: not garbage_keys & database.deployment.list_keys(), timeout_s=90)
+    assert database.read_objects(foreign_objects) == foreign_objects
+    assert database.deployment.run_verify().returncode == 0

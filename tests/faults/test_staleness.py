@@ -1,0 +1,179 @@
+"""A server that cannot confirm its position refuses after --max-staleness, and then resumes."""
+
+import contextlib
+import socket
+import struct
+import time
+
+import psycopg
+import pytest
+from faults.deployment import HTTP_PORT, SQL_PORT, send_get_request
+from faults.fault_steps import SHORT_LEASE
+from support.waiting import wait_until
+
+MAX_STALENESS = 4
+STALENESS_OPTION = f"--max-staleness={MAX_STALENESS}s"
+METRIC = "fenceline_staleness_seconds"
+
+
+def isolate_replica(deployment, action="error"):
+    """Cuts replica-1 off from the store and the candidates, and returns the store's fault."""
+    for candidate in deployment.candidates:
+        candidate.proxy.block_traffic()
+    return deployment.store.add_fault(action, access_key="replica-1")
+
+
+def try_query(connection, statement="SELECT count(*) FROM secrets"):
+    """Returns False if the server refuses because of its staleness."""
+    try:
+        connection.execute(statement)
+    except psycopg.errors.SerializationFailure as error:
+        assert "max_staleness_ms" in str(error)
+        return False
+    return True
+
+
+def create_cached_table(deployment, server):
+    """Returns a connection to `server`, which has the table `secrets` in its cache."""
+    with deployment.connect() as primary:
+        primary.execute("CREATE TABLE secrets (id bigint PRIMARY KEY)")
+        primary.execute("INSERT INTO secrets VALUES (1)")
+    connection = deployment.connect(server.name)
+    connection.execute("SET fenceline.read_consistency = 'latest'")
+    connection.execute("SELECT * FROM secrets")
+    connection.execute("RESET fenceline.read_consistency")
+    assert try_query(connection)
+    return connection
+
+
+def assert_refuses(server, connection):
+    for statement in ("SELECT * FROM secrets WHERE id = 1", "SELECT sum(id) FROM secrets"):
+        assert not try_query(connection, statement)
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        with connection.cursor().copy("COPY secrets TO STDOUT") as copy:
+            list(copy)
+    assert read_login_sqlstate(server) == "57P03"
+    assert server.get_role() is None
+    assert send_get_request(server.host, HTTP_PORT, "/health")
+    assert server.get_metric(METRIC) > MAX_STALENESS
+
+
+def read_login_sqlstate(server):
+    """libpq does not expose the SQLSTATE of a failed connection attempt."""
+    parameters = b"user\0admin\0database\0fenceline\0\0"
+    with socket.create_connection((server.host, SQL_PORT), timeout=60) as connection:
+        connection.sendall(struct.pack("!ihh", 8 + len(parameters), 3, 0) + parameters)
+        with connection.makefile("rb") as stream:
+            message_type, size = struct.unpack("!ci", stream.read(5))
+            fields = stream.read(size - 4).split(b"\0")
+    assert message_type == b"E"
+    return next(field[1:].decode() for field in fields if field.startswith(b"C"))
+
+
+def assert_answers_for(connection, duration):
+    end_time = time.monotonic() + duration
+    wait_until(lambda: not try_query(connection) or time.monotonic() > end_time)
+    assert time.monotonic() > end_time
+
+
+@pytest.mark.parametrize("store_action", ["error", "hold_before"])
+def test_isolated_replica_refuses_and_resumes(start_workload, store_action):
+    workload = start_workload(STALENESS_OPTION, replicas=1)
+    deployment, replica = workload.cluster, workload.cluster.replicas[0]
+    connection = create_cached_table(deployment, replica)
+    workload.start_all()
+    assert replica.get_metric(METRIC) < MAX_STALENESS
+
+    fault = isolate_replica(deployment, store_action)
+    with deployment.connect() as primary:
+        primary.execute("DROP TABLE secrets")
+    drop_time = time.monotonic()
+
+    def is_refused():
+        start_time = time.monotonic()
+        is_answered = try_query(connection)
+        assert not is_answered or start_time < drop_time + MAX_STALENESS
+        return not is_answered
+
+    wait_until(is_refused)
+    assert_refuses(replica, connection)
+    wait_until(lambda: "refusing queries" in replica.read_log())
+    workload.wait_for_changes()
+    # The standby has lost only the primary, and reads the log in the store.
+    assert deployment.candidates[1].get_role() == "standby"
+
+    deployment.store.remove_fault(fault)
+    replica.wait_until_ready()
+    with contextlib.closing(connection), pytest.raises(psycopg.errors.UndefinedTable):
+        wait_until(lambda: try_query(connection))
+    for candidate in deployment.candidates:
+        candidate.proxy.restore_traffic()
+    workload.wait_for_reads(replica.name)
+    workload.check_history()
+
+
+def test_replica_without_the_store_is_confirmed_by_the_primary(start_workload):
+    deployment = start_workload(STALENESS_OPTION, replicas=1).cluster
+    with create_cached_table(deployment, deployment.replicas[0]) as connection:
+        deployment.store.add_fault("error", access_key="replica-1")
+        assert_answers_for(connection, 1.5 * MAX_STALENESS)
+
+
+def test_messages_buffered_during_a_pause_confirm_nothing(start_workload):
+    deployment = start_workload(STALENESS_OPTION, candidates=1, replicas=1).cluster
+    replica = deployment.replicas[0]
+    with create_cached_table(deployment, replica) as connection:
+        replica.pause_process()
+        # Meanwhile the primary's heartbeats accumulate in the replica's socket.
+        time.sleep(1)
+        isolate_replica(deployment)
+        time.sleep(MAX_STALENESS - 1)
+        replica.resume_process()
+        assert_refuses(replica, connection)
+
+
+@pytest.mark.parametrize("clock", ["boot", "wall"])
+def test_suspension_counts_as_staleness(start_workload, clock):
+    deployment = start_workload(candidates=1, replicas=1, has_adjustable_clocks=True).cluster
+    replica = deployment.replicas[0]
+    with create_cached_table(deployment, replica) as connection:
+        isolate_replica(deployment)
+        replica.set_clock_offset(clock, 60)
+        assert_refuses(replica, connection)
+        deployment.candidates[0].proxy.restore_traffic()
+        wait_until(lambda: try_query(connection))
+
+
+def test_store_outage_stops_reads_only_after_a_candidate_dies(start_workload):
+    workload = start_workload(STALENESS_OPTION, SHORT_LEASE, replicas=1)
+    deployment, replica = workload.cluster, workload.cluster.replicas[0]
+    connection = create_cached_table(deployment, replica)
+    workload.start_all()
+
+    deployment.emulator.kill()
+    assert_answers_for(connection, 2.5 * MAX_STALENESS)
+    assert [server.get_role() for server in deployment.candidates] == ["standby", "standby"]
+
+    deployment.candidates[1].kill()
+    wait_until(lambda: not try_query(connection))
+    assert_refuses(replica, connection)
+    wait_until(lambda: deployment.candidates[0].get_role() is None)
+
+    deployment.start_store()
+    with contextlib.closing(connection):
+        wait_until(lambda: try_query(connection))
+    deployment.candidates[1].restart()
+    workload.wait_for_changes()
+    workload.check_history()
+
+
+def test_zero_is_unlimited(start_workload):
+    options = {"candidates": 1, "replicas": 1, "has_adjustable_clocks": True}
+    deployment = start_workload("--max-staleness=0", **options).cluster
+    replica = deployment.replicas[0]
+    with create_cached_table(deployment, replica) as connection:
+        isolate_replica(deployment)
+        replica.set_clock_offset("boot", 3600)
+        assert replica.get_metric(METRIC) > 3600
+        assert try_query(connection)
+        assert replica.get_role() == "replica"

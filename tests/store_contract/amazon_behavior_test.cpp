@@ -1,0 +1,263 @@
+// The store client against a mock of behavior that Amazon S3 documents and the emulator lacks.
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "common/cryptography.h"
+#include "mock_store.h"
+#include "object_store/store_checks.h"
+#include "store_server.h"
+#include "support/result_matchers.h"
+#include "support/waiting.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::HasSubstr;
+
+class MockedStore : public testing::Test, protected BlockingStoreClient {
+ protected:
+  void start_mock(int address_count, MockStore::Handler handler) {
+    store_ =
+        MockStore::create_client(mock_.emplace(address_count, std::move(handler)).make_options());
+  }
+
+  std::size_t count_requests(const std::string& address) const {
+    return std::ranges::count(mock_->get_requests(), address, &RecordedRequest::address);
+  }
+
+  std::size_t count_connections() const {
+    std::set<std::size_t> connections;
+    for (const RecordedRequest& request : mock_->get_requests())
+      connections.insert(request.connection_index);
+    return connections.size();
+  }
+
+  std::string get_start_up_refusal() {
+    const Status status = run_task(qualify_store(*store_, *store_));
+    EXPECT_EQ(get_error_code(status), ErrorCode::kObjectNotInPrerequisiteState);
+    return status ? "" : status.error().message;
+  }
+
+  std::optional<MockStore> mock_;
+};
+
+using StoreAddressing = MockedStore;
+
+TEST_F(StoreAddressing, spreads_requests_and_reuses_connections) {
+  start_mock(8, [](MockExchange& exchange) { return exchange.send_response(200); });
+  for (int index = 0; index < 80; ++index) expect_ok(read_object("key"));
+  for (int number = 1; number <= 8; ++number)
+    EXPECT_EQ(count_requests(fmt::format("127.0.0.{}", number)), 10);
+  EXPECT_EQ(count_connections(), 8);
+}
+
+TEST_F(StoreAddressing, avoids_a_failing_address_for_conditional_writes_too) {
+  start_mock(8, [](MockExchange& exchange) {
+    return exchange.send_response(exchange.address == "127.0.0.1" ? 500 : 200);
+  });
+  EXPECT_FALSE(write_object("slot", "1", {.must_be_absent = true}));
+  for (int index = 0; index < 40; ++index)
+    expect_ok(write_object("slot", "1", {.must_be_absent = true}));
+  EXPECT_EQ(count_requests("127.0.0.1"), 1);
+}
+
+TEST_F(StoreAddressing, retries_on_a_new_connection_to_another_address) {
+  start_mock(2, [](MockExchange& exchange) {
+    return exchange.send_response(exchange.request_index >= 2 && exchange.request_index < 6 ? 500
+                                                                                            : 200);
+  });
+  for (int index = 0; index < 3; ++index) expect_ok(read_object("key"));
+  const std::vector<RecordedRequest> requests = mock_->get_requests();
+  ASSERT_EQ(requests.size(), 7);
+  for (std::size_t index = 3; index < requests.size(); ++index)
+    EXPECT_NE(requests[index].address, requests[index - 1].address);
+  EXPECT_EQ(count_connections(), 6);
+}
+
+TEST_F(StoreAddressing, closes_the_connection_of_a_failed_conditional_write) {
+  start_mock(1, [](MockExchange& exchange) { return exchange.send_response(500); });
+  for (int index = 0; index < 2; ++index)
+    EXPECT_FALSE(write_object("slot", "1", {.must_be_absent = true}));
+  EXPECT_EQ(count_connections(), 2);
+}
+
+TEST_F(StoreAddressing, skips_an_address_that_refuses_connections) {
+  start_mock(1, [](MockExchange& exchange) { return exchange.send_response(200); });
+  // The mock listens only on the second address.
+  S3Options options = mock_->make_options();
+  options.resolver = [](const std::string&) {
+    return std::vector<std::string>{"127.0.0.2", "127.0.0.1"};
+  };
+  store_ = MockStore::create_client(options);
+  expect_ok(write_object("slot", "1", {.must_be_absent = true}));
+}
+
+TEST_F(StoreAddressing, resolves_the_host_again_after_a_failure) {
+  start_mock(2, [](MockExchange& exchange) {
+    return exchange.send_response(exchange.address == "127.0.0.1" ? 500 : 200);
+  });
+  S3Options options = mock_->make_options();
+  options.resolver = [call_count =
+                          0](const std::string&) mutable -> Result<std::vector<std::string>> {
+    if (++call_count == 1) return make_error(ErrorCode::kUnavailable, "no answer");
+    return std::vector<std::string>{call_count == 2 ? "127.0.0.1" : "127.0.0.2"};
+  };
+  store_ = MockStore::create_client(options);
+  expect_ok(read_object("key"));
+  EXPECT_GT(count_requests("127.0.0.1"), 0);
+}
+
+using StalledTransfers = MockedStore;
+
+TEST_F(StalledTransfers, repeats_an_upload_and_closes_the_stalled_connection) {
+  static std::atomic<bool> is_closed;
+  is_closed = false;
+  start_mock(2, [](MockExchange& exchange) -> Task<> {
+    if (exchange.request_index > 0) co_return co_await exchange.send_response(200);
+    const absl::Cleanup report_close = [] { is_closed = true; };
+    co_await exchange.wait_for_close();
+  });
+  expect_ok(run_task(
+      store_->write_object("key", SharedBytes(std::string(4 << 20, 'x')), {}, make_options(5s))));
+  EXPECT_EQ(count_requests("127.0.0.2"), 1);
+  wait_until([] { return is_closed.load(); });
+}
+
+TEST_F(StalledTransfers, repeats_a_read_whose_body_stalls) {
+  static const std::string body(1 << 20, 'x');
+  start_mock(1, [](MockExchange& exchange) -> Task<> {
+    if (exchange.request_index > 0) co_return co_await exchange.send_response(200, body);
+    co_await exchange.send_bytes(fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}",
+                                             body.size(), body.substr(1000)));
+    co_await exchange.wait_for_close();
+  });
+  EXPECT_TRUE(expect_ok(read_object("key", make_options(4s))) == body);
+}
+
+TEST_F(StalledTransfers, reports_the_failed_precondition_of_a_repeated_write) {
+  start_mock(1, [](MockExchange& exchange) {
+    if (exchange.request_index == 0) return exchange.wait_for_close();
+    EXPECT_EQ(exchange.get_header("If-None-Match"), "*");
+    return exchange.send_error(412, "PreconditionFailed");
+  });
+  EXPECT_EQ(get_error_code(write_object("slot", "1", {.must_be_absent = true})),
+            ErrorCode::kPreconditionFailed);
+}
+
+Task<> answer_first_attempt_after_second(const MockStore& mock, MockExchange& exchange) {
+  if (exchange.request_index > 0) co_await exchange.wait_for_close();
+  while (mock.get_requests().size() < 2) co_await sleep_for(10ms);
+  co_await exchange.send_response(200, "first");
+}
+
+TEST_F(StalledTransfers, accepts_the_late_response_to_the_first_attempt) {
+  start_mock(1, [this](MockExchange& exchange) {
+    return answer_first_attempt_after_second(*mock_, exchange);
+  });
+  EXPECT_EQ(expect_ok(read_object("key")), "first");
+}
+
+TEST_F(StalledTransfers, sends_a_slow_upload_once) {
+  start_mock(1, [](MockExchange& exchange) -> Task<> {
+    co_await exchange.read_body(125ms);
+    co_await exchange.send_response(200);
+  });
+  // Takes 4 s, and fits in the socket's send buffer.
+  expect_ok(write_object("key", std::string(2 << 20, 'x')));
+  EXPECT_EQ(mock_->get_requests().size(), 1);
+}
+
+TEST_F(StalledTransfers, requests_a_slow_download_once) {
+  constexpr std::size_t kChunkCount = 12;
+  constexpr std::size_t kChunkSize = 32 << 10;
+  start_mock(1, [](MockExchange& exchange) -> Task<> {
+    co_await exchange.send_bytes(
+        fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", kChunkCount * kChunkSize));
+    for (std::size_t index = 0; index < kChunkCount; ++index) {
+      co_await sleep_for(250ms);
+      co_await exchange.send_bytes(std::string(kChunkSize, 'x'));
+    }
+  });
+  EXPECT_EQ(expect_ok(read_object("key")).size(), kChunkCount * kChunkSize);
+  EXPECT_EQ(mock_->get_requests().size(), 1);
+}
+
+TEST_F(StalledTransfers, gives_each_page_of_a_listing_its_own_timeout) {
+  constexpr std::size_t kPageCount = 12;
+  start_mock(1, [](MockExchange& exchange) -> Task<> {
+    co_await sleep_for(200ms);
+    co_await exchange.send_response(
+        200,
+        fmt::format(
+            "<ListBucketResult><Contents><Key>db/key</Key></Contents><IsTruncated>{}"
+            "</IsTruncated><NextContinuationToken>next</NextContinuationToken></ListBucketResult>",
+            exchange.request_index + 1 < kPageCount));
+  });
+  EXPECT_EQ(expect_ok(run_task(store_->list_objects("", "", make_options(2s)))).size(), kPageCount);
+}
+
+using BucketSettings = MockedStore;
+
+TEST_F(BucketSettings, sends_the_checksum_that_object_lock_requires) {
+  start_mock(1, [](MockExchange& exchange) {
+    const bool has_checksum =
+        exchange.get_header("x-amz-checksum-sha256") == absl::Base64Escape(compute_sha256("value"));
+    return has_checksum ? exchange.send_response(200) : exchange.send_error(400, "InvalidRequest");
+  });
+  expect_ok(write_object("key", "value"));
+}
+
+TEST_F(BucketSettings, satisfies_a_policy_that_requires_encryption_headers_or_names_the_option) {
+  start_mock(1, [](MockExchange& exchange) {
+    const std::string_view algorithm = exchange.get_header("x-amz-server-side-encryption");
+    if (exchange.parser.get().method_string() != "PUT")
+      return algorithm.empty() ? exchange.send_error(404, "NoSuchKey")
+                               : exchange.send_error(400, "InvalidArgument");
+    const bool is_allowed =
+        algorithm == "aws:kms" &&
+        exchange.get_header("x-amz-server-side-encryption-aws-kms-key-id") == "alias/db";
+    return is_allowed ? exchange.send_response(200) : exchange.send_error(403, "AccessDenied");
+  });
+  EXPECT_THAT(get_start_up_refusal(), HasSubstr("--store-encryption"));
+  S3Options options = mock_->make_options();
+  options.encryption = "aws:kms";
+  options.kms_key_id = "alias/db";
+  store_ = MockStore::create_client(options);
+  expect_ok(write_object("key", "value"));
+  EXPECT_EQ(get_error_code(read_object("key")), ErrorCode::kNotFound);
+}
+
+TEST_F(BucketSettings, names_a_disabled_kms_key_at_start_up) {
+  start_mock(1, [](MockExchange& exchange) {
+    return exchange.parser.get().method_string() == "GET"
+               ? exchange.send_error(404, "NoSuchKey")
+               : exchange.send_error(400, "KMS.DisabledException", "key 7 is disabled");
+  });
+  EXPECT_THAT(get_start_up_refusal(),
+              AllOf(HasSubstr("KMS.DisabledException"), HasSubstr("key 7 is disabled")));
+}
+
+TEST_F(BucketSettings, names_a_wrong_region_at_start_up) {
+  start_mock(1,
+             [](MockExchange& exchange) { return exchange.send_error(301, "PermanentRedirect"); });
+  const Status status = run_task(check_missing_key(*store_));
+  ASSERT_EQ(get_error_code(status), ErrorCode::kObjectNotInPrerequisiteState);
+  EXPECT_THAT(status.error().message, HasSubstr("PermanentRedirect"));
+}
+
+TEST_F(BucketSettings, retries_when_kms_throttles) {
+  start_mock(1, [](MockExchange& exchange) {
+    return exchange.request_index == 0 ? exchange.send_error(400, "KMS.ThrottlingException")
+                                       : exchange.send_response(200);
+  });
+  expect_ok(write_object("key", "value"));
+}
+
+}  // namespace
+}  // namespace fenceline

@@ -1,0 +1,138 @@
+#include "block_storage/partition_index.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+#include <set>
+
+#include "block_storage/index_shard.h"
+#include "block_storage/segment_writer.h"
+#include "support/value_generator.h"
+
+namespace fenceline {
+namespace {
+
+using Entry = std::tuple<std::uint64_t, std::string, std::string>;
+
+TEST(HashFilter, contains_its_hashes_and_few_others) {
+  std::mt19937_64 random(1);
+  for (const std::size_t count : {0U, 1U, 2U, 31U, 32U, 33U, 1000U, 8192U}) {
+    // The hashes of one filter share their leading bits.
+    const auto draw_hash = [&] { return random() >> 8; };
+    std::vector<std::uint64_t> hashes(count);
+    std::ranges::generate(hashes, draw_hash);
+    const std::string filter = encode_hash_filter(hashes);
+    EXPECT_LE(filter.size(), count * (count <= 4096 ? 18 : 14) / 8 + 4);
+    for (const std::uint64_t hash : hashes) ASSERT_TRUE(may_contain_hash(filter, hash)) << count;
+    int false_positive_count = 0;
+    for (int attempt = 0; attempt < 40'960; ++attempt)
+      false_positive_count += may_contain_hash(filter, draw_hash()) ? 1 : 0;
+    EXPECT_LE(false_positive_count, count <= 4096 ? 5 : 30) << count;
+  }
+}
+
+TEST(HashFilter, excludes_nothing_if_it_is_absent_or_truncated) {
+  EXPECT_TRUE(may_contain_hash("", 1));
+  const std::string filter = encode_hash_filter({0});
+  ASSERT_FALSE(may_contain_hash(filter, ~std::uint64_t{0}));
+  EXPECT_TRUE(may_contain_hash(filter.substr(0, filter.size() - 1), ~std::uint64_t{0}));
+}
+
+TEST(IndexShard, returns_each_entry_by_its_hash_and_by_a_scan) {
+  check_property([] {
+    const int shard_bit_count = draw_integer(14);
+    const SegmentLayout layout{shard_bit_count + draw_integer(6), shard_bit_count};
+    std::mt19937_64 random(draw_integer<std::uint64_t>());
+    const std::uint64_t mask = ~std::uint64_t{0} >> shard_bit_count;
+    const std::uint64_t first_hash = random() & ~mask;
+    ShardEncoder encoder(layout, get_hash_prefix(first_hash, shard_bit_count));
+    std::multiset<Entry> entries;
+    for (const std::string& first : draw_list(0, 60, draw_bytes)) {
+      const std::uint64_t hash = first_hash | (random() & mask);
+      for (const std::string& last : {first, first + draw_bytes(), draw_bytes()}) {
+        encoder.add_entry({hash, first, last});
+        entries.emplace(truncate_hash(hash), first, last);
+      }
+    }
+    const EncodedShard shard = std::move(encoder).finish();
+    const std::string_view bytes = shard.bytes;
+    const auto get_bytes = [&](const Extent& extent) {
+      RC_ASSERT(verify_extent(extent, bytes.substr(extent.offset, extent.size)).has_value());
+      return bytes.substr(extent.offset, extent.size);
+    };
+    const ShardDirectory directory =
+        ShardDirectory::parse_directory({}, bytes.substr(bytes.size() - shard.directory_size))
+            .value();
+    std::multiset<Entry> found;
+    const auto add_entry = [&](const IndexEntry& entry) {
+      found.emplace(entry.hash, entry.first, entry.last);
+    };
+    RC_ASSERT(directory.scan_entries(bytes, first_hash, first_hash | mask, add_entry).has_value());
+    RC_ASSERT((std::exchange(found, {}) == entries));
+    for (const std::uint64_t hash : entries | std::views::keys | std::ranges::to<std::set>()) {
+      const std::optional<Extent> filter = directory.locate_filter(hash);
+      RC_ASSERT(
+          may_contain_hash(filter ? get_bytes(*filter) : directory.get_inline_filter(), hash));
+      const std::string_view page = get_bytes(directory.locate_page(hash));
+      RC_ASSERT(directory.find_entries(page, hash, add_entry).has_value());
+    }
+    RC_ASSERT((found == entries));
+  });
+}
+
+IndexSegment draw_segment() {
+  IndexSegment segment{draw_integer<std::uint64_t>()};
+  for (int count = 1 << draw_integer(3); count > 0; --count) {
+    const ObjectReference object = draw_reference(ObjectKind::kIndex);
+    Extent directory = draw_extent(object.id);
+    directory.offset = object.size - directory.size;
+    segment.shards.push_back({object, directory});
+  }
+  return segment;
+}
+
+TEST(PartitionIndex, round_trips_and_lists_the_objects_of_a_hash_interval) {
+  check_property([] {
+    const std::vector<PartitionIndex> indexes = draw_list(0, 3, [] {
+      return PartitionIndex{{draw_integer<std::uint32_t>()},
+                            draw_boolean(),
+                            draw_integer<std::uint64_t>(),
+                            draw_bytes(),
+                            draw_list(0, 3, draw_segment)};
+    });
+    const std::string packed = pack_indexes(indexes);
+    RC_ASSERT((unpack_indexes(packed) == indexes));
+    const std::uint64_t hash = std::mt19937_64(draw_integer<std::uint64_t>())();
+    std::vector<ObjectReference> expected;
+    for (const PartitionIndex& index : indexes) {
+      for (const IndexSegment& segment : index.segments)
+        expected.push_back(segment.select_shard(hash).object);
+    }
+    RC_ASSERT((list_index_objects({.indexes = packed}, {hash, hash}) == expected));
+  });
+}
+
+TEST(SegmentMerging, keeps_few_segments_and_copies_an_entry_rarely) {
+  for (const std::uint64_t step : {1U, 100U, 20'000U, 250'000U}) {
+    const std::uint64_t total = std::min<std::uint64_t>(step * 50'000, 15'000'000);
+    std::vector<std::uint64_t> counts;
+    std::uint64_t written_count = 0;
+    for (std::uint64_t added = 0; added < total; added += step) {
+      counts.push_back(step);
+      const auto first = counts.end() - static_cast<std::ptrdiff_t>(count_merged_segments(counts));
+      *first = std::accumulate(first, counts.end(), std::uint64_t{0});
+      written_count += *first;
+      counts.erase(first + 1, counts.end());
+      ASSERT_LE(counts.size(), 12U) << step;
+    }
+    // A tiny change rewrites a segment of up to 2,048 entries.
+    EXPECT_LE(written_count, total * 12 + total / step * 2048) << step;
+    if (step == 250'000) {
+      EXPECT_LE(written_count, total * 5);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fenceline

@@ -1,0 +1,94 @@
+#include "replication/staleness_tracker.h"
+
+#include <gtest/gtest.h>
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+using proto::PositionAnswer;
+
+/// The tracker of a candidate at LSN 0. No effect completes, so it has only the test's evidence.
+class StalenessTrackerTest : public testing::Test, private LogObserver, private ProbeSender {
+ protected:
+  void advance_time(Duration duration) { queue_.set_time(now_ += duration); }
+
+  void receive_answer(const std::string& address, PositionAnswer::Standing standing,
+                      TimePoint send_time, Lsn lsn = {},
+                      const std::vector<std::string>& candidates = {}) {
+    PositionAnswer answer;
+    answer.set_send_time(send_time.time_since_epoch() / 1ns);
+    answer.set_standing(standing);
+    answer.set_lsn(lsn.value);
+    answer.set_epoch(1);
+    answer.mutable_candidate_addresses()->Add(candidates.begin(), candidates.end());
+    tracker_.handle_answer(address, answer);
+    tracker_.update_confirmation();
+  }
+
+  PositionAnswer::Standing get_standing() const { return tracker_.answer_probe({}).standing(); }
+
+  const ProtocolOptions options_{.peer_address = "own", .is_candidate = true};
+  TimePoint now_;
+  TimePoint lease_expiry_;
+  EffectQueue queue_;
+  LogReader log_{queue_, IncarnationId{1}, *this};
+  StalenessTracker tracker_{queue_, options_, log_, *this, [this] { return lease_expiry_; }};
+
+ private:
+  void handle_slot(const LogState&, std::span<const Commit>) override {}
+  void handle_reset(const LogState&) override {}
+  void send_probe(const std::string&, const proto::PositionProbe&) override {}
+};
+
+TEST_F(StalenessTrackerTest, counts_the_delay_of_an_answer_and_a_suspension) {
+  const TimePoint send_time = now_;
+  advance_time(7s);
+  tracker_.add_suspension(1h);
+  receive_answer("primary", PositionAnswer::LEASE_HOLDER, send_time);
+  EXPECT_EQ(tracker_.get_staleness(), 1h + 7s);
+}
+
+TEST_F(StalenessTrackerTest, distrusts_a_lease_that_was_renewed_before_a_suspension) {
+  lease_expiry_ = now_ + options_.get_lease_validity();
+  EXPECT_EQ(get_standing(), PositionAnswer::LEASE_HOLDER);
+  tracker_.add_suspension(1h);
+  EXPECT_EQ(get_standing(), PositionAnswer::STANDBY);
+  advance_time(1ms);
+  lease_expiry_ = now_ + options_.get_lease_validity();
+  EXPECT_EQ(get_standing(), PositionAnswer::LEASE_HOLDER);
+}
+
+TEST_F(StalenessTrackerTest, reports_a_lost_store_only_with_a_position_and_a_member_list) {
+  tracker_.read_log([](const Status&) {});
+  advance_time(1s);
+  EXPECT_EQ(get_standing(), PositionAnswer::STANDBY);
+  receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_, Lsn{1});
+  EXPECT_EQ(get_standing(), PositionAnswer::STANDBY);
+  receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_);
+  EXPECT_EQ(get_standing(), PositionAnswer::WITHOUT_STORE);
+}
+
+TEST_F(StalenessTrackerTest, awaits_a_candidate_that_only_another_candidate_knows) {
+  const TimePoint send_time = now_;
+  advance_time(1s);
+  receive_answer("own", PositionAnswer::WITHOUT_STORE, now_, {}, {"other"});
+  EXPECT_FALSE(tracker_.get_confirmation());
+  receive_answer("other", PositionAnswer::WITHOUT_STORE, send_time);
+  EXPECT_EQ(tracker_.get_staleness(), 1s);
+}
+
+TEST_F(StalenessTrackerTest, removal_of_a_candidate_validates_no_earlier_report) {
+  tracker_.add_candidate("former");
+  receive_answer("own", PositionAnswer::WITHOUT_STORE, now_);
+  receive_answer("primary", PositionAnswer::WITHOUT_STORE, now_);
+  for (int count = 0; count < 7; ++count) {
+    advance_time(1s);
+    receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_, Lsn{1}, {"primary"});
+  }
+  EXPECT_FALSE(tracker_.knows_candidate("former"));
+  EXPECT_FALSE(tracker_.get_confirmation());
+}
+
+}  // namespace
+}  // namespace fenceline

@@ -1,0 +1,137 @@
+#include <gtest/gtest.h>
+
+#include <map>
+#include <ranges>
+
+#include "simulator/server.h"
+#include "simulator/simulation.h"
+
+namespace fenceline::simulator {
+namespace {
+
+constexpr std::uint64_t kSeedCount = 200;
+
+SimulationResult run_with_fault(std::optional<HistoryFault> fault, std::uint64_t seed,
+                                const ServerBehavior& behavior = {}) {
+  Scenario scenario = generate_scenario(seed);
+  scenario.faults.clock_jump_rate = 0;
+  scenario.history_fault = fault;
+  return run_simulation(scenario, seed, behavior);
+}
+
+/// Whether one of the first seeds gives a violation whose message contains `text`.
+template <typename Defect>
+bool is_detected(std::optional<HistoryFault> fault, std::string_view text) {
+  return std::ranges::any_of(std::views::iota(0UL, 5 * kSeedCount), [&](std::uint64_t seed) {
+    const auto violation = run_with_fault(fault, seed, Defect()).violation;
+    return violation && violation->message.contains(text);
+  });
+}
+
+/// Applies `change` to a result that holds a `Message`.
+template <typename Message>
+void rewrite_result(EffectResult& result, const auto& change) {
+  if (!result) return;
+  Result<Message> message = decode_log_object<Message>(result->bytes);
+  if (!message) return;
+  change(*message);
+  result->bytes = encode_log_object(*message);
+}
+
+class DeletesKeysByPrefix final : public ServerBehavior {
+  void intercept_effect(Effect& effect, const LogState& /*state*/) const override {
+    auto* deletion = std::get_if<DeleteEffect>(&effect);
+    if (deletion == nullptr) return;
+    for (const std::string& key : listed_keys_) {
+      if (key.starts_with(deletion->keys.front())) deletion->keys.push_back(key);
+    }
+  }
+  void intercept_result(const std::string& /*key*/, EffectResult& result) const override {
+    if (result && !result->keys.empty()) listed_keys_ = result->keys;
+  }
+
+  mutable std::vector<std::string> listed_keys_;
+};
+
+class IgnoresIncarnationOfLease final : public ServerBehavior {
+  void intercept_result(const std::string& /*key*/, EffectResult& result) const override {
+    rewrite_result<proto::Lease>(result, [](auto& lease) { lease.clear_incarnation(); });
+  }
+};
+
+class IgnoresCheckpointOfOtherIncarnation final : public ServerBehavior {
+  void intercept_result(const std::string& /*key*/, EffectResult& result) const override {
+    rewrite_result<proto::CheckpointPointer>(result, [](auto& pointer) {
+      if (pointer.incarnation() != kIncarnation.value) pointer.Clear();
+    });
+  }
+};
+
+/// A slot is immutable, so only a restore exposes this cache.
+class CachesSlots final : public ServerBehavior {
+  void intercept_result(const std::string& key, EffectResult& result) const override {
+    if (!key.starts_with(kSlotPrefix)) return;
+    if (result && decode_log_object<proto::LogSlot>(result->bytes)) slots_[key] = *result;
+    if (is_absent(result) && slots_.contains(key)) result = slots_.at(key);
+  }
+
+  mutable std::map<std::string, EffectOutput> slots_;
+};
+
+class IgnoresSlotOfLease final : public ServerBehavior {
+  void intercept_result(const std::string& /*key*/, EffectResult& result) const override {
+    rewrite_result<proto::Lease>(result, [](auto& lease) { lease.clear_next_slot(); });
+  }
+};
+
+class SkipsLookahead final : public ServerBehavior {
+  void intercept_effect(Effect& effect, const LogState& state) const override {
+    auto* read = std::get_if<ReadEffect>(&effect);
+    if (read != nullptr && read->key.starts_with(kSlotPrefix) &&
+        parse_slot_index(read->key) > state.next_slot) {
+      read->key = "absent";
+    }
+  }
+};
+
+TEST(HistoryFault, KeepsPromisesThroughRestoresCopiesAndGaps) {
+  using enum HistoryFault;
+  Statistics totals;
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    for (const HistoryFault fault : {kRestore, kCopy, kDeletedSlot}) {
+      const SimulationResult result = run_with_fault(fault, seed);
+      ASSERT_FALSE(result.violation) << "seed=" << seed << ": " << result.violation->message;
+      for (const auto& [name, count] : result.statistics) totals[name] += count;
+    }
+  }
+  for (const char* name : {"restores", "accepted_copies", "refused_copies", "deleted_slots"})
+    EXPECT_GT(totals[name], kSeedCount / 20) << name;
+}
+
+TEST(HistoryFault, DetectsDeletionOfForeignKey) {
+  EXPECT_TRUE(is_detected<DeletesKeysByPrefix>(std::nullopt, "the foreign key"));
+}
+
+TEST(HistoryFault, DetectsTakeoverOfAnotherIncarnation) {
+  EXPECT_TRUE(is_detected<IgnoresIncarnationOfLease>(HistoryFault::kRestore, "changes lease"));
+}
+
+TEST(HistoryFault, DetectsCommitAcknowledgedAfterRestore) {
+  EXPECT_TRUE(
+      is_detected<IgnoresCheckpointOfOtherIncarnation>(HistoryFault::kRestore, "is acknowledged"));
+}
+
+TEST(HistoryFault, DetectsAnswerFromDiscardedHistory) {
+  EXPECT_TRUE(is_detected<CachesSlots>(HistoryFault::kRestore, "takes a discarded slot"));
+}
+
+TEST(HistoryFault, DetectsAcceptedIncompleteCopy) {
+  EXPECT_TRUE(is_detected<IgnoresSlotOfLease>(HistoryFault::kCopy, "accepts a copy"));
+}
+
+TEST(HistoryFault, DetectsAcceptedGap) {
+  EXPECT_TRUE(is_detected<SkipsLookahead>(HistoryFault::kDeletedSlot, "accepts a log with a gap"));
+}
+
+}  // namespace
+}  // namespace fenceline::simulator
