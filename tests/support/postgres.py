@@ -10,12 +10,15 @@ import psycopg
 from support.programs import REFERENCE_BIN_DIRECTORY, choose_loopback_host
 from support.waiting import wait_until
 
+# For each process, because some statements ignore cancellation while they allocate.
+ADDRESS_SPACE_LIMIT = 8 << 30
+
 
 def make_command(program):
     """PostgreSQL refuses to run as root. Under another user ID in a user namespace, it can still
     read a checkout that only root may read."""
     prefix = ["unshare", "--user", "--map-user=65534"] if os.geteuid() == 0 else []
-    return [*prefix, REFERENCE_BIN_DIRECTORY / program]
+    return ["prlimit", f"--as={ADDRESS_SPACE_LIMIT}", *prefix, REFERENCE_BIN_DIRECTORY / program]
 
 
 class Postgres:
