@@ -36,6 +36,11 @@ class ChunkParser {
   Status parse_lines(const std::string& chunk, bool is_first) {
     FieldReader reader(format_, chunk);
     bool is_header = is_first && format_.header != CopyHeader::kAbsent;
+    if (is_first && format_.header == CopyHeader::kMatched &&
+        (reader.is_at_end() || reader.is_at_end_marker())) {
+      return make_error(ErrorCode::kBadCopyFileFormat,
+                        "HEADER MATCH requires a header line, but the input is empty");
+    }
     for (; !reader.is_at_end() && !reader.is_at_end_marker(); is_header = false) {
       RETURN_IF_ERROR(is_header ? parse_header(reader) : parse_line(reader));
       result_.line_count = reader.get_line_count();
