@@ -6,6 +6,7 @@
 #include <iostream>
 
 #include "common/resource_limits.h"
+#include "common/standard_streams.h"
 #include "common/tcp_listener.h"
 #include "store_emulator/admin_api.h"
 #include "store_emulator/s3_api.h"
@@ -84,6 +85,7 @@ void run_emulator(const Options& options) {
 }  // namespace fenceline::emulator
 
 int main(int argc, char** argv) {
+  fenceline::reserve_standard_descriptors();
   fenceline::emulator::Options options;
   CLI::App application("An S3 emulator with latency profiles, statistics and fault injection");
   application.option_defaults()->always_capture_default();

@@ -16,9 +16,15 @@
 namespace fenceline::emulator {
 namespace {
 
+constexpr std::uint64_t kSectorSize = 512;
+/// Exceeds the size of a bucket name and an S3 key.
+constexpr std::uint32_t kMaxKeySize = 2047;
+/// Differs from 0 in several bits, so that a flipped bit neither deletes nor restores a record.
+constexpr char kDeletionMarker = 0x7E;
+
 /// Precedes the key, the MD5 digest of the value, and the value.
 struct RecordHeader {
-  /// Not covered by `checksum`.
+  /// 0 or `kDeletionMarker`; release 1 wrote 1. Not covered by `checksum`.
   std::uint64_t is_deleted = 0;
   /// Covers the fields below, the key and the digest.
   std::uint64_t checksum = 0;
@@ -37,6 +43,11 @@ std::string encode_header(const RecordHeader& header, std::string_view key_and_d
 std::uint64_t compute_header_checksum(const RecordHeader& header, std::string_view key_and_digest) {
   const std::string bytes = encode_header(header, key_and_digest);
   return compute_checksum(std::string_view(bytes).substr(offsetof(RecordHeader, key_size))).value;
+}
+
+bool has_valid_deletion_field(const RecordHeader& header) {
+  return header.is_deleted == 0 || header.is_deleted == std::uint64_t{kDeletionMarker} ||
+         (header.is_deleted == 1 && header.digest_size == 0);
 }
 
 template <typename T>
@@ -75,7 +86,8 @@ std::vector<std::pair<std::string, Record>> Segment::scan_records(bool may_be_to
   std::vector<std::pair<std::string, Record>> records;
   live_size_ = 0;
   std::uint64_t offset = 0;
-  while (size_ - offset >= sizeof(RecordHeader)) {
+  bool is_header_valid = false;
+  for (; size_ - offset >= sizeof(RecordHeader); is_header_valid = false) {
     RecordHeader header;
     std::memcpy(&header, read_bytes(offset, sizeof(header)).data(), sizeof(header));
     Record record{offset,
@@ -84,12 +96,12 @@ std::vector<std::pair<std::string, Record>> Segment::scan_records(bool may_be_to
     if (record.header_size > size_ - offset) break;
     const std::string key_and_digest =
         read_bytes(offset + sizeof(header), record.header_size - sizeof(header));
-    if (compute_header_checksum(header, key_and_digest) != header.checksum ||
-        record.get_total_size() > size_ - offset) {
-      break;
-    }
-    if (may_be_torn && compute_checksum(read_value(record, 0, record.metadata.size)).value !=
-                           record.metadata.checksum) {
+    is_header_valid = compute_header_checksum(header, key_and_digest) == header.checksum &&
+                      has_valid_deletion_field(header);
+    if (!is_header_valid || record.get_total_size() > size_ - offset) break;
+    if (may_be_torn && header.is_deleted == 0 &&
+        compute_checksum(read_value(record, 0, record.metadata.size)).value !=
+            record.metadata.checksum) {
       break;
     }
     offset += record.get_total_size();
@@ -103,13 +115,28 @@ std::vector<std::pair<std::string, Record>> Segment::scan_records(bool may_be_to
     records.emplace_back(key_and_digest.substr(0, header.key_size), record);
   }
   if (offset == size_) return records;
-  if (!may_be_torn) {
+  if (!may_be_torn || !is_torn_record(offset, is_header_valid)) {
     throw std::system_error(std::make_error_code(std::errc::bad_message),
                             fmt::format("{} is corrupt at offset={}", path_.string(), offset));
   }
   check_system_call(ftruncate(descriptor_, static_cast<off_t>(offset)), "truncate", path_);
   size_ = offset;
   return records;
+}
+
+bool Segment::is_torn_record(std::uint64_t offset, bool is_header_valid) const {
+  const std::string tail = read_bytes(offset, size_ - offset);
+  const std::size_t nonzero_size = tail.find_last_not_of('\0') + 1;
+  if (nonzero_size <= sizeof(RecordHeader)) return true;
+  RecordHeader header;
+  std::memcpy(&header, tail.data(), sizeof(header));
+  const std::uint64_t header_end = offset + sizeof(header) + header.key_size + header.digest_size;
+  const std::uint64_t written_end =
+      std::min(size_, (offset + nonzero_size + kSectorSize - 1) / kSectorSize * kSectorSize);
+  if (is_header_valid) return header_end + header.value_size > written_end;
+  // The sizes are unverified. One write appends a header, so it can only end early at a sector.
+  return header_end > written_end && written_end % kSectorSize == 0 &&
+         header.key_size <= kMaxKeySize && header.digest_size <= sizeof(Md5Digest);
 }
 
 Record Segment::append_record(std::string_view key, std::string_view value,
@@ -131,7 +158,7 @@ Record Segment::append_record(std::string_view key, std::string_view value,
 }
 
 void Segment::delete_record(const Record& record) {
-  write_bytes(record.offset + offsetof(RecordHeader, is_deleted), "\1");
+  write_bytes(record.offset + offsetof(RecordHeader, is_deleted), {&kDeletionMarker, 1});
   live_size_ -= record.get_total_size();
 }
 

@@ -44,7 +44,8 @@ class Segment {
   ~Segment();
 
   /// Returns the live records of an existing file. With `may_be_torn`, also verifies each value
-  /// and truncates the file at the first incomplete record.
+  /// and truncates an incomplete last record. Throws for any other damage, and leaves the file
+  /// unchanged.
   std::vector<std::pair<std::string, Record>> scan_records(bool may_be_torn = false);
 
   Record append_record(std::string_view key, std::string_view value, ObjectMetadata metadata);
@@ -60,6 +61,9 @@ class Segment {
   std::uint64_t get_live_size() const { return live_size_; }
 
  private:
+  /// Whether the invalid record at `offset` results from an interrupted append: inside the record,
+  /// the file ends or only zero-filled sectors remain.
+  bool is_torn_record(std::uint64_t offset, bool is_header_valid) const;
   std::string read_bytes(std::uint64_t offset, std::uint64_t length) const;
   void write_bytes(std::uint64_t offset, std::string_view bytes);
 

@@ -77,12 +77,50 @@ TEST_F(SegmentStoreTest, discards_torn_last_record) {
   write_key("short", "22");
   std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
   reopen_store();
-  write_key("unwritten", "333");
-  std::fstream(path).seekp(-1, std::ios::end).put('\0');
+  // The file has its new size, but the last sectors, or all of them, were not written.
+  for (const std::uintmax_t written_size :
+       {std::uintmax_t{512}, std::filesystem::file_size(path)}) {
+    write_key("unwritten", std::string(1000, '3'));
+    const std::uintmax_t size = std::filesystem::file_size(path);
+    std::filesystem::resize_file(path, written_size);
+    std::filesystem::resize_file(path, size);
+    reopen_store();
+  }
+  write_key(std::string(1000, 'k'), "the file ends inside the key");
+  std::filesystem::resize_file(path, 512);
   reopen_store();
   write_key("last", "4");
   reopen_store();
   EXPECT_EQ(read_contents(), (Contents{{"first", "1"}, {"last", "4"}}));
+}
+
+TEST_F(SegmentStoreTest, keeps_contents_or_refuses_to_open_after_any_bit_flip) {
+  const std::filesystem::path path = directory_ / "0000000001.segment";
+  write_key("deleted", "1");
+  write_key("deleted", std::nullopt);
+  write_key("middle", "2");
+  write_key("last", "3");
+  const std::uintmax_t size = std::filesystem::file_size(path);
+  const auto flip_bits = [&](std::streamoff offset, int mask) {
+    std::fstream file(path);
+    const int byte = file.seekg(offset).get();
+    file.seekp(offset).put(static_cast<char>(byte ^ mask));
+  };
+  for (std::streamoff offset = 0; std::cmp_less(offset, size); ++offset) {
+    for (const int mask : {0x01, 0x80}) {
+      SCOPED_TRACE(testing::Message() << "offset=" << offset << " mask=" << mask);
+      store_.reset();
+      flip_bits(offset, mask);
+      try {
+        reopen_store();
+        ASSERT_EQ(read_contents(), (Contents{{"middle", "2"}, {"last", "3"}}));
+      } catch (const std::system_error& error) {
+        ASSERT_EQ(error.code(), std::errc::bad_message);
+      }
+      ASSERT_EQ(std::filesystem::file_size(path), size);
+      flip_bits(offset, mask);
+    }
+  }
 }
 
 TEST_F(SegmentStoreTest, lists_earlier_state_with_delay) {
