@@ -9,6 +9,7 @@
 #include "bench/stored_state.h"
 #include "bench/summary.h"
 #include "common/resource_limits.h"
+#include "common/standard_streams.h"
 
 namespace fenceline::bench {
 namespace {
@@ -200,10 +201,23 @@ void add_options(CLI::App& program, Arguments& arguments) {
                      "Of this process; 0 also runs the job");
 }
 
+Status check_job_options(const BenchmarkOptions& options) {
+  if (options.change_count % 3 != 0) {
+    return make_error(ErrorCode::kInvalidParameterValue, "--changes={} must be a multiple of 3",
+                      options.change_count);
+  }
+  if (options.change_count == 0 && !options.fault_command.empty()) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "--fault-command runs during the job, so it requires --changes above 0");
+  }
+  return {};
+}
+
 /// Returns whether the run passed.
 Result<bool> execute_command(Arguments arguments) {
   BenchmarkOptions& options = arguments.options;
   ClusterAddresses& cluster = arguments.cluster;
+  RETURN_IF_ERROR(check_job_options(options));
   options.seed = arguments.seed.value_or(std::random_device()());
   options.dataset.seed = arguments.data_seed.value_or(options.seed);
   if (!arguments.cluster_directory.empty()) {
@@ -216,11 +230,23 @@ Result<bool> execute_command(Arguments arguments) {
       return make_error(ErrorCode::kIoError, "cannot write {}", arguments.output_path.string());
   }
 
+  const auto write_report = [&](const Json& report) -> Status {
+    const std::string document = report.dump(2, ' ', false, Json::error_handler_t::replace);
+    if (arguments.prints_json || arguments.is_archive) fmt::println("{}", document);
+    if (output.is_open() && !(output << document << '\n').flush())
+      return make_error(ErrorCode::kIoError, "cannot write {}", arguments.output_path.string());
+    if (std::fflush(stdout) != 0)
+      return make_error(ErrorCode::kIoError, "cannot write to standard output");
+    return {};
+  };
+
   if (arguments.is_archive) {
-    ASSIGN_OR_RETURN(const Json report,
-                     run_archive_benchmark(arguments.cluster_directory, options));
-    fmt::println("{}", report.dump(2));
-    output << report.dump(2) << '\n';
+    const Result<Json> report = run_archive_benchmark(arguments.cluster_directory, options);
+    if (!report && report.error().code == kWrongAnswerCode) {
+      fmt::println(stderr, "fenceline-bench: {}", report.error().message);
+      return false;
+    }
+    RETURN_IF_ERROR(report.and_then(write_report));
     return true;
   }
   Json report = {{"seed", options.seed}, {"replicas", cluster.replica_dsns.size()}};
@@ -236,9 +262,7 @@ Result<bool> execute_command(Arguments arguments) {
     report.update(build_report(std::move(record)));
     if (!arguments.prints_json) print_run_summary(report);
   }
-  const std::string document = report.dump(2, ' ', false, Json::error_handler_t::replace);
-  if (arguments.prints_json) fmt::println("{}", document);
-  output << document << '\n';
+  RETURN_IF_ERROR(write_report(report));
   return arguments.command == "load" || report["answers"]["passed"];
 }
 
@@ -246,6 +270,7 @@ Result<bool> execute_command(Arguments arguments) {
 }  // namespace fenceline::bench
 
 int main(int argc, char** argv) {
+  fenceline::reserve_standard_descriptors();
   fenceline::bench::Arguments arguments;
   CLI::App program("Checked billing lookups on replicas during a partition job", "fenceline-bench");
   program.option_defaults()->always_capture_default();

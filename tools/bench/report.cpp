@@ -180,6 +180,14 @@ double find_highest_sustained_rate(const Json& phases) {
   return highest_rate;
 }
 
+bool has_few_refusals(const Json& outcomes) {
+  return compute_ratio(outcomes["refused"], outcomes["queries"]) < kRefusalLimit;
+}
+
+bool is_unread_change(const Sample& sample) {
+  return sample.kind == QueryKind::kChangedPartition && sample.outcome != Outcome::kAnswered;
+}
+
 }  // namespace
 
 Json build_report(RunRecord record) {
@@ -191,10 +199,15 @@ Json build_report(RunRecord record) {
       headline["lookups"]["p99_ms"],
       summarize_phases(record, select_phases(record, kSteadyPhase))["lookups"]["p99_ms"]);
 
+  const Phase steady = select_phases(record, kSteadyPhase).front();
+  const Samples measured_samples =
+      select_arrivals(record.samples, steady.start.time, TimePoint::max());
   Json answers = count_outcomes(record.samples);
   answers["wrong"] = record.violation_count;
   answers["passed"] = record.violation_count == 0 && answers["failed"] == 0 &&
-                      compute_ratio(headline["refused"], headline["queries"]) < kRefusalLimit;
+                      has_few_refusals(headline) &&
+                      has_few_refusals(count_outcomes(measured_samples)) &&
+                      std::ranges::none_of(record.samples, is_unread_change);
   answers["messages"] = record.messages;
 
   Json report = {{"answers", answers},
@@ -213,7 +226,6 @@ Json build_report(RunRecord record) {
         {"lookups",
          summarize_lookups(select_arrivals(record.samples, *time, *time + kFaultWindow))}};
   }
-  const Phase steady = select_phases(record, kSteadyPhase).front();
   report["availability"] = summarize_availability(record.samples, steady.start.time,
                                                   steady.end.time, job_windows.back().end.time);
   report["phases"] = std::move(phases);

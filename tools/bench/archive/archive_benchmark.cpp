@@ -134,8 +134,8 @@ class ArchiveBenchmark {
     CO_RETURN_IF_ERROR(rows);
     const std::string expected = layout_.compute_answer(lookup);
     if (*rows == expected) co_return Status();
-    co_return make_error(ErrorCode::kInternal, "wrong answer to \"{}\": {:?}, expected {:?}",
-                         script, *rows, expected);
+    co_return make_error(kWrongAnswerCode, "wrong answer to \"{}\": {:?}, expected {:?}", script,
+                         *rows, expected);
   }
 
   Result<Json> measure_lookups(std::span<const ArchiveLookup> lookups) const {
