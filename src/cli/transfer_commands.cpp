@@ -10,6 +10,13 @@ namespace {
 
 using namespace transfer;
 
+/// Reports completed work. A failed write must not change the exit status, or the caller would
+/// repeat that work.
+void print_summary(const std::string& text) {
+  if (std::fputs(text.c_str(), stdout) < 0 || std::fflush(stdout) != 0)
+    std::fputs(text.c_str(), stderr);
+}
+
 void add_table_options(CLI::App& command, std::string& dsn, std::string& table) {
   command
       .add_option("--dsn", dsn,
@@ -65,6 +72,8 @@ void add_csv_options(CLI::App& command, ImportOptions& options) {
   add_choice_option(command, "--empty-rows", options.empty_row_action,
                     {{"skip", EmptyRowAction::kSkip}, {"null", EmptyRowAction::kLoadNulls}},
                     "Reading of rows whose fields are all empty");
+  command.add_flag("--keep-totals", options.keeps_totals,
+                   "Load rows that look like the total of the rows above them");
 }
 
 void add_import_command(CLI::App& program) {
@@ -78,7 +87,8 @@ void add_import_command(CLI::App& program) {
                   "standard input")
       ->required()
       ->check(CLI::ExistingPath | CLI::IsMember({"-"}));
-  command.add_option("--partition", request->partition, "Replace the rows of this partition");
+  command.add_option("--partition", request->partition, "Replace the rows of this partition")
+      ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
   command
       .add_option("--ignore-column", request->options.ignored_columns,
                   "Skip this column of the files")
@@ -96,10 +106,13 @@ void add_import_command(CLI::App& program) {
   add_csv_options(command, request->options);
   set_action(command, [request] {
     return import_files(*request).transform([&](const ImportSummary& summary) {
-      fmt::println("imported {} rows into {}", summary.row_count, request->table);
-      if (request->partition.empty()) return;
-      fmt::println("partition {} had {} rows and now has {}", request->partition,
-                   summary.replaced_row_count, summary.row_count);
+      std::string text =
+          fmt::format("imported {} rows into {}\n", summary.row_count, request->table);
+      if (!request->partition.empty()) {
+        text += fmt::format("partition {} had {} rows and now has {}\n", request->partition,
+                            summary.replaced_row_count, summary.row_count);
+      }
+      print_summary(text);
     });
   });
 }
@@ -115,7 +128,7 @@ void add_export_command(CLI::App& program) {
                    "Write CSV in which text that begins like a formula stays text");
   set_action(command, [request] {
     return export_table(*request).transform([&](std::uint64_t row_count) {
-      fmt::println("exported {} rows to {}", row_count, request->path.string());
+      print_summary(fmt::format("exported {} rows to {}\n", row_count, request->path.string()));
     });
   });
 }

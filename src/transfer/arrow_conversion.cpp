@@ -8,6 +8,7 @@
 
 #include <array>
 #include <bit>
+#include <cstring>
 
 #include "transfer/arrow_status.h"
 
@@ -32,9 +33,14 @@ Result<Value> get_timestamp(const arrow::TimestampArray& array, std::int64_t row
                     "the timestamp is out of range or has a fraction of a microsecond");
 }
 
-Value get_decimal(const arrow::Decimal128Array& array, std::int64_t row) {
-  const auto value =
-      std::bit_cast<Int128>(arrow::Decimal128(array.GetValue(row)).native_endian_array());
+/// The array's values have at most `kMaxNumericPrecision` digits, so the low-order bytes suffice.
+template <typename Integer>
+Value get_decimal(const arrow::Array& array, std::int64_t row) {
+  static_assert(std::endian::native == std::endian::little);
+  Integer stored = 0;
+  std::memcpy(&stored, static_cast<const arrow::FixedSizeBinaryArray&>(array).GetValue(row),
+              sizeof(stored));
+  const Int128 value = stored;
   const int precision = static_cast<const arrow::DecimalType&>(*array.type()).precision();
   return precision <= kMaxIntegerPrecision ? Value(static_cast<std::int64_t>(value)) : Value(value);
 }
@@ -103,8 +109,12 @@ std::optional<DataType> find_equivalent_type(const arrow::DataType& type) {
       return DataType{static_cast<const arrow::TimestampType&>(type).timezone().empty()
                           ? kTimestamp
                           : kTimestampTz};
-    case DECIMAL128: {
+    case DECIMAL32:
+    case DECIMAL64:
+    case DECIMAL128:
+    case DECIMAL256: {
       const auto& decimal = static_cast<const arrow::DecimalType&>(type);
+      if (decimal.precision() > kMaxNumericPrecision) return std::nullopt;
       return DataType{kNumeric, static_cast<std::uint8_t>(decimal.precision()),
                       static_cast<std::uint8_t>(decimal.scale())};
     }
@@ -164,8 +174,13 @@ Result<Value> get_arrow_value(const arrow::Array& array, std::int64_t row) {
       return get_element<arrow::Date32Array>(array, row);
     case TIMESTAMP:
       return get_timestamp(static_cast<const arrow::TimestampArray&>(array), row);
+    case DECIMAL32:
+      return get_decimal<std::int32_t>(array, row);
+    case DECIMAL64:
+      return get_decimal<std::int64_t>(array, row);
     case DECIMAL128:
-      return get_decimal(static_cast<const arrow::Decimal128Array&>(array), row);
+    case DECIMAL256:
+      return get_decimal<Int128>(array, row);
     default:
       return Null();
   }

@@ -30,13 +30,27 @@ const TableColumn* find_column(std::span<const TableColumn> table, std::string_v
   return std::ranges::distance(matches) == 1 ? &matches.front() : nullptr;
 }
 
+const TableColumn* ColumnMapping::find_field_column(std::size_t field_index) const {
+  const auto position = std::ranges::lower_bound(field_indexes, field_index);
+  if (position == field_indexes.end() || *position != field_index) return nullptr;
+  return &columns[position - field_indexes.begin()];
+}
+
+bool is_ignored_column(const ImportOptions& options, std::string_view name,
+                       std::span<const std::string> file_names) {
+  return std::ranges::any_of(options.ignored_columns, [&](const std::string& ignored) {
+    return ignored == name || (!ignored.empty() && !std::ranges::contains(file_names, ignored) &&
+                               normalize_name(ignored) == normalize_name(name));
+  });
+}
+
 Result<ColumnMapping> map_columns(std::span<const std::string> names,
                                   std::span<const TableColumn> table,
                                   const ImportOptions& options) {
   ColumnMapping mapping;
   for (std::size_t index = 0; index < names.size(); ++index) {
     const std::string& name = names[index];
-    if (name.empty() || std::ranges::contains(options.ignored_columns, name)) continue;
+    if (name.empty() || is_ignored_column(options, name, names)) continue;
     const TableColumn* column = find_column(table, name);
     if (column == nullptr) {
       return make_error(

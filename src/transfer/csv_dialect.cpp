@@ -2,8 +2,14 @@
 
 #include <algorithm>
 
+#include "transfer/csv_boundaries.h"
+#include "transfer/csv_totals.h"
+
 namespace fenceline::transfer {
 namespace {
+
+/// Exceeds the hexadecimal text of the largest row that COPY accepts.
+constexpr std::size_t kMaxExportedRecordSize = 256 << 20;
 
 struct EscapeEvidence {
   /// Whether a backslash and the next character may be an escape sequence other than `\N`.
@@ -49,8 +55,8 @@ bool has_redundant_quotes(const CsvField& field) {
 
 /// Whether the file is well-formed without escapes, and each record satisfies `predicate`.
 Result<bool> check_all_records(const std::filesystem::path& path, const CsvHeader& header,
-                               const ImportOptions& options, auto predicate) {
-  const CsvSyntax syntax{header.delimiter, options.has_quoting.value_or(true)};
+                               const ImportOptions& options, const CsvSyntax& syntax,
+                               auto predicate) {
   ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
   for (CsvRecord record;;) {
     const Result<bool> has_record = reader.read_record(record);
@@ -62,9 +68,9 @@ Result<bool> check_all_records(const std::filesystem::path& path, const CsvHeade
 }
 
 Result<bool> has_export_mark(const std::filesystem::path& path, const CsvHeader& header,
-                             const ImportOptions& options) {
+                             const ImportOptions& options, const CsvSyntax& syntax) {
   if (header.line != 1 || header.delimiter != ',' || !header.has_exact_names) return false;
-  return check_all_records(path, header, options, [&](const CsvRecord& record) {
+  return check_all_records(path, header, options, syntax, [&](const CsvRecord& record) {
     const bool is_header = record.line == header.line;
     return record.fields.size() == header.names.size() &&
            (!is_header || record.fields.front().is_quoted) &&
@@ -89,8 +95,10 @@ Result<bool> detect_escapes(const std::filesystem::path& path, const CsvHeader& 
       ambiguity = fmt::format("line {}: a backslash may be an escape or text", line_number);
   }
   if (ambiguity.empty()) return false;
-  ASSIGN_OR_RETURN(const bool is_well_formed,
-                   check_all_records(path, header, options, [](const CsvRecord&) { return true; }));
+  ASSIGN_OR_RETURN(
+      const bool is_well_formed,
+      check_all_records(path, header, options, make_csv_syntax(header.delimiter, options),
+                        [](const CsvRecord&) { return true; }));
   // A tab-delimited file may be malformed only because its quotes are ordinary characters.
   if (!is_well_formed && header.delimiter != '\t') return true;
   return make_error(ErrorCode::kBadCopyFileFormat,
@@ -117,26 +125,42 @@ Result<bool> detect_tab_quoting(const std::filesystem::path& path, const CsvHead
   return false;
 }
 
+/// Whether import may take `record` for a total or for several rows.
+bool has_ambiguous_structure(std::string_view record) {
+  // A record with an integer key and without quotes needs no parsing.
+  const std::size_t digit_count = record.find_first_not_of("0123456789");
+  if (digit_count > 0 && record[digit_count] == ',' && !record.contains('"')) return false;
+  std::vector<CsvField> fields;
+  return parse_csv_record(record, {}, fields) &&
+         (may_be_total(fields) || has_lines_of_width(record, ',', fields.size()));
+}
+
 }  // namespace
 
 Result<CsvDialect> detect_csv_dialect(const std::filesystem::path& path, const CsvHeader& header,
                                       const ImportOptions& options) {
-  CsvDialect dialect{{header.delimiter, options.has_quoting.value_or(true)}};
-  if (options.escape_style == EscapeStyle::kBackslash) {
-    dialect.syntax.has_escapes = true;
+  CsvDialect dialect{make_csv_syntax(header.delimiter, options)};
+  if (dialect.syntax.has_escapes) {
     if (!options.has_quoting && header.delimiter == '\t') {
       ASSIGN_OR_RETURN(dialect.syntax.has_quoting, detect_tab_quoting(path, header, options));
     }
     return dialect;
   }
-  ASSIGN_OR_RETURN(dialect.is_marked_export, has_export_mark(path, header, options));
-  if (!dialect.is_marked_export && !options.escape_style) {
+  CsvDialect marked_dialect{dialect.syntax, /*is_marked_export=*/true};
+  marked_dialect.syntax.max_record_size = kMaxExportedRecordSize;
+  ASSIGN_OR_RETURN(const bool has_mark,
+                   has_export_mark(path, header, options, marked_dialect.syntax));
+  if (has_mark) return marked_dialect;
+  if (!options.escape_style) {
     ASSIGN_OR_RETURN(dialect.syntax.has_escapes, detect_escapes(path, header, options));
   }
   return dialect;
 }
 
-bool requires_export_mark(std::string_view record) {
+bool requires_export_mark(std::string_view header_record, std::string_view record) {
+  if (record == header_record || record.size() >= CsvSyntax().max_record_size ||
+      has_ambiguous_structure(record))
+    return true;
   return record.find_first_not_of(",\" \t\n\v\f\r") == std::string_view::npos ||
          record.contains("NULL") ||
          (record.contains('\\') &&

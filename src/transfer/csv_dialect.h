@@ -4,9 +4,10 @@
 
 /// Determines how a file writes backslashes and NULL.
 ///
-/// The text `a\\b`, the field `\N` and a row of empty fields each have two readings. If `fenceline
-/// export` writes one of them, it marks the file: it quotes the first column name, and no other
-/// field that needs no quotes. Other CSV readers see the same values with or without the mark.
+/// The text `a\\b`, the field `\N`, a row of empty fields, a row that resembles a total or the
+/// header, and a value whose lines resemble rows each have two readings. If `fenceline export`
+/// writes one of them, it marks the file: it quotes the first column name, and no other field that
+/// needs no quotes. Other CSV readers see the same values with or without the mark.
 namespace fenceline::transfer {
 
 struct CsvDialect {
@@ -21,8 +22,9 @@ struct CsvDialect {
 Result<CsvDialect> detect_csv_dialect(const std::filesystem::path& path, const CsvHeader& header,
                                       const ImportOptions& options);
 
-/// Whether a file with `record`, a record of COPY's CSV format, needs the mark.
-bool requires_export_mark(std::string_view record);
+/// Whether a file with these records of COPY's CSV format needs the mark. So does a record above
+/// the default size limit.
+bool requires_export_mark(std::string_view header_record, std::string_view record);
 
 /// Returns `header_record`, a record of COPY's CSV format, with the mark.
 std::string add_export_mark(std::string header_record);

@@ -3,6 +3,9 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <limits>
+
+#include "transfer/csv_titles.h"
 
 namespace fenceline::transfer {
 namespace {
@@ -12,8 +15,6 @@ constexpr std::uint64_t kMaxHeaderLine = 100;
 struct Candidate {
   CsvHeader header;
   std::size_t match_count = 0;
-  /// A line above the header with at least `match_count` values, or 0.
-  std::uint64_t row_line = 0;
 };
 
 bool is_column_name(std::span<const TableColumn> table, const std::string& text) {
@@ -28,12 +29,12 @@ bool has_padding(const CsvRecord& record, std::span<const TableColumn> table) {
          });
 }
 
-/// Replaces `best` with any better header that `reader` finds.
+/// Replaces `best` with any better header that `reader` finds. Lowers `first_header_line` to the
+/// first line that consists mostly of column names.
 Status scan_for_header(CsvReader& reader, char delimiter, std::span<const TableColumn> table,
-                       Candidate& best) {
-  std::size_t max_value_count = 0;
-  std::uint64_t widest_line = 0;
-  for (CsvRecord record; record.line < kMaxHeaderLine && best.match_count < table.size();) {
+                       Candidate& best, std::uint64_t& first_header_line) {
+  for (CsvRecord record; record.line < kMaxHeaderLine;) {
+    if (best.match_count >= table.size() && reader.get_line() >= best.header.line) break;
     ASSIGN_OR_RETURN(const bool has_record, reader.read_record(record));
     if (!has_record) break;
     Candidate candidate{{delimiter, record.line}};
@@ -49,10 +50,9 @@ Status scan_for_header(CsvReader& reader, char delimiter, std::span<const TableC
       ++value_count;
       if (find_column(table, name) != nullptr) ++candidate.match_count;
     }
-    if (max_value_count >= candidate.match_count) candidate.row_line = widest_line;
+    if (candidate.match_count > std::max(1UZ, value_count / 2))
+      first_header_line = std::min(first_header_line, record.line);
     if (candidate.match_count > best.match_count) best = std::move(candidate);
-    if (value_count > max_value_count)
-      std::tie(max_value_count, widest_line) = std::pair(value_count, record.line);
   }
   return {};
 }
@@ -64,8 +64,7 @@ std::string list_delimiters(const ImportOptions& options) {
 /// Returns a record without fields if each record is blank, or the first other one is malformed.
 Result<CsvRecord> read_first_row(const std::filesystem::path& path, char delimiter,
                                  const ImportOptions& options) {
-  const CsvSyntax syntax{delimiter, options.has_quoting.value_or(true),
-                         options.escape_style == EscapeStyle::kBackslash};
+  const CsvSyntax syntax = make_csv_syntax(delimiter, options);
   ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
   for (CsvRecord record; reader.read_record(record).value_or(false);) {
     if (record.fields.size() > 1 || !is_blank(record.fields.front())) return record;
@@ -108,6 +107,11 @@ Result<CsvHeader> make_implicit_header(const std::filesystem::path& path,
 
 }  // namespace
 
+CsvSyntax make_csv_syntax(char delimiter, const ImportOptions& options) {
+  return {delimiter, options.has_quoting.value_or(true),
+          options.escape_style == EscapeStyle::kBackslash};
+}
+
 bool is_blank(const CsvField& field) {
   return std::ranges::all_of(field.text, absl::ascii_isspace);
 }
@@ -117,12 +121,13 @@ Result<CsvHeader> find_csv_header(const std::filesystem::path& path,
                                   const ImportOptions& options) {
   if (!options.has_header) return make_implicit_header(path, table, options);
   Candidate best;
+  std::uint64_t first_header_line = std::numeric_limits<std::uint64_t>::max();
   // The wrong delimiter may misplace the quotes, so an error counts only if there is no header.
   Status first_status;
   for (const char delimiter : list_delimiters(options)) {
-    const CsvSyntax syntax{delimiter, options.has_quoting.value_or(true)};
+    const CsvSyntax syntax = make_csv_syntax(delimiter, options);
     ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
-    const Status status = scan_for_header(reader, delimiter, table, best);
+    const Status status = scan_for_header(reader, delimiter, table, best, first_header_line);
     if (first_status) first_status = status;
   }
   if (best.match_count == 0) {
@@ -132,12 +137,12 @@ Result<CsvHeader> find_csv_header(const std::filesystem::path& path,
                       "if the file has no header, pass --no-header",
                       kMaxHeaderLine, format_column_names(table));
   }
-  if (best.row_line != 0) {
-    return make_error(
-        ErrorCode::kBadCopyFileFormat,
-        "line {}: may be a row, but precedes the header on line {}; remove it or move the header",
-        best.row_line, best.header.line);
+  if (first_header_line < best.header.line) {
+    return make_error(ErrorCode::kBadCopyFileFormat,
+                      "line {}: is a header, and so is line {}; import each part as its own file",
+                      first_header_line, best.header.line);
   }
+  RETURN_IF_ERROR(check_titles(path, best.header, table, options));
   return std::move(best.header);
 }
 

@@ -21,8 +21,11 @@ struct CsvHeader {
   bool has_exact_names = false;
 };
 
+/// The syntax that `options` states, before anything is detected in the file.
+CsvSyntax make_csv_syntax(char delimiter, const ImportOptions& options);
+
 /// Finds the delimiter and the line, among the first 100, that name the most columns of `table`.
-/// Errors: there is no such line, or a line above it is wide enough to be a row.
+/// Errors: there is no such line, or a line above it may be a row or another header.
 /// Without `options.has_header`, finds the delimiter that gives the first row the expected width.
 Result<CsvHeader> find_csv_header(const std::filesystem::path& path,
                                   std::span<const TableColumn> table, const ImportOptions& options);

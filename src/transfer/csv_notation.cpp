@@ -7,6 +7,8 @@
 
 #include <algorithm>
 
+#include "schema/number_text.h"
+
 namespace fenceline::transfer {
 namespace {
 
@@ -69,6 +71,27 @@ std::optional<std::string> normalize_number(std::string_view text, DecimalSepara
   }
   if (!text.empty()) return std::nullopt;
   return output;
+}
+
+Result<std::string> expand_exponent(std::string number) {
+  // printf's %g rounds to 6 digits, and spreadsheets round numbers of 12 digits or more.
+  constexpr int kRoundedMantissaDigitCount = 6;
+  constexpr int kRoundedIntegerDigitCount = 12;
+  if (!number.contains('e')) return number;
+  Result<std::string> expanded = normalize_numeric_text(number);
+  if (!expanded) return number;
+  const auto count_digits_before = [](std::string_view text, char end) {
+    return std::ranges::count_if(text.substr(0, text.find(end)), absl::ascii_isdigit);
+  };
+  const auto mantissa_digit_count = count_digits_before(number, 'e');
+  const auto integer_digit_count = count_digits_before(*expanded, '.');
+  if (mantissa_digit_count >= integer_digit_count ||
+      (mantissa_digit_count < kRoundedMantissaDigitCount &&
+       integer_digit_count < kRoundedIntegerDigitCount)) {
+    return expanded;
+  }
+  return make_error(ErrorCode::kDataException,
+                    "{:?} may be a rounded integer; write all of its digits", number);
 }
 
 std::optional<std::string> normalize_date(std::string_view text, DateOrder order) {

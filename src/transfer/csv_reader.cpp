@@ -12,7 +12,6 @@ namespace fenceline::transfer {
 namespace {
 
 constexpr std::int64_t kBlockSize = 256 << 10;
-constexpr std::size_t kMaxRecordSize = 16 << 20;
 
 std::uint64_t count_line_terminators(std::string_view text) {
   const auto line_feed_count = std::ranges::count(text, '\n');
@@ -72,11 +71,17 @@ Status CsvReader::read_block() {
   return {};
 }
 
+std::unexpected<Error> CsvReader::make_record_size_error() const {
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "line {}: the record exceeds {} bytes, or a quoted field has no closing quote",
+                    line_, syntax_.max_record_size);
+}
+
 Result<std::string_view> CsvReader::peek_lines(std::size_t minimum_size) {
-  while (true) {
+  for (std::size_t search_offset = minimum_size;;) {
     const std::string_view unread = std::string_view(text_).substr(text_offset_);
     const auto end = static_cast<std::size_t>(
-        std::find_if(unread.begin() + std::min(minimum_size, unread.size()), unread.end(),
+        std::find_if(unread.begin() + std::min(search_offset, unread.size()), unread.end(),
                      [](char character) { return character == '\n' || character == '\r'; }) -
         unread.begin());
     // The next byte decides whether a carriage return is a terminator by itself.
@@ -84,12 +89,8 @@ Result<std::string_view> CsvReader::peek_lines(std::size_t minimum_size) {
       return unread.substr(0, end + (unread.substr(end).starts_with("\r\n") ? 2 : 1));
     }
     if (is_file_read_) return unread;
-    if (unread.size() > kMaxRecordSize) {
-      return make_error(
-          ErrorCode::kProgramLimitExceeded,
-          "line {}: the record exceeds {} bytes, or a quoted field has no closing quote", line_,
-          kMaxRecordSize);
-    }
+    if (unread.size() > syntax_.max_record_size) return make_record_size_error();
+    search_offset = std::max(search_offset, end);
     RETURN_IF_ERROR(read_block());
   }
 }
@@ -105,12 +106,16 @@ Result<bool> CsvReader::read_record(CsvRecord& record) {
       text_offset_ += *record_size;
       return true;
     }
+    if (lines.size() > syntax_.max_record_size) return make_record_size_error();
     if (lines.size() < minimum_size) {
       return make_error(ErrorCode::kBadCopyFileFormat,
                         "line {}: a quoted field has no closing quote{}", line_,
                         syntax_.has_escapes ? ", or the file ends with a backslash" : "");
     }
-    minimum_size = 2 * lines.size();
+    // Doubling must not pass the limit while the record may still end below it.
+    const std::size_t remaining_size =
+        syntax_.max_record_size - std::min(lines.size(), syntax_.max_record_size);
+    minimum_size = lines.size() + std::min(lines.size(), remaining_size / 2 + 1);
   }
 }
 

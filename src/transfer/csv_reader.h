@@ -30,6 +30,8 @@ class CsvReader {
 
   /// Returns false at the end of the file.
   Result<bool> read_record(CsvRecord& record);
+  /// The unparsed text of the last record, valid until the next read.
+  std::string_view get_record_text() const { return record_text_; }
   /// Returns one unparsed line with its terminator, valid until the next call, or an empty
   /// view at the end of the file.
   Result<std::string_view> read_line();
@@ -47,6 +49,7 @@ class CsvReader {
   /// Returns the unread text up to the first line terminator at or after `minimum_size`, or all of
   /// it.
   Result<std::string_view> peek_lines(std::size_t minimum_size);
+  std::unexpected<Error> make_record_size_error() const;
 
   std::shared_ptr<arrow::io::ReadableFile> file_;
   std::int64_t file_size_ = 0;

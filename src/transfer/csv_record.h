@@ -17,6 +17,7 @@ struct CsvSyntax {
   bool has_quoting = true;
   /// Whether a backslash starts an escape sequence, as in MariaDB's files and COPY's text format.
   bool has_escapes = false;
+  std::size_t max_record_size = 16 << 20;
 };
 
 struct CsvField {

@@ -1,5 +1,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <array>
@@ -8,8 +9,10 @@
 #include <ranges>
 #include <thread>
 
+#include "transfer/csv_boundaries.h"
 #include "transfer/csv_dialect.h"
 #include "transfer/csv_notation.h"
+#include "transfer/csv_totals.h"
 #include "transfer/row_source.h"
 #include "transfer/value_conversion.h"
 
@@ -44,6 +47,11 @@ struct Notation {
     return choice == other.choice && is_file_scanned == other.is_file_scanned;
   }
 };
+
+/// A concatenated file can have a byte order mark before each header.
+bool is_header_field(const CsvField& field, std::string_view name) {
+  return absl::StripPrefix(field.text, field.is_quoted ? "" : "\uFEFF") == name;
+}
 
 /// Converts the records of one file to rows. It learns the file's notations from them.
 class RecordConverter {
@@ -82,6 +90,7 @@ class RecordConverter {
       if (header_.has_padding) RETURN_IF_ERROR(remove_padding());
       ASSIGN_OR_RETURN(const bool is_row, check_record());
       if (!is_row) continue;
+      RETURN_IF_ERROR(check_row_boundaries(reader.get_record_text()));
       ++row_count_;
       for (std::size_t index = 0; index < rows.size(); ++index) {
         const std::size_t field_index = mapping_.field_indexes[index];
@@ -91,11 +100,56 @@ class RecordConverter {
           return make_field_error(field_index, status.error());
         }
       }
+      RETURN_IF_ERROR(check_total());
     }
     return rows;
   }
 
  private:
+  /// Returns the result of `scan` for the whole file. It runs at most once, when a copy of this
+  /// converter first needs it. It may stop at a malformed record, which `convert_records` reports.
+  template <typename T>
+  std::shared_future<Result<T>> defer_scan(T (*scan)(CsvReader&, const CsvHeader&,
+                                                     const ColumnMapping&)) const {
+    return std::async(std::launch::deferred,
+                      [scan, path = path_, encoding = options_.encoding, syntax = dialect_.syntax,
+                       header = header_, mapping = mapping_]() -> Result<T> {
+                        ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, encoding, syntax));
+                        return scan(reader, header, mapping);
+                      });
+  }
+
+  /// Fails if `record_` may be several rows, or a row whose fields are shifted.
+  Status check_row_boundaries(std::string_view record_text) const {
+    const std::size_t field_count = record_.fields.size();
+    if (!options_.has_quoting && !dialect_.is_marked_export && dialect_.syntax.has_quoting &&
+        record_text.contains('"') &&
+        may_be_merged_rows(record_text, header_, mapping_, field_count)) {
+      return make_error(ErrorCode::kBadCopyFileFormat,
+                        "line {}: a quote may be text, or enclose the next lines, which resemble "
+                        "rows; pass --quote none or --quote double",
+                        record_.line);
+    }
+    if (field_count <= header_.names.size()) return {};
+    ASSIGN_OR_RETURN(const bool has_trailing_delimiters, has_trailing_delimiters_.get());
+    if (has_trailing_delimiters) return {};
+    return make_error(ErrorCode::kBadCopyFileFormat,
+                      "line {}: the row has {} fields, expected {}; quote a field that contains "
+                      "{:?}, or remove the trailing delimiter",
+                      record_.line, field_count, header_.names.size(), header_.delimiter);
+  }
+
+  Status check_total() const {
+    if (options_.keeps_totals || dialect_.is_marked_export || !may_be_total(record_.fields))
+      return {};
+    ASSIGN_OR_RETURN(const std::uint64_t total_line, total_line_.get());
+    if (record_.line != total_line) return {};
+    return make_error(ErrorCode::kBadCopyFileFormat,
+                      "line {}: may be a total of the rows above it; remove it, or pass "
+                      "--keep-totals to load it",
+                      record_.line);
+  }
+
   std::unexpected<Error> make_field_error(std::size_t field_index, const Error& cause) const {
     const bool is_encoding_error = cause.code == ErrorCode::kCharacterNotInRepertoire;
     return make_error(
@@ -121,7 +175,7 @@ class RecordConverter {
   bool is_null_field(const TableColumn& column, const CsvField& field) const {
     if (field.is_escaped_null || (!field.is_quoted && field.text == options_.null_text))
       return true;
-    if (!is_text_type(column.type.id)) return is_blank(field);
+    if (!is_string_type(column.type.id)) return is_blank(field);
     return !field.is_quoted && field.text.empty() &&
            options_.escape_style != EscapeStyle::kBackslash;
   }
@@ -171,12 +225,20 @@ class RecordConverter {
     if (std::ranges::all_of(fields, is_blank) &&
         std::ranges::none_of(fields, &CsvField::is_escaped_null))
       return check_blank_record();
+    if (fields.size() > 1 && !dialect_.is_marked_export && options_.has_header &&
+        std::ranges::equal(fields, header_.names, is_header_field)) {
+      return make_error(
+          ErrorCode::kBadCopyFileFormat,
+          "line {}: repeats the header; remove it, or import each part as its own file",
+          record_.line);
+    }
     for (std::size_t index = 0; index < std::max(fields.size(), header_.names.size()); ++index) {
       const bool has_name = index < header_.names.size() && !header_.names[index].empty();
-      if (has_name && index < fields.size() && fields[index].has_trailing_text) {
+      if (index < std::min(fields.size(), header_.names.size()) &&
+          fields[index].has_trailing_text) {
         return make_field_error(index, {ErrorCode::kBadCopyFileFormat,
                                         "text follows the closing quote; double each quote inside "
-                                        "a quoted field, or check --escape"});
+                                        "a quoted field, or check --quote and --escape"});
       }
       if (has_name && index >= fields.size()) {
         return make_field_error(index,
@@ -198,7 +260,6 @@ class RecordConverter {
 
   Status append_field(ColumnVector& output, const TableColumn& column, const CsvField& field) {
     const DataType& type = column.type;
-    const bool may_be_empty = is_text_type(type.id);
     if (is_null_field(column, field)) return append_null_value(output, column);
     if (is_ambiguous_null(column, field)) return make_ambiguous_null_error(field.text);
     if (is_number_type(type.id) && !std::ranges::all_of(field.text, absl::ascii_isdigit)) {
@@ -207,8 +268,10 @@ class RecordConverter {
           type.id == TypeId::kNumeric ? type.scale >= 3 : !is_integer_type(type.id);
       const bool has_decimal_point =
           header_.delimiter == ',' && may_have_three_decimals && field.text.contains('.');
-      ASSIGN_OR_RETURN(const std::string text,
-                       normalize_value(numbers_, field.text, has_decimal_point));
+      ASSIGN_OR_RETURN(std::string text, normalize_value(numbers_, field.text, has_decimal_point));
+      if (is_integer_type(type.id)) {
+        ASSIGN_OR_RETURN(text, expand_exponent(std::move(text)));
+      }
       return append_text_value(output, type, text, options_.value_options);
     }
     if (is_datetime_type(type.id)) {
@@ -216,8 +279,10 @@ class RecordConverter {
                        normalize_value(dates_, field.text, /*has_default=*/false));
       return append_text_value(output, type, text, options_.value_options);
     }
+    const std::string_view trimmed_text = absl::StripAsciiWhitespace(field.text);
+    const bool is_hexadecimal = type.id == TypeId::kBytea && trimmed_text.starts_with("\\x");
     return append_text_value(output, type,
-                             may_be_empty ? field.text : absl::StripAsciiWhitespace(field.text),
+                             is_string_type(type.id) && !is_hexadecimal ? field.text : trimmed_text,
                              options_.value_options);
   }
 
@@ -262,9 +327,10 @@ class RecordConverter {
       if (record.line <= header_.line) continue;
       for (const auto& [column, index] :
            std::views::zip(mapping_.columns, mapping_.field_indexes)) {
-        if (notation.applies_to(column.type.id) && index < record.fields.size()) {
-          notation.observe_value(record.fields[index].text, record.line);
-        }
+        if (!notation.applies_to(column.type.id) || index >= record.fields.size()) continue;
+        CsvField& field = record.fields[index];
+        absl::StripAsciiWhitespace(&field.text);
+        if (!is_null_field(column, field)) notation.observe_value(field.text, record.line);
       }
     }
     return {};
@@ -278,6 +344,8 @@ class RecordConverter {
   bool has_all_columns_;
   std::uint64_t row_count_ = 0;
   CsvRecord record_;
+  std::shared_future<Result<bool>> has_trailing_delimiters_ = defer_scan(has_trailing_delimiters);
+  std::shared_future<Result<std::uint64_t>> total_line_ = defer_scan(find_total_line);
   Notation<DecimalSeparator> numbers_{{DecimalSeparator::kPoint, DecimalSeparator::kComma},
                                       normalize_number,
                                       is_number_type,

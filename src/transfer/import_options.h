@@ -29,6 +29,7 @@ struct ImportOptions {
   std::optional<DateOrder> date_order;
   std::optional<DecimalSeparator> decimal_separator;
   std::optional<EmptyRowAction> empty_row_action;
+  bool keeps_totals = false;
   /// An unquoted field with this text is NULL, as an unquoted empty field is.
   std::optional<std::string> null_text;
 };

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "transfer/arrow_status.h"
+#include "transfer/system_error.h"
 
 namespace fenceline::transfer {
 namespace {
@@ -20,6 +21,13 @@ constexpr std::size_t kBufferSize = 1 << 20;
 /// Hive, Spark and Arrow treat these as metadata: `_SUCCESS`, `_temporary`, `.part-0.crc`.
 bool is_metadata_name(const std::string& name) {
   return name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
+}
+
+/// Whether `file` is a directory marker, or the output of a Hive or Spark task without rows. Any
+/// other empty file may result from a failed export.
+bool is_empty_placeholder(const fs::directory_entry& file) {
+  return file.file_size() == 0 &&
+         (!file.path().has_extension() || file.path().filename().string().starts_with("part-"));
 }
 
 Status list_data_files(const fs::path& directory, std::vector<fs::path>& paths) {
@@ -34,7 +42,7 @@ Status list_data_files(const fs::path& directory, std::vector<fs::path>& paths) 
     if (is_metadata_name(name)) continue;
     if (entry.is_directory()) {
       RETURN_IF_ERROR(list_data_files(entry.path(), paths));
-    } else if (entry.file_size() > 0) {
+    } else if (!is_empty_placeholder(entry)) {
       paths.push_back(entry.path());
     }
   }
@@ -63,19 +71,46 @@ Status copy_bytes(auto read_bytes, arrow::io::OutputStream& output) {
   }
 }
 
-std::unexpected<Error> make_system_error(const fs::path& path) {
-  return make_error(ErrorCode::kIoError, "{}: {}", path.string(),
-                    std::generic_category().message(errno));
-}
+fs::path get_descriptor_path(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
 
 }  // namespace
 
 Result<InputFile> InputFile::open(const fs::path& name) {
-  const bool is_standard_input = name == "-";
-  if (!is_standard_input && fs::is_regular_file(name)) return InputFile(name);
+  InputFile source(name);
+  if (name == "-") source.content_path_ = get_descriptor_path(STDIN_FILENO);
+  const bool is_regular_file = fs::is_regular_file(source.content_path_);
+  if (is_regular_file) source.version_ = source.read_version();
+  // Standard input is read from its current offset.
+  if (is_regular_file && name != "-") return source;
+  ASSIGN_OR_RETURN(InputFile copy, copy_stream(name));
+  if (is_regular_file) RETURN_IF_ERROR(source.check_unchanged());
+  copy.version_ = copy.read_version();
+  return copy;
+}
+
+Result<InputFile> InputFile::pin_content() const {
+  InputFile input = *this;
+  ASSIGN_OR_RETURN(input.pinned_file_, from_arrow(arrow::io::ReadableFile::Open(content_path_)));
+  input.content_path_ = get_descriptor_path(input.pinned_file_->file_descriptor());
+  return input;
+}
+
+InputFile::Version InputFile::read_version() const {
+  return {fs::file_size(content_path_), fs::last_write_time(content_path_)};
+}
+
+Status InputFile::check_unchanged() const {
+  const Version current = read_version();
+  if (current == version_) return {};
+  return make_error(
+      ErrorCode::kIoError,
+      "the file changed during the import: it had {} bytes and has {}; retry when it is complete",
+      version_.size, current.size);
+}
+
+Result<InputFile> InputFile::copy_stream(const fs::path& name) {
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> stream(
-      is_standard_input ? fdopen(dup(STDIN_FILENO), "rb") : std::fopen(name.c_str(), "rb"),
-      std::fclose);
+      name == "-" ? fdopen(dup(STDIN_FILENO), "rb") : std::fopen(name.c_str(), "rb"), std::fclose);
   if (!stream) return make_system_error(name);
   ASSIGN_OR_RETURN(InputFile copy, create_temporary(name));
   const auto read_bytes = [&](std::span<char> buffer) -> Result<std::int64_t> {
@@ -88,10 +123,9 @@ Result<InputFile> InputFile::open(const fs::path& name) {
 }
 
 Result<InputFile> InputFile::decompress() const {
-  const bool is_gzip = starts_with("\x1F\x8B");
+  const bool is_gzip = has_bytes("\x1F\x8B");
   // pzstd starts with a skippable frame.
-  if (!is_gzip && !starts_with("\x28\xB5\x2F\xFD") && !starts_with("\x50\x2A\x4D\x18"))
-    return *this;
+  if (!is_gzip && !has_bytes("\x28\xB5\x2F\xFD") && !has_bytes("\x50\x2A\x4D\x18")) return *this;
   ASSIGN_OR_RETURN(const auto codec,
                    from_arrow(arrow::util::Codec::Create(is_gzip ? arrow::Compression::GZIP
                                                                  : arrow::Compression::ZSTD)));
@@ -106,7 +140,11 @@ Result<InputFile> InputFile::decompress() const {
   return copy;
 }
 
-bool InputFile::is_parquet() const { return starts_with("PAR1"); }
+bool InputFile::is_parquet() const {
+  // A CSV header can start with the magic number too. A truncated Parquet file lacks the last one,
+  // but has the first byte of a page header.
+  return has_bytes("PAR1\x15") || (has_bytes("PAR1") && has_bytes("PAR1", -4));
+}
 
 Result<InputFile> InputFile::create_temporary(const fs::path& name) {
   std::string path = fs::temp_directory_path() / "fenceline-import-XXXXXX";
@@ -114,15 +152,17 @@ Result<InputFile> InputFile::create_temporary(const fs::path& name) {
   if (descriptor < 0) return make_system_error(path);
   unlink(path.c_str());
   InputFile file(name);
-  file.content_path_ = fmt::format("/proc/self/fd/{}", descriptor);
+  file.content_path_ = get_descriptor_path(descriptor);
   ASSIGN_OR_RETURN(file.temporary_file_, from_arrow(arrow::io::FileOutputStream::Open(descriptor)));
   return file;
 }
 
-bool InputFile::starts_with(std::string_view magic_number) const {
-  std::string prefix(magic_number.size(), '\0');
-  std::ifstream(content_path_, std::ios::binary).read(prefix.data(), std::ssize(prefix));
-  return prefix == magic_number;
+bool InputFile::has_bytes(std::string_view expected, std::streamoff offset) const {
+  std::string actual(expected.size(), '\0');
+  std::ifstream(content_path_, std::ios::binary)
+      .seekg(offset, offset < 0 ? std::ios::end : std::ios::beg)
+      .read(actual.data(), std::ssize(actual));
+  return actual == expected;
 }
 
 Result<std::vector<InputFile>> open_input_files(std::span<const fs::path> paths) {

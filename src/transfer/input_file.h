@@ -17,6 +17,10 @@ class InputFile {
   /// Reads a pipe, or standard input for `-`, to its end.
   static Result<InputFile> open(const std::filesystem::path& name);
 
+  /// Returns an input that keeps referring to the same file if another is renamed to its name.
+  Result<InputFile> pin_content() const;
+  /// Fails if the size or the modification time of the content has changed since `open`.
+  [[nodiscard]] Status check_unchanged() const;
   /// Returns the input itself unless it starts with the magic number of gzip or zstd.
   Result<InputFile> decompress() const;
   bool is_parquet() const;
@@ -25,15 +29,29 @@ class InputFile {
   const std::filesystem::path& get_name() const { return name_; }
   /// A regular file.
   const std::filesystem::path& get_content_path() const { return content_path_; }
+  /// At the time of `open`.
+  std::uintmax_t get_size() const { return version_.size; }
 
  private:
+  struct Version {
+    std::uintmax_t size = 0;
+    std::filesystem::file_time_type modification_time;
+
+    friend bool operator==(const Version&, const Version&) = default;
+  };
+
   explicit InputFile(const std::filesystem::path& name) : name_(name), content_path_(name) {}
 
   static Result<InputFile> create_temporary(const std::filesystem::path& name);
-  bool starts_with(std::string_view magic_number) const;
+  static Result<InputFile> copy_stream(const std::filesystem::path& name);
+  Version read_version() const;
+  /// A negative `offset` counts from the end.
+  bool has_bytes(std::string_view expected, std::streamoff offset = 0) const;
 
   std::filesystem::path name_;
   std::filesystem::path content_path_;
+  Version version_;
+  std::shared_ptr<arrow::io::ReadableFile> pinned_file_;
   std::shared_ptr<arrow::io::FileOutputStream> temporary_file_;
 };
 

@@ -21,12 +21,42 @@ namespace fenceline::transfer {
 namespace {
 
 constexpr std::int64_t kBatchRowCount = 8192;
+constexpr std::int64_t kBatchSize = 8 << 20;
 
 /// Whether `value` is a whole float to which no other integer rounds.
-bool is_exact_integer(const DataType& type, const Value& value) {
+bool is_exact_integer(const DataType& type, double value) {
+  return std::trunc(value) == value &&
+         std::abs(value) < (type.id == TypeId::kReal ? 0x1p24 : 0x1p53);
+}
+
+/// Returns all digits of the float `value` if `column_type` holds them. Its shortest text would be
+/// another number, or have an exponent.
+std::optional<std::string> format_exact_float(const DataType& file_type, const Value& value,
+                                              const DataType& column_type) {
   const auto* number = std::get_if<double>(&value);
-  return number != nullptr && std::trunc(*number) == *number &&
-         std::abs(*number) < (type.id == TypeId::kReal ? 0x1p24 : 0x1p53);
+  if (number == nullptr || !std::isfinite(*number)) return std::nullopt;
+  if (column_type.id == TypeId::kNumeric) {
+    // A binary fraction of n digits has n decimal digits.
+    const double scaled = std::ldexp(*number, column_type.scale);
+    if (std::trunc(scaled) == scaled)
+      return fmt::format("{:.{}f}", *number, int{column_type.scale});
+  }
+  // Writers such as pandas store an integer column that has NULLs as floats.
+  if ((is_integer_type(column_type.id) || is_text_type(column_type.id)) &&
+      is_exact_integer(file_type, *number))
+    return fmt::format("{:.0f}", *number);
+  return std::nullopt;
+}
+
+/// Returns the number of rows that have about `kBatchSize` bytes in the widest row group.
+std::int64_t choose_batch_row_count(const parquet::FileMetaData& metadata) {
+  std::int64_t row_size = 1;
+  for (int index = 0; index < metadata.num_row_groups(); ++index) {
+    const auto row_group = metadata.RowGroup(index);
+    if (row_group->num_rows() > 0)
+      row_size = std::max(row_size, row_group->total_byte_size() / row_group->num_rows());
+  }
+  return std::clamp<std::int64_t>(kBatchSize / row_size, 1, kBatchRowCount);
 }
 
 bool has_utc_offset(std::string_view time_zone) {
@@ -101,17 +131,24 @@ class ParquetSource final : public RowSource {
     file_properties.enable_buffered_stream();
     file_properties.set_page_checksum_verification(true);
     parquet::ArrowReaderProperties properties;
-    properties.set_batch_size(kBatchRowCount);
     properties.set_pre_buffer(false);
     properties.set_arrow_extensions_enabled(true);
     properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
     parquet::arrow::FileReaderBuilder builder;
     RETURN_IF_ERROR(from_arrow(builder.OpenFile(path, /*memory_map=*/false, file_properties)));
+    properties.set_batch_size(choose_batch_row_count(*builder.raw_reader()->metadata()));
     ASSIGN_OR_RETURN(file_, from_arrow(builder.properties(properties)->Build()));
     ASSIGN_OR_RETURN(batches_, from_arrow(file_->GetRecordBatchReader()));
 
     const arrow::Schema& schema = *batches_->schema();
-    ASSIGN_OR_RETURN(mapping_, map_columns(schema.field_names(), table, options_));
+    const std::vector<std::string> names = schema.field_names();
+    if (const auto unnamed = std::ranges::find(names, "");
+        unnamed != names.end() && !is_ignored_column(options_, "")) {
+      return make_error(ErrorCode::kUndefinedColumn,
+                        "column {} has no name; name it, or pass --ignore-column ''",
+                        unnamed - names.begin() + 1);
+    }
+    ASSIGN_OR_RETURN(mapping_, map_columns(names, table, options_));
     parquet::ParquetFileReader& file = *file_->parquet_reader();
     ASSIGN_OR_RETURN(WriterMetadata metadata, read_writer_metadata(*file.metadata()));
     for (const auto& [column, index] : std::views::zip(mapping_.columns, mapping_.field_indexes)) {
@@ -127,7 +164,7 @@ class ParquetSource final : public RowSource {
     for (const RangeIndex& index : metadata.range_indexes) {
       const TableColumn* column = find_column(table, index.name);
       if (column == nullptr || std::ranges::contains(mapping_.columns, *column) ||
-          std::ranges::contains(options_.ignored_columns, index.name))
+          is_ignored_column(options_, index.name, names))
         continue;
       mapping_.columns.push_back(*column);
       range_indexes_.push_back(index);
@@ -144,47 +181,59 @@ class ParquetSource final : public RowSource {
 
   Result<std::vector<ColumnVector>> read_rows() override {
     std::vector<ColumnVector> rows = make_column_vectors(mapping_.columns);
-    ASSIGN_OR_RETURN(const auto batch, from_arrow(batches_->Next()));
-    if (!batch) return rows;
-    for (std::size_t index = 0; index < file_types_.size(); ++index) {
-      const std::size_t field_index = mapping_.field_indexes[index];
-      const arrow::Array& array = *batch->columns()[field_index];
-      for (std::int64_t row = 0; row < batch->num_rows(); ++row) {
-        const Status status = get_arrow_value(array, row).and_then([&](const Value& value) {
-          return append_value(rows[index], mapping_.columns[index], file_types_[index], value);
-        });
-        if (!status) {
-          return make_error(status.error().code, "row {}, column {} ({:?}): {:.300}",
-                            row_count_ + row + 1, field_index + 1, mapping_.columns[index].name,
-                            status.error().message);
-        }
-      }
+    while (!batch_ || batch_row_ == batch_->num_rows()) {
+      ASSIGN_OR_RETURN(batch_, from_arrow(batches_->Next()));
+      if (!batch_) return rows;
+      batch_row_ = 0;
     }
-    for (std::size_t index = file_types_.size(); index < rows.size(); ++index) {
-      const RangeIndex& range = range_indexes_[index - file_types_.size()];
-      for (std::int64_t row = row_count_; row < row_count_ + batch->num_rows(); ++row) {
-        RETURN_IF_ERROR(append_text_value(rows[index], mapping_.columns[index].type,
-                                          fmt::to_string(range.start + Int128{row} * range.step),
-                                          options_.value_options));
-      }
+    // The values of a dictionary can expand to any multiple of the batch's size.
+    const arrow::ArrayVector& arrays = batch_->columns();
+    for (std::int64_t size = 0; batch_row_ < batch_->num_rows() && size < kBatchSize;
+         ++batch_row_, ++row_count_) {
+      RETURN_IF_ERROR(append_row(rows, arrays));
+      size = 0;
+      for (const ColumnVector& values : rows) size += std::ssize(values.bytes);
     }
-    row_count_ += batch->num_rows();
     return rows;
   }
 
  private:
+  /// Appends row `batch_row_` of `arrays`, which is row `row_count_` of the file.
+  Status append_row(std::span<ColumnVector> rows, const arrow::ArrayVector& arrays) const {
+    for (std::size_t index = 0; index < file_types_.size(); ++index) {
+      const std::size_t field_index = mapping_.field_indexes[index];
+      const Status status =
+          get_arrow_value(*arrays[field_index], batch_row_).and_then([&](const Value& value) {
+            return append_value(rows[index], mapping_.columns[index], file_types_[index], value);
+          });
+      if (!status) {
+        return make_error(status.error().code, "row {}, column {} ({:?}): {:.300}", row_count_ + 1,
+                          field_index + 1, mapping_.columns[index].name, status.error().message);
+      }
+    }
+    for (std::size_t index = file_types_.size(); index < rows.size(); ++index) {
+      const RangeIndex& range = range_indexes_[index - file_types_.size()];
+      RETURN_IF_ERROR(append_text_value(
+          rows[index], mapping_.columns[index].type,
+          fmt::to_string(range.start + Int128{row_count_} * range.step), options_.value_options));
+    }
+    return {};
+  }
+
   Status append_value(ColumnVector& output, const TableColumn& column, const DataType& file_type,
                       const Value& value) const {
     if (is_null(value)) return append_null_value(output, column);
-    if (file_type == column.type) {
+    if (file_type == column.type ||
+        (file_type.id == TypeId::kReal && column.type.id == TypeId::kDouble)) {
       output.append_value(value);
       return {};
     }
-    // Writers such as pandas store an integer column that has NULLs as floats.
-    if (is_integer_type(column.type.id) && is_exact_integer(file_type, value)) {
-      return append_text_value(output, column.type,
-                               fmt::to_string(static_cast<std::int64_t>(std::get<double>(value))),
-                               options_.value_options);
+    if (const auto text = format_exact_float(file_type, value, column.type))
+      return append_text_value(output, column.type, *text, options_.value_options);
+    if (column.type.id == TypeId::kBytea && std::get<std::string>(value).contains('\\')) {
+      return make_error(ErrorCode::kDataException,
+                        "a backslash in a string may be a byte or an escape of type bytea; write "
+                        "the column as binary");
     }
     // Some writers do not mark strings as UTF-8.
     const DataType text_type = file_type.id == TypeId::kBytea ? DataType{TypeId::kText} : file_type;
@@ -195,6 +244,9 @@ class ParquetSource final : public RowSource {
   const ImportOptions& options_;
   std::unique_ptr<parquet::arrow::FileReader> file_;
   std::unique_ptr<arrow::RecordBatchReader> batches_;
+  std::shared_ptr<arrow::RecordBatch> batch_;
+  /// The index of the next row of `batch_`.
+  std::int64_t batch_row_ = 0;
   ColumnMapping mapping_;
   /// One for each of `mapping_.field_indexes`.
   std::vector<DataType> file_types_;

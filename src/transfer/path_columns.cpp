@@ -76,7 +76,7 @@ Result<std::unique_ptr<RowSource>> add_path_columns(std::unique_ptr<RowSource> f
     if (parts.size() != 2) continue;
     const std::string name = arrow::util::UriUnescape(parts[0]);
     const TableColumn* column = find_column(table, name);
-    if (column == nullptr || std::ranges::contains(options.ignored_columns, name)) continue;
+    if (column == nullptr || is_ignored_column(options, name)) continue;
     if (const Status status = source->add_column(*column, parts[1], options); !status) {
       return make_error(status.error().code, "directory {:?}: {}", directory.native(),
                         status.error().message);

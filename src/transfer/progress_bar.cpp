@@ -22,7 +22,7 @@ ProgressBar::~ProgressBar() {
 }
 
 void ProgressBar::print_line(std::string_view text) const {
-  fmt::println(stderr, "{}{}", is_terminal_ ? kEraseLine : "", text);
+  std::fputs(fmt::format("{}{}\n", is_terminal_ ? kEraseLine : "", text).c_str(), stderr);
 }
 
 void ProgressBar::show_progress(std::uint64_t row_count, std::optional<double> fraction) {
@@ -36,7 +36,8 @@ void ProgressBar::show_progress(std::uint64_t row_count, std::optional<double> f
                              '#');
     bar = fmt::format("[{:.<{}}] {:3.0f}% ", filled, kBarWidth, *fraction * 100);
   }
-  fmt::print(stderr, "{}{}{} rows", kEraseLine, bar, fmt::group_digits(row_count));
+  std::fputs(fmt::format("{}{}{} rows", kEraseLine, bar, fmt::group_digits(row_count)).c_str(),
+             stderr);
 }
 
 }  // namespace fenceline::transfer

@@ -13,6 +13,7 @@
 
 #include "common/byte_order.h"
 #include "schema/binary_format.h"
+#include "transfer/termination_guard.h"
 
 namespace fenceline::transfer {
 namespace {
@@ -42,6 +43,12 @@ Result<QueryResult> check_result(const PGconn* connection, PGresult* pointer) {
             fmt::format("{} (SQLSTATE {})", PQresultErrorField(pointer, PG_DIAG_MESSAGE_PRIMARY),
                         sqlstate),
             detail == nullptr ? "" : detail});
+}
+
+Result<QueryResult> run_query(PGconn* connection, const char* sql, const std::string& parameter) {
+  const char* value = parameter.c_str();
+  return check_result(connection,
+                      PQexecParams(connection, sql, 1, nullptr, &value, nullptr, nullptr, 0));
 }
 
 Result<TableColumn> make_column(std::string name, Oid type_oid, int type_modifier) {
@@ -124,21 +131,36 @@ Result<std::uint64_t> SqlClient::fetch_integer(const std::string& sql) {
 }
 
 Status SqlClient::commit() {
+  constexpr std::string_view kUnknownOutcome =
+      "the outcome of the commit is unknown, and the rows may still appear; commit a change to the "
+      "table, then query it on that connection, and retry only if the rows are absent";
+  const TerminationGuard guard(
+      {.message = fmt::format("fenceline: interrupted: {}\n", kUnknownOutcome)});
   Status status = execute("COMMIT");
-  if (status || status.error().code != ErrorCode::kConnectionFailure) return status;
-  return make_error(ErrorCode::kCommitOutcomeUnknown,
-                    "the outcome of the commit is unknown; query the table before retrying: {}",
-                    status.error().message);
+  if (status) {
+    ignore_termination_signals();
+  } else if (status.error().code == ErrorCode::kConnectionFailure ||
+             PQstatus(connection_.get()) != CONNECTION_OK) {
+    return make_error(ErrorCode::kCommitOutcomeUnknown, "{}: {}", kUnknownOutcome,
+                      status.error().message);
+  }
+  return status;
+}
+
+Result<std::string> SqlClient::fetch_schema_name(const std::string& quoted_name) {
+  const char* sql =
+      "SELECT nspname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n "
+      "ON n.oid = c.relnamespace WHERE c.oid = $1::text::regclass";
+  ASSIGN_OR_RETURN(const QueryResult result, run_query(connection_.get(), sql, quoted_name));
+  if (PQntuples(result.get()) == 1) return PQgetvalue(result.get(), 0, 0);
+  return make_error(ErrorCode::kUndefinedTable, "table {} does not exist", quoted_name);
 }
 
 Result<std::vector<TableColumn>> SqlClient::describe_table(const std::string& quoted_name) {
   const char* sql =
       "SELECT attname, atttypid, atttypmod, attnotnull FROM pg_catalog.pg_attribute "
       "WHERE attrelid = $1::text::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
-  const char* parameter = quoted_name.c_str();
-  ASSIGN_OR_RETURN(const QueryResult result,
-                   check_result(connection_.get(), PQexecParams(connection_.get(), sql, 1, nullptr,
-                                                                &parameter, nullptr, nullptr, 0)));
+  ASSIGN_OR_RETURN(const QueryResult result, run_query(connection_.get(), sql, quoted_name));
   std::vector<TableColumn> columns;
   for (int row = 0; row < PQntuples(result.get()); ++row) {
     const auto get_field = [&](int index) {

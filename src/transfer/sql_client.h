@@ -39,9 +39,13 @@ class SqlClient {
   [[nodiscard]] Status execute(const std::string& sql);
   /// `sql` returns one row with one non-negative integer.
   Result<std::uint64_t> fetch_integer(const std::string& sql);
+  /// A termination signal during the commit reports that the outcome is unknown. After a successful
+  /// commit the process ignores such signals, so that its exit status is the outcome.
   /// Errors: kCommitOutcomeUnknown if the transaction may have committed.
   [[nodiscard]] Status commit();
   Result<std::vector<TableColumn>> describe_table(const std::string& quoted_name);
+  /// Returns the schema of the table `quoted_name`, without quotes.
+  Result<std::string> fetch_schema_name(const std::string& quoted_name);
 
   /// Starts a binary COPY. Its data comes from `encode_copy_rows` with the same `columns`.
   [[nodiscard]] Status start_copy(const std::string& quoted_name,

@@ -1,13 +1,9 @@
 #include "transfer/table_export.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <arrow/array.h>
-#include <arrow/io/buffered.h>
-#include <arrow/io/file.h>
 #include <arrow/record_batch.h>
 #include <parquet/arrow/writer.h>
-#include <unistd.h>
 
 #include <future>
 #include <ranges>
@@ -16,14 +12,13 @@
 #include "transfer/arrow_conversion.h"
 #include "transfer/arrow_status.h"
 #include "transfer/csv_dialect.h"
+#include "transfer/output_file.h"
 #include "transfer/progress_bar.h"
 #include "transfer/spreadsheet_format.h"
 #include "transfer/sql_client.h"
 
 namespace fenceline::transfer {
 namespace {
-
-using OutputStream = std::shared_ptr<arrow::io::OutputStream>;
 
 constexpr std::int64_t kBufferSize = 1 << 20;
 /// With the library's limit, a column of distinct values fills a dictionary for most of a row
@@ -82,7 +77,7 @@ Result<std::uint64_t> write_csv(SqlClient& client, const std::string& table,
     if (header.empty()) {
       header = record;
     } else {
-      requires_mark = requires_mark || requires_export_mark(record);
+      requires_mark = requires_mark || requires_export_mark(header, record);
     }
     return from_arrow(output->Write(record));
   };
@@ -154,31 +149,20 @@ Result<std::uint64_t> export_table(const ExportRequest& request) {
     return make_error(ErrorCode::kInvalidParameterValue,
                       "{}: --spreadsheet requires the extension .csv", request.path.string());
   }
-  if (!request.may_overwrite && std::filesystem::exists(request.path)) {
-    return make_error(ErrorCode::kIoError, "{}: the file exists; pass --overwrite to replace it",
-                      request.path.string());
-  }
-  ASSIGN_OR_RETURN(SqlClient client, SqlClient::connect(request.dsn));
-
-  const std::string temporary_path = fmt::format("{}.{}.partial", request.path.string(), getpid());
-  ASSIGN_OR_RETURN(const auto file, from_arrow(arrow::io::FileOutputStream::Open(temporary_path)));
-  const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
-  ASSIGN_OR_RETURN(const OutputStream output,
-                   from_arrow(arrow::io::BufferedOutputStream::Create(
-                       kBufferSize, arrow::default_memory_pool(), file)));
-  const std::string table = quote_table_name(request.table);
-  const auto write_rows = [&] {
+  const auto write_rows = [&](const OutputStream& output,
+                              const std::string& path) -> Result<std::uint64_t> {
+    ASSIGN_OR_RETURN(SqlClient client, SqlClient::connect(request.dsn));
+    const std::string table = quote_table_name(request.table);
     if (extension == ".parquet") return write_parquet(client, table, output);
     if (request.is_for_spreadsheet) return write_spreadsheet(client, table, output);
-    return write_csv(client, table, output, temporary_path);
+    return write_csv(client, table, output, path);
   };
-  ASSIGN_OR_RETURN(const std::uint64_t row_count, write_rows());
-  RETURN_IF_ERROR(from_arrow(output->Flush()));
-  if (fsync(file->file_descriptor()) != 0 ||
-      rename(temporary_path.c_str(), request.path.c_str()) != 0) {
-    return make_error(ErrorCode::kIoError, "{}: {}", request.path.string(),
-                      std::generic_category().message(errno));
-  }
+  std::uint64_t row_count = 0;
+  const auto write_content = [&](const OutputStream& output, const std::string& path) -> Status {
+    ASSIGN_OR_RETURN(row_count, write_rows(output, path));
+    return {};
+  };
+  RETURN_IF_ERROR(write_file_atomically(request.path, request.may_overwrite, write_content));
   return row_count;
 }
 

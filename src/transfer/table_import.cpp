@@ -23,7 +23,7 @@ class FileLoader {
         columns_(std::move(columns)) {}
 
   Result<std::uint64_t> load_files(std::span<const InputFile> inputs) {
-    for (const InputFile& input : inputs) total_size_ += get_size(input);
+    for (const InputFile& input : inputs) total_size_ += static_cast<double>(input.get_size());
     for (const InputFile& input : inputs) {
       if (Status status = load_file(input); !status) {
         status.error().message.insert(0, input.get_name().string() + ": ");
@@ -34,11 +34,15 @@ class FileLoader {
   }
 
  private:
-  static double get_size(const InputFile& input) {
-    return static_cast<double>(std::filesystem::file_size(input.get_content_path()));
+  Status load_file(const InputFile& input) {
+    ASSIGN_OR_RETURN(const InputFile pinned_input, input.pin_content());
+    Status status = copy_rows(pinned_input);
+    // A concurrent write is also the cause of any malformed record.
+    RETURN_IF_ERROR(pinned_input.check_unchanged());
+    return status;
   }
 
-  Status load_file(const InputFile& input) {
+  Status copy_rows(const InputFile& input) {
     const std::filesystem::path& path = input.get_name();
     ASSIGN_OR_RETURN(const InputFile content, input.decompress());
     const auto open_source = content.is_parquet() ? open_parquet_source : open_csv_source;
@@ -46,7 +50,7 @@ class FileLoader {
                      open_source(content.get_content_path(), columns_, request_.options));
     ASSIGN_OR_RETURN(const auto source,
                      add_path_columns(std::move(file), path, columns_, request_.options));
-    const double size = get_size(input);
+    const auto size = static_cast<double>(input.get_size());
     RETURN_IF_ERROR(client_.start_copy(target_, source->get_columns()));
     RETURN_IF_ERROR(send_rows(*source, size));
     loaded_size_ += size;
@@ -96,10 +100,10 @@ class FileLoader {
 };
 
 /// The name is in the schema of `table`, and differs between concurrent imports.
-std::string make_staging_table_name(std::string_view table) {
+Result<std::string> make_staging_table_name(SqlClient& client, const std::string& table) {
+  ASSIGN_OR_RETURN(const std::string schema, client.fetch_schema_name(table));
   std::random_device random;
-  return quote_table_name(fmt::format("{}import_{:08x}{:08x}", table.substr(0, table.find('.') + 1),
-                                      random(), random()));
+  return fmt::format("{}.import_{:08x}{:08x}", quote_identifier(schema), random(), random());
 }
 
 }  // namespace
@@ -110,9 +114,10 @@ Result<ImportSummary> import_files(const ImportRequest& request) {
   ASSIGN_OR_RETURN(SqlClient client, SqlClient::connect(request.dsn));
   const std::string table = quote_table_name(request.table);
   const bool replaces_partition = !request.partition.empty();
-  const std::string target = replaces_partition ? make_staging_table_name(request.table) : table;
+  std::string target = table;
   RETURN_IF_ERROR(client.execute("BEGIN"));
   if (replaces_partition) {
+    ASSIGN_OR_RETURN(target, make_staging_table_name(client, table));
     RETURN_IF_ERROR(
         client.execute(fmt::format("CREATE TABLE {} (LIKE {} INCLUDING ALL)", target, table)));
   }

@@ -13,8 +13,8 @@ struct ImportRequest {
   std::string table;
   /// If not empty, the rows replace the content of this partition.
   std::string partition;
-  /// Files, pipes, directories, or `-`. Their content, after decompression, is Parquet if it starts
-  /// with Parquet's magic number, and otherwise CSV.
+  /// Files, pipes, directories, or `-`. Their content, after decompression, is Parquet if it has
+  /// Parquet's magic numbers, and otherwise CSV.
   std::vector<std::filesystem::path> paths;
   ImportOptions options;
 };

@@ -83,6 +83,11 @@ EXPORTED_TABLES = {
     "null_numbers": ("a integer", [(None,), (1,), (None,)]),
     "empty_bytes": ("a bytea, b date", [(b"", None), (None, None)]),
     "spaces_in_names": ('"a,1" text, " b" text', [(" x", " y"), (None, None)]),
+    "magic_number": ('"PAR1" integer', [(1,)]),
+    "total_label": ("a text, b integer", [("x", 1), ("y", 2), ("Total", 3)]),
+    "total_without_key": ("a integer, b integer", [(1, 1), (2, 2), (None, 3)]),
+    "column_names": ("a text, b text", [("a", "b")]),
+    "rows_in_a_value": ("a integer, b text", [(1, "x\n2,y\n3,z")]),
     "several_buffers": ("a text", [(f"{index:0200}",) for index in range(12_000)] + [(None,)]),
 }
 

@@ -4,6 +4,7 @@
 #include <arrow/builder.h>
 #include <arrow/extension/bool8.h>
 #include <arrow/io/file.h>
+#include <arrow/json/from_string.h>
 #include <arrow/table.h>
 #include <arrow/util/key_value_metadata.h>
 #include <fmt/ranges.h>
@@ -34,11 +35,14 @@ class ParquetSource : public testing::Test {
 
   void write_array(const std::shared_ptr<arrow::Array>& array) {
     const auto field = arrow::field("value", array->type(), true, field_metadata_);
-    const auto table = arrow::Table::Make(arrow::schema({field}, schema_metadata_), {array});
+    write_table(*arrow::Table::Make(arrow::schema({field}, schema_metadata_), {array}), 1);
+  }
+
+  void write_table(const arrow::Table& table, std::int64_t row_group_row_count) {
     const auto file = expect_ok(from_arrow(arrow::io::FileOutputStream::Open(path_)));
-    expect_ok(from_arrow(parquet::arrow::WriteTable(*table, arrow::default_memory_pool(), file, 1,
-                                                    parquet::default_writer_properties(),
-                                                    writer_properties_.build())));
+    expect_ok(from_arrow(parquet::arrow::WriteTable(
+        table, arrow::default_memory_pool(), file, row_group_row_count,
+        parquet::default_writer_properties(), writer_properties_.build())));
   }
 
   /// Writes NULL and `value`, each in its own row group. `type` is stored in 64 bits.
@@ -88,6 +92,8 @@ TEST_F(ParquetSource, refuses_to_discard_a_time_zone) {
     EXPECT_EQ(read_last_row(kTimestampTz), "2026-02-01 00:00:00+00");
   }
   write_value(arrow::timestamp(TimeUnit::NANO, "UTC"), kNanoseconds);
+  EXPECT_THAT(read_last_row(kTimestamp), HasSubstr("would discard the UTC offset"));
+  options_.value_options.time_zone = absl::UTCTimeZone();
   EXPECT_EQ(read_last_row(kTimestamp), "2026-02-01 00:00:00");
 }
 
@@ -96,6 +102,8 @@ TEST_F(ParquetSource, reads_int96_as_an_instant_without_losing_precision) {
   writer_properties_.enable_deprecated_int96_timestamps();
   write_value(arrow::timestamp(TimeUnit::NANO, "UTC"), kNanoseconds + 1000);
   EXPECT_EQ(read_last_row(kTimestampTz), "2026-02-01 00:00:00.000001+00");
+  EXPECT_THAT(read_last_row(kTimestamp), HasSubstr("would discard the UTC offset"));
+  options_.value_options.time_zone = absl::UTCTimeZone();
   EXPECT_EQ(read_last_row(kTimestamp), "2026-02-01 00:00:00.000001");
   // Beyond the range of 64-bit nanoseconds.
   write_value(arrow::timestamp(TimeUnit::SECOND, "UTC"), 253'402'300'799);
@@ -120,6 +128,43 @@ TEST_F(ParquetSource, refuses_the_storage_values_of_an_unknown_extension_type) {
     for (const TypeId type : {kText, kBigint})
       EXPECT_THAT(read_last_row(type), HasSubstr("unsupported type " + name));
   }
+}
+
+TEST_F(ParquetSource, reads_decimals_of_every_width) {
+  for (const auto& type :
+       {arrow::decimal32(9, 2), arrow::decimal64(18, 2), arrow::decimal256(30, 2)}) {
+    write_array(expect_ok(from_arrow(arrow::json::ArrayFromJSONString(type, R"(["-12345.67"])"))));
+    EXPECT_EQ(read_last_row(kText), "-12345.67");
+  }
+}
+
+TEST_F(ParquetSource, refuses_a_column_without_a_name_unless_ignored) {
+  const auto array = expect_ok(from_arrow(arrow::json::ArrayFromJSONString(arrow::int64(), "[7]")));
+  write_table(*arrow::Table::Make(arrow::schema({{"value", array->type()}, {"", array->type()}}),
+                                  {array, array}),
+              1);
+  EXPECT_THAT(read_last_row(kBigint), HasSubstr("column 2 has no name"));
+  options_.ignored_columns = {""};
+  EXPECT_EQ(read_last_row(kBigint), "7");
+}
+
+TEST_F(ParquetSource, bounds_the_bytes_of_a_batch) {
+  constexpr int kRowCount = 64;
+  constexpr std::size_t kValueSize = 512 << 10;
+  arrow::BinaryDictionaryBuilder builder;
+  for (int row = 0; row < kRowCount; ++row)
+    expect_ok(from_arrow(builder.Append(std::string(kValueSize, 'x'))));
+  const std::shared_ptr<arrow::Array> array = expect_ok(from_arrow(builder.Finish()));
+  write_table(*arrow::Table::Make(arrow::schema({arrow::field("value", array->type())}), {array}),
+              kRowCount);
+  const std::vector<TableColumn> table = {{"value", {kBytea}}};
+  const auto source = expect_ok(open_parquet_source(path_, table, options_));
+  std::size_t total_size = 0;
+  while (const std::size_t size = expect_ok(source->read_rows()).front().bytes.size()) {
+    EXPECT_LE(size, kRowCount / 2 * kValueSize);
+    total_size += size;
+  }
+  EXPECT_EQ(total_size, kRowCount * kValueSize);
 }
 
 TEST_F(ParquetSource, reads_bool8_as_boolean) {

@@ -1,0 +1,120 @@
+#include "transfer/csv_titles.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "transfer/value_conversion.h"
+
+namespace fenceline::transfer {
+namespace {
+
+/// The number of rows with which a line of one text is compared.
+constexpr std::size_t kSampleRowCount = 1000;
+/// More lines of one text than this are not taken for titles.
+constexpr std::size_t kMaxSingleTextCount = 5;
+
+enum class FieldKind : std::uint8_t {
+  /// Words in a column whose type has none, or a caption such as `Account:`.
+  kLabel,
+  /// A valid value of a column that is not text.
+  kTypedValue,
+  kOther,
+};
+
+enum class LineKind : std::uint8_t {
+  kTitle,
+  /// As wide as the header, with one text. Spreadsheets pad a title like that.
+  kSingleText,
+  kRow,
+};
+
+FieldKind classify_field(std::string_view text, const TableColumn* column) {
+  if (text.ends_with(':')) return FieldKind::kLabel;
+  if (column == nullptr || is_string_type(column->type.id)) return FieldKind::kOther;
+  if (is_valid_in_any_notation(column->type, text)) return FieldKind::kTypedValue;
+  return is_prose_for_type(column->type, text) ? FieldKind::kLabel : FieldKind::kOther;
+}
+
+std::size_t count_values(const CsvRecord& record) {
+  return record.fields.size() - std::ranges::count_if(record.fields, is_blank);
+}
+
+/// `columns` has the column, or null, for each name of `header` up to the last known one.
+LineKind classify_line(const CsvRecord& record, const CsvHeader& header,
+                       std::span<const TableColumn* const> columns, const ImportOptions& options) {
+  if (count_values(record) + std::ranges::count(columns, nullptr) >= columns.size())
+    return LineKind::kRow;
+  std::vector<FieldKind> kinds;
+  for (const auto& [field, column] : std::views::zip(record.fields, columns)) {
+    if (!is_blank(field) && field.text != options.null_text)
+      kinds.push_back(classify_field(field.text, column));
+  }
+  if (kinds.empty() || kinds.front() == FieldKind::kLabel) return LineKind::kTitle;
+  const bool has_typed_value = std::ranges::contains(kinds, FieldKind::kTypedValue);
+  const bool has_label = std::ranges::contains(kinds, FieldKind::kLabel);
+  if (record.fields.size() < columns.size()) {
+    // A space follows a comma of a sentence, as in `January 31, 2026`.
+    const bool is_sentence = !header.has_padding && record.fields.back().text.starts_with(' ');
+    return has_typed_value && !has_label && !is_sentence && record.fields.size() > 1
+               ? LineKind::kRow
+               : LineKind::kTitle;
+  }
+  if (has_typed_value) return LineKind::kRow;
+  if (has_label) return LineKind::kTitle;
+  return kinds.size() == 1 ? LineKind::kSingleText : LineKind::kRow;
+}
+
+/// Whether `reader` has rows, and each of the first ones has several values.
+bool has_only_rows_with_several_values(CsvReader& reader) {
+  std::size_t row_count = 0;
+  for (CsvRecord record;
+       row_count < kSampleRowCount && reader.read_record(record).value_or(false);) {
+    const std::size_t value_count = count_values(record);
+    if (value_count == 1) return false;
+    if (value_count > 1) ++row_count;
+  }
+  return row_count > 0;
+}
+
+}  // namespace
+
+Status check_titles(const std::filesystem::path& path, const CsvHeader& header,
+                    std::span<const TableColumn> table, const ImportOptions& options) {
+  if (header.line == 1) return {};
+  const auto make_row_error = [&](std::uint64_t line) {
+    return make_error(
+        ErrorCode::kBadCopyFileFormat,
+        "line {}: may be a row, but precedes the header on line {}; remove it or move the header",
+        line, header.line);
+  };
+  std::vector<const TableColumn*> columns;
+  columns.reserve(header.names.size());
+  for (const std::string& name : header.names) columns.push_back(find_column(table, name));
+  while (columns.back() == nullptr) columns.pop_back();
+
+  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding,
+                                                     make_csv_syntax(header.delimiter, options)));
+  std::vector<std::uint64_t> single_text_lines;
+  // The column that the previous line names, if that line may be the header of a one-column part.
+  const TableColumn* named_column = nullptr;
+  for (CsvRecord record;;) {
+    ASSIGN_OR_RETURN(const bool has_record, reader.read_record(record));
+    if (!has_record || record.line >= header.line) break;
+    if (count_values(record) == 0) continue;
+    const std::string& first_text = record.fields.front().text;
+    const LineKind kind = classify_line(record, header, columns, options);
+    if (kind == LineKind::kRow || (named_column != nullptr &&
+                                   classify_field(first_text, named_column) != FieldKind::kLabel)) {
+      return make_row_error(record.line);
+    }
+    if (kind == LineKind::kSingleText) single_text_lines.push_back(record.line);
+    named_column = record.fields.size() == 1 ? find_column(table, first_text) : nullptr;
+  }
+  if (single_text_lines.empty() || (single_text_lines.size() <= kMaxSingleTextCount &&
+                                    has_only_rows_with_several_values(reader))) {
+    return {};
+  }
+  return make_row_error(single_text_lines.front());
+}
+
+}  // namespace fenceline::transfer

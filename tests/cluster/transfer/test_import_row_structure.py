@@ -1,0 +1,132 @@
+"""Each line of a CSV file is loaded as one row, is skipped as a title, or causes an error."""
+
+import gzip
+
+import pytest
+
+COLUMNS = "id integer, memo text, amount numeric(12,2), discount numeric(12,2)"
+HEADER = "id,memo,amount,discount\n"
+ROWS = "1,rent,5.00,\n2,power,6.00,1.00\n"
+TEXT_COLUMNS = "name text, city text, note text"
+
+
+@pytest.fixture(params=[bytes, gzip.compress], ids=["plain", "gzip"])
+def import_text(request, run_import, tmp_path):
+    def run(content, *options, columns=COLUMNS):
+        (tmp_path / "input").write_bytes(request.param(content.encode()))
+        return run_import(columns, "input", *options)
+
+    return run
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "7,,10.00,",
+        "7,,,",
+        ",rent,10.00,",
+        "NULL,rent,$10,",
+        "7,rent,n/a,",
+        "7,rent,10.00",
+        "id,amount\n7,10.00",
+        "id;memo\n7;rent",
+        "id\n7",
+    ],
+)
+def test_refuses_rows_above_the_header(import_text, lines):
+    message = import_text(f"{lines}\n{HEADER}{ROWS}")
+    assert "precedes the header" in message or "line 1: is a header" in message
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Invoice lines,,,",
+        "2026 invoice lines,,,",
+        "2026",
+        "Exported on January 31, 2026",
+        "Account:,12345,,\nPeriod,2026-01-01,2026-01-31,",
+        "=====,,,",
+    ],
+)
+def test_skips_titles(import_text, title):
+    assert [row[0] for row in import_text(f"{title}\n,,,\n{HEADER}{ROWS}")] == [1, 2]
+
+
+def test_a_padded_text_is_a_title_unless_a_row_has_that_shape(import_text):
+    content = "Customers,,\nname,city,note\nAda,London,\n"
+    assert import_text(content, columns=TEXT_COLUMNS) == [("Ada", "London", None)]
+    assert "line 1: may be a row" in import_text(content + "Bob,,\n", columns=TEXT_COLUMNS)
+
+
+def test_refuses_a_repeated_header(import_text):
+    content = "name,city,note\nAda,London,\n" * 2
+    assert "line 3: repeats the header" in import_text(content, columns=TEXT_COLUMNS)
+
+
+@pytest.mark.parametrize("delimiter", "\t,|")
+def test_does_not_merge_rows_between_two_quotes(import_text, delimiter):
+    rows = '1,"Premium,5.00,\n2,rent,6.00,\n3,27",7.00,\n'.replace(",", delimiter)
+    content = HEADER.replace(",", delimiter) + rows
+    assert "line 2: a quote may be text" in import_text(content)
+    assert "line 1: a quote may be text" in import_text(rows, "--no-header")
+    assert "--quote" in import_text(content.replace('27"', '27" monitor'))
+    assert [row[1] for row in import_text(content, "--quote=none")] == ['"Premium', "rent", '27"']
+    assert [row[0] for row in import_text(content, "--quote=double")] == [1]
+
+
+def test_loads_a_value_with_line_ends_and_delimiters(import_text):
+    address = "Main Street\nSpringfield, IL"
+    for key_type, key in (("integer", 1), ("text", "1")):
+        rows = import_text(f'id,memo\n1,"{address}"\n', columns=f"id {key_type}, memo text")
+        assert rows == [(key, address)]
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "columns"),
+    [
+        (HEADER + ROWS + "3,tax,1,234.50,\n", [], COLUMNS),
+        (HEADER + "3,tax,1,234.50,\n", [], COLUMNS),
+        (HEADER + "3,tax,1,50,\n", [], COLUMNS),
+        (ROWS + "3,tax,1,234.50,\n", ["--no-header"], COLUMNS),
+        (ROWS + "3,tax,1,234.50,\\N\n", ["--no-header", "--escape=backslash"], COLUMNS),
+        ("name,city,note\nSmith, John,York,\nDoe, Jane,Bath,\n", [], TEXT_COLUMNS),
+    ],
+)
+def test_refuses_a_row_with_shifted_fields(import_text, content, options, columns):
+    assert "fields, expected" in import_text(content, *options, columns=columns)
+
+
+def test_loads_rows_that_all_end_with_a_delimiter(import_text):
+    rows = import_text(HEADER + ROWS.replace("\n", ",\n"))
+    assert rows == [(1, "rent", 5, None), (2, "power", 6, 1)]
+
+
+@pytest.mark.parametrize("total", [",Total,11.00,", ",Grand total:,11.01,", ",,11,1", ",Razem,11,"])
+def test_refuses_a_total_row_in_a_table_without_a_key(import_text, total):
+    content = f"{HEADER}{ROWS}{total}\n3,tax,1.00,\n"
+    assert "line 4: may be a total" in import_text(content)
+    assert [row[0] for row in import_text(content, "--keep-totals")] == [1, 2, 3, None]
+
+
+def test_refuses_a_total_whose_label_is_a_valid_key(import_text):
+    content = "rent;1.005\npower;6,25\nSumme;1.011,25\n"
+    columns = "memo text PRIMARY KEY, amount numeric(12,2)"
+    assert "line 3: may be a total" in import_text(content, "--no-header", columns=columns)
+
+
+def test_loads_rows_that_are_not_totals(import_text):
+    rows = import_text(HEADER + ROWS + "3,Total,11.00,\n,tax,4.00,\n")
+    assert [row[0] for row in rows] == [1, 2, 3, None]
+    assert len(import_text(HEADER + ROWS + ",tax,11.00,2.00\n")) == 3
+    rows = import_text("name,amount\nBP,5\nShell,6\nTotal,7\n", columns="name text, amount int")
+    assert rows == [("BP", 5), ("Shell", 6), ("Total", 7)]
+
+
+def test_refuses_an_empty_data_file_in_a_directory(run_import, tmp_path):
+    (tmp_path / "lines").mkdir()
+    (tmp_path / "lines/east.csv").write_text(HEADER + ROWS)
+    (tmp_path / "lines/part-00001.csv").touch()
+    assert [row[0] for row in run_import(COLUMNS, "lines")] == [1, 2]
+    (tmp_path / "lines/west.csv").touch()
+    assert "lines/west.csv: " in run_import(COLUMNS, "lines")
