@@ -6,8 +6,10 @@
 
 #include "cli/commands.h"
 #include "common/resource_limits.h"
+#include "common/standard_streams.h"
 
 int main(int argc, char** argv) {
+  fenceline::reserve_standard_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   fenceline::raise_file_descriptor_limit();
