@@ -1,6 +1,10 @@
 # Selects the compiler and the libraries that `make dependencies` installs.
 file(REAL_PATH "${CMAKE_CURRENT_LIST_DIR}/../.deps" FENCELINE_DEPS)
 file(REAL_PATH "${CMAKE_CURRENT_LIST_DIR}/.." FENCELINE_ROOT)
+# DuckDB is built under .deps, so checkouts that share that directory share its compiler cache too.
+if(DUCKDB_SOURCE)
+  cmake_path(GET FENCELINE_DEPS PARENT_PATH FENCELINE_ROOT)
+endif()
 set(FENCELINE_TOOLCHAIN "${FENCELINE_DEPS}/toolchain")
 
 # Sanitizer builds use Clang, because libFuzzer needs its instrumentation.
