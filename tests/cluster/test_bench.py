@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import json
+import signal
 import subprocess
 
 import pytest
@@ -40,6 +41,7 @@ def loaded_cluster(start_cluster):
 def test_answers_are_right_through_a_primary_crash_and_on_reused_data(loaded_cluster):
     primary_pid = loaded_cluster.get_status()["nodes"][0]["pid"]
     fault_option = f"--fault-command=kill -KILL {primary_pid}"
+    loaded_cluster.expect_exit_status("candidate-1", -signal.SIGKILL)
     report = get_report(loaded_cluster, "run", "--seed=2", fault_option, *RUN_OPTIONS)
     assert loaded_cluster.wait_for_primary() == "candidate-2"
     assert report["answers"]["refused"] == 0

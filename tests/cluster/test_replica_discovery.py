@@ -1,8 +1,5 @@
 """What `fenceline.replicas` and `cluster status` tell about each replica."""
 
-import os
-import signal
-
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 from support.waiting import wait_until
@@ -38,8 +35,7 @@ def test_sql_address_option_replaces_the_listener_address(start_cluster):
 @pytest.mark.emulator
 def test_cluster_status_tells_stale_from_down(start_cluster):
     cluster = start_cluster("--max-staleness=2s")
-    status = cluster.get_status()
-    for process_id in (status["store"]["pid"], get_node(cluster, "candidate-1")["pid"]):
-        os.kill(process_id, signal.SIGKILL)
+    cluster.send_signal("store")
+    cluster.send_signal("candidate-1")
     wait_until(lambda: get_node(cluster, "replica-1")["role"] == "stale")
     assert get_node(cluster, "candidate-1")["role"] == "down"

@@ -1,6 +1,7 @@
 """Runs a real cluster through `fenceline cluster`."""
 
 import contextlib
+import ctypes
 import json
 import os
 import signal
@@ -21,6 +22,12 @@ EMULATOR_SECRETS = {
     "FENCELINE_EMULATOR_REPLICA_SECRET": REPLICA_KEYS["AWS_SECRET_ACCESS_KEY"],
 }
 ENVIRONMENT = {**os.environ, **KEYS, **EMULATOR_SECRETS, "AWS_SESSION_TOKEN": ""}
+PR_SET_CHILD_SUBREAPER = 36
+
+
+def adopt_orphaned_processes():
+    """Makes this process the parent of detached servers, so that it gets their exit statuses."""
+    assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
 
 
 class Cluster:
@@ -38,6 +45,9 @@ class Cluster:
         compute_thread_count=2,
     ):
         self.directory = directory
+        # Both by process ID, for every process that the cluster has had.
+        self.process_names = {}
+        self.expected_exit_statuses = {}
         self.store_arguments = ["--store-profile", store_profile]
         self.up_arguments = [
             *("--detach", "--host", choose_loopback_host()),
@@ -52,6 +62,7 @@ class Cluster:
         ]
 
     def __enter__(self):
+        adopt_orphaned_processes()
         with contextlib.ExitStack() as stack:
             if USES_MINIO:
                 endpoint = stack.enter_context(run_minio(self.directory))
@@ -68,12 +79,41 @@ class Cluster:
             print(f"--- {path.parent.name}\n{log[-4000:]}", file=sys.stderr)
             for marker in ("assertion failed", "Sanitizer", "runtime error:", "terminate called"):
                 assert marker not in log, f"{path} reports a defect"
+        self.check_exit_statuses()
+
+    def check_exit_statuses(self):
+        """Each process must have stopped cleanly, unless the test killed it or expects an error."""
+        failures = []
+        for process_id, name in self.process_names.items():
+            exit_status = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+            if exit_status not in (0, self.expected_exit_statuses.get(process_id)):
+                failures.append(f"{name} ended with exit_status={exit_status}")
+        self.process_names.clear()
+        assert not failures, failures
+
+    def read_process_names(self):
+        paths = self.directory.glob("*/pid")
+        return {
+            int(line): path.parent.name for path in paths for line in path.read_text().split()[:1]
+        }
+
+    def get_process_id(self, name):
+        return int((self.directory / name / "pid").read_text().split()[0])
+
+    def expect_exit_status(self, name, exit_status):
+        """Allows the current process of `name` to end so. A signal is a negative status."""
+        self.expected_exit_statuses[self.get_process_id(name)] = exit_status
 
     def run_command(self, name, *arguments):
         command = [BIN_DIRECTORY / "fenceline", "cluster", name, "--dir", self.directory]
+        previous_processes = self.read_process_names()
         result = subprocess.run(
             [*command, *arguments], env=ENVIRONMENT, capture_output=True, text=True
         )
+        if name in ("up", "start-node", "add-replica"):
+            self.process_names.update(
+                self.read_process_names().items() - previous_processes.items()
+            )
         assert result.returncode == 0, result.stderr
         return result.stdout
 
@@ -84,7 +124,8 @@ class Cluster:
         self.dsns = {node["name"]: node["dsn"] for node in status["nodes"]}
         self.http_urls = {node["name"]: node["http_url"] for node in status["nodes"]}
         self.store_status = status["store"]
-        self.store = None if USES_MINIO else StoreAdmin(status["store"]["admin_url"])
+        admin_url = status["store"].get("admin_url")
+        self.store = admin_url and StoreAdmin(admin_url)
 
     def stop(self):
         self.run_command("down")
@@ -152,7 +193,9 @@ class Cluster:
 
     def send_signal(self, name, signal_number=signal.SIGKILL):
         """`name` may also be "store"."""
-        os.kill(int((self.directory / name / "pid").read_text().split()[0]), signal_number)
+        if signal_number == signal.SIGKILL:
+            self.expect_exit_status(name, -signal.SIGKILL)
+        os.kill(self.get_process_id(name), signal_number)
 
     def start_node(self, name):
         self.run_command("start-node", name)

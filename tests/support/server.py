@@ -1,6 +1,7 @@
 """Runs one `fenceline serve` process, for tests that choose its options and environment."""
 
 import os
+import signal
 import subprocess
 import sys
 import urllib.error
@@ -59,8 +60,9 @@ class Server:
 
     def __exit__(self, *exception):
         self.process.kill()
-        self.process.wait()
+        exit_status = self.process.wait()
         print(self.read_log()[-4000:], file=sys.stderr)
+        assert exit_status >= 0 or exit_status == -signal.SIGKILL, f"exit_status={exit_status}"
 
     def read_log(self):
         return self.log_path.read_text()
