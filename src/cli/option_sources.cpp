@@ -6,7 +6,9 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <cmath>
 #include <fstream>
+#include <set>
 #include <sstream>
 
 namespace fenceline {
@@ -28,6 +30,7 @@ void apply_file(CLI::App& command, const std::string& path) {
   if (!file) throw CLI::FileError::Missing(path);
   const std::string text = (std::ostringstream() << file.rdbuf()).str();
   std::istringstream stream{std::string(absl::StripPrefix(text, kByteOrderMark))};
+  std::set<const CLI::Option*> assigned_options;
   for (const CLI::ConfigItem& item : CLI::ConfigTOML().from_config(stream)) {
     if (item.name == "++" || item.name == "--") continue;  // The bounds of a section.
     const std::string key = item.fullname();
@@ -36,11 +39,26 @@ void apply_file(CLI::App& command, const std::string& path) {
     if (option == nullptr || !option->get_configurable()) {
       throw CLI::ConfigError(fmt::format("{}: unknown key \"{}\"", path, key));
     }
+    if (!assigned_options.insert(option).second) {
+      throw CLI::ConfigError(fmt::format("{}: key \"{}\" is repeated", path, key));
+    }
     if (item.inputs.size() != 1) {
       throw CLI::ConfigError(
           fmt::format("{}: key \"{}\" has {} values, expected 1", path, key, item.inputs.size()));
     }
     if (option->empty()) option->add_result(item.inputs);
+  }
+}
+
+/// CLI11 converts an empty value to 0 or false, and its range checks accept NaN.
+void reject_undefined_numbers(CLI::Option& option) {
+  const std::string type_name = option.get_type_name();
+  for (const std::string_view type : {"INT", "UINT", "FLOAT", "BOOLEAN"}) {
+    if (!type_name.starts_with(type)) continue;
+    option.check([](const std::string& text) {
+      const bool is_undefined = text.empty() || std::isnan(std::strtod(text.c_str(), nullptr));
+      return is_undefined ? fmt::format("\"{}\" is not a valid value", text) : "";
+    });
   }
 }
 
@@ -56,6 +74,7 @@ void add_option_sources(CLI::App& command) {
       ->callback_priority(CLI::CallbackPriority::PreRequirementsCheck);
   for (CLI::Option* option : command.get_options()) {
     if (option == command.get_help_ptr()) continue;
+    reject_undefined_numbers(*option);
     option->envname("FENCELINE_" + absl::AsciiStrToUpper(
                                        absl::StrReplaceAll(option->get_lnames()[0], {{"-", "_"}})));
   }

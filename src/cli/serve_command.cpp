@@ -81,7 +81,8 @@ void add_network_options(CLI::App& serve, ServerOptions& options) {
                        "PEM certificate chain; SQL clients must then use TLS");
   certificate->needs(
       serve.add_option("--tls-key", options.tls_key_file, "PEM private key")->needs(certificate));
-  serve.add_option("--max-connections", options.max_connection_count, "Limit on SQL connections");
+  serve.add_option("--max-connections", options.max_connection_count, "Limit on SQL connections")
+      ->check(CLI::PositiveNumber);
 }
 
 void add_resource_options(CLI::App& serve, ServerOptions& options) {
