@@ -1,3 +1,9 @@
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <sys/file.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <memory>
@@ -34,22 +40,71 @@ void print_status(const nlohmann::json& status) {
   std::fflush(stdout);
 }
 
-Status start_cluster(const ClusterArguments& arguments) {
-  if (const auto existing = open_cluster(arguments.directory);
-      existing && existing->has_running_process()) {
+/// Calls `run` while no other command starts processes or changes the layout in `directory`.
+template <typename Function>
+auto run_exclusively(const std::filesystem::path& directory, const Function& run) {
+  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const absl::Cleanup cleanup = [descriptor] { close(descriptor); };
+  // `run` reports a directory that is absent or unreadable.
+  flock(descriptor, LOCK_EX);
+  return run();
+}
+
+/// Takes the store and the options of `serve` from `previous`, unless `up` has its own.
+Status inherit_options(const CLI::App& up, const ClusterLayout& previous, ClusterOptions& options) {
+  if (up.count("--store-endpoint") == 0 && !previous.store_endpoint.empty()) {
+    if (up.count("--store-profile") > 0) {
+      return make_error(ErrorCode::kInvalidParameterValue,
+                        "--store-profile is an option of the emulator, but the cluster's data is "
+                        "at --store-endpoint={}",
+                        previous.store_endpoint);
+    }
+    options.store_endpoint = previous.store_endpoint;
+    fmt::println(stderr, "Keeping --store-endpoint={}", options.store_endpoint);
+  }
+  if (up.count("--store-profile") == 0 && !previous.store_profile.empty()) {
+    options.store_profile = previous.store_profile;
+  }
+  if (previous.server_arguments.empty() || previous.server_arguments == options.server_arguments) {
+    return {};
+  }
+  fmt::println(stderr, "{} the server options {}",
+               options.server_arguments.empty() ? "Keeping" : "Replacing",
+               fmt::join(previous.server_arguments, " "));
+  if (options.server_arguments.empty()) options.server_arguments = previous.server_arguments;
+  return {};
+}
+
+Result<LocalCluster> start_processes(const CLI::App& up, const ClusterArguments& arguments) {
+  const ClusterLayout previous = read_cluster_layout(arguments.directory).value_or(ClusterLayout());
+  if (LocalCluster(arguments.directory, previous).has_running_process()) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                       "the cluster in {} is running; use `cluster start-node` or `cluster down`",
                       arguments.directory.string());
   }
+  ClusterOptions options = arguments.options;
+  RETURN_IF_ERROR(inherit_options(up, previous, options));
+  ASSIGN_OR_RETURN(ClusterLayout layout, write_cluster_layout(arguments.directory, options));
+  LocalCluster cluster(arguments.directory, layout);
+  const Status status = cluster.start_all();
+  if (status) return cluster;
+  // The next `up` must not inherit the options that may have caused the failure.
+  layout.server_arguments = previous.server_arguments;
+  layout.store_endpoint = previous.store_endpoint;
+  RETURN_IF_ERROR(save_layout(arguments.directory, layout));
+  return std::unexpected(status.error());
+}
+
+Status start_cluster(const CLI::App& up, const ClusterArguments& arguments) {
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&stop_signals, signal_number);
-  if (!arguments.is_detached) sigprocmask(SIG_BLOCK, &stop_signals, nullptr);
-
-  ASSIGN_OR_RETURN(ClusterLayout layout,
-                   write_cluster_layout(arguments.directory, arguments.options));
-  const LocalCluster cluster(arguments.directory, std::move(layout));
-  RETURN_IF_ERROR(cluster.start_all());
+  for (const int signal_number : kStopSignals) sigaddset(&stop_signals, signal_number);
+  const auto start = [&] {
+    sigprocmask(SIG_BLOCK, &stop_signals, nullptr);
+    return start_processes(up, arguments);
+  };
+  std::filesystem::create_directories(arguments.directory);
+  ASSIGN_OR_RETURN(const LocalCluster cluster, run_exclusively(arguments.directory, start));
   print_status(cluster.fetch_status());
   if (arguments.is_detached) return {};
 
@@ -107,10 +162,16 @@ void add_cluster_commands(CLI::App& program) {
   const auto set_cluster_action = [&](CLI::App& command, auto run) {
     set_action(command, [=] { return open_cluster(arguments->directory).and_then(run); });
   };
+  const auto set_exclusive_action = [&](CLI::App& command, auto run) {
+    set_action(command, [=] {
+      return run_exclusively(arguments->directory,
+                             [&] { return open_cluster(arguments->directory).and_then(run); });
+    });
+  };
 
   CLI::App& up = add_command("up", "Start the store emulator and the servers");
   add_up_options(up, *arguments);
-  set_action(up, [=] { return start_cluster(*arguments); });
+  set_action(up, [arguments, &up] { return start_cluster(up, *arguments); });
 
   CLI::App& status = add_command("status", "Show each server's role and how to connect");
   status.add_flag("--json", arguments->prints_json, "Print JSON");
@@ -125,14 +186,14 @@ void add_cluster_commands(CLI::App& program) {
 
   CLI::App& start_node = add_command("start-node", "Start a server that is down");
   start_node.add_option("name", arguments->node_name, "A server's name, or store")->required();
-  set_cluster_action(start_node, [=](const LocalCluster& cluster) {
+  set_exclusive_action(start_node, [=](const LocalCluster& cluster) {
     return cluster.start_node(arguments->node_name);
   });
 
   CLI::App& add_replica = add_command("add-replica", "Start further replicas with empty caches");
   add_replica.add_option("--count", arguments->added_replica_count, "Number of replicas")
       ->check(CLI::Range(1, 1000));
-  set_cluster_action(add_replica, [=](const LocalCluster& cluster) {
+  set_exclusive_action(add_replica, [=](const LocalCluster& cluster) {
     return cluster.add_replicas(arguments->added_replica_count);
   });
 

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "common/cryptography.h"
+#include "common/file.h"
 
 namespace fenceline {
 
@@ -105,20 +106,21 @@ Result<std::vector<NodeLayout>> create_nodes(const ClusterOptions& options, Port
   return nodes;
 }
 
+}  // namespace
+
 Status save_layout(const std::filesystem::path& directory, const ClusterLayout& layout) {
   // The file holds the only copy of the password: replace it atomically.
   std::filesystem::create_directories(directory);
   const std::filesystem::path temporary_path = directory / "cluster.json.new";
   std::filesystem::remove(temporary_path);
-  std::ofstream file(temporary_path, std::ios::noreplace);
-  if (!(file << nlohmann::json(layout).dump(2) << std::endl)) {
+  const File file(temporary_path);
+  if (!file.write(0, nlohmann::json(layout).dump(2), "\n") || !file.synchronize()) {
     return make_error(ErrorCode::kIoError, "cannot write {}", temporary_path.string());
   }
   std::filesystem::rename(temporary_path, directory / kLayoutFileName);
-  return {};
+  if (File::open_existing(directory).synchronize()) return {};
+  return make_error(ErrorCode::kIoError, "cannot synchronize {}", directory.string());
 }
-
-}  // namespace
 
 Result<ClusterLayout> read_cluster_layout(const std::filesystem::path& directory) {
   std::ifstream file(directory / kLayoutFileName);

@@ -65,6 +65,10 @@ struct ClusterLayout {
 /// Errors: kNotFound if `directory` holds no cluster.
 [[nodiscard]] Result<ClusterLayout> read_cluster_layout(const std::filesystem::path& directory);
 
+/// Replaces `cluster.json` atomically and durably.
+[[nodiscard]] Status save_layout(const std::filesystem::path& directory,
+                                 const ClusterLayout& layout);
+
 /// Writes the layout for `options`. It keeps the password and secrets of an earlier layout, and its
 /// peer ports, which decide what each disk cache holds. A new secret is random, unless its variable
 /// is set. The umask must exclude other users.

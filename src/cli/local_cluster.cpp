@@ -1,7 +1,9 @@
 #include "cli/local_cluster.h"
 
+#include <absl/time/time.h>
 #include <fmt/ranges.h>
 
+#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <csignal>
 #include <functional>
@@ -28,13 +30,33 @@ std::filesystem::path get_program_path(std::string_view name) {
   return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
 }
 
-bool wait_until(const std::function<bool()>& is_done) {
-  const Deadline deadline = make_deadline(kStartTimeout);
+bool has_pending_stop_signal() {
+  sigset_t signals;
+  sigpending(&signals);
+  return std::ranges::any_of(kStopSignals,
+                             [&](int number) { return sigismember(&signals, number) == 1; });
+}
+
+bool wait_until(const std::function<bool()>& is_done, Duration timeout = kStartTimeout) {
+  const Deadline deadline = make_deadline(timeout);
   while (!is_done()) {
-    if (Clock::now() > deadline) return false;
+    if (Clock::now() > deadline || has_pending_stop_signal()) return false;
     std::this_thread::sleep_for(10ms);
   }
   return true;
+}
+
+/// Returns zero unless `server_arguments` or the environment set `--lease-period`.
+Duration find_lease_period(const std::vector<std::string>& server_arguments) {
+  CLI::App parser;
+  std::string text;
+  parser.allow_extras()
+      ->add_option("--lease-period", text)
+      ->envname("FENCELINE_LEASE_PERIOD")
+      ->take_last();
+  parser.parse(std::vector(server_arguments.rbegin(), server_arguments.rend()));
+  absl::Duration period;
+  return absl::ParseDuration(text, &period) ? absl::ToChronoNanoseconds(period) : Duration();
 }
 
 }  // namespace
@@ -156,13 +178,18 @@ Status LocalCluster::start_all() const {
     RETURN_IF_ERROR(start_store());
     // The first candidate starts alone, so that it becomes the primary.
     RETURN_IF_ERROR(start_servers(nodes.first(1)));
-    if (!wait_until([&] { return find_primary() != nullptr; })) {
+    // After a crash, the previous lease must expire first.
+    const Duration timeout = kStartTimeout + 2 * find_lease_period(layout_.server_arguments);
+    if (!wait_until([&] { return find_primary() != nullptr; }, timeout)) {
       return make_error(ErrorCode::kTimeout, "no candidate became the primary; see {}",
                         get_process(nodes[0].name).get_log_path().string());
     }
     return start_servers(nodes.subspan(1));
   };
   Status status = start_in_order();
+  if (has_pending_stop_signal()) {
+    status = make_error(ErrorCode::kUnavailable, "a signal ended the start of the cluster");
+  }
   if (!status) stop_all();
   return status;
 }
@@ -258,8 +285,10 @@ nlohmann::json LocalCluster::fetch_status() const {
   };
   const auto candidate_count = std::ranges::count(layout_.nodes, true, &NodeLayout::is_candidate);
   const auto candidates = std::span(layout_.nodes).first(static_cast<std::size_t>(candidate_count));
+  // Without a timeout, a client waits for a frozen candidate instead of trying the next.
+  const char* timeout = candidates.size() > 1 ? " connect_timeout=5" : "";
   nlohmann::json status = {
-      {"primary_dsn", format_dsn(candidates) + " target_session_attrs=read-write"},
+      {"primary_dsn", format_dsn(candidates) + timeout + " target_session_attrs=read-write"},
       {"store",
        {{"url", "s3://fenceline/database"},
         {"endpoint", get_store_endpoint()},

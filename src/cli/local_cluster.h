@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <csignal>
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
 #include <span>
@@ -11,6 +13,8 @@
 
 namespace fenceline {
 
+inline constexpr std::array kStopSignals = {SIGINT, SIGTERM, SIGHUP};
+
 /// A store emulator and servers on loopback, each in its own process. Every call blocks.
 class LocalCluster {
  public:
@@ -19,6 +23,7 @@ class LocalCluster {
   bool has_running_process() const;
 
   /// Returns once every server answers and one is the primary. On failure, nothing keeps running.
+  /// Fails once one of `kStopSignals` is pending, so the caller should block them.
   [[nodiscard]] Status start_all() const;
 
   /// Starts one server, or the emulator if `name` is "store". Returns once it answers.

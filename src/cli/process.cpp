@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -30,6 +31,13 @@ std::optional<std::string> read_start_time(pid_t process_id) {
   // A zombie holds its sockets and file locks until its last thread has ended.
   if (fields[kStateField] == "Z" && fields[kThreadCountField] == "1") return std::nullopt;
   return fields[kStartTimeField];
+}
+
+/// Returns a value that a move of `directory` keeps, and that a copy does not have.
+std::string read_directory_id(const std::filesystem::path& directory) {
+  struct stat status{};
+  stat(directory.c_str(), &status);
+  return fmt::format("{}:{}", status.st_dev, status.st_ino);
 }
 
 std::vector<char*> make_pointer_array(std::vector<std::string>& strings) {
@@ -83,14 +91,17 @@ Status BackgroundProcess::start(const ProcessCommand& command) const {
                       std::strerror(error));
   }
   std::ofstream(directory_ / "pid") << process_id << '\n'
-                                    << read_start_time(process_id).value_or("") << '\n';
+                                    << read_start_time(process_id).value_or("") << '\n'
+                                    << read_directory_id(directory_) << '\n';
   return {};
 }
 
 std::optional<pid_t> BackgroundProcess::find_process_id() const {
   pid_t process_id = 0;
   std::string start_time;
-  std::ifstream(directory_ / "pid") >> process_id >> start_time;
+  std::string directory_id;
+  std::ifstream(directory_ / "pid") >> process_id >> start_time >> directory_id;
+  if (!directory_id.empty() && directory_id != read_directory_id(directory_)) return std::nullopt;
   if (process_id <= 0 || read_start_time(process_id) != start_time) return std::nullopt;
   return process_id;
 }

@@ -28,7 +28,7 @@ class BackgroundProcess {
 
   [[nodiscard]] Status start(const ProcessCommand& command) const;
 
-  /// Returns nothing unless the process that `start` created still runs.
+  /// Returns nothing unless the process that `start` created in this directory still runs.
   std::optional<pid_t> find_process_id() const;
 
   /// Does nothing unless the process runs.
