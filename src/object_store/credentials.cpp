@@ -4,11 +4,16 @@
 #include <aws/crt/Api.h>
 #include <aws/crt/auth/Credentials.h>
 #include <aws/sdkutils/aws_profile.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <condition_variable>
+#include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <future>
 
 namespace fenceline {
@@ -41,6 +46,24 @@ AwsRuntime& get_aws_runtime() {
   return runtime;
 }
 
+/// Keeps a `credential_process` from inheriting sockets, which Asio opens without close-on-exec.
+void mark_descriptors_close_on_exec() {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    const int descriptor = std::atoi(entry.path().filename().c_str());
+    if (descriptor > STDERR_FILENO) fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  }
+}
+
+/// Kills the processes that the thread `thread_id` has started, and their descendants.
+void kill_descendants(pid_t thread_id) {
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", thread_id));
+  for (pid_t child = 0; children >> child;) {
+    kill_descendants(child);
+    kill(child, SIGKILL);
+  }
+}
+
 /// Returns null if no source has credentials. Each call builds a new chain, because a chain caches
 /// short-lived credentials beyond their expiry and reads the profile files only once.
 AwsCredentials query_default_chain() {
@@ -53,8 +76,18 @@ AwsCredentials query_default_chain() {
   const auto on_result = [promise](AwsCredentials credentials, int error_code) {
     promise->set_value(error_code == 0 ? std::move(credentials) : nullptr);
   };
-  if (!chain || !chain->GetCredentials(on_result)) return nullptr;
-  return result.wait_for(kSourceTimeout) == std::future_status::ready ? result.get() : nullptr;
+  if (!chain) return nullptr;
+  // The chain runs a `credential_process` on the calling thread, without a timeout.
+  const auto thread_id = std::make_shared<std::atomic<pid_t>>(0);
+  std::thread([chain, on_result, thread_id] {
+    *thread_id = static_cast<pid_t>(syscall(SYS_gettid));
+    mark_descriptors_close_on_exec();
+    if (!chain->GetCredentials(on_result)) on_result(nullptr, 0);
+    *thread_id = 0;
+  }).detach();
+  if (result.wait_for(kSourceTimeout) == std::future_status::ready) return result.get();
+  if (const pid_t blocked_thread_id = *thread_id) kill_descendants(blocked_thread_id);
+  return nullptr;
 }
 
 /// Requires `get_aws_runtime` to have run.

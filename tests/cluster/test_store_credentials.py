@@ -4,6 +4,7 @@ import datetime
 import http.server
 import json
 import threading
+from pathlib import Path
 
 import pytest
 from support.server import Server, fetch_url, get_store_arguments
@@ -64,6 +65,25 @@ def test_refreshes_from_a_process_and_survives_its_failure(cluster, tmp_path):
         wait_for_request(cluster, "replica-next")
         output = server.read_log() + fetch_url(server.http_url + "/metrics")
     assert not any(secret in output for secret in ("replica-secret", "first-token", "next-token"))
+
+
+@pytest.mark.uninstrumented("waits for the 30 s timeout of a credential source")
+def test_stalled_process_has_no_sockets_and_is_replaced(cluster, tmp_path):
+    path, script, pid_path = (tmp_path / name for name in ("credentials.json", "script", "pid"))
+    write_file(tmp_path / ".aws/config", f"[default]\ncredential_process = sh {script}\n")
+    write_file(path, format_credentials("replica-first", Version=1))
+    write_file(script, f"cat {path}")
+    with start_replica(cluster, tmp_path) as server:
+        server.wait_until_ready()
+        write_file(script, f"echo $$ >{pid_path}; exec sleep 100")
+        process_id = wait_until(lambda: pid_path.exists() and pid_path.read_text().strip())
+        descriptors = Path(f"/proc/{process_id}/fd").iterdir()
+        assert not [link for link in descriptors if int(link.name) > 2 and link.is_socket()]
+        write_file(path, format_credentials("replica-next", Version=1))
+        write_file(script, f"cat {path}")
+        wait_for_request(cluster, "replica-next")
+        assert "cannot refresh the store credentials" in server.read_log()
+        assert not Path(f"/proc/{process_id}/exe").exists()
 
 
 def test_refreshes_from_a_container_endpoint_and_signs_for_the_profile_region(tmp_path):
