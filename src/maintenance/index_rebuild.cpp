@@ -36,6 +36,10 @@ std::optional<PartitionContent> adopt_rebuilt_indexes(ObjectSink& sink,
     index.changed_row_count = extended->changed_row_count - old_index->changed_row_count;
     index.is_ordered &= is_unchanged || extended->is_ordered;
   }
+  // A dropped index stays in the partition until its next change discards the segments.
+  for (PartitionIndex& index : unpack_indexes(current.indexes)) {
+    if (!find_index(rebuilt.indexes, index.column)) indexes.push_back(std::move(index));
+  }
   current.indexes = pack_indexes(indexes);
   return current;
 }

@@ -86,3 +86,15 @@ def test_rebuild_does_not_hide_an_earlier_change_from_repeatable_read(rebuild_cl
         with pytest.raises(psycopg.errors.SerializationFailure):
             writer.execute("DELETE FROM codes WHERE id = 70000")
     check_lookups(connection)
+
+
+def test_rebuild_leaves_no_orphan_of_a_dropped_index(rebuild_cluster):
+    cluster, connection = rebuild_cluster, rebuild_cluster.connect()
+    create_nearly_degraded_table(connection)
+    connection.execute("CREATE INDEX ON codes (note)")
+    connection.execute("DELETE FROM codes WHERE id <= 67000; ALTER TABLE codes DROP COLUMN note")
+    wait_until(lambda: get_rebuild_count(cluster) == 1)
+    cluster.wait_for_collection()
+    connection.execute("INSERT INTO codes VALUES (1, -1)")
+    cluster.wait_for_collection()
+    check_lookups(connection)
