@@ -46,6 +46,7 @@ def test_answers_are_right_through_the_job_and_a_primary_crash(minio_endpoint, t
         report = json.loads(result.stdout)
         answers = report["answers"]
         assert (answers["wrong"], answers["failed"]) == (0, 0), answers
-        assert answers["refused"] < answers["queries"] / 2
+        assert answers["refused"] == 0, answers
+        assert result.returncode == 0, result.stderr
         assert report["job"]["transactions"]["count"] == 30
         assert "role=primary" in standby.read_log()
