@@ -41,6 +41,25 @@ void remove_duplicates(std::vector<std::size_t>& values) {
   values.erase(std::ranges::unique(values).begin(), values.end());
 }
 
+std::vector<std::size_t> find_matching_partitions(const PartitionMap& map,
+                                                  const ColumnConstraint& constraint) {
+  std::vector<std::size_t> indexes;
+  if (constraint.ranges.size() < 2 || map.size() == 0 || !map.get_view(0).is_list()) {
+    for (const KeyRange& range : constraint.ranges) map.find_overlapping(range, indexes);
+    remove_duplicates(indexes);
+    return indexes;
+  }
+  // The search of list partitions is linear, so all ranges share one pass.
+  for (std::size_t index = 0; index < map.size(); ++index) {
+    for (RecordReader values(map.get_view(index).list_values); !values.is_at_end();) {
+      if (!constraint.contains(values.read_sized_bytes())) continue;
+      indexes.push_back(index);
+      break;
+    }
+  }
+  return indexes;
+}
+
 }  // namespace
 
 TableScan::TableScan(CacheReader cache, std::shared_ptr<const TableVersion> table,
@@ -87,8 +106,7 @@ void TableScan::select_partitions() {
   const PartitionMap& map = table_->partitions;
   if (const ColumnConstraint* constraint =
           constraints_.find(table_->definition->partition_column)) {
-    for (const KeyRange& range : constraint->ranges) map.find_overlapping(range, partitions_);
-    remove_duplicates(partitions_);
+    partitions_ = find_matching_partitions(map, *constraint);
     std::erase_if(partitions_, [&](std::size_t index) {
       const ContentView content = map.get_view(index).content;
       return content.is_empty() || !constraints_.may_match(content.summaries);

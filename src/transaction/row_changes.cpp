@@ -64,7 +64,10 @@ Status RowChanges::route_rows(const RowBatch& rows) {
     key.clear();
     if (!is_key_null) append_key_value(key, values, row);
     if (!partition || is_key_null || !partition->contains(key)) {
-      const std::optional<std::size_t> index = version_.partitions.find_by_value(key);
+      const std::optional<std::size_t> index =
+          definition.partition_method == PartitionMethod::kList
+              ? directory_.find_by_list_value(version_.partitions, key)
+              : version_.partitions.find_by_value(key);
       if (!index || is_key_null) {
         const ColumnDefinition& column = definition.columns[key_index];
         return std::unexpected(
@@ -159,6 +162,7 @@ Result<bool> RowChanges::check_buffer_order() {
 }
 
 Task<Status> RowChanges::insert_rows(RowBatch rows) {
+  CO_RETURN_IF_ERROR(transaction_.check_interrupts());
   const auto buffer_rows = [&]() -> Status {
     RETURN_IF_ERROR(check_not_null(rows));
     const std::size_t first_row = buffer_->partitions.size();

@@ -8,6 +8,7 @@
 
 #include "catalog/table_scan.h"
 #include "transaction/external_sorter.h"
+#include "transaction/partition_directory.h"
 #include "transaction/partition_loader.h"
 
 namespace fenceline {
@@ -55,6 +56,7 @@ class RowChanges {
   Transaction& transaction_;
   TableEntry entry_;
   TableVersion version_;
+  PartitionDirectory directory_;
   const bool may_delete_;
   std::optional<RowBuffer> buffer_;
   /// Ordinals by partition index. They are applied with the first write to their partition.
