@@ -170,6 +170,10 @@ void append_error(std::string& output, const Error& error, bool is_fatal) {
   append_report(output, 'E', is_fatal ? "FATAL" : "ERROR", get_sqlstate(error.code), error);
 }
 
+void append_fatal_error(std::string& output, std::string_view sqlstate, std::string_view message) {
+  append_report(output, 'E', "FATAL", sqlstate, Error{.message = std::string(message)});
+}
+
 void append_notice(std::string& output, std::string_view severity, std::string_view sqlstate,
                    std::string_view message) {
   append_report(output, 'N', severity, sqlstate, Error{.message = std::string(message)});

@@ -44,6 +44,7 @@ void append_command_complete(std::string& output, std::string_view tag);
 
 /// A fatal error precedes the end of the connection.
 void append_error(std::string& output, const Error& error, bool is_fatal);
+void append_fatal_error(std::string& output, std::string_view sqlstate, std::string_view message);
 void append_notice(std::string& output, std::string_view severity, std::string_view sqlstate,
                    std::string_view message);
 

@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include <boost/asio/cancel_at.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/ssl.hpp>
@@ -120,7 +121,7 @@ Task<Status> ClientSocket::discard_input(std::size_t size) {
   co_return Status();
 }
 
-Task<Status> ClientSocket::receive() {
+Task<Status> ClientSocket::receive(Deadline deadline) {
   const bool was_full = input_end_ == input_.size();
   const std::size_t size = input_end_ - input_start_;
   if (input_start_ > 0) std::memmove(input_.data(), input_.data() + input_start_, size);
@@ -135,10 +136,16 @@ Task<Status> ClientSocket::receive() {
   }
   const auto buffer = asio::buffer(asio::buffer(input_) + input_end_, kMaxTransferSize);
   error_code error;
-  if (tls_) {
-    input_end_ += co_await tls_->stream.async_read_some(buffer, capture_error(error));
+  const auto start_read = [&](auto token) {
+    return tls_ ? tls_->stream.async_read_some(buffer, token)
+                : socket_.async_read_some(buffer, token);
+  };
+  if (deadline == kNoDeadline) {
+    input_end_ += co_await start_read(capture_error(error));
   } else {
-    input_end_ += co_await socket_.async_read_some(buffer, capture_error(error));
+    input_end_ += co_await start_read(asio::cancel_at(deadline, capture_error(error)));
+    if (error == asio::error::operation_aborted && is_open())
+      co_return make_error(ErrorCode::kTimeout, "the client sent nothing before the deadline");
   }
   co_return make_status(error);
 }
@@ -231,11 +238,23 @@ void ClientSocket::close() {
   socket_.close(ignored);
 }
 
+Task<> ClientSocket::shut_down_tls() {
+  if (!tls_) co_return;
+  // The client's close_notify is not awaited.
+  SSL_set_shutdown(tls_->stream.native_handle(), SSL_RECEIVED_SHUTDOWN);
+  error_code ignored;
+  co_await tls_->stream.async_shutdown(capture_error(ignored));
+}
+
+Status ClientSocket::check_connected() {
+  pollfd descriptor{socket_.native_handle(), POLLRDHUP, 0};
+  return is_open() && poll(&descriptor, 1, 0) <= 0 ? Status() : make_status(asio::error::eof);
+}
+
 ClientSocket::PeerStatus ClientSocket::get_peer_status() {
   error_code ignored;
   PeerStatus status{.unread_size = socket_.available(ignored)};
-  pollfd descriptor{socket_.native_handle(), POLLRDHUP, 0};
-  status.is_closed = !is_open() || poll(&descriptor, 1, 0) > 0;
+  status.is_closed = !check_connected();
   // TCP_USER_TIMEOUT would also end the connection of a live client that pauses its reads.
   tcp_info info{};
   socklen_t size = sizeof(info);

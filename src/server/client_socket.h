@@ -50,8 +50,8 @@ class ClientSocket {
   void consume_input(std::size_t size) { input_start_ += size; }
   /// Makes room for `size` unconsumed bytes, which invalidates the input. Errors: kOutOfMemory.
   [[nodiscard]] Status reserve_input(std::size_t size);
-  /// Waits for more input.
-  Task<Status> receive();
+  /// Waits for more input. Errors: kTimeout at `deadline`, after which the socket stays usable.
+  Task<Status> receive(Deadline deadline = kNoDeadline);
   /// Receives and consumes `size` bytes without keeping them.
   Task<Status> discard_input(std::size_t size);
 
@@ -74,8 +74,12 @@ class ClientSocket {
   /// Closes the socket at `deadline`, which makes `receive` and `flush` fail.
   void set_deadline(Deadline deadline);
   void close();
+  /// Sends TLS's close_notify, without which libpq reports a cancel request as failed.
+  Task<> shut_down_tls();
   bool is_open() const { return socket_.is_open(); }
   PeerStatus get_peer_status();
+  /// Errors: kConnectionFailure if the client has sent FIN or RST.
+  [[nodiscard]] Status check_connected();
 
   /// Calls `callback` at `deadline` on the socket's executor, unless the result is destroyed first.
   [[nodiscard]] std::shared_ptr<Timer> start_timer(Deadline deadline,

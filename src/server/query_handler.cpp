@@ -28,6 +28,13 @@ constexpr std::size_t kCopyStepSize = 128 << 10;
 constexpr std::size_t kMaxInlineBatchSize = 1 << 20;
 /// After statement_timeout, a client that is only slow has this long to receive the error.
 constexpr Duration kTransferGracePeriod = std::chrono::seconds(2);
+/// How often a COPY that waits for input checks for a cancel request.
+constexpr Duration kCopyCancellationInterval = std::chrono::milliseconds(200);
+
+Deadline add_grace_period(Deadline deadline) {
+  return deadline == kNoDeadline ? deadline
+                                 : std::max(deadline, Clock::now()) + kTransferGracePeriod;
+}
 
 FormatCodes get_result_formats(const Portal& portal) {
   return {{portal.result_formats.begin(), portal.result_formats.end()}};
@@ -105,11 +112,19 @@ void append_description(std::string& output, const std::vector<ResultColumn>& co
 }  // namespace
 
 Task<Status> QueryHandler::run() {
+  session_.set_client_check([&socket = socket_] { return socket.check_connected(); });
   append_ready();
   while (true) {
-    const Deadline deadline = is_awaiting_query_ ? session_.get_idle_deadline() : kNoDeadline;
+    const Deadline idle_deadline = session_.get_idle_deadline();
     if (socket_.get_input().empty()) session_.pause_statement();
-    CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_frame(deadline));
+    const Result<Frame> received =
+        co_await read_frame(add_grace_period(idle_deadline), idle_deadline);
+    if (!received && received.error().code == ErrorCode::kTimeout) {
+      append_fatal_error(output_, "25P03",
+                         "terminating connection due to idle-in-transaction timeout");
+      co_return Status();
+    }
+    CO_ASSIGN_OR_RETURN(const Frame frame, received);
     // The remaining requests of a lost client do not run.
     if (is_time_slice_over()) co_await yield_time_slice();
     if (frame.type == 'X' || !socket_.is_open()) co_return Status();
@@ -117,11 +132,8 @@ Task<Status> QueryHandler::run() {
     // The rest of a COPY that has failed.
     if (std::string_view("dcf").contains(frame.type)) continue;
     if (std::exchange(is_awaiting_query_, false)) {
-      if (is_draining_ && session_.get_transaction_status() == TransactionStatus::kIdle) {
-        co_return make_error(
-            ErrorCode::kAdminShutdown,
-            "the server is shutting down and did not run the statement; reconnect and retry");
-      }
+      refuses_statements_ =
+          is_draining_ && session_.get_transaction_status() == TransactionStatus::kIdle;
       request_start_time_ = Clock::now();
     }
     if (is_skipping_ && frame.type != 'S') continue;
@@ -131,7 +143,10 @@ Task<Status> QueryHandler::run() {
     }
     Status status = frame_status_;
     if (status) status = co_await handle_message(frame);
-    if (!status && status.error().code == ErrorCode::kConnectionFailure) co_return status;
+    if (!status && (status.error().code == ErrorCode::kConnectionFailure ||
+                    status.error().code == ErrorCode::kAdminShutdown)) {
+      co_return status;
+    }
     if (!status) co_await report_error(status.error());
     is_skipping_ = !status;
     if (frame.type == 'Q' || frame.type == 'S' || frame.type == 'F') {
@@ -140,7 +155,8 @@ Task<Status> QueryHandler::run() {
       // Without further input, `read_frame` flushes at once.
       if (!socket_.get_input().empty()) socket_.schedule_flush();
     }
-    if (output_.size() >= kFlushThreshold) CO_RETURN_IF_ERROR(co_await socket_.flush());
+    if (output_.size() >= kFlushThreshold)
+      CO_RETURN_IF_ERROR(co_await flush_output(add_grace_period(session_.get_reply_deadline())));
   }
 }
 
@@ -159,7 +175,7 @@ Result<std::optional<Frame>> QueryHandler::find_next_frame() {
   return Frame{'d', body, header_size + body.size()};
 }
 
-Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline) {
+Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline, Deadline wake_time) {
   frame_status_ = {};
   while (true) {
     const Result<std::optional<Frame>> frame = find_next_frame();
@@ -172,8 +188,9 @@ Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline) {
       socket_.consume_input((*frame)->size);
       co_return **frame;
     }
-    socket_.set_deadline(deadline);
+    socket_.set_deadline(std::min(deadline, add_grace_period(session_.get_reply_deadline())));
     CO_RETURN_IF_ERROR(co_await socket_.flush());
+    socket_.set_deadline(deadline);
     if (is_awaiting_query_) {
       socket_.release_idle_buffers();
       is_idle_.store(session_.get_transaction_status() == TransactionStatus::kIdle,
@@ -189,9 +206,10 @@ Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline) {
         co_return header;
       }
     }
-    CO_RETURN_IF_ERROR(co_await socket_.receive());
-    is_idle_ = false;  // Ordered before the load of `is_draining_`.
+    const Status status = co_await socket_.receive(wake_time);
     socket_.set_deadline(kNoDeadline);
+    CO_RETURN_IF_ERROR(status);
+    is_idle_ = false;  // Ordered before the load of `is_draining_`.
   }
 }
 
@@ -204,7 +222,7 @@ Task<Status> QueryHandler::handle_message(const Frame& frame) {
     case 'B':
       return bind_portal(frame.body);
     case 'D':
-      return make_ready_task(describe_target(frame.body));
+      return describe_target(frame.body);
     case 'E':
       return execute_portal(frame.body);
     case 'C':
@@ -215,7 +233,7 @@ Task<Status> QueryHandler::handle_message(const Frame& frame) {
       return make_ready_task(Status(make_error(ErrorCode::kFeatureNotSupported,
                                                "the function call message is not supported")));
     default:
-      return socket_.flush();
+      return flush_output(add_grace_period(session_.get_reply_deadline()));
   }
 }
 
@@ -232,7 +250,12 @@ Task<Status> QueryHandler::run_simple_query(std::string_view body) {
   const std::span<const std::string_view> statements = query.statements;
   session_.close_statement("");
   session_.close_portal("");
-  if (statements.empty()) append_completion("");
+  if (statements.empty()) {
+    // Execute messages without a Sync may precede it.
+    CO_RETURN_IF_ERROR(co_await session_.finish_implicit_transaction());
+    append_completion("");
+  }
+  session_.set_implicit_block(statements.size() > 1);
   if (statements.size() < 2) co_return co_await run_statements(sql, statements);
   if (!query.is_reversible) {
     CO_RETURN_IF_ERROR(co_await check_syntax(sql, statements));
@@ -270,6 +293,7 @@ Task<Status> QueryHandler::run_statements(std::string_view sql,
   for (const std::string_view& statement_text : statements) {
     auto statement = co_await session_.prepare(statement_text, std::vector<DataType>());
     if (!statement) co_return locate_error(statement.error(), sql, statement_text);
+    CO_RETURN_IF_ERROR(check_not_draining(**statement));
     if (!(*statement)->parameter_types.empty()) {
       co_return make_error(ErrorCode::kUndefinedParameter, "there is no parameter $1");
     }
@@ -307,6 +331,7 @@ Task<Status> QueryHandler::parse_statement(std::string_view body) {
 Task<Status> QueryHandler::bind_portal(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const BindMessage message, decode_bind(body));
   CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(message.statement_name));
+  CO_RETURN_IF_ERROR(check_not_draining(*statement));
   const auto parse = [&] {
     return parse_parameters(message, *statement, session_.get_format_options());
   };
@@ -337,19 +362,22 @@ Task<Status> QueryHandler::bind_portal(std::string_view body) {
   co_return Status();
 }
 
-Status QueryHandler::describe_target(std::string_view body) {
-  ASSIGN_OR_RETURN(const TargetMessage target, decode_target(body));
+Task<Status> QueryHandler::describe_target(std::string_view body) {
+  CO_ASSIGN_OR_RETURN(const TargetMessage target, decode_target(body));
   if (target.is_portal) {
-    ASSIGN_OR_RETURN(const auto portal, session_.find_portal(target.name));
+    CO_ASSIGN_OR_RETURN(const auto portal, session_.find_portal(target.name));
     if (undescribed_portal_.lock() == portal) undescribed_portal_.reset();
     append_description(output_, portal->get_result_columns(), get_result_formats(*portal));
-  } else {
-    ASSIGN_OR_RETURN(const auto statement, session_.find_statement(target.name));
-    if (!statement->result_columns.empty()) RETURN_IF_ERROR(session_.check_not_failed());
-    append_parameter_description(output_, statement->parameter_types);
-    append_description(output_, statement->result_columns, {});
+    co_return Status();
   }
-  return {};
+  CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(target.name));
+  if (!statement->result_columns.empty()) {
+    CO_ASSIGN_OR_RETURN(const auto columns, co_await session_.describe_result(statement));
+    if (columns != statement->result_columns) co_return make_changed_result_error();
+  }
+  append_parameter_description(output_, statement->parameter_types);
+  append_description(output_, statement->result_columns, {});
+  co_return Status();
 }
 
 Task<Status> QueryHandler::execute_portal(std::string_view body) {
@@ -443,8 +471,17 @@ Task<Status> QueryHandler::send_large_batch(const Portal& portal, const FormatCo
 }
 
 Task<Status> QueryHandler::receive_copy_data(CopyTransfer& transfer) {
+  const Interruption& interruption = session_.get_interruption();
+  const Deadline deadline = get_transfer_deadline();
   while (true) {
-    CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_frame(get_transfer_deadline()));
+    const Result<Frame> received =
+        co_await read_frame(deadline, make_deadline(kCopyCancellationInterval));
+    if (!received && received.error().code == ErrorCode::kTimeout) {
+      if (interruption.is_canceled) co_return interruption.check();
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const Frame frame, received);
+    CO_RETURN_IF_ERROR(interruption.check());
     CO_RETURN_IF_ERROR(frame_status_);
     if (frame.type == 'd') {
       for (std::size_t offset = 0; offset < frame.body.size(); offset += kCopyStepSize) {
@@ -482,16 +519,25 @@ Task<Status> QueryHandler::flush_and_yield() {
 }
 
 Task<Status> QueryHandler::flush_during_statement() {
-  socket_.set_deadline(get_transfer_deadline());
+  return flush_output(get_transfer_deadline());
+}
+
+Task<Status> QueryHandler::flush_output(Deadline deadline) {
+  socket_.set_deadline(deadline);
   CO_RETURN_IF_ERROR(co_await socket_.flush());
   socket_.set_deadline(kNoDeadline);
   co_return Status();
 }
 
 Deadline QueryHandler::get_transfer_deadline() const {
-  const Deadline deadline = session_.get_statement_deadline();
-  return deadline == kNoDeadline ? deadline
-                                 : std::max(deadline, Clock::now()) + kTransferGracePeriod;
+  return add_grace_period(session_.get_statement_deadline());
+}
+
+Status QueryHandler::check_not_draining(const PreparedStatement& statement) const {
+  if (!refuses_statements_ || statement.is_allowed_in_shutdown) return {};
+  return make_error(
+      ErrorCode::kAdminShutdown,
+      "the server is shutting down and did not run the statement; reconnect and retry");
 }
 
 void QueryHandler::append_completion(std::string_view tag) {
@@ -515,6 +561,7 @@ void QueryHandler::append_ready() {
   append_ready_for_query(output_, std::to_underlying(session_.get_transaction_status()));
   is_skipping_ = false;
   is_awaiting_query_ = true;
+  session_.set_implicit_block(false);
 }
 
 Task<> QueryHandler::report_error(const Error& error) {

@@ -17,7 +17,8 @@ namespace fenceline {
 /// Runs PostgreSQL's simple and extended query protocols for one authenticated connection.
 class QueryHandler {
  public:
-  /// Once `is_draining` is set, a request outside a transaction ends the connection.
+  /// Once `is_draining` is set, a statement outside a transaction ends the connection, unless it
+  /// `is_allowed_in_shutdown`.
   QueryHandler(ClientSocket& socket, Session& session, const Runtime& runtime,
                const std::atomic<bool>& is_draining)
       : socket_(socket),
@@ -36,8 +37,8 @@ class QueryHandler {
   /// Returns a CopyData message in the parts in which it arrives, so that it needs no memory.
   Result<std::optional<pgwire::Frame>> find_next_frame();
   /// Sets `frame_status_`. The frame is valid until the next call. Waiting past `deadline` ends the
-  /// connection.
-  Task<Result<pgwire::Frame>> read_frame(Deadline deadline);
+  /// connection. Errors: kTimeout at `wake_time`, after which the call can be repeated.
+  Task<Result<pgwire::Frame>> read_frame(Deadline deadline, Deadline wake_time);
   Task<Status> handle_message(const pgwire::Frame& frame);
   Task<Status> run_simple_query(std::string_view body);
   /// `statements` are parts of `sql`.
@@ -45,7 +46,7 @@ class QueryHandler {
   Task<Status> run_statements(std::string_view sql, std::span<const std::string_view> statements);
   Task<Status> parse_statement(std::string_view body);
   Task<Status> bind_portal(std::string_view body);
-  Status describe_target(std::string_view body);
+  Task<Status> describe_target(std::string_view body);
   Task<Status> execute_portal(std::string_view body);
   Status close_target(std::string_view body);
 
@@ -59,6 +60,10 @@ class QueryHandler {
   /// Between the steps of a long reply: flushes full output, and yields after a time slice.
   Task<Status> flush_and_yield();
   Task<Status> flush_during_statement();
+  /// Waiting past `deadline` ends the connection.
+  Task<Status> flush_output(Deadline deadline);
+  /// Errors: kAdminShutdown, which ends the connection.
+  Status check_not_draining(const PreparedStatement& statement) const;
   /// When a statement that waits for the client ends the connection, and so releases its locks.
   Deadline get_transfer_deadline() const;
   void append_completion(std::string_view tag);
@@ -78,6 +83,8 @@ class QueryHandler {
   /// The rest of a CopyData message of which a part has been returned.
   std::size_t unread_copy_size_ = 0;
   bool is_awaiting_query_ = true;
+  /// Whether the current request began outside a transaction, with `is_draining_` set.
+  bool refuses_statements_ = false;
   TimePoint request_start_time_;
   RetryBackoff retry_backoff_;
   std::atomic<bool> is_idle_ = false;

@@ -235,6 +235,8 @@ class Server {
       services.on_announcement =
           std::bind_front(&StagedLoader::handle_announcement, &*staged_loader_);
       services.on_slot = std::bind_front(&StagedLoader::handle_slot, &*staged_loader_);
+    } else if (options.protocol.is_candidate) {
+      services.on_slot = std::bind_front(&LockValidator::observe_slot, &lock_validator_);
     }
     replication_.emplace(options, identity.incarnation, services);
     residency_.emplace(residency_loop_.get_executor(), options_,
@@ -247,7 +249,7 @@ class Server {
 
   void create_services() {
     if (writer_ != nullptr) {
-      transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, runtime_,
+      transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, lock_validator_, runtime_,
                             options_.spill_directory);
       index_migrator_.emplace(*catalog_, *cache_, *transactions_, *replication_,
                               options_.migration_interval);
@@ -304,6 +306,7 @@ class Server {
   std::optional<ResidencyService> residency_;
   const PoolStateSource get_pool_state_ = [this] { return residency_->get_pool_state(); };
   std::optional<StatusMonitor> monitor_;
+  LockValidator lock_validator_;
   std::optional<TransactionManager> transactions_;
   std::optional<IndexMigrator> index_migrator_;
   std::optional<QueryEngine> engine_;

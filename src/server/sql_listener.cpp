@@ -85,6 +85,28 @@ void negotiate_protocol(std::string& output, const StartupMessage& startup) {
     append_protocol_negotiation(output, unknown_options);
 }
 
+Task<Result<UserId>> authenticate_user(ClientSocket& socket, const SessionServices& services,
+                                       const std::string& user, const std::string& cluster_secret) {
+  const auto make_read_error = [](const Error& cause) {
+    return make_error(ErrorCode::kCannotConnectNow, "cannot read the list of users: {}",
+                      cause.message);
+  };
+  const auto login = co_await find_login(services, user);
+  if (!login) co_return make_read_error(login.error());
+  const UserDefinition verified = login->value_or(UserDefinition());
+  CO_RETURN_IF_ERROR(
+      co_await authenticate_client(socket, user, verified.scram_verifier, cluster_secret));
+  // The client can delay the exchange until after NOLOGIN or a change of the password.
+  const auto current = co_await find_login(services, user);
+  if (!current) co_return make_read_error(current.error());
+  if (*current && (*current)->id == verified.id &&
+      (*current)->scram_verifier == verified.scram_verifier) {
+    co_return verified.id;
+  }
+  co_return make_error(ErrorCode::kInvalidAuthorization,
+                       "role \"{}\" lost LOGIN or its password during the login", user);
+}
+
 /// A client that looks for the primary and is told "standby" tries the other candidates again,
 /// which costs its whole `connect_timeout` if the old primary is frozen.
 Task<> wait_for_imminent_takeover(const ReplicationStatus& replication) {
@@ -111,7 +133,6 @@ void SqlListener::open_sessions(const SessionServices& services, std::string clu
 
 Task<> SqlListener::serve_connection(TcpSocket connection) {
   static auto& gauge = get_gauge("fenceline_connections", "Open client connections");
-  ++connection_count_;
   gauge.Increment();
   ClientSocket socket(std::move(connection));
   Status status;
@@ -126,7 +147,7 @@ Task<> SqlListener::serve_connection(TcpSocket connection) {
   }
   socket.set_deadline(make_deadline(kHandshakeTimeout));
   std::ignore = co_await socket.flush();
-  --connection_count_;
+  co_await socket.shut_down_tls();
   gauge.Decrement();
 }
 
@@ -146,9 +167,9 @@ Task<Status> SqlListener::serve_client(ClientSocket& socket) {
   const Status confirmation = co_await services->replication.wait_for_confirmation();
   if (!confirmation)
     co_return make_error(ErrorCode::kCannotConnectNow, "{}", confirmation.error().message);
-  if (connection_count_ > options_.max_connection_count) {
-    co_return make_error(ErrorCode::kTooManyConnections, "too many clients: max_connections={}",
-                         options_.max_connection_count);
+  {
+    const std::scoped_lock lock(mutex_);
+    CO_RETURN_IF_ERROR(check_session_limit());
   }
   if (tls_ != nullptr && !socket.has_tls()) {
     co_return make_error(ErrorCode::kInvalidAuthorization,
@@ -165,15 +186,8 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
                            key.process_id};
   if (identity.database.empty()) identity.database = identity.user;
   negotiate_protocol(socket.get_output(), startup);
-  const auto login = co_await find_login(services, identity.user);
-  if (!login) {
-    co_return make_error(ErrorCode::kCannotConnectNow, "cannot read the list of users: {}",
-                         login.error().message);
-  }
-  const std::string verifier = *login ? (*login)->scram_verifier : "";
-  CO_RETURN_IF_ERROR(
-      co_await authenticate_client(socket, identity.user, verifier, cluster_secret_));
-  if (*login) identity.login_id = (*login)->id;
+  CO_ASSIGN_OR_RETURN(identity.login_id,
+                      co_await authenticate_user(socket, services, identity.user, cluster_secret_));
   if (identity.database != kDatabaseName) {
     co_return make_error(ErrorCode::kInvalidCatalogName,
                          "database \"{}\" does not exist; connect to \"{}\"", identity.database,
@@ -188,6 +202,7 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
   QueryHandler handler(socket, session, runtime_, is_draining_);
   {
     const std::scoped_lock lock(mutex_);
+    CO_RETURN_IF_ERROR(check_session_limit());
     sessions_[key.process_id] = {key.secret, &session, &handler};
   }
   const absl::Cleanup unregister = [&] {
@@ -196,6 +211,12 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
   };
   append_backend_key(socket.get_output(), key);
   co_return co_await handler.run();
+}
+
+Status SqlListener::check_session_limit() const {
+  if (sessions_.size() < options_.max_connection_count) return {};
+  return make_error(ErrorCode::kTooManyConnections, "too many clients: max_connections={}",
+                    options_.max_connection_count);
 }
 
 void SqlListener::cancel_statement(const CancelKey& key) {

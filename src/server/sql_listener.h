@@ -46,6 +46,8 @@ class SqlListener {
   Task<Status> serve_client(ClientSocket& socket);
   Task<Status> run_session(ClientSocket& socket, const SessionServices& services,
                            const pgwire::StartupMessage& startup);
+  /// The caller holds `mutex_`. Errors: kTooManyConnections.
+  Status check_session_limit() const;
   void cancel_statement(const pgwire::CancelKey& key);
   bool are_all_sessions_idle();
 
@@ -57,7 +59,6 @@ class SqlListener {
   std::string cluster_secret_;
   std::atomic<const SessionServices*> services_ = nullptr;
   std::atomic<bool> is_draining_ = false;
-  std::atomic<std::size_t> connection_count_ = 0;
   std::atomic<std::uint32_t> last_process_id_ = 0;
   std::mutex mutex_;
   absl::flat_hash_map<std::int32_t, Registration> sessions_;

@@ -40,6 +40,7 @@ Transaction::Transaction(TransactionManager& manager, std::shared_ptr<Transactio
                          std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
                          const Interruption& interruption)
     : manager_(manager),
+      begin_lsn_(manager.catalog_.get_snapshot()->get_lsn()),
       uploader_(std::make_shared<Uploader>(manager.cache_, manager.writer_, std::move(ticket),
                                            interruption)),
       pinned_snapshot_(std::move(pinned_snapshot)),
@@ -51,6 +52,10 @@ Transaction::~Transaction() { release_all_locks(); }
 void Transaction::release_all_locks() {
   release_locks(locked_names_);
   release_locks(locked_dependencies_);
+}
+
+Status Transaction::check_locks() const {
+  return manager_.lock_validator_.check_locks(uploader_->get_transaction_id().epoch, begin_lsn_);
 }
 
 const TableEntry* Transaction::find_relation(const CatalogSnapshot& snapshot,
@@ -75,11 +80,13 @@ std::vector<const TableEntry*> Transaction::list_tables(const CatalogSnapshot& s
   return entries;
 }
 
+Deadline Transaction::make_lock_deadline() const {
+  return lock_timeout_ == Duration::zero() ? kNoDeadline : make_deadline(lock_timeout_);
+}
+
 Task<Status> Transaction::acquire_lock(const QualifiedName& name, LockMode mode) {
-  const Deadline deadline =
-      lock_timeout_ == Duration::zero() ? kNoDeadline : make_deadline(lock_timeout_);
   return manager_.locks_.acquire_lock(uploader_->get_transaction_id(), name, mode, interruption_,
-                                      deadline);
+                                      make_lock_deadline());
 }
 
 Task<Status> Transaction::lock_name(const QualifiedName& name) {
@@ -211,22 +218,34 @@ void Transaction::discard_content(const ContentView& content) {
 Task<Status> Transaction::wait_for_predecessors() {
   for (; !predecessors_.empty(); predecessors_.pop_back()) {
     if (!predecessors_.back().is_set()) record_transaction_wait("commit");
-    CO_ASSIGN_OR_RETURN(const Result<Lsn> decision,
-                        co_await wait_interruptibly(predecessors_.back(), interruption_));
-    if (!decision) co_return make_failed_base_error();
+    const Deadline deadline = make_lock_deadline();
+    std::optional<Result<Lsn>> decision;
+    while (true) {
+      const Deadline check_time = std::min(deadline, get_next_check_time(interruption_));
+      decision = co_await predecessors_.back().wait_until(check_time);
+      if (decision) break;
+      CO_RETURN_IF_ERROR(check_interrupts());
+      if (Clock::now() >= deadline) {
+        co_return make_error(
+            ErrorCode::kLockNotAvailable,
+            "canceling statement due to lock timeout on the previous writer's commit");
+      }
+    }
+    if (!*decision) co_return make_failed_base_error();
   }
-  co_return Status();
+  co_return check_locks();
 }
 
 Transaction::Savepoint Transaction::create_savepoint() const {
   FENCELINE_ASSERT(insert_buffer_.is_empty());
-  return {tables_, names_, uploader_->get_mark()};
+  return {tables_, names_, uploader_->get_mark(), deferred_change_};
 }
 
 void Transaction::roll_back_to(const Savepoint& savepoint) {
   insert_buffer_.discard_rows();
   tables_ = savepoint.tables;
   names_ = savepoint.names;
+  deferred_change_ = savepoint.deferred_change;
   uploader_->roll_back(savepoint.mark);
 }
 
@@ -275,15 +294,16 @@ Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& wor
 }
 
 Result<AsyncValue<Result<Lsn>>> Transaction::propose_changes(std::vector<TableChange> changes) {
-  // Names are resolved in the committed snapshot, so a change of names keeps its locks until then.
-  const bool keeps_names = std::ranges::all_of(changes, [&](const TableChange& change) {
+  // Statements are planned and described without a wait for predecessors, so a change of names or
+  // definitions keeps its locks until it is decided.
+  const bool keeps_definitions = std::ranges::all_of(changes, [&](const TableChange& change) {
     const TableWork& work = tables_.at(change.id);
     return work.base && work.current &&
-           list_relation_names(work.base->entry) == list_relation_names(work.current->entry);
+           work.base->entry.definition_version == work.current->entry.definition_version;
   });
   const AsyncValue<Result<Lsn>> decision;
   std::vector<ProposedVersion> versions;
-  if (keeps_names) {
+  if (keeps_definitions) {
     for (const TableChange& change : changes)
       versions.push_back({*tables_.at(change.id).current, decision});
   }
@@ -292,15 +312,25 @@ Result<AsyncValue<Result<Lsn>>> Transaction::propose_changes(std::vector<TableCh
   uploader_->fill_proposal(proposal);
   proposal.on_decision = [&manager = manager_, decision,
                           changes = std::move(changes)](const Result<Lsn>& result) {
+    if (!result && result.error().code == ErrorCode::kCommitOutcomeUnknown)
+      manager.lock_validator_.record_unknown_outcome();
     manager.proposed_versions_.remove_proposal(changes, result.has_value());
     decision.set(result);
   };
   manager_.log_.propose_commit(uploader_->get_transaction_id(), std::move(proposal));
-  if (keeps_names) release_locks(locked_names_);
+  // The next holder of any other lock would find no predecessor, and would miss this commit.
+  std::set<QualifiedName> released_names;
+  for (const ProposedVersion& version : versions) {
+    for (const QualifiedName& name : list_relation_names(version.state.entry))
+      released_names.insert(locked_names_.extract(name));
+  }
+  release_locks(released_names);
   return decision;
 }
 
-Task<Result<std::optional<Lsn>>> Transaction::commit() {
+Task<Result<std::optional<Lsn>>> Transaction::commit(std::function<Status()> check_client) {
+  CO_RETURN_IF_ERROR(check_locks());
+  if (deferred_change_) CO_RETURN_IF_ERROR(co_await deferred_change_(*this));
   CO_RETURN_IF_ERROR(co_await insert_buffer_.flush_rows());
   // Also if no table changed: a cursor WITH HOLD can read a table that was created and dropped.
   const Executor executor = co_await asio::this_coro::executor;
@@ -324,6 +354,7 @@ Task<Result<std::optional<Lsn>>> Transaction::commit() {
     changes.push_back(std::move(change));
   }
   CO_RETURN_IF_ERROR(check_interrupts());
+  if (check_client) CO_RETURN_IF_ERROR(check_client());
   CO_ASSIGN_OR_RETURN(const auto decision, propose_changes(std::move(changes)));
   spawn_task(executor, report_uploads(manager_.log_, uploader_));
   co_return co_await decision.wait();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -11,6 +12,7 @@
 #include "catalog/catalog.h"
 #include "transaction/insert_buffer.h"
 #include "transaction/lock_table.h"
+#include "transaction/lock_validator.h"
 #include "transaction/proposed_versions.h"
 #include "transaction/uploader.h"
 
@@ -20,11 +22,13 @@ namespace fenceline {
 class TransactionManager {
  public:
   TransactionManager(Catalog& catalog, ObjectCache& cache, ObjectWriter& writer, CommitLog& log,
-                     Runtime& runtime, std::filesystem::path spill_directory)
+                     LockValidator& lock_validator, Runtime& runtime,
+                     std::filesystem::path spill_directory)
       : catalog_(catalog),
         cache_(cache),
         writer_(writer),
         log_(log),
+        lock_validator_(lock_validator),
         runtime_(runtime),
         spill_directory_(std::move(spill_directory)) {}
 
@@ -35,6 +39,7 @@ class TransactionManager {
   ObjectCache& cache_;
   ObjectWriter& writer_;
   CommitLog& log_;
+  LockValidator& lock_validator_;
   Runtime& runtime_;
   const std::filesystem::path spill_directory_;
   LockTable locks_;
@@ -53,10 +58,13 @@ class Transaction {
   };
 
  public:
+  using DeferredChange = std::function<Task<Status>(Transaction&)>;
+
   struct Savepoint {
     std::map<TableId, TableWork> tables;
     std::map<QualifiedName, TableId> names;
     Uploader::Mark mark;
+    DeferredChange deferred_change;
   };
 
   /// With `pinned_snapshot` (REPEATABLE READ), a table that changed since cannot be written.
@@ -66,11 +74,16 @@ class Transaction {
       const Interruption& interruption);
   ~Transaction();
 
-  /// Limits each later wait for a lock, which then fails with kLockNotAvailable. Zero disables it.
+  /// Limits each later wait for a lock or a predecessor, which then fails with kLockNotAvailable.
+  /// Zero disables it.
   void set_lock_timeout(Duration timeout) { lock_timeout_ = timeout; }
 
   /// Lets other transactions proceed before this one is destroyed. No other call may follow.
   void release_all_locks();
+
+  /// Call it after taking a snapshot, and before combining that with the locked tables.
+  /// Errors: as for `LockValidator::check_locks`.
+  [[nodiscard]] Status check_locks() const;
 
   /// Like `CatalogSnapshot::find_relation`, with this transaction's changes applied.
   const TableEntry* find_relation(const CatalogSnapshot& snapshot, const QualifiedName& name) const;
@@ -98,6 +111,9 @@ class Transaction {
   /// rows and definition. That is no conflict for a transaction with a pinned snapshot.
   void update_indexes(TableVersion version, const TableEntry& entry);
   void drop_table(TableId table);
+  /// Replaces the change that `commit` applies first, and whose locks are thus never held during a
+  /// wait for the client. `change` may be empty.
+  void set_deferred_change(DeferredChange change) { deferred_change_ = std::move(change); }
 
   InsertBuffer& get_insert_buffer() { return insert_buffer_; }
   WriterServices get_writer_services() {
@@ -109,8 +125,9 @@ class Transaction {
   /// Makes the rows of a partition garbage.
   void discard_content(const ContentView& content);
 
-  /// A locked table can include changes that are not yet committed. Await this before telling the
-  /// client anything that depends on a table's rows. Errors: kSerializationFailure; kQueryCanceled.
+  /// A locked table can include rows, but no definition, that are not yet committed. Await this
+  /// before telling the client anything that depends on a table's rows.
+  /// Errors: kSerializationFailure; kQueryCanceled; kLockNotAvailable.
   Task<Status> wait_for_predecessors();
 
   /// The insert buffer must be empty.
@@ -120,15 +137,18 @@ class Transaction {
   /// between statements, and while no savepoint or cursor can read an earlier version of a table.
   void release_replaced_objects();
 
-  /// Returns nothing if nothing changed. Errors: kSerializationFailure; kCommitOutcomeUnknown;
-  /// kQueryCanceled, but only until the commit is proposed to the log.
-  Task<Result<std::optional<Lsn>>> commit();
+  /// Returns nothing if nothing changed. `check_client`, unless empty, can fail the commit directly
+  /// before its proposal. Errors: kSerializationFailure; kCommitOutcomeUnknown; kQueryCanceled and
+  /// kLockNotAvailable, but only until the commit is proposed to the log.
+  Task<Result<std::optional<Lsn>>> commit(std::function<Status()> check_client);
+  Task<Result<std::optional<Lsn>>> commit() { return commit(nullptr); }
 
  private:
   Transaction(TransactionManager& manager, std::shared_ptr<TransactionTicket> ticket,
               std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
               const Interruption& interruption);
 
+  Deadline make_lock_deadline() const;
   Task<Status> acquire_lock(const QualifiedName& name, LockMode mode);
   Task<Status> lock_name(const QualifiedName& name);
   void release_locks(std::set<QualifiedName>& names);
@@ -140,6 +160,7 @@ class Transaction {
   Result<AsyncValue<Result<Lsn>>> propose_changes(std::vector<TableChange> changes);
 
   TransactionManager& manager_;
+  const Lsn begin_lsn_;
   std::shared_ptr<Uploader> uploader_;
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
   const Interruption& interruption_;
@@ -150,6 +171,7 @@ class Transaction {
   /// The names of the tables in `tables_`, and of their indexes.
   std::map<QualifiedName, TableId> names_;
   std::vector<AsyncValue<Result<Lsn>>> predecessors_;
+  DeferredChange deferred_change_;
   RewriteThrottle throttle_;
   InsertBuffer insert_buffer_{*this};
 };

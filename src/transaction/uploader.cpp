@@ -45,6 +45,7 @@ Task<Result<ObjectReference>> Uploader::add_object(ObjectKind kind, std::string 
     CO_RETURN_IF_ERROR(co_await wait_interruptibly(*progress, interruption_));
   }
   CO_RETURN_IF_ERROR(status_);
+  CO_RETURN_IF_ERROR(interruption_.check());
   ticket_->has_objects = true;
   const ObjectId id{ticket_->id, static_cast<std::uint32_t>(objects_.size()), kind};
   const StoredObject object = make_stored_object(id, std::move(bytes));

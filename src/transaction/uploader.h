@@ -26,7 +26,7 @@ class Uploader final : public ObjectSink, public std::enable_shared_from_this<Up
     std::size_t garbage_count = 0;
   };
 
-  /// `interruption` must outlive the last call of `add_object`, whose wait it ends.
+  /// `interruption` must outlive the last call of `add_object`, which it makes fail.
   Uploader(ObjectCache& cache, ObjectWriter& writer, std::shared_ptr<TransactionTicket> ticket,
            const Interruption& interruption)
       : cache_(cache), ticket_(std::move(ticket)), writer_(writer), interruption_(interruption) {}

@@ -6,7 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from psycopg.conninfo import make_conninfo
 from psycopg.pq import DiagnosticField
+from support import raw_client
 from support.protocol_messages import (
     SYNC,
     RawClient,
@@ -181,6 +183,62 @@ def test_waiting_statement_does_not_act_as_a_recreated_user(cluster, scenario, s
         scenario.run_as_admin("COMMIT")
         with expect_error("28000"):
             blocked.result()
+
+
+@pytest.mark.parametrize(
+    ("statement", "sqlstate"),
+    [
+        ("ALTER TABLE {table} RENAME TO {table}_new", "40001"),
+        ("CREATE TABLE {table}_new (id int)", "42501"),
+    ],
+)
+def test_statement_is_authorized_after_its_wait_for_a_new_name(
+    cluster, scenario, statement, sqlstate
+):
+    scenario.run_as_admin("ALTER USER {user} SUPERUSER")
+    user = scenario.connect_user()
+    with ThreadPoolExecutor() as executor, cluster.connect() as holder:
+        holder.execute(scenario.format_sql("BEGIN; CREATE TABLE {table}_new (id int)"))
+        blocked = start_blocked_statement(cluster, executor, user, scenario.format_sql(statement))
+        scenario.run_as_admin("ALTER USER {user} NOSUPERUSER")
+        holder.execute("ROLLBACK")
+        with expect_error(sqlstate):
+            blocked.result()
+
+
+@pytest.mark.parametrize(
+    ("change", "sqlstate"), [("ALTER USER {user} NOLOGIN", "00000"), (RECREATION, "28000")]
+)
+def test_open_password_change_does_not_block_administration(cluster, scenario, change, sqlstate):
+    user = scenario.connect_user()
+    user.execute(scenario.format_sql("BEGIN; ALTER USER {user} PASSWORD 'chosen'"))
+    scenario.run_as_admin(f"SET lock_timeout = '5s'; {change}")
+    assert scenario.get_sqlstate(user, "COMMIT") == sqlstate
+    with pytest.raises(psycopg.OperationalError):
+        cluster.connect(user=scenario.names["user"], password="chosen")
+
+
+def test_own_password_change_follows_savepoints(cluster, scenario):
+    sql = """BEGIN; ALTER USER {user} PASSWORD 'kept'; SAVEPOINT s;
+        ALTER USER {user} PASSWORD 'undone'; ROLLBACK TO s; COMMIT"""
+    scenario.connect_user().execute(scenario.format_sql(sql))
+    cluster.connect(user=scenario.names["user"], password="kept").close()
+
+
+@pytest.mark.parametrize("attribute", ["NOLOGIN", "PASSWORD 'other'"])
+def test_login_fails_if_its_user_changes_during_the_exchange(
+    cluster, scenario, monkeypatch, attribute
+):
+    compute_proof = raw_client.compute_proof
+
+    def change_user_and_compute_proof(*arguments):
+        scenario.run_as_admin(f"ALTER USER {{user}} {attribute}")
+        return compute_proof(*arguments)
+
+    monkeypatch.setattr(raw_client, "compute_proof", change_user_and_compute_proof)
+    dsn = make_conninfo(cluster.dsns["candidate-1"], user=scenario.names["user"], password="secret")
+    with pytest.raises(AssertionError, match="C28000"):
+        raw_client.open_session(dsn)
 
 
 def test_revocation_on_all_tables_does_not_skip_a_table_newer_than_the_snapshot(cluster, scenario):

@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "common/concurrency.h"
 #include "common/scram.h"
@@ -19,26 +21,16 @@ std::unexpected<Error> make_undefined_user_error(std::string_view name) {
   return make_error(ErrorCode::kUndefinedObject, "role \"{}\" does not exist", name);
 }
 
-/// Returns the users and schemas for a change. Errors: kInvalidAuthorization if the session's
-/// user was dropped during the wait for the lock.
-Task<Result<SystemDefinition>> lock_as_session_user(Environment& environment) {
-  CO_ASSIGN_OR_RETURN(SystemDefinition system,
-                      co_await lock_system_definition(environment.get_transaction()));
-  const SessionAuthorization& session_user = *environment.context.authorization;
-  const UserDefinition* user = system.find_user(session_user.identity.user);
-  if (user && user->id == session_user.user_id) co_return system;
-  co_return make_error(ErrorCode::kInvalidAuthorization, "role \"{}\" does not exist",
-                       session_user.identity.user);
-}
-
-/// Like `lock_as_session_user`, for a change that only a superuser may make.
+/// Returns the users and schemas for a change that only a superuser may make.
+/// Errors: kInvalidAuthorization if the session's user was dropped during the wait for the lock.
 Task<Result<SystemDefinition>> lock_as_superuser(Environment& environment,
                                                  std::string_view action) {
-  const SessionAuthorization& session_user = *environment.context.authorization;
-  if (session_user.is_superuser) {
-    CO_ASSIGN_OR_RETURN(SystemDefinition system, co_await lock_as_session_user(environment));
+  if (environment.context.authorization->is_superuser) {
+    CO_ASSIGN_OR_RETURN(SystemDefinition system,
+                        co_await lock_system_definition(environment.get_transaction()));
+    CO_RETURN_IF_ERROR(co_await wait_for_predecessors(environment.context));
     // The attribute may have been revoked during the wait.
-    if (system.find_user(session_user.identity.user)->is_superuser) co_return system;
+    if (environment.context.authorization->is_superuser) co_return system;
   }
   co_return make_error(ErrorCode::kInsufficientPrivilege, "must be superuser to {}", action);
 }
@@ -53,9 +45,7 @@ Task<Result<SystemDefinition>> lock_for_drop(Environment& environment, std::stri
     for (const std::string& name : names)
       CO_RETURN_IF_ERROR(co_await lock_name(context, name, LockMode::kExclusive));
   }
-  CO_ASSIGN_OR_RETURN(SystemDefinition system, co_await lock_as_superuser(environment, action));
-  context.snapshot = context.catalog->get_snapshot();
-  co_return system;
+  co_return co_await lock_as_superuser(environment, action);
 }
 
 std::vector<TableName> list_schema_tables(const StatementContext& context,
@@ -82,6 +72,25 @@ Task<Status> drop_schema_tables(Environment& environment, const std::string& sch
   }
 }
 
+/// Adds every table that `schema` has after the last wait to `tables`.
+Task<Status> lock_schema_tables(StatementContext& context, const std::string& schema,
+                                std::map<TableId, TableState>& tables) {
+  // Tables can be created, dropped and renamed during each wait.
+  while (true) {
+    if (!context.authorization->system->schemas.contains(schema))
+      co_return make_undefined_schema_error(schema);
+    std::vector<TableName> names = list_schema_tables(context, schema);
+    std::erase_if(names, [&](const TableName& name) {
+      return tables.contains(find_table(context, name)->id);
+    });
+    if (names.empty()) co_return Status();
+    for (const TableName& name : names) {
+      CO_ASSIGN_OR_RETURN(const auto table, co_await lock_relation(context, name, kOwnership));
+      if (table) tables.emplace(table->entry.id, *table);
+    }
+  }
+}
+
 Task<Status> check_table_independent(const StatementContext& context, const TableEntry& entry,
                                      UserId user, std::string_view user_name) {
   CO_ASSIGN_OR_RETURN(const auto table, co_await load_version(context, entry));
@@ -105,6 +114,38 @@ Status apply_attributes(const DefineUser& statement, UserDefinition& user) {
   user.is_superuser = statement.is_superuser.value_or(user.is_superuser);
   user.can_login = statement.can_login.value_or(user.can_login);
   return {};
+}
+
+/// Leaves the I/O thread, because deriving the verifier of a password takes milliseconds.
+Task<Status> compute_attributes(Environment& environment, const DefineUser& statement,
+                                UserDefinition& user) {
+  const Runtime& runtime = environment.get_transaction().get_writer_services().runtime;
+  const auto apply = [&] { return apply_attributes(statement, user); };
+  co_return co_await run_on(runtime.get_compute_executor(), apply);
+}
+
+/// Gives the user `name` with the ID of `changed` the verifier of `changed`.
+Task<Status> store_password(std::string name, UserDefinition changed, Transaction& transaction) {
+  CO_ASSIGN_OR_RETURN(SystemDefinition system, co_await lock_system_definition(transaction));
+  CO_RETURN_IF_ERROR(co_await transaction.wait_for_predecessors());
+  const auto user = system.users.find(name);
+  if (user == system.users.end() || user->second.id != changed.id)
+    co_return make_error(ErrorCode::kInvalidAuthorization, "role \"{}\" does not exist", name);
+  user->second.scram_verifier = std::move(changed.scram_verifier);
+  co_return co_await store_system_definition(transaction, system);
+}
+
+/// One lock covers all users and schemas. An ordinary user takes it only in its commit, and so
+/// cannot block their administration with an open transaction.
+Task<Status> defer_password_change(Environment& environment, const DefineUser& statement) {
+  const SessionAuthorization& session_user = *environment.context.authorization;
+  UserDefinition user{session_user.user_id};
+  CO_RETURN_IF_ERROR(co_await compute_attributes(environment, statement, user));
+  if (statement.password) {
+    environment.get_transaction().set_deferred_change(
+        std::bind_front(store_password, session_user.identity.user, std::move(user)));
+  }
+  co_return Status();
 }
 
 Status add_user(SystemDefinition& system, const std::string& name) {
@@ -142,15 +183,15 @@ Task<Status> change_schema_privileges(Environment& environment, const ChangePriv
 
 Task<Status> change_table_privileges(Environment& environment, const ChangePrivileges& statement,
                                      const std::vector<UserId>& grantees) {
-  std::vector<TableName> names = statement.tables;
-  for (const std::string& schema : statement.schemas) {
-    if (!environment.context.authorization->system->schemas.contains(schema))
-      co_return make_undefined_schema_error(schema);
-    std::ranges::move(list_schema_tables(environment.context, schema), std::back_inserter(names));
-  }
-  for (const TableName& name : names) {
+  std::map<TableId, TableState> tables;
+  for (const std::string& schema : statement.schemas)
+    CO_RETURN_IF_ERROR(co_await lock_schema_tables(environment.context, schema, tables));
+  for (const TableName& name : statement.tables) {
     CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_table(name));
-    TableEditor editor(environment.get_transaction(), *table);
+    tables.emplace(table->entry.id, *table);
+  }
+  for (const TableState& table : tables | std::views::values) {
+    TableEditor editor(environment.get_transaction(), table);
     for (const UserId grantee : grantees) {
       editor.set_privileges(grantee,
                             statement.privileges == 0 ? kAllPrivileges : statement.privileges,
@@ -211,15 +252,16 @@ Task<Status> execute(Environment& environment, const DropSchema& statement) {
 }
 
 Task<Status> execute(Environment& environment, const DefineUser& statement) {
-  const std::string& session_user = environment.context.authorization->identity.user;
+  const std::string session_user = environment.context.authorization->identity.user;
   const std::string& name = statement.name.empty() ? session_user : statement.name;
   const bool is_own_role = !statement.is_new && name == session_user;
   const bool changes_only_own_password =
       is_own_role && !statement.is_superuser && !statement.can_login;
-  Task<Result<SystemDefinition>> locking =
-      changes_only_own_password ? lock_as_session_user(environment)
-                                : lock_as_superuser(environment, "create or alter a role");
-  CO_ASSIGN_OR_RETURN(SystemDefinition system, co_await std::move(locking));
+  if (changes_only_own_password && !environment.context.authorization->is_superuser)
+    co_return co_await defer_password_change(environment, statement);
+  CO_ASSIGN_OR_RETURN(SystemDefinition system,
+                      co_await lock_as_superuser(environment, "create or alter a role"));
+  if (is_own_role && statement.password) environment.get_transaction().set_deferred_change(nullptr);
   // This keeps at least one superuser who can log in.
   if (is_own_role && (statement.is_superuser == false || statement.can_login == false)) {
     co_return make_error(ErrorCode::kInsufficientPrivilege,
@@ -228,10 +270,7 @@ Task<Status> execute(Environment& environment, const DefineUser& statement) {
   if (statement.is_new) CO_RETURN_IF_ERROR(add_user(system, name));
   const auto user = system.users.find(name);
   if (user == system.users.end()) co_return make_undefined_user_error(name);
-  // Deriving the verifier of a password takes milliseconds.
-  const Runtime& runtime = environment.get_transaction().get_writer_services().runtime;
-  const auto apply = [&] { return apply_attributes(statement, user->second); };
-  CO_RETURN_IF_ERROR(co_await run_on(runtime.get_compute_executor(), apply));
+  CO_RETURN_IF_ERROR(co_await compute_attributes(environment, statement, user->second));
   co_return co_await store_system_definition(environment.get_transaction(), system);
 }
 

@@ -1,5 +1,6 @@
 #include "sql/ddl/ddl_execution.h"
 
+#include "sql/query/authorization.h"
 #include "sql/query/privileges.h"
 #include "sql/query/table_locking.h"
 
@@ -23,8 +24,20 @@ Task<Result<std::optional<TableState>>> Environment::lock_owned_table(const Tabl
 }
 
 Task<Status> execute_statement(Environment& environment, const Statement& statement) {
-  return std::visit([&](const auto& alternative) { return execute(environment, alternative); },
-                    statement);
+  StatementContext& context = environment.context;
+  const bool was_superuser = context.authorization->is_superuser;
+  const auto start_execution = [&](const auto& alternative) {
+    return execute(environment, alternative);
+  };
+  CO_RETURN_IF_ERROR(co_await std::visit(start_execution, statement));
+  // A statement with several locks has checked some privileges before its last wait.
+  CO_RETURN_IF_ERROR(co_await renew_context(context));
+  if (was_superuser && !context.authorization->is_superuser) {
+    co_return make_error(ErrorCode::kSerializationFailure,
+                         "role \"{}\" lost SUPERUSER during the statement; retry the transaction",
+                         context.authorization->identity.user);
+  }
+  co_return context.check_interrupts();
 }
 
 }  // namespace fenceline::ddl

@@ -1,4 +1,5 @@
 #include "sql/ddl/ddl_execution.h"
+#include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
 #include "sql/query/system_definition.h"
@@ -117,6 +118,9 @@ Task<Status> execute(Environment& environment, const CreateTable& statement) {
   }
   for (const std::vector<std::string>& columns : keys.indexes)
     CO_RETURN_IF_ERROR(co_await editor.add_index("", columns));
+  // CREATE may have been revoked during the waits for the names.
+  CO_RETURN_IF_ERROR(co_await renew_context(context));
+  CO_RETURN_IF_ERROR(check_creator(*context.authorization, name.schema));
   editor.finish();
   co_return Status();
 }

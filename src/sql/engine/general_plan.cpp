@@ -136,7 +136,7 @@ GeneralPlan::GeneralPlan(EngineServices services, DuckDbInstance& duckdb,
   statement_.duckdb_sql.insert(
       0, statement_.explain_mode == ExplainMode::kAnalyze ? "EXPLAIN ANALYZE " : "EXPLAIN ");
   statement_.result_columns = {{"QUERY PLAN", kTextType}};
-  relations_.write_target.reset();
+  if (statement_.explain_mode != ExplainMode::kAnalyze) relations_.write_target.reset();
 }
 
 const TableDependency* GeneralPlan::get_write_target() const {

@@ -4,6 +4,7 @@
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
 #include "sql/query/system_table.h"
+#include "transaction/transaction.h"
 
 namespace fenceline {
 
@@ -26,6 +27,7 @@ Task<Status> update_authorization(StatementContext& context, const SessionIdenti
 
 Task<Status> renew_context(StatementContext& context) {
   std::shared_ptr<const CatalogSnapshot> snapshot = context.catalog->get_snapshot();
+  if (context.transaction) CO_RETURN_IF_ERROR(context.transaction->check_locks());
   if (snapshot.get() == &context.get_newest_snapshot()) co_return Status();
   (context.latest_snapshot ? context.latest_snapshot : context.snapshot) = std::move(snapshot);
   co_return co_await update_authorization(context, context.authorization->identity);

@@ -16,7 +16,8 @@ namespace fenceline {
 Task<Status> update_authorization(StatementContext& context, const SessionIdentity& identity);
 
 /// Advances `context` to the server's newest position, except for the snapshot of REPEATABLE READ.
-/// Invalidates references into `context.authorization`. Errors: as for `update_authorization`.
+/// Invalidates references into `context.authorization`. Errors: as for `update_authorization`
+/// and `Transaction::check_locks`.
 Task<Status> renew_context(StatementContext& context);
 
 /// Fails if `name` has another relation or definition in `context.latest_snapshot`, which is not

@@ -42,6 +42,11 @@ const TableEntry* find_relation(const StatementContext& context, const TableName
   return nullptr;
 }
 
+bool resolves_to_table(const StatementContext& context, const TableName& name, TableId table) {
+  const TableEntry* entry = find_relation(context, name);
+  return entry != nullptr && entry->id == table;
+}
+
 const TableEntry* find_table(const StatementContext& context, const TableName& name) {
   const TableEntry* entry = find_relation(context, name);
   return entry && entry->name.name == name.name ? entry : nullptr;

@@ -22,6 +22,7 @@ std::vector<std::string> get_search_schemas(const StatementContext& context);
 
 /// Returns the table that has `name` or has an index of that name, or null.
 const TableEntry* find_relation(const StatementContext& context, const TableName& name);
+bool resolves_to_table(const StatementContext& context, const TableName& name, TableId table);
 /// Returns null if no stored table has that name.
 const TableEntry* find_table(const StatementContext& context, const TableName& name);
 /// Errors: kUndefinedTable.

@@ -41,7 +41,7 @@ Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context,
   };
   if (context.latest_snapshot)
     CO_RETURN_IF_ERROR(co_await check_definition_current(context, name, privileges));
-  // The table can be dropped or renamed during the wait, which may uncover another one.
+  // During the wait, the table can be dropped or renamed, or another one can shadow it.
   while (const TableEntry* entry = find_relation(context, name)) {
     CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
     CO_RETURN_IF_ERROR(check_access(*entry, *version));
@@ -50,6 +50,7 @@ Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context,
         std::optional<TableState> table,
         co_await wait_and_renew(context, context.transaction->lock_relation(full_name)));
     if (table) {
+      if (!resolves_to_table(context, name, table->entry.id)) continue;
       CO_RETURN_IF_ERROR(check_access(table->entry, *table->version));
       co_return table;
     }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/query/query_plan.h"
+#include "sql/session/query_classification.h"
 
 namespace fenceline {
 
@@ -16,8 +17,13 @@ struct SessionState;
 class PlannedQuery {
  public:
   /// Parameter types that are kUnknown or missing are inferred by the first plan.
-  PlannedQuery(std::string sql, std::vector<DataType> parameter_types)
-      : sql_(std::move(sql)), parameter_types_(std::move(parameter_types)) {}
+  PlannedQuery(std::string sql, std::vector<DataType> parameter_types, SnapshotUse snapshot_use)
+      : sql_(std::move(sql)),
+        parameter_types_(std::move(parameter_types)),
+        snapshot_use_(snapshot_use) {}
+
+  const std::string& get_sql() const { return sql_; }
+  SnapshotUse get_snapshot_use() const { return snapshot_use_; }
 
   /// True if an earlier `update_plan` has done the work for `context`. This is the fast path.
   bool is_current(const StatementContext& context) const;
@@ -39,6 +45,7 @@ class PlannedQuery {
 
   std::string sql_;
   std::vector<DataType> parameter_types_;
+  SnapshotUse snapshot_use_;
   std::shared_ptr<QueryPlan> plan_;
   std::size_t plan_count_ = 0;
   /// The settings with which `plan_` was made.

@@ -19,6 +19,8 @@ struct PreparedStatement {
   std::vector<ResultColumn> result_columns;
   /// What the session executes. Null for an empty statement.
   std::shared_ptr<StatementBody> body;
+  /// Drivers and scripts send it after a commit, and would take its refusal for that of the commit.
+  bool is_allowed_in_shutdown = false;
 };
 
 }  // namespace fenceline

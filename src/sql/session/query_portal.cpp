@@ -4,6 +4,7 @@
 #include <array>
 
 #include "sql/query/authorization.h"
+#include "sql/query/name_resolution.h"
 #include "sql/query/table_locking.h"
 #include "sql/session/session_state.h"
 
@@ -21,7 +22,7 @@ std::string_view get_command_name(QueryKind kind) {
 Task<Result<std::shared_ptr<QueryPortal>>> QueryPortal::bind(SessionState& session,
                                                              std::shared_ptr<PlannedQuery> query,
                                                              std::vector<Value> parameters) {
-  CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());
+  CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context(query.get()));
   if (!query->is_current(context))
     CO_RETURN_IF_ERROR(co_await query->update_plan(session, context));
   auto portal = std::make_shared<QueryPortal>(session, std::move(query), std::move(context),
@@ -85,6 +86,22 @@ Task<Status> QueryPortal::start_read_of_own_changes() {
   co_return Status();
 }
 
+Task<Status> QueryPortal::lock_write_target() {
+  const TableDependency& target = *plan_->get_write_target();
+  // A statement that returns no rows and reads no other table can share a log slot with the
+  // uncommitted change that it builds on. Two names of one table can diverge during a wait.
+  const auto is_target = [&](const TableDependency& table) { return table.name == target.name; };
+  const bool may_share_slot = get_result_columns().empty() &&
+                              std::ranges::all_of(plan_->get_table_dependencies(), is_target);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const TableState table,
+                        co_await lock_table(context_, target.name, target.privileges));
+    if (may_share_slot) co_return Status();
+    CO_RETURN_IF_ERROR(co_await wait_for_predecessors(context_));
+    if (resolves_to_table(context_, target.name, table.entry.id)) co_return Status();
+  }
+}
+
 Task<Status> QueryPortal::execute_write() {
   has_started_ = true;
   const QueryKind kind = plan_->get_kind();
@@ -93,15 +110,7 @@ Task<Status> QueryPortal::execute_write() {
                                                                    : get_command_name(kind)));
   context_.transaction = writer_.get();
   if (!plan_->is_blind_insert()) CO_RETURN_IF_ERROR(co_await session_.transaction.flush_inserts());
-  const TableDependency& target = *plan_->get_write_target();
-  CO_RETURN_IF_ERROR(co_await lock_table(context_, target.name, target.privileges));
-  // A statement that returns no rows and reads no other table can share a log slot with the
-  // uncommitted change that it builds on.
-  const auto is_other_table = [&](const TableDependency& table) { return table.id != target.id; };
-  if (!get_result_columns().empty() ||
-      std::ranges::any_of(plan_->get_table_dependencies(), is_other_table)) {
-    CO_RETURN_IF_ERROR(co_await wait_for_predecessors(context_));
-  }
+  CO_RETURN_IF_ERROR(co_await lock_write_target());
   CO_RETURN_IF_ERROR(co_await update_plan());
   {
     const StatementMemory::ActiveScope activity(memory_);

@@ -31,6 +31,8 @@ class QueryPortal final : public SessionPortal {
 
  private:
   Task<Status> start_read_of_own_changes();
+  /// Afterwards, the target's name resolves to a locked table in the snapshot of `context_`.
+  Task<Status> lock_write_target();
   Task<Status> execute_write();
   /// Starts the plan, and fetches its first rows.
   Task<Status> run_attempt();

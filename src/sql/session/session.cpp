@@ -1,5 +1,7 @@
 #include "sql/session/session.h"
 
+#include <absl/strings/match.h>
+
 #include "sql/session/session_state.h"
 #include "sql/session/statement_binding.h"
 
@@ -16,7 +18,14 @@ Session::~Session() = default;
 const std::shared_ptr<MemoryAccount>& Session::get_memory_account() const { return state_->memory; }
 
 Status Session::set_parameter(std::string_view name, std::string_view value) {
+  RETURN_IF_ERROR(validate_text(name));
+  // application_name replaces every byte that is not ASCII.
+  if (!absl::EqualsIgnoreCase(name, "application_name")) RETURN_IF_ERROR(validate_text(value));
   return state_->settings.set_initial(name, value);
+}
+
+void Session::set_client_check(std::function<Status()> check) {
+  state_->transaction.set_client_check(std::move(check));
 }
 
 std::vector<ParameterChange> Session::take_parameter_changes() {
@@ -50,17 +59,24 @@ TransactionStatus Session::get_transaction_status() const {
   return state_->transaction.get_status();
 }
 
-Status Session::check_not_failed() const { return state_->transaction.check_not_failed(); }
-
 Deadline Session::get_idle_deadline() const {
   const auto timeout = state_->settings.get_current()->idle_in_transaction_timeout;
-  if (timeout.count() == 0 || get_transaction_status() == TransactionStatus::kIdle)
-    return kNoDeadline;
+  if (timeout.count() == 0 || !state_->transaction.is_open()) return kNoDeadline;
   return make_deadline(timeout);
 }
 
 Deadline Session::get_statement_deadline() const {
   return state_->activity.get_interruption()->deadline;
+}
+
+Deadline Session::get_reply_deadline() const {
+  const auto timeout = state_->settings.get_current()->statement_timeout;
+  if (timeout.count() == 0 || !state_->transaction.is_open()) return get_idle_deadline();
+  return std::min(get_idle_deadline(), make_deadline(timeout));
+}
+
+const Interruption& Session::get_interruption() const {
+  return *state_->activity.get_interruption();
 }
 
 void Session::cancel() { state_->activity.get_interruption()->is_canceled = true; }
@@ -74,6 +90,12 @@ Task<Result<std::shared_ptr<const PreparedStatement>>> Session::prepare(
     std::string_view sql, std::vector<DataType> parameter_types) {
   state_->start_statement();
   return prepare_statement(*state_, sql, std::move(parameter_types));
+}
+
+Task<Result<std::vector<ResultColumn>>> Session::describe_result(
+    std::shared_ptr<const PreparedStatement> statement) {
+  state_->start_statement();
+  return describe_statement(*state_, std::move(statement));
 }
 
 Task<Result<std::shared_ptr<Portal>>> Session::bind(
@@ -106,6 +128,10 @@ Result<std::shared_ptr<Portal>> Session::find_portal(std::string_view name) cons
 
 void Session::close_portal(std::string_view name) {
   state_->transaction.get_portals().remove(name);
+}
+
+void Session::set_implicit_block(bool is_implicit_block) {
+  state_->is_implicit_block = is_implicit_block;
 }
 
 void Session::pause_statement() { state_->activity.finish(); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -43,18 +44,22 @@ class Session {
   /// Sets a start-up parameter, which RESET restores.
   [[nodiscard]] Status set_parameter(std::string_view name, std::string_view value);
 
+  /// A commit calls `check` last before its proposal, with all its locks, and fails if that does.
+  void set_client_check(std::function<Status()> check);
+
   /// Returns the ParameterStatus messages to send before ReadyForQuery: all at the first call.
   std::vector<ParameterChange> take_parameter_changes();
   std::vector<Notice> take_notices();
   /// Valid until the next statement.
   const FormatOptions& get_format_options() const;
   TransactionStatus get_transaction_status() const;
-  /// Errors: kInFailedTransaction.
-  [[nodiscard]] Status check_not_failed() const;
   /// When to end a connection that stays idle from now on (idle_in_transaction_session_timeout).
   Deadline get_idle_deadline() const;
   /// When statement_timeout ends the statement in progress.
   Deadline get_statement_deadline() const;
+  /// When the timeouts end an open transaction whose client does not read its replies from now on.
+  Deadline get_reply_deadline() const;
+  const Interruption& get_interruption() const;
 
   /// Cancels the statement in progress, if there is one. Thread-safe.
   void cancel();
@@ -66,6 +71,10 @@ class Session {
   /// Results are cached by text, so a repeated statement is not planned again.
   Task<Result<std::shared_ptr<const PreparedStatement>>> prepare(
       std::string_view sql, std::vector<DataType> parameter_types);
+
+  /// Returns the columns that `statement` would have if it were bound now.
+  Task<Result<std::vector<ResultColumn>>> describe_result(
+      std::shared_ptr<const PreparedStatement> statement);
 
   /// Waits for fenceline.min_lsn and pins the snapshot of a read. `parameters` have the types of
   /// `statement->parameter_types`.
@@ -86,6 +95,8 @@ class Session {
   [[nodiscard]] Result<std::shared_ptr<Portal>> find_portal(std::string_view name) const;
   void close_portal(std::string_view name);
 
+  /// Set for a Query message with several statements, in which DECLARE needs no BEGIN.
+  void set_implicit_block(bool is_implicit_block);
   /// Stops statement_timeout while the server waits for the next message of the client.
   void pause_statement();
   /// Commits, unless a transaction block is open. Call it at Sync, after an error too. The timeout

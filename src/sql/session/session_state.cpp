@@ -49,34 +49,41 @@ void SessionState::update_server_values() {
 }
 
 bool SessionState::needs_latest_lsn() const {
-  if (transaction.get_pinned_snapshot()) return false;
   const SessionSettings& current = *settings.get_current();
+  if (transaction.get_pinned_snapshot())
+    return current.read_consistency == ReadConsistency::kLatest &&
+           !transaction.is_snapshot_latest();
   // A primary reads the log too: its lease proves nothing if a monotonic clock jumped or stopped.
   return current.read_consistency == ReadConsistency::kLatest ||
          (current.is_hot_standby && was_primary_);
 }
 
+bool SessionState::lacks_required_lsn() const {
+  if (needs_latest_lsn()) return true;
+  const Lsn min_lsn = settings.get_current()->min_lsn;
+  const CatalogSnapshot* pinned = transaction.get_pinned_snapshot();
+  return min_lsn != Lsn() &&
+         min_lsn > (pinned ? pinned->get_lsn() : services.catalog.get_snapshot()->get_lsn());
+}
+
 Task<Status> SessionState::wait_for_required_lsn() {
   const SettingsState::Pointer current = settings.get_current();
   Lsn required_lsn = current->min_lsn;
-  if (const CatalogSnapshot* pinned = transaction.get_pinned_snapshot()) {
-    co_return make_error(
-        ErrorCode::kSerializationFailure,
-        "fenceline.min_lsn={} is after the transaction's snapshot at lsn={}; retry the transaction",
-        required_lsn, pinned->get_lsn());
-  }
+  transaction.release_unread_snapshot();
   const Interruption& interruption = *activity.get_interruption();
   const Deadline deadline = make_deadline(current->replay_timeout);
   if (needs_latest_lsn()) {
-    const Result<Lsn> latest_lsn =
-        co_await run_interruptibly(services.replication.fetch_latest_lsn(deadline), interruption);
-    if (!latest_lsn) {
-      CO_RETURN_IF_ERROR(interruption.check());
-      co_return make_error(ErrorCode::kSerializationFailure,
-                           "cannot obtain the latest position: {}; retry the query",
-                           latest_lsn.error().message);
-    }
-    required_lsn = std::max(required_lsn, *latest_lsn);
+    CO_ASSIGN_OR_RETURN(const Lsn latest_lsn, co_await transaction.fetch_latest_lsn(deadline));
+    required_lsn = std::max(required_lsn, latest_lsn);
+  }
+  if (const CatalogSnapshot* pinned = transaction.get_pinned_snapshot();
+      pinned != nullptr && pinned->get_lsn() < required_lsn) {
+    co_return make_error(
+        ErrorCode::kSerializationFailure,
+        "{} requires lsn={}, which is after the transaction's snapshot at lsn={}; "
+        "retry the transaction, and set it before the first query",
+        required_lsn == current->min_lsn ? "fenceline.min_lsn" : "fenceline.read_consistency",
+        required_lsn, pinned->get_lsn());
   }
   do {
     const Deadline check_time = std::min(deadline, get_next_check_time(interruption));
@@ -90,21 +97,32 @@ Task<Status> SessionState::wait_for_required_lsn() {
       required_lsn, services.catalog.get_snapshot()->get_lsn(), current->replay_timeout.count());
 }
 
-Task<Result<StatementContext>> SessionState::make_context() {
-  const Lsn min_lsn = settings.get_current()->min_lsn;
-  const CatalogSnapshot* pinned = transaction.get_pinned_snapshot();
-  const bool is_behind =
-      min_lsn != Lsn() &&
-      min_lsn > (pinned ? pinned->get_lsn() : services.catalog.get_snapshot()->get_lsn());
-  if (is_behind || needs_latest_lsn()) CO_RETURN_IF_ERROR(co_await wait_for_required_lsn());
-  if (!services.replication.check_staleness()) {
-    CO_RETURN_IF_ERROR(co_await run_interruptibly(services.replication.wait_for_confirmation(),
-                                                  *activity.get_interruption()));
+Task<Status> SessionState::wait_for_freshness() {
+  if (lacks_required_lsn()) CO_RETURN_IF_ERROR(co_await wait_for_required_lsn());
+  if (services.replication.check_staleness()) co_return Status();
+  co_return co_await run_interruptibly(services.replication.wait_for_confirmation(),
+                                       *activity.get_interruption());
+}
+
+Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* query) {
+  const SnapshotUse use = query ? query->get_snapshot_use() : SnapshotUse::kRead;
+  // A retryable error directly after COMMIT would make a script repeat its transaction.
+  const bool needs_snapshot = use != SnapshotUse::kCommitLsn || transaction.is_open();
+  if (needs_snapshot && (lacks_required_lsn() || !services.replication.check_staleness())) {
+    const Status status = co_await wait_for_freshness();
+    // Only kReadOnlyTransaction makes a client look for the new primary.
+    if (!status && status.error().code == ErrorCode::kSerializationFailure && query &&
+        has_write_keywords(query->get_sql())) {
+      CO_RETURN_IF_ERROR(transaction.check_writable("a write"));
+    }
+    CO_RETURN_IF_ERROR(status);
   }
 
   StatementContext context{.catalog = &services.catalog,
                            .system_cache = services.system_cache.get(),
-                           .snapshot = transaction.take_snapshot(),
+                           .snapshot = needs_snapshot
+                                           ? transaction.take_snapshot(use == SnapshotUse::kRead)
+                                           : services.catalog.get_snapshot(),
                            .transaction = transaction.find_writer(),
                            .settings = settings.get_current(),
                            .authorization = authorization_,
@@ -113,6 +131,7 @@ Task<Result<StatementContext>> SessionState::make_context() {
                            .statement_start_time = activity.get_start_time(),
                            .interruption = activity.get_interruption()};
   if (transaction.get_pinned_snapshot()) context.latest_snapshot = services.catalog.get_snapshot();
+  if (context.transaction) CO_RETURN_IF_ERROR(context.transaction->check_locks());
   const Lsn newest_lsn = context.get_newest_snapshot().get_lsn();
   if (context.transaction || authorization_lsn_ != newest_lsn) {
     CO_RETURN_IF_ERROR(co_await update_authorization(context, identity));

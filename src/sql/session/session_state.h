@@ -7,6 +7,7 @@
 #include "common/memory_account.h"
 #include "sql/dialect/statement_planner.h"
 #include "sql/session/named_objects.h"
+#include "sql/session/planned_query.h"
 #include "sql/session/session_transaction.h"
 #include "sql/session/settings_state.h"
 #include "sql/session/statement_activity.h"
@@ -24,8 +25,9 @@ struct SessionState {
   void update_server_values();
 
   /// Returns the context of a statement that reads from now on, after the wait that the settings
-  /// require. Errors: kSerializationFailure if this server does not catch up in time.
-  Task<Result<StatementContext>> make_context();
+  /// require. `query` is null for any other statement. Errors: kSerializationFailure if this server
+  /// does not catch up in time, or else kReadOnlyTransaction if it would refuse `query` anyway.
+  Task<Result<StatementContext>> make_context(const PlannedQuery* query = nullptr);
 
   /// Precedes each execution step of a portal, which an earlier exchange may have bound.
   void resume_statement() {
@@ -44,12 +46,17 @@ struct SessionState {
   StatementCache statement_cache;
   NamedObjects<const PreparedStatement> statements;
   std::vector<Notice> notices;
+  /// See `Session::set_implicit_block`.
+  bool is_implicit_block = false;
   /// After the members that its portals use until they are destroyed.
   SessionTransaction transaction;
 
  private:
   bool needs_latest_lsn() const;
+  bool lacks_required_lsn() const;
   Task<Status> wait_for_required_lsn();
+  /// Waits until the next snapshot satisfies the settings and `--max-staleness`.
+  Task<Status> wait_for_freshness();
 
   /// The client may have chosen this server as the primary, and then relies on current reads.
   bool was_primary_ = false;

@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "catalog/catalog.h"
+#include "common/interruptible_wait.h"
+#include "replication/replication_status.h"
 
 namespace fenceline {
 namespace {
@@ -41,15 +43,22 @@ void SessionTransaction::record_statement_start(absl::Time time) {
   if (!start_time_) start_time_ = time;
 }
 
-std::shared_ptr<const CatalogSnapshot> SessionTransaction::take_snapshot() {
+std::shared_ptr<const CatalogSnapshot> SessionTransaction::take_snapshot(bool is_read) {
   has_taken_snapshot_ = true;
-
+  has_read_snapshot_ |= is_read;
+  is_snapshot_latest_ |= settings_.get_current()->read_consistency == ReadConsistency::kLatest;
   if (pinned_snapshot_) return pinned_snapshot_;
   std::shared_ptr<const CatalogSnapshot> snapshot = services_.catalog.get_snapshot();
   if (settings_.get_current()->get_isolation_level() == IsolationLevel::kRepeatableRead) {
     pinned_snapshot_ = snapshot;
   }
   return snapshot;
+}
+
+void SessionTransaction::release_unread_snapshot() {
+  if (has_read_snapshot_) return;
+  pinned_snapshot_.reset();
+  is_snapshot_latest_ = false;
 }
 
 Status SessionTransaction::check_writable(std::string_view command) const {
@@ -102,16 +111,41 @@ Task<Status> SessionTransaction::flush_inserts() {
 }
 
 Task<Status> SessionTransaction::confirm_status(Status status) {
-  if (!status && writer_) CO_RETURN_IF_ERROR(co_await writer_->wait_for_predecessors());
+  // After a lock timeout, which reveals no rows, a second wait would double the timeout.
+  if (!status && writer_ && status.error().code != ErrorCode::kLockNotAvailable)
+    CO_RETURN_IF_ERROR(co_await writer_->wait_for_predecessors());
   co_return status;
+}
+
+Task<Result<Lsn>> SessionTransaction::commit_writer() {
+  release_replaced_objects();
+  Task<Result<std::optional<Lsn>>> commit = writer_->commit(check_client_);
+  CO_ASSIGN_OR_RETURN(const std::optional<Lsn> lsn, co_await std::move(commit));
+  if (lsn) co_return *lsn;
+  // No slot write has confirmed the locks. Without the lease, only the log shows a takeover.
+  if (services_.replication.get_role() != ServerRole::kPrimary) {
+    const Deadline deadline = make_deadline(settings_.get_current()->replay_timeout);
+    CO_RETURN_IF_ERROR(co_await fetch_latest_lsn(deadline));
+  }
+  CO_RETURN_IF_ERROR(writer_->check_locks());
+  co_return services_.catalog.get_snapshot()->get_lsn();
+}
+
+Task<Result<Lsn>> SessionTransaction::fetch_latest_lsn(Deadline deadline) const {
+  const Result<Lsn> lsn =
+      co_await run_interruptibly(services_.replication.fetch_latest_lsn(deadline), interruption_);
+  if (lsn) co_return lsn;
+  CO_RETURN_IF_ERROR(interruption_.check());
+  co_return make_error(ErrorCode::kSerializationFailure,
+                       "cannot obtain the latest position: {}; retry the query",
+                       lsn.error().message);
 }
 
 Task<Status> SessionTransaction::commit() {
   Status status;
   if (writer_) {
-    release_replaced_objects();
-    const Result<std::optional<Lsn>> lsn = co_await writer_->commit();
-    if (lsn) last_commit_lsn_ = lsn->value_or(last_commit_lsn_);
+    const Result<Lsn> lsn = co_await commit_writer();
+    if (lsn) last_commit_lsn_ = *lsn;
     if (!lsn) status = std::unexpected(lsn.error());
   }
   end(status.has_value());
@@ -204,7 +238,7 @@ void SessionTransaction::end(bool is_commit) {
   savepoint_memory_.shrink(0);
   discard_writer();
   pinned_snapshot_.reset();
-  has_taken_snapshot_ = false;
+  has_taken_snapshot_ = has_read_snapshot_ = is_snapshot_latest_ = false;
   start_time_.reset();
   status_ = TransactionStatus::kIdle;
 }

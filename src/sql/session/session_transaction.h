@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -25,6 +26,9 @@ class SessionTransaction {
                      const Interruption& interruption);
 
   TransactionStatus get_status() const { return status_; }
+  /// Whether a transaction block is open, or an implicit transaction has written.
+  bool is_open() const { return status_ != TransactionStatus::kIdle || writer_; }
+  bool has_savepoints() const { return !savepoints_.empty(); }
   /// Errors: kInFailedTransaction.
   [[nodiscard]] Status check_not_failed() const;
   /// Errors: kNoActiveTransaction, naming `command`, outside a transaction block.
@@ -35,9 +39,17 @@ class SessionTransaction {
   void record_statement_start(absl::Time time);
   absl::Time get_start_time() const { return start_time_.value_or(absl::Time()); }
 
+  /// See `ReplicationStatus::fetch_latest_lsn`. Errors: kSerializationFailure; kQueryCanceled.
+  Task<Result<Lsn>> fetch_latest_lsn(Deadline deadline) const;
+
   /// Returns the committed state for a statement that starts now, and pins it under REPEATABLE
-  /// READ.
-  std::shared_ptr<const CatalogSnapshot> take_snapshot();
+  /// READ. The caller has met fenceline.read_consistency. `is_read` is false if the statement's
+  /// result does not depend on the snapshot.
+  std::shared_ptr<const CatalogSnapshot> take_snapshot(bool is_read);
+  /// Lets the next statement pin a newer snapshot, unless a result depends on the pinned one.
+  void release_unread_snapshot();
+  /// Whether a statement has taken the pinned snapshot under fenceline.read_consistency = latest.
+  bool is_snapshot_latest() const { return is_snapshot_latest_; }
   bool has_taken_snapshot() const { return has_taken_snapshot_; }
   /// The committed state that a REPEATABLE READ transaction reads, or null.
   const CatalogSnapshot* get_pinned_snapshot() const { return pinned_snapshot_.get(); }
@@ -59,6 +71,8 @@ class SessionTransaction {
   /// Returns `status` of a write once the changes that it may depend on are committed.
   Task<Status> confirm_status(Status status);
 
+  /// See `Session::set_client_check`.
+  void set_client_check(std::function<Status()> check) { check_client_ = std::move(check); }
   void begin_block() { status_ = TransactionStatus::kInBlock; }
   /// Ends the transaction, after an error too.
   Task<Status> commit();
@@ -87,6 +101,8 @@ class SessionTransaction {
   };
 
   Result<std::vector<NamedSavepoint>::iterator> find_savepoint(std::string_view name);
+  /// Returns a position that includes the changes of `writer_`, and all that it has read.
+  Task<Result<Lsn>> commit_writer();
   void discard_writer();
   /// Called when a statement starts, which then is the only user of the unnamed portal.
   void release_replaced_objects();
@@ -96,9 +112,12 @@ class SessionTransaction {
   const SessionServices& services_;
   SettingsState& settings_;
   const Interruption& interruption_;
+  std::function<Status()> check_client_;
   TransactionStatus status_ = TransactionStatus::kIdle;
   std::optional<absl::Time> start_time_;
   bool has_taken_snapshot_ = false;
+  bool has_read_snapshot_ = false;
+  bool is_snapshot_latest_ = false;
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
   std::shared_ptr<Transaction> writer_;
   /// The number of tables in the last restart point of `writer_`.

@@ -50,9 +50,11 @@ Result<std::shared_ptr<StatementBody>> parse_body(std::string_view text,
   const Token first_token = Lexer(sql).read_token();
   if (starts_query(first_token)) {
     if (const auto rewrite = utility::rewrite_set_config(sql)) {
-      return make_body(SetConfigQuery{{rewrite->sql, parameter_types}, rewrite->columns});
+      const SnapshotUse use = rewrite->has_subquery ? SnapshotUse::kRead : SnapshotUse::kSetConfig;
+      return make_body(SetConfigQuery{{rewrite->sql, parameter_types, use}, rewrite->columns});
     }
-    return make_body(PlannedQuery(std::string(sql), parameter_types));
+    const SnapshotUse use = is_commit_lsn_query(sql) ? SnapshotUse::kCommitLsn : SnapshotUse::kRead;
+    return make_body(PlannedQuery(std::string(sql), parameter_types, use));
   }
   MemoryReservation memory("parsing");
   RETURN_IF_ERROR(memory.resize(kSyntaxTreeFactor * sql.size()));
@@ -76,6 +78,12 @@ Task<Result<std::shared_ptr<StatementBody>>> parse_body_without_blocking(
 PlannedQuery* find_query(StatementBody* body) {
   if (auto* set_config = std::get_if<SetConfigQuery>(body)) return &set_config->arguments;
   return std::get_if<PlannedQuery>(body);
+}
+
+bool is_sent_after_commit(const StatementBody* body) {
+  if (const auto* query = std::get_if<PlannedQuery>(body))
+    return query->get_snapshot_use() == SnapshotUse::kCommitLsn;
+  return std::get_if<utility::Deallocate>(std::get_if<utility::Statement>(body)) != nullptr;
 }
 
 Task<Result<CommandResult>> execute_set_config(SessionState& session,
@@ -118,7 +126,7 @@ Task<Result<CommandResult>> execute_empty_statement() { co_return CommandResult(
 
 Task<Status> plan_statement(SessionState& session, PlannedQuery& query,
                             PreparedStatement& statement) {
-  CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context());
+  CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context(&query));
   CO_RETURN_IF_ERROR(co_await query.update_plan(session, context));
   statement.parameter_types = query.get_plan()->get_parameter_types();
   const auto* set_config = std::get_if<SetConfigQuery>(statement.body.get());
@@ -136,6 +144,7 @@ Task<Result<StatementPointer>> prepare_new_statement(SessionState& session, std:
   statement->sql = sql;
   statement->parameter_types = parameter_types;
   statement->body = body;
+  statement->is_allowed_in_shutdown = is_sent_after_commit(body.get());
   if (PlannedQuery* query = find_query(body.get())) {
     CO_RETURN_IF_ERROR(co_await plan_statement(session, *query, *statement));
     session.statement_cache.insert(statement, std::move(parameter_types),
@@ -196,12 +205,27 @@ Task<Result<StatementPointer>> prepare_statement(SessionState& session, std::str
   if (StatementPointer cached = session.statement_cache.find(sql, parameter_types)) {
     CO_RETURN_IF_ERROR(session.transaction.check_not_failed());
     PlannedQuery& query = *find_query(cached->body.get());
-    CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context());
+    CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context(&query));
     Status status;
     if (!query.is_current(context)) status = co_await query.update_plan(session, context);
     if (status && query.matches_new_statement(*context.settings)) co_return cached;
   }
   co_return co_await prepare_new_statement(session, sql, std::move(parameter_types));
+}
+
+Task<Result<std::vector<ResultColumn>>> describe_statement(SessionState& session,
+                                                           StatementPointer statement) {
+  CO_RETURN_IF_ERROR(session.transaction.check_not_failed());
+  const auto* command = std::get_if<utility::Statement>(statement->body.get());
+  if (const auto* execute = std::get_if<utility::Execute>(command)) {
+    CO_ASSIGN_OR_RETURN(statement, session.statements.find(execute->name));
+  }
+  auto* query = std::get_if<PlannedQuery>(statement->body.get());
+  if (query == nullptr) co_return statement->result_columns;
+  CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context(query));
+  if (!query->is_current(context))
+    CO_RETURN_IF_ERROR(co_await query->update_plan(session, context));
+  co_return query->get_plan()->get_result_columns();
 }
 
 Task<Result<PortalPointer>> bind_statement(SessionState& session, StatementPointer statement,

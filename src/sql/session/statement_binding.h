@@ -34,6 +34,10 @@ Task<Status> check_statement_syntax(SessionState& session, std::string_view sql)
 Task<Result<std::shared_ptr<const PreparedStatement>>> prepare_statement(
     SessionState& session, std::string_view sql, std::vector<DataType> parameter_types);
 
+/// See `Session::describe_result`.
+Task<Result<std::vector<ResultColumn>>> describe_statement(
+    SessionState& session, std::shared_ptr<const PreparedStatement> statement);
+
 /// See `Session::bind`.
 Task<Result<std::shared_ptr<SessionPortal>>> bind_statement(
     SessionState& session, std::shared_ptr<const PreparedStatement> statement,

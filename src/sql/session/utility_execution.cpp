@@ -35,17 +35,20 @@ Status apply_assignments(SessionState& session, const std::vector<utility::Assig
 Status check_mode_change(const SessionState& session, const SessionSettings& before,
                          const SessionSettings& after) {
   if (after.is_hot_standby && after.is_read_only == false && before.is_read_only != false) {
-    return make_error(ErrorCode::kFeatureNotSupported,
+    // A replica answers like PostgreSQL. The client of a candidate must look for the new primary.
+    return make_error(session.services.transactions ? ErrorCode::kReadOnlyTransaction
+                                                    : ErrorCode::kFeatureNotSupported,
                       "cannot set transaction read-write mode during recovery");
   }
-  if (!session.transaction.has_taken_snapshot()) return {};
+  if (!session.transaction.has_taken_snapshot() && !session.transaction.has_savepoints()) return {};
   if (before.get_isolation_level() != after.get_isolation_level()) {
-    return make_error(ErrorCode::kActiveTransaction,
-                      "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    return make_error(
+        ErrorCode::kActiveTransaction,
+        "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
   }
   if (before.is_transaction_read_only() && !after.is_transaction_read_only()) {
     return make_error(ErrorCode::kActiveTransaction,
-                      "transaction read-write mode must be set before any query");
+                      "transaction read-write mode must be set before any query or savepoint");
   }
   return {};
 }
@@ -177,7 +180,7 @@ Execution execute(SessionState&, const utility::NoOperation& operation) {
 
 Execution declare_cursor(SessionState& session, const utility::DeclareCursor& declare,
                          std::vector<DataType> parameter_types, std::vector<Value> parameters) {
-  if (!declare.is_holdable)
+  if (!declare.is_holdable && !session.is_implicit_block)
     CO_RETURN_IF_ERROR(session.transaction.check_in_block("DECLARE CURSOR"));
   CO_ASSIGN_OR_RETURN(PortalPointer cursor,
                       co_await bind_nested_query(session, declare.query, std::move(parameter_types),

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "sql/query/grammar.h"
 #include "sql/session/utility_grammar.h"
 
@@ -86,10 +88,14 @@ std::optional<SetConfigRewrite> rewrite_set_config(std::string_view sql) {
   if (!second.is_keyword("set_config") && !second.is_keyword("current_setting") &&
       !second.is_keyword("pg_catalog"))
     return std::nullopt;
-  const Result<SettingCalls> query = read_tokens(sql).and_then(
-      [&](const std::vector<Token>& tokens) { return parse_all(setting_calls, sql, tokens); });
+  const Result<std::vector<Token>> tokens = read_tokens(sql);
+  if (!tokens) return std::nullopt;
+  const Result<SettingCalls> query = parse_all(setting_calls, sql, *tokens);
   if (!query) return std::nullopt;
   SetConfigRewrite rewrite{"SELECT "};
+  rewrite.has_subquery = std::ranges::count_if(*tokens, [](const Token& token) {
+                           return token.is_keyword("select") || token.is_keyword("table");
+                         }) > 1;
   for (const SettingCall& call : query->calls) {
     const std::vector<std::string>& arguments = call.arguments;
     rewrite.columns.push_back({call.alias.value_or(call.function), {TypeId::kText}});

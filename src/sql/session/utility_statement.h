@@ -113,6 +113,7 @@ struct SetConfigRewrite {
   /// A query for all but the last of `columns`, and then for the three arguments of set_config.
   std::string sql;
   std::vector<ResultColumn> columns;
+  bool has_subquery = false;
 };
 
 /// Returns nothing unless `sql` selects any calls of current_setting, and then one of set_config.

@@ -135,7 +135,9 @@ struct TestDatabase {
   ObjectCache cache{store, nullptr, {}};
   Catalog catalog{cache};
   ImmediateLog log{catalog};
-  TransactionManager transactions{catalog, cache, store, log, runtime, testing::TempDir()};
+  LockValidator lock_validator;
+  TransactionManager transactions{catalog,           cache, store, log, lock_validator, runtime,
+                                  testing::TempDir()};
   WholeTablePlanner planner{cache};
   SessionServices services{catalog, cache, &transactions, log, {&planner}, runtime};
 };

@@ -1,0 +1,207 @@
+"""What a statement sees, and which table it writes, after a wait for another transaction."""
+
+import contextlib
+import itertools
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from support.cluster import Cluster
+from support.held_commits import hold_commit
+from support.protocol_messages import RawClient, make_query
+from support.statements import copy_in, expect_error
+from support.transaction_waits import count_transaction_waits, start_blocked_statement
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.emulator
+numbers = itertools.count()
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), "--lease-period=60s", replicas=0) as running:
+        yield running
+
+
+@pytest.fixture
+def executor():
+    with ThreadPoolExecutor() as pool:
+        yield pool
+
+
+@pytest.fixture
+def schema():
+    """Precedes the schema of the tables in the search path."""
+    return f"first_{next(numbers)}"
+
+
+@pytest.fixture
+def connect(cluster, executor, schema):
+    """Its connections close before `executor` joins the threads that may wait for their locks."""
+    with contextlib.ExitStack() as stack:
+
+        def open_connection():
+            connection = cluster.connect(options=f"-c search_path={schema},public")
+            return stack.enter_context(contextlib.closing(connection))
+
+        open_connection().execute(
+            f"""DROP TABLE IF EXISTS parent, child; CREATE TABLE child (id int);
+            CREATE TABLE parent (id int PRIMARY KEY, memo text); INSERT INTO parent VALUES (1);
+            CREATE SCHEMA {schema}"""
+        )
+        yield open_connection
+
+
+def start_until_waiting(cluster, executor, function, *arguments):
+    """Returns the future of the call once it waits for a lock or a commit, or has ended."""
+
+    def count_waits():
+        url = cluster.http_urls["candidate-1"]
+        return count_transaction_waits(url, "lock") + count_transaction_waits(url, "commit")
+
+    wait_count = count_waits()
+    future = executor.submit(function, *arguments)
+    wait_until(lambda: future.done() or count_waits() > wait_count)
+    return future
+
+
+@pytest.mark.parametrize(
+    "locking_sql",
+    [
+        "SELECT * FROM parent FOR UPDATE",
+        "SELECT * FROM parent FOR KEY SHARE",
+        "EXPLAIN ANALYZE SELECT * FROM parent WHERE id = 1 FOR UPDATE",
+        "DELETE FROM parent WHERE id = 2",
+        "INSERT INTO parent VALUES (1) ON CONFLICT DO NOTHING",
+        "INSERT INTO child VALUES (0); SAVEPOINT s; DELETE FROM parent; ROLLBACK TO s",
+        "UPDATE parent SET memo = 'changed'",
+    ],
+)
+def test_next_lock_holder_sees_the_commit_of_the_previous_one(
+    cluster, connect, executor, locking_sql
+):
+    first, second = connect(), connect()
+
+    def count_children():
+        second.execute("BEGIN; SELECT * FROM parent FOR UPDATE")
+        return second.execute("SELECT count(*) FROM child WHERE id = 1").fetchone()
+
+    first.execute(f"BEGIN; {locking_sql}; INSERT INTO child VALUES (1)")
+    with hold_commit(cluster.store, first.execute, "COMMIT"):
+        count = start_until_waiting(cluster, executor, count_children)
+    assert count.result() == (1,)
+
+
+def run_write(connection, sql):
+    return copy_in(connection, sql, "2\n") if sql.startswith("COPY") else connection.execute(sql)
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected_ids"),
+    [
+        ("INSERT INTO parent VALUES (2)", [1, 2]),
+        ("UPDATE parent SET id = 2", [2]),
+        ("DELETE FROM parent", []),
+        ("TRUNCATE parent", []),
+        ("COPY parent (id) FROM STDIN", [1, 2]),
+    ],
+)
+def test_write_follows_a_name_that_is_shadowed_during_its_lock_wait(
+    cluster, connect, executor, schema, sql, expected_ids
+):
+    holder = connect()
+    holder.execute("BEGIN; SELECT * FROM parent FOR UPDATE")
+    write = start_until_waiting(cluster, executor, run_write, connect(), sql)
+    holder.execute(f"CREATE TABLE {schema}.parent (id int); INSERT INTO parent VALUES (1); COMMIT")
+    write.result()
+    assert [row[0] for row in holder.execute("SELECT id FROM parent ORDER BY 1")] == expected_ids
+    assert holder.execute("SELECT id FROM public.parent").fetchall() == [(1,)]
+
+
+def test_write_follows_a_name_that_is_shadowed_during_its_wait_for_a_commit(
+    cluster, connect, executor, schema
+):
+    first, second, creator = connect(), connect(), connect()
+    with hold_commit(cluster.store, first.execute, "INSERT INTO parent VALUES (2)", count=1):
+        sql = "INSERT INTO parent VALUES (3) RETURNING id"
+        write = start_until_waiting(cluster, executor, second.execute, sql)
+        creator.execute(f"CREATE TABLE {schema}.parent (id int)")
+    assert write.result().fetchall() == [(3,)]
+    query = "SELECT id FROM parent UNION ALL SELECT id FROM public.parent ORDER BY 1"
+    assert creator.execute(query).fetchall() == [(1,), (2,), (3,)]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "COPY parent (memo) FROM STDIN",
+        "INSERT INTO parent (id) VALUES (3); SELECT memo FROM parent",
+    ],
+)
+def test_next_writer_does_not_see_a_definition_whose_commit_fails(cluster, connect, executor, sql):
+    first, second = connect(), connect()
+    second.execute("BEGIN")
+    first.execute("ALTER TABLE parent ALTER id SET DEFAULT 2")
+
+    def run_failing_change():
+        fault = cluster.store.add_fault("error", status=400, method="PUT", key="*.table")
+        try:
+            first.execute("ALTER TABLE parent DROP memo")
+        finally:
+            cluster.store.remove_fault(fault)
+
+    with hold_commit(cluster.store, run_failing_change) as change:
+        write = start_until_waiting(cluster, executor, run_write, second, sql)
+    assert change.exception().sqlstate == "40001"
+    write.result()
+
+
+def test_lock_timeout_limits_the_wait_for_the_previous_commit(cluster, connect):
+    first, second = connect(), connect()
+    second.execute("SET lock_timeout = '50ms'")
+    with hold_commit(cluster.store, first.execute, "DELETE FROM parent"), expect_error("55P03"):
+        second.execute("SELECT * FROM parent FOR UPDATE")
+
+
+def test_revocation_on_all_tables_covers_tables_that_appear_during_its_wait(
+    cluster, connect, executor, schema
+):
+    job = connect()
+    creation = "CREATE TABLE {0} (id int); GRANT SELECT ON {0} TO {1}"
+    job.execute(f"CREATE USER {schema} PASSWORD 'p'; {creation.format('invoices', schema)}")
+    job.execute("BEGIN; ALTER TABLE invoices RENAME TO archive")
+    for table in ("invoices", "added"):
+        job.execute(creation.format(table, schema))
+    sql = f"REVOKE ALL ON ALL TABLES IN SCHEMA {schema} FROM {schema}"
+    revocation = start_blocked_statement(cluster, executor, connect(), sql)
+    job.execute("COMMIT")
+    revocation.result()
+    with cluster.connect(user=schema, password="p") as reader:
+        for table in ("archive", "invoices", "added"):
+            with expect_error("42501"):
+                reader.execute(f"TABLE {table}")
+
+
+def test_transaction_of_a_closed_connection_does_not_commit_after_a_later_one(cluster, connect):
+    holder, recovery = connect(), connect()
+    url = cluster.http_urls["candidate-1"]
+    holder.execute("BEGIN; SELECT * FROM parent FOR UPDATE")
+    wait_count = count_transaction_waits(url, "lock")
+    with contextlib.closing(RawClient(connect())) as client:
+        sql = "BEGIN; DELETE FROM parent; INSERT INTO child VALUES (1); COMMIT"
+        client.send_messages([make_query(sql)])
+        wait_until(lambda: count_transaction_waits(url, "lock") > wait_count)
+        client.socket.shutdown(socket.SHUT_RDWR)
+    recovery.execute("INSERT INTO child VALUES (0)")
+    holder.execute("COMMIT")
+    # This lock request follows that of the closed connection.
+    assert recovery.execute("SELECT id FROM parent FOR UPDATE").fetchall() == [(1,)]
+    assert recovery.execute("TABLE child").fetchall() == [(0,)]
+
+
+def test_commit_lsn_covers_what_a_write_without_effect_has_read(connect):
+    positions = []
+    for connection in (connect(), connect()):
+        connection.execute("INSERT INTO parent VALUES (2) ON CONFLICT DO NOTHING")
+        positions += connection.execute("SELECT fenceline_commit_lsn()").fetchone()
+    assert 0 < positions[0] <= positions[1]

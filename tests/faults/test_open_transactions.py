@@ -1,0 +1,144 @@
+"""Sessions and transactions that are open when their server loses its role, or stops."""
+
+import contextlib
+import signal
+
+import psycopg
+import pytest
+from faults.clients import fetch_value
+from faults.fault_steps import LONG_LEASE, add_commit_fault
+from support.statements import expect_error
+from support.waiting import wait_until
+
+TABLES = """CREATE TABLE checking (amount int); CREATE TABLE savings (amount int);
+    INSERT INTO checking VALUES (100); INSERT INTO savings VALUES (0)"""
+TRANSFER = "UPDATE checking SET amount = 0; UPDATE savings SET amount = 100"
+STATEMENTS = [
+    "SELECT checking.amount + savings.amount FROM checking, savings",
+    "DELETE FROM checking WHERE amount = 0",
+    "COMMIT",
+]
+
+
+@pytest.fixture
+def stack():
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+def open_connection(stack, deployment, sql):
+    connection = stack.enter_context(contextlib.closing(deployment.connect()))
+    connection.execute(sql)
+    return connection
+
+
+def switch_primary(deployment):
+    primary = deployment.wait_for_primary()
+    primary.process.send_signal(signal.SIGUSR1)
+    deployment.wait_for_primary(excluded=primary)
+
+
+def assert_locks_are_lost(holder, statements):
+    for statement in statements:
+        holder.execute("ROLLBACK TO locked")
+        with expect_error("40001"):
+            holder.execute(statement)
+
+
+@pytest.mark.parametrize("switches_back", [False, True])
+def test_takeover_fails_a_lock_holder(start_deployment, stack, switches_back):
+    deployment = start_deployment("--lease-period=8s", replicas=0)
+    observer = open_connection(stack, deployment, TABLES)
+    holder = open_connection(
+        stack, deployment, "BEGIN; SELECT * FROM checking FOR UPDATE; SAVEPOINT locked"
+    )
+    switch_primary(deployment)
+    lsn = fetch_value(open_connection(stack, deployment, TRANSFER), "SELECT fenceline_commit_lsn()")
+    observer.execute("SET fenceline.replay_timeout = '60s'")
+    wait_until(lambda: fetch_value(observer, "SELECT fenceline_replay_lsn()") >= lsn)
+    if switches_back:
+        switch_primary(deployment)
+    assert_locks_are_lost(holder, STATEMENTS if switches_back else STATEMENTS[::2])
+
+
+@pytest.mark.uninstrumented(reason="it waits 30 s for the commit timeout")
+def test_late_commit_fails_a_lock_holder(start_deployment, stack):
+    deployment = start_deployment("--lease-period=60s", candidates=1, replicas=0)
+    writer = open_connection(stack, deployment, TABLES)
+    fault = add_commit_fault(deployment.store, "error")
+    with expect_error("08007"):
+        writer.execute(TRANSFER)
+    holder = open_connection(
+        stack, deployment, "BEGIN; SELECT * FROM checking FOR UPDATE; SAVEPOINT locked"
+    )
+    deployment.store.remove_fault(fault)
+    wait_until(lambda: fetch_value(writer, "TABLE savings") == 100)
+    assert_locks_are_lost(holder, STATEMENTS)
+    assert holder.execute(STATEMENTS[1]).rowcount == 1
+
+
+def test_primary_without_the_store_sends_writers_elsewhere(start_deployment, stack):
+    deployment = start_deployment("--lease-period=8s", candidates=1, replicas=0)
+    client = open_connection(stack, deployment, TABLES)
+    client.execute("SET fenceline.replay_timeout = '10ms'")
+    holder = open_connection(stack, deployment, "BEGIN; SELECT * FROM savings FOR UPDATE")
+    deployment.store.add_fault("disconnect")
+    wait_until(lambda: fetch_value(client, "SHOW in_hot_standby") == "on")
+    for statement in [
+        "INSERT INTO checking VALUES (1)",
+        "WITH one AS (SELECT 1) INSERT INTO unknown_table TABLE one",
+        "SELECT * FROM checking FOR SHARE",
+        "BEGIN READ WRITE",
+    ]:
+        with expect_error("25006"):
+            client.execute(statement)
+    with expect_error("40001"):
+        client.execute("TABLE checking")
+    with expect_error("40001"):
+        holder.execute("COMMIT")
+    assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
+
+
+def test_stopping_server_answers_what_follows_a_commit(start_deployment, stack):
+    deployment = start_deployment(LONG_LEASE, candidates=1, replicas=0)
+    (server,) = deployment.candidates
+    client = open_connection(stack, deployment, TABLES)
+    # After a DROP, psycopg deallocates this statement within the same call.
+    client.execute("TABLE checking", prepare=True)
+    client.execute("BEGIN")
+    open_connection(stack, deployment, "BEGIN")
+    server.process.send_signal(signal.SIGTERM)
+    wait_until(lambda: server.get_role() is None)
+    try:
+        client.execute("DROP TABLE savings; COMMIT")
+        assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
+    except psycopg.OperationalError as error:
+        # On a slow machine the server exits first, which leaves the outcome unknown.
+        assert error.sqlstate is None
+    with pytest.raises(psycopg.OperationalError) as refusal:
+        client.execute("TABLE checking")
+    assert refusal.value.sqlstate in {"57P01", None}
+
+
+SET_LATEST = "SELECT set_config('fenceline.read_consistency', 'latest', true)"
+
+
+def test_latest_applies_after_repeatable_read_has_a_snapshot(start_deployment, stack):
+    deployment = start_deployment(LONG_LEASE, candidates=1, replicas=1)
+    writer = open_connection(stack, deployment, TABLES)
+    reader = stack.enter_context(contextlib.closing(deployment.connect("replica-1")))
+    reader.execute("SET fenceline.replay_timeout = '60s'")
+    deployment.candidates[0].proxy.block_traffic()
+
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT set_config('app.id', '1', true)")
+    writer.execute(TRANSFER)
+    reader.execute(SET_LATEST)
+    assert fetch_value(reader, "TABLE savings") == 100
+    writer.execute("UPDATE savings SET amount = 200")
+    assert fetch_value(reader, "TABLE savings") == 100
+
+    reader.execute("COMMIT AND CHAIN; TABLE checking")
+    writer.execute("UPDATE savings SET amount = 300")
+    reader.execute(SET_LATEST)
+    with expect_error("40001"):
+        reader.execute("TABLE savings")
