@@ -11,6 +11,8 @@ retry.
 
 **Cause.** A commit without changes has no position of its own, and left the value unchanged.
 
-**Fix.** It takes the position of the server after its predecessors have committed.
+**Fix.** It takes the position of the server after its predecessors have committed. The recording clients of
+tests/faults recognized such a commit by its unchanged value; they now use their model, and require a position
+that covers their previous change.
 
 **Cost.** None.

@@ -66,6 +66,10 @@ def run_query(connection, group, query, mode):
     return fetch_answer(connection, statement, prepare), fetch_replay_lsn(connection), ()
 
 
+def is_ddl(statement):
+    return str(statement).startswith(("CREATE", "ALTER", "DROP", "TRUNCATE"))
+
+
 def execute_statement(connection, statement):
     if not isinstance(statement, Copy):
         connection.execute(statement)
@@ -177,9 +181,10 @@ class Writer(Client):
         outcome, lsn = self.run_transaction(plan.statements)
         answers = plan.state.compute_answers()
         min_lsn = max_lsn = lsn
-        # Without a position of its own, the change is ordered by a later commit. An old position
-        # of a change that had an effect is recorded as it is, for the checker to reject.
-        has_no_position = lsn == 0 or (lsn <= self.last_lsn and plan.state == self.group.state)
+        # Without a position of its own, the change is ordered by a later commit. A position before
+        # this writer's previous change is recorded as it is, for the checker to reject.
+        has_effect = plan.state != self.group.state or any(map(is_ddl, plan.statements))
+        has_no_position = lsn == 0 or (not has_effect and lsn >= self.last_lsn)
         if outcome is not Outcome.FAILED and has_no_position:
             min_lsn, max_lsn = self.last_lsn + 1, wait_until(self.try_commit_barrier, RETRY_TIMEOUT)
         self.last_lsn = max(self.last_lsn, max_lsn)
