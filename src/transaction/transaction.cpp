@@ -9,6 +9,10 @@
 namespace fenceline {
 namespace {
 
+/// An interruption withdraws a proposal only if its uploads take longer, since that also fails the
+/// transactions that build on it.
+constexpr Duration kMinWithdrawalDelay = std::chrono::seconds(1);
+
 std::vector<std::string> list_index_names(const TableDefinition& definition) {
   std::vector<std::string> names;
   if (!definition.primary_key.empty()) names.push_back(definition.primary_key_name);
@@ -21,9 +25,11 @@ std::unexpected<Error> make_failed_base_error() {
                     "a change that this transaction was based on failed; retry it");
 }
 
-Task<> report_uploads(CommitLog& log, std::shared_ptr<Uploader> uploader) {
+/// Reports the end of the uploads, unless the proposal was withdrawn by setting `reported`.
+Task<> report_uploads(CommitLog& log, std::shared_ptr<Uploader> uploader,
+                      AsyncValue<Status> reported) {
   Status status = co_await uploader->wait_for_uploads();
-  log.finish_uploads(uploader->get_transaction_id(), std::move(status));
+  if (reported.set(status)) log.finish_uploads(uploader->get_transaction_id(), std::move(status));
 }
 
 }  // namespace
@@ -355,8 +361,26 @@ Task<Result<std::optional<Lsn>>> Transaction::commit(std::function<Status()> che
   }
   CO_RETURN_IF_ERROR(check_interrupts());
   if (check_client) CO_RETURN_IF_ERROR(check_client());
-  CO_ASSIGN_OR_RETURN(const auto decision, propose_changes(std::move(changes)));
-  spawn_task(executor, report_uploads(manager_.log_, uploader_));
+  CO_ASSIGN_OR_RETURN(const auto decision, propose_changes(changes));
+  co_return co_await wait_for_decision(changes, decision);
+}
+
+Task<Result<Lsn>> Transaction::wait_for_decision(std::span<const TableChange> changes,
+                                                 AsyncValue<Result<Lsn>> decision) {
+  const Executor executor = co_await asio::this_coro::executor;
+  const AsyncValue<Status> reported;
+  spawn_task(executor, report_uploads(manager_.log_, uploader_, reported));
+  // The log appends no COMMIT before the uploads are reported, so until then a failure is certain.
+  for (Deadline check_time = make_deadline(kMinWithdrawalDelay); !reported.is_set();
+       check_time = get_next_check_time(interruption_)) {
+    const std::optional<Result<Lsn>> result = co_await decision.wait_until(check_time);
+    if (result) co_return *result;
+    if (const Status status = check_interrupts(); !status && reported.set(status)) {
+      manager_.log_.finish_uploads(uploader_->get_transaction_id(), status);
+      manager_.proposed_versions_.remove_proposal(changes, false);
+      co_return std::unexpected(status.error());
+    }
+  }
   co_return co_await decision.wait();
 }
 

@@ -139,7 +139,7 @@ class Transaction {
 
   /// Returns nothing if nothing changed. `check_client`, unless empty, can fail the commit directly
   /// before its proposal. Errors: kSerializationFailure; kCommitOutcomeUnknown; kQueryCanceled and
-  /// kLockNotAvailable, but only until the commit is proposed to the log.
+  /// kLockNotAvailable, but only until its uploads have ended.
   Task<Result<std::optional<Lsn>>> commit(std::function<Status()> check_client);
   Task<Result<std::optional<Lsn>>> commit() { return commit(nullptr); }
 
@@ -158,6 +158,8 @@ class Transaction {
   void replace_state(TableId table, std::optional<TableState> state);
   Task<Result<TableChange>> store_table(TableId table, TableWork& work);
   Result<AsyncValue<Result<Lsn>>> propose_changes(std::vector<TableChange> changes);
+  Task<Result<Lsn>> wait_for_decision(std::span<const TableChange> changes,
+                                      AsyncValue<Result<Lsn>> decision);
 
   TransactionManager& manager_;
   const Lsn begin_lsn_;

@@ -1,4 +1,4 @@
-"""statement_timeout and cancel requests end every wait that precedes the proposal of a commit."""
+"""statement_timeout and cancel requests end every wait that precedes a COMMIT record."""
 
 import contextlib
 import time
@@ -47,9 +47,9 @@ def cold_cluster(tmp_path_factory):
 
 
 @contextlib.contextmanager
-def hold_requests(cluster, method, key):
+def hold_requests(cluster, method, key, **selection):
     """Yields a function that returns the number of held requests."""
-    fault = cluster.store.add_fault("hold_before", method=method, key=key)
+    fault = cluster.store.add_fault("hold_before", method=method, key=key, **selection)
     try:
         yield lambda: cluster.store.get_fault(fault)["held"]
     finally:
@@ -140,11 +140,26 @@ def test_interrupts_a_wait_for_uploads(cold_cluster):
         assert client.execute("SELECT count(*) FROM parts").fetchone() == (0,)
 
 
+@pytest.mark.parametrize("sql", ["INSERT INTO stalled VALUES (1)", "ALTER TABLE stalled ADD x int"])
+def test_interrupts_a_commit_whose_upload_stalls(cold_cluster, sql):
+    with cold_cluster.connect() as client, ThreadPoolExecutor() as executor:
+        client.execute("DROP TABLE IF EXISTS stalled; CREATE TABLE stalled (id int)")
+        with hold_requests(cold_cluster, "PUT", "*.table") as count_held:
+            commit = executor.submit(client.execute, sql)
+            wait_until(count_held)
+            client.cancel()
+            with expect_error("57014"):
+                commit.result()
+        client.execute("INSERT INTO stalled VALUES (2)")
+        assert client.execute("TABLE stalled").fetchall() == [(2,)]
+
+
 def test_interrupts_a_wait_for_the_previous_commit_but_not_that_commit(cold_cluster):
     with cold_cluster.connect() as first, cold_cluster.connect() as second:
         first.execute("CREATE TABLE totals (total int); INSERT INTO totals VALUES (0)")
         with ThreadPoolExecutor() as executor:
-            with hold_requests(cold_cluster, "PUT", "*/log/*") as count_held:
+            # The second slot has the COMMIT record.
+            with hold_requests(cold_cluster, "PUT", "*/log/*", skip=1) as count_held:
                 proposed = executor.submit(first.execute, "UPDATE totals SET total = total + 1")
                 wait_until(count_held)
                 first.cancel()

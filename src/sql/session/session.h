@@ -100,7 +100,7 @@ class Session {
   /// Stops statement_timeout while the server waits for the next message of the client.
   void pause_statement();
   /// Commits, unless a transaction block is open. Call it at Sync, after an error too. The timeout
-  /// and the cancellation of the last statement apply until the commit is proposed.
+  /// and the cancellation of the last statement apply until its uploads have ended.
   Task<Status> finish_implicit_transaction();
   /// Rolls back an implicit transaction, or marks the transaction block as failed.
   void abort_statement();
