@@ -7,8 +7,8 @@
 **Found by** a model-run comparison of the documents.
 
 **Symptom.** The guide advised reading `fenceline.partitions` after 08007 and called an exchange safe to
-repeat, and the rolling restart advised a retry after any closed connection. A file with only a header emptied
-the month.
+repeat, and the pages on restarts and load balancing advised a retry after any closed connection. A file with
+only a header emptied the month.
 
 **Cause.** A read does not decide an unknown outcome, and a second EXCHANGE swaps the old rows back.
 
