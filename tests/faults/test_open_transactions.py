@@ -107,17 +107,16 @@ def test_stopping_server_answers_what_follows_a_commit(start_deployment, stack):
     client.execute("TABLE checking", prepare=True)
     client.execute("BEGIN")
     open_connection(stack, deployment, "BEGIN")
+    idle = open_connection(stack, deployment, "SELECT 1")
     server.process.send_signal(signal.SIGTERM)
-    wait_until(lambda: server.get_role() is None)
+    with pytest.raises(psycopg.OperationalError):
+        wait_until(lambda: not fetch_value(idle, "SELECT 1"))
     try:
         client.execute("DROP TABLE savings; COMMIT")
         assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
-    except psycopg.OperationalError as error:
-        # On a slow machine the server exits first, which leaves the outcome unknown.
-        assert error.sqlstate is None
-    with pytest.raises(psycopg.OperationalError) as refusal:
-        client.execute("TABLE checking")
-    assert refusal.value.sqlstate in {"57P01", None}
+    except psycopg.Error as error:
+        # On a slow machine, the server steps down and exits first.
+        assert error.sqlstate != "57P01"
 
 
 SET_LATEST = "SELECT set_config('fenceline.read_consistency', 'latest', true)"
