@@ -1,3 +1,5 @@
+#include <absl/strings/str_split.h>
+
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
@@ -45,16 +47,17 @@ void add_csv_options(CLI::App& command, ImportOptions& options) {
   command.add_flag_callback(
       "--no-header", [&options] { options.has_header = false; },
       "The files have no header, and have the table's columns in their order");
-  command
-      .add_option_function<std::vector<std::string>>(
-          "--columns",
-          [&options](const std::vector<std::string>& names) {
-            options.has_header = false;
-            options.column_names = names;
-          },
-          "The files have no header, and have these columns, separated by commas")
-      ->delimiter(',')
-      ->allow_extra_args(false);
+  command.add_option_function<std::string>(
+      "--columns",
+      [&options](const std::string& names) {
+        options.has_header = false;
+        options.column_names = absl::StrSplit(names, ',');
+        if (std::ranges::contains(options.column_names, "")) {
+          throw CLI::ValidationError(
+              "--columns", "a name is empty; to skip a field, name it and pass --ignore-column");
+        }
+      },
+      "The files have no header, and have these columns, separated by commas");
   add_choice_option(command, "--quote", options.has_quoting, {{"double", true}, {"none", false}},
                     "Whether double quotes enclose fields");
   add_choice_option(command, "--escape", options.escape_style,

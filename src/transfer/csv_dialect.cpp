@@ -106,31 +106,58 @@ Result<bool> detect_escapes(const std::filesystem::path& path, const CsvHeader& 
                     ambiguity);
 }
 
-/// MariaDB and COPY quote no field of a tab-delimited file by default. Only a header shows that
-/// the writer was told to.
-Result<bool> detect_tab_quoting(const std::filesystem::path& path, const CsvHeader& header,
-                                const ImportOptions& options) {
-  if (options.has_header) return header.is_quoted;
-  const CsvSyntax syntax{header.delimiter, /*has_quoting=*/false, /*has_escapes=*/true};
-  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
-  for (CsvRecord record; reader.read_record(record).value_or(false);) {
-    for (const CsvField& field : record.fields) {
-      if (!field.text.starts_with('"')) continue;
-      return make_error(
-          ErrorCode::kBadCopyFileFormat,
-          "line {}: a quote may enclose a field or be text; pass --quote double or --quote none",
-          record.line);
-    }
+bool has_escaped_quote(std::string_view text) {
+  for (std::size_t index = text.find('\\'); index != std::string_view::npos;
+       index = text.find('\\', index + 2)) {
+    if (text.substr(index + 1).starts_with('"')) return true;
   }
   return false;
 }
 
+/// MariaDB and COPY quote no field by default. A quoted header or an escaped quote shows that the
+/// writer of a file with escapes was told to.
+Result<bool> detect_quoting(const std::filesystem::path& path, const CsvHeader& header,
+                            const ImportOptions& options) {
+  if (options.has_header && header.is_quoted) return true;
+  const CsvSyntax syntax{header.delimiter, /*has_quoting=*/false, /*has_escapes=*/true};
+  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
+  const auto starts_with_quote = [](const CsvField& field) { return field.text.starts_with('"'); };
+  std::uint64_t quote_line = 0;
+  for (CsvRecord record; reader.read_record(record).value_or(false); reader.read_plain_lines()) {
+    if (has_escaped_quote(reader.get_record_text())) return true;
+    if (quote_line == 0 && std::ranges::any_of(record.fields, starts_with_quote))
+      quote_line = record.line;
+  }
+  if (quote_line == 0 || (options.has_header && header.delimiter == '\t')) return false;
+  return make_error(
+      ErrorCode::kBadCopyFileFormat,
+      "line {}: a quote may enclose a field or be text; pass --quote double or --quote none",
+      quote_line);
+}
+
+/// Returns the dialect of a file with escapes. MariaDB does not escape a carriage return, so that
+/// is part of a value if any row ends with a line feed alone.
+Result<CsvDialect> detect_line_ends(const std::filesystem::path& path, const CsvHeader& header,
+                                    const ImportOptions& options, CsvSyntax syntax) {
+  syntax.has_literal_carriage_returns = true;
+  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
+  for (CsvRecord record; reader.read_record(record).value_or(false);) {
+    const std::string_view text = reader.get_record_text();
+    if (record.line > header.line && text != "\n" && !text.ends_with("\r\n") &&
+        !reader.is_record_unterminated())
+      return CsvDialect{syntax};
+  }
+  syntax.has_literal_carriage_returns = false;
+  return CsvDialect{syntax};
+}
+
 /// Whether import may take `record` for a total or for several rows.
 bool has_ambiguous_structure(std::string_view record) {
-  // A record with an integer key and without quotes needs no parsing.
+  // One line that starts with an integer needs no parsing.
+  const bool is_one_line = record.find('\n') + 1 == record.size() && !record.contains('\r');
   const std::size_t digit_count = record.find_first_not_of("0123456789");
-  if (digit_count > 0 && record[digit_count] == ',' && !record.contains('"')) return false;
-  std::vector<CsvField> fields;
+  if (digit_count > 0 && record[digit_count] == ',' && is_one_line) return false;
+  thread_local std::vector<CsvField> fields;
   return parse_csv_record(record, {}, fields) &&
          (may_be_total(fields) || has_lines_of_width(record, ',', fields.size()));
 }
@@ -141,10 +168,10 @@ Result<CsvDialect> detect_csv_dialect(const std::filesystem::path& path, const C
                                       const ImportOptions& options) {
   CsvDialect dialect{make_csv_syntax(header.delimiter, options)};
   if (dialect.syntax.has_escapes) {
-    if (!options.has_quoting && header.delimiter == '\t') {
-      ASSIGN_OR_RETURN(dialect.syntax.has_quoting, detect_tab_quoting(path, header, options));
+    if (!options.has_quoting) {
+      ASSIGN_OR_RETURN(dialect.syntax.has_quoting, detect_quoting(path, header, options));
     }
-    return dialect;
+    return detect_line_ends(path, header, options, dialect.syntax);
   }
   CsvDialect marked_dialect{dialect.syntax, /*is_marked_export=*/true};
   marked_dialect.syntax.max_record_size = kMaxExportedRecordSize;

@@ -17,7 +17,7 @@ struct CsvDialect {
   bool is_marked_export = false;
 };
 
-/// Reads the whole file, unless `options.escape_style` is set.
+/// May read the whole file.
 /// Errors: the file is valid both with and without backslash escapes, and its values differ.
 Result<CsvDialect> detect_csv_dialect(const std::filesystem::path& path, const CsvHeader& header,
                                       const ImportOptions& options);

@@ -67,7 +67,8 @@ Status CsvReader::read_block() {
   } else {
     text_.append(std::string_view(*block));
   }
-  if (is_file_read_ && !text_.empty() && !text_.ends_with('\n')) text_ += '\n';
+  has_added_terminator_ = is_file_read_ && !text_.empty() && !text_.ends_with('\n');
+  if (has_added_terminator_) text_ += '\n';
   return {};
 }
 

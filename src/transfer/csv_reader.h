@@ -32,6 +32,8 @@ class CsvReader {
   Result<bool> read_record(CsvRecord& record);
   /// The unparsed text of the last record, valid until the next read.
   std::string_view get_record_text() const { return record_text_; }
+  /// Whether the last record has a line terminator only because the reader added one.
+  bool is_record_unterminated() const { return is_at_end() && has_added_terminator_; }
   /// Returns one unparsed line with its terminator, valid until the next call, or an empty
   /// view at the end of the file.
   Result<std::string_view> read_line();
@@ -60,6 +62,7 @@ class CsvReader {
   std::string text_;
   std::size_t text_offset_ = 0;
   bool is_file_read_ = false;
+  bool has_added_terminator_ = false;
   std::uint64_t first_line_ = 1;
   std::uint64_t line_ = 1;
   /// The text of the last record, until the next call.

@@ -1,5 +1,6 @@
 #include "transfer/csv_record.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
@@ -17,17 +18,19 @@ char decode_escape(char character) {
 /// Moves the text before the first unescaped terminator from `input` to `output`. Returns false if
 /// there is no such terminator.
 bool consume_until(std::string_view& input, auto is_terminator, bool has_escapes,
-                   std::string& output) {
+                   CsvField& output) {
   while (true) {
     const std::string_view text(input.begin(), std::ranges::find_if(input, [&](char character) {
                                   return is_terminator(character) ||
                                          (has_escapes && character == '\\');
                                 }));
-    output += text;
+    output.text += text;
     input.remove_prefix(text.size());
     if (!input.starts_with('\\')) return !input.empty();
     if (input.size() < 2) return false;
-    output += decode_escape(input[1]);
+    const char decoded = decode_escape(input[1]);
+    output.has_unknown_escape |= absl::ascii_isalnum(decoded) || decoded == '.';
+    output.text += decoded;
     input.remove_prefix(2);
   }
 }
@@ -36,22 +39,24 @@ bool consume_until(std::string_view& input, auto is_terminator, bool has_escapes
 bool consume_field(std::string_view& input, const CsvSyntax& syntax, CsvField& field) {
   const auto is_quote = [](char character) { return character == '"'; };
   const auto is_field_end = [&](char character) {
-    return character == syntax.delimiter || character == '\n' || character == '\r';
+    return character == syntax.delimiter || character == '\n' ||
+           (character == '\r' && !syntax.has_literal_carriage_returns);
   };
   field.text.clear();
+  field.has_unknown_escape = false;
   field.is_escaped_null = syntax.has_escapes && input.starts_with(kEscapedNull) &&
                           input.size() > kEscapedNull.size() &&
                           is_field_end(input[kEscapedNull.size()]);
   field.is_quoted = syntax.has_quoting && absl::ConsumePrefix(&input, "\"");
   if (field.is_escaped_null) input.remove_prefix(kEscapedNull.size());
   while (field.is_quoted) {
-    if (!consume_until(input, is_quote, syntax.has_escapes, field.text)) return false;
+    if (!consume_until(input, is_quote, syntax.has_escapes, field)) return false;
     input.remove_prefix(1);
     if (!absl::ConsumePrefix(&input, "\"")) break;
     field.text += '"';
   }
   field.has_trailing_text = field.is_quoted && !input.empty() && !is_field_end(input.front());
-  return consume_until(input, is_field_end, syntax.has_escapes, field.text);
+  return consume_until(input, is_field_end, syntax.has_escapes, field);
 }
 
 }  // namespace

@@ -17,6 +17,8 @@ struct CsvSyntax {
   bool has_quoting = true;
   /// Whether a backslash starts an escape sequence, as in MariaDB's files and COPY's text format.
   bool has_escapes = false;
+  /// If true, only a line feed ends a record.
+  bool has_literal_carriage_returns = false;
   std::size_t max_record_size = 16 << 20;
 };
 
@@ -27,6 +29,8 @@ struct CsvField {
   bool is_escaped_null = false;
   /// Whether text follows the closing quote, which is malformed.
   bool has_trailing_text = false;
+  /// Whether it has an escape sequence whose meaning differs between programs, such as `\101`.
+  bool has_unknown_escape = false;
 };
 
 struct CsvRecord {

@@ -53,6 +53,13 @@ bool is_header_field(const CsvField& field, std::string_view name) {
   return absl::StripPrefix(field.text, field.is_quoted ? "" : "\uFEFF") == name;
 }
 
+bool has_escaped_null(CsvReader& reader, const CsvHeader&, const ColumnMapping&) {
+  for (CsvRecord record; reader.read_record(record).value_or(false);) {
+    if (std::ranges::any_of(record.fields, &CsvField::is_escaped_null)) return true;
+  }
+  return false;
+}
+
 /// Converts the records of one file to rows. It learns the file's notations from them.
 class RecordConverter {
  public:
@@ -181,13 +188,14 @@ class RecordConverter {
   }
 
   /// Whether `field` is text that other programs write for NULL, and no option decides.
-  bool is_ambiguous_null(const TableColumn& column, const CsvField& field) const {
-    if (options_.null_text || dialect_.is_marked_export || dialect_.syntax.has_escapes)
-      return false;
-    if (field.text == kEscapedNull) return !field.is_quoted && !options_.escape_style;
+  Result<bool> is_ambiguous_null(const TableColumn& column, const CsvField& field) const {
+    if (options_.null_text || dialect_.is_marked_export || field.is_quoted) return false;
+    const bool has_escapes = dialect_.syntax.has_escapes;
+    if (field.text == kEscapedNull) return !has_escapes && !options_.escape_style;
     // R writes NA without quotes, and quotes all text.
-    return !field.is_quoted && column.is_nullable &&
-           (field.text == "NULL" || (field.text == "NA" && header_.is_quoted));
+    const bool is_null_word = field.text == "NULL" || (field.text == "NA" && header_.is_quoted);
+    if (!column.is_nullable || !is_null_word) return false;
+    return has_escapes ? has_escaped_null_.get().transform(std::logical_not()) : true;
   }
 
   /// Returns whether `record_`, whose fields are all blank, is a row.
@@ -240,6 +248,11 @@ class RecordConverter {
                                         "text follows the closing quote; double each quote inside "
                                         "a quoted field, or check --quote and --escape"});
       }
+      if (has_name && index < fields.size() && fields[index].has_unknown_escape) {
+        return make_field_error(
+            index, {ErrorCode::kBadCopyFileFormat,
+                    "unsupported escape sequence; check --escape, or load the file with COPY"});
+      }
       if (has_name && index >= fields.size()) {
         return make_field_error(index,
                                 {ErrorCode::kBadCopyFileFormat, "the row ends before this column"});
@@ -261,7 +274,9 @@ class RecordConverter {
   Status append_field(ColumnVector& output, const TableColumn& column, const CsvField& field) {
     const DataType& type = column.type;
     if (is_null_field(column, field)) return append_null_value(output, column);
-    if (is_ambiguous_null(column, field)) return make_ambiguous_null_error(field.text);
+    ASSIGN_OR_RETURN(const bool is_ambiguous, is_ambiguous_null(column, field));
+    if (is_ambiguous) return make_ambiguous_null_error(field.text);
+    if (type.id == TypeId::kBytea) return append_bytea(output, field.text);
     if (is_number_type(type.id) && !std::ranges::all_of(field.text, absl::ascii_isdigit)) {
       // A file with commas between its fields has decimal points, unless a value shows otherwise.
       const bool may_have_three_decimals =
@@ -279,11 +294,26 @@ class RecordConverter {
                        normalize_value(dates_, field.text, /*has_default=*/false));
       return append_text_value(output, type, text, options_.value_options);
     }
-    const std::string_view trimmed_text = absl::StripAsciiWhitespace(field.text);
-    const bool is_hexadecimal = type.id == TypeId::kBytea && trimmed_text.starts_with("\\x");
-    return append_text_value(output, type,
-                             is_string_type(type.id) && !is_hexadecimal ? field.text : trimmed_text,
-                             options_.value_options);
+    return append_text_value(
+        output, type, is_text_type(type.id) ? field.text : absl::StripAsciiWhitespace(field.text),
+        options_.value_options);
+  }
+
+  Status append_bytea(ColumnVector& output, std::string_view text) const {
+    const std::string_view trimmed_text = absl::StripAsciiWhitespace(text);
+    const bool is_hexadecimal = trimmed_text.starts_with("\\x") &&
+                                std::ranges::all_of(trimmed_text.substr(2), absl::ascii_isxdigit);
+    if (is_hexadecimal || !dialect_.syntax.has_escapes)
+      return append_text_value(output, {TypeId::kBytea}, is_hexadecimal ? trimmed_text : text, {});
+    // MariaDB writes the bytes themselves, and the file's escapes are already decoded.
+    if (ucnv_compareNames(options_.encoding.c_str(), "UTF-8") != 0 &&
+        !std::ranges::all_of(text, absl::ascii_isascii)) {
+      return make_error(ErrorCode::kDataException,
+                        "--encoding {} would change the bytes; write the file in UTF-8",
+                        options_.encoding);
+    }
+    output.append_bytes(text);
+    return {};
   }
 
   /// If `has_default`, the first choice applies when nothing in the file decides.
@@ -344,6 +374,7 @@ class RecordConverter {
   bool has_all_columns_;
   std::uint64_t row_count_ = 0;
   CsvRecord record_;
+  std::shared_future<Result<bool>> has_escaped_null_ = defer_scan(has_escaped_null);
   std::shared_future<Result<bool>> has_trailing_delimiters_ = defer_scan(has_trailing_delimiters);
   std::shared_future<Result<std::uint64_t>> total_line_ = defer_scan(find_total_line);
   Notation<DecimalSeparator> numbers_{{DecimalSeparator::kPoint, DecimalSeparator::kComma},

@@ -46,7 +46,7 @@ TotalLabel find_total_label(std::span<const CsvField> fields) {
   for (const std::string_view word :
        absl::StrSplit(label->text, absl::ByAnyChar(" :-*"), absl::SkipEmpty())) {
     const auto is_word = [&](std::string_view known) {
-      return absl::EqualsIgnoreCase(word, known);
+      return word.size() == known.size() && absl::EqualsIgnoreCase(word, known);
     };
     if (std::ranges::any_of(kTotalWords, is_word)) {
       has_total_word = true;

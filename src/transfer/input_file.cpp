@@ -19,8 +19,11 @@ namespace fs = std::filesystem;
 constexpr std::size_t kBufferSize = 1 << 20;
 
 /// Hive, Spark and Arrow treat these as metadata: `_SUCCESS`, `_temporary`, `.part-0.crc`.
-bool is_metadata_name(const std::string& name) {
-  return name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
+/// A directory such as `_day=1` has data. A `.partial` file is an unfinished export.
+bool is_auxiliary_entry(const fs::directory_entry& entry) {
+  const std::string name = entry.path().filename();
+  if (entry.is_directory() && name.contains('=')) return name.starts_with('.');
+  return name.starts_with('.') || name.starts_with('_') || name.ends_with(".partial");
 }
 
 /// Whether `file` is a directory marker, or the output of a Hive or Spark task without rows. Any
@@ -39,7 +42,7 @@ Status list_data_files(const fs::path& directory, std::vector<fs::path>& paths) 
                         "table to plain Parquet or CSV first",
                         entry.path().string());
     }
-    if (is_metadata_name(name)) continue;
+    if (is_auxiliary_entry(entry)) continue;
     if (entry.is_directory()) {
       RETURN_IF_ERROR(list_data_files(entry.path(), paths));
     } else if (!is_empty_placeholder(entry)) {
@@ -84,6 +87,7 @@ Result<InputFile> InputFile::open(const fs::path& name) {
   if (is_regular_file && name != "-") return source;
   ASSIGN_OR_RETURN(InputFile copy, copy_stream(name));
   if (is_regular_file) RETURN_IF_ERROR(source.check_unchanged());
+  copy.is_from_pipe_ = !is_regular_file;
   copy.version_ = copy.read_version();
   return copy;
 }
@@ -138,6 +142,18 @@ Result<InputFile> InputFile::decompress() const {
   };
   RETURN_IF_ERROR(copy_bytes(read_bytes, *copy.temporary_file_));
   return copy;
+}
+
+Status InputFile::check_complete() const {
+  using namespace std::string_view_literals;
+  if (!is_from_pipe_ || get_size() == 0 || is_parquet()) return {};
+  // The last two are little-endian UTF-16 and UTF-32.
+  for (const std::string_view line_end : {"\n"sv, "\r"sv, "\n\0"sv, "\n\0\0\0"sv}) {
+    if (has_bytes(line_end, -std::ssize(line_end))) return {};
+  }
+  return make_error(ErrorCode::kBadCopyFileFormat,
+                    "the pipe ends inside a line, so its writer may have failed; end the last "
+                    "line, or import a file");
 }
 
 bool InputFile::is_parquet() const {

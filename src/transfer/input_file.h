@@ -23,6 +23,8 @@ class InputFile {
   [[nodiscard]] Status check_unchanged() const;
   /// Returns the input itself unless it starts with the magic number of gzip or zstd.
   Result<InputFile> decompress() const;
+  /// Fails for text from a pipe that ends inside a line. Applies to a result of `decompress`.
+  [[nodiscard]] Status check_complete() const;
   bool is_parquet() const;
 
   /// As the user named it.
@@ -51,6 +53,7 @@ class InputFile {
   std::filesystem::path name_;
   std::filesystem::path content_path_;
   Version version_;
+  bool is_from_pipe_ = false;
   std::shared_ptr<arrow::io::ReadableFile> pinned_file_;
   std::shared_ptr<arrow::io::FileOutputStream> temporary_file_;
 };

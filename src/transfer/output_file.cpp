@@ -81,7 +81,8 @@ Status write_file_atomically(const fs::path& path, bool may_overwrite,
   if (!may_overwrite && fs::exists(fs::symlink_status(path))) return make_exists_error(path);
   ASSIGN_OR_RETURN(const fs::path target, resolve_target(path));
   const std::string temporary_path =
-      fmt::format("{}.{:08x}.partial", target.string(), std::random_device()());
+      target.parent_path() /
+      fmt::format(".{}.{:08x}.partial", target.filename().string(), std::random_device()());
   const TerminationGuard guard({.temporary_path = temporary_path});
   const int descriptor = open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
                               fs::exists(target) ? S_IRUSR | S_IWUSR : DEFFILEMODE);

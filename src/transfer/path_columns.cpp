@@ -69,6 +69,7 @@ Result<std::unique_ptr<RowSource>> add_path_columns(std::unique_ptr<RowSource> f
                                                     const std::filesystem::path& path,
                                                     std::span<const TableColumn> table,
                                                     const ImportOptions& options) {
+  if (path == "-") return file;
   auto source = std::make_unique<PathColumnSource>(std::move(file));
   for (const auto& directory : std::filesystem::absolute(path).lexically_normal().parent_path()) {
     const std::vector<std::string> parts =

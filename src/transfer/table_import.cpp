@@ -45,6 +45,7 @@ class FileLoader {
   Status copy_rows(const InputFile& input) {
     const std::filesystem::path& path = input.get_name();
     ASSIGN_OR_RETURN(const InputFile content, input.decompress());
+    RETURN_IF_ERROR(content.check_complete());
     const auto open_source = content.is_parquet() ? open_parquet_source : open_csv_source;
     ASSIGN_OR_RETURN(auto file,
                      open_source(content.get_content_path(), columns_, request_.options));

@@ -95,6 +95,10 @@ OUTFILE = ["--no-header", "--escape=backslash"]
         ('1,"27\\" wide"\n2,\\N\n', OUTFILE, [(1, '27" wide'), (2, None)]),
         ('1\t\\N\n2\t"b"\n', [*OUTFILE, "--quote=double"], [(1, None), (2, "b")]),
         ('1\t"a\n2\t"b"\n', [*OUTFILE, "--quote=none"], [(1, '"a'), (2, '"b"')]),
+        ("1\tNULL\n2\t\\N\n", OUTFILE, [(1, "NULL"), (2, None)]),
+        ("1\ta\r\n2\tb\r\\\nc\rd\n", OUTFILE, [(1, "a\r"), (2, "b\r\nc\rd")]),
+        ("1\ta\r\n2\tb", OUTFILE, ROWS),
+        ("1\ta\r2\tb\r", OUTFILE, ROWS),
         (",id,memo\n0,1,a\n1,2,b\n", [], ROWS),
         (",id,memo\n17,1,a\n4,2,b\n", [], ROWS),
         (",id\n0,1\n1,2\n", [], [(1, None), (2, None)]),
@@ -117,12 +121,58 @@ def test_reads_columns_without_names(run_import, tmp_path, content, options, exp
         ("1,a\n", ["--columns=id,note"], '--columns, column 2 ("note")'),
         ("1\tC:\\\\a\n", ["--no-header"], "--escape backslash"),
         ('1\t\\N\n2\t"b"\n', OUTFILE, "line 2: a quote may enclose a field"),
+        ('1|"a"\n', OUTFILE, "line 1: a quote may enclose a field"),
+        ('id,memo\n1,"a"\n', ["--escape=backslash"], "line 2: a quote may enclose a field"),
+        ("a\nn,\n", ["--columns=memo", "--escape=backslash"], "line 2: the row has 2 fields"),
+        ("1\tNULL\n", OUTFILE, "--null 'NULL'"),
+        ('id,memo\n1,NULL\n2,"27\\" monitor"\n', [], "--null 'NULL'"),
+        ("1\tcaf\\303\\251\n", OUTFILE, "unsupported escape sequence"),
+        ("a\n\\.\n", ["--columns=memo", "--escape=backslash"], "unsupported escape sequence"),
         (",id\n7,1\n", [], "--ignore-column ''"),
     ],
 )
 def test_refuses_ambiguous_columns_without_names(run_import, tmp_path, content, options, message):
     (tmp_path / "rows").write_text(content)
     assert message in run_import(COLUMNS, *options, "rows")
+
+
+def test_reads_escaped_bytea_as_bytes_or_hexadecimal(run_import, tmp_path):
+    (tmp_path / "rows").write_bytes(b"1\t \xff\n2\t\n3\t\\\\101\\0\n4\t\\\\x00ff\n")
+    rows = run_import("id int, content bytea", *OUTFILE, "rows")
+    assert [row[1] for row in rows] == [b" \xff", b"", b"\\101\0", b"\0\xff"]
+    assert "would change" in run_import(
+        "id int, content bytea", *OUTFILE, "--encoding=latin1", "rows"
+    )
+
+
+def test_refuses_an_empty_name_in_the_column_list(cluster, tmp_path):
+    (tmp_path / "rows").write_text("1,skipped,\n")
+    command = ["import", "--table=target", "--columns=id,,memo", "rows"]
+    assert "a name is empty" in run_transfer_command(cluster.primary_dsn, tmp_path, *command).stderr
+
+
+@pytest.fixture
+def import_standard_input(cluster, database):
+    database.execute(f"CREATE TABLE target ({COLUMNS})")
+
+    def run(content, directory=None):
+        options = ["--dsn", cluster.primary_dsn, "--table=target", "-"]
+        command = [BIN_DIRECTORY / "fenceline", "import", *options]
+        result = subprocess.run(command, input=content, cwd=directory, capture_output=True)
+        return database.execute("TABLE target ORDER BY 1").fetchall(), result.stderr.decode()
+
+    return run
+
+
+def test_standard_input_takes_no_value_from_the_working_directory(import_standard_input, tmp_path):
+    (tmp_path / "memo=a").mkdir()
+    assert import_standard_input(b"id\n1\n", tmp_path / "memo=a")[0] == [(1, None)]
+
+
+def test_refuses_a_pipe_that_ends_inside_a_line(import_standard_input):
+    rows, message = import_standard_input(CONTENT + b"3,trunc")
+    assert rows == [] and "the pipe ends inside a line" in message
+    assert import_standard_input(CONTENT.decode().encode("utf-16")) == (ROWS, "")
 
 
 def test_reports_the_row_counts_of_a_replaced_partition(cluster, database, tmp_path):

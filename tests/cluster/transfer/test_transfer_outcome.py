@@ -156,7 +156,7 @@ def test_export_keeps_a_file_that_appears_meanwhile(cluster, start_transfer, tmp
     with start_rewriting_proxy(cluster.dsns["candidate-1"], create_file) as dsn:
         exit_status, message = wait_for_exit(start_transfer("export", "rows.csv", dsn=dsn))
     assert exit_status == 1 and "--overwrite" in message
-    assert [path.read_text() for path in tmp_path.glob("rows*")] == ["other"]
+    assert [path.read_text() for path in tmp_path.glob("*rows*")] == ["other"]
 
 
 def test_export_keeps_the_mode_and_a_symbolic_link(start_transfer, tmp_path):
@@ -172,10 +172,21 @@ def test_export_deletes_its_temporary_file_on_a_signal(cluster, start_transfer, 
     with drop_statement(cluster, b"COPY") as (dsn, dropped_messages):
         process = start_transfer("export", "rows.csv", dsn=dsn)
         wait_until(lambda: dropped_messages)
-        assert list(tmp_path.glob("rows*"))
+        assert list(tmp_path.glob("*rows*"))
         process.terminate()
         process.wait()
-    assert not list(tmp_path.glob("rows*"))
+    assert not list(tmp_path.glob("*rows*"))
+
+
+def test_import_skips_the_file_of_an_unfinished_export(cluster, database, start_transfer, tmp_path):
+    with drop_statement(cluster, b"COPY") as (dsn, dropped_messages):
+        start_transfer("export", "rows.csv", dsn=dsn)
+        wait_until(lambda: dropped_messages)
+        (temporary_path,) = tmp_path.glob("*rows*")
+        for path in (temporary_path, tmp_path / "_rejected_run=1.csv"):
+            path.write_bytes(CONTENT)
+        assert wait_for_exit(start_transfer("import", ".")) == (0, "")
+    assert count_rows(database) == 2
 
 
 @pytest.mark.uninstrumented(reason="transfers a value of 9 MB")
