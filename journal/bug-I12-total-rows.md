@@ -17,3 +17,6 @@ without options.
 
 **Cost.** One more pass, on one thread, over a file in which a row starts with an empty field or a
 label.
+With the other checks of row structure, for 3 million rows whose first column is text (two runs each,
+on a loaded machine): import takes 2.9 to 3.5 s of CPU instead of 2.3 to 2.7 s, and a CSV export 1.4 to
+1.8 s instead of 0.6 s. Export does not parse a line that starts with an integer.

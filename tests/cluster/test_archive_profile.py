@@ -1,6 +1,7 @@
 """Runs the profile `archive` at a reduced size: partitions of several aliased manifests."""
 
 import json
+import signal
 import subprocess
 
 import pytest
@@ -16,6 +17,8 @@ SIZE_OPTIONS = ["--tables=3", "--months=12", "--days=12", "--blocks=4000", "--pa
 def test_cost_of_lookups_and_changes_does_not_depend_on_partition_size(start_cluster):
     cluster = start_cluster("--warm-cache=false")
     cluster.suspend_planner()
+    # The benchmark kills the replica to measure its start with an empty disk.
+    cluster.expect_exit_status("replica-1", -signal.SIGKILL)
     result = subprocess.run(
         [
             *(BIN_DIRECTORY / "fenceline-bench", "--cluster-dir", cluster.directory),
