@@ -21,6 +21,8 @@ using Integer = std::int32_t;
 /// Takes linear time, unlike `Text::find`.
 std::size_t find_substring(Text text, Text substring) {
   if (substring.empty()) return 0;
+  // The sanitizers check all of `text` at each call of memmem, which makes splitting it quadratic.
+  if (substring.size() == 1) return text.find(substring.front());
   const auto* match = static_cast<const char*>(
       memmem(text.data(), text.size(), substring.data(), substring.size()));
   return match == nullptr ? Text::npos : static_cast<std::size_t>(match - text.data());
