@@ -24,6 +24,7 @@ struct TaskGroup {
   std::atomic<std::size_t> worker_count = 0;
   std::once_flag error_flag;
   Status status;
+  std::exception_ptr exception;
   Event finished;
 };
 
@@ -32,10 +33,19 @@ Task<> run_worker(TaskGroup& group) {
     const bool must_yield =
         group.count > kMaxUnpacedTaskCount ? lacks_yielded_time_slice() : is_time_slice_over();
     if (must_yield) co_await yield_time_slice();
-    Status status = co_await group.start_task(index);
-    if (status) continue;
+    Status status;
+    std::exception_ptr exception;
+    try {
+      status = co_await group.start_task(index);
+    } catch (...) {
+      exception = std::current_exception();
+    }
+    if (status && !exception) continue;
     group.next_index = group.count;
-    std::call_once(group.error_flag, [&] { group.status = std::move(status); });
+    std::call_once(group.error_flag, [&] {
+      group.status = std::move(status);
+      group.exception = std::move(exception);
+    });
   }
   if (--group.worker_count == 0) group.finished.set();
 }
@@ -82,6 +92,7 @@ Task<Status> run_concurrently(std::size_t count, std::size_t max_concurrency,
   }
   co_await run_worker(group);
   co_await group.finished.wait();
+  if (group.exception) std::rethrow_exception(group.exception);
   co_return std::move(group.status);
 }
 

@@ -18,7 +18,7 @@ namespace fenceline {
 
 /// Awaits `start_task(index)` for each index below `count` on the current executor, with at most
 /// `max_concurrency` in progress. After an error it starts no further task, awaits the running
-/// ones, and returns the first error.
+/// ones, and returns the first error. It rethrows an exception likewise.
 Task<Status> run_concurrently(std::size_t count, std::size_t max_concurrency,
                               std::function<Task<Status>(std::size_t)> start_task);
 
