@@ -55,6 +55,8 @@ class AllocationGuard final : private AllocationCounter {
     return size < kBytesPerCheck ? is_within_limits() : check_limits(size);
   }
 
+  std::ptrdiff_t get_net_size() const { return net_size; }
+
   /// Requires that `is_within_limits` has returned false.
   const Error& get_error() const { return status_.error(); }
 
@@ -72,6 +74,23 @@ class AllocationGuard final : private AllocationCounter {
   int remaining_call_count_ = kCallsPerCheck;
   std::size_t next_check_size_ = kBytesPerCheck;
 };
+
+/// Calls `function`, which returns a `Result`, within a guard that ends with the call.
+template <typename Function>
+auto call_guarded(std::string_view purpose, const Interruption* interruption, Function function)
+    -> decltype(function()) {
+  decltype(function()) result;
+  AllocationGuard guard(purpose, interruption);
+  RETURN_IF_ERROR(guard.call_function([&] { result = function(); }));
+  return result;
+}
+
+/// Calls `can_allocate` of the thread's guard, if it has one. Errors: those of the guard.
+[[nodiscard]] inline Status check_allocation(std::size_t size = 0) {
+  AllocationGuard* const guard = AllocationGuard::get_current();
+  if (guard == nullptr || guard->can_allocate(size)) return {};
+  return std::unexpected(guard->get_error());
+}
 
 /// For its lifetime, hides this thread's allocations from its guard. For memory that is bounded
 /// elsewhere, such as that of a cache.

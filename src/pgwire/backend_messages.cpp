@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/allocation_guard.h"
 #include "common/byte_order.h"
+#include "common/utf8.h"
 #include "pgwire/sqlstate.h"
 #include "schema/binary_format.h"
 #include "schema/number_text.h"
@@ -12,6 +14,15 @@ namespace fenceline::pgwire {
 namespace {
 
 constexpr std::size_t kLengthSize = sizeof(std::int32_t);
+/// A report may quote any input, and is sent even if the memory budget is exhausted.
+constexpr std::size_t kMaxReportFieldSize = 32 << 10;
+
+Status check_message_size(std::size_t size) {
+  if (std::in_range<std::int32_t>(size)) [[likely]]
+    return {};
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "a result row of {} bytes exceeds the maximum message size of 2 GiB", size);
+}
 
 /// Appends the header of a message, and fills in its length when destroyed.
 class MessageWriter {
@@ -56,10 +67,13 @@ class OutputCursor {
   void set_position(char* position) { position_ = position; }
   std::size_t get_offset() const { return static_cast<std::size_t>(position_ - output_.data()); }
 
-  void write_field(std::string_view bytes) {
+  Status write_field(std::string_view bytes) {
+    if (static_cast<std::size_t>(end_ - position_) < kLengthSize + bytes.size()) [[unlikely]]
+      RETURN_IF_ERROR(check_allocation(2 * get_offset() + bytes.size()));
     char* const target = reserve_bytes(kLengthSize + bytes.size());
     store_big_endian(target, static_cast<std::int32_t>(bytes.size()));
     position_ = std::ranges::copy(bytes, target + kLengthSize).out;
+    return {};
   }
 
  private:
@@ -80,7 +94,7 @@ class OutputCursor {
 
 /// How one column of a batch is sent.
 struct FieldEncoder {
-  void write_field(OutputCursor& cursor, std::size_t row, const FormatOptions& options) const {
+  Status write_field(OutputCursor& cursor, std::size_t row, const FormatOptions& options) const {
     char* const target = cursor.reserve_bytes(kLengthSize + kMaxWrittenSize);
     char* const start = target + kLengthSize;
     if (column.is_null(row)) {
@@ -91,13 +105,24 @@ struct FieldEncoder {
       store_big_endian(target, static_cast<std::int32_t>(end - start));
       cursor.set_position(end);
     } else if (is_sent_verbatim(type)) {
-      cursor.write_field(column.get_bytes(row));
+      return cursor.write_field(column.get_bytes(row));
     } else {
       std::string bytes;
-      is_binary ? append_binary(bytes, type, column, row)
-                : append_text(bytes, type, column, row, options);
-      cursor.write_field(bytes);
+      if (is_binary) {
+        RETURN_IF_ERROR(append_binary(bytes, type, column, row));
+      } else {
+        append_text(bytes, type, column, row, options);
+      }
+      return cursor.write_field(bytes);
     }
+    return {};
+  }
+
+  std::size_t estimate_size(std::size_t row) const {
+    const std::size_t size =
+        column.physical_type == PhysicalType::kBytes ? column.get_bytes(row).size() : 0;
+    const bool is_hexadecimal = type == DataType{TypeId::kBytea} && !is_binary;
+    return kLengthSize + kMaxWrittenSize + (is_hexadecimal ? 2 * size : size);
   }
 
   const DataType& type;
@@ -106,12 +131,39 @@ struct FieldEncoder {
   ValueWriter writer = is_binary ? find_binary_writer(type) : find_text_writer(type);
 };
 
+Status write_rows(std::string& output, std::span<const FieldEncoder> encoders,
+                  const FormatOptions& options, const RowBatch& batch) {
+  constexpr std::size_t kHeaderSize = 1 + kLengthSize + sizeof(std::int16_t);
+  OutputCursor cursor(output);
+  // One allocation for a long row takes a third of the memory that doubling would.
+  if (batch.row_count == 1 && AllocationGuard::get_current() != nullptr) {
+    std::size_t size = kHeaderSize;
+    for (const FieldEncoder& encoder : encoders) size += encoder.estimate_size(batch.offset);
+    RETURN_IF_ERROR(check_message_size(size));
+    RETURN_IF_ERROR(check_allocation(size));
+    cursor.reserve_bytes(size);
+  }
+  for (std::size_t row = batch.offset; row < batch.offset + batch.row_count; ++row) {
+    char* const header = cursor.reserve_bytes(kHeaderSize);
+    const std::size_t length_offset = cursor.get_offset() + 1;
+    header[0] = 'D';
+    store_big_endian(header + 1 + kLengthSize, static_cast<std::int16_t>(encoders.size()));
+    cursor.set_position(header + kHeaderSize);
+    for (const FieldEncoder& encoder : encoders)
+      RETURN_IF_ERROR(encoder.write_field(cursor, row, options));
+    const std::size_t length = cursor.get_offset() - length_offset;
+    RETURN_IF_ERROR(check_message_size(length));
+    store_big_endian(&output[length_offset], static_cast<std::int32_t>(length));
+  }
+  return {};
+}
+
 void append_report(std::string& output, char type, std::string_view severity,
                    std::string_view sqlstate, const Error& report) {
   MessageWriter writer(output, type);
   const auto write_field = [&](char field, std::string_view text) {
     output.push_back(field);
-    writer.write_string(text);
+    writer.write_string(truncate_text(text, kMaxReportFieldSize));
   };
   write_field('S', severity);
   write_field('V', severity);
@@ -210,25 +262,20 @@ void append_row_description(std::string& output, std::span<const ResultColumn> c
   }
 }
 
-void append_data_rows(std::string& output, std::span<const ResultColumn> columns,
-                      const FormatCodes& formats, const FormatOptions& options,
-                      const RowBatch& batch) {
-  constexpr std::size_t kHeaderSize = 1 + kLengthSize + sizeof(std::int16_t);
+Status append_data_rows(std::string& output, std::span<const ResultColumn> columns,
+                        const FormatCodes& formats, const FormatOptions& options,
+                        const RowBatch& batch) {
   absl::InlinedVector<FieldEncoder, 16> encoders;
   for (std::size_t index = 0; index < columns.size(); ++index) {
     encoders.push_back({columns[index].type, *batch.columns[index], formats.is_binary(index)});
   }
-  OutputCursor cursor(output);
-  for (std::size_t row = batch.offset; row < batch.offset + batch.row_count; ++row) {
-    char* const header = cursor.reserve_bytes(kHeaderSize);
-    const std::size_t length_offset = cursor.get_offset() + 1;
-    header[0] = 'D';
-    store_big_endian(header + 1 + kLengthSize, static_cast<std::int16_t>(columns.size()));
-    cursor.set_position(header + kHeaderSize);
-    for (const FieldEncoder& encoder : encoders) encoder.write_field(cursor, row, options);
-    store_big_endian(&output[length_offset],
-                     static_cast<std::int32_t>(cursor.get_offset() - length_offset));
+  const std::size_t previous_size = output.size();
+  Status status = write_rows(output, encoders, options, batch);
+  if (!status) {
+    output.resize(previous_size);
+    output.shrink_to_fit();
   }
+  return status;
 }
 
 void append_copy_response(std::string& output, bool is_input, bool is_binary,

@@ -51,10 +51,11 @@ void append_notice(std::string& output, std::string_view severity, std::string_v
 void append_parameter_description(std::string& output, std::span<const DataType> types);
 void append_row_description(std::string& output, std::span<const ResultColumn> columns,
                             const FormatCodes& formats);
-/// Appends one DataRow for each row of `batch`.
-void append_data_rows(std::string& output, std::span<const ResultColumn> columns,
-                      const FormatCodes& formats, const FormatOptions& options,
-                      const RowBatch& batch);
+/// Appends one DataRow for each row of `batch`, or nothing.
+/// Errors: kProgramLimitExceeded; those of `append_binary` and of the thread's `AllocationGuard`.
+Status append_data_rows(std::string& output, std::span<const ResultColumn> columns,
+                        const FormatCodes& formats, const FormatOptions& options,
+                        const RowBatch& batch);
 
 /// Appends CopyInResponse or CopyOutResponse.
 void append_copy_response(std::string& output, bool is_input, bool is_binary,

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
+#include "common/allocation_guard.h"
+
 namespace fenceline {
 namespace {
 
@@ -70,6 +72,7 @@ Result<std::vector<ArrayElement>> split_array_text(std::string_view text) {
     std::optional<ArrayElement> element = consume_element(rest);
     if (!element) return report_malformed();
     elements.push_back(*std::move(element));
+    RETURN_IF_ERROR(check_allocation());
   }
   return elements;
 }

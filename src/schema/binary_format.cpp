@@ -4,7 +4,6 @@
 #include <bit>
 #include <limits>
 
-#include "common/assertion.h"
 #include "common/byte_order.h"
 #include "schema/array_text.h"
 #include "schema/datetime_text.h"
@@ -68,27 +67,59 @@ std::unexpected<Error> make_binary_error(const DataType& type, std::string_view 
                     "incorrect binary data format for type {}: size={}", type, bytes.size());
 }
 
-void append_array(std::string& output, DataType type, std::string_view text,
-                  std::int32_t lower_bound = 1) {
+void append_scalar(std::string& output, const DataType& type, const ColumnVector& column,
+                   std::size_t row) {
+  if (const ValueWriter write = find_binary_writer(type)) {
+    return append_written(
+        output, [&](char* target) { return write(target, type, column, row, kUnusedOptions); });
+  }
+  switch (type.id) {
+    case kChar:
+      return output.push_back(column.get_bytes(row).empty() ? '\0' : column.get_bytes(row)[0]);
+    case kReal:
+      return append_big_endian(
+          output, std::bit_cast<std::uint32_t>(static_cast<float>(column.doubles[row])));
+    case kDouble:
+      return append_big_endian(output, std::bit_cast<std::uint64_t>(column.doubles[row]));
+    case kNumeric: {
+      std::string text;
+      append_text(text, type, column, row, {});
+      return append_numeric_binary(output, text);
+    }
+    case kInterval: {
+      const auto interval = std::bit_cast<Interval>(column.wide_integers[row]);
+      append_big_endian(output, interval.microseconds);
+      append_big_endian(output, interval.days);
+      return append_big_endian(output, interval.months);
+    }
+    default:
+      if (is_oid_alias(type))
+        return append_big_endian(output, get_alias_oid(column.get_bytes(row)));
+      output.append(column.get_bytes(row));
+  }
+}
+
+Status append_array(std::string& output, DataType type, std::string_view text,
+                    std::int32_t lower_bound = 1) {
   type.is_array = false;
-  const Result<std::vector<ArrayElement>> elements = split_array_text(text);
-  FENCELINE_ASSERT(elements.has_value());
-  append_big_endian<std::int32_t>(output, elements->empty() ? 0 : 1);
-  append_big_endian<std::int32_t>(output, std::ranges::contains(*elements, ArrayElement()) ? 1 : 0);
+  ASSIGN_OR_RETURN(const std::vector<ArrayElement> elements, split_array_text(text));
+  append_big_endian<std::int32_t>(output, elements.empty() ? 0 : 1);
+  append_big_endian<std::int32_t>(output, std::ranges::contains(elements, ArrayElement()) ? 1 : 0);
   append_big_endian(output, get_type_oid(type));
-  if (elements->empty()) return;
-  append_big_endian(output, static_cast<std::int32_t>(elements->size()));
+  if (elements.empty()) return {};
+  append_big_endian(output, static_cast<std::int32_t>(elements.size()));
   append_big_endian(output, lower_bound);
-  for (const ArrayElement& element : *elements) {
+  for (const ArrayElement& element : elements) {
     std::string bytes;
     if (element) {
       ColumnVector column(type.get_physical_type());
-      FENCELINE_ASSERT(append_parsed_text(column, type, *element, {}).has_value());
-      append_binary(bytes, type, column, 0);
+      RETURN_IF_ERROR(append_parsed_text(column, type, *element, {}));
+      RETURN_IF_ERROR(append_binary(bytes, type, column, 0));
     }
     append_big_endian(output, element ? static_cast<std::int32_t>(bytes.size()) : -1);
     output += bytes;
   }
+  return {};
 }
 
 Result<Value> parse_array(const DataType& type, std::string_view bytes) {
@@ -153,44 +184,17 @@ ValueWriter find_binary_writer(const DataType& type) {
   }
 }
 
-void append_binary(std::string& output, const DataType& type, const ColumnVector& column,
-                   std::size_t row) {
-  if (const ValueWriter write = find_binary_writer(type)) {
-    return append_written(
-        output, [&](char* target) { return write(target, type, column, row, kUnusedOptions); });
-  }
+Status append_binary(std::string& output, const DataType& type, const ColumnVector& column,
+                     std::size_t row) {
   if (type.is_array) return append_array(output, type, column.get_bytes(row));
-  switch (type.id) {
-    case kChar:
-      return output.push_back(column.get_bytes(row).empty() ? '\0' : column.get_bytes(row)[0]);
-    case kReal:
-      return append_big_endian(
-          output, std::bit_cast<std::uint32_t>(static_cast<float>(column.doubles[row])));
-    case kDouble:
-      return append_big_endian(output, std::bit_cast<std::uint64_t>(column.doubles[row]));
-    case kNumeric: {
-      std::string text;
-      append_text(text, type, column, row, {});
-      return append_numeric_binary(output, text);
-    }
-    case kInterval: {
-      const auto interval = std::bit_cast<Interval>(column.wide_integers[row]);
-      append_big_endian(output, interval.microseconds);
-      append_big_endian(output, interval.days);
-      return append_big_endian(output, interval.months);
-    }
-    case kInt2Vector:
-    case kOidVector: {
-      std::string text = fmt::format("{{{}}}", column.get_bytes(row));
-      std::ranges::replace(text, ' ', ',');
-      return append_array(output, {type.id == kOidVector ? kOid : kSmallint}, text,
-                          /*lower_bound=*/0);
-    }
-    default:
-      if (is_oid_alias(type))
-        return append_big_endian(output, get_alias_oid(column.get_bytes(row)));
-      output.append(column.get_bytes(row));
+  if (type.id == kInt2Vector || type.id == kOidVector) {
+    std::string text = fmt::format("{{{}}}", column.get_bytes(row));
+    std::ranges::replace(text, ' ', ',');
+    return append_array(output, {type.id == kOidVector ? kOid : kSmallint}, text,
+                        /*lower_bound=*/0);
   }
+  append_scalar(output, type, column, row);
+  return {};
 }
 
 Status append_parsed_binary(ColumnVector& column, const DataType& type, std::string_view bytes) {
@@ -219,14 +223,15 @@ Status append_parsed_binary(ColumnVector& column, const DataType& type, std::str
   });
 }
 
-void append_binary_field(std::string& output, const DataType& type, const ColumnVector& column,
-                         std::size_t row) {
+Status append_binary_field(std::string& output, const DataType& type, const ColumnVector& column,
+                           std::size_t row) {
   append_big_endian(output, std::int32_t{-1});
-  if (column.is_null(row)) return;
+  if (column.is_null(row)) return {};
   const std::size_t start = output.size();
-  append_binary(output, type, column, row);
+  RETURN_IF_ERROR(append_binary(output, type, column, row));
   store_big_endian(&output[start - sizeof(std::int32_t)],
                    static_cast<std::int32_t>(output.size() - start));
+  return {};
 }
 
 Result<Value> parse_binary(const DataType& type, std::string_view bytes) {

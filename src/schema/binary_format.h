@@ -14,13 +14,13 @@ namespace fenceline {
 /// Returns the writer that `append_binary` uses for `type`, or null if it uses none.
 ValueWriter find_binary_writer(const DataType& type);
 
-/// The value must not be NULL.
-void append_binary(std::string& output, const DataType& type, const ColumnVector& column,
-                   std::size_t row);
+/// The value must not be NULL. Only an array can fail: its elements are parsed from its text.
+Status append_binary(std::string& output, const DataType& type, const ColumnVector& column,
+                     std::size_t row);
 
 /// Appends a field of a binary COPY row: the length, or -1 for NULL, and the value.
-void append_binary_field(std::string& output, const DataType& type, const ColumnVector& column,
-                         std::size_t row);
+Status append_binary_field(std::string& output, const DataType& type, const ColumnVector& column,
+                           std::size_t row);
 
 /// Appends the value of `bytes` to `column`, or changes nothing.
 [[nodiscard]] Status append_parsed_binary(ColumnVector& column, const DataType& type,

@@ -243,7 +243,8 @@ std::optional<std::int64_t> get_days_since_epoch(const DateTimeFields& fields) {
   const std::int64_t year = fields.is_before_common_era ? 1 - fields.year : fields.year;
   if (fields.year == 0 || !is_valid_date(year, fields.month, fields.day)) return std::nullopt;
   const std::int64_t days = count_days(year, fields.month, fields.day);
-  if (days < kMinimumDate || days >= kDateLimit) return std::nullopt;
+  // West of UTC, the minimum instant is on the day before the minimum date.
+  if (days < kMinimumDate - 1 || days >= kDateLimit) return std::nullopt;
   return days;
 }
 
@@ -285,7 +286,8 @@ Result<std::int64_t> parse_datetime(TypeId type, std::string_view text,
   }
   const std::optional<std::int64_t> days = get_days_since_epoch(fields);
   const std::optional<std::int64_t> time = get_time_of_day(fields);
-  if (!days || !time) return parser.make_range_error();
+  if (!days || !time || (*days < kMinimumDate && type != TypeId::kTimestampTz))
+    return parser.make_range_error();
   if (type == TypeId::kDate) return *days;
   if (type == TypeId::kTime) return *time;
 

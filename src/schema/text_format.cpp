@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "common/allocation_guard.h"
 #include "schema/array_text.h"
 #include "schema/datetime_text.h"
 #include "schema/interval_text.h"
@@ -30,11 +31,16 @@ Result<std::string> normalize_array_text(DataType type, std::string_view text,
                                          const FormatOptions& options) {
   type.is_array = false;
   ASSIGN_OR_RETURN(std::vector<ArrayElement> elements, split_array_text(text));
+  // A number such as 1e131000 is far longer than its input.
+  std::size_t size = 0;
   for (ArrayElement& element : elements) {
     if (!element) continue;
     ASSIGN_OR_RETURN(const Value value, parse_text(type, *element, options));
     element = format_text(type, value, options);
+    RETURN_IF_ERROR(check_batch_size(size += element->size()));
+    RETURN_IF_ERROR(check_allocation());
   }
+  RETURN_IF_ERROR(check_allocation(2 * size));
   return join_array_text(elements);
 }
 

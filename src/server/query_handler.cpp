@@ -1,5 +1,6 @@
 #include "server/query_handler.h"
 
+#include "common/allocation_guard.h"
 #include "common/byte_order.h"
 #include "common/concurrency.h"
 #include "common/metrics.h"
@@ -57,6 +58,7 @@ Result<std::vector<Value>> parse_parameters(const BindMessage& message,
     ASSIGN_OR_RETURN(values[index], message.parameter_formats.is_binary(index)
                                         ? parse_binary(type, *bytes)
                                         : parse_text(type, *bytes, options));
+    RETURN_IF_ERROR(check_allocation());
   }
   return values;
 }
@@ -333,7 +335,9 @@ Task<Status> QueryHandler::bind_portal(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(message.statement_name));
   CO_RETURN_IF_ERROR(check_not_draining(*statement));
   const auto parse = [&] {
-    return parse_parameters(message, *statement, session_.get_format_options());
+    return call_guarded("parameters", nullptr, [&] {
+      return parse_parameters(message, *statement, session_.get_format_options());
+    });
   };
   std::vector<Value> parameters;
   if (body.size() > kMaxInlineMessageSize) {
@@ -419,8 +423,8 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
       continue;
     }
     const std::size_t previous_size = output_.size();
-    append_data_rows(output_, portal.get_result_columns(), formats, session_.get_format_options(),
-                     *batch);
+    CO_RETURN_IF_ERROR(append_data_rows(output_, portal.get_result_columns(), formats,
+                                        session_.get_format_options(), *batch));
     CO_RETURN_IF_ERROR(socket_.reserve_output(previous_size));
     if (output_.size() >= kFlushThreshold) CO_RETURN_IF_ERROR(co_await flush_and_yield());
   }
@@ -440,12 +444,12 @@ Task<Status> QueryHandler::send_large_batch(const Portal& portal, const FormatCo
   const std::size_t step_row_count = std::max<std::size_t>(
       1, batch.columns.front()->size() * (is_inline ? kStepSize : kMaxInlineBatchSize) / size);
   const auto append_rows = [&](std::string& output) {
-    append_data_rows(output, portal.get_result_columns(), formats, session_.get_format_options(),
-                     batch);
+    return append_data_rows(output, portal.get_result_columns(), formats,
+                            session_.get_format_options(), batch);
   };
-  const auto encode_rows = [&] {
+  const auto encode_rows = [&]() -> Result<std::string> {
     std::string output;
-    append_rows(output);
+    RETURN_IF_ERROR(call_guarded("result rows", nullptr, [&] { return append_rows(output); }));
     return output;
   };
   for (const std::size_t end = batch.offset + batch.row_count; batch.offset < end;
@@ -453,9 +457,10 @@ Task<Status> QueryHandler::send_large_batch(const Portal& portal, const FormatCo
     batch.row_count = std::min(step_row_count, end - batch.offset);
     std::size_t previous_size = output_.size();
     if (is_inline) {
-      append_rows(output_);
+      CO_RETURN_IF_ERROR(append_rows(output_));
     } else {
-      std::string rows = co_await run_on(runtime_.get_compute_executor(), encode_rows);
+      CO_ASSIGN_OR_RETURN(std::string rows,
+                          co_await run_on(runtime_.get_compute_executor(), encode_rows));
       if (rows.size() < kFlushThreshold) {
         output_ += rows;
       } else {

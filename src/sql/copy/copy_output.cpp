@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
+#include "common/allocation_guard.h"
 #include "sql/copy/row_encoder.h"
 
 namespace fenceline {
@@ -28,8 +29,7 @@ Task<Result<bool>> CopyOutput::read_messages(std::string& output) {
     append_copy_trailer(output, *format_);
     has_trailer_ = true;
   } else {
-    CO_ASSIGN_OR_RETURN(const EncodedChunk chunk, co_await pending_chunks_.front().wait());
-    pending_chunks_.pop_front();
+    CO_ASSIGN_OR_RETURN(const EncodedChunk chunk, co_await take_first_chunk());
     output.append(chunk.messages.get_view());
     row_count_ += chunk.row_count;
   }
@@ -45,13 +45,13 @@ Result<CopyOutput::EncodedChunk> CopyOutput::encode_chunk(
   for (const RowBatch& batch : batches) row_count += batch.row_count;
   std::string messages;
   messages.reserve(row_count * format.columns.size() * kExpectedFieldSize);
-  for (const RowBatch& batch : batches) append_copy_rows(messages, format, batch);
+  for (const RowBatch& batch : batches) RETURN_IF_ERROR(append_copy_rows(messages, format, batch));
   return EncodedChunk{SharedBytes(std::move(messages)), row_count};
 }
 
 Task<Status> CopyOutput::start_chunks() {
   const std::size_t max_pending_count =
-      std::min(kMaxPendingChunkCount, runtime_.get_compute_thread_count() + 1);
+      is_sequential_ ? 1 : std::min(kMaxPendingChunkCount, runtime_.get_compute_thread_count() + 1);
   while (source_ && pending_chunks_.size() < max_pending_count) {
     if (Status status = memory_.resize((pending_chunks_.size() + 1) * kExpectedChunkSize); !status)
       co_return pending_chunks_.empty() ? status : Status();
@@ -61,12 +61,41 @@ Task<Status> CopyOutput::start_chunks() {
       source_.reset();
       break;
     }
-    asio::post(runtime_.get_compute_executor(), [format = format_, load_rows = *std::move(loader),
-                                                 result = pending_chunks_.emplace_back()] {
-      result.set(encode_chunk(*format, load_rows));
-    });
+    start_encoding(pending_chunks_.emplace_back(*std::move(loader)));
   }
   co_return Status();
+}
+
+auto CopyOutput::start_encoding(PendingChunk& chunk) const -> AsyncValue<Result<EncodedChunk>> {
+  if (chunk.result) return *chunk.result;
+  auto encode = [format = format_, load_rows = chunk.load_rows]() -> Result<EncodedChunk> {
+    ASSIGN_OR_RETURN(EncodedChunk encoded, call_guarded("COPY output", nullptr, [&] {
+                       return encode_chunk(*format, load_rows);
+                     }));
+    // `memory_` covers the expected size.
+    encoded.memory = std::make_shared<MemoryReservation>("COPY output");
+    RETURN_IF_ERROR(encoded.memory->resize(std::max(encoded.messages.size(), kExpectedChunkSize) -
+                                           kExpectedChunkSize));
+    return encoded;
+  };
+  asio::post(
+      runtime_.get_compute_executor(),
+      [encode = std::move(encode), result = chunk.result.emplace()] { result.set(encode()); });
+  return *chunk.result;
+}
+
+Task<Result<CopyOutput::EncodedChunk>> CopyOutput::take_first_chunk() {
+  Result<EncodedChunk> first = co_await start_encoding(pending_chunks_.front()).wait();
+  if (!first && first.error().code == ErrorCode::kOutOfMemory &&
+      !std::exchange(is_sequential_, true)) {
+    for (PendingChunk& chunk : pending_chunks_) {
+      std::ignore = co_await chunk.result->wait();
+      chunk.result.reset();
+    }
+    first = co_await start_encoding(pending_chunks_.front()).wait();
+  }
+  pending_chunks_.pop_front();
+  co_return first;
 }
 
 }  // namespace fenceline

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/bytes.h"
@@ -29,18 +30,29 @@ class CopyOutput {
   struct EncodedChunk {
     SharedBytes messages;
     std::size_t row_count = 0;
+    std::shared_ptr<MemoryReservation> memory;
+  };
+
+  struct PendingChunk {
+    ExportSource::ChunkLoader load_rows;
+    /// Empty unless the encoding has started.
+    std::optional<AsyncValue<Result<EncodedChunk>>> result;
   };
 
   static Result<EncodedChunk> encode_chunk(const CopyFormat& format,
                                            const ExportSource::ChunkLoader& load_rows);
   Task<Status> start_chunks();
+  AsyncValue<Result<EncodedChunk>> start_encoding(PendingChunk& chunk) const;
+  Task<Result<EncodedChunk>> take_first_chunk();
 
   std::shared_ptr<const CopyFormat> format_;
   /// Null once it has ended.
   std::unique_ptr<ExportSource> source_;
   const Runtime& runtime_;
   /// In the order of the output.
-  std::deque<AsyncValue<Result<EncodedChunk>>> pending_chunks_;
+  std::deque<PendingChunk> pending_chunks_;
+  /// After a refusal of memory, only one chunk is encoded at a time.
+  bool is_sequential_ = false;
   MemoryReservation memory_{"COPY output"};
   bool has_header_ = false;
   bool has_trailer_ = false;

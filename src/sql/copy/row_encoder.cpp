@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
+#include "common/allocation_guard.h"
 #include "common/byte_order.h"
 #include "schema/binary_format.h"
 
@@ -95,8 +97,19 @@ class FieldEscaper {
   std::string original_;
 };
 
-void append_line(std::string& output, const CopyFormat& format, const RowBatch& batch,
-                 std::size_t row, FieldEscaper& escaper) {
+/// Call this after each field. The row begins at `start` of `output`.
+Status check_row_size(const std::string& output, std::size_t start) {
+  // Leaves room for the headers within the 32-bit length of a message.
+  constexpr std::size_t kMaxRowSize = (std::size_t{2} << 30) - 64;
+  if (output.size() - start <= kMaxRowSize) [[likely]]
+    return check_allocation();
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "a row of COPY exceeds the maximum message size of 2 GiB");
+}
+
+Status append_line(std::string& output, const CopyFormat& format, const RowBatch& batch,
+                   std::size_t row, FieldEscaper& escaper) {
+  const std::size_t row_start = output.size();
   for (std::size_t index = 0; index < format.columns.size(); ++index) {
     const CopyColumn& column = format.columns[index];
     if (batch.columns[index]->is_null(row)) {
@@ -108,16 +121,22 @@ void append_line(std::string& output, const CopyFormat& format, const RowBatch& 
         escaper.escape_field(output, start, column.is_always_quoted);
     }
     output.push_back(format.delimiter);
+    RETURN_IF_ERROR(check_row_size(output, row_start));
   }
   output.back() = '\n';
+  return {};
 }
 
-void append_binary_row(std::string& output, const CopyFormat& format, const RowBatch& batch,
-                       std::size_t row) {
+Status append_binary_row(std::string& output, const CopyFormat& format, const RowBatch& batch,
+                         std::size_t row) {
+  const std::size_t row_start = output.size();
   append_big_endian(output, static_cast<std::int16_t>(format.columns.size()));
   for (std::size_t index = 0; index < format.columns.size(); ++index) {
-    append_binary_field(output, format.columns[index].type, *batch.columns[index], row);
+    RETURN_IF_ERROR(
+        append_binary_field(output, format.columns[index].type, *batch.columns[index], row));
+    RETURN_IF_ERROR(check_row_size(output, row_start));
   }
+  return {};
 }
 
 }  // namespace
@@ -145,14 +164,18 @@ void insert_copy_header(std::string& output, std::size_t offset, const CopyForma
   output.insert(offset, header);
 }
 
-void append_copy_rows(std::string& output, const CopyFormat& format, const RowBatch& batch) {
+Status append_copy_rows(std::string& output, const CopyFormat& format, const RowBatch& batch) {
   FieldEscaper escaper(format);
   for (std::size_t row = batch.offset; row < batch.offset + batch.row_count; ++row) {
+    Status status;
     append_message(output, [&] {
-      format.encoding == CopyEncoding::kBinary ? append_binary_row(output, format, batch, row)
-                                               : append_line(output, format, batch, row, escaper);
+      status = format.encoding == CopyEncoding::kBinary
+                   ? append_binary_row(output, format, batch, row)
+                   : append_line(output, format, batch, row, escaper);
     });
+    RETURN_IF_ERROR(status);
   }
+  return {};
 }
 
 void append_copy_trailer(std::string& output, const CopyFormat& format) {

@@ -12,7 +12,8 @@ namespace fenceline {
 /// binary format becomes part of the first of them, which must exist: drivers expect a row or the
 /// trailer in every message.
 void insert_copy_header(std::string& output, std::size_t offset, const CopyFormat& format);
-void append_copy_rows(std::string& output, const CopyFormat& format, const RowBatch& batch);
+/// Errors: kProgramLimitExceeded; those of `append_binary` and of the thread's `AllocationGuard`.
+Status append_copy_rows(std::string& output, const CopyFormat& format, const RowBatch& batch);
 void append_copy_trailer(std::string& output, const CopyFormat& format);
 
 }  // namespace fenceline

@@ -28,6 +28,7 @@ constexpr UInt128 kUuidSignBit = UInt128{1} << 127;
 duckdb::Value parse_list(const DataType& element_type, std::string_view text) {
   duckdb::vector<duckdb::Value> values;
   for (const ArrayElement& element : get_or_throw(split_array_text(text))) {
+    check_statement_limits();
     values.push_back(to_duckdb_value(
         element_type, element ? get_or_throw(parse_text(element_type, *element, {})) : Value()));
   }
@@ -37,6 +38,7 @@ duckdb::Value parse_list(const DataType& element_type, std::string_view text) {
 std::string format_list(const DataType& element_type, const duckdb::Value& list) {
   std::vector<ArrayElement> elements;
   for (const duckdb::Value& value : duckdb::ListValue::GetChildren(list)) {
+    check_statement_limits();
     elements.emplace_back();
     if (!value.IsNull()) {
       elements.back() = format_text(element_type, from_duckdb_value(element_type, value), {});
@@ -141,6 +143,7 @@ void append_numbers(std::vector<Target>& output, const duckdb::UnifiedVectorForm
 void append_checked_bytes(ColumnVector& output, std::string_view value) {
   get_or_throw(check_batch_size(output.bytes.size() + value.size()));
   output.append_bytes(value);
+  check_statement_limits();
 }
 
 void append_values(ColumnVector& output, const LogicalType& type,
@@ -248,16 +251,16 @@ void append_duckdb_vector(ColumnVector& output, const DataType& type, duckdb::Ve
     throw_error(ErrorCode::kInternal, "DuckDB produced type {} for a value of type {}",
                 input.GetType().ToString(), type);
   }
-  if (type.is_array) {
-    for (std::size_t row = 0; row < row_count; ++row) {
-      const Value value = from_duckdb_value(type, input.GetValue(row));
-      is_null(value) ? output.append_null()
-                     : append_checked_bytes(output, std::get<std::string>(value));
-    }
-    return;
-  }
   duckdb::UnifiedVectorFormat format;
   input.ToUnifiedFormat(row_count, format);
+  if (type.is_array) {
+    return for_each_value<duckdb::list_entry_t>(format, row_count, [&](auto row, const auto* list) {
+      if (list == nullptr) return output.append_null();
+      // `GetValue` grows a vector of values by doubling.
+      get_or_throw(check_allocation(2 * list->length * sizeof(duckdb::Value)));
+      append_checked_bytes(output, format_list(get_element_type(type), input.GetValue(row)));
+    });
+  }
   const std::size_t first_row = output.size();
   append_values(output, input.GetType(), format, row_count);
   if (format.validity.AllValid()) return;

@@ -2,12 +2,15 @@
 
 #include <absl/strings/str_split.h>
 
+#include <duckdb/common/error_data.hpp>
 #include <ranges>
 
+#include "common/allocation_guard.h"
 #include "common/concurrency.h"
 #include "sql/engine/buffered_stream.h"
 #include "sql/engine/catalog/catalog_context.h"
 #include "sql/engine/duckdb_conversion.h"
+#include "sql/engine/duckdb_errors.h"
 #include "sql/engine/duckdb_instance.h"
 #include "sql/engine/session_functions.h"
 #include "sql/engine/write/row_modification.h"
@@ -36,6 +39,18 @@ QueryKind get_query_kind(const TranslatedStatement& statement) {
       return QueryKind::kMerge;
   }
   std::unreachable();
+}
+
+Result<std::vector<duckdb::Value>> convert_parameters(std::span<const DataType> types,
+                                                      std::span<const Value> parameters) {
+  std::vector<duckdb::Value> values;
+  try {
+    for (const auto& [type, value] : std::views::zip(types, parameters))
+      values.push_back(to_duckdb_value(type, value));
+  } catch (const std::exception& exception) {
+    return std::unexpected(translate_exception(duckdb::ErrorData(exception)));
+  }
+  return values;
 }
 
 ScanSource open_view(const ExecutionState& state, const SystemView& view) {
@@ -167,16 +182,15 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
                         {},
                         get_output_types(),
                         duckdb::make_shared_ptr<ExecutionState>(services_, context)};
-  const auto convert_parameters = [&] {
-    std::vector<duckdb::Value> values;
-    for (const auto& [type, value] : std::views::zip(statement_.parameter_types, parameters))
-      values.push_back(to_duckdb_value(type, value));
-    return values;
+  const auto convert = [&] {
+    const MemoryAccountScope scope(context.memory);
+    return call_guarded("parameters", context.interruption.get(),
+                        [&] { return convert_parameters(statement_.parameter_types, parameters); });
   };
   if (get_values_size(parameters) > kMaxInlineParameterSize) {
-    request.parameters = co_await run_on(duckdb_.get_executor(), convert_parameters);
+    CO_ASSIGN_OR_RETURN(request.parameters, co_await run_on(duckdb_.get_executor(), convert));
   } else {
-    request.parameters = convert_parameters();
+    CO_ASSIGN_OR_RETURN(request.parameters, convert());
   }
   ExecutionState& state = *request.state;
   state.read_executor = duckdb_.get_read_executor();

@@ -96,16 +96,6 @@ PlanRelations list_relations(const dialect::BoundStatement& statement) {
   return relations;
 }
 
-/// Calls `function` within the memory budget and the time limit of the statement.
-template <typename Function>
-auto call_guarded(std::string_view purpose, const Interruption* interruption, Function function)
-    -> decltype(function()) {
-  decltype(function()) result;
-  AllocationGuard guard(purpose, interruption);
-  RETURN_IF_ERROR(guard.call_function([&] { result = function(); }));
-  return result;
-}
-
 /// Whether an attempt within the bounds of the I/O thread must be repeated without them.
 bool exceeds_bounds(const auto& result) {
   return !result && result.error().code == ErrorCode::kStatementTooComplex;

@@ -318,6 +318,8 @@ Task<Result<std::optional<RowBatch>>> Execution::compute_result(
     CO_RETURN_IF_ERROR(co_await process_all(rows.size(), [&](std::size_t index) {
       const Datum value = output.evaluate(rows[index].row, *this);
       const std::size_t byte_count = value.kind == Datum::Kind::kBytes ? value.bytes.size() : 0;
+      // The general path streams a large result.
+      decline_unless(column->bytes.size() + byte_count <= LookupUsage::kMaxReadSize);
       work_count += byte_count / 64;
       count_memory(byte_count + sizeof(Int128));
       append_datum(*column, value, description.type);

@@ -46,6 +46,8 @@ Status apply_numeric_modifiers(DataType& type, std::int64_t precision, std::int6
 Result<DataType> resolve_type(const TypeSyntax& syntax) {
   DataType type{.is_array = syntax.is_array};
   ASSIGN_OR_RETURN(type.id, find_type_id(syntax.name));
+  if (type.is_array && type.id == TypeId::kUnknown)
+    return make_error(ErrorCode::kUndefinedObject, "type \"{}\" does not exist", type);
   const std::vector<std::int64_t>& modifiers = syntax.modifiers;
   if (modifiers.empty()) return type;
   const std::string_view name = describe_type(type.id).sql_name;

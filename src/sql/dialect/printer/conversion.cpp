@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "common/assertion.h"
 #include "schema/object_identifier.h"
 #include "schema/text_format.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/printer/decimal_arithmetic.h"
+#include "sql/dialect/statement_error.h"
 
 namespace fenceline::dialect {
 namespace {
@@ -32,7 +32,8 @@ TypedSql call_cast_function(const TypedSql& value, const DataType& target) {
   const auto cast = std::ranges::find_if(casts, [&](const FunctionSignature& signature) {
     return signature.argument_types[0] == value.type && signature.result_type == target;
   });
-  FENCELINE_ASSERT(cast != casts.end());
+  if (cast == casts.end())
+    throw_unsupported(fmt::format("a cast from {} to {}", value.type, target));
   return expand_template(target, cast->duckdb_sql, {&value, 1});
 }
 
@@ -71,6 +72,11 @@ TypedSql convert_value(TypedSql value, const DataType& target, CastContext conte
                    target, context);
   }
   if (source.id == kBigint && target.id == kOid) return make_input(make_output_text(value), target);
+  // An oid and a 32-bit integer convert by their bits.
+  if (is_integer(source) && target.id == kOid)
+    return make_sql(target, "(CAST({} AS BIGINT) & 4294967295)", value.sql);
+  if (source.id == kOid && target.id == kInteger)
+    return make_duckdb_cast(fmt::format("xor({}, 2147483648) - 2147483648", value.sql), target);
   const bool is_integral = is_integer(source) || source.id == kOid;
   if ((is_integral && target.id != kBoolean) || target.id == kDouble) {
     return make_duckdb_cast(value.sql, target);

@@ -23,6 +23,8 @@ void convert_texts(DataChunk& input, Vector& output, auto append_value) {
   for (std::size_t row = 0; row < input.size(); ++row) {
     if (texts.can_read(row)) {
       append_value(*column, type, texts.read(row));
+      get_or_throw(check_batch_size(column->bytes.size()));
+      check_statement_limits();
     } else {
       column->append_null();
     }
