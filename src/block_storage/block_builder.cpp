@@ -39,7 +39,10 @@ std::vector<RowList> divide_into_row_groups(std::span<const ColumnVector> column
     for (std::size_t text_size = 0;
          row_count < std::min(rows.size(), kRowsPerGroup) && text_size < kMaxGroupTextSize;
          ++row_count) {
-      text_size += get_text_size(columns, rows[row_count]);
+      const std::size_t row_size = get_text_size(columns, rows[row_count]);
+      // A long row gets its own row group, which lookups of the preceding rows do not read.
+      if (row_count > 0 && row_size >= kMaxGroupTextSize) break;
+      text_size += row_size;
     }
     row_groups.push_back(rows.first(row_count));
     rows = rows.subspan(row_count);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "block_storage/row_group_slice.h"
+#include "common/allocation_guard.h"
 
 namespace fenceline {
 namespace {
@@ -12,6 +13,15 @@ std::optional<std::uint32_t> find_position(const Block& block, ColumnId column) 
   const auto position = std::ranges::find(block.column_ids, column);
   if (position == block.column_ids.end()) return std::nullopt;
   return position - block.column_ids.begin();
+}
+
+Result<std::size_t> read_decoded_size(const RowGroup& row_group, std::string_view row_group_bytes,
+                                      const ChunkLocation& chunk) {
+  const std::size_t fixed_size = row_group.row_count * sizeof(std::int64_t);
+  if (chunk.type != ChunkType::kByteArray) return fixed_size;
+  ASSIGN_OR_RETURN(const ChunkPages pages,
+                   read_chunk_pages(row_group_bytes.substr(chunk.offset, chunk.size)));
+  return fixed_size + pages.uncompressed_size;
 }
 
 }  // namespace
@@ -36,13 +46,21 @@ struct BlockReader::DecodedRowGroup {
   std::vector<std::shared_ptr<const ColumnVector>> columns;
 };
 
+const Value& BlockReader::get_constant(const Block& block, ColumnId column) const {
+  const auto constant = block.constants.find(column);
+  return constant == block.constants.end() ? definition_.get_column(column).initial_value
+                                           : constant->second;
+}
+
 ColumnVector BlockReader::make_constant_column(const Block& block, ColumnId column,
                                                std::size_t row_count) const {
-  const ColumnDefinition& definition = definition_.get_column(column);
-  const auto constant = block.constants.find(column);
-  return repeat_value(
-      definition, constant == block.constants.end() ? definition.initial_value : constant->second,
-      row_count);
+  return repeat_value(definition_.get_column(column), get_constant(block, column), row_count);
+}
+
+std::size_t BlockReader::get_constant_size(const Block& block, ColumnId column) const {
+  if (find_position(block, column)) return 0;
+  const auto* bytes = std::get_if<std::string>(&get_constant(block, column));
+  return sizeof(std::int64_t) + (bytes != nullptr ? bytes->size() : 0);
 }
 
 Result<ColumnVector> BlockReader::decode_column(const Block& block, const RowGroup& row_group,
@@ -50,7 +68,10 @@ Result<ColumnVector> BlockReader::decode_column(const Block& block, const RowGro
                                                 std::string_view row_group_bytes) const {
   const ChunkType type = get_chunk_type(definition_.get_column(column).type);
   const ChunkLocation chunk = locate_chunk(block, row_group, column, type);
-  if (chunk.size == 0) return make_constant_column(block, column, row_group.row_count);
+  if (chunk.size == 0) {
+    RETURN_IF_ERROR(check_allocation());
+    return make_constant_column(block, column, row_group.row_count);
+  }
   return decode_column_chunk(row_group_bytes.substr(chunk.offset, chunk.size), chunk.type,
                              {0, row_group.row_count});
 }
@@ -103,7 +124,9 @@ void BlockReader::cache_columns(const Block& block, const RowGroup& row_group,
 Task<Result<RowBatch>> BlockReader::read_row_group(const Block& block, const RowGroup& row_group,
                                                    Placement placement,
                                                    std::span<const ColumnId> columns,
-                                                   RequestOptions options) const {
+                                                   RequestOptions options,
+                                                   DecodingMemory* memory) const {
+  if (memory != nullptr) CO_RETURN_IF_ERROR(memory->add_size(row_group.extent.size));
   std::optional<SharedBytes> bytes = find_in_written_block(*cache_, block, row_group.extent);
   if (!bytes) {
     CO_ASSIGN_OR_RETURN(bytes,
@@ -113,6 +136,13 @@ Task<Result<RowBatch>> BlockReader::read_row_group(const Block& block, const Row
   for (const ColumnId column : columns) {
     const std::optional<std::uint32_t> position = find_position(block, column);
     if (!position || decoded.columns[*position]) continue;
+    if (memory != nullptr) {
+      const ChunkLocation chunk = locate_chunk(block, row_group, column,
+                                               get_chunk_type(definition_.get_column(column).type));
+      CO_ASSIGN_OR_RETURN(const std::size_t size,
+                          read_decoded_size(row_group, bytes->get_view(), chunk));
+      CO_RETURN_IF_ERROR(memory->add_size(size));
+    }
     CO_ASSIGN_OR_RETURN(ColumnVector values,
                         decode_column(block, row_group, column, bytes->get_view()));
     decoded.columns[*position] = std::make_shared<ColumnVector>(std::move(values));

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "block_storage/decoding_memory.h"
 #include "block_storage/manifest.h"
 #include "schema/column_vector.h"
 #include "schema/table_definition.h"
@@ -26,9 +27,11 @@ class BlockReader {
                                          std::span<const ColumnId> columns) const;
 
   /// Decodes and caches the columns that are not cached. Takes at most one ranged GET.
+  /// Adds their size to `memory` first, unless that is null.
   Task<Result<RowBatch>> read_row_group(const Block& block, const RowGroup& row_group,
                                         Placement placement, std::span<const ColumnId> columns,
-                                        RequestOptions options) const;
+                                        RequestOptions options,
+                                        DecodingMemory* memory = nullptr) const;
 
   /// Adds `batch`, which has all rows of `columns`, to the cached columns of `row_group`.
   void cache_columns(const Block& block, const RowGroup& row_group,
@@ -37,6 +40,10 @@ class BlockReader {
   /// Returns the values of a column that `block` does not store.
   ColumnVector make_constant_column(const Block& block, ColumnId column,
                                     std::size_t row_count) const;
+
+  /// Returns the decoded size of one row of `make_constant_column`, or 0 if `block` stores
+  /// `column`.
+  std::size_t get_constant_size(const Block& block, ColumnId column) const;
 
   /// Decodes one column from the bytes of `row_group`, without the cache.
   [[nodiscard]] Result<ColumnVector> decode_column(const Block& block, const RowGroup& row_group,
@@ -55,6 +62,7 @@ class BlockReader {
  private:
   struct DecodedRowGroup;
 
+  const Value& get_constant(const Block& block, ColumnId column) const;
   DecodedRowGroup copy_cached_columns(const Block& block, const RowGroup& row_group) const;
   /// Returns nothing if `decoded`, which may be null, lacks a column that the block stores.
   std::optional<RowBatch> select_columns(const Block& block, const RowGroup& row_group,

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "block_storage/byte_reader.h"
+#include "common/allocation_guard.h"
 
 namespace fenceline {
 namespace {
@@ -277,6 +278,8 @@ Status append_column_chunk(std::string_view chunk, ChunkType type, RowRange rows
       if (rows.first < end) {
         check_input(header.uncompressed_size <= compressed.size() * kMaxCompressionRatio,
                     "a page has an impossible size");
+        // The page, and the values that are copied from it.
+        RETURN_IF_ERROR(check_allocation(2 * header.uncompressed_size));
         PageBuffer page(header.uncompressed_size + kPagePaddingSize);
         decompress_page(compressed, page);
         append_rows(ByteReader({page.data(), header.uncompressed_size}), type,

@@ -135,38 +135,56 @@ Task<Result<std::vector<ManifestBlock>>> PartitionWriter::rewrite_blocks(
   }
   const bool is_patch =
       old_blocks.size() == 1 && can_patch_block(definition_, old_blocks.front(), delta);
+  std::vector<MergeStep> steps;
   std::size_t size = 0;
-  for (const Block& block : old_blocks)
-    size += kRewriteCopyCount * (is_patch ? block.object.size : block.decoded_size);
-  co_await services_.throttle.acquire_size(size);
+  if (is_patch) {
+    size = old_blocks.front().object.size;
+  } else {
+    CO_ASSIGN_OR_RETURN(steps, plan_merge_steps(reader_, old_blocks, delta));
+    size = std::ranges::max(steps | std::views::transform(&MergeStep::decoded_size));
+  }
+  size *= kRewriteCopyCount;
+  CO_RETURN_IF_ERROR(
+      co_await services_.throttle.acquire_size(size, services_.cache.find_interruption()));
   Task<Result<std::vector<ManifestBlock>>> writing =
       is_patch ? write_patched_block(old_blocks.front(), delta, indexes)
-               : write_merged_blocks(old_blocks, delta, indexes);
+               : write_merged_blocks(steps, indexes);
   Result<std::vector<ManifestBlock>> blocks = co_await std::move(writing);
   services_.throttle.release_size(size);
   co_return blocks;
 }
 
 Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_merged_blocks(
-    std::span<const Block> blocks, RowDelta delta, IndexWriter& indexes) const {
-  std::vector<ColumnVector> columns = make_empty_columns(definition_);
-  for (const Block& block : blocks) {
-    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(block));
-    const auto append_block = [&]() -> Status {
-      ASSIGN_OR_RETURN(const auto stored,
-                       reader_.decode_row_groups(block, block.row_groups, bytes.get_view()));
-      delta.append_surviving_rows(columns, stored, block.row_groups.front().first_row);
-      return {};
+    std::span<const MergeStep> steps, IndexWriter& indexes) const {
+  std::vector<ManifestBlock> blocks;
+  const Block* block = nullptr;
+  SharedBytes bytes;
+  for (const MergeStep& step : steps) {
+    const RowDelta& delta = step.delta;
+    std::vector<ColumnVector> columns = make_empty_columns(definition_);
+    for (const MergeStep::Input& input : step.inputs) {
+      if (std::exchange(block, input.block) != input.block) {
+        CO_ASSIGN_OR_RETURN(bytes, co_await read_block(*block));
+      }
+      const auto append_rows = [&]() -> Status {
+        ASSIGN_OR_RETURN(const auto stored,
+                         reader_.decode_row_groups(*block, input.row_groups, bytes.get_view()));
+        delta.append_surviving_rows(columns, stored, input.row_groups.front().first_row);
+        return {};
+      };
+      CO_RETURN_IF_ERROR(co_await services_.compute(step.decoded_size, append_rows));
+    }
+    const auto merge = [&] {
+      delta.append_inserted_rows(columns);
+      return sort_rows(definition_, std::move(columns));
     };
-    CO_RETURN_IF_ERROR(co_await services_.compute(block.decoded_size, append_block));
+    const std::size_t size = get_decoded_size(columns) + get_decoded_size(delta.new_rows->columns);
+    CO_ASSIGN_OR_RETURN(const SortedRows rows, co_await services_.compute(size, merge));
+    if (rows.order.empty()) continue;
+    CO_ASSIGN_OR_RETURN(auto written, co_await write_blocks(rows, indexes));
+    std::ranges::move(written, std::back_inserter(blocks));
   }
-  const auto merge = [&] {
-    delta.append_inserted_rows(columns);
-    return sort_rows(definition_, std::move(columns));
-  };
-  const std::size_t size = get_decoded_size(columns) + get_decoded_size(delta.new_rows->columns);
-  CO_ASSIGN_OR_RETURN(const SortedRows rows, co_await services_.compute(size, merge));
-  co_return co_await write_blocks(rows, indexes);
+  co_return blocks;
 }
 
 Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_patched_block(

@@ -41,8 +41,7 @@ class PartitionWriter {
                                 std::span<const ManifestBlock> new_blocks) const;
   Task<Result<std::vector<ManifestBlock>>> rewrite_blocks(const BlockRewrite& rewrite,
                                                           IndexWriter& indexes) const;
-  Task<Result<std::vector<ManifestBlock>>> write_merged_blocks(std::span<const Block> blocks,
-                                                               RowDelta delta,
+  Task<Result<std::vector<ManifestBlock>>> write_merged_blocks(std::span<const MergeStep> steps,
                                                                IndexWriter& indexes) const;
   Task<Result<std::vector<ManifestBlock>>> write_patched_block(const Block& block, RowDelta delta,
                                                                IndexWriter& indexes) const;

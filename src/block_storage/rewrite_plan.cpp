@@ -6,6 +6,8 @@ namespace fenceline {
 namespace {
 
 constexpr double kMaxMergedFillRatio = 0.5;
+/// The decoded size of added columns at which a merge step ends.
+constexpr std::size_t kMaxConstantsSize = 32 << 20;
 
 void append_rewrite(std::vector<BlockRewrite>& rewrites, BlockRewrite rewrite) {
   if (rewrite.blocks.empty() && rewrite.delta.inserted.empty()) return;
@@ -50,6 +52,41 @@ std::vector<BlockRewrite> plan_rewrites(std::span<const ManifestBlock> blocks, R
     append_rewrite(rewrites, std::move(rewrite));
   }
   return rewrites;
+}
+
+Result<std::vector<MergeStep>> plan_merge_steps(const BlockReader& reader,
+                                                std::span<const Block> blocks, RowDelta delta) {
+  std::vector<MergeStep> steps(1);
+  std::size_t step_constants_size = 0;
+  for (const Block& block : blocks) {
+    const std::uint64_t row_count = block.get_row_count();
+    std::size_t row_constants_size = 0;
+    for (const ColumnDefinition& column : reader.get_definition().columns)
+      row_constants_size += reader.get_constant_size(block, column.id);
+    for (const RowGroup& group : block.row_groups) {
+      const std::size_t constants_size = row_constants_size * group.row_count;
+      if (constants_size > std::max(kMaxConstantsSize, get_memory_budget() / 4)) {
+        return make_error(ErrorCode::kOutOfMemory,
+                          "out of memory: the added columns of one row group take {} MiB, which "
+                          "exceeds a quarter of query_memory={} MiB",
+                          constants_size >> 20, get_memory_budget() >> 20);
+      }
+      if (step_constants_size > 0 && step_constants_size + constants_size > kMaxConstantsSize) {
+        steps.back().delta = delta.take_before(group.first_key, group.first_row);
+        steps.emplace_back();
+        step_constants_size = 0;
+      }
+      step_constants_size += constants_size;
+      MergeStep& step = steps.back();
+      step.decoded_size += constants_size + block.decoded_size * group.row_count / row_count;
+      if (step.inputs.empty() || step.inputs.back().block != &block)
+        step.inputs.push_back({&block, {&group, 1}});
+      std::span<const RowGroup>& row_groups = step.inputs.back().row_groups;
+      row_groups = {row_groups.data(), &group + 1};
+    }
+  }
+  steps.back().delta = delta;
+  return steps;
 }
 
 }  // namespace fenceline

@@ -162,6 +162,7 @@ class LookupReader {
                           co_await scan_.read_row_groups(next, RequestClass::kLookup));
       // While the memory cache has room, it keeps the row groups anyway.
       add_batches(batches, scan_.get_cache().get_memory().prefers_slices());
+      CO_RETURN_IF_ERROR(usage_.reserve_memory(0));
     }
     co_return Status();
   }

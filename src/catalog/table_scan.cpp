@@ -291,10 +291,15 @@ Task<Result<std::vector<RowBatch>>> TableScan::read_row_groups(
     std::span<const RowGroupLocation> locations, RequestClass request_class) const {
   std::vector<std::optional<RowBatch>> slots;
   slots.reserve(locations.size());
+  DecodingMemory memory;
   std::vector<Task<Result<RowBatch>>> loads;
   for (const RowGroupLocation& location : locations) {
+    std::size_t constant_size = 0;
+    for (const ColumnId column : query_.columns)
+      constant_size += reader_.get_constant_size(*location.block, column);
+    CO_RETURN_IF_ERROR(memory.add_size(constant_size * location.row_group->row_count));
     if (!slots.emplace_back(find_batch(location)))
-      loads.push_back(read_batch(location, request_class));
+      loads.push_back(read_batch(location, request_class, memory));
   }
   if (!loads.empty()) CO_RETURN_IF_ERROR(co_await load_missing(slots, std::move(loads)));
   std::vector<RowBatch> batches;
@@ -315,9 +320,10 @@ std::optional<RowBatch> TableScan::find_batch(const RowGroupLocation& location) 
 }
 
 Task<Result<RowBatch>> TableScan::read_batch(const RowGroupLocation& location,
-                                             RequestClass request_class) const {
+                                             RequestClass request_class,
+                                             DecodingMemory& memory) const {
   return reader_.read_row_group(*location.block, *location.row_group, compute_placement(location),
-                                query_.columns, {request_class});
+                                query_.columns, {request_class}, &memory);
 }
 
 Placement TableScan::compute_placement(const RowGroupLocation& location) const {

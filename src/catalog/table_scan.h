@@ -112,8 +112,8 @@ class TableScan {
   /// The key ranges that may hold matches in a partition.
   std::span<const KeyRange> get_search_ranges(std::size_t partition_index) const;
   std::optional<RowBatch> find_batch(const RowGroupLocation& location) const;
-  Task<Result<RowBatch>> read_batch(const RowGroupLocation& location,
-                                    RequestClass request_class) const;
+  Task<Result<RowBatch>> read_batch(const RowGroupLocation& location, RequestClass request_class,
+                                    DecodingMemory& memory) const;
 
   CacheReader cache_;
   std::shared_ptr<const TableVersion> table_;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "block_storage/row_group_slice.h"
+#include "common/allocation_guard.h"
 
 namespace fenceline {
 namespace {
@@ -96,13 +97,16 @@ void BlockFetch::choose_owners() {
 Task<Result<std::vector<RowBatch>>> BlockFetch::decode_row_groups(
     std::size_t first, std::size_t count, std::uint64_t table_row_count) const {
   CO_RETURN_IF_ERROR(co_await completion_.wait());
-  std::vector<RowBatch> batches;
-  batches.reserve(count);
-  for (std::size_t index = first; index < first + count; ++index) {
-    CO_ASSIGN_OR_RETURN(batches.emplace_back(), decode_row_group(index, table_row_count));
-    scan_.narrow_to_keys(*locations_[index].row_group, batches.back());
-  }
-  co_return batches;
+  const auto decode = [&]() -> Result<std::vector<RowBatch>> {
+    std::vector<RowBatch> batches;
+    batches.reserve(count);
+    for (std::size_t index = first; index < first + count; ++index) {
+      ASSIGN_OR_RETURN(batches.emplace_back(), decode_row_group(index, table_row_count));
+      scan_.narrow_to_keys(*locations_[index].row_group, batches.back());
+    }
+    return batches;
+  };
+  co_return call_guarded("decoded rows", nullptr, decode);
 }
 
 Result<RowBatch> BlockFetch::decode_row_group(std::size_t index,
@@ -118,6 +122,7 @@ Result<RowBatch> BlockFetch::decode_row_group(std::size_t index,
   RowBatch batch{.row_count = group.row_count};
   std::size_t cached_position = 0;
   for (const ColumnId column : columns) {
+    RETURN_IF_ERROR(check_allocation());
     const ChunkLocation chunk = locate_column(scan_, locations_[index], column);
     if (!std::ranges::contains(block.column_ids, column)) {
       batch.columns.push_back(std::make_shared<ColumnVector>(
