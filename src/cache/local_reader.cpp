@@ -2,14 +2,13 @@
 
 #include "cache/disk_tier.h"
 #include "common/metrics.h"
+#include "object_store/transfer_time.h"
 
 namespace fenceline {
 namespace {
 
 /// Bounds how long a statement waits for a store that is down.
 constexpr Duration kStoreTimeout = std::chrono::seconds(4);
-/// Extends the timeout of a large read.
-constexpr std::uint64_t kMinStoreBytesPerSecond = 2 << 20;
 /// Bytes that were corrupted in transit are read again.
 constexpr int kMaxStoreAttempts = 2;
 /// The store's threshold exceeds a wait for quota together with the p99 of a cold object.
@@ -79,7 +78,7 @@ Task<Result<SharedBytes>> LocalReader::read_unverified_range(ObjectId object, By
                                                              RequestClass request_class) {
   static auto& read_count = get_cache_read_counter("store");
   read_count.Increment();
-  const std::chrono::seconds transfer_time(range.length / kMinStoreBytesPerSecond);
+  const Duration transfer_time = get_max_transfer_time(range.length);
   return store_.read_range(format_object_key(object), range,
                            {request_class, make_deadline(kStoreTimeout + transfer_time)});
 }
@@ -157,7 +156,7 @@ Task<Result<SharedBytes>> LocalReader::read_from_disk_or_store(Extent extent,
 
 Task<Result<SharedBytes>> LocalReader::read_from_store(Extent extent, RequestClass request_class) {
   static auto& read_count = get_cache_read_counter("store");
-  const RequestOptions options{request_class, make_deadline(kStoreTimeout)};
+  const RequestOptions options{request_class, make_transfer_deadline(kStoreTimeout, extent.size)};
   const ByteRange range{extent.offset, extent.size};
   for (int attempt = 1;; ++attempt) {
     read_count.Increment();

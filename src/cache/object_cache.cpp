@@ -3,11 +3,21 @@
 #include "cache/extent_request.h"
 
 namespace fenceline {
+namespace {
+
+/// A larger extent would overflow a peer's channel, and a hedge would triple its memory.
+constexpr std::uint64_t kMaxLookupExtentSize = 32 << 20;
+
+}  // namespace
 
 Task<Result<SharedBytes>> ObjectCache::read_extent(Extent extent, Placement placement,
                                                    RequestOptions options) {
   if (std::optional<SharedBytes> bytes = local_reader_.find_extent(extent))
     co_return *std::move(bytes);
+  if (extent.size > kMaxLookupExtentSize) {
+    if (options.request_class == RequestClass::kLookup) options.request_class = RequestClass::kScan;
+    co_return co_await local_reader_.read_extent(extent, options);
+  }
   if (local_reader_.has_on_disk(extent) || (pool_.is_owner(placement) && !pool_.is_stalled()))
     co_return co_await local_reader_.read_extent(extent, options);
   const SharedReads::StartRead start_read = std::bind_front(

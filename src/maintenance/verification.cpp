@@ -8,14 +8,15 @@
 #include "common/concurrency.h"
 #include "log/database_identity.h"
 #include "object_store/store_checks.h"
+#include "object_store/transfer_time.h"
 
 namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxConcurrentReads = 32;
 
-RequestOptions make_options() {
-  return {RequestClass::kCollection, make_deadline(std::chrono::minutes(1))};
+RequestOptions make_options(std::uint64_t size = 0) {
+  return {RequestClass::kCollection, make_transfer_deadline(std::chrono::minutes(1), size)};
 }
 
 Task<Result<std::vector<ListedObject>>> list_database(ObjectWriter& lister) {
@@ -99,7 +100,7 @@ class Verifier {
     const bool is_data =
         object.id.kind == ObjectKind::kBlock || object.id.kind == ObjectKind::kIndex;
     if (is_data && !reads_listed_data_ && find_listed_size(key) == object.size) co_return Status();
-    const auto content = co_await reader_.read_object(key, make_options());
+    const auto content = co_await reader_.read_object(key, make_options(object.size));
     if (!content && content.error().code != ErrorCode::kNotFound)
       co_return std::unexpected(content.error());
     const auto children = content.and_then([&](const ObjectContent& stored) {

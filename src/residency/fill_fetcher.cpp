@@ -7,6 +7,7 @@
 #include "block_storage/manifest_section.h"
 #include "cache/extent_request.h"
 #include "common/metrics.h"
+#include "object_store/transfer_time.h"
 
 namespace fenceline {
 namespace {
@@ -152,7 +153,8 @@ Task<std::optional<SharedBytes>> FillFetcher::fetch_range(FillTransfer transfer,
   }
   if (should_wait_for_peer && transfer.failure_count < kMaxPeerWaitCount) co_return std::nullopt;
 
-  const RequestOptions options{RequestClass::kFill, make_deadline(kStoreTimeout)};
+  const RequestOptions options{RequestClass::kFill,
+                               make_transfer_deadline(kStoreTimeout, byte_range.length)};
   const std::string key = format_object_key(piece.object);
   const Result<SharedBytes> bytes = co_await store_.read_range(key, byte_range, options);
   if (!bytes) {

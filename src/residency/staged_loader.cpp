@@ -5,6 +5,7 @@
 #include "cache/extent_request.h"
 #include "catalog/table_version.h"
 #include "common/metrics.h"
+#include "object_store/transfer_time.h"
 #include "residency/fill_fetcher.h"
 
 namespace fenceline {
@@ -164,7 +165,8 @@ Task<> StagedLoader::run_load(ObjectReference object) {
 /// An object is absent if its transaction has aborted, which is no error.
 Task<bool> StagedLoader::load_object(ObjectReference object) {
   const Extent extent = object.get_extent();
-  const RequestOptions options{RequestClass::kFill, make_deadline(kStoreTimeout)};
+  const RequestOptions options{RequestClass::kFill,
+                               make_transfer_deadline(kStoreTimeout, object.size)};
   const ByteRange range{0, object.size};
   const Result<SharedBytes> bytes =
       co_await store_.read_range(format_object_key(object.id), range, options);

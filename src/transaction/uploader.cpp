@@ -4,6 +4,7 @@
 
 #include "common/assertion.h"
 #include "common/interruptible_wait.h"
+#include "object_store/transfer_time.h"
 
 namespace fenceline {
 namespace {
@@ -104,7 +105,8 @@ void Uploader::release_replaced_objects() {
 }
 
 Task<> Uploader::upload_object(std::shared_ptr<Uploader> self, CachePin object) {
-  const RequestOptions options{RequestClass::kUpload, make_deadline(kUploadTimeout)};
+  const RequestOptions options{RequestClass::kUpload,
+                               make_transfer_deadline(kUploadTimeout, object->bytes.size())};
   const WriteCondition unconditional;
   const Result<EntityTag> result = co_await self->writer_.write_object(
       format_object_key(object->reference.id), object->bytes, unconditional, options);
