@@ -60,6 +60,7 @@ REFUSED_STATEMENTS = {
     "exponential_plan": ("53200", EXPONENTIAL_FILTER),
     "changed_rows": ("53200", "UPDATE items SET name = name RETURNING repeat(name, 2000)"),
     "result_columns": ("54011", f"SELECT {join_items('{}', 1665)}"),
+    "sort_keys": ("54011", f"SELECT g {SERIES} ORDER BY {join_items('g + {}', 1665)}"),
     "table_columns": ("54011", f"CREATE TABLE wide ({join_items('c{} integer', 1601)})"),
     "key_size": ("54000", "INSERT INTO items VALUES (repeat('x', 9000))"),
     "repeat": ("54000", "SELECT repeat('xy', 2000000000)"),
@@ -306,6 +307,7 @@ def test_serves_others_beside_more_slow_statements_than_threads(server):
     [
         "repeat('a', 1000) NOT LIKE repeat('%a_', 50) || 'b'",
         "repeat('a', 1000000) LIKE repeat('%a', 500000)",
+        f"repeat('0', 100) NOT LIKE '{'%0' * 10}_1'",
         "repeat('a', 100000) !~ '(a*)*b'",
         "strpos(repeat('a', 20000000), repeat('a', 5000000) || 'b') = 0",
     ],

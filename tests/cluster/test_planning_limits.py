@@ -63,3 +63,18 @@ def test_cancel_request_ends_planning(server, client):
         client.cancel_safe()
         with pytest.raises(psycopg.errors.QueryCanceled, match="user request"):
             execution.result()
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "SELECT g, max(a) AS a FROM ({}) s GROUP BY g",
+        "SELECT g, max(a) OVER (PARTITION BY g) AS a FROM ({}) s",
+    ],
+    ids=["aggregates", "windows"],
+)
+def test_plans_a_long_chain_of_steps(client, step):
+    query = "SELECT g, g AS a FROM generate_series(1, 2) g"
+    for _ in range(40):
+        query = step.format(query)
+    assert client.execute(f"SELECT a FROM ({query}) s WHERE g = 2").fetchall() == [(2,)]

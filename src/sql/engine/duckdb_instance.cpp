@@ -12,6 +12,7 @@
 #include "common/interruptible_wait.h"
 #include "common/memory_account.h"
 #include "sql/dialect/sql_exception.h"
+#include "sql/engine/aggregate_tracking.h"
 #include "sql/engine/duckdb_conversion.h"
 #include "sql/engine/duckdb_errors.h"
 #include "sql/engine/duckdb_setup.h"
@@ -50,6 +51,7 @@ std::unique_ptr<duckdb::DuckDB> open_database(const EngineOptions& options) {
   // All threads are ours. See parallel_workers.h.
   config.options.external_threads = options.thread_count;
   limit_query_memory(config);
+  enable_aggregate_tracking();
   config.options.use_temporary_directory = false;
   config.options.enable_external_access = false;
   config.options.autoinstall_known_extensions = false;
@@ -264,7 +266,19 @@ class DuckDbStream::Query {
                           index + 1, vector.GetType().ToString(), type);
       }
       const auto column = std::make_shared<ColumnVector>(type.get_physical_type());
-      append_duckdb_vector(*column, type, vector, batch.row_count);
+      const auto append_values = [&] {
+        append_duckdb_vector(*column, type, vector, batch.row_count);
+        return Status();
+      };
+      if (type.is_array) {
+        // The size of an array's text is known only afterwards.
+        RETURN_IF_ERROR(
+            call_guarded("result rows", request_.state->context.interruption.get(), append_values));
+        batch_size += column->bytes.size();
+        RETURN_IF_ERROR(batch_memory_.resize(previous_fetch_size_ + fetch_size_ + batch_size));
+      } else {
+        RETURN_IF_ERROR(append_values());
+      }
       batch.columns.push_back(column);
     }
     return batch;

@@ -208,7 +208,14 @@ Bound bind_aggregate_or_window_call(const Expression& call, Scope& scope) {
   return register_aggregate(result, call.position, scope);
 }
 
+void check_sort_key_count(std::size_t count) {
+  if (count <= kMaxResultColumnCount) return;
+  throw_error(ErrorCode::kTooManyColumns, "ORDER BY can have at most {} keys",
+              kMaxResultColumnCount);
+}
+
 std::vector<BoundSortKey> bind_sort_items(std::span<const SortItem> items, Scope& scope) {
+  check_sort_key_count(items.size());
   std::vector<BoundSortKey> keys;
   for (const SortItem& item : items) {
     keys.push_back({resolve_unknown(scope.binder, bind_expression(item.expression, scope)),

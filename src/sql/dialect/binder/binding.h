@@ -44,6 +44,7 @@ BoundList bind_json_members(std::span<const Expression> members, Scope& scope);
 /// Returns null unless `call` names an aggregate or a window function.
 Bound bind_aggregate_or_window_call(const Expression& call, Scope& scope);
 std::vector<BoundSortKey> bind_sort_items(std::span<const SortItem> items, Scope& scope);
+void check_sort_key_count(std::size_t count);
 
 // window_binding.cpp
 BoundWindow bind_over_clause(const Expression& call, const Window& syntax, Scope& scope);

@@ -178,7 +178,9 @@ void SelectList::bind_order_and_limits(const Query& query) {
       throw_error_at(item.expression.position, ErrorCode::kInvalidColumnReference,
                      "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
     }
+    if (std::ranges::contains(bound.order_by, index, &OutputOrder::index)) continue;
     bound.order_by.push_back({index, item.is_descending, item.has_nulls_first});
+    check_sort_key_count(bound.order_by.size());
   }
   bind_distinct_on(query.distinct_on);
   bound.offset = bind_row_count(query.offset, "OFFSET");

@@ -63,6 +63,17 @@ std::optional<TypedSql> specialize_extract(const TypedSql& unit_name, const Type
   return cast_decimal({sql, kBigintType}, make_decimal_type(12, 0));
 }
 
+/// DuckDB optimizes, and pushes down, only a LIKE without an escape character. Its matcher cannot
+/// be interrupted, and backtracks at each % of a pattern that has an underscore.
+bool is_simple_like_pattern(std::string_view pattern) {
+  constexpr std::size_t kMaxPatternSize = 256;
+  if (pattern.contains('\\')) return false;
+  const auto search_count =
+      std::ranges::count(pattern.substr(0, pattern.find_last_not_of('%') + 1), '%');
+  return search_count == 0 ||
+         (pattern.size() <= kMaxPatternSize && (search_count == 1 || !pattern.contains('_')));
+}
+
 /// Finds an expression that is equivalent to that of `signature`, but faster.
 std::optional<TypedSql> specialize_call(const FunctionSignature& signature,
                                         std::span<const TypedSql> arguments) {
@@ -72,9 +83,8 @@ std::optional<TypedSql> specialize_call(const FunctionSignature& signature,
   if (name == "extract" && arguments[0].literal) {
     return specialize_extract(arguments[0], arguments[1]);
   }
-  // DuckDB optimizes, and pushes down, only a LIKE without an escape character.
   if ((name == "~~" || name == "!~~") && arguments[1].literal &&
-      !arguments[1].literal->contains('\\')) {
+      is_simple_like_pattern(*arguments[1].literal)) {
     return make_sql(kBooleanType, "({} {} {})", arguments[0].sql, name, arguments[1].sql);
   }
   return std::nullopt;

@@ -3,6 +3,7 @@
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_operator_expression.hpp>
 
+#include "sql/dialect/sql_exception.h"
 #include "sql/engine/functions/duckdb_functions.h"
 
 namespace fenceline::dialect {
@@ -24,8 +25,14 @@ duckdb::Value find_element(const duckdb::Value& value, const duckdb::Value& arra
 }
 
 void execute_any(duckdb::DataChunk& input, duckdb::ExpressionState&, duckdb::Vector& output) {
+  duckdb::UnifiedVectorFormat arrays;
+  input.data[1].ToUnifiedFormat(input.size(), arrays);
+  duckdb::Value array;
   for (std::size_t row = 0; row < input.size(); ++row) {
-    output.SetValue(row, find_element(input.GetValue(0, row), input.GetValue(1, row)));
+    check_statement_limits();
+    if (row == 0 || arrays.sel->get_index(row) != arrays.sel->get_index(row - 1))
+      array = input.GetValue(1, row);
+    output.SetValue(row, find_element(input.GetValue(0, row), array));
   }
 }
 

@@ -8,6 +8,7 @@
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_reference_expression.hpp>
 
+#include "sql/engine/aggregate_tracking.h"
 #include "sql/engine/duckdb_conversion.h"
 
 namespace fenceline {
@@ -72,7 +73,9 @@ PartialAggregator::PartialAggregator(const PartialPlan& plan, duckdb::ClientCont
   }
   duckdb::vector<duckdb::AggregateObject> aggregates;
   for (const auto& expression : plan.aggregates) {
-    auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
+    auto& call =
+        substitutes_.emplace_back(expression->Copy())->Cast<duckdb::BoundAggregateExpression>();
+    track_aggregate_states(call.function, call.bind_info);
     for (const auto& argument : call.children) arguments_.add_expression(*argument);
     aggregates.emplace_back(&call);
   }
