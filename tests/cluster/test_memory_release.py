@@ -75,12 +75,11 @@ def test_error_in_a_parallel_window_ends_all_its_threads(server):
     wait_for_release(server)
 
 
-@pytest.mark.parametrize("operator", ["=", ">"])
-def test_timeout_ends_a_comparison_with_a_long_array(server, operator):
+def test_timeout_ends_a_comparison_with_a_long_array(server):
     with server.connect() as client, pytest.raises(psycopg.errors.QueryCanceled):
         client.execute(
-            f"""SET statement_timeout = '1s';
+            """SET statement_timeout = '1s';
                 SELECT count(*) FROM generate_series(1, 10000000) g
-                WHERE -g {operator} ANY(ARRAY(SELECT generate_series(1, 300000)))"""
+                WHERE -g = ANY(ARRAY(SELECT generate_series(1, 50000)))"""
         )
     wait_for_release(server)

@@ -13,13 +13,13 @@ def test_reads_and_deletes_a_row_whose_transfer_outlasts_the_store_timeout(start
     with deployment.connect() as client:
         client.execute("CREATE TABLE files (id integer PRIMARY KEY, content bytea)")
         client.execute("INSERT INTO files VALUES (1, 'a'), (2, %b)", [value])
-    # The new primary has no cached data. A read of ordinary size fails after 4 s.
-    deployment.store.add_fault("hold_before", method="GET", key="*.parquet", delay_ms=5000)
     deployment.servers["candidate-1"].kill()
     successor = deployment.add_server("candidate")
     successor.start("--disk-cache=0")
     wait_until(lambda: successor.get_role() == "primary")
     with deployment.connect(successor.name) as client:
+        # The new primary has no cached data. A read of ordinary size fails after 4 s.
+        deployment.store.add_fault("hold_before", method="GET", key="*.parquet", delay_ms=5000)
         row = client.execute("SELECT content FROM files WHERE id = 2", binary=True).fetchone()
         assert row == (value,)
         assert client.execute("DELETE FROM files WHERE id = 2").rowcount == 1
