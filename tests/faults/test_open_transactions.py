@@ -116,7 +116,8 @@ def test_stopping_server_answers_what_follows_a_commit(start_deployment, stack):
         assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
     except psycopg.Error as error:
         # On a slow machine, the server steps down and exits first.
-        assert error.sqlstate != "57P01"
+        # libpq can report 57P01 without its code, as part of a connection error.
+        assert "did not run the statement" not in str(error)
 
 
 SET_LATEST = "SELECT set_config('fenceline.read_consistency', 'latest', true)"
