@@ -15,4 +15,5 @@ proposed while its upload runs. The log appends no COMMIT before the uploads are
 commit now reports them as failed and returns 57014.
 
 **Cost.** A withdrawn proposal fails the transactions that build on it with 40001, so it is withdrawn only
-after 1 s.
+after 1 s. The first version also withdrew the commit of a lost client, which failed the write with which that
+client resolved the outcome; such a commit now runs to its end.

@@ -362,11 +362,12 @@ Task<Result<std::optional<Lsn>>> Transaction::commit(std::function<Status()> che
   CO_RETURN_IF_ERROR(check_interrupts());
   if (check_client) CO_RETURN_IF_ERROR(check_client());
   CO_ASSIGN_OR_RETURN(const auto decision, propose_changes(changes));
-  co_return co_await wait_for_decision(changes, decision);
+  co_return co_await wait_for_decision(changes, decision, check_client);
 }
 
 Task<Result<Lsn>> Transaction::wait_for_decision(std::span<const TableChange> changes,
-                                                 AsyncValue<Result<Lsn>> decision) {
+                                                 AsyncValue<Result<Lsn>> decision,
+                                                 const std::function<Status()>& check_client) {
   const Executor executor = co_await asio::this_coro::executor;
   const AsyncValue<Status> reported;
   spawn_task(executor, report_uploads(manager_.log_, uploader_, reported));
@@ -375,6 +376,8 @@ Task<Result<Lsn>> Transaction::wait_for_decision(std::span<const TableChange> ch
        check_time = get_next_check_time(interruption_)) {
     const std::optional<Result<Lsn>> result = co_await decision.wait_until(check_time);
     if (result) co_return *result;
+    // A withdrawal is of no use to a lost client, whose next session may already build on this.
+    if (check_client && !check_client()) break;
     if (const Status status = check_interrupts(); !status && reported.set(status)) {
       manager_.log_.finish_uploads(uploader_->get_transaction_id(), status);
       manager_.proposed_versions_.remove_proposal(changes, false);

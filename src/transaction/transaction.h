@@ -159,7 +159,8 @@ class Transaction {
   Task<Result<TableChange>> store_table(TableId table, TableWork& work);
   Result<AsyncValue<Result<Lsn>>> propose_changes(std::vector<TableChange> changes);
   Task<Result<Lsn>> wait_for_decision(std::span<const TableChange> changes,
-                                      AsyncValue<Result<Lsn>> decision);
+                                      AsyncValue<Result<Lsn>> decision,
+                                      const std::function<Status()>& check_client);
 
   TransactionManager& manager_;
   const Lsn begin_lsn_;

@@ -3,12 +3,14 @@
 import contextlib
 import itertools
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.cluster import Cluster
 from support.held_commits import hold_commit
 from support.protocol_messages import RawClient, make_query
+from support.server import fetch_metrics
 from support.statements import copy_in, expect_error
 from support.transaction_waits import count_transaction_waits, start_blocked_statement
 from support.waiting import wait_until
@@ -197,6 +199,32 @@ def test_transaction_of_a_closed_connection_does_not_commit_after_a_later_one(cl
     # This lock request follows that of the closed connection.
     assert recovery.execute("SELECT id FROM parent FOR UPDATE").fetchall() == [(1,)]
     assert recovery.execute("TABLE child").fetchall() == [(0,)]
+
+
+def test_proposed_commit_of_a_lost_client_does_not_fail_its_successor(cluster, connect, executor):
+    recovery, lost = connect(), connect()
+
+    def count_lost_clients():
+        return fetch_metrics(cluster.http_urls["candidate-1"]).get(
+            "fenceline_lost_clients_total", 0
+        )
+
+    lost_count = count_lost_clients()
+    with contextlib.closing(RawClient(lost)) as client:
+        messages = [make_query("INSERT INTO child VALUES (1)")]
+        fault = cluster.store.add_fault("hold_before", method="PUT", key="*.table")
+        try:
+            client.send_messages(messages)
+            wait_until(lambda: recovery.execute("TABLE fenceline.pending_changes").fetchall())
+            client.socket.shutdown(socket.SHUT_RDWR)
+            successor = executor.submit(recovery.execute, "INSERT INTO child VALUES (2)")
+            wait_until(lambda: count_lost_clients() > lost_count)
+            # Longer than the delay after which a cancel request would withdraw the commit.
+            time.sleep(1.2)
+        finally:
+            cluster.store.remove_fault(fault)
+    successor.result()
+    assert recovery.execute("SELECT count(*) FROM child").fetchone() == (2,)
 
 
 def test_commit_lsn_covers_what_a_write_without_effect_has_read(connect):
