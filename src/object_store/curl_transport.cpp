@@ -24,10 +24,19 @@ struct Exchange {
   std::atomic<int> attempt_count = 0;
   /// The last progress of any attempt, or the start of the last attempt.
   std::atomic<TimePoint> progress_time;
+  /// The last progress of any attempt.
+  std::atomic<TimePoint> transfer_time;
   /// Whether `result` is the failure of an attempt that could not connect, and so sent nothing.
   std::atomic<bool> is_unsent = false;
   AsyncValue<Result<HttpResponse>> result;
 };
+
+/// A slot or a snapshot can have any size, so its transfer outlasts the deadline while it makes
+/// progress. libcurl enforces the deadlines of the other classes.
+Deadline compute_log_deadline(const RequestOptions& options, const Exchange& exchange) {
+  if (options.request_class != RequestClass::kLog) return kNoDeadline;
+  return std::max(options.deadline, exchange.transfer_time.load() + kMinStallTimeout);
+}
 
 std::string get_header(CURL* handle, const char* name) {
   curl_header* header = nullptr;
@@ -39,6 +48,12 @@ long get_status(CURL* handle) {
   long status = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
   return status;
+}
+
+std::unexpected<Error> make_transfer_error(CURLcode code, std::string_view address) {
+  return make_error(
+      code == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+      "{} at address={}", curl_easy_strerror(code), address);
 }
 
 /// A header callback. Behind one address, a connection may be bound to one defective server.
@@ -60,7 +75,9 @@ class Attempt final : public TransferObserver {
 
   bool is_canceled() const override { return exchange_->result.is_set(); }
 
-  void handle_progress() override { exchange_->progress_time = Clock::now(); }
+  void handle_progress() override {
+    exchange_->progress_time = exchange_->transfer_time = Clock::now();
+  }
 
   void handle_end(CURL* handle, CURLcode code, std::string response_body) override {
     const long status = get_status(handle);
@@ -69,9 +86,7 @@ class Attempt final : public TransferObserver {
     if (has_failed && number_ < exchange_->attempt_count) return;
     if (code != CURLE_OK) {
       exchange_->is_unsent = code == CURLE_COULDNT_CONNECT && number_ == 1;
-      exchange_->result.set(make_error(
-          code == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
-          "{} at address={}", curl_easy_strerror(code), address_));
+      exchange_->result.set(make_transfer_error(code, address_));
       return;
     }
     response_body.shrink_to_fit();
@@ -118,12 +133,21 @@ class CurlTransport final : public HttpTransport {
         start_attempt(request, exchange, address);
       }
       do {
-        auto result =
-            co_await exchange->result.wait_until(exchange->progress_time.load() + timeout);
+        auto result = co_await exchange->result.wait_until(
+            std::min(exchange->progress_time.load() + timeout,
+                     compute_log_deadline(request.options, *exchange)));
         if (result) co_return *std::move(result);
+        if (Clock::now() >= compute_log_deadline(request.options, *exchange)) {
+          addresses_.record_failure(address);
+          exchange->result.set(make_transfer_error(CURLE_OPERATION_TIMEDOUT, address));
+          co_return co_await exchange->result.wait();
+        }
       } while (Clock::now() < exchange->progress_time.load() + timeout);
       // libcurl ends the attempts at the deadline.
-      if (Clock::now() >= request.options.deadline) co_return co_await exchange->result.wait();
+      if (request.options.request_class != RequestClass::kLog &&
+          Clock::now() >= request.options.deadline) {
+        co_return co_await exchange->result.wait();
+      }
       stall_count_.Increment();
       addresses_.record_failure(address);
     }
@@ -143,7 +167,10 @@ class CurlTransport final : public HttpTransport {
     if (request.needs_new_connection || exchange->attempt_count > 0)
       curl_easy_setopt(handle, CURLOPT_FRESH_CONNECT, 1L);
     transfer->observer = std::make_unique<Attempt>(exchange, addresses_, address);
-    loops_[next_loop_++ % loops_.size()].add_transfer(std::move(transfer));
+    TransferLoop& loop = request.options.request_class == RequestClass::kLog
+                             ? log_loop_
+                             : loops_[next_loop_++ % loops_.size()];
+    loop.add_transfer(std::move(transfer));
   }
 
   std::unique_ptr<Transfer> make_transfer(const HttpRequest& request) const {
@@ -173,7 +200,8 @@ class CurlTransport final : public HttpTransport {
       set_option(CURLOPT_POSTFIELDS,
                  request.body.size() == 0 ? "" : request.body.get_view().data());
     }
-    if (request.options.deadline != kNoDeadline) {
+    if (request.options.deadline != kNoDeadline &&
+        request.options.request_class != RequestClass::kLog) {
       const Duration timeout = std::max<Duration>(request.options.deadline - Clock::now(), 1ms);
       set_option(CURLOPT_TIMEOUT_MS, static_cast<long>(timeout / 1ms));
     }
@@ -195,6 +223,8 @@ class CurlTransport final : public HttpTransport {
   StoreAddresses addresses_;
   RetryBudget duplicate_budget_;
   std::vector<TransferLoop> loops_;
+  /// Separate, so that the transfers of statements cannot delay the lease.
+  TransferLoop log_loop_;
   std::atomic<std::size_t> next_loop_ = 0;
   prometheus::Counter& request_count_ =
       get_counter("fenceline_store_requests_total", "Requests sent to the object store");

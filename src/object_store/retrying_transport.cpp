@@ -16,6 +16,8 @@ constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 1s;
 /// Background requests have long deadlines, so their callers report a failure late or never.
 constexpr Duration kBackgroundWarningDelay = 5s;
+/// Uploads pause for this time after a throttled request of the log, so that its retry is admitted.
+constexpr Duration kUploadPause = 200ms;
 
 Duration draw_jitter(Duration limit) {
   thread_local std::minstd_rand random(std::random_device{}());
@@ -32,7 +34,15 @@ class RetryingTransport final : public HttpTransport {
                                  ? make_deadline(kBackgroundWarningDelay)
                                  : TimePoint::max();
     for (Duration backoff = kMinBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
+      if (request.options.request_class == RequestClass::kUpload) {
+        const Duration pause = upload_resume_time_.load() - Clock::now();
+        if (pause > Duration::zero()) co_await sleep_for(pause);
+      }
       Result<HttpResponse> response = co_await inner_->send_request(retry ? *retry : request);
+      if (request.options.request_class == RequestClass::kLog && response &&
+          is_throttling_status(response->status)) {
+        upload_resume_time_ = make_deadline(kUploadPause);
+      }
       if (!response && response.error().code == ErrorCode::kThrottled) co_return response;
       const bool has_failed =
           !response || response->status >= 500 || is_throttling_status(response->status);
@@ -62,6 +72,7 @@ class RetryingTransport final : public HttpTransport {
  private:
   std::unique_ptr<HttpTransport> inner_;
   std::atomic<Duration> shared_backoff_{};
+  std::atomic<TimePoint> upload_resume_time_;
   prometheus::Counter& failure_count_ =
       get_counter("fenceline_store_failures_total", "Store requests that failed or were throttled");
 };

@@ -17,6 +17,7 @@
 
 #include "common/cryptography.h"
 #include "object_store/store_url.h"
+#include "object_store/upload_queue.h"
 
 namespace fenceline {
 namespace {
@@ -24,6 +25,7 @@ namespace {
 using XmlTree = boost::property_tree::ptree;
 
 constexpr std::size_t kMaxKeysPerDelete = 1000;
+constexpr int kMaxPageAttemptCount = 3;
 
 std::string encode_path(std::string_view path) {
   return boost::urls::encode(path, boost::urls::unreserved_chars + "/");
@@ -165,13 +167,28 @@ class S3Store final : public ObjectStore {
                                                         RequestOptions options) override {
     const TimePoint start_time = Clock::now();
     std::vector<std::string> failed_keys;
+    std::size_t denied_count = 0;
     for (const auto batch : keys | std::views::chunk(kMaxKeysPerDelete)) {
       const HttpRequest request = make_delete_request(batch, renew_deadline(options, start_time));
       CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(request, "?delete"));
       CO_ASSIGN_OR_RETURN(const XmlTree result, parse_xml(response.body, "DeleteResult"));
+      const std::size_t earlier_failure_count = failed_keys.size();
       for (const auto& [name, element] : result) {
-        if (name == "Error") failed_keys.push_back(get_relative_key(element));
+        if (name != "Error") continue;
+        const std::optional<std::string> key = find_relative_key(element);
+        // The response has no checksum. If it is corrupt, any key of the batch may have failed.
+        if (!key || !std::ranges::contains(batch, *key)) {
+          failed_keys.resize(earlier_failure_count);
+          failed_keys.insert(failed_keys.end(), batch.begin(), batch.end());
+          break;
+        }
+        failed_keys.push_back(*key);
+        if (element.get("Code", "") == "AccessDenied") ++denied_count;
       }
+    }
+    if (denied_count > 0 && denied_count == keys.size()) {
+      co_return make_error(ErrorCode::kAccessDenied, "store request DELETE {} failed: AccessDenied",
+                           keys.front());
     }
     co_return failed_keys;
   }
@@ -187,30 +204,58 @@ class S3Store final : public ObjectStore {
                                 .url = fmt::format("{}/?list-type=2&prefix={}{}", bucket_url_,
                                                    encode_parameter(prefix_ + prefix), position),
                                 .options = renew_deadline(options, start_time)};
-      CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(request, prefix));
-      CO_ASSIGN_OR_RETURN(const XmlTree page, parse_xml(response.body, "ListBucketResult"));
-      for (const auto& [name, element] : page) {
-        if (name != "Contents") continue;
-        objects.emplace_back(get_relative_key(element), element.get("Size", std::uint64_t{0}));
-      }
-      if (page.get("IsTruncated", "") != "true") co_return objects;
-      const std::string token = page.get("NextContinuationToken", "");
-      if (token.empty()) {
-        co_return make_error(ErrorCode::kUnavailable,
-                             "truncated listing of prefix=\"{}\" lacks a continuation token",
-                             prefix);
-      }
-      position = "&continuation-token=" + encode_parameter(token);
+      CO_ASSIGN_OR_RETURN(ListingPage page, co_await fetch_listing_page(request, prefix));
+      std::ranges::move(page.objects, std::back_inserter(objects));
+      if (page.continuation_token.empty()) co_return objects;
+      position = "&continuation-token=" + encode_parameter(page.continuation_token);
     }
   }
 
  private:
+  struct ListingPage {
+    std::vector<ListedObject> objects;
+    /// Empty on the last page.
+    std::string continuation_token;
+  };
+
+  /// A listing has no checksum. A page that is evidently corrupt is requested again.
+  Task<Result<ListingPage>> fetch_listing_page(const HttpRequest& request,
+                                               std::string_view prefix) {
+    for (int attempt_count = 1;; ++attempt_count) {
+      CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(request, prefix));
+      Result<ListingPage> page = parse_listing_page(response.body, prefix);
+      if (page || attempt_count == kMaxPageAttemptCount) co_return page;
+    }
+  }
+
+  Result<ListingPage> parse_listing_page(const SharedBytes& body, std::string_view prefix) const {
+    ASSIGN_OR_RETURN(const XmlTree tree, parse_xml(body, "ListBucketResult"));
+    ListingPage page;
+    for (const auto& [name, element] : tree) {
+      if (name != "Contents") continue;
+      std::optional<std::string> key = find_relative_key(element);
+      if (!key || !key->starts_with(prefix)) {
+        return make_error(ErrorCode::kUnavailable, "listing of prefix={:?} contains key={:?}",
+                          prefix_ + std::string(prefix), element.get("Key", ""));
+      }
+      page.objects.emplace_back(*std::move(key), element.get("Size", std::uint64_t{0}));
+    }
+    if (tree.get("IsTruncated", "false") == "false") return page;
+    page.continuation_token = tree.get("NextContinuationToken", "");
+    if (!page.continuation_token.empty()) return page;
+    return make_error(ErrorCode::kUnavailable,
+                      "truncated listing of prefix=\"{}\" lacks a continuation token", prefix);
+  }
+
   std::string get_url(std::string_view key) const {
     return fmt::format("{}/{}", bucket_url_, encode_path(prefix_ + std::string(key)));
   }
 
-  std::string get_relative_key(const XmlTree& element) const {
-    return std::string(absl::StripPrefix(element.get("Key", ""), prefix_));
+  /// Returns nothing for a key outside the database's prefix.
+  std::optional<std::string> find_relative_key(const XmlTree& element) const {
+    const std::string key = element.get("Key", "");
+    if (!key.starts_with(prefix_)) return std::nullopt;
+    return key.substr(prefix_.size());
   }
 
   HttpRequest make_delete_request(std::span<const std::string> keys, RequestOptions options) const {
@@ -322,9 +367,9 @@ Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
     transport = create_hedging_transport(std::move(transport), *admission, options.hedging);
     transport = create_admitting_transport(std::move(transport), *admission);
   }
-  return std::make_unique<S3Store>(create_retrying_transport(std::move(transport)),
-                                   std::move(bucket_url), std::move(location.prefix),
-                                   std::move(encryption_headers));
+  transport = create_upload_queue(create_retrying_transport(std::move(transport)));
+  return std::make_unique<S3Store>(std::move(transport), std::move(bucket_url),
+                                   std::move(location.prefix), std::move(encryption_headers));
 }
 
 }  // namespace fenceline

@@ -105,8 +105,15 @@ class PreconditionCheck {
     co_return Status();
   }
 
-  /// `delete_abandoned_probes` repeats a failed deletion.
-  Task<> delete_probes() { std::ignore = co_await writer_.delete_objects(keys_, make_options()); }
+  /// Fails only for lack of permission. `delete_abandoned_probes` repeats any other failed
+  /// deletion.
+  Task<Status> delete_probes() {
+    const auto result = co_await writer_.delete_objects(keys_, make_options());
+    if (result || result.error().code != ErrorCode::kAccessDenied) co_return Status();
+    co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                         "a candidate needs the permission to delete objects: {}",
+                         result.error().message);
+  }
 
  private:
   bool has_enough_races() const {
@@ -239,9 +246,9 @@ Task<Status> check_missing_key(ObjectReader& reader) {
 Task<Status> check_conditional_writes(ObjectReader& reader, ObjectWriter& writer) {
   PreconditionCheck check(reader, writer);
   const Status status = co_await check.run_initial_rounds();
-  co_await check.delete_probes();
+  const Status deletion = co_await check.delete_probes();
   if (check.get_violation()) co_return std::unexpected(*check.get_violation());
-  co_return status;
+  co_return status ? deletion : status;
 }
 
 Task<Status> qualify_store(ObjectReader& reader, ObjectWriter& writer) {
@@ -256,8 +263,8 @@ Task<Status> qualify_store(ObjectReader& reader, ObjectWriter& writer) {
     co_await record_refusal(writer, violation->message);
     status = make_refusal(violation->message);
   }
-  co_await check.delete_probes();
-  co_return status;
+  const Status deletion = co_await check.delete_probes();
+  co_return status ? deletion : status;
 }
 
 Task<> delete_abandoned_probes(ObjectWriter& writer) {

@@ -25,7 +25,7 @@ bool is_bucket_name(std::string_view name) {
 /// Returns an empty string if `segment`, a part of the prefix between slashes, is valid.
 std::string_view find_segment_defect(std::string_view segment) {
   if (segment.empty()) return "consecutive slashes";
-  if (segment == "." || segment == "..") return R"(a "." or ".." segment)";
+  if (segment == "..") return R"(a ".." segment that leaves the bucket)";
   if (segment.find_first_of("#?") != std::string_view::npos) return R"("#" or "?")";
   if (segment.contains('%')) return R"("%"; write each character without percent-encoding)";
   if (segment.contains('\\')) return "a backslash";
@@ -46,11 +46,19 @@ Result<StoreLocation> parse_store_url(std::string_view url) {
                       url);
   }
   StoreLocation location{.bucket = std::string(segments.front())};
+  std::vector<std::size_t> segment_offsets;
   for (const std::string_view segment : std::span(segments).subspan(1)) {
+    if (segment == ".") continue;
+    if (segment == ".." && !segment_offsets.empty()) {
+      location.prefix.resize(segment_offsets.back());
+      segment_offsets.pop_back();
+      continue;
+    }
     if (const std::string_view defect = find_segment_defect(segment); !defect.empty()) {
       return make_error(ErrorCode::kInvalidParameterValue,
                         "the prefix of store {:?} must not contain {}", url, defect);
     }
+    segment_offsets.push_back(location.prefix.size());
     location.prefix.append(segment).push_back('/');
   }
   if (location.prefix.size() > kMaxPrefixSize) {

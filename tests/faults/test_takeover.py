@@ -261,6 +261,7 @@ def test_candidate_refuses_a_store_without_atomic_preconditions(start_workload, 
         ("candidate", "GET", "a missing key must give 404"),
         ("replica", "GET", "a missing key must give 404"),
         ("candidate", "PUT", "a candidate needs write permission"),
+        ("candidate", "DELETE", "a candidate needs the permission to delete"),
     ],
 )
 def test_server_refuses_a_store_that_denies_access(start_workload, role, method, expected_message):

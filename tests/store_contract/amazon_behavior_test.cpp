@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
+#include <array>
 #include <set>
 
 #include "common/cryptography.h"
@@ -188,6 +189,32 @@ TEST_F(StalledTransfers, requests_a_slow_download_once) {
   EXPECT_EQ(mock_->get_requests().size(), 1);
 }
 
+TEST_F(StalledTransfers, continues_a_log_read_past_its_deadline_while_it_makes_progress) {
+  constexpr std::size_t kChunkCount = 60;
+  constexpr std::size_t kChunkSize = 32 << 10;
+  start_mock(1, [](MockExchange& exchange) -> Task<> {
+    co_await exchange.send_bytes(
+        fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", kChunkCount * kChunkSize));
+    for (std::size_t index = 0; index < kChunkCount; ++index) {
+      co_await exchange.send_bytes(std::string(kChunkSize, 'x'));
+      co_await sleep_for(60ms);
+    }
+  });
+  const RequestOptions options{RequestClass::kLog, make_deadline(3s)};
+  EXPECT_EQ(expect_ok(run_task(store_->read_object("slot", options))).bytes.size(),
+            kChunkCount * kChunkSize);
+}
+
+TEST_F(StalledTransfers, gives_each_batch_of_a_deletion_its_own_timeout) {
+  constexpr std::size_t kBatchCount = 12;
+  start_mock(1, [](MockExchange& exchange) -> Task<> {
+    co_await sleep_for(300ms);
+    co_await exchange.send_response(200, "<DeleteResult/>");
+  });
+  const std::vector<std::string> keys(kBatchCount * 1000, "key");
+  EXPECT_TRUE(expect_ok(run_task(store_->delete_objects(keys, make_options(3s)))).empty());
+}
+
 TEST_F(StalledTransfers, gives_each_page_of_a_listing_its_own_timeout) {
   constexpr std::size_t kPageCount = 12;
   start_mock(1, [](MockExchange& exchange) -> Task<> {
@@ -202,7 +229,39 @@ TEST_F(StalledTransfers, gives_each_page_of_a_listing_its_own_timeout) {
   EXPECT_EQ(expect_ok(run_task(store_->list_objects("", "", make_options(2s)))).size(), kPageCount);
 }
 
+using CorruptResponses = MockedStore;
+
+TEST_F(CorruptResponses, repeats_a_listing_with_a_key_outside_its_prefix) {
+  start_mock(1, [](MockExchange& exchange) {
+    constexpr std::array kKeys = {"db/live/1", "garbage/2", "db/garbage/3"};
+    return exchange.send_response(
+        200, fmt::format("<ListBucketResult><Contents><Key>{}</Key></Contents></ListBucketResult>",
+                         kKeys.at(exchange.request_index)));
+  });
+  EXPECT_THAT(expect_ok(list_keys("garbage/")), testing::ElementsAre("garbage/3"));
+}
+
+TEST_F(CorruptResponses, returns_only_requested_keys_from_a_deletion) {
+  start_mock(1, [](MockExchange& exchange) {
+    return exchange.send_response(200,
+                                  "<DeleteResult><Error><Key>db/first</Key></Error>"
+                                  "<Error><Key>db/live</Key></Error></DeleteResult>");
+  });
+  EXPECT_THAT(expect_ok(run_task(store_->delete_objects({"first", "second"}, make_options()))),
+              testing::ElementsAre("first", "second"));
+}
+
 using BucketSettings = MockedStore;
+
+TEST_F(BucketSettings, reports_a_deletion_whose_keys_are_all_denied) {
+  start_mock(1, [](MockExchange& exchange) {
+    return exchange.send_response(
+        200,
+        "<DeleteResult><Error><Key>db/key</Key><Code>AccessDenied</Code></Error></DeleteResult>");
+  });
+  EXPECT_EQ(get_error_code(run_task(store_->delete_objects({"key"}, make_options()))),
+            ErrorCode::kAccessDenied);
+}
 
 TEST_F(BucketSettings, sends_the_checksum_that_object_lock_requires) {
   start_mock(1, [](MockExchange& exchange) {

@@ -19,15 +19,21 @@ TEST(StoreUrl, keeps_the_whole_prefix) {
   }
 }
 
+TEST(StoreUrl, resolves_dot_segments) {
+  for (const char* prefix : {"./a/b", "a/./b", "a/b/.", "a/b/./", "c/../a/b", "a/b/c/d/../.."})
+    EXPECT_EQ(expect_ok(parse_store_url(fmt::format("s3://bucket/{}", prefix))).prefix, "a/b/");
+}
+
 TEST(StoreUrl, accepts_a_bucket_without_prefix) {
   for (const char* url : {"s3://bucket", "s3://bucket/"})
     EXPECT_EQ(expect_ok(parse_store_url(url)).prefix, "");
 }
 
 TEST(StoreUrl, refuses_a_prefix_that_could_name_another_database) {
-  for (const char* prefix : {"tenant#2", "tenant?2", "#",    "tenant%31", "a%2Fb", "100%", "a/../b",
-                             "..",       "./a",      "a/.",  "/a",        "/",     "a//b", "a//",
-                             "a ",       " a",       "a /b", "a\n",       "a\tb",  "a\\b"}) {
+  for (const char* prefix :
+       {"tenant#2", "tenant?2", "#",    "tenant%31", "a%2Fb", "100%", "a/../../b",
+        "..",       "../a",     "./..", "/a",        "/",     "a//b", "a//",
+        "a ",       " a",       "a /b", "a\n",       "a\tb",  "a\\b"}) {
     EXPECT_EQ(get_error_code(parse_store_url(fmt::format("s3://bucket/{}", prefix))),
               ErrorCode::kInvalidParameterValue)
         << prefix;

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+
+#include "object_store/http_transport.h"
+
+namespace fenceline {
+
+/// Limits the concurrent uploads of all transactions, so that they leave connections and request
+/// rate to the log and the lease. The timeout of a queued upload counts from the last upload that
+/// succeeded during its wait: a backlog fails no upload, and an outage fails all within one
+/// timeout.
+std::unique_ptr<HttpTransport> create_upload_queue(std::unique_ptr<HttpTransport> inner);
+
+}  // namespace fenceline
