@@ -81,6 +81,12 @@ hidden byte other_epoch;
 #define CAN_SWAP_CHECKPOINT (checkpoint < next_slot)
 #endif
 
+#ifdef WITHOUT_FENCE_CHECK_BEFORE_REPAIR
+#define CAN_REPLACE_CHECKPOINT true
+#else
+#define CAN_REPLACE_CHECKPOINT (slots[next_slot] == ABSENT || !IS_TAKEOVER(slots[next_slot]))
+#endif
+
 #ifdef WITHOUT_CHECKPOINT_BEFORE_DELETION
 #define TRUNCATION_LIMIT history_length
 #else
@@ -216,6 +222,11 @@ active [EPOCH_COUNT] proctype Candidate() {
   do
   :: atomic { CAN_SWAP_CHECKPOINT -> checkpoint = next_slot }
   :: atomic { collect_garbage() }
+  /*
+   * Checkpointer::replace_damaged_pointer, which cannot compare the slots. Its swap fails if
+   * `checkpoint` changes after the read, and fences are permanent, so it is one step.
+   */
+  :: atomic { CAN_REPLACE_CHECKPOINT -> assert(checkpoint <= next_slot); checkpoint = next_slot }
   :: atomic {
       next_slot < SLOT_COUNT;
 #ifndef WITHOUT_UPLOAD_BEFORE_COMMIT
@@ -236,6 +247,18 @@ active [EPOCH_COUNT] proctype Candidate() {
   od;
 finished:
   skip
+}
+
+/*
+ * LogReader::probe_later_slot: a pass ends after a slot that was absent, and not truncated. That is
+ * wrong if the log already had the slot.
+ */
+inline check_probe() {
+#ifdef WITHOUT_CHECK_AFTER_PROBE
+  assert(seen != ABSENT)
+#else
+  assert(seen != ABSENT || checkpoint > index)
+#endif
 }
 
 /*
@@ -262,7 +285,8 @@ active proctype Reader() {
     }
   od;
   /* The server must now avoid applying the slot, or taking its absence as the end of the log. */
-  assert(checkpoint > index && READER_CHECKS_TRUNCATION(seen))
+  assert(checkpoint > index && READER_CHECKS_TRUNCATION(seen));
+  check_probe()
 }
 
 /* Checkpointer: any primary, even a fenced one, deletes any one slot at any time. */

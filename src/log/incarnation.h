@@ -12,7 +12,7 @@ struct RestoredDatabase {
   LogState state;
   bool is_log_complete = true;
   Epoch lease_epoch;
-  /// The epochs after that of `state` of which the bucket has uploads.
+  /// The epochs that `state` lacks, and of which the bucket has uploads.
   std::set<Epoch> unlogged_epochs;
 };
 

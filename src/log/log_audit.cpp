@@ -11,6 +11,11 @@ constexpr SlotIndex kLookaheadSlotCount = 4;
 /// An audit needs every request to succeed, so each one is retried by itself.
 constexpr int kMaxAttemptCount = 8;
 
+/// Returns how many slots were at least written before `key`. An upload follows a TAKEOVER.
+SlotIndex count_preceding_slots(std::string_view key) {
+  return parse_object_key(key) ? 1 : parse_slot_index(key).value_or(0);
+}
+
 /// Runs its requests concurrently. Each continuation shares the ownership of the audit.
 class LogAudit : public std::enable_shared_from_this<LogAudit> {
  public:
@@ -26,40 +31,56 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
       read_evidence(format_slot_key(end_slot_ + offset));
   }
 
-  void read_lease() {
-    send_request(ReadEffect{std::string(kLeaseKey)}, [this](const EffectResult& result) -> Status {
-      if (is_absent(result)) {
-        if (end_slot_ == 0) return {};
-        effects_.stop_protocol(
-            "the bucket lacks `lease`, so any commits after lsn={} cannot be accounted for",
-            log_.get_state().lsn);
-        return {};
-      }
-      RETURN_IF_ERROR(result);
-      ASSIGN_OR_RETURN(const auto lease, decode_log_object<proto::Lease>(result->bytes));
-      // An interrupted reincarnation has not yet replaced the lease of the previous incarnation.
-      const bool is_replaced =
-          lease.incarnation() != log_.get_state().incarnation.value && lease.epoch() < epoch_.value;
-      if (!is_replaced) log_.check_lease(lease);
-      return {};
-    });
+  void read_lease(std::optional<Duration> listing_delay) {
+    send_request(
+        ReadEffect{std::string(kLeaseKey)}, [=, this](const EffectResult& result) -> Status {
+          if (is_absent(result)) {
+            if (end_slot_ == 0) return {};
+            effects_.stop_protocol(
+                "the bucket lacks `lease`, so any commits after lsn={} cannot be accounted for",
+                log_.get_state().lsn);
+            return {};
+          }
+          RETURN_IF_ERROR(result);
+          ASSIGN_OR_RETURN(const auto lease, decode_log_object<proto::Lease>(result->bytes));
+          // An interrupted reincarnation has not yet replaced the lease of the previous
+          // incarnation.
+          const bool is_replaced = lease.incarnation() != log_.get_state().incarnation.value &&
+                                   lease.epoch() < epoch_.value;
+          if (!is_replaced) log_.check_lease(lease);
+          // Without `checkpoint`, a truncated log of release 1 looks like a new one.
+          if (listing_delay && lease.incarnation() == 0 && log_.get_state().lsn == Lsn()) {
+            send_request(TimerEffect{*listing_delay}, [this](const EffectResult&) {
+              list_evidence();
+              return Status();
+            });
+          }
+          return {};
+        });
   }
 
+  void list_evidence() {
+    list_later_keys(kSlotPrefix);
+    list_later_keys(kSnapshotPrefix);
+    if (end_slot_ == 0) list_later_keys(kObjectPrefix);
+  }
+
+ private:
   void list_later_keys(std::string_view prefix) {
-    const std::string end_key = format_slot_key(end_slot_).replace(0, kSlotPrefix.size(), prefix);
+    const std::string end_key =
+        end_slot_ == 0 ? "" : format_slot_key(end_slot_).replace(0, kSlotPrefix.size(), prefix);
     send_request(ListEffect{std::string(prefix), end_key}, [this](const EffectResult& listing) {
       return listing.transform([this](const EffectOutput& output) {
         const auto keys = output.keys | std::views::reverse;
-        const auto last_key = std::ranges::find_if(
-            keys, [this](const std::string& key) { return parse_slot_index(key) > end_slot_; });
+        const auto last_key = std::ranges::find_if(keys, [this](const std::string& key) {
+          return count_preceding_slots(key) > end_slot_;
+        });
         // A listing can include deleted objects.
         if (last_key != keys.end()) read_evidence(*last_key);
       });
     });
   }
 
- private:
-  /// `key` names a slot or a snapshot. If it exists, every slot before it was written.
   void read_evidence(const std::string& key) {
     send_request(ReadEffect{key}, [this, key](const EffectResult& result) -> Status {
       if (is_absent(result)) return {};
@@ -69,7 +90,7 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
         ASSIGN_OR_RETURN(const auto snapshot, decode_log_object<proto::LogSnapshot>(result->bytes));
         if (snapshot.incarnation() != log_.get_state().incarnation.value) return {};
       }
-      log_.require_slots(parse_slot_index(key).value_or(0), fmt::format("{} exists", key));
+      log_.require_slots(count_preceding_slots(key), fmt::format("{} exists", key));
       return {};
     });
   }
@@ -102,30 +123,35 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
   Status status_;
 };
 
-LogReader::Callback wrap_callback(Effects& effects, LogReader& log, LogReader::Callback callback,
-                                  std::function<void(LogAudit&)> send_requests) {
-  return [&effects, &log, callback = std::move(callback),
-          send_requests = std::move(send_requests)](const Status& status) {
-    if (!status) return callback(status);
-    send_requests(*std::make_shared<LogAudit>(effects, log, callback));
-  };
+void start_lookahead(Effects& effects, LogReader& log, LogReader::Callback callback) {
+  std::make_shared<LogAudit>(effects, log, std::move(callback))->read_lookahead_slots();
 }
 
 }  // namespace
 
-LogReader::Callback add_lookahead(Effects& effects, LogReader& log, LogReader::Callback callback) {
-  return wrap_callback(effects, log, std::move(callback), &LogAudit::read_lookahead_slots);
+void read_with_lookahead(Effects& effects, LogReader& log, const LogReader::Callback& callback) {
+  // The state is usually at the end already, so both run concurrently.
+  const auto first_status = std::make_shared<std::optional<Status>>();
+  const SlotIndex end_slot = log.get_state().next_slot;
+  const auto handle_status = [=, &effects, &log](const Status& status) {
+    if (!*first_status) return void(*first_status = status);
+    if (!**first_status) return callback(**first_status);
+    if (!status || log.get_state().next_slot == end_slot) return callback(status);
+    start_lookahead(effects, log, callback);
+  };
+  log.read_to_end(handle_status);
+  start_lookahead(effects, log, handle_status);
 }
 
-LogReader::Callback add_audit(Effects& effects, LogReader& log, bool uses_listings,
-                              LogReader::Callback callback) {
-  return wrap_callback(effects, log, std::move(callback), [uses_listings](LogAudit& audit) {
-    audit.read_lookahead_slots();
-    audit.read_lease();
-    if (!uses_listings) return;
-    audit.list_later_keys(kSlotPrefix);
-    audit.list_later_keys(kSnapshotPrefix);
-  });
+LogReader::Callback add_audit(Effects& effects, LogReader& log,
+                              std::optional<Duration> listing_delay, LogReader::Callback callback) {
+  return [&effects, &log, listing_delay, callback = std::move(callback)](const Status& status) {
+    if (!status) return callback(status);
+    const auto audit = std::make_shared<LogAudit>(effects, log, callback);
+    audit->read_lookahead_slots();
+    audit->read_lease(listing_delay);
+    if (listing_delay) audit->list_evidence();
+  };
 }
 
 }  // namespace fenceline

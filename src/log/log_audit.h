@@ -2,17 +2,19 @@
 
 #include "log/log_reader.h"
 
-/// A missing slot looks like the end of the log. These functions wrap a callback of
-/// `LogReader::read_to_end`: before it runs, they search the bucket for evidence that the log is
-/// longer, and stop the protocol if it is. Deterministic; they perform no I/O.
+/// A missing slot looks like the end of the log. Before their callback runs, these functions search
+/// the bucket for evidence that the log is longer, and stop the protocol if it is.
+/// Deterministic; they perform no I/O.
 namespace fenceline {
 
-/// Reads the next few slots after the end, by exact key.
-LogReader::Callback add_lookahead(Effects& effects, LogReader& log, LogReader::Callback callback);
+/// Like `LogReader::read_to_end`, and also reads the next few slots after the end, by exact key.
+void read_with_lookahead(Effects& effects, LogReader& log, const LogReader::Callback& callback);
 
-/// Like `add_lookahead`, and also requires the slots that `lease` records. With `uses_listings`, it
-/// requires every slot before the last listed slot or snapshot too.
-LogReader::Callback add_audit(Effects& effects, LogReader& log, bool uses_listings,
-                              LogReader::Callback callback);
+/// Wraps a callback of `LogReader::read_to_end`. Reads the same slots ahead, and requires the slots
+/// that `lease` records. With a `listing_delay`, it requires every slot before the last listed slot
+/// or snapshot too. It waits for that delay only if the log has no commit, and `lease` does not
+/// record its length.
+LogReader::Callback add_audit(Effects& effects, LogReader& log,
+                              std::optional<Duration> listing_delay, LogReader::Callback callback);
 
 }  // namespace fenceline

@@ -1,6 +1,5 @@
 #include "log/log_reader.h"
 
-#include "common/assertion.h"
 #include "common/checksum.h"
 
 namespace fenceline {
@@ -9,8 +8,24 @@ namespace {
 constexpr std::size_t kMaxEarlySlotCount = 1024;
 /// Slots outlive their checkpoint, so a reader that is far behind looks for one at this interval.
 constexpr SlotIndex kSlotsPerCheckpointRead = 32;
+/// The same interval once a probe has shown the pass to be long.
+constexpr SlotIndex kMinSlotsPerCheckpointRead = 4;
 /// Keeps that additional read from failing most passes while the store rejects many requests.
 constexpr int kMaxPredecessorAttemptCount = 4;
+/// The reads after which a pass starts to probe, and the same if the stream overtakes them.
+constexpr std::size_t kReadCountBeforeProbe = 8;
+constexpr std::size_t kOvertakenReadCountBeforeProbe = 2;
+
+Result<proto::LogSlot> decode_slot(const SharedBytes& bytes) {
+  ASSIGN_OR_RETURN(proto::LogSlot slot, decode_log_object<proto::LogSlot>(bytes));
+  for (const proto::LogRecord& record : slot.records()) {
+    if (proto::LogRecord::Type_IsValid(record.type())) continue;
+    return make_error(ErrorCode::kUnsupportedFormatVersion,
+                      "{} has a record of unknown type={}; upgrade the server",
+                      format_slot_key(slot.index()), std::to_underlying(record.type()));
+  }
+  return slot;
+}
 
 }  // namespace
 
@@ -48,7 +63,7 @@ void LogReader::check_lease(const proto::Lease& lease) {
 }
 
 void LogReader::add_durable_slot(const SharedBytes& bytes) {
-  const Result<proto::LogSlot> slot = decode_log_object<proto::LogSlot>(bytes);
+  const Result<proto::LogSlot> slot = decode_slot(bytes);
   if (!slot || slot->index() < state_.next_slot) return;
   if (state_.is_next_slot(*slot)) return apply_slot(*slot, bytes);
   require_slots(slot->index(), fmt::format("the primary wrote {}", format_slot_key(slot->index())));
@@ -63,7 +78,11 @@ void LogReader::confirm_slot(Checksum checksum) {
 
 void LogReader::apply_slot(const proto::LogSlot& slot, const SharedBytes& bytes) {
   const Result<std::vector<Commit>> commits = state_.apply_slot(slot, bytes);
-  if (!commits) fail_assertion(commits.error().message);
+  if (!commits) {
+    // A partly applied slot must not be used.
+    state_ = LogState{state_.incarnation};
+    return effects_.stop_protocol("{}", commits.error().message);
+  }
   recent_slots_.add_slot(slot.index(), bytes);
   observer_.handle_slot(state_, *commits);
   early_slots_.erase(early_slots_.begin(), early_slots_.lower_bound(state_.next_slot));
@@ -73,7 +92,32 @@ void LogReader::apply_slot(const proto::LogSlot& slot, const SharedBytes& bytes)
 void LogReader::read_to_end(Callback callback) {
   if (!current_callbacks_.empty()) return next_callbacks_.push_back(std::move(callback));
   current_callbacks_.push_back(std::move(callback));
+  start_pass();
+}
+
+void LogReader::start_pass() {
+  pass_ = std::make_shared<Pass>(state_.next_slot);
   read_next_slot();
+}
+
+void LogReader::probe_later_slot() {
+  if (pass_->unwritten_slot || std::exchange(pass_->is_probing, true)) return;
+  pass_->probe_distance = std::max(2 * pass_->probe_distance, state_.next_slot - pass_->first_slot);
+  const SlotIndex index = state_.next_slot + pass_->probe_distance;
+  effects_.read_object(format_slot_key(index), [=, this, pass = pass_](const EffectResult& result) {
+    pass->is_probing = is_absent(result);
+    if (!pass->is_probing) {
+      // Only a slot that exists is a reason to double the distance.
+      if (!result) pass->probe_distance /= 2;
+      return;
+    }
+    // Truncation may have deleted the slot.
+    read_checkpoint(effects_, state_.incarnation, [=](const auto& pointer, const EntityTag&) {
+      pass->is_probing = false;
+      if (!pointer) pass->probe_distance /= 2;
+      if (pointer && pointer->next_slot() <= index) pass->unwritten_slot = index;
+    });
+  });
 }
 
 void LogReader::read_next_slot() {
@@ -86,8 +130,12 @@ void LogReader::handle_stored_slot(const SlotRead& read, const EffectResult& res
   const SlotIndex index = read.index;
   if (is_absent(result)) return handle_missing_slot(read);
   if (!result) return finish_pass(std::unexpected(result.error()));
-  const Result<proto::LogSlot> slot = decode_log_object<proto::LogSlot>(result->bytes);
+  const Result<proto::LogSlot> slot = decode_slot(result->bytes);
   if (!slot) return finish_pass(std::unexpected(slot.error()));
+  const bool is_overtaken = index < state_.next_slot;
+  if (++pass_->read_count >=
+      (is_overtaken ? kOvertakenReadCountBeforeProbe : kReadCountBeforeProbe))
+    probe_later_slot();
 
   const auto apply_and_continue = [this, index, slot = *slot, bytes = result->bytes] {
     if (index == state_.next_slot) {
@@ -97,10 +145,14 @@ void LogReader::handle_stored_slot(const SlotRead& read, const EffectResult& res
       }
       apply_slot(slot, bytes);
     }
+    // The stream cannot end a pass, because it may carry a history that a restore has discarded.
+    if (pass_->unwritten_slot && index >= *pass_->unwritten_slot) return finish_pass({});
     read_next_slot();
   };
+  const bool is_far_behind = pass_->unwritten_slot > index + kSlotsPerCheckpointRead;
+  const SlotIndex interval = is_far_behind ? kMinSlotsPerCheckpointRead : kSlotsPerCheckpointRead;
   // A stalled candidate's TAKEOVER can land in a truncated slot, with a valid checksum chain.
-  if (is_takeover(*slot) || !state_.is_next_slot(*slot) || index % kSlotsPerCheckpointRead == 0) {
+  if (is_takeover(*slot) || !state_.is_next_slot(*slot) || index % interval == 0) {
     return check_truncation(index, apply_and_continue);
   }
   apply_and_continue();
@@ -201,7 +253,7 @@ void LogReader::load_snapshot(const proto::CheckpointPointer& pointer) {
 void LogReader::finish_pass(const Status& status) {
   const std::vector<Callback> finished =
       std::exchange(current_callbacks_, std::exchange(next_callbacks_, {}));
-  if (!current_callbacks_.empty()) read_next_slot();
+  if (!current_callbacks_.empty()) start_pass();
   for (const Callback& callback : finished) callback(status);
 }
 

@@ -76,6 +76,19 @@ class LogReader {
     bool is_required = false;
   };
 
+  /// A pass that is slower than the primary never reads an absent slot. It therefore also probes
+  /// slots ahead of the state, and ends once its reads have reached one that was absent.
+  struct Pass {
+    SlotIndex first_slot = 0;
+    std::size_t read_count = 0;
+    SlotIndex probe_distance = 0;
+    bool is_probing = false;
+    /// A slot that had not been written when the pass began.
+    std::optional<SlotIndex> unwritten_slot;
+  };
+
+  void start_pass();
+  void probe_later_slot();
   void apply_slot(const proto::LogSlot& slot, const SharedBytes& bytes);
   void read_next_slot();
   void handle_stored_slot(const SlotRead& read, const EffectResult& result);
@@ -95,6 +108,8 @@ class LogReader {
   RecentSlots recent_slots_;
   SlotIndex required_next_slot_ = 0;
   std::string requirement_evidence_;
+  /// Shared with its probe, which can outlast it.
+  std::shared_ptr<Pass> pass_;
   /// The callers of the pass in progress, and those who arrived after it began.
   std::vector<Callback> current_callbacks_;
   std::vector<Callback> next_callbacks_;

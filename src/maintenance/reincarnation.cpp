@@ -1,5 +1,11 @@
 #include "maintenance/reincarnation.h"
 
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <ranges>
+
+#include "common/checksum.h"
 #include "log/database_identity.h"
 #include "log/effects.h"
 #include "log/incarnation.h"
@@ -12,23 +18,65 @@ RequestOptions make_options() {
   return {RequestClass::kLog, make_deadline(std::chrono::minutes(1))};
 }
 
+/// Shows the bucket with other contents, or none, in place of some objects.
+class OverlayReader final : public ObjectReader {
+ public:
+  explicit OverlayReader(ObjectReader& reader) : reader_(reader) {}
+
+  void replace_object(std::string_view key, std::optional<SharedBytes> bytes) {
+    replacements_[std::string(key)] = std::move(bytes);
+  }
+
+  Task<Result<ObjectContent>> read_object(std::string key, RequestOptions options) override {
+    const auto replacement = replacements_.find(key);
+    if (replacement == replacements_.end()) co_return co_await reader_.read_object(key, options);
+    if (replacement->second) co_return ObjectContent{*replacement->second};
+    co_return make_error(ErrorCode::kNotFound, "`{}` is damaged", key);
+  }
+
+  Task<Result<SharedBytes>> read_range(std::string key, ByteRange range,
+                                       RequestOptions options) override {
+    return reader_.read_range(std::move(key), range, options);
+  }
+
+ private:
+  ObjectReader& reader_;
+  std::map<std::string, std::optional<SharedBytes>> replacements_;
+};
+
+/// `identity`, `lease` or `checkpoint`, as it was before the reincarnation.
+template <typename Message>
+struct MutableObject {
+  /// Empty if the object is absent.
+  EntityTag entity_tag;
+  /// Empty if the object is absent or damaged.
+  std::optional<Message> message;
+};
+
 class Reincarnation {
  public:
-  Reincarnation(ObjectReader& reader, ObjectWriter& writer) : reader_(reader), writer_(writer) {}
+  Reincarnation(ObjectReader& reader, ObjectWriter& writer)
+      : reader_(reader), writer_(writer), overlay_(reader) {}
 
+  /// Every write to a fixed key is conditional, so that one of an interrupted run cannot take
+  /// effect after the next run.
   Task<Result<ReincarnationReport>> run(std::optional<Lsn> accepted_lsn) {
-    CO_ASSIGN_OR_RETURN(const Epoch lease_epoch, co_await check_lease_is_idle());
-    CO_ASSIGN_OR_RETURN(const ObjectContent pointer, co_await read_if_present(kCheckpointKey));
-    CO_ASSIGN_OR_RETURN(const IncarnationId old_incarnation, co_await find_incarnation(pointer));
-    CO_ASSIGN_OR_RETURN(AuditedLog log,
-                        co_await audit_stored_log(reader_, &writer_, old_incarnation));
+    CO_ASSIGN_OR_RETURN(const auto old_lease, co_await read_mutable<proto::Lease>(kLeaseKey));
+    const proto::Lease last_lease = old_lease.message.value_or(proto::Lease());
+    co_await sleep_for(std::chrono::milliseconds(last_lease.period_ms()));
+    CO_RETURN_IF_ERROR(co_await check_lease_is_idle(old_lease.entity_tag));
+    CO_ASSIGN_OR_RETURN(const auto old_identity,
+                        co_await read_mutable<proto::DatabaseIdentity>(kIdentityKey));
+    CO_ASSIGN_OR_RETURN(const auto pointer,
+                        co_await read_mutable<proto::CheckpointPointer>(kCheckpointKey));
+    CO_ASSIGN_OR_RETURN(const AuditedLog log, co_await read_log(pointer.message));
     if (accepted_lsn != log.state.lsn) CO_RETURN_IF_ERROR(co_await check_completeness(log));
-    CO_ASSIGN_OR_RETURN(const auto unlogged_epochs,
-                        co_await find_unlogged_epochs(log.state.get_epoch()));
+    CO_ASSIGN_OR_RETURN(const auto unlogged_epochs, co_await find_unlogged_epochs(log.state));
+    CO_RETURN_IF_ERROR(co_await check_lease_is_idle(old_lease.entity_tag));
 
     const DatabaseIdentity identity = generate_identity();
     const auto [fence, checkpoint, lease] =
-        plan_incarnation({log.state, !log.problem, lease_epoch, unlogged_epochs},
+        plan_incarnation({log.state, !log.problem, Epoch{last_lease.epoch()}, unlogged_epochs},
                          identity.incarnation, std::chrono::system_clock::now());
     CO_RETURN_IF_ERROR(co_await swap_object(format_slot_key(fence.index()),
                                             encode_log_object(fence), EntityTag()));
@@ -36,8 +84,10 @@ class Reincarnation {
         co_await write_object(format_snapshot_key(checkpoint.pointer), checkpoint.snapshot));
     CO_RETURN_IF_ERROR(co_await swap_object(kCheckpointKey, encode_log_object(checkpoint.pointer),
                                             pointer.entity_tag));
-    CO_RETURN_IF_ERROR(co_await write_object(kLeaseKey, encode_log_object(lease)));
-    CO_RETURN_IF_ERROR(co_await write_object(kIdentityKey, encode_identity(identity)));
+    CO_RETURN_IF_ERROR(
+        co_await swap_object(kLeaseKey, encode_log_object(lease), old_lease.entity_tag));
+    CO_RETURN_IF_ERROR(
+        co_await swap_object(kIdentityKey, encode_identity(identity), old_identity.entity_tag));
     co_return ReincarnationReport{identity.incarnation, log.state.lsn, log.state.tables.size()};
   }
 
@@ -47,6 +97,28 @@ class Reincarnation {
     auto content = co_await reader_.read_object(std::string(key), make_options());
     if (!content && content.error().code == ErrorCode::kNotFound) co_return ObjectContent();
     co_return content;
+  }
+
+  template <typename Message>
+  Task<Status> decode_mutable(std::string_view key, MutableObject<Message>& object) {
+    CO_ASSIGN_OR_RETURN(const ObjectContent content, co_await read_if_present(key));
+    object.entity_tag = content.entity_tag;
+    if (content.entity_tag.empty()) co_return Status();
+    CO_ASSIGN_OR_RETURN(object.message, decode_log_object<Message>(content.bytes));
+    co_return Status();
+  }
+
+  /// A damaged object counts as absent from then on.
+  template <typename Message>
+  Task<Result<MutableObject<Message>>> read_mutable(std::string_view key) {
+    MutableObject<Message> object;
+    const auto start_read = [&] { return decode_mutable(key, object); };
+    const Status status = co_await retry_after_corruption(start_read);
+    if (status) co_return object;
+    if (status.error().code != ErrorCode::kCorruptData) co_return std::unexpected(status.error());
+    spdlog::warn("ignoring the damaged `{}`: {}", key, status.error().message);
+    overlay_.replace_object(key, std::nullopt);
+    co_return object;
   }
 
   Task<Status> write_object(std::string_view key, SharedBytes bytes) {
@@ -65,34 +137,72 @@ class Reincarnation {
                          result.error().message);
   }
 
-  /// Returns the lease's epoch.
-  Task<Result<Epoch>> check_lease_is_idle() {
-    CO_ASSIGN_OR_RETURN(const ObjectContent before, co_await read_if_present(kLeaseKey));
-    if (before.entity_tag.empty()) co_return Epoch();
-    CO_ASSIGN_OR_RETURN(const auto lease, decode_log_object<proto::Lease>(before.bytes));
-    co_await sleep_for(std::chrono::milliseconds(lease.period_ms()));
-    CO_ASSIGN_OR_RETURN(const ObjectContent after, co_await read_if_present(kLeaseKey));
-    if (after.entity_tag == before.entity_tag) co_return Epoch{lease.epoch()};
+  Task<Status> check_lease_is_idle(EntityTag entity_tag) {
+    CO_ASSIGN_OR_RETURN(const ObjectContent lease, co_await read_if_present(kLeaseKey));
+    if (lease.entity_tag == entity_tag) co_return Status();
     co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                          "a primary is running on this database; stop every server first");
   }
 
-  /// The checkpoint has priority over `identity`, which an interrupted run has not yet replaced.
-  Task<Result<IncarnationId>> find_incarnation(const ObjectContent& stored_pointer) {
-    if (stored_pointer.entity_tag.empty()) {
-      CO_ASSIGN_OR_RETURN(const auto identity, co_await load_identity(reader_, nullptr));
-      co_return identity.incarnation;
+  Task<Result<AuditedLog>> audit_log(IncarnationId incarnation) {
+    CO_ASSIGN_OR_RETURN(AuditedLog log, co_await audit_stored_log(overlay_, &writer_, incarnation));
+    co_return co_await confirm_log_end(overlay_, writer_, std::move(log));
+  }
+
+  Task<Result<AuditedLog>> read_log(const std::optional<proto::CheckpointPointer>& pointer) {
+    // The checkpoint has priority over `identity`, which an interrupted run has not yet replaced.
+    if (pointer) {
+      const auto start_read = [&] { return rebuild_pointer(format_snapshot_key(*pointer)); };
+      CO_ASSIGN_OR_RETURN(const auto rebuilt, co_await retry_after_corruption(start_read));
+      co_return co_await audit_log(IncarnationId{rebuilt.incarnation()});
     }
-    Checkpoint checkpoint;
-    CO_ASSIGN_OR_RETURN(checkpoint.pointer,
-                        decode_log_object<proto::CheckpointPointer>(stored_pointer.bytes));
+    CO_ASSIGN_OR_RETURN(const IncarnationId incarnation, co_await read_incarnation(reader_));
+    Result<AuditedLog> log = co_await audit_log(incarnation);
+    if (log ? !log->problem : log.error().code != ErrorCode::kObjectNotInPrerequisiteState)
+      co_return log;
+    // The log may be truncated. Continuing from its first slots would give up every table.
+    CO_ASSIGN_OR_RETURN(const auto newest_pointer, co_await find_newest_snapshot(incarnation));
+    if (!newest_pointer) co_return log;
+    overlay_.replace_object(kCheckpointKey, encode_log_object(*newest_pointer));
+    CO_ASSIGN_OR_RETURN(AuditedLog recovered, co_await audit_log(incarnation));
+    if (!recovered.problem) {
+      recovered.problem = fmt::format(
+          "`checkpoint` is missing or damaged, and the log lacks {}; {} and its later slots reach "
+          "lsn={}",
+          format_slot_key(log ? log->state.next_slot : 0), format_snapshot_key(*newest_pointer),
+          recovered.state.lsn);
+    }
+    co_return recovered;
+  }
+
+  /// Returns a pointer to the snapshot `key`, with that snapshot's incarnation.
+  Task<Result<proto::CheckpointPointer>> rebuild_pointer(std::string key) {
+    CO_ASSIGN_OR_RETURN(const ObjectContent content,
+                        co_await reader_.read_object(std::move(key), make_options()));
+    CO_ASSIGN_OR_RETURN(const auto snapshot, decode_log_object<proto::LogSnapshot>(content.bytes));
+    proto::CheckpointPointer pointer;
+    pointer.set_incarnation(snapshot.incarnation());
+    pointer.set_next_slot(snapshot.next_slot());
+    pointer.set_snapshot_checksum(compute_checksum(content.bytes.get_view()).value);
+    co_return pointer;
+  }
+
+  Task<Result<std::optional<proto::CheckpointPointer>>> find_newest_snapshot(
+      IncarnationId incarnation) {
     CO_ASSIGN_OR_RETURN(
-        const ObjectContent snapshot,
-        co_await reader_.read_object(format_snapshot_key(checkpoint.pointer), make_options()));
-    checkpoint.snapshot = snapshot.bytes;
-    co_return decode_checkpoint(checkpoint).transform([](const LogState& state) {
-      return state.incarnation;
-    });
+        const auto snapshots,
+        co_await writer_.list_objects(std::string(kSnapshotPrefix), "", make_options()));
+    for (const ListedObject& snapshot : snapshots | std::views::reverse) {
+      if (!parse_slot_index(snapshot.key)) continue;
+      const auto start_read = [&] { return rebuild_pointer(snapshot.key); };
+      const auto pointer = co_await retry_after_corruption(start_read);
+      if (pointer && pointer->incarnation() == incarnation.value) co_return *pointer;
+      if (!pointer && pointer.error().code != ErrorCode::kNotFound &&
+          pointer.error().code != ErrorCode::kCorruptData) {
+        co_return std::unexpected(pointer.error());
+      }
+    }
+    co_return std::nullopt;
   }
 
   /// Missing slots and objects can hold acknowledged commits, so only the operator may give them
@@ -107,22 +217,35 @@ class Reincarnation {
                          problems.front(), problems.size(), log.state.lsn);
   }
 
-  Task<Result<std::set<Epoch>>> find_unlogged_epochs(Epoch log_epoch) {
-    const std::string first_unlogged_key = format_key_prefix(log_epoch.get_next());
+  Task<Result<std::set<Epoch>>> find_unlogged_epochs(const LogState& state) {
+    // The fence of an interrupted run has no transaction, and follows the unlogged epochs.
+    Epoch last_used_epoch;
+    for (const auto& [epoch, epoch_state] : state.epochs) {
+      if (epoch_state.lowest_open_sequence > 0 || !epoch_state.committed_sequences.empty())
+        last_used_epoch = epoch;
+    }
+    const std::string first_unlogged_key = format_key_prefix(last_used_epoch.get_next());
     CO_ASSIGN_OR_RETURN(const auto uploads,
                         co_await writer_.list_objects(std::string(kObjectPrefix),
                                                       first_unlogged_key, make_options()));
     std::set<Epoch> unlogged_epochs;
     for (const ListedObject& upload : uploads) {
-      if (const std::optional<ObjectId> id = parse_object_key(upload.key)) {
-        unlogged_epochs.insert(id->transaction.epoch);
-      }
+      const std::optional<ObjectId> id = parse_object_key(upload.key);
+      if (!id) continue;
+      const Epoch epoch = id->transaction.epoch;
+      if (epoch <= last_used_epoch || state.epochs.contains(epoch) ||
+          unlogged_epochs.contains(epoch))
+        continue;
+      // A listed key can be corrupt.
+      CO_ASSIGN_OR_RETURN(const ObjectContent content, co_await read_if_present(upload.key));
+      if (!content.entity_tag.empty()) unlogged_epochs.insert(epoch);
     }
     co_return unlogged_epochs;
   }
 
   ObjectReader& reader_;
   ObjectWriter& writer_;
+  OverlayReader overlay_;
 };
 
 }  // namespace

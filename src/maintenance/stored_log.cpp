@@ -3,49 +3,87 @@
 #include "log/database_identity.h"
 #include "log/log_audit.h"
 #include "replication/effect_executor.h"
+#include "replication/protocol_options.h"
 
 namespace fenceline {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(10);
+constexpr Duration kLeasePollInterval = std::chrono::milliseconds(50);
 
 struct IgnoringObserver final : LogObserver {
   void handle_slot(const LogState&, std::span<const Commit>) override {}
   void handle_reset(const LogState&) override {}
 };
 
-}  // namespace
-
-Task<Result<LogState>> read_stored_log(ObjectReader& reader) {
-  CO_ASSIGN_OR_RETURN(const DatabaseIdentity identity, co_await load_identity(reader, nullptr));
-  CO_ASSIGN_OR_RETURN(AuditedLog log,
-                      co_await audit_stored_log(reader, nullptr, identity.incarnation));
-  if (log.problem)
-    co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{}", *log.problem);
-  co_return std::move(log.state);
-}
-
-Task<Result<AuditedLog>> audit_stored_log(ObjectReader& reader, ObjectWriter* lister,
-                                          IncarnationId incarnation) {
+Task<Result<AuditedLog>> run_audit(ObjectReader& reader, ObjectWriter* lister,
+                                   IncarnationId incarnation) {
+  const TimePoint start_time = Clock::now();
   EffectQueue queue;
   Effects effects(queue);
   IgnoringObserver observer;
   LogReader log(queue, incarnation, observer);
   std::optional<Status> status;
+  ObjectContent lease;
+  // `confirm_log_end` waits for the listings.
+  const auto listing_delay = lister != nullptr ? std::optional(Duration()) : std::nullopt;
   log.read_to_end(
-      add_audit(effects, log, lister != nullptr, [&](const Status& result) { status = result; }));
+      add_audit(effects, log, listing_delay, [&](const Status& result) { status = result; }));
   const std::optional<std::string>& problem = queue.get_stop_reason();
   while (!status && !problem) {
-    for (auto& [id, effect] : queue.take_effects()) {
-      const EffectResult result =
-          co_await perform_effect(std::move(effect), reader, lister, kRequestTimeout);
+    for (const auto& [id, effect] : queue.take_effects()) {
+      const EffectResult result = co_await perform_effect(effect, reader, lister, kRequestTimeout);
+      // The store's client has already retried the request until its deadline.
+      if (!result && !is_absent(result)) co_return std::unexpected(result.error());
+      const auto* read = std::get_if<ReadEffect>(&effect);
+      if (result && read != nullptr && read->key == kLeaseKey)
+        lease = {result->bytes, result->entity_tag};
       queue.complete_effect(id, result);
     }
   }
   if (problem && log.get_state().next_slot == 0)
     co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{}", *problem);
   CO_RETURN_IF_ERROR(status.value_or(Status()));
-  co_return AuditedLog{log.get_state(), problem};
+  co_return AuditedLog{log.get_state(), problem, std::move(lease), start_time};
+}
+
+bool is_released_at_end(const AuditedLog& log) {
+  const auto lease = decode_log_object<proto::Lease>(log.lease.bytes);
+  return lease && lease->is_released() && Epoch{lease->epoch()} == log.state.get_epoch() &&
+         lease->next_slot() == log.state.next_slot;
+}
+
+}  // namespace
+
+Task<Result<IncarnationId>> read_incarnation(ObjectReader& reader) {
+  const auto start_read = [&] { return load_identity(reader, nullptr); };
+  CO_ASSIGN_OR_RETURN(const DatabaseIdentity identity, co_await retry_after_corruption(start_read));
+  co_return identity.incarnation;
+}
+
+Task<Result<AuditedLog>> audit_stored_log(ObjectReader& reader, ObjectWriter* lister,
+                                          IncarnationId incarnation) {
+  return retry_after_corruption([=, &reader] { return run_audit(reader, lister, incarnation); });
+}
+
+Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lister,
+                                         AuditedLog log) {
+  if (log.problem || is_released_at_end(log)) co_return log;
+  while (Clock::now() < log.start_time + ProtocolOptions().listing_delay) {
+    const RequestOptions options{RequestClass::kLog, make_deadline(kRequestTimeout)};
+    const auto lease = co_await reader.read_object(std::string(kLeaseKey), options);
+    if (lease && lease->entity_tag != log.lease.entity_tag) co_return log;
+    co_await sleep_for(kLeasePollInterval);
+  }
+  co_return co_await audit_stored_log(reader, &lister, log.state.incarnation);
+}
+
+Task<Result<LogState>> read_stored_log(ObjectReader& reader) {
+  CO_ASSIGN_OR_RETURN(const IncarnationId incarnation, co_await read_incarnation(reader));
+  CO_ASSIGN_OR_RETURN(AuditedLog log, co_await audit_stored_log(reader, nullptr, incarnation));
+  if (log.problem)
+    co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{}", *log.problem);
+  co_return std::move(log.state);
 }
 
 }  // namespace fenceline

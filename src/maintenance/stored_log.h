@@ -10,12 +10,36 @@ struct AuditedLog {
   LogState state;
   /// Why the log is longer than `state`, or may be. See `add_audit`.
   std::optional<std::string> problem;
+  /// As the audit read it. Empty if it is absent.
+  ObjectContent lease;
+  TimePoint start_time;
 };
+
+/// Repeats `start_task` after kCorruptData, which one response that was damaged in transit causes.
+template <typename StartTask>
+auto retry_after_corruption(StartTask start_task) -> decltype(start_task()) {
+  constexpr int kMaxAttemptCount = 4;
+  for (int attempt_count = 1;; ++attempt_count) {
+    auto result = co_await start_task();
+    if (result || result.error().code != ErrorCode::kCorruptData ||
+        attempt_count == kMaxAttemptCount) {
+      co_return result;
+    }
+  }
+}
+
+/// Returns the incarnation that `identity` names.
+Task<Result<IncarnationId>> read_incarnation(ObjectReader& reader);
 
 /// Reads a database's checkpoint and its log to the end, outside a server. Uses `lister` only to
 /// list. Errors: kObjectNotInPrerequisiteState if the log cannot be read from its beginning.
 Task<Result<AuditedLog>> audit_stored_log(ObjectReader& reader, ObjectWriter* lister,
                                           IncarnationId incarnation);
+
+/// The listings of the audit `log` can have omitted slots after a gap. Repeats that audit after the
+/// listing delay, unless the lease was released at the end of `log` or a primary renews it.
+Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lister,
+                                         AuditedLog log);
 
 /// Returns the end of the log of the incarnation that `identity` names.
 /// Errors: kObjectNotInPrerequisiteState if the log is incomplete.

@@ -1,12 +1,13 @@
 #include "maintenance/verification.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <array>
 
 #include "catalog/object_graph.h"
 #include "common/concurrency.h"
-#include "log/database_identity.h"
 #include "object_store/store_checks.h"
 #include "object_store/transfer_time.h"
 
@@ -14,26 +15,38 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxConcurrentReads = 32;
+constexpr int kMaxRoundCount = 10;
+
+/// The children of each object that was read, or why it is missing or damaged.
+using ObjectResults = absl::flat_hash_map<ObjectId, Result<std::vector<ObjectReference>>>;
 
 RequestOptions make_options(std::uint64_t size = 0) {
   return {RequestClass::kCollection, make_transfer_deadline(std::chrono::minutes(1), size)};
 }
 
 Task<Result<std::vector<ListedObject>>> list_database(ObjectWriter& lister) {
-  return lister.list_objects("", "", {RequestClass::kCollection});
+  return lister.list_objects("", "", make_options());
+}
+
+/// Whether `error` says nothing about the object that was read.
+bool is_store_failure(const Error& error) {
+  using enum ErrorCode;
+  return std::ranges::contains(std::array{kThrottled, kTimeout, kUnavailable, kAccessDenied},
+                               error.code);
 }
 
 class Verifier {
  public:
   /// `listing` covers the whole database. Without `reads_listed_data`, it stands in for the content
-  /// of blocks and indexes.
+  /// of blocks and indexes. The objects in `results` are not read again.
   Verifier(ObjectReader& reader, const AuditedLog& log, const std::vector<ListedObject>& listing,
-           bool reads_listed_data)
+           bool reads_listed_data, ObjectResults& results)
       : report{log.state.lsn, log.state.tables.size()},
         reader_(reader),
         state_(log.state),
         listing_(listing),
-        reads_listed_data_(reads_listed_data) {
+        reads_listed_data_(reads_listed_data),
+        results_(results) {
     if (log.problem) report.problems.push_back(*log.problem);
   }
 
@@ -48,48 +61,86 @@ class Verifier {
     co_return Status();
   }
 
+  /// Reads each fence, because a listing can include deleted objects.
   Task<Status> verify_fences() {
-    for (const auto& [epoch, epoch_state] : state_.epochs) {
-      const std::string key = format_slot_key(epoch_state.takeover_slot);
-      if (find_listed_size(key)) continue;
-      // A listing omits recent objects.
-      const auto content = co_await reader_.read_object(key, make_options());
-      if (content) continue;
-      if (content.error().code != ErrorCode::kNotFound) co_return std::unexpected(content.error());
-      report.problems.push_back(fmt::format("the log lacks {}, the fence of epoch={}", key, epoch));
-    }
-    co_return Status();
+    std::vector<Epoch> epochs;
+    for (const auto& [epoch, epoch_state] : state_.epochs) epochs.push_back(epoch);
+    const auto start_check = [&](std::size_t index) { return verify_fence(epochs[index]); };
+    co_return co_await run_concurrently(epochs.size(), kMaxConcurrentReads, start_check);
   }
 
   Task<Status> find_garbage() {
+    std::vector<ObjectReference> roots;
     for (std::size_t index = 0; index < state_.garbage.size(); ++index) {
       const proto::GarbageBatch batch = state_.garbage.get_batch(index);
       abandoned_.insert({Epoch{batch.abandoned_epoch()}, batch.abandoned_sequence()});
       for (const proto::Garbage& garbage : batch.objects()) {
         CO_ASSIGN_OR_RETURN(const ObjectReference object, decode_reference(garbage.object()));
-        CO_RETURN_IF_ERROR(co_await add_garbage(object, garbage.is_recursive()));
+        garbage_.insert(object.id);
+        if (garbage.is_recursive()) roots.push_back(object);
       }
     }
+    const auto start_tree = [&](std::size_t index) { return add_garbage_tree(roots[index]); };
+    co_return co_await run_concurrently(roots.size(), kMaxConcurrentReads, start_tree);
+  }
+
+  Task<Status> classify_keys() {
+    std::vector<std::string> unknown_keys;
+    for (const auto& [key, size] : listing_) {
+      const std::optional<ObjectId> id = parse_object_key(key);
+      if (id && referenced_.contains(*id)) continue;
+      if (id && (garbage_.contains(*id) || abandoned_.contains(id->transaction))) {
+        ++report.garbage_count;
+      } else if (id || is_probe_key(key)) {
+        unknown_keys.push_back(key);
+      }
+    }
+    const auto start_check = [&](std::size_t index) { return add_orphan(unknown_keys[index]); };
+    CO_RETURN_IF_ERROR(
+        co_await run_concurrently(unknown_keys.size(), kMaxConcurrentReads, start_check));
+    std::ranges::sort(report.orphan_keys);
     co_return Status();
   }
 
-  void classify_key(const std::string& key) {
-    const std::optional<ObjectId> id = parse_object_key(key);
-    if (id && referenced_.contains(*id)) return;
-    if (id && (garbage_.contains(*id) || abandoned_.contains(id->transaction))) {
-      ++report.garbage_count;
-    } else if (id || is_probe_key(key)) {
-      report.orphan_keys.push_back(key);
-    }
-  }
+  /// Whether a read after that of the log found an object absent, which may have been collected.
+  bool has_unconfirmed_loss() const { return has_unconfirmed_loss_; }
 
   VerificationReport report;
 
  private:
+  Task<Result<bool>> check_existence(std::string key) {
+    const ByteRange first_byte{0, 1};
+    const auto bytes = co_await reader_.read_range(std::move(key), first_byte, make_options());
+    if (bytes || bytes.error().code == ErrorCode::kOutOfRange) co_return true;
+    if (bytes.error().code == ErrorCode::kNotFound) co_return false;
+    co_return std::unexpected(bytes.error());
+  }
+
+  Task<Status> verify_fence(Epoch epoch) {
+    const std::string key = format_slot_key(state_.epochs.at(epoch).takeover_slot);
+    CO_ASSIGN_OR_RETURN(const bool exists, co_await check_existence(key));
+    if (!exists)
+      report.problems.push_back(fmt::format("the log lacks {}, the fence of epoch={}", key, epoch));
+    co_return Status();
+  }
+
+  Task<Status> add_orphan(std::string key) {
+    CO_ASSIGN_OR_RETURN(const bool exists, co_await check_existence(key));
+    if (exists) report.orphan_keys.push_back(std::move(key));
+    co_return Status();
+  }
+
   std::optional<std::uint64_t> find_listed_size(const std::string& key) const {
     const auto listed = std::ranges::lower_bound(listing_, key, {}, &ListedObject::key);
     if (listed == listing_.end() || listed->key != key) return std::nullopt;
     return listed->size;
+  }
+
+  Task<Result<std::vector<ObjectReference>>> read_and_decode(ObjectReference object) {
+    CO_ASSIGN_OR_RETURN(
+        const ObjectContent content,
+        co_await reader_.read_object(format_object_key(object.id), make_options(object.size)));
+    co_return list_child_objects(object, content.bytes.get_view());
   }
 
   Task<Status> verify_object(ObjectReference object) {
@@ -100,12 +151,14 @@ class Verifier {
     const bool is_data =
         object.id.kind == ObjectKind::kBlock || object.id.kind == ObjectKind::kIndex;
     if (is_data && !reads_listed_data_ && find_listed_size(key) == object.size) co_return Status();
-    const auto content = co_await reader_.read_object(key, make_options(object.size));
-    if (!content && content.error().code != ErrorCode::kNotFound)
-      co_return std::unexpected(content.error());
-    const auto children = content.and_then([&](const ObjectContent& stored) {
-      return list_child_objects(object, stored.bytes.get_view());
-    });
+    if (!results_.contains(object.id)) {
+      const auto start_read = [&] { return read_and_decode(object); };
+      auto result = co_await retry_after_corruption(start_read);
+      if (!result && is_store_failure(result.error())) co_return std::unexpected(result.error());
+      has_unconfirmed_loss_ |= !result && result.error().code == ErrorCode::kNotFound;
+      results_.emplace(object.id, std::move(result));
+    }
+    const auto& children = results_.at(object.id);
     if (children) {
       next_level_.insert(next_level_.end(), children->begin(), children->end());
     } else {
@@ -114,17 +167,17 @@ class Verifier {
     co_return Status();
   }
 
-  Task<Status> add_garbage(ObjectReference object, bool is_recursive) {
+  Task<Status> add_garbage_tree(ObjectReference object) {
     garbage_.insert(object.id);
-    if (!is_recursive) co_return Status();
-    const auto children = co_await read_child_objects(reader_, object, make_options());
+    const auto start_read = [&] { return read_child_objects(reader_, object, make_options()); };
+    const auto children = co_await retry_after_corruption(start_read);
     // No table needs garbage, and the children of a lost object are reported as orphans.
     if (!children && (children.error().code == ErrorCode::kNotFound ||
                       children.error().code == ErrorCode::kCorruptData))
       co_return Status();
     if (!children) co_return std::unexpected(children.error());
     for (const ObjectReference& child : *children)
-      CO_RETURN_IF_ERROR(co_await add_garbage(child, true));
+      CO_RETURN_IF_ERROR(co_await add_garbage_tree(child));
     co_return Status();
   }
 
@@ -132,6 +185,8 @@ class Verifier {
   const LogState& state_;
   const std::vector<ListedObject>& listing_;
   bool reads_listed_data_;
+  ObjectResults& results_;
+  bool has_unconfirmed_loss_ = false;
   std::vector<ObjectReference> next_level_;
   absl::flat_hash_set<ObjectId> referenced_;
   absl::flat_hash_set<ObjectId> garbage_;
@@ -141,23 +196,39 @@ class Verifier {
 }  // namespace
 
 Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister) {
-  CO_ASSIGN_OR_RETURN(const DatabaseIdentity identity, co_await load_identity(reader, nullptr));
-  CO_ASSIGN_OR_RETURN(const AuditedLog log,
-                      co_await audit_stored_log(reader, &lister, identity.incarnation));
+  CO_ASSIGN_OR_RETURN(const IncarnationId incarnation, co_await read_incarnation(reader));
+  // Precedes the read of the log, so that the objects of later commits do not count as orphans.
   CO_ASSIGN_OR_RETURN(const auto objects, co_await list_database(lister));
-  Verifier verifier(reader, log, objects, true);
-  CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
-  CO_RETURN_IF_ERROR(co_await verifier.verify_tables());
-  CO_RETURN_IF_ERROR(co_await verifier.find_garbage());
-  for (const ListedObject& object : objects) verifier.classify_key(object.key);
-  co_return std::move(verifier.report);
+  ObjectResults results;
+  // An absent object is lost only if the log still references it afterwards.
+  for (int round = 0; round < kMaxRoundCount; ++round) {
+    CO_ASSIGN_OR_RETURN(const AuditedLog log,
+                        co_await audit_stored_log(reader, &lister, incarnation));
+    Verifier verifier(reader, log, objects, true, results);
+    CO_RETURN_IF_ERROR(co_await verifier.verify_tables());
+    if (verifier.has_unconfirmed_loss()) continue;
+    CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
+    CO_RETURN_IF_ERROR(co_await verifier.find_garbage());
+    CO_RETURN_IF_ERROR(co_await verifier.classify_keys());
+    if (verifier.report.problems.empty()) {
+      CO_ASSIGN_OR_RETURN(const AuditedLog confirmed,
+                          co_await confirm_log_end(reader, lister, log));
+      if (confirmed.problem) verifier.report.problems.push_back(*confirmed.problem);
+    }
+    co_return std::move(verifier.report);
+  }
+  co_return make_error(ErrorCode::kTimeout,
+                       "the primary collected objects before they could be read, in each of "
+                       "round_count={} rounds; raise its --retention",
+                       kMaxRoundCount);
 }
 
 Task<Result<std::vector<std::string>>> find_missing_objects(ObjectReader& reader,
                                                             ObjectWriter& lister,
                                                             const AuditedLog& log) {
   CO_ASSIGN_OR_RETURN(const auto objects, co_await list_database(lister));
-  Verifier verifier(reader, log, objects, false);
+  ObjectResults results;
+  Verifier verifier(reader, log, objects, false, results);
   CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
   CO_RETURN_IF_ERROR(co_await verifier.verify_tables());
   co_return std::move(verifier.report.problems);

@@ -69,19 +69,47 @@ void Checkpointer::advance_pointer(const proto::CheckpointPointer& pointer) {
               "the bucket was restored: `checkpoint` moved back from slot={} to slot={}",
               checkpoint_slot_, current->next_slot());
         }
-        if (!current || !has_valid_lease() || current->epoch() > pointer.epoch() ||
+        if (!current && current.error().code == ErrorCode::kCorruptData)
+          return replace_damaged_pointer(pointer, entity_tag);
+        if (!current || current->epoch() > pointer.epoch() ||
             current->next_slot() > pointer.next_slot()) {
           return wait_for_next_round();
         }
-        const WriteEffect write{std::string(kCheckpointKey), encode_log_object(pointer),
-                                make_swap_condition(entity_tag)};
-        effects_.request_effect(write, [=, this](const EffectResult& result) {
-          if (!result) return wait_for_next_round();
-          checkpoint_slot_ = pointer.next_slot();
-          schedule_truncation();
-          truncate_log_if_due();
-        });
+        write_pointer(pointer, entity_tag);
       });
+}
+
+/// The damaged pointer can be ahead of `pointer` only if a successor wrote it. That successor's
+/// fence is permanent, and is the next slot or follows the one slot in flight.
+void Checkpointer::replace_damaged_pointer(const proto::CheckpointPointer& pointer,
+                                           const EntityTag& entity_tag) {
+  if (log_.get_state().get_epoch() != epoch_) return wait_for_next_round();
+  const SlotIndex next_slot = log_.get_state().next_slot;
+  require_no_fence(next_slot, [=, this] {
+    require_no_fence(next_slot + 1, [=, this] { write_pointer(pointer, entity_tag); });
+  });
+}
+
+void Checkpointer::require_no_fence(SlotIndex index, std::function<void()> continuation) {
+  effects_.read_object(format_slot_key(index), [this, continuation = std::move(continuation)](
+                                                   const EffectResult& result) {
+    const auto slot = result.and_then(
+        [](const EffectOutput& output) { return decode_log_object<proto::LogSlot>(output.bytes); });
+    is_absent(result) || (slot && !is_takeover(*slot)) ? continuation() : wait_for_next_round();
+  });
+}
+
+void Checkpointer::write_pointer(const proto::CheckpointPointer& pointer,
+                                 const EntityTag& entity_tag) {
+  if (!has_valid_lease()) return wait_for_next_round();
+  const WriteEffect write{std::string(kCheckpointKey), encode_log_object(pointer),
+                          make_swap_condition(entity_tag)};
+  effects_.request_effect(write, [=, this](const EffectResult& result) {
+    if (!result) return wait_for_next_round();
+    checkpoint_slot_ = pointer.next_slot();
+    schedule_truncation();
+    truncate_log_if_due();
+  });
 }
 
 void Checkpointer::schedule_truncation() {

@@ -31,6 +31,11 @@ class Checkpointer {
   void start_checkpoint();
   void write_snapshot(const Checkpoint& checkpoint);
   void advance_pointer(const proto::CheckpointPointer& pointer);
+  void replace_damaged_pointer(const proto::CheckpointPointer& pointer,
+                               const EntityTag& entity_tag);
+  /// Ends the round instead of calling `continuation` if the slot `index` may be a TAKEOVER.
+  void require_no_fence(SlotIndex index, std::function<void()> continuation);
+  void write_pointer(const proto::CheckpointPointer& pointer, const EntityTag& entity_tag);
   void schedule_truncation();
   void truncate_log_if_due();
   void delete_superseded_objects(std::string_view prefix, std::function<void()> continuation);

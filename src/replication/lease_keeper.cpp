@@ -14,12 +14,21 @@ constexpr int kRenewalsPerPeriod = 4;
 constexpr int kReadsPerPeriod = 10;
 constexpr Duration kRetryDelay = 20ms;
 constexpr std::size_t kMaxFailedWriteCount = 64;
+/// Corruption in transit does not give the same bytes this many times.
+constexpr int kMinDamagedReadCount = 3;
+
+/// Each write of the lease is a compare-and-swap that increases its epoch or its renewal count.
+bool is_older(const proto::Lease& lease, const proto::Lease& other) {
+  return std::pair(lease.epoch(), lease.renewal_count()) <
+         std::pair(other.epoch(), other.renewal_count());
+}
 
 }  // namespace
 
 LeaseKeeper::LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options, LogReader& log)
     : effects_(queue), options_(options), log_(log) {
   own_lease_.set_incarnation(log.get_state().incarnation.value);
+  own_lease_.set_store_location_hash(options.store_location_hash);
   own_lease_.set_holder_id(options.writer_id);
   own_lease_.set_primary_address(options.peer_address);
   own_lease_.set_period_ms(static_cast<std::uint64_t>(options.lease_period / 1ms));
@@ -34,72 +43,155 @@ std::optional<Epoch> LeaseKeeper::get_epoch() const {
 void LeaseKeeper::release_lease() {
   if (state_ == State::kHolding) state_ = State::kReleasing;
   expiry_ = {};
-  earliest_acquisition_ = effects_.get_time() + options_.lease_period;
+  postpone_acquisition();
   if (std::exchange(is_write_scheduled_, false)) write_lease();
 }
 
+void LeaseKeeper::postpone_acquisition() {
+  earliest_acquisition_ =
+      std::max(earliest_acquisition_, effects_.get_time() + options_.lease_period);
+}
+
+void LeaseKeeper::record_log_growth() {
+  const LogState& state = log_.get_state();
+  if (is_log_idle_ && get_epoch() == state.get_epoch() &&
+      state.next_slot > own_lease_.next_slot() && std::exchange(is_write_scheduled_, false)) {
+    write_lease();
+  }
+}
+
+/// Each read and each wait between reads counts for at most a tenth of the period, which is the
+/// holder's margin. A jump of this server's clock therefore cannot end a valid lease.
+void LeaseKeeper::update_unchanged_time() {
+  const Duration interval = effects_.get_time() - std::exchange(update_time_, effects_.get_time());
+  unchanged_time_ += std::min(interval, get_stored_period() / kReadsPerPeriod);
+}
+
+Duration LeaseKeeper::get_stored_period() const {
+  if (stored_lease_.period_ms() == 0) return options_.lease_period;
+  return std::chrono::milliseconds(stored_lease_.period_ms());
+}
+
 void LeaseKeeper::read_lease() {
-  effects_.read_object(kLeaseKey, std::bind_front(&LeaseKeeper::handle_lease, this));
+  update_unchanged_time();
+  const bool has_existed = stored_lease_.epoch() > 0 || log_.get_state().get_epoch() > Epoch();
+  effects_.read_object(kLeaseKey, std::bind_front(&LeaseKeeper::handle_lease, this, has_existed));
 }
 
 void LeaseKeeper::retry_read() {
   effects_.start_timer(kRetryDelay, [this] { read_lease(); });
 }
 
-void LeaseKeeper::handle_lease(const EffectResult& result) {
-  const TimePoint now = effects_.get_time();
-  Result<proto::Lease> lease = result.and_then(
-      [](const auto& output) { return decode_log_object<proto::Lease>(output.bytes); });
-  if (is_absent(result)) (lease = proto::Lease())->set_is_released(true);
+void LeaseKeeper::handle_lease(bool has_existed, const EffectResult& result) {
+  update_unchanged_time();
   overdue_time_ = TimePoint::max();
-  if (!lease) return retry_read();
-  if (result) check_succession(*lease);
-
+  if (!result && !is_absent(result)) return retry_read();
+  // Empty if the object is absent or damaged.
+  std::optional<proto::Lease> lease;
+  if (result) {
+    if (auto decoded = decode_log_object<proto::Lease>(result->bytes)) {
+      lease = *std::move(decoded);
+      damaged_read_count_ = 0;
+      check_succession(*lease);
+    } else if (decoded.error().code != ErrorCode::kCorruptData ||
+               !is_damage_persistent(result->bytes)) {
+      return retry_read();
+    }
+  }
   const EntityTag entity_tag = result ? result->entity_tag : "";
-  if (entity_tag_ != entity_tag)
-    std::tie(entity_tag_, entity_tag_time_) = std::tuple(entity_tag, now);
-  // A write whose reply was lost may have made or kept this server the holder.
-  if (lease->holder_id() == options_.writer_id && !lease->is_released()) {
-    if (state_ == State::kWatching) state_ = State::kHolding;
-    return schedule_write(kRetryDelay);
-  }
-  state_ = State::kWatching;
-  expiry_ = {};
-  const Duration period = std::chrono::milliseconds(lease->period_ms());
-  overdue_time_ = lease->is_released() ? now : entity_tag_time_ + period * 3 / 4;
-  const bool has_expired = now - entity_tag_time_ >= period;
-  if ((lease->is_released() || has_expired) && now >= earliest_acquisition_) {
-    return result || stored_lease_.epoch() == 0 ? acquire_lease() : replace_deleted_lease();
-  }
-  effects_.start_timer(options_.lease_period / kReadsPerPeriod, [this] { read_lease(); });
+  const bool has_changed = std::exchange(entity_tag_, entity_tag) != entity_tag;
+  if (has_changed) unchanged_time_ = {};
+  if (lease && lease->holder_id() == options_.writer_id && !lease->is_released())
+    return handle_own_lease(has_changed);
+  watch_lease(lease, !lease && (result || has_existed));
 }
 
-/// Each write of the lease is a compare-and-swap that increases its epoch or its renewal count.
+bool LeaseKeeper::is_damage_persistent(const SharedBytes& bytes) {
+  if (std::exchange(damaged_bytes_, bytes) != bytes) damaged_read_count_ = 0;
+  damaged_read_count_ = std::min(damaged_read_count_ + 1, kMinDamagedReadCount);
+  return damaged_read_count_ == kMinDamagedReadCount;
+}
+
+/// A write whose reply was lost may have made or kept this server the holder.
+void LeaseKeeper::handle_own_lease(bool has_changed) {
+  if (state_ == State::kWatching) state_ = State::kHolding;
+  // Such writes exclude the other candidates, without making this server the primary.
+  if (has_changed) {
+    const TimePoint now = effects_.get_time();
+    if (!unconfirmed_write_time_) unconfirmed_write_time_ = now;
+    if (now >= *unconfirmed_write_time_ + options_.get_write_timeout()) release_lease();
+  }
+  schedule_write(kRetryDelay);
+}
+
+void LeaseKeeper::watch_lease(const std::optional<proto::Lease>& lease, bool is_lost) {
+  const TimePoint now = effects_.get_time();
+  if (std::exchange(state_, State::kWatching) == State::kReleasing) postpone_acquisition();
+  expiry_ = {};
+  unconfirmed_write_time_.reset();
+  has_lease_been_lost_ |= is_lost;
+  // The holder of a deleted or damaged lease still relies on its last renewal.
+  const bool is_released = lease ? lease->is_released() : !is_lost;
+  const Duration period =
+      is_lost ? std::max(get_stored_period(), options_.lease_period) : get_stored_period();
+  // A holder that has released the lease waits only for its own period.
+  const Duration poll_interval =
+      std::min(get_stored_period(), options_.lease_period) / kReadsPerPeriod;
+  const Duration remaining_time = is_released ? Duration() : period - unchanged_time_;
+  overdue_time_ = now + remaining_time - period / 4;
+  const TimePoint due_time = std::max(now + remaining_time, earliest_acquisition_);
+  const bool has_moved_back = lease && is_older(*lease, stored_lease_);
+  if (has_moved_back && due_time <= now) return report_restore(*lease);
+  if (has_moved_back || due_time > now + poll_interval)
+    return effects_.start_timer(poll_interval, [this] { read_lease(); });
+  // The compare-and-swap takes the place of a last read.
+  const auto handle_expiry = [=, this] {
+    if (earliest_acquisition_ > due_time) return read_lease();
+    is_lost ? replace_lost_lease() : acquire_lease();
+  };
+  due_time <= now ? handle_expiry() : effects_.start_timer(due_time - now, handle_expiry);
+}
+
+/// MinIO can apply a renewal that timed out after its successor. Only the holder can distinguish
+/// that from a restore. It then writes again, so the others stop only if such a lease expires.
 void LeaseKeeper::check_succession(const proto::Lease& lease) {
   log_.check_lease(lease);
-  // MinIO can apply a write that timed out after its successor. Only a holder continues, because
-  // a late renewal must not undo a release.
-  const bool is_late_write = lease.holder_id() == options_.writer_id &&
-                             std::erase(failed_renewal_counts_, lease.renewal_count()) > 0 &&
-                             lease.epoch() == stored_lease_.epoch() && state_ == State::kHolding;
-  if (!is_late_write && std::pair(lease.epoch(), lease.renewal_count()) <
-                            std::pair(stored_lease_.epoch(), stored_lease_.renewal_count())) {
-    effects_.stop_protocol(
-        "the bucket was restored: `lease` moved back from epoch={} renewal_count={} to epoch={} "
-        "renewal_count={}",
-        stored_lease_.epoch(), stored_lease_.renewal_count(), lease.epoch(), lease.renewal_count());
+  const bool is_own = lease.holder_id() == options_.writer_id;
+  const bool has_failed = is_own && std::erase(failed_renewal_counts_, lease.renewal_count()) > 0;
+  if (!is_older(lease, stored_lease_)) {
+    stored_lease_ = lease;
+  } else if (lease.epoch() != stored_lease_.epoch() || (is_own && !has_failed)) {
+    report_restore(lease);
+  } else if (is_own && state_ == State::kWatching) {
+    // A late renewal must not undo a release.
+    state_ = State::kReleasing;
   }
-  stored_lease_ = lease;
+}
+
+void LeaseKeeper::report_restore(const proto::Lease& lease) {
+  effects_.stop_protocol(
+      "the bucket was restored: `lease` moved back from epoch={} renewal_count={} to epoch={} "
+      "renewal_count={}",
+      stored_lease_.epoch(), stored_lease_.renewal_count(), lease.epoch(), lease.renewal_count());
+}
+
+void LeaseKeeper::check_identity(std::function<void(bool)> continuation) {
+  effects_.read_object(
+      kIdentityKey, [this, continuation = std::move(continuation)](const EffectResult& result) {
+        if (is_absent(result)) return effects_.stop_protocol("`lease` and `identity` were deleted");
+        const auto identity = result.and_then(
+            [](const EffectOutput& output) { return decode_identity(output.bytes); });
+        if (identity)
+          check_incarnation(effects_, kIdentityKey, identity->incarnation,
+                            log_.get_state().incarnation);
+        continuation(identity.has_value());
+      });
 }
 
 /// A restore can begin by emptying the bucket, so the rest of the database must still exist.
-void LeaseKeeper::replace_deleted_lease() {
-  effects_.read_object(kIdentityKey, [this](const EffectResult& result) {
-    if (is_absent(result)) return effects_.stop_protocol("`lease` and `identity` were deleted");
-    const auto identity =
-        result.and_then([](const EffectOutput& output) { return decode_identity(output.bytes); });
-    if (!identity) return retry_read();
-    check_incarnation(effects_, kIdentityKey, identity->incarnation, log_.get_state().incarnation);
+void LeaseKeeper::replace_lost_lease() {
+  check_identity([this](bool is_readable) {
+    if (!is_readable) return retry_read();
     log_.read_to_end([this](const Status& status) { status ? acquire_lease() : retry_read(); });
   });
 }
@@ -120,8 +212,10 @@ void LeaseKeeper::write_lease() {
   own_lease_.set_is_released(is_release);
   // Only this server's TAKEOVER proves that its log state is the bucket's.
   const LogState& state = log_.get_state();
-  own_lease_.set_next_slot(
-      state.get_epoch().value == own_lease_.epoch() ? state.next_slot : stored_lease_.next_slot());
+  const SlotIndex next_slot =
+      state.get_epoch().value == own_lease_.epoch() ? state.next_slot : stored_lease_.next_slot();
+  is_log_idle_ = next_slot == stored_lease_.next_slot();
+  own_lease_.set_next_slot(next_slot);
   const WriteEffect write{std::string(kLeaseKey), encode_log_object(own_lease_),
                           make_swap_condition(*entity_tag_)};
   const TimePoint send_time = effects_.get_time();
@@ -133,6 +227,10 @@ void LeaseKeeper::write_lease() {
     }
     entity_tag_ = result->entity_tag;
     stored_lease_ = own_lease_;
+    unchanged_time_ = {};
+    unconfirmed_write_time_.reset();
+    // The deletion of a whole database can reach `identity` long after `lease`.
+    if (has_lease_been_lost_) check_identity([](bool) {});
     overdue_time_ = TimePoint::max();
     if (is_release) {
       FENCELINE_ASSERT(state_ == State::kReleasing);
@@ -150,8 +248,9 @@ void LeaseKeeper::write_lease() {
 void LeaseKeeper::schedule_write(Duration delay) {
   FENCELINE_ASSERT(state_ != State::kWatching && !is_write_scheduled_);
   is_write_scheduled_ = true;
-  effects_.start_timer(delay, [this] {
-    if (std::exchange(is_write_scheduled_, false)) write_lease();
+  effects_.start_timer(delay, [this, renewal_count = own_lease_.renewal_count()] {
+    if (renewal_count == own_lease_.renewal_count() && std::exchange(is_write_scheduled_, false))
+      write_lease();
   });
 }
 

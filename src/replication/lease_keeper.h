@@ -31,6 +31,11 @@ class LeaseKeeper {
 
   /// Lets another candidate acquire the lease at once. This server waits one period first.
   void release_lease();
+  /// Makes this server leave the lease to others from now on. Does not release it.
+  void stop_acquiring() { earliest_acquisition_ = TimePoint::max(); }
+  /// Renews at once if the log has grown after an idle renewal interval. A copy of the bucket whose
+  /// listing omits the new slots then has a lease that requires them.
+  void record_log_growth();
   /// Whether the store may still show this server as the holder.
   bool is_release_pending() const { return state_ == State::kReleasing; }
 
@@ -38,9 +43,20 @@ class LeaseKeeper {
   enum class State : std::uint8_t { kWatching, kHolding, kReleasing };
 
   void read_lease();
-  void handle_lease(const EffectResult& result);
+  void update_unchanged_time();
+  /// The period of the last holder, or this server's if there is none.
+  Duration get_stored_period() const;
+  /// `has_existed` tells whether a lease had been written before the read was sent.
+  void handle_lease(bool has_existed, const EffectResult& result);
+  bool is_damage_persistent(const SharedBytes& bytes);
+  void handle_own_lease(bool has_changed);
+  void watch_lease(const std::optional<proto::Lease>& lease, bool is_lost);
   void check_succession(const proto::Lease& lease);
-  void replace_deleted_lease();
+  void report_restore(const proto::Lease& lease);
+  /// Stops the protocol if `identity` is absent or foreign. Passes whether it could be read.
+  void check_identity(std::function<void(bool)> continuation);
+  void replace_lost_lease();
+  void postpone_acquisition();
   void write_lease();
   void schedule_write(Duration delay);
   void acquire_lease();
@@ -51,15 +67,25 @@ class LeaseKeeper {
   LogReader& log_;
   State state_ = State::kWatching;
   bool is_write_scheduled_ = false;
+  /// Whether the last write recorded no new slot.
+  bool is_log_idle_ = false;
+  bool has_lease_been_lost_ = false;
   /// The lease that this server wrote or tried to write last.
   proto::Lease own_lease_;
   /// The last lease that this server read or successfully wrote. Its epoch is 0 if there is none.
   proto::Lease stored_lease_;
   /// Of this server's latest writes that failed, and that it has not read back since.
   std::deque<std::uint64_t> failed_renewal_counts_;
-  /// The entity tag last seen, which is empty for an absent lease, and when it was first seen.
+  /// The entity tag last seen, which is empty for an absent lease.
   std::optional<EntityTag> entity_tag_;
-  TimePoint entity_tag_time_;
+  /// A lower bound on the time from the first read of `entity_tag_` to `update_time_`.
+  Duration unchanged_time_{};
+  TimePoint update_time_;
+  /// The last undecodable content, and the number of consecutive reads that returned it.
+  SharedBytes damaged_bytes_;
+  int damaged_read_count_ = 0;
+  /// Since when this server's writes have taken effect without a successful reply.
+  std::optional<TimePoint> unconfirmed_write_time_;
   TimePoint acquisition_time_;
   TimePoint overdue_time_ = TimePoint::max();
   TimePoint expiry_;

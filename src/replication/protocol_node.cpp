@@ -46,9 +46,7 @@ TimePoint ProtocolNode::get_primary_expiry() const {
 
 bool ProtocolNode::is_slot_write_overdue() const {
   const auto write_time = term_ ? term_->pipeline.get_write_time() : takeover_write_time_;
-  // A stalled request ends after two lease periods, which leaves one period for further attempts.
-  const Duration timeout = std::max(kTakeoverTimeout, 3 * options_.lease_period);
-  return write_time && effects_.get_time() >= *write_time + timeout;
+  return write_time && effects_.get_time() >= *write_time + options_.get_write_timeout();
 }
 
 void ProtocolNode::check_invariants() {
@@ -84,13 +82,18 @@ void ProtocolNode::finish_event() {
       is_stepping_down_ = false;
     }
   }
+  if (has_withdrawn_) {
+    lease_->stop_acquiring();
+    if (!term_ && lease_->get_epoch()) lease_->release_lease();
+  }
+  lease_->record_log_growth();
   if (!term_ && !is_taking_over_ && lease_->get_epoch()) take_over(*lease_->get_epoch());
 }
 
 void ProtocolNode::take_over(Epoch epoch) {
   FENCELINE_ASSERT(!term_ && !is_taking_over_ && !takeover_write_time_);
   is_taking_over_ = true;
-  log_.read_to_end(add_lookahead(effects_, log_, [=, this](const Status& status) {
+  read_with_lookahead(effects_, log_, [=, this](const Status& status) {
     if (!status) {
       // A candidate that reaches the lease but not the log must not keep the others out.
       if (effects_.get_time() >= lease_->get_acquisition_time() + kTakeoverTimeout) {
@@ -117,7 +120,7 @@ void ProtocolNode::take_over(Epoch epoch) {
       last_term_epoch_ = epoch;
       term_ = std::make_unique<Term>(*this);
     });
-  }));
+  });
 }
 
 void ProtocolNode::handle_heartbeat(SlotIndex next_slot, std::size_t server_count) {
@@ -125,6 +128,27 @@ void ProtocolNode::handle_heartbeat(SlotIndex next_slot, std::size_t server_coun
   // The stream is ordered, so a heartbeat that is ahead means missed slots. `poll_store` reads
   // them.
   if (next_slot <= log_.get_state().next_slot) heartbeat_time_ = effects_.get_time();
+}
+
+void ProtocolNode::follow_lease_holder(const EffectResult& result) {
+  if (!result) return;
+  const Result<proto::Lease> lease = decode_log_object<proto::Lease>(result->bytes);
+  if (!lease) return;
+  log_.check_lease(*lease);
+  if (!first_lease_tag_) first_lease_tag_ = result->entity_tag;
+  // The lease in a copy of a bucket names the primary of the original. One bucket can also have
+  // several URLs, so a holder with another URL is followed once it has written to this bucket.
+  if (lease->store_location_hash() != options_.store_location_hash &&
+      result->entity_tag == first_lease_tag_) {
+    return;
+  }
+  // The reply can be older than a takeover, or name an earlier process at this server's address.
+  if (lease->is_released() || Epoch{lease->epoch()} < log_.get_state().get_epoch() ||
+      lease->primary_address() == options_.peer_address) {
+    return;
+  }
+  staleness_tracker_.add_candidate(lease->primary_address());
+  observer_.follow_primary(lease->primary_address());
 }
 
 void ProtocolNode::poll_store() {
@@ -140,15 +164,7 @@ void ProtocolNode::poll_store() {
     return wait_for_next_poll();
   }
   if (!heartbeat_time_) server_count_ = std::min(server_count_ + 1, kMaxAssumedServerCount);
-  effects_.read_object(kLeaseKey, [this](const EffectResult& result) {
-    if (!result) return;
-    const Result<proto::Lease> lease = decode_log_object<proto::Lease>(result->bytes);
-    if (lease) log_.check_lease(*lease);
-    if (lease && !lease->is_released() && lease->holder_id() != options_.writer_id) {
-      staleness_tracker_.add_candidate(lease->primary_address());
-      observer_.follow_primary(lease->primary_address());
-    }
-  });
+  effects_.read_object(kLeaseKey, std::bind_front(&ProtocolNode::follow_lease_holder, this));
   if (is_caught_up_ && effects_.get_time() < earliest_log_read_) return wait_for_next_poll();
   const SlotIndex first_slot = log_.get_state().next_slot;
   const LogReader::Callback finish_poll = [=, this](const Status& status) {
@@ -163,8 +179,10 @@ void ProtocolNode::poll_store() {
     if (is_caught_up_ && options_.is_candidate && !lease_) lease_.emplace(queue_, options_, log_);
     wait_for_next_poll();
   };
+  const auto listing_delay =
+      options_.is_candidate ? std::optional(options_.listing_delay) : std::nullopt;
   staleness_tracker_.read_log(
-      is_caught_up_ ? finish_poll : add_audit(effects_, log_, options_.is_candidate, finish_poll));
+      is_caught_up_ ? finish_poll : add_audit(effects_, log_, listing_delay, finish_poll));
 }
 
 }  // namespace fenceline

@@ -59,6 +59,8 @@ class ProtocolNode {
 
   /// Finishes the pending commits, and then releases the lease.
   void step_down() { is_stepping_down_ = term_ != nullptr; }
+  /// Begins no further term. The current one continues.
+  void withdraw_candidacy() { has_withdrawn_ = true; }
   bool is_stepping_down() const {
     return is_stepping_down_ || (lease_ && lease_->is_release_pending());
   }
@@ -73,6 +75,7 @@ class ProtocolNode {
   /// Asserts what holds between any two events.
   void check_invariants();
   void poll_store();
+  void follow_lease_holder(const EffectResult& result);
   void take_over(Epoch epoch);
   bool is_slot_write_overdue() const;
 
@@ -92,6 +95,9 @@ class ProtocolNode {
   /// When the TAKEOVER slot in flight was first sent.
   std::optional<TimePoint> takeover_write_time_;
   bool is_stepping_down_ = false;
+  bool has_withdrawn_ = false;
+  /// Of the first lease that `poll_store` read.
+  std::optional<EntityTag> first_lease_tag_;
   std::optional<TimePoint> heartbeat_time_;
   std::size_t server_count_ = 0;
   TimePoint earliest_log_read_;

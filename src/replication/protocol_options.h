@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 
@@ -12,6 +13,8 @@ struct ProtocolOptions {
   std::string peer_address;
   /// Random for each start of a process.
   std::uint64_t writer_id = 0;
+  /// A hash of the endpoint, bucket and prefix through which this server reaches the database.
+  std::uint64_t store_location_hash = 0;
   bool is_candidate = false;
   Duration lease_period = std::chrono::seconds(2);
   /// A commit that is undecided for this long fails.
@@ -37,6 +40,12 @@ struct ProtocolOptions {
   /// How long after sending a renewal the holder relies on it. The margin covers clocks that run at
   /// slightly different rates.
   Duration get_lease_validity() const { return lease_period * 9 / 10; }
+
+  /// A holder releases the lease if its writes have no outcome for this long. A stalled request
+  /// ends after two lease periods, which leaves one period for further attempts.
+  Duration get_write_timeout() const {
+    return std::max<Duration>(std::chrono::seconds(5), 3 * lease_period);
+  }
 };
 
 }  // namespace fenceline

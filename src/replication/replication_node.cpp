@@ -32,6 +32,17 @@ Task<EffectResult> await_on(Executor executor, Task<EffectResult> task) {
   return asio::co_spawn(executor, std::move(task), asio::use_awaitable);
 }
 
+/// Returns the error of `result`, or that of decoding the lease or the checkpoint in it.
+Status check_effect_result(const Effect& effect, const EffectResult& result) {
+  RETURN_IF_ERROR(result);
+  const auto* read = std::get_if<ReadEffect>(&effect);
+  if (read == nullptr) return {};
+  if (read->key == kLeaseKey) RETURN_IF_ERROR(decode_log_object<proto::Lease>(result->bytes));
+  if (read->key == kCheckpointKey)
+    RETURN_IF_ERROR(decode_log_object<proto::CheckpointPointer>(result->bytes));
+  return {};
+}
+
 /// Every cached table and session belongs to the old history, so the process cannot continue.
 [[noreturn]] void exit_on_foreign_history(const std::string& reason) {
   spdlog::critical(
@@ -99,7 +110,8 @@ Task<> ReplicationNode::run_effect(EffectId id, Effect effect) {
       perform_effect(effect, services_.reader, services_.writer, options_.protocol.lease_period);
   if (is_snapshot_work) task = await_on(get_snapshot_executor(), std::move(task));
   const EffectResult result = co_await std::move(task);
-  if (!result) log_failure(effect, result.error());
+  if (const Status status = check_effect_result(effect, result); !status)
+    log_failure(effect, status.error());
   if (is_lease_write && result)
     suspension_guard_.record_renewal(send_time, options_.protocol.get_lease_validity());
   apply_event([&] { queue_.complete_effect(id, result); });
@@ -118,6 +130,8 @@ void ReplicationNode::log_failure(const Effect& effect, const Error& error) {
   const std::string& key = read != nullptr ? read->key : write->key;
   if (key == kLeaseKey && error.code == ErrorCode::kTimeout)
     return warn("reach the lease", "; the store must answer within a third of --lease-period");
+  if (error.code == ErrorCode::kCorruptData || error.code == ErrorCode::kUnsupportedFormatVersion)
+    return warn(key == kLeaseKey ? "decode the lease" : "decode the checkpoint");
   // `run_ticks` reports failed reads, and a failed precondition is a step of the protocol.
   if (read != nullptr || error.code == ErrorCode::kPreconditionFailed) return;
   warn(key == kLeaseKey               ? "write the lease"
@@ -290,6 +304,9 @@ void ReplicationNode::handle_unconfirmed_slot(const proto::UnconfirmedSlot& slot
 }
 
 void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {
+  // A heartbeat that was queued before the takeover must not restore the members of the pool.
+  if (const auto* term = node_->get_term(); term != nullptr && !term->pipeline.is_superseded())
+    return;
   node_->handle_heartbeat(heartbeat.next_slot(), heartbeat.server_count());
   services_.admission.set_quota(decode_quota(heartbeat));
   if (!heartbeat.has_membership()) return;
@@ -326,6 +343,8 @@ void ReplicationNode::handle_reset(const LogState& state) {
   FENCELINE_ASSERT(services_.catalog.get_snapshot()->get_lsn() <= state.lsn);
   std::vector<TableChange> tables;
   for (const auto& [id, entry] : state.tables) tables.push_back({id, {}, entry});
+  // As in `handle_slot`, the observer runs before the catalog changes.
+  if (services_.on_slot) services_.on_slot(state, {});
   services_.catalog.reset_tables(state.lsn, tables);
   handle_slot(state, {});
 }
@@ -347,6 +366,10 @@ Task<> ReplicationNode::step_down(Deadline deadline) {
   });
   co_await has_started.wait();
   while (is_stepping_down_ && Clock::now() < deadline) co_await sleep_for(10ms);
+}
+
+void ReplicationNode::withdraw_candidacy() {
+  post_event([this] { node_->withdraw_candidacy(); });
 }
 
 Result<std::shared_ptr<TransactionTicket>> ReplicationNode::begin_transaction() {

@@ -65,6 +65,8 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
 
   /// Finishes the pending commits and releases the lease, if this server is the primary.
   Task<> step_down(Deadline deadline);
+  /// Keeps this server from becoming the primary from now on.
+  void withdraw_candidacy();
 
   Result<std::shared_ptr<TransactionTicket>> begin_transaction() override;
   void propose_commit(TransactionId id, CommitProposal proposal) override;

@@ -12,6 +12,7 @@
 #include "catalog/index_probe.h"
 #include "catalog/table_loader.h"
 #include "common/byte_order.h"
+#include "common/checksum.h"
 #include "common/concurrency.h"
 #include "common/cryptography.h"
 #include "common/memory_budget.h"
@@ -19,6 +20,7 @@
 #include "log/database_identity.h"
 #include "maintenance/index_migrator.h"
 #include "object_store/store_checks.h"
+#include "object_store/store_url.h"
 #include "residency/filler.h"
 #include "residency/staged_loader.h"
 #include "server/http_listener.h"
@@ -122,7 +124,10 @@ class Server {
 
   void save_plan() { run_task(residency_->save_plan(make_deadline(kPlanSaveTimeout))); }
 
-  void drain() { run_task(sql_listener_->drain(make_deadline(kDrainTimeout))); }
+  void drain() {
+    replication_->withdraw_candidacy();
+    run_task(sql_listener_->drain(make_deadline(kDrainTimeout)));
+  }
 
  private:
   template <typename T>
@@ -184,6 +189,11 @@ class Server {
     ASSIGN_OR_RETURN(const std::uint16_t port, network_->listen(options_.peer_address));
     ReplicationOptions options = options_.replication;
     options.protocol.writer_id = load_big_endian<std::uint64_t>(generate_random_bytes(8).data());
+    ASSIGN_OR_RETURN(const StoreLocation location, parse_store_url(options_.store.store_url));
+    options.protocol.store_location_hash =
+        compute_checksum(
+            fmt::format("{}/{}/{}", options_.store.endpoint, location.bucket, location.prefix))
+            .value;
     std::string& address = options.protocol.peer_address;
     if (address.empty()) address = format_as(NetworkAddress{options_.peer_address.host, port});
     if (options.name.empty()) options.name = address;

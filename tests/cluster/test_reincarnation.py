@@ -136,6 +136,8 @@ def test_completes_an_interrupted_run(database):
 
 
 def test_fences_a_paused_primary(database):
+    for name in database.cluster.dsns:
+        database.cluster.expect_exit_status(name, 3)
     with database.cluster.connect() as primary:
         database.cluster.send_signal("candidate-1", signal.SIGSTOP)
         result = database.run_reincarnation()

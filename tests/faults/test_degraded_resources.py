@@ -1,5 +1,6 @@
 """Scenarios 15 to 18: an overloaded or absent store, bad caches, clock jumps and power loss."""
 
+import itertools
 import math
 import resource
 import shutil
@@ -12,6 +13,7 @@ from faults.fault_steps import (
     OBJECT_KEYS,
     SHORT_LEASE,
     add_commit_fault,
+    add_request_counter,
     corrupt_bytes,
     count_requests,
     count_takeovers,
@@ -304,10 +306,24 @@ def test_writes_and_latest_reads_do_not_depend_on_monotonic_clocks(start_workloa
     with deployment.connect(primary.name) as connection:
         connection.execute("CREATE TABLE events (id integer)")
         connection.execute("SET fenceline.read_consistency = 'latest'")
-        # The standby's clock jumps, so it takes over while the primary's lease is still valid.
+        # The standby's clock runs fast, so it takes over while the primary's lease is still valid.
         hold = deployment.store.add_fault("hold_before", key="*/lease", access_key=primary.name)
         wait_for_fault(deployment.store, hold)
-        standby.set_clock_offset("monotonic", 10)
+        acquisition = deployment.store.add_fault(
+            "hold_after", method="PUT", key="*/lease", access_key=standby.name, count=1
+        )
+        offsets = itertools.count(1)
+
+        def advance_clock():
+            reads = add_request_counter(deployment.store, key="*/lease", access_key=standby.name)
+            standby.set_clock_offset("monotonic", next(offsets))
+            wait_until(lambda: deployment.store.get_fault(reads)["matched"] or is_acquiring())
+
+        def is_acquiring():
+            return deployment.store.get_fault(acquisition)["injected"]
+
+        wait_until(lambda: advance_clock() or is_acquiring())
+        deployment.store.remove_fault(acquisition)
         deployment.wait_for_primary(excluded=primary)
         with deployment.connect(standby.name) as successor:
             successor.execute("INSERT INTO events VALUES (1)")

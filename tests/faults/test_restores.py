@@ -1,6 +1,7 @@
 """Restores and copies a bucket while servers run or are paused, and damages its log."""
 
 import contextlib
+import itertools
 import os
 import subprocess
 import time
@@ -13,6 +14,7 @@ from faults.fault_steps import (
     LOG_KEYS,
     SHORT_LEASE,
     add_commit_fault,
+    add_request_counter,
     wait_for_fault,
     wait_for_truncation,
 )
@@ -24,6 +26,7 @@ from support.waiting import wait_until
 pytestmark = pytest.mark.emulator
 
 FOREIGN_HISTORY_STATUS = 3
+RARE_RENEWALS = ("--lease-period=1h", "--max-staleness=0s")
 
 
 class Database:
@@ -257,6 +260,14 @@ def test_running_primary_replaces_a_deleted_lease(start_database):
     assert database.read_notes(database.primary) == [1]
 
 
+def test_primary_stops_when_a_slow_deletion_of_the_database_reaches_identity(start_database):
+    database = start_database()
+    database.delete_objects(["lease"])
+    wait_until(lambda: "lease" in database.deployment.list_keys())
+    database.delete_objects(["identity"])
+    wait_for_exit(database.primary, "`identity` were deleted")
+
+
 @pytest.mark.parametrize(
     "missing_slots", [slice(-20, -19), slice(-20, -5), slice(-3, None)], ids=["one", "many", "last"]
 )
@@ -282,6 +293,26 @@ def test_gap_after_the_last_lease_renewal_is_refused(start_database, missing_cou
     missing_keys = [f"log/{last_slot + 3 + offset:016x}" for offset in range(missing_count)]
     database.delete_objects(missing_keys)
     database.assert_refused(f"the log lacks {missing_keys[0]}", roles=["candidate"])
+
+
+@pytest.mark.parametrize("command", ["verify", "reincarnate"])
+def test_gap_that_listings_do_not_show_yet_is_refused(start_database, command):
+    database = start_database()
+    lease = database.read_objects(["lease"])
+    early_slots = database.deployment.list_keys("log/")
+    database.store.add_fault("error", method="PUT", key="*/snapshots/*", access_key="candidate-1")
+    database.insert_notes(range(10))
+    database.primary.kill()
+    backup = database.read_objects() | lease
+    missing_keys = sorted(database.deployment.list_keys("log/") - early_slots)[2:12]
+    database.restore_objects({})
+    database.store.set_listing_delay(8000)
+    database.write_objects({key: backup[key] for key in backup.keys() - missing_keys})
+    result = (
+        database.deployment.run_verify() if command == "verify" else database.run_reincarnation()
+    )
+    assert result.returncode == 1
+    assert f"the log lacks {missing_keys[0]}" in result.stdout + result.stderr
 
 
 def test_standby_does_not_take_over_across_a_gap(start_database):
@@ -371,6 +402,115 @@ def test_copy_without_a_part_of_the_log_is_refused(start_database, prefix, messa
     database.stop_primary()
     database.delete_objects(database.deployment.list_keys(prefix))
     database.assert_refused(message)
+
+
+@pytest.mark.parametrize(
+    ("key", "content"), [("checkpoint", None), ("checkpoint", b"damaged"), ("lease", b"damaged")]
+)
+def test_reincarnation_recovers_every_commit_without_a_mutable_object(start_database, key, content):
+    database = start_database(*EAGER_COLLECTION)
+    truncation = run_in_background(wait_for_truncation, database.store)
+    note_ids = itertools.count()
+    wait_until(lambda: database.insert_notes([next(note_ids)]) or truncation.done())
+    truncation.result()
+    database.stop_primary()
+    if content:
+        database.write_objects({key: content})
+    else:
+        database.delete_objects([key])
+    assert database.deployment.run_verify().returncode == 1
+    refusal = database.run_reincarnation()
+    assert refusal.returncode == 1
+    assert f"`{key}`" in refusal.stderr
+    database.reincarnate(refusal.stderr.split()[-1])
+    assert database.read_notes(database.start_candidate()) == list(range(next(note_ids)))
+
+
+def test_copy_with_objects_but_no_log_does_not_become_a_new_database(start_database):
+    database = start_database()
+    database.stop_primary()
+    keys = {"identity", *database.deployment.list_keys("objects/")}
+    database.restore_objects(database.read_objects(keys))
+    database.assert_refused("the log lacks log/0000000000000000", roles=["candidate"])
+
+
+def test_late_write_of_an_interrupted_reincarnation_has_no_effect(start_database):
+    database = start_database()
+    database.insert_notes([1])
+    database.stop_primary()
+    # A write that is denied is not retried, so each run ends with its write in flight.
+    faults = []
+    for key in ("*/lease", "*/identity"):
+        faults.append(
+            database.store.add_fault("late_write", status=403, method="PUT", key=key, count=1)
+        )
+        assert database.run_reincarnation().returncode == 1
+    database.reincarnate()
+    for fault in faults:
+        database.store.remove_fault(fault)
+    assert database.deployment.run_verify().returncode == 0
+    assert database.read_notes(database.start_candidate()) == [1]
+
+
+@pytest.mark.uninstrumented(reason="waits twice for the listing delay")
+def test_repeated_reincarnation_collects_the_uploads_of_a_discarded_epoch(start_database):
+    database = start_database("--retention=0s")
+    database.stop_primary()
+    upload_key = "objects/00000100/000000000001/00000000.parquet"
+    database.write_objects({upload_key: b"upload"})
+    database.store.add_fault("error", status=403, method="PUT", key="*/snapshots/*", count=1)
+    assert database.run_reincarnation().returncode == 1
+    database.reincarnate()
+    database.start_candidate()
+    wait_until(lambda: upload_key not in database.deployment.list_keys())
+
+
+def test_replica_on_a_copy_does_not_follow_the_primary_of_the_original(start_database):
+    database = start_database()
+    for key, body in take_backup(database).items():
+        database.s3.put_object(Bucket=BUCKET, Key=f"copy/{key}", Body=body)
+    database.deployment.options[0] = f"--store=s3://{BUCKET}/copy"
+    replica = database.deployment.add_server("replica")
+    replica.restart()
+    database.insert_notes([10])
+    polls = add_request_counter(database.store, key="copy/lease")
+    wait_until(lambda: replica.assert_running() or database.store.get_fault(polls)["matched"] > 3)
+    assert database.deployment.count_followers() == 0
+    assert database.read_notes(replica) == [1]
+
+
+def test_replica_with_another_url_of_the_bucket_follows_the_primary(start_database):
+    deployment = start_database().deployment
+    deployment.options[0] = f"--store=s3://{BUCKET}/./other/../{KEY_PREFIX}"
+    deployment.options[2] += "/"
+    deployment.add_server("replica").restart()
+    wait_until(lambda: deployment.count_followers() == 1)
+
+
+def test_first_commit_after_an_idle_time_renews_the_lease(start_deployment):
+    """Otherwise a copy that is listed within the listing delay has no evidence of that commit."""
+    deployment = start_deployment(*RARE_RENEWALS, candidates=1, replicas=0)
+    database = Database(deployment)
+    database.primary.kill()
+    database.restore_objects(database.read_objects(["identity", "lease"]))
+    assert "`lease` has next_slot" in deployment.run_verify().stderr
+
+
+@pytest.mark.xfail(
+    reason="B03: a commit after the copied lease renewal that the listing omits leaves no evidence",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.uninstrumented(reason="waits for the listing delay")
+def test_copy_that_lacks_only_commits_after_the_last_renewal_is_refused(start_deployment):
+    database = Database(start_deployment(*RARE_RENEWALS, candidates=1, replicas=0))
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    delayed_listing = database.deployment.list_keys()
+    database.insert_notes([1])
+    copy = database.read_objects(delayed_listing)
+    database.primary.kill()
+    database.restore_objects(copy)
+    assert database.deployment.run_verify().returncode == 1
 
 
 def test_copy_without_a_block_is_not_reincarnated(start_database):

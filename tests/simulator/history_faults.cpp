@@ -188,13 +188,15 @@ class HistoryFaultInjector {
     return {};
   }
 
-  /// No read of the end of the log may succeed on a server that is past `next_slot`.
+  /// No read of the end of the log may succeed on a server that is past `next_slot` when it begins.
+  /// The stream can still deliver a discarded slot afterwards, which the next read detects.
   void start_latest_reads(SlotIndex next_slot) {
     for (const auto& server : cluster_.servers) {
       server->post_event({}, [&checker = checker_, &server = *server, next_slot] {
         LogReader& log = server.get_node().get_log();
-        log.read_to_end([&checker, &server, &log, next_slot](const Status& status) {
-          checker.expect(!status || log.get_state().next_slot <= next_slot, Promise::kSingleHistory,
+        const bool has_discarded_slot = log.get_state().next_slot > next_slot;
+        log.read_to_end([&checker, &server, has_discarded_slot](const Status& status) {
+          checker.expect(!status || !has_discarded_slot, Promise::kSingleHistory,
                          "{} takes a discarded slot as the end of the log", server.get_name());
         });
       });

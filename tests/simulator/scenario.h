@@ -51,6 +51,8 @@ struct Faults {
 
 enum class HistoryFault : std::uint8_t { kRestore, kCopy, kDeletedSlot };
 
+enum class LeaseFault : std::uint8_t { kDeletion, kCorruption };
+
 /// The configuration of one simulation.
 struct Scenario {
   std::size_t candidate_count = 2;
@@ -73,6 +75,8 @@ struct Scenario {
   Duration fault_duration = 6s;
   /// Takes the place of the convergence. Requires accurate clocks.
   std::optional<HistoryFault> history_fault;
+  /// Affects the stored lease once, within `fault_duration`.
+  std::optional<LeaseFault> lease_fault;
 
   /// Otherwise a deposed primary can serve a stale read. Every other check still applies.
   bool has_accurate_clocks() const { return faults.clock_jump_rate == 0; }

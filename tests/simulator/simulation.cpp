@@ -1,5 +1,6 @@
 #include "simulator/simulation.h"
 
+#include "log/database_identity.h"
 #include "simulator/cluster.h"
 #include "simulator/history_faults.h"
 #include "simulator/query_workload.h"
@@ -22,6 +23,7 @@ class Simulation {
   SimulationResult run() {
     const Checker& checker = environment_.checker;
     add_foreign_keys(environment_);
+    if (environment_.scenario.lease_fault) schedule_lease_fault();
     run_clients();
     cluster_.run_until(environment_.scenario.fault_duration, [] { return false; });
     environment_.scenario.history_fault ? inject_history_fault(cluster_) : check_convergence();
@@ -52,6 +54,21 @@ class Simulation {
       divergence = cluster_.find_divergence();
     } while (divergence && scheduler_.get_time() < deadline && !checker.get_violation());
     checker.expect(!divergence, Promise::kConvergence, "{}", divergence.value_or(""));
+  }
+
+  void schedule_lease_fault() {
+    // A candidate reads `identity` before it replaces the lease.
+    const std::string identity_key(kIdentityKey);
+    environment_.bucket[identity_key].bytes = encode_identity({kIncarnation});
+    environment_.checker.add_foreign_key(identity_key);
+    const Duration half_duration = environment_.scenario.fault_duration / 2;
+    scheduler_.schedule_action(half_duration + scheduler_.draw_duration(half_duration), [this] {
+      environment_.trace_event("the lease is deleted or corrupted");
+      const std::string key(kLeaseKey);
+      environment_.bucket[key].bytes = SharedBytes(std::string("corrupt"));
+      if (environment_.scenario.lease_fault == LeaseFault::kDeletion)
+        environment_.bucket.erase(key);
+    });
   }
 
   Server& choose_server() {

@@ -112,6 +112,23 @@ TEST_F(LogReaderTest, stops_if_applied_slot_disappears) {
   expect_stop("no longer has the log/0000000000000002");
 }
 
+TEST_F(LogReaderTest, refuses_slot_with_unknown_record_type) {
+  expect_reader_reaches_end();
+  proto::LogSlot slot = log_.start_slot(Epoch{1}, 1);
+  slot.add_records()->set_type(
+      static_cast<proto::LogRecord::Type>(proto::LogRecord::Type_ARRAYSIZE));
+  reader_.add_durable_slot(bucket_[format_slot_key(slot.index())] = encode_log_object(slot));
+  EXPECT_EQ(get_error_code(read_log()), ErrorCode::kUnsupportedFormatVersion);
+  EXPECT_EQ(reader_.get_state().next_slot, slot.index());
+}
+
+TEST_F(LogReaderTest, stops_at_commit_without_intent) {
+  proto::LogSlot slot = log_.start_slot(Epoch{1}, 1);
+  slot.add_records()->set_type(proto::LogRecord::COMMIT);
+  bucket_[format_slot_key(slot.index())] = encode_log_object(slot);
+  expect_stop("without an intent");
+}
+
 TEST_F(LogReaderTest, stops_if_required_slot_is_missing) {
   reader_.require_slots(4, "a test requires it");
   expect_stop("the log lacks log/0000000000000003");

@@ -50,15 +50,31 @@ class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
  protected:
   using Decision = std::shared_ptr<std::optional<Result<Lsn>>>;
 
-  void start_primary() {
+  void start_candidate() {
     node_.emplace(queue_, options_, IncarnationId{1}, static_cast<ProtocolObserver&>(*this));
+  }
+
+  /// Stores the lease of another candidate.
+  void write_foreign_lease(std::uint64_t renewal_count) {
+    proto::Lease lease;
+    lease.set_incarnation(1);
+    lease.set_epoch(1);
+    lease.set_holder_id(2);
+    lease.set_renewal_count(renewal_count);
+    lease.set_period_ms(options_.lease_period / 1ms);
+    expect_ok(run_to_completion(
+        store_.write_object(std::string(kLeaseKey), encode_log_object(lease), {}, {})));
+  }
+
+  void start_primary() {
+    start_candidate();
     run_for(1s);
     ASSERT_GT(node_->get_primary_expiry(), now_);
   }
 
   void run_for(Duration duration) {
     const TimePoint end = now_ + duration;
-    while (true) {
+    while (!queue_.get_stop_reason()) {
       node_->finish_event();
       for (const auto& [id, effect] : queue_.take_effects())
         running_.emplace(now_ + get_latency(effect), std::pair(id, effect));
@@ -139,6 +155,18 @@ class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
   std::multimap<TimePoint, std::pair<EffectId, Effect>> running_;
   std::uint64_t last_sequence_ = 0;
 };
+
+TEST_F(ProtocolNodeTest, standby_stops_only_if_a_lease_that_moved_back_expires) {
+  write_foreign_lease(5);
+  start_candidate();
+  for (const std::uint64_t renewal_count : {5, 3, 6, 4}) {
+    write_foreign_lease(renewal_count);
+    run_for(options_.lease_period / 2);
+    ASSERT_EQ(queue_.get_stop_reason(), std::nullopt) << "renewal_count=" << renewal_count;
+  }
+  run_for(options_.lease_period);
+  EXPECT_TRUE(queue_.get_stop_reason().value_or("").contains("`lease` moved back"));
+}
 
 TEST_F(ProtocolNodeTest, commits_but_deletes_nothing_while_first_snapshot_is_encoded) {
   compute_duration_ = 4 * options_.retention;

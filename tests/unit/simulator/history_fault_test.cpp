@@ -117,8 +117,15 @@ TEST(HistoryFault, DetectsTakeoverOfAnotherIncarnation) {
 }
 
 TEST(HistoryFault, DetectsCommitAcknowledgedAfterRestore) {
-  EXPECT_TRUE(
-      is_detected<IgnoresCheckpointOfOtherIncarnation>(HistoryFault::kRestore, "is acknowledged"));
+  EXPECT_TRUE(std::ranges::any_of(std::views::iota(0UL, 5 * kSeedCount), [](std::uint64_t seed) {
+    // The primary must pause before it sends a slot, and its client must still wait afterwards.
+    Scenario scenario{.faults = {.slot_pause_rate = 0.2}, .history_fault = HistoryFault::kRestore};
+    scenario.protocol.commit_timeout = 1h;
+    const auto violation =
+        run_simulation(scenario, seed, IgnoresCheckpointOfOtherIncarnation()).violation;
+    EXPECT_FALSE(run_simulation(scenario, seed).violation) << "seed=" << seed;
+    return violation && violation->message.contains("is acknowledged");
+  }));
 }
 
 TEST(HistoryFault, DetectsAnswerFromDiscardedHistory) {

@@ -88,6 +88,14 @@ TEST(Scenario, StandbyCommitsWithinFourSecondsOfCrash) {
   }
 }
 
+TEST(Scenario, LostLeaseIsReplacedWithoutTwoPrimaries) {
+  for (const LeaseFault fault : {LeaseFault::kDeletion, LeaseFault::kCorruption}) {
+    Scenario scenario{.max_store_latency = 5ms, .lease_fault = fault};
+    scenario.protocol.lease_period = 2s;
+    EXPECT_GT(run_scenario(scenario, 100)["takeovers"], 150U);
+  }
+}
+
 TEST(Scenario, SwitchoverLeavesNoOutcomeUnknown) {
   Statistics totals = run_scenario({.faults = {.step_down_rate = 0.2}});
   EXPECT_GT(totals["takeovers"], kSeedCount);

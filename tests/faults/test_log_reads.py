@@ -1,0 +1,110 @@
+"""Servers and `verify` read a log that grows, is collected, or gives corrupt responses."""
+
+import contextlib
+import threading
+
+import psycopg
+import pytest
+from faults.deployment import KEY_PREFIX
+from faults.fault_steps import EAGER_COLLECTION, wait_for_fault
+from faults.workload import run_in_background
+from support.store_emulator import BUCKET, create_s3_client
+from support.waiting import wait_until
+
+
+def create_counter(deployment):
+    deployment.store.set_listing_delay(0)
+    with deployment.connect() as connection:
+        connection.execute("CREATE TABLE counter (value integer); INSERT INTO counter VALUES (0)")
+
+
+def increment_counter(connection):
+    """On a loaded machine, the lease can expire briefly."""
+    errors = psycopg.errors
+    with contextlib.suppress(errors.SerializationFailure, errors.ReadOnlySqlTransaction):
+        connection.execute("UPDATE counter SET value = value + 1")
+
+
+@pytest.mark.uninstrumented(reason="the primary must write slots faster than the others read them")
+def test_reads_of_the_log_end_under_continuous_commits(start_deployment):
+    deployment = start_deployment(candidates=1, replicas=1)
+    (primary,), (replica,) = deployment.candidates, deployment.replicas
+    create_counter(deployment)
+    deployment.store.add_fault("hold_before", method="PUT", key="*/log/*", delay_ms=5)
+    deployment.store.add_fault("hold_before", method="GET", key="*/log/*", delay_ms=60)
+    is_stopping = threading.Event()
+
+    def commit_continuously():
+        with deployment.connect(primary.name) as connection:
+            while not is_stopping.is_set():
+                increment_counter(connection)
+
+    writer = run_in_background(commit_continuously)
+    try:
+        replica.restart()
+        with deployment.connect(primary.name) as connection:
+            (value,) = connection.execute("SELECT value FROM counter").fetchone()
+        with deployment.connect(replica.name) as connection:
+            connection.execute("SET fenceline.replay_timeout = '60s'")
+            connection.execute("SET fenceline.read_consistency = 'latest'")
+            assert connection.execute("SELECT value FROM counter").fetchone()[0] >= value
+        assert run_in_background(deployment.run_verify).result(timeout=120).returncode == 0
+    finally:
+        is_stopping.set()
+    writer.result()
+
+
+def test_primary_repairs_a_damaged_checkpoint(start_deployment):
+    deployment = start_deployment(*EAGER_COLLECTION, candidates=1, replicas=0)
+    (primary,) = deployment.candidates
+    create_counter(deployment)
+    client = create_s3_client(deployment.endpoint)
+    location = {"Bucket": BUCKET, "Key": f"{KEY_PREFIX}checkpoint"}
+    client.put_object(**location, Body=b"damaged")
+    with deployment.connect(primary.name) as connection:
+        wait_until(
+            lambda: (
+                increment_counter(connection)
+                or client.get_object(**location)["Body"].read() != b"damaged"
+            )
+        )
+    assert "cannot decode the checkpoint" in primary.read_log()
+    assert deployment.run_verify().returncode == 0
+
+
+def test_verify_reads_again_after_a_corrupt_response(start_deployment):
+    deployment = start_deployment(candidates=1, replicas=0)
+    create_counter(deployment)
+    wait_until(lambda: "checkpoint" in deployment.list_keys())
+    for key in ("identity", "lease", "checkpoint", "log/*", "snapshots/*", "objects/*"):
+        deployment.store.add_fault(
+            "corrupt_body", method="GET", key=KEY_PREFIX + key, access_key="candidate", count=1
+        )
+        result = deployment.run_verify()
+        assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_verify_takes_a_collected_object_neither_as_damage_nor_as_an_orphan(start_deployment):
+    deployment = start_deployment("--retention=0s", candidates=1, replicas=0)
+    create_counter(deployment)
+    block_key = max(key for key in deployment.list_keys() if key.endswith(".parquet"))
+    hold = deployment.store.add_fault(
+        "hold_before", method="GET", key=KEY_PREFIX + block_key, access_key="candidate"
+    )
+    verification = run_in_background(deployment.run_verify)
+    wait_for_fault(deployment.store, hold)
+    with deployment.connect("candidate-1") as connection:
+        wait_until(lambda: increment_counter(connection) or block_key not in deployment.list_keys())
+    deployment.store.remove_fault(hold)
+    result = verification.result()
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert block_key not in result.stdout
+
+
+@pytest.mark.uninstrumented(reason="waits for the timeout of a listing, 60 s")
+def test_verify_fails_if_the_store_never_answers_its_listing(start_deployment):
+    deployment = start_deployment(candidates=1, replicas=0)
+    deployment.store.add_fault("disconnect", method="LIST", key=KEY_PREFIX)
+    result = run_in_background(deployment.run_verify).result(timeout=120)
+    assert result.returncode == 1
+    assert "store request GET" in result.stderr
