@@ -24,6 +24,12 @@ Duration draw_jitter(Duration limit) {
   return Duration(std::uniform_int_distribution<Duration::rep>(0, limit.count())(random));
 }
 
+/// An absent key, a failed precondition and a range beyond the object are answers, not refusals.
+bool is_refusal(const HttpResponse& response) {
+  if (response.status == 404) return !response.body.get_view().contains("NoSuchKey");
+  return response.status >= 300 && response.status != 412 && response.status != 416;
+}
+
 class RetryingTransport final : public HttpTransport {
  public:
   explicit RetryingTransport(std::unique_ptr<HttpTransport> inner) : inner_(std::move(inner)) {}
@@ -49,8 +55,8 @@ class RetryingTransport final : public HttpTransport {
       // Every failure lengthens the back-off of all requests, and every success shortens it.
       const Duration shared = shared_backoff_;
       shared_backoff_ = has_failed ? std::min(shared + kMinBackoff, kMaxBackoff) : shared * 7 / 8;
+      if (has_failed || is_refusal(*response)) failure_count_.Increment();
       if (!has_failed) co_return response;
-      failure_count_.Increment();
       // Failed reads must not delay a commit or the lease.
       const bool is_reserved = request.options.request_class <= RequestClass::kUpload;
       const Duration delay = draw_jitter(is_reserved ? backoff : std::max(backoff, shared));

@@ -5,6 +5,7 @@
 
 #include "common/allocation_guard.h"
 #include "common/byte_order.h"
+#include "common/metrics.h"
 #include "common/utf8.h"
 #include "pgwire/sqlstate.h"
 #include "schema/binary_format.h"
@@ -160,6 +161,11 @@ Status write_rows(std::string& output, std::span<const FieldEncoder> encoders,
 
 void append_report(std::string& output, char type, std::string_view severity,
                    std::string_view sqlstate, const Error& report) {
+  if (type == 'E') {
+    get_counter("fenceline_errors_total", "Errors sent to clients",
+                {{"sqlstate", std::string(sqlstate)}})
+        .Increment();
+  }
   MessageWriter writer(output, type);
   const auto write_field = [&](char field, std::string_view text) {
     output.push_back(field);

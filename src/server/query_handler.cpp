@@ -570,9 +570,6 @@ void QueryHandler::append_ready() {
 }
 
 Task<> QueryHandler::report_error(const Error& error) {
-  get_counter("fenceline_errors_total", "Errors sent to clients",
-              {{"sqlstate", std::string(get_sqlstate(error.code))}})
-      .Increment();
   session_.abort_statement();
   if (error.code == ErrorCode::kSerializationFailure) {
     const Duration delay = retry_backoff_.record_retryable_error(Clock::now());

@@ -103,6 +103,8 @@ class Server {
     // The members can arrive before the tables.
     if (table_loader_ && has_members_) table_loader_->start_loading_tables();
     RETURN_IF_ERROR(retry_step("find a user", [&] { return wait_for_first_user(); }));
+    RETURN_IF_ERROR(retry_step("read the users", [&] { return load_users(*services_); }));
+    spawn_task(control_loop_.get_executor(), follow_user_changes(*services_));
     signal_thread = {};
     sql_listener_->open_sessions(*services_, identity.peer_secret);
     spdlog::info("ready: listen={} lsn={} query_memory={}MiB", options_.sql_address,

@@ -115,6 +115,24 @@ def test_frozen_provisional_owner_delays_no_change(cluster):
             cluster.send_signal(REPLICAS[2], signal.SIGCONT)
 
 
+@pytest.mark.uninstrumented("counts store requests of a known limit")
+@pytest.mark.xfail(reason="S01: staged data has one copy", raises=AssertionError, strict=False)
+def test_lost_replica_causes_no_store_reads_of_exchanged_data(cluster):
+    with cluster.connect(autocommit=False) as primary:
+        load_until_staged(cluster, primary)
+        *survivors, lost = sorted(
+            REPLICAS, key=lambda name: sum_metric(cluster, "fenceline_staged_bytes", [name])
+        )
+        cluster.send_signal(lost)
+        counter = cluster.store.add_fault(
+            "hold_before", delay_ms=1, key=DATA_KEYS, access_key="replica*"
+        )
+        primary.execute(EXCHANGE)
+        primary.commit()
+        check_lookups(cluster, primary, survivors)
+    assert cluster.store.get_fault(counter)["injected"] == 0
+
+
 def test_corrupt_staged_reads_cost_only_time(cluster):
     fault_id = cluster.store.add_fault("corrupt_body", key=DATA_KEYS, access_key="replica*")
     with cluster.connect() as primary:

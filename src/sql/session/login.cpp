@@ -5,11 +5,28 @@
 
 namespace fenceline {
 
+Task<Result<std::shared_ptr<const SystemDefinition>>> load_users(const SessionServices& services) {
+  const std::shared_ptr<const CatalogSnapshot> snapshot = services.catalog.get_snapshot();
+  co_return co_await services.system_cache->load_definition(services.catalog, *snapshot, nullptr,
+                                                            nullptr);
+}
+
+Task<> follow_user_changes(const SessionServices& services) {
+  constexpr Duration kRetryDelay = std::chrono::seconds(1);
+  while (true) {
+    const Lsn lsn = services.catalog.get_snapshot()->get_lsn();
+    const auto users = co_await load_users(services);
+    if (users) {
+      co_await services.catalog.wait_for_lsn(lsn.get_next(), kNoDeadline);
+    } else {
+      co_await sleep_for(kRetryDelay);
+    }
+  }
+}
+
 Task<Result<std::optional<UserDefinition>>> find_login(const SessionServices& services,
                                                        std::string user_name) {
-  const std::shared_ptr<const CatalogSnapshot> snapshot = services.catalog.get_snapshot();
-  CO_ASSIGN_OR_RETURN(const auto system, co_await services.system_cache->load_definition(
-                                             services.catalog, *snapshot, nullptr, nullptr));
+  CO_ASSIGN_OR_RETURN(const auto system, co_await load_users(services));
   const UserDefinition* user = system->find_user(user_name);
   if (!user || !user->can_login || user->scram_verifier.empty()) co_return std::nullopt;
   co_return *user;

@@ -9,6 +9,13 @@
 
 namespace fenceline {
 
+/// Returns the newest users and schemas that the server has replayed.
+Task<Result<std::shared_ptr<const SystemDefinition>>> load_users(const SessionServices& services);
+
+/// Loads each change of the users once it is replayed, so that a later store outage fails neither
+/// logins nor cached reads. Never returns.
+Task<> follow_user_changes(const SessionServices& services);
+
 /// Returns nothing unless `user_name` exists, may log in and has a password.
 Task<Result<std::optional<UserDefinition>>> find_login(const SessionServices& services,
                                                        std::string user_name);

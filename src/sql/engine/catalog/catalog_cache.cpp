@@ -15,7 +15,13 @@ using Summaries = std::vector<std::shared_ptr<const TableSummary>>;
 
 Task<Status> load_summary(const StatementContext& context, const TableEntry& entry,
                           std::shared_ptr<const TableSummary>& target) {
-  CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, entry));
+  std::shared_ptr<const TableVersion> version = find_loaded_version(context, entry);
+  if (!version) {
+    // As a scan, the reads of all tables wait for quota, and leave some to writes and lookups.
+    const CacheReader reader = context.catalog->make_reader(context.interruption.get());
+    CO_ASSIGN_OR_RETURN(version,
+                        co_await load_table_version(reader, entry.version, RequestClass::kScan));
+  }
   TableSummary summary{entry, version->definition, version->partitions.size()};
   for (std::size_t index = 0; index < summary.partition_count; ++index) {
     const ContentView content = version->partitions.get_view(index).content;

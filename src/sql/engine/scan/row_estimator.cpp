@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/allocation_guard.h"
+#include "sql/dialect/sql_exception.h"
 #include "sql/engine/scan/eager_task.h"
 #include "sql/engine/scan/scan_binding.h"
 
@@ -14,6 +15,8 @@ namespace {
 constexpr std::size_t kMaxSampleSize = 16;
 /// A smaller scan is cheap on either side of a join.
 constexpr std::uint64_t kMinRowCount = 4096;
+/// Above the wait for quota, and below the timeout of a read.
+constexpr Duration kMaxIgnoredFailureTime = std::chrono::seconds(2);
 
 /// Returns evenly spaced `elements`, and multiplies `weight` by their distance.
 template <typename T>
@@ -34,12 +37,18 @@ Task<Result<std::uint64_t>> sample_row_count(TableScan& scan) {
   co_return std::max<std::uint64_t>(row_count, 1) * weight;
 }
 
-/// After an error, which the scan itself will report, the estimate is `max_count`.
+/// After a quick failure the estimate is `max_count`, because the scan may not need the same reads.
+/// A slow failure ends the statement, which would otherwise wait for the store a second time.
 Task<> compute_estimate(TableScan scan, std::uint64_t max_count,
-                        std::shared_ptr<std::atomic<std::uint64_t>> estimate,
+                        std::shared_ptr<RowEstimate> estimate,
                         std::shared_ptr<ProgressSignal> signal) {
+  const Deadline deadline = make_deadline(kMaxIgnoredFailureTime);
   const Result<std::uint64_t> row_count = co_await sample_row_count(scan);
-  *estimate = std::min(row_count.value_or(max_count), max_count);
+  if (!row_count && Clock::now() > deadline) {
+    estimate->status =
+        make_error(row_count.error().code, "cannot plan the join: {}", row_count.error().message);
+  }
+  estimate->row_count = std::min(row_count.value_or(max_count), max_count);
   signal->notify_driver();
 }
 
@@ -65,17 +74,21 @@ std::uint64_t RowEstimator::estimate_row_count(const ScanBinding& scan,
   const UnguardedScope shared_reads;
   auto& estimate = estimates_[scan.table_index];
   if (!estimate) {
-    estimate = std::make_shared<std::atomic<std::uint64_t>>(0);
+    estimate = std::make_shared<RowEstimate>();
     start_eagerly(state.read_executor, compute_estimate(scan.create_scan({}), max_count, estimate,
                                                         state.progress_signal));
   }
-  if (*estimate != 0) return *estimate;
+  if (estimate->row_count != 0) {
+    get_or_throw(estimate->status);
+    return estimate->row_count;
+  }
   has_provisional_estimate_ = true;
   return max_count;
 }
 
 bool RowEstimator::is_reading() const {
-  return std::ranges::any_of(estimates_, [](const auto& entry) { return *entry.second == 0; });
+  return std::ranges::any_of(estimates_,
+                             [](const auto& entry) { return entry.second->row_count == 0; });
 }
 
 }  // namespace fenceline

@@ -5,10 +5,19 @@
 #include <map>
 #include <memory>
 
+#include "common/result.h"
+
 namespace fenceline {
 
 struct ExecutionState;
 struct ScanBinding;
+
+struct RowEstimate {
+  /// 0 while the reads are in progress.
+  std::atomic<std::uint64_t> row_count = 0;
+  /// Written before `row_count`.
+  Status status;
+};
 
 /// Estimates the rows of a statement's scans from the row groups that keys and indexes select. A
 /// join builds on the input that is estimated to be smaller, and only the other one can be pruned.
@@ -17,7 +26,7 @@ struct ScanBinding;
 class RowEstimator {
  public:
   /// Starts the reads, and returns the rows of the scan's partitions until they are complete. Their
-  /// completion notifies the statement's `ProgressSignal`.
+  /// completion notifies the statement's `ProgressSignal`. Throws if they have timed out.
   std::uint64_t estimate_row_count(const ScanBinding& scan, const ExecutionState& state);
 
   /// Whether an estimate so far lacked its reads.
@@ -25,8 +34,8 @@ class RowEstimator {
   bool is_reading() const;
 
  private:
-  /// By `ScanBinding::table_index`. Each is 0 while its reads are in progress.
-  std::map<std::size_t, std::shared_ptr<std::atomic<std::uint64_t>>> estimates_;
+  /// By `ScanBinding::table_index`.
+  std::map<std::size_t, std::shared_ptr<RowEstimate>> estimates_;
   bool has_provisional_estimate_ = false;
 };
 

@@ -1,0 +1,131 @@
+"""What a server answers and reports while the store fails, or its quota is short."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from support.server import REPLICA_KEYS, Server, fetch_metrics, get_store_arguments
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.emulator
+
+
+def get_metric(cluster, name, server="candidate-1"):
+    return fetch_metrics(cluster.http_urls[server]).get(name, 0)
+
+
+def test_server_is_not_ready_until_it_has_read_the_users(start_cluster, tmp_path):
+    cluster = start_cluster(replicas=0)
+    rule = cluster.store.add_fault("error", status=500, key="*/objects/*", access_key="replica*")
+    arguments = ["--role=replica", *get_store_arguments(cluster)]
+    with Server(tmp_path / "replica", *arguments, **REPLICA_KEYS) as server:
+        wait_until(lambda: server.is_ready() or "cannot read the users yet" in server.read_log())
+        assert not server.is_ready()
+        cluster.store.remove_fault(rule)
+        server.wait_until_ready()
+
+
+def test_idle_replica_reads_changed_users_before_an_outage(start_cluster):
+    cluster = start_cluster("--max-staleness=0", "--warm-cache=false")
+    writer = cluster.connect()
+    writer.execute("CREATE TABLE t (id integer PRIMARY KEY); INSERT INTO t VALUES (1)")
+    reader = cluster.connect_after(writer)
+    assert reader.execute("SELECT id FROM t WHERE id = 1").fetchall() == [(1,)]
+
+    read_rule = cluster.store.add_fault(
+        "hold_after", delay_ms=1, method="GET", key="*.parquet", access_key="replica*"
+    )
+    writer.execute("CREATE USER unrelated")
+    wait_until(lambda: cluster.store.get_fault(read_rule)["injected"])
+    cluster.store.add_fault("disconnect", access_key="replica*")
+    cluster.store.remove_fault(read_rule)
+    assert reader.execute("SELECT id FROM t WHERE id = 1").fetchall() == [(1,)]
+
+
+def test_catalog_query_on_cold_primary_leaves_quota_to_writes(start_cluster):
+    cluster = start_cluster("--store-request-limit=40", replicas=0)
+    table_count = 200
+    cluster.connect().execute(
+        ";".join(f"CREATE TABLE t{index} (id integer)" for index in range(table_count))
+    )
+    cluster.suspend_planner()
+    cluster.send_signal("candidate-1", signal.SIGTERM)
+    wait_until(lambda: not cluster.get_status()["nodes"][0]["pid"])
+    cluster.start_node("candidate-1")
+    cluster.wait_for_primary()
+    reader, writer = cluster.connect(), cluster.connect()
+    with ThreadPoolExecutor() as executor:
+        query = executor.submit(
+            reader.execute, "SELECT count(*) FROM pg_class WHERE relname ~ '^t[0-9]'"
+        )
+        for index in range(table_count - 5, table_count):
+            writer.execute(f"INSERT INTO t{index} VALUES (1)")
+        assert query.result().fetchone() == (table_count,)
+
+
+@pytest.mark.uninstrumented("the lookups must arrive faster than the quota")
+@pytest.mark.xfail(reason="S02: an empty pool refuses lookups", raises=AssertionError, strict=False)
+def test_empty_pool_refuses_no_lookup(start_cluster):
+    cluster = start_cluster("--store-request-limit=40", replicas=0)
+    tables = [f"t{index}" for index in range(200)]
+    cluster.connect().execute(
+        ";".join(
+            f"CREATE TABLE {name} (id integer PRIMARY KEY); INSERT INTO {name} VALUES (1)"
+            for name in tables
+        )
+    )
+    cluster.run_command("add-replica")
+    dsn = cluster.get_status()["nodes"][-1]["dsn"]
+    refused_tables = []
+
+    def run_lookups(offset):
+        with psycopg.connect(dsn, autocommit=True) as reader:
+            for name in tables[offset::20]:
+                try:
+                    reader.execute(f"SELECT id FROM {name} WHERE id = 1")
+                except psycopg.errors.SerializationFailure:
+                    refused_tables.append(name)
+
+    with ThreadPoolExecutor(20) as executor:
+        list(executor.map(run_lookups, range(20)))
+    assert len(refused_tables) == 0
+
+
+def test_join_does_not_repeat_a_read_that_timed_out(start_cluster):
+    cluster = start_cluster("--warm-cache=false", "--hedge-share=0")
+    writer = cluster.connect()
+    writer.execute("CREATE TABLE lines (id integer PRIMARY KEY, invoice integer)")
+    writer.execute("CREATE INDEX ON lines (invoice)")
+    writer.execute(
+        "INSERT INTO lines SELECT g, g * 7919 % 100003 FROM generate_series(1, 100000) g"
+    )
+    reader = cluster.connect_after(writer)
+    reader.execute("SET fenceline.enable_lookups = off")
+    cluster.store.add_fault("hold_before", key="*.@(parquet|index)", access_key="replica*")
+    # The error is that of the planner's read, and not of a scan that has waited again.
+    with pytest.raises(psycopg.errors.SerializationFailure, match="cannot plan the join"):
+        reader.execute(
+            "SELECT count(*) FROM lines a JOIN lines b ON a.invoice = b.id WHERE a.invoice = 5"
+        )
+
+
+@pytest.mark.parametrize(
+    ("status", "code"), [(403, "AccessDenied"), (400, "ExpiredToken"), (404, "NoSuchBucket")]
+)
+def test_failure_metric_counts_denied_requests(cluster, status, code):
+    writer = cluster.connect()
+    initial_count = get_metric(cluster, "fenceline_store_failures_total")
+    rule = cluster.store.add_fault(
+        "error", status=status, code=code, method="PUT", key="*/objects/*"
+    )
+    with pytest.raises(psycopg.Error):
+        writer.execute("CREATE TABLE denied (id integer)")
+    cluster.store.remove_fault(rule)
+    assert get_metric(cluster, "fenceline_store_failures_total") > initial_count
+
+
+def test_error_metric_counts_refused_logins(cluster):
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        cluster.connect(password="wrong")
+    assert get_metric(cluster, 'fenceline_errors_total{sqlstate="28P01"}') == 1
