@@ -67,6 +67,7 @@ void FillScheduler::complete_transfer(const PieceId& id, std::uint64_t size) {
   Piece& piece = end_transfer(id);
   piece.size = size;
   piece.failure_count = 0;
+  write_pause_count_ = 0;
   classify_piece(piece, true);
 }
 
@@ -79,6 +80,7 @@ void FillScheduler::fail_transfer(const PieceId& id) {
 }
 
 void FillScheduler::fail_write(const PieceId& id) {
+  if (tick_ >= resume_tick_) ++write_pause_count_;
   resume_tick_ = tick_ + kWritePauseTickCount;
   fail_transfer(id);
 }
@@ -102,7 +104,8 @@ void FillScheduler::advance_tick() {
 
 FillActions FillScheduler::take_actions() {
   FillActions actions;
-  is_full_ = false;
+  // A write that fails again after a pause shows a full or failed file system.
+  is_full_ = write_pause_count_ > 1;
   const bool is_paused = tick_ < resume_tick_;
   evict_unplanned(is_paused ? 0 : std::min(limits_.retention_size, limits_.capacity), actions);
   const auto& planned = get_queue(State::kPlanned).entries;

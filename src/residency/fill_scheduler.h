@@ -102,7 +102,7 @@ class FillScheduler {
   [[nodiscard]] FillActions take_actions();
 
   /// Whether the last `take_actions` left no transfer, because only more valuable pieces could be
-  /// evicted for the next one.
+  /// evicted for the next one, or found that writes keep failing.
   bool is_full() const { return is_full_; }
   bool is_stored(const PieceId& id) const;
   /// `id` is planned or stored.
@@ -167,6 +167,8 @@ class FillScheduler {
   std::uint64_t tick_ = 0;
   std::uint64_t resume_tick_ = 0;
   std::uint64_t next_sequence_ = 0;
+  /// Pauses since the last successful write.
+  std::uint64_t write_pause_count_ = 0;
   bool is_full_ = false;
 };
 

@@ -1,6 +1,7 @@
 """The second copies carry failures, and ranges move between peers, while lookups continue."""
 
 import contextlib
+import resource
 
 import psycopg
 import pytest
@@ -180,6 +181,18 @@ def test_drain_survives_a_takeover_and_leaves_two_copies(start_pool):
     pool.wait_for_lookups(workload)
     workload.stop()
     assert count_block_reads() <= MAX_BLOCK_READ_COUNT
+
+
+@pytest.mark.uninstrumented("waits for two pauses of the fill")
+def test_drain_ends_although_a_next_owner_cannot_write(start_pool):
+    pool, workload = start_pool(LONG_LEASE)
+    for replica in pool.replicas[1:]:
+        # The write of a block fails, as on a full file system. The short log stays writable.
+        resource.prlimit(replica.process.pid, resource.RLIMIT_FSIZE, (16384, 16384))
+    pool.start_lookups(workload, pool.replicas[1:])
+    pool.execute_on_primary(f"SET statement_timeout = '120s'; {DRAIN}")
+    pool.wait_for_lookups(workload)
+    workload.stop()
 
 
 def test_rolling_restart_moves_nothing(start_pool):
