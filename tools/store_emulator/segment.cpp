@@ -21,8 +21,10 @@ constexpr std::uint64_t kSectorSize = 512;
 constexpr std::uint32_t kMaxKeySize = 2047;
 /// Differs from 0 in several bits, so that a flipped bit neither deletes nor restores a record.
 constexpr char kDeletionMarker = 0x7E;
+/// Has several bits set, so that a complete record never ends with a zero-filled sector.
+constexpr std::string_view kTrailer = "~";
 
-/// Precedes the key, the MD5 digest of the value, and the value.
+/// Precedes the key, the MD5 digest of the value, the value, and `kTrailer`.
 struct RecordHeader {
   /// 0 or `kDeletionMarker`; release 1 wrote 1. Not covered by `checksum`.
   std::uint64_t is_deleted = 0;
@@ -30,7 +32,10 @@ struct RecordHeader {
   std::uint64_t checksum = 0;
   std::uint32_t key_size = 0;
   /// 0 in the records of release 1, which have no digest.
-  std::uint32_t digest_size = 0;
+  std::uint16_t digest_size = 0;
+  /// Verifies `key_size` if the key is incomplete. 0 in the records of release 1, which have no
+  /// trailer.
+  std::uint16_t inverted_key_size = 0;
   std::uint64_t value_size = 0;
   std::uint64_t value_checksum = 0;
   std::int64_t modified_unix_seconds = 0;
@@ -48,6 +53,14 @@ std::uint64_t compute_header_checksum(const RecordHeader& header, std::string_vi
 bool has_valid_deletion_field(const RecordHeader& header) {
   return header.is_deleted == 0 || header.is_deleted == std::uint64_t{kDeletionMarker} ||
          (header.is_deleted == 1 && header.digest_size == 0);
+}
+
+std::uint16_t invert_key_size(std::size_t key_size) {
+  return static_cast<std::uint16_t>(~key_size);
+}
+
+std::uint64_t get_trailer_size(const RecordHeader& header) {
+  return header.inverted_key_size == 0 ? 0 : kTrailer.size();
 }
 
 template <typename T>
@@ -69,7 +82,7 @@ Md5Digest compute_md5_digest(std::string_view value) {
   return digest;
 }
 
-std::uint64_t Record::get_total_size() const { return header_size + metadata.size; }
+std::uint64_t Record::get_total_size() const { return header_size + metadata.size + trailer_size; }
 
 Segment::Segment(std::filesystem::path path)
     : path_(std::move(path)),
@@ -92,7 +105,8 @@ std::vector<std::pair<std::string, Record>> Segment::scan_records(bool may_be_to
     std::memcpy(&header, read_bytes(offset, sizeof(header)).data(), sizeof(header));
     Record record{offset,
                   sizeof(header) + header.key_size + header.digest_size,
-                  {header.value_size, header.value_checksum, header.modified_unix_seconds}};
+                  {header.value_size, header.value_checksum, header.modified_unix_seconds},
+                  get_trailer_size(header)};
     if (record.header_size > size_ - offset) break;
     const std::string key_and_digest =
         read_bytes(offset + sizeof(header), record.header_size - sizeof(header));
@@ -133,8 +147,11 @@ bool Segment::is_torn_record(std::uint64_t offset, bool is_header_valid) const {
   const std::uint64_t header_end = offset + sizeof(header) + header.key_size + header.digest_size;
   const std::uint64_t written_end =
       std::min(size_, (offset + nonzero_size + kSectorSize - 1) / kSectorSize * kSectorSize);
-  if (is_header_valid) return header_end + header.value_size > written_end;
-  // The sizes are unverified. One write appends a header, so it can only end early at a sector.
+  if (is_header_valid)
+    return header_end + header.value_size + get_trailer_size(header) > written_end;
+  if (header.inverted_key_size != 0 && header.inverted_key_size != invert_key_size(header.key_size))
+    return false;
+  // One write appends a header, so it can only end early at a sector.
   return header_end > written_end && written_end % kSectorSize == 0 &&
          header.key_size <= kMaxKeySize && header.digest_size <= sizeof(Md5Digest);
 }
@@ -143,15 +160,17 @@ Record Segment::append_record(std::string_view key, std::string_view value,
                               ObjectMetadata metadata) {
   RecordHeader header{.key_size = static_cast<std::uint32_t>(key.size()),
                       .digest_size = sizeof(Md5Digest),
+                      .inverted_key_size = invert_key_size(key.size()),
                       .value_size = metadata.size,
                       .value_checksum = metadata.checksum,
                       .modified_unix_seconds = metadata.modified_unix_seconds};
   const std::string key_and_digest =
       std::string(key).append(metadata.md5.data(), metadata.md5.size());
   header.checksum = compute_header_checksum(header, key_and_digest);
-  const Record record{size_, sizeof(header) + key_and_digest.size(), metadata};
+  const Record record{size_, sizeof(header) + key_and_digest.size(), metadata, kTrailer.size()};
   write_bytes(size_, encode_header(header, key_and_digest));
   write_bytes(size_ + record.header_size, value);
+  write_bytes(size_ + record.header_size + value.size(), kTrailer);
   size_ += record.get_total_size();
   live_size_ += record.get_total_size();
   return record;

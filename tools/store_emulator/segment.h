@@ -26,6 +26,8 @@ struct Record {
   /// The bytes that precede the value, the key included.
   std::uint64_t header_size = 0;
   ObjectMetadata metadata;
+  /// The bytes that follow the value.
+  std::uint64_t trailer_size = 0;
 
   std::uint64_t get_total_size() const;
 };

@@ -99,8 +99,14 @@ TEST_F(SegmentStoreTest, keeps_contents_or_refuses_to_open_after_any_bit_flip) {
   write_key("deleted", "1");
   write_key("deleted", std::nullopt);
   write_key("middle", "2");
+  const std::uintmax_t previous_size = std::filesystem::file_size(path);
   write_key("last", "3");
+  // Like a torn append, the file ends at a sector boundary, with a zero-filled sector.
+  const std::uintmax_t overhead_size = std::filesystem::file_size(path) - previous_size - 1;
+  const std::string zeros(1024 - std::filesystem::file_size(path) - overhead_size, '\0');
+  write_key("zero", zeros);
   const std::uintmax_t size = std::filesystem::file_size(path);
+  ASSERT_EQ(size, 1024U);
   const auto flip_bits = [&](std::streamoff offset, int mask) {
     std::fstream file(path);
     const int byte = file.seekg(offset).get();
@@ -113,7 +119,7 @@ TEST_F(SegmentStoreTest, keeps_contents_or_refuses_to_open_after_any_bit_flip) {
       flip_bits(offset, mask);
       try {
         reopen_store();
-        ASSERT_EQ(read_contents(), (Contents{{"middle", "2"}, {"last", "3"}}));
+        ASSERT_EQ(read_contents(), (Contents{{"middle", "2"}, {"last", "3"}, {"zero", zeros}}));
       } catch (const std::system_error& error) {
         ASSERT_EQ(error.code(), std::errc::bad_message);
       }
