@@ -98,7 +98,15 @@ Result<LocalCluster> start_processes(const CLI::App& up, const ClusterArguments&
 Status start_cluster(const CLI::App& up, const ClusterArguments& arguments) {
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
-  for (const int signal_number : kStopSignals) sigaddset(&stop_signals, signal_number);
+  for (const int signal_number : kStopSignals) {
+    // A blocked signal becomes pending even if it is ignored. That lets SIGINT stop a shell's
+    // background job, but must not override nohup.
+    struct sigaction action{};
+    sigaction(signal_number, nullptr, &action);
+    if (action.sa_handler == SIG_IGN && (arguments.is_detached || signal_number == SIGHUP))
+      continue;
+    sigaddset(&stop_signals, signal_number);
+  }
   const auto start = [&] {
     sigprocmask(SIG_BLOCK, &stop_signals, nullptr);
     return start_processes(up, arguments);

@@ -92,7 +92,8 @@ def test_write_dsn_passes_frozen_candidate(start_cluster):
 @pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGTERM])
 def test_signal_ends_up_while_store_is_unreachable(tmp_path, signal_number):
     cluster, host = Cluster(tmp_path / "cluster"), choose_loopback_host()
-    command = [BIN_DIRECTORY / "fenceline", "cluster", "up", "--dir", cluster.directory]
+    command = ["env", "--default-signal=HUP", BIN_DIRECTORY / "fenceline"]
+    command += ["cluster", "up", "--dir", cluster.directory]
     process = subprocess.Popen(
         [*command, "--host", host, f"--store-endpoint=http://{host}:9"], env=ENVIRONMENT
     )
@@ -104,6 +105,31 @@ def test_signal_ends_up_while_store_is_unreachable(tmp_path, signal_number):
     finally:
         process.kill()
         cluster.stop()
+
+
+def test_up_ignores_sighup_under_nohup(tmp_path, external_store):
+    cluster = Cluster(tmp_path / "cluster", replicas=0)
+    cluster.store_arguments = ["--store-endpoint", external_store.endpoint]
+    with cluster:
+        cluster.stop()
+        rule = external_store.admin.add_fault("hold_before", method="GET", key="*/identity")
+        command = [
+            "nohup",
+            BIN_DIRECTORY / "fenceline",
+            "cluster",
+            "up",
+            "--dir",
+            cluster.directory,
+        ]
+        process = subprocess.Popen([*command, *cluster.up_arguments], env=ENVIRONMENT, cwd=tmp_path)
+        try:
+            wait_until(lambda: cluster.get_status()["nodes"][0]["pid"])
+            process.send_signal(signal.SIGHUP)
+            external_store.admin.remove_fault(rule)
+            assert process.wait(120) == 0
+            cluster.process_names.update(cluster.read_process_names())
+        finally:
+            process.kill()
 
 
 def is_waiting_for_lock(directory):
