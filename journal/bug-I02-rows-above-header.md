@@ -3,6 +3,7 @@
 - State: fixed
 - Test: `tests/cluster/transfer/test_import_row_structure.py::test_refuses_rows_above_the_header`
 - Change: Import refuses a file with rows or another header above its header, also if those rows have empty fields.
+- Upgrade: Remove a title that is also a valid row, such as `Acme Ltd,,Page 1`, or pipe the file through `tail -n +2` into `fenceline import -`.
 
 **Found by** a model-run test of import, export and the tools.
 

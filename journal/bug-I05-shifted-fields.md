@@ -3,6 +3,7 @@
 - State: fixed
 - Test: `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_row_with_shifted_fields`
 - Change: Import refuses a row with an unquoted delimiter in a value, also if its last field is empty.
+- Upgrade: If import refuses a file whose rows end with a delimiter, add one to the header too.
 
 **Found by** a model-run test of import, export and the tools.
 

@@ -8,8 +8,6 @@
 #include <ranges>
 
 namespace fenceline::transfer {
-namespace {
-
 std::u16string normalize_name(std::string_view name) {
   std::u16string normalized(icu::UnicodeString::fromUTF8(name).foldCase());
   std::erase_if(normalized, [](char16_t unit) {
@@ -17,8 +15,6 @@ std::u16string normalize_name(std::string_view name) {
   });
   return normalized;
 }
-
-}  // namespace
 
 const TableColumn* find_column(std::span<const TableColumn> table, std::string_view name) {
   const auto exact = std::ranges::find(table, name, &TableColumn::name);
@@ -39,8 +35,10 @@ const TableColumn* ColumnMapping::find_field_column(std::size_t field_index) con
 bool is_ignored_column(const ImportOptions& options, std::string_view name,
                        std::span<const std::string> file_names) {
   return std::ranges::any_of(options.ignored_columns, [&](const std::string& ignored) {
-    return ignored == name || (!ignored.empty() && !std::ranges::contains(file_names, ignored) &&
-                               normalize_name(ignored) == normalize_name(name));
+    if (ignored == name) return true;
+    if (ignored.empty() || (ignored.starts_with('_') && !name.starts_with('_'))) return false;
+    return !std::ranges::contains(file_names, ignored) &&
+           normalize_name(ignored) == normalize_name(name);
   });
 }
 

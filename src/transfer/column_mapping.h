@@ -17,12 +17,16 @@ struct ColumnMapping {
   const TableColumn* find_field_column(std::size_t field_index) const;
 };
 
+/// Folds the letter case of `name`, and removes its spaces, hyphens and underscores.
+std::u16string normalize_name(std::string_view name);
+
 /// Returns the column called `name`; otherwise the only one whose name differs from it just in
 /// letter case, spaces, hyphens and underscores; otherwise null.
 const TableColumn* find_column(std::span<const TableColumn> table, std::string_view name);
 
 /// Whether `options` ignores the column `name` of a file. Names match as in `find_column`, so one
-/// that is among `file_names` matches no other spelling.
+/// that is among `file_names` matches no other spelling. A leading underscore marks a writer's own
+/// column, so ignoring `_id` never ignores `id`.
 bool is_ignored_column(const ImportOptions& options, std::string_view name,
                        std::span<const std::string> file_names = {});
 

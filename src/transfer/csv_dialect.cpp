@@ -151,15 +151,19 @@ Result<CsvDialect> detect_line_ends(const std::filesystem::path& path, const Csv
   return CsvDialect{syntax};
 }
 
-/// Whether import may take `record` for a total or for several rows.
-bool has_ambiguous_structure(std::string_view record) {
-  // One line that starts with an integer needs no parsing.
+/// Whether import may take `record` for a header, a total or several rows.
+bool has_ambiguous_structure(const HeaderMatcher& header_matcher, std::string_view record) {
+  // One line that starts with an integer needs no parsing, unless that names a column.
   const bool is_one_line = record.find('\n') + 1 == record.size() && !record.contains('\r');
   const std::size_t digit_count = record.find_first_not_of("0123456789");
-  if (digit_count > 0 && record[digit_count] == ',' && is_one_line) return false;
+  if (digit_count > 0 && record[digit_count] == ',' && is_one_line &&
+      !header_matcher.has_name(record.substr(0, digit_count)))
+    return false;
+  static const ImportOptions kDefaultOptions;
   thread_local std::vector<CsvField> fields;
   return parse_csv_record(record, {}, fields) &&
-         (may_be_total(fields) || has_lines_of_width(record, ',', fields.size()));
+         (header_matcher.is_header(fields) || may_be_total(fields, 0, kDefaultOptions) ||
+          has_lines_of_width(record, ',', fields.size()));
 }
 
 }  // namespace
@@ -184,9 +188,17 @@ Result<CsvDialect> detect_csv_dialect(const std::filesystem::path& path, const C
   return dialect;
 }
 
-bool requires_export_mark(std::string_view header_record, std::string_view record) {
-  if (record == header_record || record.size() >= CsvSyntax().max_record_size ||
-      has_ambiguous_structure(record))
+HeaderMatcher make_header_matcher(std::string_view header_record) {
+  std::vector<CsvField> fields;
+  parse_csv_record(header_record, {}, fields);
+  std::vector<std::string> names(fields.size());
+  std::ranges::transform(fields, names.begin(), &CsvField::text);
+  return {names, {}};
+}
+
+bool requires_export_mark(const HeaderMatcher& header_matcher, std::string_view record) {
+  if (record.size() >= CsvSyntax().max_record_size ||
+      has_ambiguous_structure(header_matcher, record))
     return true;
   return record.find_first_not_of(",\" \t\n\v\f\r") == std::string_view::npos ||
          record.contains("NULL") ||

@@ -22,9 +22,12 @@ struct CsvDialect {
 Result<CsvDialect> detect_csv_dialect(const std::filesystem::path& path, const CsvHeader& header,
                                       const ImportOptions& options);
 
-/// Whether a file with these records of COPY's CSV format needs the mark. So does a record above
+/// `header_record` is a record of COPY's CSV format.
+HeaderMatcher make_header_matcher(std::string_view header_record);
+
+/// Whether a file with this `record` of COPY's CSV format needs the mark. So does a record above
 /// the default size limit.
-bool requires_export_mark(std::string_view header_record, std::string_view record);
+bool requires_export_mark(const HeaderMatcher& header_matcher, std::string_view record);
 
 /// Returns `header_record`, a record of COPY's CSV format, with the mark.
 std::string add_export_mark(std::string header_record);

@@ -1,9 +1,11 @@
 #include "transfer/csv_header.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 #include "transfer/csv_titles.h"
 
@@ -107,6 +109,41 @@ Result<CsvHeader> make_implicit_header(const std::filesystem::path& path,
 
 }  // namespace
 
+HeaderMatcher::HeaderMatcher(std::span<const std::string> header_names,
+                             std::span<const TableColumn> table) {
+  for (const std::string& name : header_names) {
+    if (!name.empty()) normalized_names_.insert(normalize_name(name));
+  }
+  min_name_count_ = normalized_names_.size();
+  for (const TableColumn& column : table) normalized_names_.insert(normalize_name(column.name));
+  for (const char16_t unit : normalized_names_ | std::views::join) {
+    if (unit < name_characters_.size()) name_characters_.set(unit);
+  }
+}
+
+bool HeaderMatcher::has_name(std::string_view text) const {
+  const auto may_be_in_name = [&](unsigned char character) {
+    return !absl::ascii_isalnum(character) || name_characters_[absl::ascii_tolower(character)];
+  };
+  return std::ranges::all_of(text, may_be_in_name) &&
+         normalized_names_.contains(normalize_name(text));
+}
+
+bool HeaderMatcher::is_header(std::span<const CsvField> fields) const {
+  if (fields.size() < 2) return false;
+  std::set<std::u16string> names;
+  for (const CsvField& field : fields) {
+    std::string_view text = field.text;
+    // The parser keeps the quotes that follow a byte order mark.
+    if (absl::ConsumePrefix(&text, "\uFEFF") && absl::ConsumePrefix(&text, "\""))
+      absl::ConsumeSuffix(&text, "\"");
+    if (absl::StripAsciiWhitespace(text).empty()) continue;
+    if (!has_name(text)) return false;
+    names.insert(normalize_name(text));
+  }
+  return names.size() >= min_name_count_;
+}
+
 CsvSyntax make_csv_syntax(char delimiter, const ImportOptions& options) {
   return {delimiter, options.has_quoting.value_or(true),
           options.escape_style == EscapeStyle::kBackslash};
@@ -114,6 +151,11 @@ CsvSyntax make_csv_syntax(char delimiter, const ImportOptions& options) {
 
 bool is_blank(const CsvField& field) {
   return std::ranges::all_of(field.text, absl::ascii_isspace);
+}
+
+bool is_missing_value(std::string_view text, const ImportOptions& options) {
+  text = absl::StripAsciiWhitespace(text);
+  return text.empty() || text == options.null_text;
 }
 
 Result<CsvHeader> find_csv_header(const std::filesystem::path& path,

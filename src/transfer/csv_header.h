@@ -1,6 +1,8 @@
 #pragma once
 
+#include <bitset>
 #include <filesystem>
+#include <set>
 
 #include "transfer/column_mapping.h"
 #include "transfer/csv_reader.h"
@@ -21,6 +23,23 @@ struct CsvHeader {
   bool has_exact_names = false;
 };
 
+/// Recognizes the header of a further part of a concatenated file.
+class HeaderMatcher {
+ public:
+  HeaderMatcher(std::span<const std::string> header_names, std::span<const TableColumn> table);
+
+  /// Whether `fields` are several, and hold as many names as `header_names`, from those or from
+  /// `table`, in any order and spelling.
+  bool is_header(std::span<const CsvField> fields) const;
+  bool has_name(std::string_view text) const;
+
+ private:
+  std::set<std::u16string> normalized_names_;
+  /// The ASCII characters of `normalized_names_`, which exclude most values without normalization.
+  std::bitset<128> name_characters_;
+  std::size_t min_name_count_ = 0;
+};
+
 /// The syntax that `options` states, before anything is detected in the file.
 CsvSyntax make_csv_syntax(char delimiter, const ImportOptions& options);
 
@@ -32,5 +51,8 @@ Result<CsvHeader> find_csv_header(const std::filesystem::path& path,
 
 /// Whether `field` has nothing but whitespace.
 bool is_blank(const CsvField& field);
+
+/// Whether `text` is empty or `options.null_text`, apart from surrounding whitespace.
+bool is_missing_value(std::string_view text, const ImportOptions& options);
 
 }  // namespace fenceline::transfer

@@ -1,6 +1,5 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <array>
@@ -48,12 +47,8 @@ struct Notation {
   }
 };
 
-/// A concatenated file can have a byte order mark before each header.
-bool is_header_field(const CsvField& field, std::string_view name) {
-  return absl::StripPrefix(field.text, field.is_quoted ? "" : "\uFEFF") == name;
-}
-
-bool has_escaped_null(CsvReader& reader, const CsvHeader&, const ColumnMapping&) {
+bool has_escaped_null(CsvReader& reader, const CsvHeader&, const ColumnMapping&,
+                      const ImportOptions&) {
   for (CsvRecord record; reader.read_record(record).value_or(false);) {
     if (std::ranges::any_of(record.fields, &CsvField::is_escaped_null)) return true;
   }
@@ -64,13 +59,14 @@ bool has_escaped_null(CsvReader& reader, const CsvHeader&, const ColumnMapping&)
 class RecordConverter {
  public:
   RecordConverter(std::filesystem::path path, const ImportOptions& options, CsvHeader header,
-                  CsvDialect dialect, ColumnMapping mapping, std::size_t table_column_count)
+                  CsvDialect dialect, ColumnMapping mapping, std::span<const TableColumn> table)
       : path_(std::move(path)),
         options_(options),
         header_(std::move(header)),
         dialect_(dialect),
         mapping_(std::move(mapping)),
-        has_all_columns_(mapping_.columns.size() == table_column_count) {}
+        has_all_columns_(mapping_.columns.size() == table.size()),
+        header_matcher_(header_.names, table) {}
 
   std::span<const TableColumn> get_columns() const { return mapping_.columns; }
 
@@ -117,12 +113,14 @@ class RecordConverter {
   /// converter first needs it. It may stop at a malformed record, which `convert_records` reports.
   template <typename T>
   std::shared_future<Result<T>> defer_scan(T (*scan)(CsvReader&, const CsvHeader&,
-                                                     const ColumnMapping&)) const {
+                                                     const ColumnMapping&,
+                                                     const ImportOptions&)) const {
     return std::async(std::launch::deferred,
-                      [scan, path = path_, encoding = options_.encoding, syntax = dialect_.syntax,
+                      [scan, path = path_, options = options_, syntax = dialect_.syntax,
                        header = header_, mapping = mapping_]() -> Result<T> {
-                        ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, encoding, syntax));
-                        return scan(reader, header, mapping);
+                        ASSIGN_OR_RETURN(CsvReader reader,
+                                         CsvReader::open(path, options.encoding, syntax));
+                        return scan(reader, header, mapping, options);
                       });
   }
 
@@ -131,23 +129,27 @@ class RecordConverter {
     const std::size_t field_count = record_.fields.size();
     if (!options_.has_quoting && !dialect_.is_marked_export && dialect_.syntax.has_quoting &&
         record_text.contains('"') &&
-        may_be_merged_rows(record_text, header_, mapping_, field_count)) {
+        may_be_merged_rows(record_text, header_, mapping_, options_, field_count)) {
       return make_error(ErrorCode::kBadCopyFileFormat,
                         "line {}: a quote may be text, or enclose the next lines, which resemble "
                         "rows; pass --quote none or --quote double",
                         record_.line);
     }
-    if (field_count <= header_.names.size()) return {};
+    const std::size_t named_field_count = count_named_fields(header_);
+    if (field_count <= named_field_count) return {};
     ASSIGN_OR_RETURN(const bool has_trailing_delimiters, has_trailing_delimiters_.get());
-    if (has_trailing_delimiters) return {};
+    if (has_trailing_delimiters || (field_count <= header_.names.size() &&
+                                    !may_have_split_value(record_, header_, mapping_, options_)))
+      return {};
     return make_error(ErrorCode::kBadCopyFileFormat,
                       "line {}: the row has {} fields, expected {}; quote a field that contains "
                       "{:?}, or remove the trailing delimiter",
-                      record_.line, field_count, header_.names.size(), header_.delimiter);
+                      record_.line, field_count, named_field_count, header_.delimiter);
   }
 
   Status check_total() const {
-    if (options_.keeps_totals || dialect_.is_marked_export || !may_be_total(record_.fields))
+    if (options_.keeps_totals || dialect_.is_marked_export ||
+        !may_be_total(record_.fields, mapping_.field_indexes.front(), options_))
       return {};
     ASSIGN_OR_RETURN(const std::uint64_t total_line, total_line_.get());
     if (record_.line != total_line) return {};
@@ -233,8 +235,7 @@ class RecordConverter {
     if (std::ranges::all_of(fields, is_blank) &&
         std::ranges::none_of(fields, &CsvField::is_escaped_null))
       return check_blank_record();
-    if (fields.size() > 1 && !dialect_.is_marked_export && options_.has_header &&
-        std::ranges::equal(fields, header_.names, is_header_field)) {
+    if (!dialect_.is_marked_export && options_.has_header && header_matcher_.is_header(fields)) {
       return make_error(
           ErrorCode::kBadCopyFileFormat,
           "line {}: repeats the header; remove it, or import each part as its own file",
@@ -372,6 +373,7 @@ class RecordConverter {
   CsvDialect dialect_;
   ColumnMapping mapping_;
   bool has_all_columns_;
+  HeaderMatcher header_matcher_;
   std::uint64_t row_count_ = 0;
   CsvRecord record_;
   std::shared_future<Result<bool>> has_escaped_null_ = defer_scan(has_escaped_null);
@@ -460,7 +462,7 @@ Result<std::unique_ptr<RowSource>> open_csv_source(const std::filesystem::path& 
   ASSIGN_OR_RETURN(const CsvDialect dialect, detect_csv_dialect(path, header, options));
   ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, dialect.syntax));
   return std::make_unique<CsvSource>(
-      RecordConverter(path, options, std::move(header), dialect, *std::move(mapping), table.size()),
+      RecordConverter(path, options, std::move(header), dialect, *std::move(mapping), table),
       std::move(reader));
 }
 

@@ -14,7 +14,7 @@ constexpr std::size_t kSampleRowCount = 1000;
 constexpr std::size_t kMaxSingleTextCount = 5;
 
 enum class FieldKind : std::uint8_t {
-  /// Words in a column whose type has none, or a caption such as `Account:`.
+  /// Words in a column whose type has none, such as `Total` or `Q1:`.
   kLabel,
   /// A valid value of a column that is not text.
   kTypedValue,
@@ -25,12 +25,14 @@ enum class LineKind : std::uint8_t {
   kTitle,
   /// As wide as the header, with one text. Spreadsheets pad a title like that.
   kSingleText,
+  /// May be a row or a key and its value, such as `Account:,12345,` or `Account,12345`.
+  kCaption,
   kRow,
 };
 
 FieldKind classify_field(std::string_view text, const TableColumn* column) {
-  if (text.ends_with(':')) return FieldKind::kLabel;
   if (column == nullptr || is_string_type(column->type.id)) return FieldKind::kOther;
+  if (text.ends_with(':')) return FieldKind::kLabel;
   if (is_valid_in_any_notation(column->type, text)) return FieldKind::kTypedValue;
   return is_prose_for_type(column->type, text) ? FieldKind::kLabel : FieldKind::kOther;
 }
@@ -52,16 +54,19 @@ LineKind classify_line(const CsvRecord& record, const CsvHeader& header,
   if (kinds.empty() || kinds.front() == FieldKind::kLabel) return LineKind::kTitle;
   const bool has_typed_value = std::ranges::contains(kinds, FieldKind::kTypedValue);
   const bool has_label = std::ranges::contains(kinds, FieldKind::kLabel);
+  const bool has_colon = std::ranges::find_if_not(record.fields, is_blank)->text.ends_with(':');
   if (record.fields.size() < columns.size()) {
     // A space follows a comma of a sentence, as in `January 31, 2026`.
     const bool is_sentence = !header.has_padding && record.fields.back().text.starts_with(' ');
-    return has_typed_value && !has_label && !is_sentence && record.fields.size() > 1
-               ? LineKind::kRow
-               : LineKind::kTitle;
+    if (!has_typed_value || has_label || has_colon || is_sentence || record.fields.size() == 1)
+      return LineKind::kTitle;
+    return record.fields.size() == 2 && kinds.front() == FieldKind::kOther ? LineKind::kCaption
+                                                                           : LineKind::kRow;
   }
-  if (has_typed_value) return LineKind::kRow;
+  if (has_typed_value && !has_colon) return LineKind::kRow;
   if (has_label) return LineKind::kTitle;
-  return kinds.size() == 1 ? LineKind::kSingleText : LineKind::kRow;
+  if (kinds.size() == 1) return LineKind::kSingleText;
+  return has_colon ? LineKind::kCaption : LineKind::kRow;
 }
 
 /// Whether `reader` has rows, and each of the first ones has several values.
@@ -97,10 +102,15 @@ Status check_titles(const std::filesystem::path& path, const CsvHeader& header,
   std::vector<std::uint64_t> single_text_lines;
   // The column that the previous line names, if that line may be the header of a one-column part.
   const TableColumn* named_column = nullptr;
+  // The first caption that no empty line follows, or 0.
+  std::uint64_t caption_line = 0;
   for (CsvRecord record;;) {
     ASSIGN_OR_RETURN(const bool has_record, reader.read_record(record));
     if (!has_record || record.line >= header.line) break;
-    if (count_values(record) == 0) continue;
+    if (count_values(record) == 0) {
+      caption_line = 0;
+      continue;
+    }
     const std::string& first_text = record.fields.front().text;
     const LineKind kind = classify_line(record, header, columns, options);
     if (kind == LineKind::kRow || (named_column != nullptr &&
@@ -108,8 +118,14 @@ Status check_titles(const std::filesystem::path& path, const CsvHeader& header,
       return make_row_error(record.line);
     }
     if (kind == LineKind::kSingleText) single_text_lines.push_back(record.line);
+    if (kind == LineKind::kCaption && caption_line == 0) caption_line = record.line;
     named_column = record.fields.size() == 1 ? find_column(table, first_text) : nullptr;
+    // Any title is a valid text, so only the spelling distinguishes `Invoice` from a header.
+    if (named_column != nullptr && is_string_type(named_column->type.id) &&
+        first_text != named_column->name && !std::ranges::contains(header.names, first_text))
+      named_column = nullptr;
   }
+  if (caption_line != 0) return make_row_error(caption_line);
   if (single_text_lines.empty() || (single_text_lines.size() <= kMaxSingleTextCount &&
                                     has_only_rows_with_several_values(reader))) {
     return {};

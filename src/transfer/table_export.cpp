@@ -72,12 +72,14 @@ Result<std::uint64_t> write_spreadsheet(SqlClient& client, const std::string& ta
 Result<std::uint64_t> write_csv(SqlClient& client, const std::string& table,
                                 const OutputStream& output, const std::string& path) {
   std::string header;
+  std::optional<HeaderMatcher> header_matcher;
   bool requires_mark = false;
   const auto write_record = [&](std::string_view record) {
-    if (header.empty()) {
+    if (!header_matcher) {
       header = record;
+      header_matcher = make_header_matcher(record);
     } else {
-      requires_mark = requires_mark || requires_export_mark(header, record);
+      requires_mark = requires_mark || requires_export_mark(*header_matcher, record);
     }
     return from_arrow(output->Write(record));
   };

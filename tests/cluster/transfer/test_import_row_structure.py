@@ -8,6 +8,8 @@ COLUMNS = "id integer, memo text, amount numeric(12,2), discount numeric(12,2)"
 HEADER = "id,memo,amount,discount\n"
 ROWS = "1,rent,5.00,\n2,power,6.00,1.00\n"
 TEXT_COLUMNS = "name text, city text, note text"
+INVOICE_COLUMNS = "invoice text, amount integer, memo text"
+INVOICES = "invoice,amount,memo\nx,1,a\n"
 
 
 @pytest.fixture(params=[bytes, gzip.compress], ids=["plain", "gzip"])
@@ -53,6 +55,18 @@ def test_skips_titles(import_text, title):
     assert [row[0] for row in import_text(f"{title}\n,,,\n{HEADER}{ROWS}")] == [1, 2]
 
 
+@pytest.mark.parametrize(
+    "title", ["Account,12345\n", "Account:,12345", "Account:,12345,\n,,", "Invoice\nAcme Ltd"]
+)
+def test_skips_titles_above_a_text_column(import_text, title):
+    assert import_text(f"{title}\n{INVOICES}", columns=INVOICE_COLUMNS) == [("x", 1, "a")]
+
+
+@pytest.mark.parametrize("lines", ["Fwd:,4,\nRe:,5,", "y,5", "y,5,\n", "y,,b", "invoice\ny"])
+def test_refuses_rows_that_resemble_titles(import_text, lines):
+    assert "precedes the header" in import_text(f"{lines}\n{INVOICES}", columns=INVOICE_COLUMNS)
+
+
 def test_a_padded_text_is_a_title_unless_a_row_has_that_shape(import_text):
     content = "Customers,,\nname,city,note\nAda,London,\n"
     assert import_text(content, columns=TEXT_COLUMNS) == [("Ada", "London", None)]
@@ -62,6 +76,29 @@ def test_a_padded_text_is_a_title_unless_a_row_has_that_shape(import_text):
 def test_refuses_a_repeated_header(import_text):
     content = "name,city,note\nAda,London,\n" * 2
     assert "line 3: repeats the header" in import_text(content, columns=TEXT_COLUMNS)
+
+
+@pytest.mark.parametrize(
+    "header", ['\ufeff"name","city"', "name,city ", "Name,City", "city,name", "name,note"]
+)
+def test_refuses_a_second_header_in_any_order_and_spelling(import_text, header):
+    content = f"name,city\nname,name\n{header}\nBob,Rome\n"
+    assert "line 3: repeats the header" in import_text(content, columns=TEXT_COLUMNS)
+
+
+@pytest.mark.parametrize(
+    ("content", "columns"),
+    [
+        ('memo|paid\n"big|None\n27"|None\n', "memo text, paid date"),
+        ('memo\n"big\n27"\n', "memo text"),
+        ('name,city,note\nAda,",a\nBob,",b\n', TEXT_COLUMNS),
+        ('name,city,note\nAda,"big,a\nBob,27",b\n', TEXT_COLUMNS),
+    ],
+)
+def test_does_not_merge_rows_without_typed_values(import_text, content, columns):
+    assert "line 2: a quote may be text" in import_text(content, "--null=None", columns=columns)
+    assert len(import_text(content, "--null=None", "--quote=none", columns=columns)) == 2
+    assert len(import_text(content, "--null=None", "--quote=double", columns=columns)) == 1
 
 
 @pytest.mark.parametrize("delimiter", "\t,|")
@@ -91,6 +128,9 @@ def test_loads_a_value_with_line_ends_and_delimiters(import_text):
         (ROWS + "3,tax,1,234.50,\n", ["--no-header"], COLUMNS),
         (ROWS + "3,tax,1,234.50,\\N\n", ["--no-header", "--escape=backslash"], COLUMNS),
         ("name,city,note\nSmith, John,York,\nDoe, Jane,Bath,\n", [], TEXT_COLUMNS),
+        ("name,city,note\nSmith, John,York,\n", ["--ignore-column=name"], TEXT_COLUMNS),
+        ("fee,city,note\n1,234.50,York,\n", ["--ignore-column=fee"], TEXT_COLUMNS),
+        (HEADER.replace("\n", ",\n") + ROWS + "3,tax,1,234.50,\n", [], COLUMNS),
     ],
 )
 def test_refuses_a_row_with_shifted_fields(import_text, content, options, columns):
@@ -100,6 +140,36 @@ def test_refuses_a_row_with_shifted_fields(import_text, content, options, column
 def test_loads_rows_that_all_end_with_a_delimiter(import_text):
     rows = import_text(HEADER + ROWS.replace("\n", ",\n"))
     assert rows == [(1, "rent", 5, None), (2, "power", 6, 1)]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id,status,memo\n1,200,a,\n2,404,b,\n",
+        "id, status, memo\n1, 200, a,\n2, 404, b,\n",
+        "memo, id, status\na, 1, 200,\nb, 2, 404,\n",
+        "memo,id,status,\na,1,200,\nb,2,404,\n",
+        "id,memo,status,\n1,a,200,\n2,b,404\n",
+    ],
+)
+def test_loads_trailing_delimiters_that_shift_no_field(import_text, content):
+    rows = import_text(content, columns="id integer, status integer, memo text")
+    assert rows == [(1, 200, "a"), (2, 404, "b")]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        ",memo,amount\n0,a,1.5\n1,b,2.5\n2,Total,4.0\n",
+        "memo\tamount\na\t1.5\nb\t2.5\nNA\t4.0\n",
+        "id,memo,amount\n1,a,1.5\n2,b,2.5\nNA,Total,4.0\n",
+        "memo,amount\na,0.1\nb,0.2\nc,-0.3\nTotal,0.00\n",
+    ],
+)
+def test_refuses_a_total_with_a_row_number_null_text_or_zero_sum(import_text, content):
+    line_count = content.count("\n")
+    assert f"line {line_count}: may be a total" in import_text(content, "--null=NA")
+    assert len(import_text(content, "--null=NA", "--keep-totals")) == line_count - 1
 
 
 @pytest.mark.parametrize("total", [",Total,11.00,", ",Grand total:,11.01,", ",,11,1", ",Razem,11,"])

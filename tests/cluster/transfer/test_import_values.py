@@ -97,3 +97,11 @@ def test_ignores_a_column_in_any_spelling(run_import, tmp_path):
     assert run_import(columns, "Sales Region=us", *options) == [(1, None, None)]
     (tmp_path / "input.csv").write_text("id,ID\n1,2\n")
     assert run_import("id integer", "input.csv", "--ignore-column=ID") == [(1,)]
+
+
+def test_ignoring_a_name_with_a_leading_underscore_keeps_the_plain_name(run_import, tmp_path):
+    (tmp_path / "region=us").mkdir()
+    (tmp_path / "region=us/a.csv").write_text("_id,id,_region\nx,1,y\n")
+    (tmp_path / "region=us/b.csv").write_text("id\n2\n")
+    options = ["--ignore-column=_id", "--ignore-column=_region"]
+    assert run_import("id integer, region text", "region=us", *options) == [(1, "us"), (2, "us")]
