@@ -16,11 +16,14 @@ struct LookupUsage {
   static constexpr std::size_t kMaxReadSize = 64 << 20;
   static constexpr std::size_t kMaxRowCount = 32'768;
 
-  /// Whether the execution is too large, and needs the general path.
-  bool exceeds_limits() const {
-    return partition_count > kMaxPartitionCount || read_size > kMaxReadSize ||
-           row_count > kMaxRowCount ||
-           row_group_count > partition_count + key_range_count + kMaxExtraRowGroupCount;
+  /// Whether the execution is too large, and needs the general path. Once true, it stays true: a
+  /// scan has then stopped early, and concurrent scans may still raise the row group limit.
+  bool exceeds_limits() {
+    has_exceeded_limits |=
+        partition_count > kMaxPartitionCount || read_size > kMaxReadSize ||
+        row_count > kMaxRowCount ||
+        row_group_count > partition_count + key_range_count + kMaxExtraRowGroupCount;
+    return has_exceeded_limits;
   }
   /// Errors: kOutOfMemory.
   [[nodiscard]] Status reserve_memory(std::size_t size) {
@@ -34,6 +37,7 @@ struct LookupUsage {
   std::size_t read_size = 0;
   std::size_t row_count = 0;
   std::size_t memory_size = 0;
+  bool has_exceeded_limits = false;
   MemoryReservation memory{"a lookup's rows"};
 };
 

@@ -226,6 +226,9 @@ class PlanCompiler final : public ExpressionCompiler {
       decline_unless(is_constant(bound));
       *count = compile_expression(bound);
     }
+    // A set-returning call decides the number of rows, even if no output is needed.
+    for (const dialect::BoundOutput& output : query.outputs)
+      decline_unless(!output.expression->flags.has_unnest);
     if (!needs_outputs && !plan.limit) plan.limit = make_constant(1);
     scope_.steps = &plan.output_steps;
     plan.outputs.reserve(query.column_count);
@@ -504,9 +507,9 @@ class PlanCompiler final : public ExpressionCompiler {
     if (call->call == nullptr) return aggregate;
     aggregate.is_distinct = call->call->is_distinct;
     if (call->call->filter != nullptr) aggregate.filter = compile_expression(call->call->filter);
-    // PostgreSQL passes distinct values in their order.
+    // PostgreSQL passes distinct values in their order. Only the first argument is compared.
     decline_unless(function->second != kConcatenation || !aggregate.is_distinct ||
-                   !call->call->order_by.empty());
+                   (!call->call->order_by.empty() && is_constant(call->arguments[1])));
     return aggregate;
   }
 
