@@ -66,7 +66,8 @@ bool streams_first_input(const LogicalOperator& plan) {
 void push_filters_below_lateral_joins(LogicalOperator& plan) {
   LogicalOperator* join = plan.type == LOGICAL_FILTER ? plan.children[0].get() : nullptr;
   if (join != nullptr && join->type == LOGICAL_DELIM_JOIN &&
-      join->Cast<duckdb::LogicalJoin>().join_type == JoinType::INNER) {
+      std::ranges::contains(std::array{JoinType::INNER, JoinType::LEFT},
+                            join->Cast<duckdb::LogicalJoin>().join_type)) {
     std::unordered_set<duckdb::idx_t> outer_tables;
     duckdb::LogicalJoin::GetTableReferences(*join->children[0], outer_tables);
     auto filter = duckdb::make_uniq<duckdb::LogicalFilter>();

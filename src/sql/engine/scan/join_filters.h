@@ -14,7 +14,7 @@ namespace fenceline {
 bool streams_first_input(const duckdb::LogicalOperator& plan);
 
 /// Copies the conditions on the outer input of a lateral join below that join, which DuckDB does
-/// only for outer joins. The subquery then runs for fewer rows. `plan` is not yet optimized.
+/// not do. The subquery then runs for fewer rows. `plan` is not yet optimized.
 void push_filters_below_lateral_joins(duckdb::LogicalOperator& plan);
 
 /// Connects the joins of an optimized plan to the scans that they may prune.

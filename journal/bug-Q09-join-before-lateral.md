@@ -1,0 +1,16 @@
+# Q09: A join before LEFT JOIN LATERAL becomes a cross product
+
+- State: fixed
+- Test: `tests/cluster/test_sql_differential.py::test_statements_match_postgres[lateral_joins]`
+- Change: A join before `LEFT JOIN LATERAL` no longer becomes a cross product.
+
+**Found by** a model-run test of SQL.
+
+**Symptom.** A query for one invoice failed with 53200.
+
+**Cause.** DuckDB pulled the join condition above the lateral join, and pushes nothing below one.
+
+**Fix.** DuckDB patch 14 leaves the condition in place. Conditions of WHERE on the left input are copied below
+a left lateral join, as they were below an inner one.
+
+**Cost.** None.
