@@ -60,7 +60,7 @@ std::string rebind_indexes(std::string_view packed, const TableDefinition& sourc
 
 bool have_same_column_history(const TableDefinition& left, const TableDefinition& right) {
   const auto is_same = [](const ColumnDefinition& a, const ColumnDefinition& b) {
-    return a.id == b.id && a.initial_value == b.initial_value;
+    return a.id == b.id && are_identical(a.initial_value, b.initial_value);
   };
   return left.next_column_id == right.next_column_id &&
          std::ranges::equal(left.columns, right.columns, is_same);

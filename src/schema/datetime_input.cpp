@@ -33,18 +33,23 @@ struct DateTimeFields {
   bool is_before_common_era = false;
   std::optional<std::int64_t> utc_offset_seconds;
   std::optional<absl::TimeZone> time_zone;
+  /// Set if `time_zone` is written as an abbreviation, whose meaning can depend on the date.
+  std::string_view zone_abbreviation;
 };
 
 /// Reads `[date] [time] [AM|PM] [zone] [BC|AD]`.
 class DateTimeParser {
  public:
-  DateTimeParser(TypeId type, std::string_view text) : type_(type), text_(text) {}
+  DateTimeParser(TypeId type, std::string_view text, const FormatOptions& options)
+      : type_(type), text_(text), options_(options) {}
 
   Result<DateTimeFields> parse_fields() {
     rest_ = absl::StripAsciiWhitespace(text_);
     const bool starts_with_time = rest_.substr(0, 3).contains(':');
     has_date_ = type_ != TypeId::kTime || !starts_with_time;
     if (has_date_) RETURN_IF_ERROR(parse_date());
+    // As in 2026-01-31-10:30, what follows may be a time of day as well as an offset.
+    if (rest_.starts_with('-')) return make_syntax_error();
     if (!absl::ConsumePrefix(&rest_, "T") && !absl::ConsumePrefix(&rest_, "t"))
       skip_separators(" ,");
     if (starts_with_digit()) {
@@ -112,14 +117,17 @@ class DateTimeParser {
     }
     // Bring the fields into year, month, day order.
     if (date[0].digit_count <= 2) {
-      const bool is_day_first = date[1].digit_count == 0;
-      const bool is_order_ambiguous = !is_day_first && date[0].digit_count != 0 &&
-                                      date[0].value != date[1].value &&
+      const bool has_month_name = date[0].digit_count == 0 || date[1].digit_count == 0;
+      const bool is_day_first = has_month_name ? date[1].digit_count == 0
+                                               : options_.date_order == DateFieldOrder::kDayFirst;
+      const bool is_order_ambiguous = !has_month_name && date[0].value != date[1].value &&
                                       std::max(date[0].value, date[1].value) <= 12;
       if (date[2].digit_count <= 2 || is_order_ambiguous) {
         return make_error(ErrorCode::kInvalidDatetimeFormat,
                           "date \"{}\" is ambiguous; write it as YYYY-MM-DD", text_);
       }
+      if (!has_month_name && options_.date_order == DateFieldOrder::kYearFirst)
+        return make_range_error();
       date = {date[2], date[is_day_first ? 1 : 0], date[is_day_first ? 0 : 1]};
     }
     if (date[2].digit_count == 0) return make_syntax_error();
@@ -182,7 +190,8 @@ class DateTimeParser {
     } else if (has_zone) {
       return make_syntax_error();
     } else {
-      fields_.time_zone = find_time_zone_abbreviation(word);
+      fields_.time_zone = find_time_zone_abbreviation(word, options_);
+      if (fields_.time_zone) fields_.zone_abbreviation = word;
       if (!fields_.time_zone) fields_.time_zone = find_time_zone(word);
       if (!fields_.time_zone) return make_syntax_error();
       // The offset of a zone with transitions depends on the date.
@@ -195,6 +204,7 @@ class DateTimeParser {
 
   TypeId type_;
   std::string_view text_;
+  const FormatOptions& options_;
   std::string_view rest_;
   DateTimeFields fields_;
   bool has_date_ = false;
@@ -277,9 +287,9 @@ std::optional<Result<std::int64_t>> parse_special_value(TypeId type, std::string
 }  // namespace
 
 Result<std::int64_t> parse_datetime(TypeId type, std::string_view text,
-                                    const absl::TimeZone& time_zone) {
+                                    const FormatOptions& options) {
   if (auto special = parse_special_value(type, text)) return *std::move(special);
-  DateTimeParser parser(type, text);
+  DateTimeParser parser(type, text, options);
   DateTimeFields fields;
   if (type == TypeId::kTime || !parse_iso_fields(text, fields)) {
     ASSIGN_OR_RETURN(fields, parser.parse_fields());
@@ -294,9 +304,13 @@ Result<std::int64_t> parse_datetime(TypeId type, std::string_view text,
   if (*days > kTimestampLimit / kMicrosecondsPerDay) return parser.make_range_error();
   std::int64_t timestamp = *days * kMicrosecondsPerDay + *time;
   if (type == TypeId::kTimestampTz) {
+    if (!fields.zone_abbreviation.empty()) {
+      fields.time_zone = find_time_zone_abbreviation(fields.zone_abbreviation, options,
+                                                     ZoneInstant{timestamp, true});
+    }
     timestamp = fields.utc_offset_seconds
                     ? timestamp - *fields.utc_offset_seconds * kMicrosecondsPerSecond
-                    : convert_local_to_utc(timestamp, fields.time_zone.value_or(time_zone));
+                    : convert_local_to_utc(timestamp, fields.time_zone.value_or(options.time_zone));
   }
   if (timestamp < kMinimumTimestamp || timestamp >= kTimestampLimit) {
     return parser.make_range_error();

@@ -8,6 +8,7 @@
 
 #include "common/result.h"
 #include "schema/data_type.h"
+#include "schema/format_options.h"
 
 /// The text of dates, times and timestamps.
 namespace fenceline {
@@ -32,10 +33,10 @@ char* write_time_text(char* target, std::uint64_t microseconds);
 char* write_timestamp_text(char* target, std::int64_t microseconds,
                            const absl::TimeZone* time_zone);
 
-/// `type` is kDate, kTime, kTimestamp or kTimestampTz. `time_zone` applies to a kTimestampTz whose
-/// text names none.
+/// `type` is kDate, kTime, kTimestamp or kTimestampTz. `options.time_zone` applies to a
+/// kTimestampTz whose text names none.
 [[nodiscard]] Result<std::int64_t> parse_datetime(TypeId type, std::string_view text,
-                                                  const absl::TimeZone& time_zone);
+                                                  const FormatOptions& options);
 
 /// Converts microseconds of wall clock time to UTC. A skipped or repeated time gives the later of
 /// its two readings, as in PostgreSQL.

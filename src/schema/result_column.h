@@ -13,7 +13,12 @@ struct ResultColumn {
   /// What the client is told, or -1. The precision of a computed numeric is not part of its type.
   std::int32_t type_modifier = get_type_modifier(type);
 
-  friend bool operator==(const ResultColumn&, const ResultColumn&) = default;
+  /// Compares what the client is told. Two plans of one statement can represent a numeric
+  /// differently.
+  friend bool operator==(const ResultColumn& left, const ResultColumn& right) {
+    return left.name == right.name && left.type.id == right.type.id &&
+           left.type.is_array == right.type.is_array && left.type_modifier == right.type_modifier;
+  }
 };
 
 }  // namespace fenceline

@@ -70,7 +70,7 @@ Status parse_and_consume(const DataType& type, std::string_view text, const Form
     case kTime:
     case kTimestamp:
     case kTimestampTz:
-      return parse_datetime(type.id, text, options.time_zone).transform(consume);
+      return parse_datetime(type.id, text, options).transform(consume);
     case kInterval:
       return parse_interval(text).transform(
           [&](const Interval& interval) { consume(std::bit_cast<Int128>(interval)); });

@@ -1,21 +1,15 @@
 #pragma once
 
-#include <absl/time/time.h>
-
 #include <cstddef>
 #include <string>
 #include <string_view>
 
 #include "common/result.h"
 #include "schema/column_vector.h"
+#include "schema/format_options.h"
 
 /// PostgreSQL's input and output text of each type, with DateStyle ISO.
 namespace fenceline {
-
-/// The session settings that affect the text of a value.
-struct FormatOptions {
-  absl::TimeZone time_zone = absl::UTCTimeZone();
-};
 
 /// Writes a value that is not NULL into the `kMaxWrittenSize` bytes at `target`, and returns its
 /// end.

@@ -2,12 +2,16 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <filesystem>
 #include <string>
+#include <vector>
+
+#include "schema/datetime_text.h"
 
 namespace fenceline {
 namespace {
@@ -26,6 +30,80 @@ absl::flat_hash_map<std::string, std::string> list_time_zone_names() {
   return names;
 }
 
+/// From `start_time` on, an abbreviation denotes `fixed_zone`.
+struct Meaning {
+  absl::Time start_time;
+  absl::TimeZone fixed_zone;
+};
+
+using MeaningsByAbbreviation = absl::flat_hash_map<std::string, std::vector<Meaning>>;
+
+MeaningsByAbbreviation list_abbreviations(const absl::TimeZone& zone) {
+  MeaningsByAbbreviation abbreviations;
+  absl::TimeZone::CivilTransition transition;
+  for (absl::Time time = absl::FromUnixMicros(kMinimumTimestamp);;) {
+    const absl::TimeZone::CivilInfo local = zone.At(time);
+    std::vector<Meaning>& meanings = abbreviations[local.zone_abbr];
+    const absl::TimeZone fixed_zone = absl::FixedTimeZone(local.offset);
+    if (meanings.empty() || meanings.back().fixed_zone != fixed_zone)
+      meanings.push_back({time, fixed_zone});
+    if (!zone.NextTransition(time, &transition)) return abbreviations;
+    time = absl::FromCivil(transition.from, fixed_zone);
+  }
+}
+
+/// `name` is in upper case.
+std::optional<absl::TimeZone> find_in_zone(const std::string& name, const absl::TimeZone& zone,
+                                           std::optional<ZoneInstant> instant) {
+  // A function can resolve a name for each row, on every thread of a scan.
+  thread_local absl::flat_hash_map<absl::TimeZone, MeaningsByAbbreviation> cache;
+  auto cached = cache.find(zone);
+  if (cached == cache.end()) cached = cache.emplace(zone, list_abbreviations(zone)).first;
+  const auto entry = cached->second.find(name);
+  if (entry == cached->second.end()) return std::nullopt;
+  const std::vector<Meaning>& meanings = entry->second;
+  if (meanings.size() == 1) return meanings[0].fixed_zone;
+  if (!instant || instant->microseconds < kMinimumTimestamp ||
+      instant->microseconds >= kTimestampLimit)
+    return zone;
+  const absl::Time time =
+      absl::FromUnixMicros(instant->is_local ? convert_local_to_utc(instant->microseconds, zone)
+                                             : instant->microseconds);
+  const auto next = std::ranges::upper_bound(meanings.begin() + 1, meanings.end(), time,
+                                             std::less(), &Meaning::start_time);
+  return std::prev(next)->fixed_zone;
+}
+
+/// PostgreSQL's default abbreviations with a fixed offset in Europe, North America and Japan.
+absl::flat_hash_map<std::string_view, absl::TimeZone> list_default_abbreviations() {
+  constexpr auto kOffsetMinutes = std::to_array<std::pair<int, std::string_view>>({
+      {-600, "HST"},
+      {-540, "AKST"},
+      {-480, "AKDT PST"},
+      {-420, "MST PDT"},
+      {-360, "CST MDT"},
+      {-300, "CDT EST"},
+      {-240, "AST EDT"},
+      {-210, "NFT NST"},
+      {-180, "ADT PMST WGT"},
+      {-150, "NDT"},
+      {-120, "PMDT WGST"},
+      {-60, "AZOT EGT"},
+      {0, "AZOST EGST GMT UCT UT UTC WET Z ZULU"},
+      {60, "BST CET MET MEZ WETDST"},
+      {120, "BDST CEST CETDST EET MEST MESZ METDST"},
+      {180, "EEST EETDST FET"},
+      {240, "MSD"},
+      {540, "JST"},
+  });
+  absl::flat_hash_map<std::string_view, absl::TimeZone> zones;
+  for (const auto& [minutes, names] : kOffsetMinutes) {
+    for (const std::string_view name : absl::StrSplit(names, ' '))
+      zones[name] = absl::FixedTimeZone(minutes * 60);
+  }
+  return zones;
+}
+
 }  // namespace
 
 std::optional<absl::TimeZone> find_time_zone(std::string_view name) {
@@ -36,30 +114,23 @@ std::optional<absl::TimeZone> find_time_zone(std::string_view name) {
   return time_zone;
 }
 
-std::optional<absl::TimeZone> find_time_zone_abbreviation(std::string_view name) {
-  constexpr auto kOffsetHours = std::to_array<std::pair<std::string_view, int>>({{"Z", 0},
-                                                                                 {"UTC", 0},
-                                                                                 {"GMT", 0},
-                                                                                 {"WET", 0},
-                                                                                 {"BST", 1},
-                                                                                 {"CET", 1},
-                                                                                 {"MET", 1},
-                                                                                 {"CEST", 2},
-                                                                                 {"EET", 2},
-                                                                                 {"EEST", 3},
-                                                                                 {"JST", 9},
-                                                                                 {"EST", -5},
-                                                                                 {"EDT", -4},
-                                                                                 {"CST", -6},
-                                                                                 {"CDT", -5},
-                                                                                 {"MST", -7},
-                                                                                 {"MDT", -6},
-                                                                                 {"PST", -8},
-                                                                                 {"PDT", -7}});
-  for (const auto& [abbreviation, hours] : kOffsetHours) {
-    if (absl::EqualsIgnoreCase(name, abbreviation)) return absl::FixedTimeZone(hours * 3600);
+std::optional<absl::TimeZone> find_time_zone_abbreviation(std::string_view name,
+                                                          const FormatOptions& options,
+                                                          std::optional<ZoneInstant> instant) {
+  if (name.empty() || name.contains('/')) return std::nullopt;
+  const std::string key = absl::AsciiStrToUpper(name);
+  if (key == options.posix_abbreviation) return options.time_zone;
+  // The library makes up an abbreviation for the fixed zone of a POSIX setting.
+  if (options.posix_abbreviation.empty()) {
+    if (const auto zone = find_in_zone(key, options.time_zone, instant)) return zone;
   }
-  return std::nullopt;
+  static const auto kDefaults = list_default_abbreviations();
+  if (const auto entry = kDefaults.find(key); entry != kDefaults.end()) return entry->second;
+  if (key == "VOLT") return find_time_zone("Europe/Volgograd");
+  if (key != "MSK") return std::nullopt;
+  return find_time_zone("Europe/Moscow").and_then([&](const absl::TimeZone& zone) {
+    return find_in_zone(key, zone, instant);
+  });
 }
 
 }  // namespace fenceline

@@ -2,8 +2,11 @@
 
 #include <absl/time/time.h>
 
+#include <cstdint>
 #include <optional>
 #include <string_view>
+
+#include "schema/format_options.h"
 
 namespace fenceline {
 
@@ -11,7 +14,17 @@ namespace fenceline {
 /// A name never reaches a file outside that database.
 std::optional<absl::TimeZone> find_time_zone(std::string_view name);
 
-/// Finds the fixed offset of an unambiguous abbreviation, such as "CET".
-std::optional<absl::TimeZone> find_time_zone_abbreviation(std::string_view name);
+struct ZoneInstant {
+  std::int64_t microseconds = 0;
+  /// Whether it is a wall clock time of the zone in question, and not UTC.
+  bool is_local = false;
+};
+
+/// Finds the fixed offset of an abbreviation such as "CET". As in PostgreSQL, those that the
+/// session's zone has ever used take precedence. One whose offset has changed has the meaning that
+/// it had at `instant`, or without that denotes its whole zone.
+std::optional<absl::TimeZone> find_time_zone_abbreviation(
+    std::string_view name, const FormatOptions& options,
+    std::optional<ZoneInstant> instant = std::nullopt);
 
 }  // namespace fenceline

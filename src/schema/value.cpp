@@ -1,5 +1,6 @@
 #include "schema/value.h"
 
+#include <bit>
 #include <cmath>
 
 #include "common/assertion.h"
@@ -10,6 +11,13 @@ std::weak_ordering compare_doubles(double left, double right) {
   if (left < right) return std::weak_ordering::less;
   if (left > right) return std::weak_ordering::greater;
   return std::isnan(left) <=> std::isnan(right);
+}
+
+bool are_identical(const Value& left, const Value& right) {
+  const auto* first = std::get_if<double>(&left);
+  const auto* second = std::get_if<double>(&right);
+  if (first == nullptr || second == nullptr) return left == right;
+  return std::bit_cast<std::uint64_t>(*first) == std::bit_cast<std::uint64_t>(*second);
 }
 
 std::weak_ordering compare_values(const Value& left, const Value& right) {

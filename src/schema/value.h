@@ -31,6 +31,9 @@ struct Interval {
 /// PostgreSQL's order: NaN equals NaN and exceeds every number; -0 equals 0.
 std::weak_ordering compare_doubles(double left, double right);
 
+/// Unlike with `==`, 0 and -0 differ, and NaN equals itself.
+bool are_identical(const Value& left, const Value& right);
+
 /// Compares two values of one column type. NULL sorts last.
 std::weak_ordering compare_values(const Value& left, const Value& right);
 

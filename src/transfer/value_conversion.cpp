@@ -65,7 +65,7 @@ Status append_text_value(ColumnVector& output, const DataType& type, std::string
   const Int128 local_time =
       Int128{output.integers.back()} * (type.id == kDate ? kMicrosecondsPerDay : 1);
   const auto check_instant = [&](const absl::TimeZone& time_zone) -> Status {
-    ASSIGN_OR_RETURN(const std::int64_t instant, parse_datetime(kTimestampTz, text, time_zone));
+    ASSIGN_OR_RETURN(const std::int64_t instant, parse_datetime(kTimestampTz, text, {time_zone}));
     if (instant == convert_local_to_utc(static_cast<std::int64_t>(local_time), time_zone))
       return {};
     return make_error(ErrorCode::kInvalidDatetimeFormat,

@@ -243,3 +243,18 @@ def test_cancel_ends_only_a_running_statement(cluster):
         client.cancel()
         with pytest.raises(psycopg.errors.QueryCanceled):
             list(rows)
+
+
+def test_prepared_aggregate_survives_a_change_of_its_access_path(cluster):
+    """The lookup path and the general engine hold the sum with different precisions."""
+    execution = [make_bind("s"), make_execute(), SYNC]
+    with connect_raw(cluster) as client:
+        replies = client.run_script(
+            [
+                make_query("CREATE TABLE bills (id int PRIMARY KEY, payer int, due numeric(9,2))"),
+                *[make_parse("SELECT sum(due) FROM bills WHERE payer = 7", "s"), SYNC],
+                *[make_query("CREATE INDEX by_payer ON bills (payer)"), *execution],
+                *[make_query("DROP INDEX by_payer"), *execution],
+            ]
+        )
+    assert [kind for kind, _ in replies if kind in b"ED"] == [b"D", b"D"]

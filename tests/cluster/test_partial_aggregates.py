@@ -38,6 +38,7 @@ SPLIT_STATEMENTS = [
        FROM lines GROUP BY 1""",
     "SELECT count(*), sum(line::float8) FROM lines WHERE account BETWEEN 77 AND 20000",
     "SELECT count(*), sum(amount) FROM lines WHERE account BETWEEN 77 AND 2000",
+    "SELECT count(*) FROM lines WHERE to_char(issued, 'MM-DD') LIKE ANY (ARRAY['%-01'])",
     # Each row is a group, so the owners decline.
     "SELECT count(*), sum(s) FROM (SELECT sum(amount) s FROM lines GROUP BY account, line) t",
     "SELECT sum(1 / (quantity - 500)) FROM lines",
@@ -47,6 +48,8 @@ UNSPLIT_STATEMENTS = [
     "SELECT count(*) FROM lines WHERE random() < 2 + line",
     "SELECT count(*) FROM lines WHERE age(issued) > INTERVAL '1 day'",
     "SELECT count(current_setting('app.' || product, true)) FROM lines",
+    "SELECT count(*) FROM lines WHERE now() > ANY (ARRAY[issued])",
+    "SELECT count(*) FROM lines WHERE current_user LIKE ANY (ARRAY[product])",
     "SELECT count(DISTINCT quantity) FROM lines",
 ]
 

@@ -30,6 +30,20 @@ Privilege get_required_privilege(RelationUse use) {
   return kPrivileges[std::to_underlying(use)];
 }
 
+/// Returns the system view that `name` denotes under the search path, or null.
+const SystemView* find_visible_view(const StatementContext& context, const TableName& name) {
+  const SystemView* view = find_system_view(name);
+  if (view != nullptr || !name.schema.empty()) return view;
+  const TableEntry* table = find_relation(context, name);
+  for (const std::string& schema : context.settings->search_path) {
+    const std::string& expanded = schema == "$user" ? context.authorization->identity.user : schema;
+    if (table != nullptr && table->name.schema == expanded) break;
+    if (is_system_schema(schema)) view = find_system_view({schema, name.name});
+    if (view != nullptr) break;
+  }
+  return view;
+}
+
 /// Resolves the relations of one statement. Binding cannot wait, so it fails at a table whose
 /// definition is not loaded, and is repeated once that is.
 class RelationResolver {
@@ -40,7 +54,7 @@ class RelationResolver {
   Result<Relation> resolve_relation(const std::string& schema, const std::string& name,
                                     RelationUse use) {
     TableName table_name{schema, name};
-    if (const SystemView* view = find_system_view(table_name)) {
+    if (const SystemView* view = find_visible_view(context_, table_name)) {
       if (use != RelationUse::kSelect) {
         return make_error(ErrorCode::kWrongObjectType, "cannot change the view \"{}\"", table_name);
       }

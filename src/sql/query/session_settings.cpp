@@ -7,6 +7,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <array>
 #include <functional>
 
 #include "sql/query/lexer.h"
@@ -78,11 +79,45 @@ Result<Lsn> parse_lsn(std::string_view text) {
   return make_error(ErrorCode::kInvalidParameterValue, "Expected a non-negative integer.");
 }
 
+/// Returns the `CST` of `CST-8` and the `+08` of `<+08>-08`, or nothing for a zone of the database.
+std::string get_posix_abbreviation(const NamedTimeZone& time_zone) {
+  const std::string& name = time_zone.name;
+  if (name == time_zone.zone.name()) return "";
+  return name.starts_with('<') ? name.substr(1, name.find('>') - 1)
+                               : name.substr(0, name.find_first_of("+-0123456789"));
+}
+
 Status write_time_zone(SessionSettings& settings, std::string_view text) {
   ASSIGN_OR_RETURN(NamedTimeZone time_zone, require_value(parse_time_zone_setting(text),
                                                           "a time zone such as Europe/Berlin"));
+  settings.format_options.posix_abbreviation = get_posix_abbreviation(time_zone);
   settings.time_zone_name = std::move(time_zone.name);
   settings.format_options.time_zone = time_zone.zone;
+  return {};
+}
+
+/// Indexed by `DateFieldOrder`.
+constexpr std::array<std::string_view, 3> kDateOrderNames = {"MDY", "DMY", "YMD"};
+
+std::string read_date_style(const SessionSettings& settings) {
+  return fmt::format("ISO, {}",
+                     kDateOrderNames[std::to_underlying(settings.format_options.date_order)]);
+}
+
+/// A value without a field order keeps the current one.
+Status write_date_style(SessionSettings& settings, std::string_view text) {
+  const std::string words = absl::AsciiStrToUpper(text);
+  for (const std::string_view word :
+       absl::StrSplit(words, absl::ByAnyChar(", '"), absl::SkipEmpty())) {
+    if (word == "ISO") continue;
+    const auto* name = std::ranges::find(kDateOrderNames, word);
+    if (name == kDateOrderNames.end()) {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "The supported style is ISO, with MDY, DMY or YMD.");
+    }
+    settings.format_options.date_order =
+        static_cast<DateFieldOrder>(name - kDateOrderNames.begin());
+  }
   return {};
 }
 
@@ -169,9 +204,7 @@ std::vector<SettingDefinition> define_settings() {
       define_choice(
           "client_min_messages", "The least severity of the messages to the client.",
           "notice|warning|error|log|info|debug=debug2|debug1|debug2|debug3|debug4|debug5"),
-      define_choice(
-          "DateStyle", "The text format of dates.",
-          "ISO, MDY|ISO, DMY|ISO, YMD|ISO=ISO, MDY|MDY=ISO, MDY|DMY=ISO, DMY|YMD=ISO, YMD"),
+      {"DateStyle", "The text format of dates.", {read_date_style, write_date_style}},
       define_text("default_table_access_method", "The storage format of tables.", "parquet"),
       define_text("default_transaction_deferrable", kIgnored, "off", normalize_flag),
       {"default_transaction_isolation", "The isolation level of each new transaction.",
@@ -293,7 +326,8 @@ std::vector<SettingValue> list_reported_changes(const SessionSettings* previous,
                                                 const SessionSettings& settings) {
   const auto get_reported_fields = [](const SessionSettings& source) {
     return std::tie(source.is_hot_standby, source.is_superuser, source.is_read_only_by_default,
-                    source.search_path, source.time_zone_name, source.text_values);
+                    source.search_path, source.time_zone_name, source.format_options.date_order,
+                    source.text_values);
   };
   std::vector<SettingValue> changes;
   if (previous && get_reported_fields(*previous) == get_reported_fields(settings)) return changes;

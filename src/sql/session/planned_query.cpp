@@ -1,5 +1,7 @@
 #include "sql/session/planned_query.h"
 
+#include <algorithm>
+
 #include "catalog/catalog_snapshot.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
@@ -14,7 +16,11 @@ bool PlannedQuery::is_current(const StatementContext& context) const {
 }
 
 bool PlannedQuery::matches_new_statement(const SessionSettings& settings) const {
-  return plan_count_ == 1 && time_zone_ == settings.format_options.time_zone;
+  // A plan does not record the system views that a new table in an earlier schema would hide.
+  return plan_count_ == 1 && format_options_ == settings.format_options &&
+         std::ranges::none_of(search_path_, [](const std::string& schema) {
+           return is_system_schema(schema) && schema != "pg_catalog";
+         });
 }
 
 Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementContext& context) {
@@ -72,7 +78,7 @@ Task<Status> PlannedQuery::replace_plan(SessionState& session, const StatementCo
   ++plan_count_;
   parameter_types_ = plan_->get_parameter_types();
   search_path_ = context.settings->search_path;
-  time_zone_ = context.settings->format_options.time_zone;
+  format_options_ = context.settings->format_options;
   co_return Status();
 }
 

@@ -50,7 +50,7 @@ class PlannedQuery {
   std::size_t plan_count_ = 0;
   /// The settings with which `plan_` was made.
   std::vector<std::string> search_path_;
-  absl::TimeZone time_zone_;
+  FormatOptions format_options_;
   /// The committed position at which `update_plan` last succeeded.
   std::optional<Lsn> validated_lsn_;
 };

@@ -2,6 +2,8 @@
 
 #include <absl/strings/match.h>
 
+#include <algorithm>
+
 namespace fenceline {
 namespace {
 
@@ -51,8 +53,32 @@ Status SettingsState::set_initial(std::string_view name, std::string_view value)
 }
 
 Status SettingsState::set(std::string_view name, std::string_view value, bool is_local) {
-  return modify(is_local || absl::StartsWithIgnoreCase(name, "transaction_"),
-                [&](SessionSettings& settings) { return apply_setting(settings, name, value); });
+  const bool is_transaction_mode =
+      absl::StartsWithIgnoreCase(name, "transaction_") && !name.contains('.');
+  RETURN_IF_ERROR(modify(is_local || is_transaction_mode, [&](SessionSettings& settings) {
+    return apply_setting(settings, name, value);
+  }));
+  if (get_setting(*initial_, name)) return {};
+  const auto define_name = [&](SessionSettings& settings) {
+    return apply_setting(settings, name, "");
+  };
+  ASSIGN_OR_RETURN(initial_, make_changed_copy(*initial_, define_name));
+  return {};
+}
+
+SettingsState::Pointer SettingsState::add_custom_names(Pointer settings) const {
+  const auto is_defined = [&](const auto& entry) {
+    return settings->text_values.contains(entry.first);
+  };
+  if (std::ranges::all_of(initial_->text_values, is_defined)) return settings;
+  auto copy = std::make_shared<SessionSettings>(*settings);
+  copy->text_values.insert(initial_->text_values.begin(), initial_->text_values.end());
+  return copy;
+}
+
+void SettingsState::restore(Version version) {
+  version_ = {add_custom_names(std::move(version.current)),
+              add_custom_names(std::move(version.persistent))};
 }
 
 Status SettingsState::reset(std::string_view name, bool is_local) {
@@ -82,7 +108,7 @@ void SettingsState::set_server_values(bool is_hot_standby, bool is_superuser) {
 
 void SettingsState::end_transaction(bool is_commit) {
   if (version_.current == committed_) return;
-  if (is_commit) committed_ = version_.persistent;
+  committed_ = add_custom_names(is_commit ? version_.persistent : committed_);
   version_ = {committed_, committed_};
 }
 

@@ -37,13 +37,17 @@ class SettingsState {
   void set_server_values(bool is_hot_standby, bool is_superuser);
 
   const Version& get_version() const { return version_; }
-  void restore(Version version) { version_ = std::move(version); }
+  void restore(Version version);
   void end_transaction(bool is_commit);
 
  private:
   /// Applies `change`, which maps SessionSettings& to Status, to copies.
   Status modify(bool is_local, auto change);
 
+  /// Returns `settings` with the custom names that were first set after it, whose values are empty.
+  Pointer add_custom_names(Pointer settings) const;
+
+  /// As in PostgreSQL, a custom name stays defined for the session once it has been set.
   Pointer initial_;
   Pointer committed_;
   Version version_;

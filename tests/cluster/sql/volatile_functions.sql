@@ -20,3 +20,6 @@ SELECT avg(CASE WHEN random() < 0.5 THEN 7 END), avg(nullif(floor(random() * 2),
 SELECT n % 3, avg(CASE WHEN random() < 0.5 THEN INTERVAL '2 hours' END), avg(CASE WHEN random() < 0.5 THEN 5::bigint END) FROM generate_series(1, 3000) n GROUP BY 1
 SELECT avg(random()), avg((random() * 9)::integer) FROM accounts WHERE id < 0
 SELECT avg(random()) BETWEEN 0.45 AND 0.55, avg(DISTINCT floor(random() * 3)) FROM generate_series(1, 10000)
+SELECT array_agg(n ORDER BY key) = array_agg(n ORDER BY n), min(substr(key::text, 15, 1)), max(substr(key::text, 15, 1)) FROM (SELECT n, uuidv7() AS key FROM generate_series(1, 1000) n) t;
+-- One value for each batch of 2,048 rows would give 49.
+SELECT count(DISTINCT clock_timestamp()) > 100 FROM generate_series(1, 100000);

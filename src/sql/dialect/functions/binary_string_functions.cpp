@@ -5,6 +5,9 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
+
+#include <atomic>
 
 #include "sql/dialect/functions/function_registry.h"
 #include "sql/dialect/statement_error.h"
@@ -45,6 +48,24 @@ void check_encoding(std::string_view name) {
   throw_unsupported(fmt::format("the encoding \"{}\"", name));
 }
 
+/// Returns the text of the first 64 bits of a version 7 UUID: the time in milliseconds, the version
+/// and 12 bits of a fraction. The time ascends strictly within the process.
+std::string generate_uuidv7_prefix() {
+  constexpr std::int64_t kTicksPerMillisecond = 4096;
+  static std::atomic<std::int64_t> last_ticks = 0;
+  const std::int64_t microseconds = absl::ToUnixMicros(absl::Now());
+  const auto clock_ticks =
+      static_cast<std::int64_t>(Int128{microseconds} * kTicksPerMillisecond / 1000);
+  std::int64_t previous_ticks = last_ticks;
+  std::int64_t ticks = 0;
+  do {
+    ticks = std::max(clock_ticks, previous_ticks + 1);
+  } while (!last_ticks.compare_exchange_weak(previous_ticks, ticks));
+  const std::int64_t milliseconds = ticks / kTicksPerMillisecond;
+  return fmt::format("{:08x}-{:04x}-7{:03x}-", milliseconds >> 16, milliseconds & 0xFFFF,
+                     ticks % kTicksPerMillisecond);
+}
+
 }  // namespace
 
 void add_binary_string_functions(FunctionRegistry& registry) {
@@ -70,7 +91,10 @@ void add_binary_string_functions(FunctionRegistry& registry) {
   registry.add_sql("sha256(bytea) bytea", "unhex(sha256({0}))");
   registry.add_sql("gen_random_uuid() uuid", "uuidv4()");
   registry.add_sql("uuidv4() uuid", "uuidv4()");
-  registry.add_sql("uuidv7() uuid", "uuidv7()");
+  registry.add_sql("uuidv7() uuid",
+                   "CAST(pg_uuidv7_prefix() || right(CAST(uuidv4() AS VARCHAR), 17) AS UUID)");
+  registry.add_internal("pg_uuidv7_prefix", generate_uuidv7_prefix).stability =
+      Stability::kVolatile;
 }
 
 }  // namespace fenceline::dialect

@@ -89,14 +89,19 @@ DateUnit parse_date_unit(std::string_view name) {
   return entry->second;
 }
 
-absl::TimeZone parse_time_zone(std::string_view name) {
-  if (const auto time_zone = find_time_zone_abbreviation(name)) return *time_zone;
-  if (const auto time_zone = find_time_zone(name)) return *time_zone;
-  if (const auto minutes = parse_posix_offset(name)) return absl::FixedTimeZone(-*minutes * 60);
-  if (name.find_first_of("0123456789") != name.npos) {
-    throw_unsupported(fmt::format("the POSIX time zone \"{}\"", name));
+ZoneName::ZoneName(std::string_view name) : name_(name), zone_(find_time_zone(name)) {
+  if (zone_) return;
+  if (const auto minutes = parse_posix_offset(name)) zone_ = absl::FixedTimeZone(-*minutes * 60);
+}
+
+absl::TimeZone ZoneName::resolve_zone(const FormatOptions& options,
+                                      std::optional<ZoneInstant> instant) const {
+  if (const auto zone = find_time_zone_abbreviation(name_, options, instant)) return *zone;
+  if (zone_) return *zone_;
+  if (name_.find_first_of("0123456789") != name_.npos) {
+    throw_unsupported(fmt::format("the POSIX time zone \"{}\"", name_));
   }
-  throw_error(ErrorCode::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
+  throw_error(ErrorCode::kInvalidParameterValue, "time zone \"{}\" not recognized", name_);
 }
 
 CivilTime::CivilTime(Date date, std::int64_t time) : days(date.days), time_of_day(time) {

@@ -8,6 +8,7 @@
 
 #include "schema/civil_date.h"
 #include "schema/datetime_text.h"
+#include "schema/time_zone.h"
 #include "schema/value.h"
 
 /// Date and time values, and the calendar arithmetic that their functions share. Whatever leaves
@@ -50,9 +51,26 @@ enum class DateUnit : std::uint8_t {
 };
 // clang-format on
 
-/// Both throw kInvalidParameterValue for an unknown `name`.
+/// Throws kInvalidParameterValue for an unknown `name`.
 DateUnit parse_date_unit(std::string_view name);
-absl::TimeZone parse_time_zone(std::string_view name);
+
+/// An argument that names a time zone.
+class ZoneName {
+ public:
+  ZoneName() = default;
+  /// `name` must outlive this object.
+  explicit ZoneName(std::string_view name);
+
+  /// `options` and `instant` decide what an abbreviation means.
+  /// Throws kInvalidParameterValue for an unknown name.
+  absl::TimeZone resolve_zone(const FormatOptions& options,
+                              std::optional<ZoneInstant> instant = std::nullopt) const;
+
+ private:
+  std::string_view name_;
+  /// What `name_` denotes unless it is an abbreviation.
+  std::optional<absl::TimeZone> zone_;
+};
 
 /// A finite timestamp in its calendar fields. Year 0 is 1 BC.
 struct CivilTime {

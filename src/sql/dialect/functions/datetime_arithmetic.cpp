@@ -210,10 +210,13 @@ void add_timestamp_operators(FunctionRegistry& registry) {
     });
   }
   registry.add("date_add", add_in_session_zone);
-  registry.add("date_add", add_interval_in_zone);
-  registry.add("date_subtract", [](TimestampTz value, Interval step, absl::TimeZone zone) {
-    return add_interval_in_zone(value, -step, zone);
+  registry.add("date_add", [](Settings settings, TimestampTz value, Interval step, ZoneName name) {
+    return add_interval_in_zone(value, step, name.resolve_zone(settings.format_options));
   });
+  registry.add(
+      "date_subtract", [](Settings settings, TimestampTz value, Interval step, ZoneName name) {
+        return add_interval_in_zone(value, -step, name.resolve_zone(settings.format_options));
+      });
   registry.add("-", subtract_timestamps<Timestamp>);
   registry.add("-", subtract_timestamps<TimestampTz>);
 }
@@ -253,7 +256,10 @@ void add_datetime_arithmetic(FunctionRegistry& registry) {
     return generate_series<Timestamp>(start, stop, get_direction(step),
                                       [&](Timestamp value) { return add_interval(value, step); });
   });
-  registry.add("generate_series", generate_in_zone);
+  registry.add("generate_series", [](Settings settings, TimestampTz start, TimestampTz stop,
+                                     Interval step, ZoneName name) {
+    return generate_in_zone(start, stop, step, name.resolve_zone(settings.format_options));
+  });
   registry.add("generate_series",
                [](Settings settings, TimestampTz start, TimestampTz stop, Interval step) {
                  return generate_in_zone(start, stop, step, settings.format_options.time_zone);

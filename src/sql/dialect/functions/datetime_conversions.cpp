@@ -60,6 +60,16 @@ TimestampTz convert_epoch_seconds(double seconds) {
               .microseconds};
 }
 
+TimestampTz convert_from_zone(Settings settings, ZoneName name, Timestamp value) {
+  return to_utc(value,
+                name.resolve_zone(settings.format_options, ZoneInstant{value.microseconds, true}));
+}
+
+Timestamp convert_to_zone(Settings settings, ZoneName name, TimestampTz value) {
+  return to_local(value,
+                  name.resolve_zone(settings.format_options, ZoneInstant{value.microseconds}));
+}
+
 absl::TimeZone make_fixed_zone(Interval offset) {
   if (offset.months != 0 || offset.days != 0) {
     throw_error(ErrorCode::kInvalidParameterValue,
@@ -108,6 +118,28 @@ void add_casts(FunctionRegistry& registry) {
   registry.add_internal("pg_round_fraction", round_fraction<TimestampTz>);
 }
 
+/// Returns the greatest date whose local midnight is at most `value`. A midnight that occurs twice
+/// counts as the later one, so it can follow an instant of its own day.
+Date find_date_floor(Settings settings, TimestampTz value) {
+  const Date date = to_date(to_session_time(settings, value));
+  const TimestampTz midnight = from_session_time(settings, to_timestamp(date));
+  return {date.days - (midnight.microseconds > value.microseconds ? 1 : 0)};
+}
+
+/// Adds the dates whose midnights enclose a timestamp.
+void add_date_bounds(FunctionRegistry& registry) {
+  registry.add_internal("pg_date_floor", to_date);
+  registry.add_internal("pg_date_floor", find_date_floor);
+  registry.add_internal("pg_date_ceiling", [](Timestamp value) {
+    return value.is_finite() ? Date{to_date({value.microseconds - 1}).days + 1} : to_date(value);
+  });
+  registry.add_internal("pg_date_ceiling", [](Settings settings, TimestampTz value) {
+    const Timestamp local = to_session_time(settings, value);
+    if (!value.is_finite() || local.microseconds == kMinimumTimestamp) return to_date(local);
+    return Date{find_date_floor(settings, {value.microseconds - 1}).days + 1};
+  });
+}
+
 void add_constructors(FunctionRegistry& registry) {
   registry.add("make_date", make_date_from_fields);
   registry.add("make_time", make_time);
@@ -117,13 +149,14 @@ void add_constructors(FunctionRegistry& registry) {
     return from_session_time(settings,
                              make_timestamp_from_fields(year, month, day, hour, minute, seconds));
   });
-  registry.add("make_timestamptz", [](Field year, Field month, Field day, Field hour, Field minute,
-                                      double seconds, std::string_view zone_name) {
+  registry.add("make_timestamptz", [](Settings settings, Field year, Field month, Field day,
+                                      Field hour, Field minute, double seconds,
+                                      std::string_view zone_name) {
     // Only this function would count such an offset eastwards.
     if (zone_name.find_first_of("+-0123456789") == 0)
       throw_unsupported("a numeric time zone in make_timestamptz");
-    return to_utc(make_timestamp_from_fields(year, month, day, hour, minute, seconds),
-                  parse_time_zone(zone_name));
+    return convert_from_zone(settings, ZoneName(zone_name),
+                             make_timestamp_from_fields(year, month, day, hour, minute, seconds));
   });
   registry.add("make_interval", [](Field years, Field months, Field weeks, Field days, Field hours,
                                    Field minutes, double seconds) {
@@ -157,14 +190,13 @@ void add_clock_functions(FunctionRegistry& registry) {
 
 void add_datetime_conversions(FunctionRegistry& registry) {
   add_casts(registry);
+  add_date_bounds(registry);
   add_constructors(registry);
   add_clock_functions(registry);
   registry.add("timezone", to_session_time);
   registry.add("timezone", from_session_time);
-  registry.add("timezone",
-               [](absl::TimeZone zone, Timestamp value) { return to_utc(value, zone); });
-  registry.add("timezone",
-               [](absl::TimeZone zone, TimestampTz value) { return to_local(value, zone); });
+  registry.add("timezone", convert_from_zone);
+  registry.add("timezone", convert_to_zone);
   registry.add("timezone", [](Interval offset, Timestamp value) {
     return to_utc(value, make_fixed_zone(offset));
   });

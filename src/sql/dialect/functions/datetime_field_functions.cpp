@@ -219,7 +219,10 @@ void add_datetime_field_functions(FunctionRegistry& registry) {
   add_extraction<TimestampTz>(registry);
   add_extraction<Interval>(registry);
   registry.add("date_trunc", truncate_timestamp);
-  registry.add("date_trunc", truncate_in_zone);
+  registry.add(
+      "date_trunc", [](Settings settings, DateUnit unit, TimestampTz timestamp, ZoneName name) {
+        return truncate_in_zone(unit, timestamp, name.resolve_zone(settings.format_options));
+      });
   registry.add("date_trunc", truncate_interval);
   registry.add("date_trunc", [](Settings settings, DateUnit unit, TimestampTz timestamp) {
     return truncate_in_zone(unit, timestamp, settings.format_options.time_zone);

@@ -103,9 +103,9 @@ struct SqlTraits<DateUnit> : StringTraits<TypeId::kText> {
 };
 
 template <>
-struct SqlTraits<absl::TimeZone> : StringTraits<TypeId::kText> {
-  static absl::TimeZone load(const InputColumn& input, std::size_t index) {
-    return parse_time_zone(StringTraits::load(input, index));
+struct SqlTraits<ZoneName> : StringTraits<TypeId::kText> {
+  static ZoneName load(const InputColumn& input, std::size_t index) {
+    return ZoneName(StringTraits::load(input, index));
   }
 };
 

@@ -24,7 +24,7 @@ bool is_calendar_type(const DataType& type) {
 
 void call_kernel(const ScalarKernel& kernel, duckdb::DataChunk& input,
                  duckdb::ExpressionState& state, duckdb::Vector& output) {
-  const bool is_constant = input.AllConstant();
+  const bool is_constant = input.AllConstant() && kernel.stability != Stability::kVolatile;
   const std::size_t row_count = is_constant ? 1 : input.size();
   absl::FixedArray<VectorInput, kInlineArgumentCount> vectors(input.ColumnCount());
   absl::FixedArray<InputColumn, kInlineArgumentCount> arguments(input.ColumnCount());

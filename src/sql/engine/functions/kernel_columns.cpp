@@ -32,7 +32,7 @@ void VectorOutput::set_string(std::size_t row, std::string_view value) {
 std::pair<OutputColumn&, std::size_t> VectorOutput::allocate_array(std::size_t row,
                                                                    std::size_t length) {
   const std::size_t offset = duckdb::ListVector::GetListSize(vector_);
-  check_element_count(offset + length);
+  check_element_count(length);
   duckdb::ListVector::Reserve(vector_, offset + length);
   duckdb::ListVector::SetListSize(vector_, offset + length);
   static_cast<duckdb::list_entry_t*>(values)[row] = {offset, length};

@@ -6,6 +6,7 @@
 #include <duckdb/common/serializer/binary_deserializer.hpp>
 #include <duckdb/common/serializer/binary_serializer.hpp>
 #include <duckdb/common/serializer/memory_stream.hpp>
+#include <duckdb/function/lambda_functions.hpp>
 #include <duckdb/main/database.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
@@ -49,11 +50,46 @@ bool reads_clock(const std::string& function_name) {
   return kNames.contains(function_name);
 }
 
+/// Returns null unless `expression` calls a scalar function.
+const duckdb::BoundFunctionExpression* get_function_call(const Expression& expression) {
+  if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_FUNCTION) return nullptr;
+  return &expression.Cast<duckdb::BoundFunctionExpression>();
+}
+
+/// Unlike DuckDB's traversals, also searches the bodies of lambdas.
+bool contains_expression(const Expression& root, bool (*predicate)(const Expression&)) {
+  bool is_found = predicate(root);
+  const auto search = [&](const Expression& child) {
+    is_found |= contains_expression(child, predicate);
+  };
+  duckdb::ExpressionIterator::EnumerateChildren(root, search);
+  if (const auto* call = get_function_call(root);
+      call != nullptr && call->function.bind_lambda != nullptr) {
+    if (const auto& body = call->bind_info->Cast<duckdb::ListLambdaBindData>().lambda_expr)
+      search(*body);
+  }
+  return is_found;
+}
+
+bool is_stable_call(const Expression& expression) {
+  const auto* call = get_function_call(expression);
+  return call != nullptr && call->function.stability != duckdb::FunctionStability::CONSISTENT;
+}
+
+/// Whether the node `expression` reads a value that an encoded plan does not have.
+bool needs_local_state(const Expression& expression) {
+  const auto* call = get_function_call(expression);
+  if (call == nullptr)
+    return expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_PARAMETER;
+  return call->function.stability == duckdb::FunctionStability::VOLATILE ||
+         reads_clock(call->function.name) || is_session_function(call->function.name);
+}
+
 /// Sets `reads_settings` if a function of `expressions` does.
 void encode_expressions(const Expressions& expressions, EncodedExpressions& encoded,
                         bool& reads_settings) {
   for (const auto& expression : expressions) {
-    reads_settings |= !expression->IsConsistent();
+    reads_settings |= contains_expression(*expression, is_stable_call);
     duckdb::MemoryStream stream;
     duckdb::BinarySerializer::Serialize(*expression, stream);
     encoded.Add({reinterpret_cast<const char*>(stream.GetData()), stream.GetPosition()});
@@ -81,18 +117,7 @@ duckdb::vector<duckdb::LogicalType> PartialPlan::get_result_types() const {
 }
 
 bool can_run_in_partial_plan(const Expression& expression) {
-  if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_PARAMETER) return false;
-  if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
-    const auto& function = expression.Cast<duckdb::BoundFunctionExpression>().function;
-    if (function.stability == duckdb::FunctionStability::VOLATILE || reads_clock(function.name) ||
-        is_session_function(function.name)) {
-      return false;
-    }
-  }
-  bool can_run = true;
-  duckdb::ExpressionIterator::EnumerateChildren(
-      expression, [&](const Expression& child) { can_run &= can_run_in_partial_plan(child); });
-  return can_run;
+  return !contains_expression(expression, needs_local_state);
 }
 
 std::string encode_partial_plan(const PartialPlan& plan) {
@@ -110,6 +135,8 @@ std::string encode_partial_plan(const PartialPlan& plan) {
   encode_expressions(plan.aggregates, *message.mutable_aggregates(), reads_settings);
   if (reads_settings) {
     message.set_time_zone(plan.settings.format_options.time_zone.name());
+    message.set_posix_abbreviation(plan.settings.format_options.posix_abbreviation);
+    message.set_date_order(std::to_underlying(plan.settings.format_options.date_order));
     message.set_time_zone_name(plan.settings.time_zone_name);
   }
   return message.SerializeAsString();
@@ -129,6 +156,8 @@ PartialPlan decode_partial_plan(std::string_view bytes, duckdb::ClientContext& c
   std::ranges::for_each(plan.groups, encode_group_key);
   plan.aggregates = decode_expressions(*message.mutable_aggregates(), context);
   if (message.time_zone().empty()) return plan;
+  plan.settings.format_options.posix_abbreviation = message.posix_abbreviation();
+  plan.settings.format_options.date_order = static_cast<DateFieldOrder>(message.date_order());
   plan.settings.time_zone_name = message.time_zone_name();
   if (!absl::LoadTimeZone(message.time_zone(), &plan.settings.format_options.time_zone)) {
     throw_error(ErrorCode::kInvalidParameterValue, "time zone \"{}\" is not recognized",
