@@ -116,6 +116,9 @@ enum class ErrorCode : std::uint8_t {
   kIoError,
   kUnsupportedFormatVersion,
   kInternal,
+
+  // Peers exchange the values above, so later codes follow them.
+  kAmbiguousParameter,
 };
 
 }  // namespace fenceline

@@ -155,6 +155,8 @@ std::string_view get_sqlstate(ErrorCode code) {
       return "42P16";
     case kInvalidObjectDefinition:
       return "42P17";
+    case kAmbiguousParameter:
+      return "42P08";
     case kIndeterminateDatatype:
       return "42P18";
     case kInvalidSchemaName:

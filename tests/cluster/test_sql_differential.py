@@ -19,10 +19,28 @@ SQL_DIRECTORY = Path(__file__).parent / "sql"
 TOPICS = sorted({path.stem for path in SQL_DIRECTORY.glob("*.sql")} - {"schema", "datetimes"})
 RANDOM_QUERY_COUNT = 300
 RANDOM_REGEX_COUNT = 1000
+# The patterns among those whose match cannot be extracted; see docs/sql-functions.md.
+REFUSED_REGEX_COUNT = 176
 EXTREME_QUERY_COUNT = 1000
 LARGE_ROW_COUNT = 10_000
 INTERVAL_OID = 1186
 TIME_ZONES = ["UTC", "America/New_York"]
+
+# Seeds of the small statements with a construct that docs/sql-functions.md lists as unsupported.
+# Each must fail with 0A000, and no other may.
+REFUSED_QUERY_SEEDS = {
+    *(8, 71, 72, 92, 145, 280),  # A subquery in the condition of an outer or LATERAL join
+    *(17, 197, 212),  # An outer column in a window call or in the condition of an outer join
+    *(66, 130, 158, 181),  # EXCLUDE TIES between two offsets
+}
+REFUSED_WRITE_SEEDS = {34, 66, 77}
+# Seeds of the extreme queries whose result is a documented difference, with Fenceline's SQLSTATE.
+EXTREME_QUERY_DIFFERENCES = {
+    **dict.fromkeys([48, 102, 112, 148, 359, 615], b"22003"),  # A product exceeds 38 digits
+    750: b"22003",  # Only Fenceline evaluates an operand that overflows
+    **dict.fromkeys([503, 512]),  # Only PostgreSQL does
+    **dict.fromkeys([72, 100, 107, 280, 651], b"0A000"),  # An infinite numeric
+}
 
 PARAMETERIZED_QUERIES = [
     ("SELECT $1, $2 + 1, $3::date + $4::int, $5 || 'x'", ["a", "2", "2026-01-31", "1", None]),
@@ -61,8 +79,8 @@ REFUSED_QUERIES = [
     "SELECT (WITH w AS (SELECT a.id + random() AS x) SELECT (SELECT x FROM w)) FROM accounts a",
     "SELECT (SELECT gen_random_uuid() WHERE a.parent_id IS NULL) FROM accounts a",
     "SELECT r FROM accounts a, LATERAL (SELECT random() AS r WHERE a.parent_id IS NULL) t",
-    "WITH w AS (SELECT * FROM accounts) SELECT count(*) FROM w x LEFT JOIN accounts y "
-    "ON x.id <= y.id AND x.parent_id IN (SELECT id FROM w)",
+    "SELECT string_agg(DISTINCT region, name::text ORDER BY region, name::text) "
+    "FROM accounts WHERE id < 9",
     "SELECT n FROM accounts, generate_series(1, (random() * credit / 100)::integer) n",
     "SELECT * FROM generate_series(1, (random() * 9)::integer) WITH ORDINALITY",
     "SELECT floor(random() * 9)::numeric FROM accounts GROUP BY 1",
@@ -73,6 +91,8 @@ REFUSED_QUERIES = [
     "SELECT id FROM accounts WHERE (floor(random() * 2), 5) = (SELECT 0, 5)",
     "SELECT region, region::varchar FROM accounts GROUP BY GROUPING SETS (region, region::varchar)",
     "SELECT count(*) OVER (ORDER BY score RANGE 'Infinity' PRECEDING) FROM lines",
+    "SELECT count(*) OVER (ORDER BY (SELECT 1) RANGE 1 PRECEDING) FROM accounts",
+    "SELECT count(*) OVER (ORDER BY random() RANGE 0.1 PRECEDING) FROM accounts",
     "SELECT (SELECT a) FROM accounts a",
     "SELECT sum(random()) FROM accounts GROUP BY region ORDER BY -sum(random())",
     "WITH RECURSIVE t (n, r) AS (SELECT 0, 0::float8 "
@@ -193,15 +213,11 @@ def test_random_query_structures_match_postgres_or_are_refused(
     structure_connections, is_large, query_count
 ):
     fenceline, reference = structure_connections
-    refusal_count = 0
     for seed in range(query_count):
         sql = generate_structured_query(seed, is_large)
-        result = execute_simple(fenceline, sql)
-        if result == {"sqlstate": b"0A000"}:
-            refusal_count += 1
-        else:
-            assert result == execute_simple(reference, sql), sql
-    assert refusal_count < query_count / 5
+        is_refused = not is_large and seed in REFUSED_QUERY_SEEDS
+        expected = {"sqlstate": b"0A000"} if is_refused else execute_simple(reference, sql)
+        assert execute_simple(fenceline, sql) == expected, sql
 
 
 def execute_and_roll_back(connection, statements):
@@ -214,29 +230,25 @@ def execute_and_roll_back(connection, statements):
 @pytest.mark.parametrize(("is_large", "write_count"), [(False, 150), (True, 15)])
 def test_random_writes_match_postgres_or_are_refused(structure_connections, is_large, write_count):
     fenceline, reference = structure_connections
-    refusal_count = 0
     for seed in range(write_count):
         statements = generate_structured_write(seed, is_large)
         results = execute_and_roll_back(fenceline, statements)
-        if {"sqlstate": b"0A000"} in results:
-            refusal_count += 1
+        if not is_large and seed in REFUSED_WRITE_SEEDS:
+            assert {"sqlstate": b"0A000"} in results, statements
         else:
             assert results == execute_and_roll_back(reference, statements), statements
-    assert refusal_count < write_count / 3
 
 
 def test_comparisons_of_extreme_values_match_postgres(connections):
-    """The servers evaluate conditions in different orders, so only one may reach an overflow."""
     assert_same_results(connections, generate_extremes_schema())
-    compared_count = 0
+    differences = {}
     for seed in range(EXTREME_QUERY_COUNT):
         sql = generate_extreme_query(seed)
         result, expected = (execute_simple(connection, sql) for connection in connections)
-        sqlstates = {result.get("sqlstate"), expected.get("sqlstate")}
-        if not sqlstates & {b"22003", b"0A000"}:
-            assert result == expected, sql
-            compared_count += 1
-    assert compared_count > EXTREME_QUERY_COUNT * 2 / 3
+        if result != expected:
+            assert "sqlstate" in result | expected, sql
+            differences[seed] = result.get("sqlstate")
+    assert differences == EXTREME_QUERY_DIFFERENCES
 
 
 @pytest.mark.parametrize("last_code", ["'ab  '", "'abc'", "1 + 1"])
@@ -339,4 +351,4 @@ def test_random_regular_expressions_match_postgres_or_are_refused(connections):
                 refusal_count += 1
             else:
                 assert result == execute_simple(reference, sql), sql
-    assert refusal_count < RANDOM_REGEX_COUNT / 4
+    assert refusal_count == REFUSED_REGEX_COUNT

@@ -1,6 +1,7 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "schema/key_encoding.h"
 #include "sql/ddl/ddl_execution.h"
@@ -164,6 +165,32 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const S
   co_return Status();
 }
 
+/// PostgreSQL applies the actions of one statement in these passes. kFixed is for those that it
+/// lacks or cannot combine with others.
+enum class Pass : std::uint8_t { kDrop, kAddColumn, kSet, kFixed };
+
+Pass get_pass(const AlterAction* action) {
+  if (const auto* column_default = std::get_if<SetColumnDefault>(action))
+    return column_default->expression.empty() ? Pass::kDrop : Pass::kSet;
+  if (std::holds_alternative<DropColumn>(*action) || std::holds_alternative<DropNotNull>(*action))
+    return Pass::kDrop;
+  if (std::holds_alternative<AddColumn>(*action)) return Pass::kAddColumn;
+  return std::holds_alternative<SetOwner>(*action) ? Pass::kSet : Pass::kFixed;
+}
+
+/// Returns `actions` in the order of their passes. None moves across one of kFixed, such as an
+/// exchange, which depends on the columns.
+std::vector<const AlterAction*> sort_actions(std::span<const AlterAction> actions) {
+  std::vector<const AlterAction*> sorted;
+  for (const AlterAction& action : actions) sorted.push_back(&action);
+  const auto can_reorder = [](const AlterAction* left, const AlterAction* right) {
+    return get_pass(left) != Pass::kFixed && get_pass(right) != Pass::kFixed;
+  };
+  for (const auto group : sorted | std::views::chunk_by(can_reorder))
+    std::ranges::stable_sort(group, {}, get_pass);
+  return sorted;
+}
+
 }  // namespace
 
 Task<Status> execute(Environment& environment, const AlterTable& statement) {
@@ -174,9 +201,9 @@ Task<Status> execute(Environment& environment, const AlterTable& statement) {
   const auto start_action = [&](const auto& action) {
     return apply_action(environment, editor, action);
   };
-  for (const AlterAction& action : statement.actions) {
+  for (const AlterAction* action : sort_actions(statement.actions)) {
     CO_RETURN_IF_ERROR(environment.context.check_interrupts());
-    CO_RETURN_IF_ERROR(co_await std::visit(start_action, action));
+    CO_RETURN_IF_ERROR(co_await std::visit(start_action, *action));
   }
   editor.finish();
   co_return Status();

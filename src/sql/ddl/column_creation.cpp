@@ -5,19 +5,12 @@ namespace fenceline::ddl {
 Task<Result<std::pair<std::string, Value>>> evaluate_default(const Environment& environment,
                                                              std::string expression,
                                                              DataType type) {
-  CO_ASSIGN_OR_RETURN(Value value, co_await environment.planner.evaluate_constant(
-                                       expression, type, environment.context));
-  Lexer lexer(expression);
-  const Token first_token = lexer.read_token();
-  const bool is_literal = lexer.read_token().kind == TokenKind::kEnd;
-  const bool is_datetime =
-      type.id == TypeId::kDate || type.id == TypeId::kTimestamp || type.id == TypeId::kTimestampTz;
-  if (is_literal && first_token.is_keyword("null")) {
-    expression.clear();
-  } else if (is_literal && first_token.kind == TokenKind::kString && is_datetime) {
-    // The value must not depend on the time zone of the session that inserts a row.
-    expression = fmt::format("'{}'", format_text(type, value, {}));
-  }
+  const StatementPlanner& planner = environment.planner;
+  CO_ASSIGN_OR_RETURN(expression,
+                      co_await planner.normalize_default(expression, type, environment.context));
+  if (expression.empty()) co_return std::pair(std::string(), Value());
+  CO_ASSIGN_OR_RETURN(Value value,
+                      co_await planner.evaluate_constant(expression, type, environment.context));
   co_return std::pair(std::move(expression), std::move(value));
 }
 

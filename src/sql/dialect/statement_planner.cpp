@@ -1,10 +1,13 @@
 #include "sql/dialect/statement_planner.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 
+#include "sql/dialect/binder/type_rules.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/parser/grammar.h"
+#include "sql/query/lexer.h"
 
 namespace fenceline {
 namespace {
@@ -30,6 +33,34 @@ bool calls_volatile_function(const Expression& expression) {
   return (expression.kind == ExpressionKind::kFunction &&
           dialect::is_volatile_function(expression.text)) ||
          std::ranges::any_of(expression.arguments, calls_volatile_function);
+}
+
+/// As `parse_text_of_expression`, but refuses a subquery or a parameter.
+Result<Expression> parse_constant_expression(std::string_view text, dialect::Arena& arena) {
+  ASSIGN_OR_RETURN(const Expression syntax, parse_text_of_expression(text, arena));
+  if (!has_subquery_or_parameter(syntax)) return syntax;
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "cannot use a subquery or a parameter in the constant expression {}", text);
+}
+
+/// Returns the text of `statement` with each of its `datetime_literals` in ISO format and in UTC.
+std::string replace_datetime_literals(const dialect::BoundStatement& statement) {
+  std::map<std::size_t, dialect::Bound> literals;
+  for (const dialect::Bound literal : statement.datetime_literals)
+    literals.emplace(literal->position - 1, literal);
+  // A literal that is read as two types, as the operand of BETWEEN can be, has no single value.
+  for (const dialect::Bound literal : statement.datetime_literals) {
+    const auto entry = literals.find(literal->position - 1);
+    if (entry != literals.end() && entry->second->type != literal->type) literals.erase(entry);
+  }
+  std::string text;
+  std::size_t copied_size = 0;
+  for (const auto& [offset, literal] : literals) {
+    text += fmt::format("{}'{}'", statement.text.substr(copied_size, offset - copied_size),
+                        format_text(literal->type, *literal->value, {}));
+    copied_size = offset + Lexer(statement.text.substr(offset)).read_token().text.size();
+  }
+  return text.append(statement.text.substr(copied_size));
 }
 
 /// Appends the only column of `batch`, which has the type `source`, to `values` as `target`.
@@ -73,12 +104,7 @@ Task<Result<ColumnVector>> StatementPlanner::evaluate_for_rows(
     std::string_view expression, DataType type, std::size_t row_count,
     const StatementContext& context) const {
   dialect::Arena arena;
-  CO_ASSIGN_OR_RETURN(const Expression syntax, parse_text_of_expression(expression, arena));
-  if (has_subquery_or_parameter(syntax)) {
-    co_return make_error(ErrorCode::kFeatureNotSupported,
-                         "cannot use a subquery or a parameter in the constant expression {}",
-                         expression);
-  }
+  CO_RETURN_IF_ERROR(parse_constant_expression(expression, arena));
   // A cast to varchar(n) would truncate a value that an assignment refuses.
   DataType cast_type = type;
   cast_type.max_length = 0;
@@ -102,6 +128,33 @@ Task<Result<ColumnVector>> StatementPlanner::evaluate_for_rows(
   co_return make_error(ErrorCode::kFeatureNotSupported,
                        "cannot use a set-returning function in the constant expression {}",
                        expression);
+}
+
+Task<Result<std::string>> StatementPlanner::normalize_default(
+    std::string_view expression, DataType type, const StatementContext& context) const {
+  dialect::Arena arena;
+  CO_ASSIGN_OR_RETURN(const Expression syntax, parse_constant_expression(expression, arena));
+  if (syntax.kind == ExpressionKind::kNull) co_return std::string();
+  if (syntax.kind == ExpressionKind::kNumber && is_number_type(type.id))
+    co_return std::string(expression);
+  // Unlike a select list, VALUES allows no aggregate, window or set-returning function.
+  const bool is_untyped = syntax.kind == ExpressionKind::kString;
+  const std::string_view prefix = is_untyped ? "VALUES (CAST(" : "VALUES (";
+  const std::string suffix = is_untyped ? fmt::format(" AS {}))", type) : ")";
+  const std::string sql = fmt::format("{}{}{}", prefix, expression, suffix);
+  Result<BoundStatementPointer> statement = co_await planner_.bind_statement(sql, context);
+  if (!statement) {
+    statement.error().position = 0;
+    co_return std::unexpected(std::move(statement).error());
+  }
+  const DataType& source = (*statement)->get_outputs()[0].expression->type;
+  if (!dialect::can_cast(source, type, dialect::CastContext::kAssignment)) {
+    co_return make_error(ErrorCode::kDatatypeMismatch,
+                         "column is of type {} but default expression {} is of type {}", type,
+                         expression, source);
+  }
+  const std::string text = replace_datetime_literals(**statement);
+  co_return text.substr(prefix.size(), text.size() - prefix.size() - suffix.size());
 }
 
 bool is_volatile_expression(std::string_view expression) {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "sql/query/query_plan.h"
@@ -33,6 +34,12 @@ class StatementPlanner {
   Task<Result<ColumnVector>> evaluate_for_rows(std::string_view expression, DataType type,
                                                std::size_t row_count,
                                                const StatementContext& context) const;
+
+  /// Returns the text to store for the default `expression` of a column of `type`. Its date and
+  /// time literals denote the same values in every session. Errors: those of binding it in an
+  /// INSERT, such as kDatatypeMismatch.
+  Task<Result<std::string>> normalize_default(std::string_view expression, DataType type,
+                                              const StatementContext& context) const;
 
  private:
   QueryPlanner& planner_;

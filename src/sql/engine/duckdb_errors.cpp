@@ -17,16 +17,11 @@ struct KnownMessage {
   std::string_view message;
 };
 
-/// For the internal errors of DuckDB's planner on some deeply nested subqueries.
-constexpr std::string_view kDecorrelationFailure =
-    "this combination of correlated subqueries is not supported";
-
 constexpr std::array kKnownMessages = std::to_array<KnownMessage>({
     {"More than one row returned by a subquery", ErrorCode::kCardinalityViolation,
      "more than one row returned by a subquery used as an expression"},
     {"Max expression depth limit", ErrorCode::kStatementTooComplex,
      "expression is nested too deeply"},
-    {"Failed to bind column reference", ErrorCode::kFeatureNotSupported, kDecorrelationFailure},
     {"of INT16", ErrorCode::kNumericValueOutOfRange, "smallint out of range"},
     {"of INT32", ErrorCode::kNumericValueOutOfRange, "integer out of range"},
     {"of INT64", ErrorCode::kNumericValueOutOfRange, "bigint out of range"},
@@ -84,7 +79,8 @@ Error translate_exception(const duckdb::ErrorData& exception) {
   }
   const auto* known = std::ranges::find_if(
       kKnownMessages, [&](const KnownMessage& entry) { return message.contains(entry.fragment); });
-  if (known != kKnownMessages.end()) return {known->code, std::string(known->message)};
+  if (known != kKnownMessages.end() && exception.Type() != duckdb::ExceptionType::INTERNAL)
+    return {known->code, std::string(known->message)};
   // Later lines quote the generated SQL or suggest settings of DuckDB.
   return {get_error_code(exception.Type()), message.substr(0, message.find('\n'))};
 }

@@ -18,6 +18,11 @@ class LookupPlanner final : public QueryPlanner {
                                                    std::span<const DataType> parameter_types,
                                                    const StatementContext& context) override;
 
+  Task<Result<BoundStatementPointer>> bind_statement(std::string_view sql,
+                                                     const StatementContext& context) override {
+    return services_.general_planner.bind_statement(sql, {}, context);
+  }
+
   Task<Status> check_syntax(std::string_view sql, const Interruption* interruption) override {
     return services_.general_planner.check_syntax(sql, interruption);
   }

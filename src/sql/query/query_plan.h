@@ -86,6 +86,8 @@ class QueryPlan {
                                                          std::span<const Value> parameters) = 0;
 };
 
+using BoundStatementPointer = std::shared_ptr<const dialect::BoundStatement>;
+
 /// Thread-safe.
 class QueryPlanner {
  public:
@@ -96,14 +98,18 @@ class QueryPlanner {
       std::string_view sql, std::span<const DataType> parameter_types,
       const StatementContext& context) = 0;
 
+  /// Only parses and binds the single statement `sql`.
+  virtual Task<Result<BoundStatementPointer>> bind_statement(std::string_view /*sql*/,
+                                                             const StatementContext& /*context*/) {
+    co_return make_error(ErrorCode::kFeatureNotSupported, "this planner has no binder");
+  }
+
   /// Parses the single statement `sql`, and resolves no name.
   virtual Task<Status> check_syntax(std::string_view /*sql*/,
                                     const Interruption* /*interruption*/) {
     co_return Status();
   }
 };
-
-using BoundStatementPointer = std::shared_ptr<const dialect::BoundStatement>;
 
 /// The steps of planning that accept every statement. Each leaves the calling thread if the
 /// statement is costly. Thread-safe.

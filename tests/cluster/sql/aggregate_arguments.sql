@@ -11,3 +11,8 @@ SELECT sum(id + 2147483647) FROM accounts;
 SELECT sum(32767::smallint + quantity) FROM lines;
 SELECT sum(id + 9223372036854775807) FROM lines;
 SELECT sum(id + 1) FROM lines;
+-- FILTER guards sort keys too.
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY id / quantity) FILTER (WHERE quantity > 0), percentile_disc(0.5) WITHIN GROUP (ORDER BY amount / quantity) FILTER (WHERE quantity > 0), mode() WITHIN GROUP (ORDER BY 6 / quantity) FILTER (WHERE quantity > 0) FROM lines;
+SELECT string_agg(note, ',' ORDER BY amount / quantity, id) FILTER (WHERE quantity > 0) FROM lines WHERE id < 40;
+SELECT string_agg(DISTINCT (6 / quantity)::text, ',' ORDER BY (6 / quantity)::text) FILTER (WHERE quantity > 0), array_agg(DISTINCT quantity * 1.5 ORDER BY quantity * 1.5 DESC) FILTER (WHERE id > 3) FROM lines;
+SELECT mode() WITHIN GROUP (ORDER BY 5 DESC), mode() WITHIN GROUP (ORDER BY 'a'::text), mode() WITHIN GROUP (ORDER BY -5.5::float8) FROM accounts;

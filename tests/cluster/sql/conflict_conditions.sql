@@ -11,3 +11,7 @@ INSERT INTO maxima VALUES (2, 0), (2, 2), (6, 0) ON CONFLICT (id) DO UPDATE SET 
 INSERT INTO maxima SELECT 1, n FROM generate_series(1, 5000) n ON CONFLICT (id) DO UPDATE SET amount = excluded.amount WHERE excluded.amount = 5000;
 TABLE maxima;
 DROP TABLE maxima;
+-- NOT NULL applies to a proposed row even if it conflicts.
+INSERT INTO accounts (id, name) VALUES (1, NULL) ON CONFLICT DO NOTHING;
+INSERT INTO accounts (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET region = accounts.region;
+INSERT INTO accounts (id, name) SELECT id, nullif(name, 'bolt7') FROM accounts ON CONFLICT (id) DO UPDATE SET region = 'x' WHERE false;

@@ -11,3 +11,7 @@ SELECT array_agg(DISTINCT (SELECT a.parent_id) ORDER BY (SELECT a.parent_id)) FR
 SELECT string_agg(DISTINCT name, ',' ORDER BY name DESC) FROM accounts
 SELECT DISTINCT credit + 1 FROM accounts ORDER BY credit + 1
 SELECT credit + 1.0 FROM accounts GROUP BY credit + 1.00
+-- A key that contains another key keeps its value in the sets that omit the inner one.
+SELECT CASE WHEN paid_at - created_at > interval '30 days' THEN 'late' ELSE 'on time' END, paid_at - created_at, count(*) FROM lines WHERE id < 40 GROUP BY ROLLUP (CASE WHEN paid_at - created_at > interval '30 days' THEN 'late' ELSE 'on time' END, paid_at - created_at);
+SELECT coalesce(credit, 0) >= 100, coalesce(credit, 0), count(*) FROM accounts GROUP BY ROLLUP (coalesce(credit, 0) >= 100, coalesce(credit, 0));
+SELECT coalesce(credit, 0), coalesce(credit, 0) * extract(month FROM opened_on), count(*) FROM accounts GROUP BY coalesce(credit, 0), coalesce(credit, 0) * extract(month FROM opened_on);

@@ -10,3 +10,7 @@ SELECT id, ARRAY[quantity] IN ('{1}', '{NULL}', '{}', '{1,2}', '{3}', '{10}', '{
 SELECT count(*) FILTER (WHERE quantity IN (1, 3, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19)), count(*) FILTER (WHERE quantity IN (2, 3, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19)) FROM lines GROUP BY account_id IN (1, 2, 3, 4, 5, 6, 20, 21, 22, 23, 24, 25);
 SELECT id, sum((id IN (1, 3, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19))::integer) OVER (ORDER BY id), sum((id IN (2, 4, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19))::integer) OVER (ORDER BY id) FROM accounts;
 SELECT a.id, l.id FROM accounts a LEFT JOIN lines l ON l.id IN (a.id) AND a.id + l.quantity IN (1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23);
+-- A list is no join, so CASE guards its operand, and a WITH query that has one can be copied.
+SELECT id, CASE WHEN quantity = 0 THEN NULL ELSE 12 / quantity IN (1, 2, 3, 4, 6) END FROM lines;
+WITH totals AS (SELECT account_id, sum(amount) AS total FROM lines GROUP BY 1) SELECT * FROM totals WHERE account_id IN (1, 5, 7, 9, 11) UNION ALL SELECT * FROM totals WHERE total > 240 ORDER BY 1 LIMIT 20;
+WITH latest AS (SELECT DISTINCT ON (account_id) id, account_id, amount FROM lines ORDER BY account_id, id DESC) SELECT * FROM latest WHERE account_id IN (1, 2, 5, 6, 8) AND amount > (SELECT avg(amount) FROM latest WHERE amount > 0) ORDER BY 1 LIMIT 10;

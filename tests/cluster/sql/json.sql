@@ -7,3 +7,16 @@ SELECT a.id, count(l), count(l.*), json_agg(l ORDER BY l.id), json_object_agg(l.
 SELECT to_json(report) FROM (SELECT name, (SELECT json_agg(s ORDER BY id) FROM (SELECT id, amount FROM lines WHERE account_id = a.id * 2) AS s) AS lines FROM accounts a) AS report
 SELECT json_build_object(region, 1) FROM accounts
 SELECT '[1,'::json
+-- json has no equality and no order.
+SELECT DISTINCT to_json(id) FROM accounts;
+SELECT DISTINCT ON (to_json(id)) id FROM accounts;
+SELECT to_json(id) FROM accounts ORDER BY 1;
+SELECT count(*) FROM accounts GROUP BY to_json(id);
+SELECT to_json(1) UNION SELECT to_json(2);
+SELECT to_json(1) EXCEPT ALL SELECT to_json(2);
+SELECT to_json(1) UNION ALL SELECT to_json(2);
+SELECT count(DISTINCT to_json(id)) FROM accounts;
+SELECT array_agg(id ORDER BY to_json(id)) FROM accounts;
+SELECT count(*) OVER (PARTITION BY to_json(id)) FROM accounts;
+-- The keys of a whole row are the column names of its table.
+SELECT to_json(a) FROM accounts a (x, y) WHERE x = 1;

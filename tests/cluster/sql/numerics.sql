@@ -62,3 +62,4 @@ VALUES (1::numeric(4,2), 1::numeric(4,2), 'a'::varchar(3)), (2::numeric(4,2), 2.
 SELECT 0.1::real IN (0.1, rate), 0.1::real IN (0.1, 0.2), 0.1::real IN (0.1), 0.1 IN (0.1::real, 1), 16777217 IN (weight, 16777216), '5' IN (id, note) FROM lines
 SELECT power(0.1, 100.0), -3e-45 * 1e-30, 1e-60 + 0, exp(-1234.5), 0e-70 + 0, 1 / 1e60
 SELECT width_bucket(score, 0, 3, 5), width_bucket(weight, 3, 1, 4), width_bucket(id, 0, 100, 7), width_bucket(score, -1e308, 1e308, 4) FROM lines
+SELECT n, 10 ^ (n / 2.0), 100 ^ (n * 0.5), 0.01 ^ (n * 0.5), power(1000, n / 3.0) FROM generate_series(-12, 12) n;

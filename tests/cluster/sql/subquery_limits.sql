@@ -40,3 +40,8 @@ MERGE INTO totals USING (SELECT * FROM (SELECT DISTINCT account_id FROM lines LI
 SELECT count(*), sum(total) FROM totals;
 DELETE FROM totals USING (SELECT account_id, count(*) total FROM lines GROUP BY account_id LIMIT 5) batch WHERE batch.total > 0 AND id = account_id;
 DROP TABLE totals;
+-- Counts that are computed during execution.
+SELECT id FROM accounts ORDER BY name OFFSET (SELECT min(id) + 4 FROM accounts);
+SELECT id FROM accounts ORDER BY name LIMIT (SELECT 9223372036854775807) OFFSET (SELECT NULL::integer);
+SELECT id FROM accounts ORDER BY name LIMIT (SELECT 3) OFFSET 9223372036854775807;
+SELECT id / 4 FROM accounts ORDER BY 1 OFFSET (SELECT 1) FETCH FIRST (SELECT 3) ROWS WITH TIES;

@@ -23,3 +23,11 @@ DROP TABLE sampled_totals;
 -- A volatile WITH query runs once.
 WITH RECURSIVE token AS (SELECT gen_random_uuid() AS value), steps (step, value) AS (SELECT 0, NULL::uuid UNION ALL SELECT step + 1, token.value FROM steps, token WHERE step < 5) SELECT count(DISTINCT value) FROM steps;
 WITH token AS (SELECT gen_random_uuid() AS value) SELECT count(DISTINCT value) FROM accounts a, LATERAL (SELECT value FROM token WHERE a.id > 0) t;
+-- Each call is evaluated by itself, and once. The bounds are over ten standard deviations wide.
+SELECT count(*) BETWEEN 4000 AND 6000 FROM generate_series(1, 20000) a JOIN generate_series(1, 20000) b ON a = b AND random() < 0.5 AND random() < 0.5;
+SELECT count(*) BETWEEN 9000 AND 11000 FROM generate_series(1, 20000) a JOIN generate_series(1, 1) b ON a * 0 + 0.5 >= b * random();
+SELECT count(*) BETWEEN 9000 AND 11000 FROM (SELECT a FROM generate_series(1, 20000) a WHERE random() < 0.5 INTERSECT SELECT generate_series(1, 20000)) t;
+SELECT count(*) BETWEEN 42000 AND 45500 FROM generate_series(1, 100000) WHERE CASE WHEN random() < 0.5 THEN 1 END = CASE WHEN random() > 0.5 THEN 1 END OR (CASE WHEN random() < 0.5 THEN 1 END IS NULL AND CASE WHEN random() > 0.5 THEN 1 END IS NULL);
+SELECT count(*) BETWEEN 54000 AND 58500 FROM generate_series(1, 100000) WHERE random() BETWEEN 0.25 AND 0.75;
+SELECT count(*) FILTER (WHERE is_inside) BETWEEN 54000 AND 58500 FROM (SELECT random() BETWEEN 0.25 AND 0.75 AS is_inside FROM generate_series(1, 100000)) t;
+SELECT count(*) BETWEEN 73000 AND 77000 FROM generate_series(1, 100000) n WHERE (random() < 0.5)::integer IN (n % 2, 1 - n % 2);

@@ -178,7 +178,7 @@ Bound make_call(const Expression& call, const Function& function, Scope& scope) 
   const bool is_aggregate = !clauses.window;
   const ClauseGuard guard(scope, is_aggregate ? Clause::kAggregate : Clause::kWindow);
   BoundList arguments = bind_arguments(call, clauses, scope);
-  bound->order_by = bind_sort_items(clauses.order_by, scope);
+  if (clauses.is_within_group) bound->order_by = bind_sort_items(clauses.order_by, scope);
   bound->filter = bind_condition(clauses.filter, scope, scope.clause, "FILTER");
   if (clauses.is_within_group) {
     for (const BoundSortKey& key : bound->order_by) arguments.push_back(key.expression);
@@ -186,7 +186,14 @@ Bound make_call(const Expression& call, const Function& function, Scope& scope) 
   const DataType type = resolve_call(binder, call.text, function, arguments);
   if (clauses.is_within_group && bound->order_by.size() != 1)
     throw_undefined_function(call.text, get_types(arguments));
-  if (clauses.is_within_group) bound->order_by[0].expression = arguments.back();
+  if (clauses.is_within_group) {
+    bound->order_by[0].expression = arguments.back();
+  } else {
+    bound->order_by = bind_sort_items(clauses.order_by, scope);
+  }
+  if (clauses.is_distinct) {
+    for (Bound& argument : arguments) argument = resolve_key(binder, argument);
+  }
   return binder.create_node({.kind = is_aggregate ? BoundKind::kAggregate : BoundKind::kWindowCall,
                              .flags = {.is_variable = true,
                                        .can_fail = call.text != "count" || !is_aggregate,
@@ -218,7 +225,7 @@ std::vector<BoundSortKey> bind_sort_items(std::span<const SortItem> items, Scope
   check_sort_key_count(items.size());
   std::vector<BoundSortKey> keys;
   for (const SortItem& item : items) {
-    keys.push_back({resolve_unknown(scope.binder, bind_expression(item.expression, scope)),
+    keys.push_back({resolve_key(scope.binder, bind_expression(item.expression, scope)),
                     item.is_descending, item.has_nulls_first});
   }
   return keys;

@@ -55,6 +55,11 @@ struct Binder {
   std::size_t volatile_call_count = 0;
   /// The name of the first column of each bound subquery in an expression.
   absl::flat_hash_map<const Query*, std::string_view> subquery_column_names;
+  /// Set during a first pass, of which only the parameter types are kept. It binds every clause in
+  /// PostgreSQL's order, since the first use of a parameter decides its type.
+  bool is_inferring_parameters = false;
+  /// The relations of that pass, so that each reference is resolved once.
+  absl::flat_hash_map<std::pair<const FromItem*, RelationUse>, const Relation*> resolved_relations;
 };
 
 TypeList get_types(std::span<const Bound> values);
@@ -66,14 +71,24 @@ inline bool is_null_literal(Bound value) {
 // coercion.cpp
 
 /// Converts `value` to exactly `target`. Gives an untyped parameter its type.
-/// Throws kCannotCoerce if `context` has no such cast.
+/// Throws kCannotCoerce if `context` has no such cast, and kAmbiguousParameter if another use has
+/// given the parameter a conflicting type since it was bound.
 Bound coerce(Binder& binder, Bound value, const DataType& target,
              CastContext context = CastContext::kImplicit);
 /// As `coerce`, but throws kDatatypeMismatch, which names the `construct` that `value` belongs to.
 Bound coerce_argument(Binder& binder, Bound value, const DataType& target,
                       std::string_view construct);
-/// Makes an untyped value text.
+/// Makes a `character` text, and unlike `coerce` keeps its trailing spaces. Returns any other
+/// value.
+Bound cast_with_padding(Binder& binder, Bound value);
+/// Returns the string `value` as text without trailing spaces.
+Bound remove_padding(Binder& binder, Bound value);
+/// Gives an untyped parameter the type that another use has inferred since it was bound, if any.
+Bound apply_inferred_type(Binder& binder, Bound value);
+/// Makes a value text if it is still untyped.
 Bound resolve_unknown(Binder& binder, Bound value);
+/// As `resolve_unknown`, for a value that is sorted or grouped. Throws kUndefinedFunction for json.
+Bound resolve_key(Binder& binder, Bound value);
 /// Returns the type that holds each of `values`, which are the branches of `construct`, such as
 /// "CASE", with the modifier that they share. Its name is empty.
 ResultColumn choose_common_type(std::span<const Bound> values, std::string_view construct);

@@ -55,13 +55,7 @@ class TreeComparer {
     }
   }
 
-  /// 0 and -0 are different constants, and NaN equals itself.
-  static bool is_equal(const Value& left, const Value& right) {
-    const auto* first = std::get_if<double>(&left);
-    const auto* second = std::get_if<double>(&right);
-    if (first == nullptr || second == nullptr) return left == right;
-    return std::bit_cast<std::uint64_t>(*first) == std::bit_cast<std::uint64_t>(*second);
-  }
+  static bool is_equal(const Value& left, const Value& right) { return are_identical(left, right); }
 
   static bool is_equal(const Relation& left, const Relation& right) {
     return left.table && right.table ? left.table->id == right.table->id

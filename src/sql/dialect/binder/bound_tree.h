@@ -314,6 +314,9 @@ struct BoundStatement {
   /// Whether it calls a function with `FunctionSignature::reads_catalog`.
   bool reads_catalog = false;
   std::vector<DataType> parameter_types;
+  /// The constants that coercion has read from string literals with TimeZone or DateStyle. Each has
+  /// the position of its literal.
+  std::vector<Bound> datetime_literals;
   /// Each result of `BindingContext::resolve_relation`, in order.
   std::vector<const Relation*> relations;
   SourceId source_count = 0;

@@ -165,6 +165,9 @@ Bound call_function(Binder& binder, std::string_view name, BoundList arguments) 
       return result;
   }
   cast_text_operands(binder, name, arguments);
+  // PostgreSQL has overloads of these for `character`, which see its trailing spaces.
+  if (!arguments.empty() && (name.contains('~') || name == "octet_length"))
+    arguments[0] = cast_with_padding(binder, arguments[0]);
 
   Candidates candidates;
   for (const FunctionSignature& function : find_builtin_functions(name))

@@ -36,12 +36,12 @@ class ChangeBinder {
     tables_ = {make_target_table(change_.target->source)};
     if (statement_.kind == RelationUse::kInsert) {
       bind_insert();
+      if (statement_.on_conflict) bind_conflict_clause(*statement_.on_conflict);
+      bind_returning_clause();
     } else {
       change_.from = bind_from(statement_.query.from, outer_, tables_);
       statement_.kind == RelationUse::kMerge ? bind_merge() : bind_update_or_delete();
     }
-    if (statement_.on_conflict) bind_conflict_clause(*statement_.on_conflict);
-    if (!statement_.returning.empty()) bind_returning_clause();
     if (tables_[0]->is_read) resolve_relation(binder_, statement_.target, RelationUse::kSelect);
     return std::move(change_);
   }
@@ -122,7 +122,17 @@ class ChangeBinder {
       if (Result<Value> value = parse_text(type, expression.text, binder_.context.format_options))
         return binder_.create_constant(type, *std::move(value), expression.position);
     }
-    return coerce_to_column(bind_expression(expression, scope), index);
+    const Bound value = bind_expression(expression, scope);
+    if (!binder_.is_inferring_parameters || !is_unknown(value->type))
+      return coerce_to_column(value, index);
+    untyped_values_.emplace_back(value, index);
+    return binder_.create_constant(type, Null());
+  }
+
+  /// PostgreSQL analyzes all values of a row before it gives the untyped ones their columns' types.
+  void coerce_untyped_values() {
+    for (const auto& [value, index] : std::exchange(untyped_values_, {}))
+      coerce_to_column(value, index);
   }
 
   /// Returns a row with `get_value(position)` in each column `indexes[position]`, and defaults.
@@ -145,6 +155,7 @@ class ChangeBinder {
         assignments | std::views::transform(&Assignment::column), ErrorCode::kSyntaxError);
     for (const auto& [assignment, index] : std::views::zip(assignments, indexes))
       row[index] = bind_new_value(assignment.value, index, scope);
+    coerce_untyped_values();
     return row;
   }
 
@@ -164,7 +175,9 @@ class ChangeBinder {
       indexes = find_insert_columns(statement_.insert_columns, query.rows[0].size());
       rows = bind_typed_values(query, outer_,
                                [&](const Expression& cell, std::size_t position, Scope& scope) {
-                                 return bind_new_value(cell, indexes[position], scope);
+                                 const Bound value = bind_new_value(cell, indexes[position], scope);
+                                 if (position + 1 == indexes.size()) coerce_untyped_values();
+                                 return value;
                                });
     } else {
       rows = bind_query(query, outer_, UntypedOutputs::kKeep);
@@ -184,6 +197,8 @@ class ChangeBinder {
   void bind_update_or_delete() {
     Scope scope = outer_.make_child(tables_, Clause::kRowChange);
     change_.where = bind_condition(statement_.query.where, scope, Clause::kWhere, "WHERE");
+    // PostgreSQL analyzes RETURNING before SET.
+    bind_returning_clause();
     for (const AssignedSubquery& assigned : statement_.assigned_subqueries) {
       const BoundQuery* query =
           bind_subquery(BoundKind::kSubquery, assigned.subquery, scope, assigned.column_count)
@@ -221,6 +236,7 @@ class ChangeBinder {
       bound.new_row = make_inserted_row(indexes, [&](std::size_t position) {
         return bind_new_value(action.insert_values[position], indexes[position], scope);
       });
+      coerce_untyped_values();
     }
   }
 
@@ -251,8 +267,8 @@ class ChangeBinder {
     excluded->name = "excluded";
     Scope scope = outer_.make_child(std::array{tables_[0], excluded}, Clause::kRowChange);
     action.kind = RelationUse::kUpdate;
-    action.condition = bind_condition(clause.update_condition, scope, Clause::kWhere, "WHERE");
     action.new_row = apply_assignments(statement_.assignments, scope);
+    action.condition = bind_condition(clause.update_condition, scope, Clause::kWhere, "WHERE");
   }
 
   /// Returns the row that RETURNING calls `name`, which is all NULL without a `source`.
@@ -270,6 +286,7 @@ class ChangeBinder {
   }
 
   void bind_returning_clause() {
+    if (statement_.returning.empty()) return;
     std::optional<SourceId> old_source;
     std::optional<SourceId> new_source;
     if (statement_.kind != RelationUse::kInsert || !statement_.assignments.empty())
@@ -296,6 +313,8 @@ class ChangeBinder {
   const Relation& relation_;
   /// For each column, its default, or null until that is needed.
   std::vector<Bound> defaults_;
+  /// While parameter types are inferred, the untyped values of a row with their column indexes.
+  std::vector<std::pair<Bound, std::size_t>> untyped_values_;
   /// The target, and then the FROM or USING items.
   ScopeTables tables_;
   BoundChange change_;

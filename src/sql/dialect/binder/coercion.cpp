@@ -2,17 +2,29 @@
 #include <nlohmann/json.hpp>
 
 #include "sql/dialect/binder/binder.h"
+#include "sql/dialect/binder/binding.h"
 
 namespace fenceline::dialect {
 namespace {
 
 using enum TypeId;
 
+/// Whether a text that is valid for both types denotes the same value in each.
+bool have_same_input(const DataType& left, const DataType& right) {
+  return left == right || (is_integer(left) && is_integer(right)) ||
+         (left.is_array == right.is_array && is_text_type(left.id) && is_text_type(right.id));
+}
+
 /// Gives an untyped value the type `target`, or that type without its precision or length.
 Bound assign_type(Binder& binder, Bound value, const DataType& target) {
   if (value->kind == BoundKind::kParameter) {
     DataType& type = binder.statement.parameter_types[value->index];
     if (is_unknown(type)) type = get_base_type(target);
+    if (!have_same_input(type, get_base_type(target))) {
+      throw_error_at(value->position, ErrorCode::kAmbiguousParameter,
+                     "inconsistent types deduced for parameter ${}: {} versus {}", value->index + 1,
+                     type, get_base_type(target));
+    }
     return binder.copy_with(value, &BoundExpression::type, type);
   }
   if (is_null(*value->value)) return binder.copy_with(value, &BoundExpression::type, target);
@@ -26,7 +38,10 @@ Bound assign_type(Binder& binder, Bound value, const DataType& target) {
     throw_error_at(value->position, ErrorCode::kInvalidTextRepresentation,
                    "invalid input syntax for type json");
   }
-  return binder.create_constant(target, *std::move(parsed), value->position);
+  const Bound constant = binder.create_constant(target, *std::move(parsed), value->position);
+  if (target.id == kDate || target.id == kTimestamp || target.id == kTimestampTz)
+    binder.statement.datetime_literals.push_back(constant);
+  return constant;
 }
 
 /// Returns the converted value of a constant, where the input function of `target` computes it.
@@ -57,6 +72,10 @@ Bound coerce(Binder& binder, Bound value, const DataType& target, CastContext co
     throw_error_at(value->position, ErrorCode::kCannotCoerce, "cannot cast type {} to {}",
                    get_base_type(value->type), get_base_type(target));
   }
+  if (value->type.id == kBpchar && is_string(get_element_type(target))) {
+    if (value->type.is_array) throw_unsupported("a cast of character[]", value->position);
+    if (!target.is_array) return coerce(binder, remove_padding(binder, value), target, context);
+  }
   if (value->kind == BoundKind::kConstant) {
     if (std::optional<Value> folded = fold_cast(*value, target))
       return binder.create_constant(target, *std::move(folded), value->position);
@@ -79,8 +98,30 @@ Bound coerce_argument(Binder& binder, Bound value, const DataType& target,
   return coerce(binder, value, target, CastContext::kAssignment);
 }
 
+Bound cast_with_padding(Binder& binder, Bound value) {
+  if (!has_id(value->type, kBpchar)) return value;
+  return binder.create_node(BoundKind::kCast, kTextType, {&value, 1});
+}
+
+Bound remove_padding(Binder& binder, Bound value) {
+  return call_function(binder, "rtrim", {cast_with_padding(binder, value)});
+}
+
+Bound apply_inferred_type(Binder& binder, Bound value) {
+  if (value->kind != BoundKind::kParameter) return value;
+  return binder.copy_with(value, &BoundExpression::type,
+                          binder.statement.parameter_types[value->index]);
+}
+
 Bound resolve_unknown(Binder& binder, Bound value) {
+  value = apply_inferred_type(binder, value);
   return is_unknown(value->type) ? assign_type(binder, value, kTextType) : value;
+}
+
+Bound resolve_key(Binder& binder, Bound value) {
+  if (value->type.id != kJson) return resolve_unknown(binder, value);
+  throw_error_at(value->position, ErrorCode::kUndefinedFunction,
+                 "could not identify an equality or ordering operator for type {}", value->type);
 }
 
 ResultColumn choose_common_type(std::span<const Bound> values, std::string_view construct) {

@@ -227,6 +227,8 @@ std::vector<const BoundFrom*> bind_from(std::span<const FromItem> items, Scope& 
 }
 
 const Relation* resolve_relation(Binder& binder, const FromItem& item, RelationUse use) {
+  const auto resolved = binder.resolved_relations.find({&item, use});
+  if (resolved != binder.resolved_relations.end()) return resolved->second;
   Result<Relation> result =
       binder.context.resolve_relation(std::string(item.schema), std::string(item.name), use);
   if (!result) result.error().position = item.position;
@@ -237,6 +239,7 @@ const Relation* resolve_relation(Binder& binder, const FromItem& item, RelationU
     throw_unsupported("ONLY with a partitioned table", item.position);
   }
   binder.add_cost(relation->columns.size());
+  if (binder.is_inferring_parameters) binder.resolved_relations[{&item, use}] = relation;
   return binder.statement.relations.emplace_back(relation);
 }
 

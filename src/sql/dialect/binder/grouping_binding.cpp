@@ -105,6 +105,7 @@ Bound bind_grouping_call(const Expression& call, Scope& scope) {
   BoundList keys;
   for (const Expression& argument : call.arguments) {
     const Bound value = bind_in_clause(argument, scope, Clause::kGroupBy);
+    if (scope.binder.is_inferring_parameters) continue;
     if (reads_only_outer_columns(*value, scope.query))
       throw_unsupported("GROUPING of an outer query inside a subquery", argument.position);
     const Bound key = scope.clause <= Clause::kWindow ? scope.find_group_key(value) : nullptr;

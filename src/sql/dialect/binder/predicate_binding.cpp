@@ -28,7 +28,14 @@ DataType choose_comparison_type(std::span<const Bound> values, std::string_view 
 /// Makes a node of `kind` that compares the first of `values` with the others.
 Bound compare_values(Binder& binder, BoundKind kind, std::string_view name, Row values) {
   const DataType type = choose_comparison_type(values, name);
-  for (Bound& value : values) value = coerce(binder, value, type);
+  const auto has_operand = [&](TypeId id) {
+    return std::ranges::any_of(values, [&](Bound value) { return has_id(value->type, id); });
+  };
+  // The operators of `character` ignore trailing spaces. Those of text take precedence.
+  const bool ignores_padding =
+      has_operand(TypeId::kBpchar) && !has_operand(TypeId::kText) && !has_operand(TypeId::kName);
+  for (Bound& value : values)
+    value = ignores_padding ? remove_padding(binder, value) : coerce(binder, value, type);
   return binder.create_node(kind, kBooleanType, values, name);
 }
 
@@ -91,30 +98,39 @@ Bound bind_between(const Expression& expression, Scope& scope) {
   Binder& binder = scope.binder;
   const Row operand = bind_fields(expression.arguments[0], scope);
   const Row lower = bind_fields(expression.arguments[1], scope);
-  const Row upper = bind_fields(expression.arguments[2], scope);
-  const auto test_range = [&](const Row& first, const Row& last) {
-    return join_conditions(binder, BoundKind::kAnd,
-                           std::array{compare_rows(binder, ">=", operand, first),
-                                      compare_rows(binder, "<=", operand, last)});
+  // PostgreSQL analyzes each comparison by itself, so an earlier one can give a parameter its type.
+  const auto compare_with = [&](std::string_view name, Row bound) {
+    Row fields = operand;
+    for (Row* row : {&fields, &bound}) {
+      for (Bound& field : *row) field = apply_inferred_type(binder, field);
+    }
+    return compare_rows(binder, name, fields, bound);
   };
-  if (expression.text.empty()) return test_range(lower, upper);
-  return join_conditions(binder, BoundKind::kOr,
-                         std::array{test_range(lower, upper), test_range(upper, lower)});
+  const Bound lower_test = compare_with(">=", lower);
+  const Row upper = bind_fields(expression.arguments[2], scope);
+  const Bound ascending_test =
+      join_conditions(binder, BoundKind::kAnd, std::array{lower_test, compare_with("<=", upper)});
+  if (expression.text.empty()) return ascending_test;
+  const Bound descending_test = join_conditions(
+      binder, BoundKind::kAnd, std::array{compare_with(">=", upper), compare_with("<=", lower)});
+  return join_conditions(binder, BoundKind::kOr, std::array{ascending_test, descending_test});
 }
 
 /// `values` are the operand and then the list. PostgreSQL gives a common type only to the constants
 /// of the list, and compares each other item by itself. That matters if the type of all `values` is
-/// real, or if they have none.
+/// real, if they have none, or if the operand is volatile.
 Bound compare_with_list(Binder& binder, Row values) {
   const std::optional<DataType> type = find_common_type(get_types(values));
-  if (type && !has_id(*type, TypeId::kReal))
+  if (type && !has_id(*type, TypeId::kReal) && !values[0]->flags.is_volatile)
     return compare_values(binder, BoundKind::kIn, "=", std::move(values));
   const Bound operand = values[0];
   Row conditions;
   Row constants{operand};
   for (const Bound item : std::span(values).subspan(1)) {
-    item->flags.is_variable ? conditions.push_back(make_comparison(binder, "=", operand, item))
-                            : constants.push_back(item);
+    bool reads_column = false;
+    visit_columns(*item, [&](Bound) { reads_column = true; });
+    reads_column ? conditions.push_back(make_comparison(binder, "=", operand, item))
+                 : constants.push_back(item);
   }
   const std::span items = std::span(constants).subspan(1);
   const std::optional<DataType> item_type = find_common_type(get_types(constants));
@@ -135,11 +151,7 @@ Bound compare_with_list(Binder& binder, Row values) {
 Bound bind_in(const Expression& expression, Scope& scope) {
   Binder& binder = scope.binder;
   if (expression.arguments[0].kind != kRow) {
-    Row values = bind_expressions(expression.arguments, scope);
-    return binder.evaluate_once(values[0], [&](Bound operand) {
-      values[0] = operand;
-      return compare_with_list(binder, std::move(values));
-    });
+    return compare_with_list(binder, bind_expressions(expression.arguments, scope));
   }
   const Row operand = bind_fields(expression.arguments[0], scope);
   Row conditions;

@@ -90,6 +90,8 @@ struct Scope {
   Clause clause = Clause::kFrom;
   std::vector<NamedQuery*> named_queries;
   std::span<const Window> windows;
+  /// The OVER clauses, which the inference of parameter types binds after all other clauses.
+  std::vector<const Window*> deferred_windows;
   /// The error to report if this level turns out to be grouped: the name and the position of a
   /// column that GROUP BY does not determine.
   std::optional<std::pair<std::string_view, std::uint32_t>> ungrouped_column;

@@ -15,8 +15,9 @@ class SelectList {
   /// Binds an expression of GROUP BY, where an input column precedes an item of its name.
   Bound bind_group_key(const Expression& expression, bool has_grouping_sets);
   std::vector<BoundOutput> bind_items(UntypedOutputs untyped_outputs);
-  /// Binds ORDER BY, DISTINCT ON, OFFSET and LIMIT. The items must be the outputs of `scope.query`.
-  void bind_order_and_limits(const Query& query);
+  /// For these two, the items must be the outputs of `scope.query`.
+  void bind_order_by(const Query& query);
+  void bind_distinct_and_limits(const Query& query);
 
  private:
   struct Item {
@@ -93,7 +94,7 @@ Bound SelectList::bind_group_key(const Expression& expression, bool has_grouping
   const bool is_input_column =
       expression.kind == ExpressionKind::kColumn && scope_.has_column(expression.text);
   Item* item = is_input_column ? nullptr : find_item(expression, "GROUP BY");
-  if (item == nullptr) return resolve_unknown(scope_.binder, bind_expression(expression, scope_));
+  if (item == nullptr) return bind_expression(expression, scope_);
   if (!std::exchange(item->is_group_key, true)) {
     item->column.value =
         item->syntax != nullptr
@@ -131,10 +132,10 @@ std::size_t SelectList::bind_sort_key(const Expression& expression, std::string_
   std::vector<BoundOutput>& outputs = scope_.query->outputs;
   if (const Item* item = find_item(expression, clause)) {
     const auto index = static_cast<std::size_t>(item - items_.data());
-    outputs[index].expression = resolve_unknown(scope_.binder, outputs[index].expression);
+    outputs[index].expression = resolve_key(scope_.binder, outputs[index].expression);
     return index;
   }
-  const Bound key = resolve_unknown(scope_.binder, bind_expression(expression, scope_));
+  const Bound key = resolve_key(scope_.binder, bind_expression(expression, scope_));
   scope_.binder.add_cost(outputs.size() / 8);
   const auto is_key = [&](const BoundOutput& output) {
     return are_equal(*output.expression, *key);
@@ -167,7 +168,7 @@ Bound SelectList::bind_row_count(const std::optional<Expression>& expression,
                          kBigintType, keyword);
 }
 
-void SelectList::bind_order_and_limits(const Query& query) {
+void SelectList::bind_order_by(const Query& query) {
   BoundQuery& bound = *scope_.query;
   bound.column_count = bound.outputs.size();
   const bool must_be_selected =
@@ -181,6 +182,15 @@ void SelectList::bind_order_and_limits(const Query& query) {
     if (std::ranges::contains(bound.order_by, index, &OutputOrder::index)) continue;
     bound.order_by.push_back({index, item.is_descending, item.has_nulls_first});
     check_sort_key_count(bound.order_by.size());
+  }
+}
+
+void SelectList::bind_distinct_and_limits(const Query& query) {
+  BoundQuery& bound = *scope_.query;
+  if (query.distinct_on.empty() && (query.is_distinct || query.kind == QueryForm::kIntersect ||
+                                    query.kind == QueryForm::kExcept)) {
+    for (BoundOutput& output : bound.outputs)
+      output.expression = resolve_key(scope_.binder, output.expression);
   }
   bind_distinct_on(query.distinct_on);
   bound.offset = bind_row_count(query.offset, "OFFSET");
@@ -200,18 +210,31 @@ void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_output
   bound.from = bind_from(query.from, outer, scope.tables);
   scope.windows = query.windows;
   SelectList list(query.select_list, scope);
-  bound.where = bind_condition(query.where, scope, Clause::kWhere, "WHERE");
   const bool has_grouping_sets = std::ranges::any_of(query.group_by, [](const GroupingItem& item) {
     return item.kind != GroupingKind::kExpressions;
   });
-  bind_group_by(query.group_by, scope,
-                [&](const Expression& key) { return list.bind_group_key(key, has_grouping_sets); });
-  bound.outputs = list.bind_items(query.is_distinct ? UntypedOutputs::kResolve : untyped_outputs);
+  Binder& binder = scope.binder;
+  const auto bind_group_keys = [&] {
+    bind_group_by(query.group_by, scope, [&](const Expression& key) {
+      return resolve_key(binder, list.bind_group_key(key, has_grouping_sets));
+    });
+  };
+  // The clauses are bound in PostgreSQL's order, except that the bound tree needs the keys first.
+  if (!binder.is_inferring_parameters) bind_group_keys();
+  bound.outputs =
+      list.bind_items(query.is_distinct ? UntypedOutputs::kResolve : UntypedOutputs::kKeep);
+  bound.where = bind_condition(query.where, scope, Clause::kWhere, "WHERE");
   bound.having = bind_condition(query.having, scope, Clause::kHaving, "HAVING");
-  list.bind_order_and_limits(query);
+  list.bind_order_by(query);
+  if (binder.is_inferring_parameters) bind_group_keys();
+  list.bind_distinct_and_limits(query);
   check_window_definitions(scope);
+  if (untyped_outputs == UntypedOutputs::kResolve) {
+    for (BoundOutput& output : bound.outputs)
+      output.expression = resolve_unknown(binder, output.expression);
+  }
   bound.is_grouped = !bound.aggregates.empty() || !query.group_by.empty() || query.having;
-  if (bound.is_grouped && scope.ungrouped_column) {
+  if (bound.is_grouped && scope.ungrouped_column && !binder.is_inferring_parameters) {
     const auto& [name, position] = *scope.ungrouped_column;
     throw_error_at(
         position, ErrorCode::kGroupingError,
@@ -232,7 +255,8 @@ void bind_result_clauses(const Query& query, std::span<const BoundOutput> column
   const SelectItem star{{ExpressionKind::kStar}};
   SelectList list({&star, 1}, scope);
   outer.query->outputs = list.bind_items(UntypedOutputs::kResolve);
-  list.bind_order_and_limits(query);
+  list.bind_order_by(query);
+  list.bind_distinct_and_limits(query);
 }
 
 std::vector<BoundOutput> bind_returning(std::span<const SelectItem> items, Scope& scope) {

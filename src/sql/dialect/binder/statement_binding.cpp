@@ -1,9 +1,13 @@
 #include "sql/dialect/binder/statement_binding.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 #include "sql/dialect/binder/binding.h"
 #include "sql/dialect/parser/grammar.h"
+#include "sql/query/lexer.h"
 
 namespace fenceline::dialect {
 namespace {
@@ -44,18 +48,51 @@ void check_result_types(const BoundStatement& statement) {
   }
 }
 
+/// Whether a parameter that has no type in `types` occurs more than once in `sql`.
+bool repeats_untyped_parameter(std::string_view sql, std::span<const DataType> types) {
+  if (sql.find('$') == sql.rfind('$')) return false;
+  absl::flat_hash_set<std::size_t> numbers;
+  Lexer lexer(sql);
+  for (Token token = lexer.read_token(); token.kind != TokenKind::kEnd;
+       token = lexer.read_token()) {
+    std::size_t number = 0;
+    if (token.kind != TokenKind::kParameter || !absl::SimpleAtoi(token.text.substr(1), &number))
+      continue;
+    const bool is_declared = number > 0 && number <= types.size() && !is_unknown(types[number - 1]);
+    if (!is_declared && !numbers.insert(number).second) return true;
+  }
+  return false;
+}
+
+void bind_body(const Statement& syntax, Binder& binder) {
+  Scope scope{binder};
+  if (syntax.kind == RelationUse::kSelect) {
+    binder.statement.query = bind_query(syntax.query, scope);
+  } else {
+    binder.statement.change = bind_change(syntax, scope);
+  }
+}
+
+void infer_parameter_types(const Statement& syntax, Binder& binder) {
+  binder.is_inferring_parameters = true;
+  bind_body(syntax, binder);
+  binder.is_inferring_parameters = false;
+  binder.statement.source_count = 0;
+  binder.statement.datetime_literals.clear();
+}
+
 void bind_text(std::string_view sql, const BindingContext& context, BoundStatement& bound) {
   Arena scratch;
   const Statement syntax = parse_statement(sql, scratch);
   bound.kind = syntax.kind;
   bound.explain_mode = syntax.explain_mode;
-  bound.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());
+  // As in PostgreSQL, a declared precision or length has no effect.
+  for (const DataType& type : context.parameter_types)
+    bound.parameter_types.push_back(get_base_type(type));
   Binder binder{context, bound, scratch};
-  Scope scope{binder};
-  if (syntax.kind != RelationUse::kSelect) {
-    bound.change = bind_change(syntax, scope);
-  } else {
-    bound.query = bind_query(syntax.query, scope);
+  if (repeats_untyped_parameter(sql, bound.parameter_types)) infer_parameter_types(syntax, binder);
+  bind_body(syntax, binder);
+  if (bound.query != nullptr) {
     if (syntax.locked_tables) resolve_locked_table(syntax.query, *syntax.locked_tables, binder);
     if (bound.query->column_count == 0) throw_unsupported("a result without columns");
   }

@@ -62,27 +62,11 @@ Bound bind_offset(const FrameBound& bound, std::string_view unit, const BoundWin
   return coerce(scope.binder, offset, type);
 }
 
-/// Omits the frame.
-BoundWindow bind_keys(const WindowClauses& clauses, Scope& scope) {
+BoundWindow bind_window(const WindowClauses& clauses, Scope& scope) {
   BoundWindow window;
   for (const Expression& key : clauses.partition_by)
-    window.partition_by.push_back(resolve_unknown(scope.binder, bind_expression(key, scope)));
+    window.partition_by.push_back(resolve_key(scope.binder, bind_expression(key, scope)));
   window.order_by = bind_sort_items(clauses.order_by, scope);
-  return window;
-}
-
-}  // namespace
-
-BoundWindow bind_over_clause(const Expression& call, const Window& syntax, Scope& scope) {
-  if (scope.clause != Clause::kSelectList) {
-    throw_error_at(
-        call.position,
-        scope.clause == Clause::kAggregate ? ErrorCode::kGroupingError : ErrorCode::kWindowingError,
-        "window functions are not allowed in {}", scope.clause);
-  }
-  const ClauseGuard guard(scope, Clause::kWindow);
-  const WindowClauses clauses = resolve_window(syntax, scope.windows);
-  BoundWindow window = bind_keys(clauses, scope);
   if (clauses.frame == nullptr) return window;
   const WindowFrame& frame = *clauses.frame;
   if (frame.unit == "groups" && window.order_by.empty())
@@ -97,6 +81,23 @@ BoundWindow bind_over_clause(const Expression& call, const Window& syntax, Scope
   return window;
 }
 
+}  // namespace
+
+BoundWindow bind_over_clause(const Expression& call, const Window& syntax, Scope& scope) {
+  if (scope.clause != Clause::kSelectList) {
+    throw_error_at(
+        call.position,
+        scope.clause == Clause::kAggregate ? ErrorCode::kGroupingError : ErrorCode::kWindowingError,
+        "window functions are not allowed in {}", scope.clause);
+  }
+  if (scope.binder.is_inferring_parameters) {
+    scope.deferred_windows.push_back(&syntax);
+    return {};
+  }
+  const ClauseGuard guard(scope, Clause::kWindow);
+  return bind_window(resolve_window(syntax, scope.windows), scope);
+}
+
 void check_window_definitions(Scope& scope) {
   const ClauseGuard guard(scope, Clause::kWindow);
   for (std::size_t index = 0; index < scope.windows.size(); ++index) {
@@ -105,8 +106,10 @@ void check_window_definitions(Scope& scope) {
     scope.binder.add_cost(index);
     if (std::ranges::contains(preceding, definition.name, &Window::name))
       throw_error(ErrorCode::kWindowingError, "window \"{}\" is already defined", definition.name);
-    bind_keys(resolve_window(definition, preceding), scope);
+    bind_window(resolve_window(definition, preceding), scope);
   }
+  for (const Window* window : scope.deferred_windows)
+    bind_window(resolve_window(*window, scope.windows), scope);
 }
 
 }  // namespace fenceline::dialect

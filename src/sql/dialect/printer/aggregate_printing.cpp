@@ -32,6 +32,9 @@ class AggregateCall {
  private:
   void print_order(const BoundExpression& call, Printer& printer);
   void print_filter(const BoundExpression& call, Printer& printer);
+  /// DuckDB also evaluates an input, which may fail, for the rows that the filter rejects. Makes
+  /// `value`, the printed `input`, NULL for those.
+  TypedSql apply_filter_guard(Bound input, TypedSql value) const;
   /// Calls a DuckDB aggregate with the clauses of this call.
   std::string apply(std::string_view function, std::string_view arguments) const {
     const std::string filter =
@@ -77,8 +80,8 @@ AggregateCall::AggregateCall(const BoundExpression& call, Printer& printer)
   if (clauses_.window) over_sql_ = print_over_clause(call, printer);
   arguments_ = name_.starts_with("json_") ? std::vector{print_json_aggregate_input(call, printer)}
                                           : print_expressions(call.arguments, printer);
-  if (!is_ordered_set(name_)) print_order(call, printer);
   if (clauses_.filter != nullptr) print_filter(call, printer);
+  if (!is_ordered_set(name_)) print_order(call, printer);
   if (const auto condition = printer.make_unique_call_condition(call))
     filter_sql_ += (filter_sql_.empty() ? "" : " AND ") + condition->sql;
   if (!clauses_.window) printer.level->calls_aggregates = true;
@@ -94,23 +97,26 @@ void AggregateCall::print_order(const BoundExpression& call, Printer& printer) {
     // With DISTINCT, DuckDB requires the text of the argument, and each subquery has new aliases.
     const bool is_argument = clauses_.is_distinct && arguments_[0].type == key->type &&
                              are_equal(*key, *strip_implicit_cast(call.arguments[0]));
-    keys.push_back({make_sort_key(is_argument ? arguments_[0] : print_expression(key, printer)),
-                    is_descending, has_nulls_first});
+    keys.push_back(
+        {make_sort_key(is_argument ? arguments_[0]
+                                   : apply_filter_guard(key, print_expression(key, printer))),
+         is_descending, has_nulls_first});
   }
   order_sql_ = format_order_by(keys);
 }
 
 void AggregateCall::print_filter(const BoundExpression& call, Printer& printer) {
-  const TypedSql filter = print_expression(clauses_.filter, printer);
-  filter_sql_ = filter.sql;
-  if (filter.is_volatile || is_ordered_set(name_)) return;
-  // DuckDB also evaluates the argument, which may fail, for the rows that the filter rejects.
-  for (std::size_t index = 0; index < arguments_.size(); ++index) {
-    TypedSql& argument = arguments_[index];
-    if (argument.type == kJsonType ||
-        (call.arguments[index]->flags.can_fail && !argument.is_constant))
-      argument = make_null_unless(filter, std::move(argument));
-  }
+  filter_sql_ = print_expression(clauses_.filter, printer).sql;
+  // The direct arguments of an ordered-set aggregate are not evaluated for each row.
+  const std::size_t first_index = is_ordered_set(name_) ? arguments_.size() - 1 : 0;
+  for (std::size_t index = first_index; index < arguments_.size(); ++index)
+    arguments_[index] = apply_filter_guard(call.arguments[index], std::move(arguments_[index]));
+}
+
+TypedSql AggregateCall::apply_filter_guard(Bound input, TypedSql value) const {
+  const bool can_fail = value.type == kJsonType || (input->flags.can_fail && !value.is_constant);
+  if (!can_fail || clauses_.filter == nullptr || clauses_.filter->flags.is_volatile) return value;
+  return make_null_unless({filter_sql_, kBooleanType}, std::move(value));
 }
 
 TypedSql AggregateCall::print_row_count() const {

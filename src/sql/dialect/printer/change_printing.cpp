@@ -135,6 +135,24 @@ class ChangePrinter {
     return fmt::format(" AND {} IN ({})", get_stored_row()[index].sql, fmt::join(constants, ", "));
   }
 
+  /// Returns a WHERE clause that fails for a proposed row with NULL in a NOT NULL column. A row
+  /// that conflicts does not reach the check of the written rows.
+  std::string print_null_checks() const {
+    const std::optional<TableDependency>& table = change_.target->relation->table;
+    if (!table) return "";
+    std::string branches;
+    for (const auto& [column, value] : std::views::zip(table->definition->columns, new_row_)) {
+      if (column.is_nullable) continue;
+      const TypedSql is_present = make_duckdb_cast(value.sql + " IS NOT NULL", kBigintType);
+      const Error error{
+          ErrorCode::kNotNullViolation,
+          fmt::format("null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+                      column.name, table->name.name)};
+      branches += fmt::format(" WHEN {} = 0 THEN false", make_minimum_check(is_present, 1, error));
+    }
+    return branches.empty() ? "" : fmt::format(" WHERE CASE{} ELSE true END", branches);
+  }
+
   /// Joins the proposed rows with the stored ones. The table is locked, so none can appear later.
   /// Returns the number of each row among those with its key, in the order of their insertion.
   std::string join_proposed_rows() {
@@ -142,6 +160,7 @@ class ChangePrinter {
     nest_source();
     choice_ = {make_sql(kBigintType, "row_number() OVER (PARTITION BY {} ORDER BY {})",
                         format_key(new_row_), row_number_[0].sql)};
+    source_sql_ += print_null_checks();
     nest_source();
     // Clients match the returned rows to the proposed ones by position, and the join reorders them.
     if (change_.returning.empty()) row_number_.clear();

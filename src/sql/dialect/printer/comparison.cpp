@@ -21,9 +21,8 @@ struct Bounds {
 std::optional<Bounds> find_bounds(const TypedSql& column, const TypedSql& constant) {
   if (column.is_constant || !constant.is_constant) return std::nullopt;
   if (has_id(column.type, kDate) && constant.type.id != kDate) {
-    const TypedSql date = convert(constant, column.type, CastContext::kAssignment);
-    return Bounds{date.sql, fmt::format("({} + CAST({} < {} AS INTEGER))", date.sql,
-                                        convert(date, constant.type).sql, constant.sql)};
+    return Bounds{fmt::format("pg_date_floor({})", constant.sql),
+                  fmt::format("pg_date_ceiling({})", constant.sql)};
   }
   if (!is_decimal(column.type) ||
       find_common_decimal(std::array{column.type, constant.type}) == column.type) {

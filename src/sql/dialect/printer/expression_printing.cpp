@@ -117,7 +117,11 @@ std::optional<TypedSql> Printer::make_unique_call_condition(const BoundExpressio
   }
   calls.push_back(&call);
   if (calls.size() == 1) return std::nullopt;
-  return make_sql(kBooleanType, "(CAST(pg_opaque_true() AS INTEGER) < {})", calls.size());
+  return make_opaque_condition(calls.size());
+}
+
+TypedSql make_opaque_condition(std::size_t id) {
+  return make_sql(kBooleanType, "(CAST(pg_opaque_true() AS INTEGER) < {})", id);
 }
 
 TypedSql print_expression(Bound expression, Printer& printer) {

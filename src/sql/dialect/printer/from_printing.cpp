@@ -115,12 +115,24 @@ bool is_native_join_term(const BoundExpression& term, SourceId first_source, Sou
 
 std::string print_item(const BoundFrom& item, Printer& printer);
 
+/// DuckDB merges equal terms, and evaluates the operands of a comparison once for each input row.
+/// A CASE makes it evaluate each volatile term for each pair of rows.
+std::string print_join_condition(Bound condition, Printer& printer) {
+  if (condition == nullptr) return "true";
+  std::vector<std::string> terms;
+  for (const Bound term : get_conjuncts(condition)) {
+    TypedSql value = print_expression(term, printer);
+    if (value.is_volatile) value = make_null_unless(make_opaque_condition(terms.size() + 2), value);
+    terms.push_back(std::move(value.sql));
+  }
+  return fmt::format("({})", fmt::join(terms, " AND "));
+}
+
 std::string print_join(const BoundFrom& join, Printer& printer) {
   constexpr std::array<std::string_view, 4> kKeywords = {"INNER", "LEFT", "RIGHT", "FULL"};
   const std::string left = print_item(*join.left, printer);
   std::string right = print_item(*join.right, printer);
-  std::string condition =
-      join.condition != nullptr ? print_expression(join.condition, printer).sql : "true";
+  std::string condition = print_join_condition(join.condition, printer);
   const BoundFrom* first = &join;
   while (first->kind == BoundFromKind::kJoin) first = first->left;
   const auto is_native = [&](Bound term) {

@@ -69,19 +69,47 @@ TypedSql compare_with_subquery(const BoundExpression& node, Printer& printer) {
                   source.sql, is_any ? "" : "NOT ", test, is_any);
 }
 
+/// Returns the result of the condition of `node` for each element of its array. The operand is
+/// paired with the elements, since a lambda of DuckDB can read no subquery and no outer column.
+TypedSql compare_paired_elements(const BoundExpression& node, Printer& printer) {
+  BoundExpression condition = *node.arguments[1];
+  const TypedSql array = print_expression(node.arguments[0], printer);
+  const TypedSql operand = print_expression(condition.arguments[0], printer);
+  printer.sources[node.source].columns = {{"pair[1]", get_element_type(array.type)},
+                                          {"pair[2]", operand.type}};
+  const BoundExpression paired_operand{.kind = kColumn,
+                                       .flags = {.is_variable = true},
+                                       .type = condition.arguments[0]->type,
+                                       .source = node.source,
+                                       .index = 1};
+  const std::array arguments{&paired_operand, condition.arguments[1]};
+  condition.arguments = arguments;
+  return make_sql(get_array_type(kBooleanType),
+                  "CASE WHEN {0} IS NOT NULL THEN CAST(list_transform(list_zip({0}, "
+                  "repeat([{1}], coalesce(len({0}), 0))), lambda pair: {2}) AS BOOLEAN[]) END",
+                  array.sql, operand.sql, print_expression(&condition, printer).sql);
+}
+
 TypedSql compare_with_array(const BoundExpression& node, Printer& printer) {
   const bool is_any = node.kind == kAny;
   const Bound condition = node.arguments[1];
   std::string needle = is_any ? "true" : "false";
+  const bool is_search = condition->kind == kComparison && condition->name == (is_any ? "=" : "<>");
+  const bool needs_pairs = !is_search && !node.flags.is_volatile &&
+                           condition->arguments.size() == 2 &&
+                           condition->arguments[0]->flags.is_variable &&
+                           (condition->flags.has_subquery ||
+                            (printer.level != nullptr && printer.level->query.is_correlated()));
   const TypedSql haystack =
-      transform_elements(print_expression(node.arguments[0], printer), [&](TypedSql element) {
-        printer.sources[node.source].columns = {std::move(element)};
-        if (condition->kind != kComparison || condition->name != (is_any ? "=" : "<>"))
-          return print_expression(condition, printer);
-        std::vector<TypedSql> keys = print_keys(*condition, printer);
-        needle = std::move(keys[0].sql);
-        return std::move(keys[1]);
-      });
+      needs_pairs
+          ? compare_paired_elements(node, printer)
+          : transform_elements(print_expression(node.arguments[0], printer), [&](TypedSql element) {
+              printer.sources[node.source].columns = {std::move(element)};
+              if (!is_search) return print_expression(condition, printer);
+              std::vector<TypedSql> keys = print_keys(*condition, printer);
+              needle = std::move(keys[0].sql);
+              return std::move(keys[1]);
+            });
   return make_sql(kBooleanType, "({}pg_any({}, {}))", is_any ? "" : "NOT ", needle, haystack.sql);
 }
 

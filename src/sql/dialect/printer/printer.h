@@ -88,6 +88,8 @@ struct Printer {
 };
 
 // expression_printing.cpp
+/// Returns a true condition that DuckDB cannot fold, and that differs for each `id` above 1.
+TypedSql make_opaque_condition(std::size_t id);
 TypedSql print_expression(Bound expression, Printer& printer);
 std::vector<TypedSql> print_expressions(std::span<const Bound> expressions, Printer& printer);
 /// Returns ` <keyword> <condition>`, or nothing if `condition` is null.

@@ -182,10 +182,17 @@ std::string SelectPrinter::print_rank() const {
 
 std::string SelectPrinter::print_limits(const std::string& order) {
   if (query_.limit == nullptr && query_.offset == nullptr) return order;
-  const std::string offset =
+  std::string offset =
       print_row_count(query_.offset, "OFFSET", ErrorCode::kInvalidRowCountInOffset);
-  const std::string limit =
-      print_row_count(query_.limit, "LIMIT", ErrorCode::kInvalidRowCountInLimit);
+  std::string limit = print_row_count(query_.limit, "LIMIT", ErrorCode::kInvalidRowCountInLimit);
+  std::int64_t max_row_count = std::numeric_limits<std::int64_t>::max();
+  const auto is_variable = [](Bound count) { return count != nullptr && count->flags.is_variable; };
+  if (is_variable(query_.limit) || is_variable(query_.offset)) {
+    // DuckDB refuses a larger count that it computes during execution. No result is half as long.
+    max_row_count = std::int64_t{1} << 62;
+    offset = fmt::format("least(coalesce({}, 0), {})", offset, max_row_count / 2);
+    limit = fmt::format("least({}, {})", limit, max_row_count / 2);
+  }
   const std::string offset_clause = query_.offset != nullptr ? " OFFSET " + offset : "";
   if (query_.keeps_ties) {
     return fmt::format(" QUALIFY coalesce({0} > 0 AND {1} - coalesce({2}, 0) <= {0}, true){3}{4}",
@@ -194,8 +201,8 @@ std::string SelectPrinter::print_limits(const std::string& order) {
   if (query_.offset == nullptr) return fmt::format("{} LIMIT {}", order, limit);
   // A correlated subquery returns no rows if the sum of its limit and offset overflows. DuckDB
   // reads a NULL limit as the largest one, and least ignores NULL.
-  return fmt::format("{} LIMIT least({}, {} - coalesce({}, 0)){}", order, limit,
-                     std::numeric_limits<std::int64_t>::max(), offset, offset_clause);
+  return fmt::format("{} LIMIT least({}, {} - coalesce({}, 0)){}", order, limit, max_row_count,
+                     offset, offset_clause);
 }
 
 PrintedQuery SelectPrinter::assemble_query(std::string_view clauses,

@@ -120,7 +120,12 @@ std::string print_order_and_frame(const BoundWindow& window, Printer& printer) {
   std::vector<SortKey> keys;
   for (const auto& [key, is_descending, has_nulls_first] : window.order_by) {
     const TypedSql value = print_expression(key, printer);
-    if (frame.unit == "range" && has_offsets) range_key = prepare_range_key(value);
+    if (frame.unit == "range" && has_offsets) {
+      // DuckDB copies the key into each bound.
+      if (key->flags.has_subquery || key->flags.is_volatile)
+        throw_unsupported("RANGE with an offset over a subquery or a volatile key", key->position);
+      range_key = prepare_range_key(value);
+    }
     keys.push_back(
         {range_key ? range_key->sql : make_sort_key(value), is_descending, has_nulls_first});
   }

@@ -63,14 +63,6 @@ void separate_volatile_conditions(OperatorPointer& plan) {
   }
 }
 
-bool has_volatile_expression(duckdb::LogicalOperator& plan) {
-  bool is_found = std::ranges::any_of(
-      plan.children, [](const OperatorPointer& child) { return has_volatile_expression(*child); });
-  duckdb::LogicalOperatorVisitor::EnumerateExpressions(
-      plan, [&](ExpressionPointer* expression) { is_found |= is_volatile(*expression); });
-  return is_found;
-}
-
 void protect_volatile_expressions(OperatorPointer& plan) {
   for (OperatorPointer& child : plan->children) protect_volatile_expressions(child);
   if (plan->type == LogicalOperatorType::LOGICAL_FILTER) {
@@ -98,6 +90,14 @@ void finish_filters(OperatorPointer& plan) {
 }
 
 }  // namespace
+
+bool has_volatile_expression(duckdb::LogicalOperator& plan) {
+  bool is_found = std::ranges::any_of(
+      plan.children, [](const OperatorPointer& child) { return has_volatile_expression(*child); });
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+      plan, [&](ExpressionPointer* expression) { is_found |= is_volatile(*expression); });
+  return is_found;
+}
 
 void restrict_evaluation_order(duckdb::DatabaseInstance& database) {
   auto& extension = duckdb::DBConfig::GetConfig(database).optimizer_extensions.emplace_back();

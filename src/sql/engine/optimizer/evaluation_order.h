@@ -2,9 +2,13 @@
 
 namespace duckdb {
 class DatabaseInstance;
+class LogicalOperator;
 }  // namespace duckdb
 
 namespace fenceline::dialect {
+
+/// Whether `plan` or an operator below it calls a volatile function.
+bool has_volatile_expression(duckdb::LogicalOperator& plan);
 
 /// Restricts the rows for which DuckDB evaluates volatile and fallible expressions:
 /// - A volatile condition runs once for each input row of its own query level. DuckDB would push it

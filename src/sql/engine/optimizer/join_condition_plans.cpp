@@ -12,6 +12,8 @@
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 
+#include "sql/engine/optimizer/evaluation_order.h"
+
 namespace fenceline::dialect {
 namespace {
 
@@ -98,7 +100,8 @@ void place_join_conditions(duckdb::OptimizerExtensionInput& input, OperatorPoint
   input.optimizer.rewriter.VisitOperator(*plan);
   plan = duckdb::CTEInlining(input.optimizer).Optimize(std::move(plan));
   push_join_terms(*plan);
-  if (!has_nested_fallible_join_term(*plan, false))
+  // A volatile filter that is pulled up is then pushed into both inputs of a set operation.
+  if (!has_nested_fallible_join_term(*plan, false) && !has_volatile_expression(*plan))
     plan = duckdb::FilterPullup().Rewrite(std::move(plan));
 }
 
