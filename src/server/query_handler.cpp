@@ -117,7 +117,10 @@ Task<Status> QueryHandler::run() {
   session_.set_client_check([&socket = socket_] { return socket.check_connected(); });
   append_ready();
   while (true) {
-    const Deadline idle_deadline = session_.get_idle_deadline();
+    // As in PostgreSQL, a reader may pause before its Sync, such as between two fetches.
+    const Deadline idle_deadline = is_awaiting_query_ || session_.may_hold_locks()
+                                       ? session_.get_idle_deadline()
+                                       : kNoDeadline;
     if (socket_.get_input().empty()) session_.pause_statement();
     const Result<Frame> received =
         co_await read_frame(add_grace_period(idle_deadline), idle_deadline);
@@ -134,7 +137,7 @@ Task<Status> QueryHandler::run() {
     // The rest of a COPY that has failed.
     if (std::string_view("dcf").contains(frame.type)) continue;
     if (std::exchange(is_awaiting_query_, false)) {
-      refuses_statements_ =
+      refuses_statements_ |=
           is_draining_ && session_.get_transaction_status() == TransactionStatus::kIdle;
       request_start_time_ = Clock::now();
     }

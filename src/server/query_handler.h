@@ -83,7 +83,7 @@ class QueryHandler {
   /// The rest of a CopyData message of which a part has been returned.
   std::size_t unread_copy_size_ = 0;
   bool is_awaiting_query_ = true;
-  /// Whether the current request began outside a transaction, with `is_draining_` set.
+  /// Whether a request has begun outside a transaction, with `is_draining_` set.
   bool refuses_statements_ = false;
   TimePoint request_start_time_;
   RetryBackoff retry_backoff_;

@@ -349,7 +349,9 @@ Task<Result<std::optional<Lsn>>> Transaction::commit(std::function<Status()> che
   const auto is_unchanged = [&](const auto& entry) {
     return get_version(entry.second.base) == get_version(entry.second.current);
   };
-  if (std::erase_if(tables_, is_unchanged) > 0 || tables_.empty()) {
+  // No timeout can end the wait for a predecessor once this transaction is proposed.
+  const bool has_lock_timeout = lock_timeout_ != Duration::zero();
+  if (std::erase_if(tables_, is_unchanged) > 0 || tables_.empty() || has_lock_timeout) {
     CO_RETURN_IF_ERROR(co_await wait_for_predecessors());
   }
   if (tables_.empty()) co_return std::nullopt;

@@ -165,6 +165,23 @@ def test_lock_timeout_limits_the_wait_for_the_previous_commit(cluster, connect):
         second.execute("SELECT * FROM parent FOR UPDATE")
 
 
+def test_lock_timeout_limits_a_commit_behind_the_previous_one(cluster, connect):
+    first, second = connect(), connect()
+    second.execute("SET lock_timeout = '50ms'")
+    with ThreadPoolExecutor() as executor:
+        with hold_commit(cluster.store, first.execute, "DELETE FROM parent"), expect_error("55P03"):
+            executor.submit(second.execute, "INSERT INTO parent VALUES (7)").result(15)
+    assert first.execute("TABLE parent").fetchall() == []
+
+
+def test_read_uses_the_current_lock_timeout(cluster, connect):
+    first, second = connect(), connect()
+    with hold_commit(cluster.store, first.execute, "DELETE FROM parent"):
+        second.execute("BEGIN; INSERT INTO parent VALUES (7); SET LOCAL lock_timeout = '50ms'")
+        with expect_error("55P03"):
+            second.execute("TABLE parent")
+
+
 def test_revocation_on_all_tables_covers_tables_that_appear_during_its_wait(
     cluster, connect, executor, schema
 ):
@@ -233,3 +250,12 @@ def test_commit_lsn_covers_what_a_write_without_effect_has_read(connect):
         connection.execute("INSERT INTO parent VALUES (2) ON CONFLICT DO NOTHING")
         positions += connection.execute("SELECT fenceline_commit_lsn()").fetchone()
     assert 0 < positions[0] <= positions[1]
+
+
+def test_commit_lsn_covers_the_row_of_a_duplicate_key(connect):
+    first, second = connect(), connect()
+    first.execute("INSERT INTO parent VALUES (2)")
+    with expect_error("23505"), second.transaction():
+        second.execute("INSERT INTO parent VALUES (2)")
+    query = "SELECT fenceline_commit_lsn()"
+    assert second.execute(query).fetchone() >= first.execute(query).fetchone()

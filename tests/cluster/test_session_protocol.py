@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from select import select
 
@@ -87,6 +88,15 @@ def test_idle_timeout_reports_its_sqlstate(client):
     client.send_messages([make_query("BEGIN; SET idle_in_transaction_session_timeout = 50")])
     client.read_until_ready()
     assert b"C25P03\0" in client.input.read()
+
+
+def test_idle_timeout_spares_a_reader_before_its_sync(client):
+    client.send_messages(
+        [*make_run("BEGIN"), *make_run("SET LOCAL idle_in_transaction_session_timeout = 50"), FLUSH]
+    )
+    time.sleep(0.5)
+    client.send_messages([*make_run("COMMIT"), SYNC, (b"X", b"")])
+    assert b"COMMIT\0" in client.input.read()
 
 
 def test_cancel_request_over_tls_ends_a_copy_without_input(tls_cluster):

@@ -81,6 +81,7 @@ def test_primary_without_the_store_sends_writers_elsewhere(start_deployment, sta
     deployment = start_deployment("--lease-period=8s", candidates=1, replicas=0)
     client = open_connection(stack, deployment, TABLES)
     client.execute("SET fenceline.replay_timeout = '10ms'")
+    client.execute("PREPARE add_row (int) AS INSERT INTO checking VALUES ($1)")
     holder = open_connection(stack, deployment, "BEGIN; SELECT * FROM savings FOR UPDATE")
     deployment.store.add_fault("disconnect")
     wait_until(lambda: fetch_value(client, "SHOW in_hot_standby") == "on")
@@ -88,6 +89,8 @@ def test_primary_without_the_store_sends_writers_elsewhere(start_deployment, sta
         "INSERT INTO checking VALUES (1)",
         "WITH one AS (SELECT 1) INSERT INTO unknown_table TABLE one",
         "SELECT * FROM checking FOR SHARE",
+        "EXECUTE add_row (1)",
+        "EXPLAIN ANALYZE INSERT INTO checking VALUES (1)",
         "BEGIN READ WRITE",
     ]:
         with expect_error("25006"):
@@ -97,9 +100,13 @@ def test_primary_without_the_store_sends_writers_elsewhere(start_deployment, sta
     with expect_error("40001"):
         holder.execute("COMMIT")
     assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
+    client.rollback()
+    client.autocommit = False
+    assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
 
 
-def test_stopping_server_answers_what_follows_a_commit(start_deployment, stack):
+@pytest.mark.parametrize("autocommit", [True, False])
+def test_stopping_server_answers_what_follows_a_commit(start_deployment, stack, autocommit):
     deployment = start_deployment(LONG_LEASE, candidates=1, replicas=0)
     (server,) = deployment.candidates
     client = open_connection(stack, deployment, TABLES)
@@ -113,6 +120,7 @@ def test_stopping_server_answers_what_follows_a_commit(start_deployment, stack):
         wait_until(lambda: not fetch_value(idle, "SELECT 1"))
     try:
         client.execute("DROP TABLE savings; COMMIT")
+        client.autocommit = autocommit
         assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
     except psycopg.Error as error:
         # On a slow machine, the server steps down and exits first.

@@ -31,7 +31,7 @@ bool is_commit_lsn_query(std::string_view sql) {
 
 bool has_write_keywords(std::string_view sql) {
   Lexer lexer(sql);
-  // A row change begins the statement, or follows a WITH clause.
+  // A row change begins the statement, or follows a WITH clause or the options of EXPLAIN.
   bool may_begin_change = true;
   bool follows_for = false;
   for (Token token = lexer.read_token();
@@ -41,7 +41,8 @@ bool has_write_keywords(std::string_view sql) {
         (follows_for && is_any_keyword(token, {"update", "share", "no", "key"}))) {
       return true;
     }
-    may_begin_change = token.is_symbol(")");
+    may_begin_change =
+        token.is_symbol(")") || is_any_keyword(token, {"analyze", "analyse", "verbose"});
     follows_for = token.is_keyword("for");
   }
   return false;

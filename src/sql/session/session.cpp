@@ -65,6 +65,8 @@ Deadline Session::get_idle_deadline() const {
   return make_deadline(timeout);
 }
 
+bool Session::may_hold_locks() const { return state_->transaction.find_writer() != nullptr; }
+
 Deadline Session::get_statement_deadline() const {
   return state_->activity.get_interruption()->deadline;
 }

@@ -55,6 +55,7 @@ class Session {
   TransactionStatus get_transaction_status() const;
   /// When to end a connection that stays idle from now on (idle_in_transaction_session_timeout).
   Deadline get_idle_deadline() const;
+  bool may_hold_locks() const;
   /// When statement_timeout ends the statement in progress.
   Deadline get_statement_deadline() const;
   /// When the timeouts end an open transaction whose client does not read its replies from now on.

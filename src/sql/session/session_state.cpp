@@ -40,6 +40,8 @@ void SessionState::start_statement() {
   update_server_values();
   activity.start(settings.get_current()->statement_timeout);
   transaction.record_statement_start(activity.get_start_time());
+  if (Transaction* writer = transaction.find_writer())
+    writer->set_lock_timeout(settings.get_current()->lock_timeout);
 }
 
 void SessionState::update_server_values() {
@@ -107,7 +109,7 @@ Task<Status> SessionState::wait_for_freshness() {
 Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* query) {
   const SnapshotUse use = query ? query->get_snapshot_use() : SnapshotUse::kRead;
   // A retryable error directly after COMMIT would make a script repeat its transaction.
-  const bool needs_snapshot = use != SnapshotUse::kCommitLsn || transaction.is_open();
+  const bool needs_snapshot = use != SnapshotUse::kCommitLsn || transaction.find_writer();
   if (needs_snapshot && (lacks_required_lsn() || !services.replication.check_staleness())) {
     const Status status = co_await wait_for_freshness();
     // Only kReadOnlyTransaction makes a client look for the new primary.

@@ -83,7 +83,10 @@ PlannedQuery* find_query(StatementBody* body) {
 bool is_sent_after_commit(const StatementBody* body) {
   if (const auto* query = std::get_if<PlannedQuery>(body))
     return query->get_snapshot_use() == SnapshotUse::kCommitLsn;
-  return std::get_if<utility::Deallocate>(std::get_if<utility::Statement>(body)) != nullptr;
+  // A driver without autocommit encloses each query in a transaction.
+  const auto* command = std::get_if<utility::Statement>(body);
+  return std::get_if<utility::Deallocate>(command) || std::get_if<utility::Begin>(command) ||
+         std::get_if<utility::EndTransaction>(command);
 }
 
 Task<Result<CommandResult>> execute_set_config(SessionState& session,

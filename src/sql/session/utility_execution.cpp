@@ -217,7 +217,8 @@ Task<Result<PortalPointer>> bind_execute(SessionState& session, const utility::E
     co_return make_error(ErrorCode::kFeatureNotSupported,
                          "EXECUTE of a utility statement is not supported");
   }
-  CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context());
+  const auto* query = std::get_if<PlannedQuery>(statement->body.get());
+  CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context(query));
   std::vector<Value> parameters(types.size());
   for (std::size_t index = 0; index < types.size(); ++index) {
     CO_ASSIGN_OR_RETURN(parameters[index], co_await session.planner.evaluate_constant(
