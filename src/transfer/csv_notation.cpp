@@ -85,8 +85,11 @@ Result<std::string> expand_exponent(std::string number) {
   };
   const auto mantissa_digit_count = count_digits_before(number, 'e');
   const auto integer_digit_count = count_digits_before(*expanded, '.');
+  // %g also omits trailing zeros. An exact writer, such as R, uses an exponent only to save space.
+  const bool has_redundant_exponent =
+      integer_digit_count > kRoundedMantissaDigitCount && number.size() > expanded->size();
   if (mantissa_digit_count >= integer_digit_count ||
-      (mantissa_digit_count < kRoundedMantissaDigitCount &&
+      (!has_redundant_exponent && mantissa_digit_count < kRoundedMantissaDigitCount &&
        integer_digit_count < kRoundedIntegerDigitCount)) {
     return expanded;
   }

@@ -57,8 +57,11 @@ Status copy_permissions(const fs::path& path, int descriptor) {
   } else if (fsetxattr(descriptor, kAclAttribute, acl.data(), acl_size, 0) != 0) {
     return make_system_error(path);
   }
-  if (fchmod(descriptor, original.st_mode & ACCESSPERMS) != 0) return make_system_error(path);
-  return {};
+  const mode_t mode = original.st_mode & ACCESSPERMS;
+  // A file system without fchmod gives all files the same mode.
+  struct stat current{};
+  if (fstat(descriptor, &current) == 0 && (current.st_mode & ACCESSPERMS) == mode) return {};
+  return fchmod(descriptor, mode) == 0 ? Status() : make_system_error(path);
 }
 
 Status rename_durably(const fs::path& source, const fs::path& target, bool may_overwrite) {
@@ -68,8 +71,10 @@ Status rename_durably(const fs::path& source, const fs::path& target, bool may_o
   if (result != 0 && errno == EINVAL) result = link(source.c_str(), target.c_str());
   if (result != 0) return errno == EEXIST ? make_exists_error(target) : make_system_error(target);
   const fs::path directory = fs::absolute(target).parent_path();
-  // A directory without read permission cannot be synchronized.
-  if (access(directory.c_str(), R_OK) != 0 || File::open_existing(directory).synchronize())
+  // A directory without read permission cannot be synchronized. EINVAL means that the file system
+  // does not support it.
+  if (access(directory.c_str(), R_OK) != 0 || File::open_existing(directory).synchronize() ||
+      errno == EINVAL)
     return {};
   return make_system_error(directory);
 }
@@ -80,9 +85,10 @@ Status write_file_atomically(const fs::path& path, bool may_overwrite,
                              const ContentWriter& write_content) {
   if (!may_overwrite && fs::exists(fs::symlink_status(path))) return make_exists_error(path);
   ASSIGN_OR_RETURN(const fs::path target, resolve_target(path));
+  // The precision keeps the name below NAME_MAX.
   const std::string temporary_path =
       target.parent_path() /
-      fmt::format(".{}.{:08x}.partial", target.filename().string(), std::random_device()());
+      fmt::format(".{:.50}.{:08x}.partial", target.filename().string(), std::random_device()());
   const TerminationGuard guard({.temporary_path = temporary_path});
   const int descriptor = open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
                               fs::exists(target) ? S_IRUSR | S_IWUSR : DEFFILEMODE);

@@ -78,6 +78,8 @@ Result<std::uint64_t> write_csv(SqlClient& client, const std::string& table,
     if (!header_matcher) {
       header = record;
       header_matcher = make_header_matcher(record);
+      // Import looks for escapes in every line but the first.
+      requires_mark = record.substr(record.find_first_of("\r\n")).contains('\\');
     } else {
       requires_mark = requires_mark || requires_export_mark(*header_matcher, record);
     }

@@ -47,7 +47,7 @@ ChangePlan plan_changes(const Dataset& dataset, const DatabaseState& state,
     job_offsets.push_back(sequences.size());
   }
   for (const std::uint32_t table : {dataset.get_daily_table(), dataset.get_daily_table() - 1}) {
-    sequences.push_back(planner.plan_table_changes(table, options.isolated_change_count / 3));
+    sequences.push_back(planner.plan_table_changes(table, (options.isolated_change_count + 2) / 3));
   }
   return {std::move(sequences), std::move(job_offsets), planner.get_final_state()};
 }

@@ -164,8 +164,9 @@ void add_phase_options(CLI::App& group, BenchmarkOptions& options) {
   group.add_option("--fault-command", options.fault_command,
                    "Shell command to run after a third of the first job");
   group
-      .add_option("--isolated-changes", options.isolated_change_count,
-                  "Changes timed one at a time, on each of two tables; a multiple of 3")
+      .add_option(
+          "--isolated-changes", options.isolated_change_count,
+          "Changes timed one at a time, on each of two tables; rounded up to a multiple of 3")
       ->check(CLI::Range(0, 1000));
   group.add_option("--step-rates", options.step_rates, "Further rates to hold at the end")
       ->delimiter(',')

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 
 import pytest
 from support.transfer import run_duckdb, run_transfer_command
@@ -83,6 +84,7 @@ EXPORTED_TABLES = {
     "null_numbers": ("a integer", [(None,), (1,), (None,)]),
     "empty_bytes": ("a bytea, b date", [(b"", None), (None, None)]),
     "spaces_in_names": ('"a,1" text, " b" text', [(" x", " y"), (None, None)]),
+    "backslash_in_names": ('"a\nb" text, "c\\" text', [("x", "y")]),
     "magic_number": ('"PAR1" integer', [(1,)]),
     "total_label": ("a text, b integer", [("x", 1), ("y", 2), ("Total", 3)]),
     "total_without_key": ("a integer, b integer", [(1, 1), (2, 2), (None, 3)]),
@@ -163,3 +165,11 @@ def test_refuses_parquet_values_that_would_change(
     run_duckdb(f"""COPY (SELECT {value} AS a) TO '{tmp_path}/input.parquet'
                    (KV_METADATA {{pandas: '{metadata}'}})""")
     assert expected_message in run_import(f"a {column_type}", "input.parquet")
+
+
+def test_exports_to_the_longest_file_name(cluster, database, tmp_path):
+    database.execute("CREATE TABLE source (id integer)")
+    path = tmp_path / ".csv".rjust(os.pathconf(tmp_path, "PC_NAME_MAX"), "x")
+    result = run_transfer_command(cluster.primary_dsn, tmp_path, "export", "--table=source", path)
+    assert result.returncode == 0, result.stderr
+    assert path.read_text() == "id\n"

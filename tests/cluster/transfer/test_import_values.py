@@ -61,7 +61,7 @@ def test_keeps_whitespace_and_empty_values_of_bytea(import_fields):
 def test_loads_an_integer_with_an_exponent_unless_it_may_be_rounded(import_fields):
     texts = ["1e+05", "-1.2E7", "1.234567890123000000e+12"]
     assert import_fields("bigint", texts) == [100_000, -12_000_000, 1_234_567_890_123]
-    for text in ("4.11111E+15", "4E+15", "1.23457e+06"):
+    for text in ("4.11111E+15", "4E+15", "1.23457e+06", "1.2345e+06"):
         assert "may be a rounded integer" in import_fields("bigint", [text])
     assert "invalid input" in import_fields("bigint", ["1.25e1"])
 
