@@ -13,5 +13,6 @@ query's exemption from freshness checks.
 
 **Fix.** A stopping server accepts BEGIN and the end of a transaction, and refuses every other
 statement in it. The exemption holds until a transaction writes.
+The reset that the pool of asyncpg sends within each call is exempt too.
 
 **Cost.** A client that stays in such a transaction delays the stop by up to its 5 s.

@@ -154,14 +154,17 @@ def test_interrupts_a_commit_whose_upload_stalls(cold_cluster, sql):
         assert client.execute("TABLE stalled").fetchall() == [(2,)]
 
 
-def test_interrupts_a_wait_for_the_previous_commit_but_not_that_commit(cold_cluster):
+@pytest.mark.parametrize("slot_index", [0, 1], ids=["intent", "commit"])
+def test_interrupts_a_wait_for_the_previous_commit_but_not_that_commit(cold_cluster, slot_index):
     with cold_cluster.connect() as first, cold_cluster.connect() as second:
+        first.execute("DROP TABLE IF EXISTS totals")
         first.execute("CREATE TABLE totals (total int); INSERT INTO totals VALUES (0)")
         with ThreadPoolExecutor() as executor:
-            # The second slot has the COMMIT record.
-            with hold_requests(cold_cluster, "PUT", "*/log/*", skip=1) as count_held:
+            with hold_requests(cold_cluster, "PUT", "*/log/*", skip=slot_index) as count_held:
                 proposed = executor.submit(first.execute, "UPDATE totals SET total = total + 1")
                 wait_until(count_held)
+                # Exceeds the time after which a commit with unfinished uploads is withdrawn.
+                time.sleep(1.5)
                 first.cancel()
                 sql = "UPDATE totals SET total = total + 10 RETURNING total"
                 assert_interrupted(second, sql, lambda: True)

@@ -10,6 +10,8 @@ from faults.fault_steps import LONG_LEASE, add_commit_fault
 from support.statements import expect_error
 from support.waiting import wait_until
 
+# The pool of asyncpg sends it within each call.
+POOL_RESET = "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;"
 TABLES = """CREATE TABLE checking (amount int); CREATE TABLE savings (amount int);
     INSERT INTO checking VALUES (100); INSERT INTO savings VALUES (0)"""
 TRANSFER = "UPDATE checking SET amount = 0; UPDATE savings SET amount = 100"
@@ -101,6 +103,8 @@ def test_primary_without_the_store_sends_writers_elsewhere(start_deployment, sta
         holder.execute("COMMIT")
     assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
     client.rollback()
+    client.execute(POOL_RESET)
+    client.execute("SELECT fenceline_commit_lsn() lsn")
     client.autocommit = False
     assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
 
@@ -120,6 +124,7 @@ def test_stopping_server_answers_what_follows_a_commit(start_deployment, stack, 
         wait_until(lambda: not fetch_value(idle, "SELECT 1"))
     try:
         client.execute("DROP TABLE savings; COMMIT")
+        client.execute(POOL_RESET)
         client.autocommit = autocommit
         assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
     except psycopg.Error as error:

@@ -18,7 +18,7 @@ bool is_any_keyword(const Token& token, std::initializer_list<std::string_view> 
 bool is_commit_lsn_query(std::string_view sql) {
   Lexer lexer(sql);
   if (!lexer.read_token().is_keyword("select") ||
-      !lexer.read_token().is_keyword("fenceline_commit_lsn") ||
+      !is_any_keyword(lexer.read_token(), {"fenceline_commit_lsn", "pg_advisory_unlock_all"}) ||
       !lexer.read_token().is_symbol("(") || !lexer.read_token().is_symbol(")")) {
     return false;
   }
@@ -26,6 +26,7 @@ bool is_commit_lsn_query(std::string_view sql) {
   Token token = lexer.read_token();
   for (; token.is_symbol("::") || token.is_keyword("as"); token = lexer.read_token())
     lexer.read_token();
+  if (token.kind == TokenKind::kWord) token = lexer.read_token();
   return token.kind == TokenKind::kEnd;
 }
 

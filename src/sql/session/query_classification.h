@@ -11,7 +11,7 @@ enum class SnapshotUse : std::uint8_t {
   kRead,
   /// `SELECT set_config(...)` without a subquery.
   kSetConfig,
-  /// `SELECT fenceline_commit_lsn()`, which scripts send directly after COMMIT.
+  /// `SELECT fenceline_commit_lsn()`, or the query of a pool's reset, which directly follow COMMIT.
   kCommitLsn,
 };
 

@@ -83,10 +83,13 @@ PlannedQuery* find_query(StatementBody* body) {
 bool is_sent_after_commit(const StatementBody* body) {
   if (const auto* query = std::get_if<PlannedQuery>(body))
     return query->get_snapshot_use() == SnapshotUse::kCommitLsn;
-  // A driver without autocommit encloses each query in a transaction.
+  // A driver without autocommit encloses each query in a transaction, and a pool resets the
+  // session.
   const auto* command = std::get_if<utility::Statement>(body);
   return std::get_if<utility::Deallocate>(command) || std::get_if<utility::Begin>(command) ||
-         std::get_if<utility::EndTransaction>(command);
+         std::get_if<utility::EndTransaction>(command) ||
+         std::get_if<utility::CloseCursor>(command) || std::get_if<utility::ResetAll>(command) ||
+         std::get_if<utility::DiscardAll>(command) || std::get_if<utility::NoOperation>(command);
 }
 
 Task<Result<CommandResult>> execute_set_config(SessionState& session,
