@@ -82,7 +82,7 @@ hidden byte other_epoch;
 #endif
 
 #ifdef WITHOUT_FENCE_CHECK_BEFORE_REPAIR
-#define CAN_REPLACE_CHECKPOINT true
+#define CAN_REPLACE_CHECKPOINT (checkpoint != next_slot)
 #else
 #define CAN_REPLACE_CHECKPOINT (slots[next_slot] == ABSENT || !IS_TAKEOVER(slots[next_slot]))
 #endif
