@@ -13,9 +13,9 @@ struct StoreLocation {
   std::string prefix;
 };
 
-/// Parses s3://BUCKET[/PREFIX][/]. Resolves "." and ".." segments, as libcurl does in a path.
-/// Otherwise the prefix is literal, as in the AWS CLI. Refuses a prefix that URL parsers, HTTP
-/// clients or stores would shorten or decode. Errors: kInvalidParameterValue.
+/// Parses s3://BUCKET[/PREFIX][/]. Decodes percent escapes, and resolves "." and ".." segments as
+/// libcurl does in a path. Refuses unescaped characters that URL parsers would take as the end of
+/// the prefix, or remove. Errors: kInvalidParameterValue.
 [[nodiscard]] Result<StoreLocation> parse_store_url(std::string_view url);
 
 }  // namespace fenceline

@@ -25,7 +25,7 @@ def read_refusal(server):
     return server.read_log().splitlines()[-1]
 
 
-@pytest.mark.parametrize("prefix", ["tenant#2", "tenant?2", "tenant%32", "../tenant"])
+@pytest.mark.parametrize("prefix", ["tenant#2", "tenant?2", "tenant%2", "../tenant"])
 def test_ambiguous_store_url_is_refused(start_workload, prefix):
     deployment = start_workload(candidates=0, replicas=0).cluster
     deployment.options[0] = f"--store=s3://{BUCKET}/{prefix}"

@@ -24,16 +24,27 @@ TEST(StoreUrl, resolves_dot_segments) {
     EXPECT_EQ(expect_ok(parse_store_url(fmt::format("s3://bucket/{}", prefix))).prefix, "a/b/");
 }
 
+TEST(StoreUrl, gives_the_prefixes_of_release_1) {
+  for (const auto& [path, prefix] : {std::pair{"tenant%232", "tenant#2/"},
+                                     {"a%20b", "a b/"},
+                                     {"%20a%3F%25%5C", " a?%\\/"},
+                                     {"a%2Fb%2F", "a/b/"},
+                                     {"a+b", "a+b/"},
+                                     {"a//b", "a//b/"},
+                                     {"/a", "/a/"},
+                                     {"a//", "a//"},
+                                     {"/", "/"}})
+    EXPECT_EQ(expect_ok(parse_store_url(fmt::format("s3://bucket/{}", path))).prefix, prefix);
+}
+
 TEST(StoreUrl, accepts_a_bucket_without_prefix) {
   for (const char* url : {"s3://bucket", "s3://bucket/"})
     EXPECT_EQ(expect_ok(parse_store_url(url)).prefix, "");
 }
 
 TEST(StoreUrl, refuses_a_prefix_that_could_name_another_database) {
-  for (const char* prefix :
-       {"tenant#2", "tenant?2", "#",    "tenant%31", "a%2Fb", "100%", "a/../../b",
-        "..",       "../a",     "./..", "/a",        "/",     "a//b", "a//",
-        "a ",       " a",       "a /b", "a\n",       "a\tb",  "a\\b"}) {
+  for (const char* prefix : {"tenant#2", "tenant?2", "#", "100%", "a%zz", "a%0A", "a/../../b", "..",
+                             "./..", "%2E%2E", "a ", " a", "a /b", "a\n", "a\tb", "a\\b"}) {
     EXPECT_EQ(get_error_code(parse_store_url(fmt::format("s3://bucket/{}", prefix))),
               ErrorCode::kInvalidParameterValue)
         << prefix;
