@@ -84,6 +84,7 @@ void ProtocolNode::finish_event() {
   }
   if (has_withdrawn_) {
     lease_->stop_acquiring();
+    if (!term_) staleness_tracker_.announce_departure();
     if (!term_ && lease_->get_epoch()) lease_->release_lease();
   }
   lease_->record_log_growth();

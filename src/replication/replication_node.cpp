@@ -27,6 +27,8 @@ constexpr Duration kWarningInterval = 10s;
 constexpr int kForeignHistoryExitStatus = 3;
 /// A server that is not cut off confirms its position several times within this interval.
 constexpr Duration kMaxConfirmationInterval = 1s;
+/// Each server sends two probes within this time.
+constexpr Duration kDepartureDelay = 600ms;
 
 Task<EffectResult> await_on(Executor executor, Task<EffectResult> task) {
   return asio::co_spawn(executor, std::move(task), asio::use_awaitable);
@@ -255,6 +257,7 @@ void ReplicationNode::send_probe(const std::string& address, const proto::Positi
 }
 
 proto::PositionAnswer ReplicationNode::answer_probe(const proto::PositionProbe& probe) {
+  last_probe_time_ = Clock::now();
   proto::PositionAnswer answer;
   apply_event([&] { answer = node_->get_staleness_tracker().answer_probe(probe); });
   return answer;
@@ -366,6 +369,11 @@ Task<> ReplicationNode::step_down(Deadline deadline) {
   });
   co_await has_started.wait();
   while (is_stepping_down_ && Clock::now() < deadline) co_await sleep_for(10ms);
+}
+
+Task<> ReplicationNode::wait_for_last_probes() const {
+  if (Clock::now() < last_probe_time_.load() + kMaxConfirmationInterval)
+    co_await sleep_for(kDepartureDelay);
 }
 
 void ReplicationNode::withdraw_candidacy() {

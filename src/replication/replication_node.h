@@ -67,6 +67,8 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   Task<> step_down(Deadline deadline);
   /// Keeps this server from becoming the primary from now on.
   void withdraw_candidacy();
+  /// After `withdraw_candidacy` and `step_down`, lets the other servers learn of this one's stop.
+  Task<> wait_for_last_probes() const;
 
   Result<std::shared_ptr<TransactionTicket>> begin_transaction() override;
   void propose_commit(TransactionId id, CommitProposal proposal) override;
@@ -136,6 +138,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
 
   Event caught_up_;
   std::atomic<TimePoint> primary_expiry_;
+  std::atomic<TimePoint> last_probe_time_;
   SuspensionGuard suspension_guard_;
   StalenessClock staleness_clock_;
   std::atomic<bool> is_takeover_imminent_ = false;

@@ -15,8 +15,8 @@ constexpr int kMinProbesPerLimit = 8;
 /// A read of the log that takes this long counts as failed until it succeeds, because its timeout
 /// can exceed `max_staleness`.
 constexpr Duration kStalledReadDuration = 500ms;
-/// A candidate stays known until member lists have omitted it for this long, which covers its
-/// restart and its reconnection after a takeover.
+/// A candidate that announced its stop stays known until member lists have omitted it for this
+/// long, which covers its restart. Any other stays known, because it may only be unreachable.
 constexpr Duration kOmissionTimeout = 5s;
 constexpr std::size_t kMaxPendingPositionCount = 1024;
 
@@ -89,7 +89,6 @@ void StalenessTracker::send_probes() {
   probe.set_send_time(get_time().time_since_epoch() / 1ns);
   probe.set_next_slot(log_.get_state().next_slot);
   if (options_.is_candidate) handle_answer(options_.peer_address, answer_probe(probe));
-  if (holds_lease()) return;
   for (const std::string& address : candidates_ | std::views::keys) {
     if (!options_.is_candidate || address != options_.peer_address)
       sender_.send_probe(address, probe);
@@ -108,6 +107,10 @@ proto::PositionAnswer StalenessTracker::answer_probe(const proto::PositionProbe&
     for (const std::string& address : standbys_) answer.add_candidate_addresses(address);
     return answer;
   }
+  if (is_departing_) {
+    answer.set_standing(proto::PositionAnswer::DEPARTING);
+    return answer;
+  }
   // Before its first confirmation, a process may lack commits that its predecessor acknowledged.
   if (!confirmation_ || member_list_epoch_ == Epoch() || !has_lost_store()) return answer;
   answer.set_standing(proto::PositionAnswer::WITHOUT_STORE);
@@ -122,6 +125,11 @@ void StalenessTracker::handle_answer(const std::string& address,
                                      const proto::PositionAnswer& answer) {
   const TimePoint send_time{std::chrono::nanoseconds(answer.send_time())};
   if (send_time > get_time()) return;
+  if (const auto candidate = candidates_.find(address); candidate != candidates_.end()) {
+    std::optional<TimePoint>& departure_time = candidate->second.departure_time;
+    departure_time.reset();
+    if (answer.standing() == proto::PositionAnswer::DEPARTING) departure_time = send_time;
+  }
   if (answer.standing() == proto::PositionAnswer::LEASE_HOLDER)
     return handle_lease_holder(send_time, answer);
   if (answer.standing() != proto::PositionAnswer::WITHOUT_STORE) return;
@@ -159,13 +167,15 @@ void StalenessTracker::update_member_list(TimePoint send_time,
     if (std::ranges::contains(answer.candidate_addresses(), address) ||
         (options_.is_candidate && address == options_.peer_address)) {
       candidate.omission_time.reset();
+      if (candidate.departure_time < send_time - kOmissionTimeout) candidate.departure_time.reset();
     } else if (!is_continuation || !candidate.omission_time) {
       candidate.omission_time = send_time;
     }
   }
   std::erase_if(candidates_, [&](const auto& entry) {
     const std::optional<TimePoint>& omission_time = entry.second.omission_time;
-    return omission_time && send_time >= *omission_time + kOmissionTimeout;
+    return entry.second.departure_time && omission_time &&
+           send_time >= *omission_time + kOmissionTimeout;
   });
 }
 

@@ -62,6 +62,8 @@ class StalenessTracker {
   void add_candidate(const std::string& address);
   /// The peer addresses of the standbys that follow this server while it is the primary.
   void set_standbys(std::vector<std::string> addresses) { standbys_ = std::move(addresses); }
+  /// Reports that this process will never again be the primary.
+  void announce_departure() { is_departing_ = true; }
   /// Reports that `duration` has passed without advancing the driver's clock.
   void add_suspension(Duration duration);
 
@@ -80,6 +82,8 @@ class StalenessTracker {
     /// The time of the first of the consecutive member lists that omit it.
     std::optional<TimePoint> omission_time;
     std::optional<OutageReport> report;
+    /// When it announced its stop, unless it has shown since that it runs.
+    std::optional<TimePoint> departure_time;
   };
 
   TimePoint get_time() const { return effects_.get_time() + suspended_duration_; }
@@ -103,6 +107,7 @@ class StalenessTracker {
   /// By peer address. A candidate is among its own.
   std::map<std::string, Candidate> candidates_;
   std::vector<std::string> standbys_;
+  bool is_departing_ = false;
   /// Of the last member list. 0 until the first, before which the candidates are unknown.
   Epoch member_list_epoch_;
   std::optional<TimePoint> member_list_time_;

@@ -114,6 +114,8 @@ class Server {
 
   void step_down() { run_task(replication_->step_down(make_deadline(kStepDownTimeout))); }
 
+  void wait_for_last_probes() { run_task(replication_->wait_for_last_probes()); }
+
   void reload_certificate() {
     if (!tls_) {
       spdlog::info("ignoring SIGHUP: there is no --tls-certificate to reload");
@@ -349,6 +351,7 @@ Status run_server(const ServerOptions& options) {
   server.drain();
   server.save_plan();
   server.step_down();
+  server.wait_for_last_probes();
   exit_process();
 }
 

@@ -12,6 +12,7 @@ from faults.fault_steps import SHORT_LEASE
 from support.waiting import wait_until
 
 MAX_STALENESS = 4
+OMISSION_TIMEOUT_S = 5
 STALENESS_OPTION = f"--max-staleness={MAX_STALENESS}s"
 METRIC = "fenceline_staleness_seconds"
 
@@ -165,6 +166,29 @@ def test_store_outage_stops_reads_only_after_a_candidate_dies(start_workload):
     deployment.candidates[1].restart()
     workload.wait_for_changes()
     workload.check_history()
+
+
+@pytest.mark.uninstrumented(reason="waits until the servers may forget the standby")
+@pytest.mark.parametrize("is_stopped", [False, True], ids=["unreachable", "stopped"])
+def test_store_outage_stops_reads_unless_an_absent_standby_has_stopped(
+    start_deployment, is_stopped
+):
+    deployment = start_deployment(STALENESS_OPTION, replicas=1)
+    standby, replica = deployment.candidates[1], deployment.replicas[0]
+    with contextlib.closing(create_cached_table(deployment, replica)) as connection:
+        # The replica learns of the standby from the answers to its probes.
+        assert_answers_for(connection, MAX_STALENESS)
+        if is_stopped:
+            standby.process.terminate()
+        else:
+            standby.pause_process()
+        wait_until(lambda: deployment.count_followers() == 1)
+        assert_answers_for(connection, 2 * OMISSION_TIMEOUT_S)
+        deployment.emulator.kill()
+        if is_stopped:
+            assert_answers_for(connection, 2 * MAX_STALENESS)
+        else:
+            wait_until(lambda: not try_query(connection))
 
 
 def test_zero_is_unlimited(start_workload):

@@ -78,8 +78,21 @@ TEST_F(StalenessTrackerTest, awaits_a_candidate_that_only_another_candidate_know
   EXPECT_EQ(tracker_.get_staleness(), 1s);
 }
 
+TEST_F(StalenessTrackerTest, keeps_an_omitted_candidate_that_may_be_running) {
+  for (const char* address : {"unreachable", "restarted"}) tracker_.add_candidate(address);
+  receive_answer("restarted", PositionAnswer::DEPARTING, now_);
+  receive_answer("restarted", PositionAnswer::STANDBY, now_);
+  for (int count = 0; count < 60; ++count) {
+    advance_time(1s);
+    receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_, {}, {"primary"});
+  }
+  EXPECT_TRUE(tracker_.knows_candidate("unreachable"));
+  EXPECT_TRUE(tracker_.knows_candidate("restarted"));
+}
+
 TEST_F(StalenessTrackerTest, removal_of_a_candidate_validates_no_earlier_report) {
   tracker_.add_candidate("former");
+  receive_answer("former", PositionAnswer::DEPARTING, now_);
   receive_answer("own", PositionAnswer::WITHOUT_STORE, now_);
   receive_answer("primary", PositionAnswer::WITHOUT_STORE, now_);
   for (int count = 0; count < 7; ++count) {

@@ -194,10 +194,20 @@ TEST_P(Staleness, PartitionWithoutStoreRefusesWhileStandbyCommits) {
 }
 
 TEST_P(Staleness, CandidateThatLeftBeforeStoreOutageIsNotAwaited) {
+  standby_->post_event({}, [&] { standby_->get_node().withdraw_candidacy(); });
+  run_for(600ms);
   standby_->stop_process();
   run_for(7s);
   set_store_isolation_end(kNever);
   EXPECT_FALSE(run_until(5 * kMaxStaleness, [&] { return is_any_server_stale(); }));
+}
+
+TEST_P(Staleness, CandidateThatHasLongBeenUnreachableIsAwaited) {
+  set_peer_isolation_end(*standby_, kNever);
+  standby_->stop_process();
+  run_for(20s);
+  set_store_isolation_end(kNever);
+  EXPECT_TRUE(run_until(2 * kMaxStaleness, [&] { return replica_->is_stale(); }));
 }
 
 TEST_P(Staleness, CandidateThatHasJustLeftIsAwaited) {
