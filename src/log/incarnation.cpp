@@ -25,6 +25,8 @@ IncarnationPlan plan_incarnation(RestoredDatabase database, IncarnationId incarn
   // The next primary collects their uploads.
   for (const Epoch epoch : database.unlogged_epochs)
     state.epochs[epoch].takeover_slot = state.next_slot;
+  for (const Epoch epoch : database.epochs_without_fence)
+    state.epochs.at(epoch).takeover_slot = state.next_slot;
   const Epoch epoch = std::max({database.lease_epoch, state.get_epoch(), min_epoch}).get_next();
   IncarnationPlan plan{state.make_takeover_slot(epoch, 0, "")};
   FENCELINE_ASSERT(state.apply_slot(plan.fence, encode_log_object(plan.fence)));

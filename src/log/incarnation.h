@@ -14,6 +14,8 @@ struct RestoredDatabase {
   Epoch lease_epoch;
   /// The epochs that `state` lacks, and of which the bucket has uploads.
   std::set<Epoch> unlogged_epochs;
+  /// The new fence takes the place of theirs.
+  std::set<Epoch> epochs_without_fence;
 };
 
 /// The objects that start a new incarnation, in the order in which they must be written.

@@ -32,10 +32,25 @@ struct SlotWrite {
     // finds its own bytes was not fenced before this slot.
     const bool is_in_log = holds_own_bytes && !is_takeover;
     if (is_in_log && effects->get_time() < lease_expiry) return continuation(SlotOutcome::kWritten);
+    if (!is_in_log) return check_checkpoint(holds_own_bytes, false);
+    // The slot may have landed beyond the end of a restored log.
+    effects->read_object(format_slot_key(index - 1), [*this](const EffectResult& result) {
+      result || is_absent(result) ? check_checkpoint(true, !result) : retry_conclusion(true);
+    });
+  }
+
+  void retry_conclusion(bool holds_own_bytes) const {
+    effects->start_timer(kRetryDelay, [=, *this] { conclude(holds_own_bytes); });
+  }
+
+  void check_checkpoint(bool holds_own_bytes, bool lacks_predecessor) const {
     read_checkpoint(*effects, incarnation, [=, *this](const auto& pointer, const EntityTag&) {
-      if (!pointer) {
-        return effects->start_timer(kRetryDelay, [=, *this] { conclude(holds_own_bytes); });
+      if (!pointer) return retry_conclusion(holds_own_bytes);
+      if (lacks_predecessor && pointer->next_slot() < index) {
+        return effects->stop_protocol("the bucket was restored or damaged: it no longer has {}",
+                                      format_slot_key(index - 1));
       }
+      const bool is_in_log = holds_own_bytes && !is_takeover;
       if (!is_in_log && pointer->next_slot() > index) return continuation(SlotOutcome::kTruncated);
       continuation(holds_own_bytes ? SlotOutcome::kWritten : SlotOutcome::kRejected);
     });

@@ -17,7 +17,8 @@ enum class SlotOutcome : std::uint8_t {
 };
 
 /// Creates `slot`, and retries until the outcome is known. A write that ends at or after
-/// `lease_expiry` may have landed in a restored bucket, so it also checks the incarnation.
+/// `lease_expiry` may have landed in a restored bucket, so it also checks the incarnation and the
+/// previous slot.
 void write_slot(Effects& effects, const proto::LogSlot& slot, const SharedBytes& bytes,
                 TimePoint lease_expiry, std::function<void(SlotOutcome)> continuation);
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <map>
 #include <ranges>
 
@@ -14,8 +15,36 @@
 namespace fenceline {
 namespace {
 
+/// Its only table holds the users and schemas.
+constexpr std::string_view kSystemSchemaName = "fenceline";
+
 RequestOptions make_options() {
   return {RequestClass::kLog, make_deadline(std::chrono::minutes(1))};
+}
+
+std::string format_table_name(const LogState& state, TableId table) {
+  const QualifiedName& name = state.tables.at(table).name;
+  return fmt::format("{:?}.{:?}", name.schema, name.name);
+}
+
+/// Missing slots and objects can hold acknowledged commits, so only the operator may give them up.
+Status check_losses(const VerificationReport& losses, const LogState& state,
+                    std::optional<Lsn> accepted_lsn) {
+  const bool lacks_users = std::ranges::any_of(losses.damaged_tables, [&](TableId table) {
+    return state.tables.at(table).name.schema == kSystemSchemaName;
+  });
+  if (losses.problems.empty() || (accepted_lsn == state.lsn && !lacks_users)) return {};
+  std::string advice = "; they hold the users, without which nobody can log in";
+  if (!lacks_users) {
+    advice = ", or give them up";
+    for (const TableId table : losses.lost_tables)
+      advice += fmt::format(" and drop table {}", format_table_name(state, table));
+    advice += fmt::format(" with --accept-loss-at-lsn={}", state.lsn);
+  }
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    "the database is incomplete: {} (problem_count={}; `fenceline verify` lists "
+                    "all); restore the missing objects{}",
+                    losses.problems.front(), losses.problems.size(), advice);
 }
 
 /// Shows the bucket with other contents, or none, in place of some objects.
@@ -69,14 +98,20 @@ class Reincarnation {
                         co_await read_mutable<proto::DatabaseIdentity>(kIdentityKey));
     CO_ASSIGN_OR_RETURN(const auto pointer,
                         co_await read_mutable<proto::CheckpointPointer>(kCheckpointKey));
-    CO_ASSIGN_OR_RETURN(const AuditedLog log, co_await read_log(pointer.message));
-    if (accepted_lsn != log.state.lsn) CO_RETURN_IF_ERROR(co_await check_completeness(log));
+    CO_ASSIGN_OR_RETURN(AuditedLog log, co_await read_log(pointer.message));
+    CO_ASSIGN_OR_RETURN(const auto losses, co_await find_missing_objects(reader_, writer_, log));
+    CO_RETURN_IF_ERROR(check_losses(losses, log.state, accepted_lsn));
+    for (const TableId table : losses.lost_tables) {
+      spdlog::warn("dropping table {}", format_table_name(log.state, table));
+      log.state.tables.erase(table);
+    }
     CO_ASSIGN_OR_RETURN(const auto unlogged_epochs, co_await find_unlogged_epochs(log.state));
     CO_RETURN_IF_ERROR(co_await check_lease_is_idle(old_lease.entity_tag));
 
     const DatabaseIdentity identity = generate_identity();
     const auto [fence, checkpoint, lease] =
-        plan_incarnation({log.state, !log.problem, Epoch{last_lease.epoch()}, unlogged_epochs},
+        plan_incarnation({log.state, !log.problem, Epoch{last_lease.epoch()}, unlogged_epochs,
+                          losses.epochs_without_fence},
                          identity.incarnation, std::chrono::system_clock::now());
     CO_RETURN_IF_ERROR(co_await swap_object(format_slot_key(fence.index()),
                                             encode_log_object(fence), EntityTag()));
@@ -203,18 +238,6 @@ class Reincarnation {
       }
     }
     co_return std::nullopt;
-  }
-
-  /// Missing slots and objects can hold acknowledged commits, so only the operator may give them
-  /// up.
-  Task<Status> check_completeness(const AuditedLog& log) {
-    CO_ASSIGN_OR_RETURN(const auto problems, co_await find_missing_objects(reader_, writer_, log));
-    if (problems.empty()) co_return Status();
-    co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                         "the database is incomplete: {} (problem_count={}; `fenceline verify` "
-                         "lists all); restore the missing objects, or give them up with "
-                         "--accept-loss-at-lsn={}",
-                         problems.front(), problems.size(), log.state.lsn);
   }
 
   Task<Result<std::set<Epoch>>> find_unlogged_epochs(const LogState& state) {

@@ -14,8 +14,8 @@ struct ReincarnationReport {
 };
 
 /// Gives a restored or copied database a new incarnation ID and peer secret, so that no server of
-/// the original can exchange slots or cached objects with it. Changes no table. After an error or a
-/// crash, it can be run again.
+/// the original can exchange slots or cached objects with it. Changes no table, but omits those
+/// whose version or partition map is lost. After an error or a crash, it can be run again.
 /// Errors: kObjectNotInPrerequisiteState if a primary is running, or if the bucket lacks slots or
 /// objects and its readable log does not end at `accepted_lsn`.
 Task<Result<ReincarnationReport>> reincarnate_database(ObjectReader& reader, ObjectWriter& writer,

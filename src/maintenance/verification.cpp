@@ -52,10 +52,12 @@ class Verifier {
 
   /// Visits the object graph level by level.
   Task<Status> verify_tables() {
-    for (const auto& [id, entry] : state_.tables) next_level_.push_back(entry.version);
+    for (const auto& [id, entry] : state_.tables) next_level_.emplace_back(id, entry.version);
     while (!next_level_.empty()) {
-      const std::vector<ObjectReference> level = std::exchange(next_level_, {});
-      const auto start_check = [&](std::size_t index) { return verify_object(level[index]); };
+      const auto level = std::exchange(next_level_, {});
+      const auto start_check = [&](std::size_t index) {
+        return verify_object(level[index].first, level[index].second);
+      };
       CO_RETURN_IF_ERROR(co_await run_concurrently(level.size(), kMaxConcurrentReads, start_check));
     }
     co_return Status();
@@ -119,8 +121,9 @@ class Verifier {
   Task<Status> verify_fence(Epoch epoch) {
     const std::string key = format_slot_key(state_.epochs.at(epoch).takeover_slot);
     CO_ASSIGN_OR_RETURN(const bool exists, co_await check_existence(key));
-    if (!exists)
-      report.problems.push_back(fmt::format("the log lacks {}, the fence of epoch={}", key, epoch));
+    if (exists) co_return Status();
+    report.epochs_without_fence.insert(epoch);
+    report.problems.push_back(fmt::format("the log lacks {}, the fence of epoch={}", key, epoch));
     co_return Status();
   }
 
@@ -143,7 +146,7 @@ class Verifier {
     co_return list_child_objects(object, content.bytes.get_view());
   }
 
-  Task<Status> verify_object(ObjectReference object) {
+  Task<Status> verify_object(TableId table, ObjectReference object) {
     referenced_.insert(object.id);
     ++report.object_count;
     report.byte_count += object.size;
@@ -160,10 +163,13 @@ class Verifier {
     }
     const auto& children = results_.at(object.id);
     if (children) {
-      next_level_.insert(next_level_.end(), children->begin(), children->end());
-    } else {
-      report.problems.push_back(children.error().message);
+      for (const ObjectReference& child : *children) next_level_.emplace_back(table, child);
+      co_return Status();
     }
+    report.problems.push_back(children.error().message);
+    if (children.error().code == ErrorCode::kUnsupportedFormatVersion) co_return Status();
+    report.damaged_tables.insert(table);
+    if (object.id.kind < ObjectKind::kManifest) report.lost_tables.insert(table);
     co_return Status();
   }
 
@@ -187,7 +193,7 @@ class Verifier {
   bool reads_listed_data_;
   ObjectResults& results_;
   bool has_unconfirmed_loss_ = false;
-  std::vector<ObjectReference> next_level_;
+  std::vector<std::pair<TableId, ObjectReference>> next_level_;
   absl::flat_hash_set<ObjectId> referenced_;
   absl::flat_hash_set<ObjectId> garbage_;
   absl::flat_hash_set<TransactionId> abandoned_;
@@ -223,15 +229,14 @@ Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWri
                        kMaxRoundCount);
 }
 
-Task<Result<std::vector<std::string>>> find_missing_objects(ObjectReader& reader,
-                                                            ObjectWriter& lister,
-                                                            const AuditedLog& log) {
+Task<Result<VerificationReport>> find_missing_objects(ObjectReader& reader, ObjectWriter& lister,
+                                                      const AuditedLog& log) {
   CO_ASSIGN_OR_RETURN(const auto objects, co_await list_database(lister));
   ObjectResults results;
   Verifier verifier(reader, log, objects, false, results);
   CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
   CO_RETURN_IF_ERROR(co_await verifier.verify_tables());
-  co_return std::move(verifier.report.problems);
+  co_return std::move(verifier.report);
 }
 
 }  // namespace fenceline

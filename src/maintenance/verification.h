@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,11 @@ struct VerificationReport {
   /// One for each referenced object that is missing or does not match its checksum, for each
   /// missing fence, and for a log that lacks slots.
   std::vector<std::string> problems;
+  std::set<Epoch> epochs_without_fence;
+  /// The tables with a missing or damaged object.
+  std::set<TableId> damaged_tables;
+  /// Those of them whose version or partition map is affected, which no statement can even drop.
+  std::set<TableId> lost_tables;
   /// The listed objects that the log has recorded as garbage.
   std::size_t garbage_count = 0;
   /// The listed objects that are neither referenced nor recorded, such as uploads in progress.
@@ -24,10 +30,9 @@ struct VerificationReport {
 /// Reads every object that the end of the log references. Uses `lister` only to list.
 Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister);
 
-/// Returns the `problems` of `verify_database` for `log`, but does not read the blocks and indexes
-/// that are listed with their expected size.
-Task<Result<std::vector<std::string>>> find_missing_objects(ObjectReader& reader,
-                                                            ObjectWriter& lister,
-                                                            const AuditedLog& log);
+/// Like `verify_database` for `log`, but looks for neither garbage nor orphans, and does not read
+/// the blocks and indexes that are listed with their expected size.
+Task<Result<VerificationReport>> find_missing_objects(ObjectReader& reader, ObjectWriter& lister,
+                                                      const AuditedLog& log);
 
 }  // namespace fenceline

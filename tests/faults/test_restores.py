@@ -513,6 +513,82 @@ def test_copy_that_lacks_only_commits_after_the_last_renewal_is_refused(start_de
     assert database.deployment.run_verify().returncode == 1
 
 
+def test_accepted_loss_drops_a_table_without_its_version_and_replaces_a_fence(start_database):
+    database = start_database()
+    database.insert_notes([1])
+    intact_keys = database.deployment.list_keys("objects/")
+    with database.deployment.connect() as connection:
+        connection.execute("CREATE TABLE lost (id integer)")
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    database.stop_primary()
+    database.delete_objects(database.deployment.list_keys("objects/") - intact_keys)
+    database.delete_objects(["log/0000000000000000"])
+    refusal = database.run_reincarnation().stderr
+    assert "the fence of epoch=1" in refusal
+    assert 'drop table "public"."lost"' in refusal
+    database.reincarnate(refusal.split()[-1])
+    assert database.deployment.run_verify().returncode == 0
+    assert database.read_notes(database.start_candidate()) == [1]
+    with database.deployment.connect() as connection:
+        assert connection.execute("SELECT count(*) FROM fenceline.tables").fetchone() == (1,)
+
+
+def test_loss_of_the_users_cannot_be_accepted(start_database):
+    database = start_database()
+    with database.deployment.connect() as connection:
+        (lsn,) = connection.execute("SELECT fenceline_replay_lsn()").fetchone()
+    database.stop_primary()
+    database.delete_objects(database.deployment.list_keys("objects/"))
+    result = database.run_reincarnation(f"--accept-loss-at-lsn={lsn}")
+    assert result.returncode == 1
+    assert "they hold the users" in result.stderr
+
+
+def test_commit_that_lands_beyond_the_end_of_a_restored_log_is_not_acknowledged(start_database):
+    database = start_database()
+    backup = take_backup(database)
+    last_slot = int(max(database.deployment.list_keys("log/")).removeprefix("log/"), 16)
+    commit_key, next_key = (f"log/{last_slot + offset:016x}" for offset in (2, 3))
+    hold = add_commit_fault(database.store, "hold_after")
+    read_fault = database.store.add_fault(
+        "error", method="GET", key=KEY_PREFIX + commit_key, access_key=database.primary.name
+    )
+    insertion = run_in_background(database.insert_notes, [10])
+    slot = wait_until(lambda: database.read_objects([commit_key]))
+    # Neither the lease nor a read of the log's end may stop the primary first.
+    for key in ("lease", next_key):
+        database.store.add_fault("error", key=KEY_PREFIX + key, access_key=database.primary.name)
+    wait_until(lambda: database.primary.get_role() == "standby")
+    database.restore_objects(backup | slot)
+    database.store.remove_fault(hold)
+    database.store.remove_fault(read_fault)
+    with pytest.raises(psycopg.OperationalError):
+        insertion.result()
+    wait_for_exit(database.primary, "no longer has")
+
+
+def test_copy_in_the_documented_order_is_accepted_although_checkpoints_pass(start_database):
+    database = start_database("--checkpoint-interval=4")
+    note_ids = itertools.count()
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    copy = database.read_objects(["identity", "lease", "checkpoint"])
+    for prefix in ("snapshots/", "log/", "objects/"):
+        checkpoint = database.read_objects(["checkpoint"])
+        wait_until(
+            lambda old=checkpoint: (
+                database.insert_notes([next(note_ids)])
+                or database.read_objects(["checkpoint"]) != old
+            )
+        )
+        if prefix == "log/":
+            expected_notes = database.read_notes(database.primary)
+        copy |= database.read_objects(database.deployment.list_keys(prefix))
+    database.stop_primary()
+    database.restore_objects(copy)
+    database.reincarnate()
+    assert database.read_notes(database.start_candidate()) == expected_notes
+
+
 def test_copy_without_a_block_is_not_reincarnated(start_database):
     database = start_database()
     with database.deployment.connect() as connection:
