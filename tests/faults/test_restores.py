@@ -289,7 +289,7 @@ def test_gap_after_the_last_lease_renewal_is_refused(start_database, missing_cou
     last_slot = int(max(database.deployment.list_keys("log/")).removeprefix("log/"), 16)
     database.insert_notes(range(10))
     database.primary.kill()
-    database.write_objects(lease)
+    database.write_objects(lease | {"log/_SUCCESS": b""})
     missing_keys = [f"log/{last_slot + 3 + offset:016x}" for offset in range(missing_count)]
     database.delete_objects(missing_keys)
     database.assert_refused(f"the log lacks {missing_keys[0]}", roles=["candidate"])
