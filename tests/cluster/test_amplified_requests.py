@@ -91,3 +91,10 @@ def test_rewrites_a_block_with_long_added_columns_in_steps(client, key):
     assert client.execute(totals).fetchone() == (400_000, expected, 400_000_000)
     lookup = "SELECT id FROM lines WHERE amount IN (-200005, 399993) ORDER BY id"
     assert client.execute(lookup).fetchall() == [(200_005,), (399_999,)]
+
+
+def test_refuses_copy_with_a_long_volatile_default(client):
+    client.execute("ALTER TABLE documents ALTER body SET DEFAULT repeat(md5(random()::text), 300)")
+    with pytest.raises(psycopg.errors.OutOfMemory):
+        with client.cursor().copy("COPY documents (id) FROM STDIN") as copy:
+            copy.write("".join(f"{index}\n" for index in range(100_000)))

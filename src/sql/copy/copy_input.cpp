@@ -15,6 +15,8 @@ constexpr std::size_t kMaxPendingChunkCount = 8;
 constexpr std::size_t kParsingMemoryFactor = 3;
 /// Bounds what the constant defaults add to a batch, which the size of the input does not.
 constexpr std::size_t kMaxDefaultsSize = std::size_t{16} << 20;
+/// For a volatile default whose type has no fixed size.
+constexpr std::size_t kExpectedVolatileSize = 1024;
 
 }  // namespace
 
@@ -59,7 +61,11 @@ Result<std::vector<ResultColumn>> CopyInput::select_columns(const CopyStatement&
 Task<Status> CopyInput::evaluate_defaults() {
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     const ColumnDefinition& column = definition_->columns[index];
-    if (sources_[index].field_index || is_volatile_expression(column.default_expression)) continue;
+    if (sources_[index].field_index) continue;
+    if (is_volatile_expression(column.default_expression)) {
+      if (describe_type(column.type.id).size < 0) row_defaults_size_ += kExpectedVolatileSize;
+      continue;
+    }
     sources_[index].default_value = Value();
     if (column.default_expression.empty()) continue;
     CO_ASSIGN_OR_RETURN(

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "common/memory_budget.h"
 #include "sql/dialect/binder/type_rules.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/parser/grammar.h"
@@ -117,10 +118,13 @@ Task<Result<ColumnVector>> StatementPlanner::evaluate_for_rows(
   }
   CO_ASSIGN_OR_RETURN(const auto stream, co_await (*plan)->start(context, {}));
   ColumnVector values(type.get_physical_type());
+  MemoryReservation memory("default values");
   while (values.size() <= row_count) {
     CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> batch, co_await stream->fetch_batch());
     if (!batch) break;
-    CO_RETURN_IF_ERROR(check_batch_size(values.bytes.size() + batch->columns[0]->bytes.size()));
+    const std::size_t size = values.bytes.size() + batch->columns[0]->bytes.size();
+    CO_RETURN_IF_ERROR(check_batch_size(size));
+    CO_RETURN_IF_ERROR(memory.resize(size));
     CO_RETURN_IF_ERROR(append_converted(values, type, *batch, (*plan)->get_result_columns()[0].type,
                                         context.settings->format_options));
   }
