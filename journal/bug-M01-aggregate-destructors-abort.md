@@ -1,7 +1,7 @@
 # M01: A GROUP BY beyond the memory budget aborted the server
 
 - State: fixed
-- Test: `tests/cluster/test_memory_release.py::test_refuses_and_frees_states_beyond_the_budget`
+- Test: `tests/cluster/test_memory_queue.py::test_ends_statement_whose_cleanup_exceeds_the_budget`
 
 **Found by** a model-run stress test.
 

@@ -12,6 +12,7 @@
 
 **Fix.** `resolve_type` refuses the type for every statement, and a missing cast is 0A000. We then
 ran about 28,000 statements with binary results: casts and prepared parameters for each pair of
-types and their arrays, and random calls of functions and operators.
+types and their arrays, and random calls of functions and operators. None ended the server or gave
+XX000.
 
 **Cost.** None.

@@ -14,7 +14,8 @@
 `AllocationGuard`, which their loops check. Lookups reserve the size that the page headers state
 before they decode, and leave a result column of over 64 MiB to the general path, so they cannot
 reach the 4 GiB assertion of `ColumnVector`. Patch 31 makes list copies use the allocator. A refused
-COPY chunk is encoded again alone before the statement fails.
+COPY chunk is encoded again alone before the statement fails. COPY FROM reserves its volatile
+defaults, which took 2.4 GiB in a further probe.
 
 A rewrite merges a block in steps of 32 MiB of added columns; refusing it would have made the table
 impossible to update. Large rewrites that the budget does not cover take turns across transactions.

@@ -1,5 +1,9 @@
 """A statement that ends early, by a limit or an error, releases its memory and its threads."""
 
+import contextlib
+import os
+import struct
+
 import psycopg
 import pytest
 from support.cluster import Cluster
@@ -22,9 +26,12 @@ def server(tmp_path_factory):
         yield running
 
 
+def fetch_reserved_size(server):
+    return fetch_metrics(server.http_urls["candidate-1"])["fenceline_query_memory_bytes"]
+
+
 def wait_for_release(server):
-    url = server.http_urls["candidate-1"]
-    wait_until(lambda: fetch_metrics(url)["fenceline_query_memory_bytes"] < 1 << 20)
+    wait_until(lambda: fetch_reserved_size(server) < 1 << 20)
 
 
 @pytest.mark.parametrize("name", AGGREGATES)
@@ -49,9 +56,14 @@ def test_refuses_and_frees_states_beyond_the_budget(server, name):
 def test_refused_statements_leave_the_whole_budget_to_later_ones(server):
     query = f"SELECT cardinality(array_agg(memo)) FROM {SERIES}"
     with server.connect() as client:
-        for _ in range(10):
-            with pytest.raises(psycopg.errors.OutOfMemory):
-                client.execute(query.format(1_000_000))
+        # The buffer of an incomplete message takes memory that DuckDB does not know about.
+        with contextlib.closing(server.connect()) as holder:
+            os.write(holder.fileno(), b"Q" + struct.pack(">I", 60 << 20))
+            wait_until(lambda: fetch_reserved_size(server) >= 60 << 20)
+            for _ in range(50):
+                with pytest.raises(psycopg.errors.OutOfMemory):
+                    client.execute(query.format(1_000_000))
+        wait_for_release(server)
         assert client.execute(query.format(50_000)).fetchone() == (50_000,)
 
 
@@ -80,6 +92,6 @@ def test_timeout_ends_a_comparison_with_a_long_array(server):
         client.execute(
             """SET statement_timeout = '1s';
                 SELECT count(*) FROM generate_series(1, 10000000) g
-                WHERE -g = ANY(ARRAY(SELECT generate_series(1, 50000)))"""
+                WHERE -g = ANY(ARRAY(SELECT generate_series(1, 300000)))"""
         )
     wait_for_release(server)
