@@ -227,6 +227,9 @@ void combine_states(Vector& source_vector, Vector& target_vector, AggregateInput
                     idx_t row_count) {
   auto source_pointers = list_pointers(source_vector, row_count);
   auto target_pointers = list_pointers(target_vector, row_count);
+  StateStore& store = get_store(input);
+  // In a window, a source can be the target of an earlier row of the same call.
+  store.create_states(target_pointers);
   std::size_t count = 0;
   for (idx_t row = 0; row < row_count; ++row) {
     if (*source_pointers[row] == nullptr) continue;
@@ -234,8 +237,6 @@ void combine_states(Vector& source_vector, Vector& target_vector, AggregateInput
     target_pointers[count++] = target_pointers[row];
   }
   if (count == 0) return;
-  StateStore& store = get_store(input);
-  store.create_states({target_pointers.data(), count});
   StateAddresses sources({source_pointers.data(), count});
   StateAddresses targets({target_pointers.data(), count});
   store.call_counted(input, [&](AggregateInputData& data) {
