@@ -30,6 +30,9 @@ class BlockPatch {
   BlockPatch(const BlockReader& reader, const Block& block, std::string_view bytes)
       : reader_(reader), original_(block), bytes_(bytes), result_{block} {
     result_.block.row_groups.clear();
+    // An index of format 1 describes only the original file.
+    result_.block.index_object.reset();
+    result_.block.indexes.clear();
   }
 
   Status add_row_group(std::size_t ordinal, const RowDelta& delta) {

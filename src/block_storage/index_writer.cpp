@@ -193,6 +193,17 @@ void IndexWriter::check_block_order(std::span<const ManifestBlock> blocks) {
     pending.index.is_ordered &= has_ordered_bounds(summary_lists, pending.index.column);
 }
 
+void IndexWriter::discard_block_indexes(std::span<ManifestBlock> blocks) const {
+  for (Block& block : blocks | std::views::transform(&ManifestBlock::block)) {
+    if (!block.index_object) continue;
+    if (kept_.size() + pending_.size() < reader_.get_definition().get_indexed_columns().size())
+      return;
+    services_.sink.discard_object({*block.index_object});
+    block.index_object.reset();
+    block.indexes.clear();
+  }
+}
+
 /// Moves the buffered entries, and the last `merged_segment_count` segments, into a new segment.
 Task<Status> IndexWriter::write_entries(PendingIndex& pending, std::size_t merged_segment_count) {
   std::vector<IndexSegment>& segments = pending.index.segments;

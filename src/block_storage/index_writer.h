@@ -36,6 +36,8 @@ class IndexWriter {
   Task<Status> add_entries(const Block& block, std::vector<EntryList> lists);
   /// Takes the blocks of the manifests that are replaced, including the unchanged ones.
   void check_block_order(std::span<const ManifestBlock> blocks);
+  /// Discards the indexes of format 1 in `blocks`, unless the new content will lack an index.
+  void discard_block_indexes(std::span<ManifestBlock> blocks) const;
 
   /// Returns `content`, which is the new one, with its indexes.
   Task<Result<PartitionContent>> finish(PartitionContent content);

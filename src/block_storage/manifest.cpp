@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "block_storage/block_index.h"
 #include "block_storage/manifest.pb.h"
 #include "common/compression.h"
 #include "common/envelope.h"
@@ -97,6 +98,24 @@ void encode_block(const ManifestBlock& stored, const TransactionId& writer, prot
   }
   if (block.index_object)
     encode_relative_reference(*block.index_object, writer, *message.mutable_index_object());
+  for (const BlockIndex& index : block.indexes) {
+    const ColumnId column = block.column_ids[index.column_position];
+    if (column == ColumnId()) continue;
+    proto::BlockIndex& stored_index = *message.add_indexes();
+    stored_index.set_column_id(column.value);
+    for (const Extent& page : index.pages) encode_page_location(page, *stored_index.add_pages());
+  }
+}
+
+/// Omits the index of a column that the file lacks, whose bounds are exact.
+void decode_block_indexes(const proto::Block& message, const ObjectId& object, Block& block) {
+  for (const proto::BlockIndex& stored : message.indexes()) {
+    const auto position = block.find_column_position(ColumnId{stored.column_id()});
+    if (!position || stored.pages().empty()) continue;
+    BlockIndex& index = block.indexes.emplace_back(*position);
+    for (const proto::IndexPageLocation& page : stored.pages())
+      index.pages.push_back(decode_page_location(object, page));
+  }
 }
 
 /// Moves the compressed row groups out of `message`.
@@ -113,6 +132,7 @@ Result<ManifestBlock> decode_block(proto::Block& message, const TransactionId& w
   block.summaries = unpack_summaries(message.summaries());
   if (message.has_index_object()) {
     ASSIGN_OR_RETURN(block.index_object, decode_relative_reference(message.index_object(), writer));
+    decode_block_indexes(message, block.index_object->id, block);
   }
   stored.first_row = first_row;
   if (message.compressed_row_groups().frame().empty()) {
@@ -137,6 +157,12 @@ std::uint64_t Block::get_row_count() const {
   std::uint64_t row_count = 0;
   for (const RowGroup& row_group : row_groups) row_count += row_group.row_count;
   return row_count;
+}
+
+std::optional<std::size_t> Block::find_column_position(ColumnId column) const {
+  const auto position = std::ranges::find(column_ids, column);
+  if (position == column_ids.end()) return std::nullopt;
+  return static_cast<std::size_t>(position - column_ids.begin());
 }
 
 std::string encode_manifest(std::span<const ManifestBlock> blocks, const TransactionId& writer) {

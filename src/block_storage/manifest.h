@@ -27,9 +27,19 @@ struct RowGroup {
   std::string summaries;
 };
 
+/// An index of format 1 over one column of one block. See block_index.h.
+struct BlockIndex {
+  /// In the file, so that the index follows a change of `Block::column_ids`.
+  std::size_t column_position = 0;
+  /// Not empty.
+  std::vector<Extent> pages;
+};
+
 /// One Parquet file.
 struct Block {
   std::uint64_t get_row_count() const;
+  /// Returns nothing if the file lacks `column`.
+  std::optional<std::size_t> find_column_position(ColumnId column) const;
 
   ObjectReference object;
   /// The table column of each Parquet column, or 0 for none.
@@ -39,8 +49,9 @@ struct Block {
   /// Of key, partition and indexed columns, unless their values are long.
   std::vector<ColumnSummary> summaries;
   std::vector<RowGroup> row_groups;
-  /// Of format 1, and never read. It is discarded when the manifest is replaced.
+  /// Of format 1. Holds the pages of `indexes`, until the partition has indexes of format 2.
   std::optional<ObjectReference> index_object;
+  std::vector<BlockIndex> indexes;
   /// The approximate memory size of the rows in the file.
   std::uint64_t decoded_size = 0;
 };

@@ -45,6 +45,8 @@ Result<std::string> encode_manifest_section(const ObjectReference& object, std::
     });
     if (!block.row_groups.empty()) blocks.push_back(compress_block(std::move(block)));
   }
+  // A block index holds the ordinals that the row groups have in the whole block.
+  for (ManifestBlock& stored : blocks) stored.block.indexes.clear();
   return encode_manifest(blocks, manifest.extent.object.transaction);
 }
 

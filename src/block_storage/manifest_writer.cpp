@@ -84,11 +84,7 @@ Task<Result<PartitionContent>> ManifestWriter::replace_blocks(
   for (const ManifestEntry& entry : get_selection()) {
     if (!entry.is_inline()) sink_.discard_object({entry.object});
   }
-  for (ManifestBlock& stored : blocks) {
-    prune_summaries(definition_, stored.block);
-    if (const auto unused = std::exchange(stored.block.index_object, std::nullopt))
-      sink_.discard_object({*unused});
-  }
+  for (ManifestBlock& stored : blocks) prune_summaries(definition_, stored.block);
   const std::set<ColumnId> columns = list_summarized_columns(definition_);
   std::vector<std::string> summary_lists{summarize_blocks(blocks, columns)};
   PartitionContent content;

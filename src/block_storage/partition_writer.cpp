@@ -118,6 +118,7 @@ Task<Result<PartitionContent>> PartitionWriter::finish_content(const ManifestWri
                                                                std::vector<ManifestBlock> blocks,
                                                                IndexWriter& indexes) {
   indexes.check_block_order(blocks);
+  indexes.discard_block_indexes(blocks);
   CO_ASSIGN_OR_RETURN(PartitionContent content,
                       co_await manifests.replace_blocks(std::move(blocks)));
   co_return co_await indexes.finish(std::move(content));

@@ -1,8 +1,7 @@
 #include "catalog/object_graph.h"
 
+#include "catalog/index_summary.h"
 #include "catalog/table_version.h"
-#include "catalog/table_version.pb.h"
-#include "common/envelope.h"
 
 namespace fenceline {
 
@@ -20,7 +19,8 @@ Result<std::vector<ObjectReference>> list_child_objects(const ObjectReference& o
   if (object.id.kind == ObjectKind::kTableVersion) {
     ASSIGN_OR_RETURN(const StoredTableVersion stored, decode_table_version(bytes));
     children = stored.pages;
-    std::ranges::copy(stored.version.index_summaries, std::back_inserter(children));
+    for (const auto& [column, summary] : stored.version.index_summaries)
+      children.push_back(summary);
     for (const auto& page : stored.version.partitions.get_pages())
       RETURN_IF_ERROR(add_contents(*page));
   } else if (object.id.kind == ObjectKind::kPartitionMapPage) {
@@ -28,11 +28,7 @@ Result<std::vector<ObjectReference>> list_child_objects(const ObjectReference& o
   } else if (object.id.kind == ObjectKind::kManifest) {
     return decode_manifest(object, bytes).transform(list_block_objects);
   } else if (object.id.kind == ObjectKind::kIndexSummary) {
-    proto::IndexSummary summary;
-    RETURN_IF_ERROR(decode_envelope({"FLIS", "index summary"}, bytes, summary));
-    for (const proto::SummarySegment& segment : summary.segments()) {
-      ASSIGN_OR_RETURN(children.emplace_back(), decode_reference(segment.object()));
-    }
+    return list_summary_objects(bytes);
   }
   return children;
 }

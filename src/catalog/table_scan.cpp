@@ -5,6 +5,7 @@
 
 #include "block_storage/index_entries.h"
 #include "block_storage/uncached_manifest.h"
+#include "catalog/block_index_probe.h"
 #include "catalog/index_probe.h"
 #include "common/concurrency.h"
 
@@ -17,6 +18,8 @@ constexpr std::size_t kMaxIndexProbeCount = 64;
 /// Where bounds or keys locate the row groups, reading this many partitions at once for each value
 /// is faster than an index page and then a row group.
 constexpr std::size_t kMaxUnindexedPartitionCount = 2;
+/// A lookup probes the block indexes of up to this many partitions without an index summary.
+constexpr std::size_t kMaxUnsummarizedPartitionCount = 4;
 /// About the size of blocks divided by that of their decoded manifests.
 constexpr std::uint64_t kMetadataRatio = 32;
 
@@ -150,6 +153,7 @@ void TableScan::apply_inline_filters(const ColumnConstraint& constraint) {
 
 void TableScan::select_index() {
   const TableDefinition& definition = *table_->definition;
+  const std::size_t candidate_count = partitions_.size();
   for (const IndexDefinition& index : definition.indexes) {
     const ColumnConstraint* constraint = constraints_.find(index.columns.front());
     if (constraint == nullptr || !has_few_points(*constraint)) continue;
@@ -166,15 +170,41 @@ void TableScan::select_index() {
     return column != definition.partition_column && constraints_.find(column)->has_only_points;
   });
   if (has_selective_key && !has_many_partitions) return;
+  bool has_unindexed_partition = false;
   for (const std::size_t partition : partitions_) {
     const std::optional<IndexView> index = find_index(
         table_->partitions.get_view(partition).content.indexes, indexed_constraint_->column);
     if (index && !index->segments.empty() && (has_many_partitions || !index->is_ordered))
       probed_partitions_.push_back(partition);
+    has_unindexed_partition |= !index;
+  }
+  if (!has_unindexed_partition) return;
+  uses_block_indexes_ =
+      !has_selective_key && !std::ranges::contains(get_key_columns(), indexed_constraint_->column);
+  const auto summary = table_->index_summaries.find(indexed_constraint_->column);
+  if (summary != table_->index_summaries.end() &&
+      candidate_count > kMaxUnsummarizedPartitionCount &&
+      candidate_count >= indexed_constraint_->ranges.size()) {
+    summary_ = &summary->second;
   }
 }
 
+Task<Status> TableScan::apply_index_summary() {
+  const ObjectReference summary = *std::exchange(summary_, nullptr);
+  CO_ASSIGN_OR_RETURN(SummaryMatches matches,
+                      co_await find_summary_matches(cache_, summary, indexed_constraint_->column,
+                                                    indexed_constraint_->ranges));
+  const auto is_excluded = [&](std::size_t partition) {
+    return matches.excludes_content(table_->partitions.get_view(partition).content);
+  };
+  std::erase_if(partitions_, is_excluded);
+  summary_matches_ = std::move(matches);
+  co_return Status();
+}
+
 Task<Status> TableScan::apply_index() {
+  if (summary_ != nullptr) CO_RETURN_IF_ERROR(co_await apply_index_summary());
+  if (probed_partitions_.empty()) co_return Status();
   const std::vector<std::size_t> probed = std::exchange(probed_partitions_, {});
   CO_ASSIGN_OR_RETURN(auto locators,
                       co_await probe_indexes(cache_, *table_, probed, indexed_constraint_->column,
@@ -242,6 +272,8 @@ Task<Result<std::vector<RowGroupLocation>>> TableScan::search_manifests(
   for (const auto& [source, manifest] : std::views::zip(sources, manifests)) {
     CO_RETURN_IF_ERROR(add_locations(source, manifest, locations));
   }
+  if (uses_block_indexes_)
+    CO_RETURN_IF_ERROR(co_await apply_block_indexes(cache_, *indexed_constraint_, locations));
   co_return locations;
 }
 
@@ -269,6 +301,7 @@ Status TableScan::add_locations(const ManifestCandidate& source,
                                 std::vector<RowGroupLocation>& locations) const {
   const auto may_match = [&](const ManifestBlock& stored) {
     return constraints_.may_match(stored.block.summaries) &&
+           !(summary_matches_ && summary_matches_->excludes_block(stored.block)) &&
            !excludes_keyless_groups(source.partition_index, stored.block, 0, stored.row_count);
   };
   const auto select = [&](const std::shared_ptr<const Block>& block, const RowGroup& group) {
@@ -337,7 +370,8 @@ Placement TableScan::compute_placement(const RowGroupLocation& location) const {
 
 bool TableScan::prefers_slices(bool has_limit) const {
   const std::vector<ColumnId>& primary_key = table_->definition->primary_key;
-  if (partitions_.empty() || primary_key.empty()) return false;
+  // The owners of key ranges search no block index.
+  if (partitions_.empty() || primary_key.empty() || uses_block_indexes_) return false;
   if (!cache_->get_memory().prefers_slices(estimate_table_size())) return false;
   const ColumnConstraint* key_constraint = constraints_.find(primary_key.front());
   return !query_.filter_values.empty() || query_.limit.is_limited() ||

@@ -8,6 +8,7 @@
 
 #include "block_storage/block_reader.h"
 #include "catalog/fragment_dispatch.h"
+#include "catalog/index_summary.h"
 #include "catalog/scan_constraint.h"
 #include "catalog/table_version.h"
 
@@ -52,7 +53,7 @@ class TableScan {
   void apply_limit(MatchLimit limit);
 
   /// Whether an index would exclude partitions or row groups that their bounds do not.
-  bool can_apply_index() const { return !probed_partitions_.empty(); }
+  bool can_apply_index() const { return !probed_partitions_.empty() || summary_ != nullptr; }
   /// Requires `can_apply_index`. Call it before the scan is shared between threads.
   Task<Status> apply_index();
 
@@ -100,6 +101,7 @@ class TableScan {
   void select_partitions();
   void apply_inline_filters(const ColumnConstraint& constraint);
   void select_index();
+  Task<Status> apply_index_summary();
   /// Whether an index has excluded the row groups from `first` to `last` of a block without keys.
   bool excludes_keyless_groups(std::size_t partition_index, const Block& block, std::size_t first,
                                std::size_t last) const;
@@ -127,6 +129,11 @@ class TableScan {
   /// The constraint whose index `apply_index` will probe, and the partitions that need it.
   const ColumnConstraint* indexed_constraint_ = nullptr;
   std::vector<std::size_t> probed_partitions_;
+  /// These three apply `indexed_constraint_` to partitions of format 1. `apply_index` replaces
+  /// `summary_` with `summary_matches_`.
+  const ObjectReference* summary_ = nullptr;
+  std::optional<SummaryMatches> summary_matches_;
+  bool uses_block_indexes_ = false;
   /// By partition index, for those that were probed. With a primary key, they lie within the key
   /// ranges. Without one, they hold the results of `make_row_group_key`.
   absl::flat_hash_map<std::size_t, std::vector<KeyRange>> locators_;

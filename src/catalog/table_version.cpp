@@ -63,6 +63,11 @@ std::string encode_table_version(const TableVersion& version) {
       message.mutable_only_page()->set_records(page->get_records());
     }
   }
+  for (const auto& [column, object] : version.index_summaries) {
+    proto::IndexSummaryReference& summary = *message.add_index_summaries();
+    summary.set_column_id(column.value);
+    encode_reference(object, *summary.mutable_object());
+  }
   message.set_table_id(version.table_id.value);
   if (version.origin) encode_reference(*version.origin, *message.mutable_origin());
   return encode_envelope(kVersionFormat, message);
@@ -85,7 +90,7 @@ Result<StoredTableVersion> decode_table_version(std::string_view bytes) {
     ASSIGN_OR_RETURN(stored.pages.emplace_back(), decode_reference(reference));
   }
   for (const proto::IndexSummaryReference& summary : message.index_summaries()) {
-    ASSIGN_OR_RETURN(stored.version.index_summaries.emplace_back(),
+    ASSIGN_OR_RETURN(stored.version.index_summaries[ColumnId{summary.column_id()}],
                      decode_reference(summary.object()));
   }
   stored.version.table_id = TableId{message.table_id()};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,8 +17,8 @@ struct TableVersion {
 
   std::shared_ptr<const TableDefinition> definition;
   PartitionMap partitions;
-  /// Of format 1, and never read or written. The table's next commit discards them.
-  std::vector<ObjectReference> index_summaries;
+  /// Of format 1. A commit derives them from those of its base version; see index_summary.h.
+  std::map<ColumnId, ObjectReference> index_summaries;
   /// Selects this table's part of the residency plan.
   TableId table_id;
   /// If this version only changes how rows are indexed: the oldest one with the same rows and

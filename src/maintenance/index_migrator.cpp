@@ -165,7 +165,7 @@ Task<Result<IndexMigrator::StepOutcome>> IndexMigrator::migrate_partitions(Table
       co_return StepOutcome::kConflict;
     }
   }
-  // Any commit of a table releases its summaries.
+  // The commit that leaves no partition without an index releases the table's summaries.
   transaction->update_indexes(std::move(version), current->entry);
   CO_RETURN_IF_ERROR(co_await transaction->commit());
   migrated_count.Increment(static_cast<double>(indexes.size()));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/index_summary.h"
 #include "common/interruptible_wait.h"
 #include "transaction/row_buffer.h"
 
@@ -278,6 +279,7 @@ Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& wor
     }
     TableVersion stored{
         version.definition, PartitionMap(pages), {}, version.table_id, version.origin};
+    if (work.base) stored.index_summaries = select_required_summaries(*work.base->version, stored);
     TableEntry& entry = work.current->entry;
     CO_ASSIGN_OR_RETURN(
         entry.version,
@@ -293,8 +295,10 @@ Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& wor
       if (page->reference && !std::ranges::contains(pages, page))
         uploader_->discard_object({*page->reference});
     }
-    for (const ObjectReference& summary : work.base->version->index_summaries)
-      uploader_->discard_object({summary, true});
+    for (const auto& [column, summary] : work.base->version->index_summaries) {
+      if (!work.current || !work.current->version->index_summaries.contains(column))
+        uploader_->discard_object({summary, true});
+    }
   }
   co_return change;
 }

@@ -1,16 +1,9 @@
 """A database of each released storage format opens, whole, and accepts changes."""
 
-import subprocess
-
 import psycopg
 import pytest
-from support.cluster import ENVIRONMENT
-from support.format_fixture import (
-    get_store_arguments,
-    restore_fixture,
-    run_fixture_script,
-    start_candidate,
-)
+from support.format_fixture import restore_fixture, run_fixture_script, start_candidate
+from support.format_migration import MIGRATION_OPTIONS, run_offline_command, wait_for_migration
 from support.programs import BIN_DIRECTORY
 from support.server import fetch_metrics
 from support.store_emulator import StoreEmulator
@@ -41,11 +34,6 @@ def dump_rows(dsn, queries=QUERIES):
         ]
 
 
-def run_offline_command(store, command):
-    arguments = [BIN_DIRECTORY / "fenceline", command, *get_store_arguments(store)]
-    return subprocess.run(arguments, env=ENVIRONMENT, check=True, stdout=subprocess.PIPE, text=True)
-
-
 @pytest.fixture(scope="module")
 def reference_dsn(cluster):
     """Of a database with the same rows. The script of format 2 extends that of format 1."""
@@ -73,7 +61,6 @@ def test_opens_released_format(reference_dsn, tmp_path, name):
                     user.execute("SELECT * FROM days")
 
 
-MIGRATION_OPTIONS = ("--migration-interval=50ms", "--retention=0s", "--lease-period=1s")
 #: The partitions of `lines`. The other tables have no secondary index.
 MIGRATED_PARTITION_COUNT = 8
 
@@ -85,17 +72,6 @@ def format_1_store(tmp_path):
         store.admin.set_listing_delay(0)
         run_offline_command(store, "reincarnate")
         yield store
-
-
-def wait_for_migration(store, old_keys):
-    """Waits until the old indexes are deleted, and only reachable objects remain."""
-    old_index_keys = {key for key in old_keys if key.endswith((".index", ".summary"))}
-    assert {key.rpartition(".")[2] for key in old_index_keys} == {"index", "summary"}
-    wait_until(lambda: not old_index_keys & set(store.admin.list_keys()))
-    wait_until(
-        lambda: "awaiting_collection=0 orphans=0" in run_offline_command(store, "verify").stdout
-    )
-    run_offline_command(store, "verify")
 
 
 def wait_for_hold(store, fault_id):

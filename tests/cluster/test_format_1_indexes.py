@@ -1,0 +1,130 @@
+"""Lookups use the block indexes and index summaries of format 1 until the migration ends."""
+
+from collections import Counter, defaultdict
+from contextlib import contextmanager
+
+import psycopg
+import pytest
+from support.format_fixture import restore_fixture, start_candidate
+from support.format_migration import MIGRATION_OPTIONS, run_offline_command, wait_for_migration
+from support.programs import BIN_DIRECTORY
+from support.store_emulator import StoreEmulator
+
+pytestmark = pytest.mark.emulator
+#: The outputs that select the lookup path and the general path.
+OUTPUTS = ("id", "abs(id)")
+#: The first IDs of runs with one `code`: in p0, in p5 and in `staging`.
+LARGE_PARTITION_ID, SMALL_PARTITION_ID, STAGING_ID = 6400, 35200, 48000
+EXCHANGE = "ALTER TABLE events EXCHANGE PARTITION p2 WITH TABLE staging"
+
+
+@pytest.fixture
+def store(tmp_path):
+    with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as emulator:
+        restore_fixture("format_1_indexes", emulator)
+        emulator.admin.set_listing_delay(0)
+        run_offline_command(emulator, "reincarnate")
+        yield emulator
+
+
+@contextmanager
+def connect_without_migration(store, directory):
+    """Starts a primary with empty caches."""
+    with start_candidate(store, directory, "--migration-interval=1h") as server:
+        server.wait_until_ready()
+        with psycopg.connect(server.dsn, autocommit=True) as connection:
+            yield connection
+        server.process.terminate()
+        server.process.wait()
+
+
+def count_reads(store):
+    counts = store.admin.get_statistics()["requests_by_class"]["candidate"]
+    return Counter({name: counts.get(name, {}).get("GET", 0) for name in ("index", "parquet")})
+
+
+def check_cold_lookup(store, connection, table, first_id, output="id"):
+    """Expects one page of the summary, one page of a block index, and one row group."""
+    previous_counts = count_reads(store)
+    sql = f"SELECT {output} FROM {table} WHERE code = {first_id // 64 * 7919 % 1009}"
+    assert sorted(connection.execute(sql)) == [(first_id + n,) for n in range(64)]
+    counts = count_reads(store) - previous_counts
+    assert counts["parquet"] == 1
+    assert counts["index"] <= 2
+
+
+def check_lookups_against_scan(connection, table, columns):
+    for column in columns:
+        ids_by_value = defaultdict(list)
+        for value, row_id in connection.execute(f"SELECT {column}, id FROM {table}").fetchall():
+            ids_by_value[value].append((row_id,))
+        for index, value in enumerate([7, 500, 5000, *range(0, 1009, 101)]):
+            sql = f"SELECT {OUTPUTS[index % 2]} FROM {table} WHERE {column} IN ({value}, 333)"
+            expected = sorted(ids_by_value[value] + ids_by_value[333])
+            assert sorted(connection.execute(sql).fetchall()) == expected, sql
+
+
+@pytest.mark.parametrize("output", OUTPUTS)
+def test_cold_lookup_reads_one_row_group(store, tmp_path, output):
+    with connect_without_migration(store, tmp_path / "server") as connection:
+        for table in ("events", "keyless"):
+            for first_id in (LARGE_PARTITION_ID, SMALL_PARTITION_ID):
+                check_cold_lookup(store, connection, table, first_id, output)
+        check_cold_lookup(store, connection, "staging", STAGING_ID, output)
+
+
+@pytest.mark.parametrize(
+    ("statement", "first_id"),
+    [
+        ("ALTER TABLE events DROP PARTITION p7", LARGE_PARTITION_ID),
+        ("DELETE FROM events WHERE day = 3 AND id > 27650", LARGE_PARTITION_ID),
+        ("DROP INDEX events_batch", LARGE_PARTITION_ID),
+        (EXCHANGE, STAGING_ID),
+    ],
+)
+def test_commit_keeps_the_indexes_of_unchanged_blocks(store, tmp_path, statement, first_id):
+    with connect_without_migration(store, tmp_path / "first") as connection:
+        connection.execute(statement)
+    with connect_without_migration(store, tmp_path / "second") as connection:
+        check_cold_lookup(store, connection, "events", first_id)
+
+
+@pytest.mark.uninstrumented("Scans the table after each statement")
+@pytest.mark.parametrize(
+    "statements",
+    [
+        [
+            "UPDATE events SET code = 500, batch = 500, added = 500 WHERE id IN (9000, 30000)",
+            "INSERT INTO events VALUES (0, 99999, 5000, 500, 5000), (4, 99999, 500, 5000, 500)",
+            "DELETE FROM events WHERE id BETWEEN 1000 AND 4000",
+        ],
+        [
+            "UPDATE keyless SET code = 500 WHERE id IN (9000, 30000)",
+            "DELETE FROM keyless WHERE id < 2048; INSERT INTO keyless VALUES (0, 99999, 5000)",
+        ],
+        [EXCHANGE, "UPDATE staging SET code = 500 WHERE id = 25000", EXCHANGE],
+        [
+            "DROP INDEX events_code; UPDATE events SET code = 500 WHERE id IN (9000, 30000)",
+            "CREATE INDEX events_code ON events (code)",
+        ],
+        [
+            "ALTER TABLE events DROP COLUMN code; ALTER TABLE events ADD code integer DEFAULT 500",
+            "CREATE INDEX events_code ON events (code)",
+        ],
+        ["TRUNCATE events; INSERT INTO events VALUES (0, 1, 500, 500, 500)"],
+    ],
+    ids=["rows", "keyless_rows", "exchange", "recreated_index", "recreated_column", "truncation"],
+)
+def test_outdated_index_hides_no_row_and_is_collected(store, tmp_path, statements):
+    old_keys = store.admin.list_keys()
+    with connect_without_migration(store, tmp_path / "first") as connection:
+        for statement in statements:
+            connection.execute(statement)
+            check_lookups_against_scan(connection, "events", ("code", "batch", "added"))
+            check_lookups_against_scan(connection, "staging", ("code", "batch", "added"))
+            check_lookups_against_scan(connection, "keyless", ("code",))
+    with start_candidate(store, tmp_path / "second", *MIGRATION_OPTIONS) as server:
+        server.wait_until_ready()
+        wait_for_migration(store, old_keys)
+        with psycopg.connect(server.dsn, autocommit=True) as connection:
+            check_lookups_against_scan(connection, "events", ("code", "batch", "added"))

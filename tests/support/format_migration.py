@@ -1,0 +1,26 @@
+"""Runs offline commands on a restored fixture, and waits for its migration from format 1."""
+
+import subprocess
+
+from support.cluster import ENVIRONMENT
+from support.format_fixture import get_store_arguments
+from support.programs import BIN_DIRECTORY
+from support.waiting import wait_until
+
+MIGRATION_OPTIONS = ("--migration-interval=50ms", "--retention=0s", "--lease-period=1s")
+
+
+def run_offline_command(store, command):
+    arguments = [BIN_DIRECTORY / "fenceline", command, *get_store_arguments(store)]
+    return subprocess.run(arguments, env=ENVIRONMENT, check=True, stdout=subprocess.PIPE, text=True)
+
+
+def wait_for_migration(store, old_keys):
+    """Waits until the old indexes are deleted, and only reachable objects remain."""
+    old_index_keys = {key for key in old_keys if key.endswith((".index", ".summary"))}
+    assert {key.rpartition(".")[2] for key in old_index_keys} == {"index", "summary"}
+    wait_until(lambda: not old_index_keys & set(store.admin.list_keys()))
+    wait_until(
+        lambda: "awaiting_collection=0 orphans=0" in run_offline_command(store, "verify").stdout
+    )
+    run_offline_command(store, "verify")
