@@ -43,6 +43,11 @@ bool verify_piece(const PieceId& piece, std::span<const Extent> extents, const S
          });
 }
 
+std::unexpected<Error> make_unavailable_error(const PieceId& piece, std::string_view reason) {
+  return make_error(ErrorCode::kUnavailable, "cannot fill {}: {}", format_object_key(piece.object),
+                    reason);
+}
+
 PeerRequest make_range_request(const PieceId& piece) {
   return {PeerRequestKind::kResidentRange, RequestClass::kFill,
           encode_extent_request({piece.object, piece.offset, piece.size})};
@@ -50,8 +55,8 @@ PeerRequest make_range_request(const PieceId& piece) {
 
 }  // namespace
 
-Task<std::optional<SharedBytes>> FillFetcher::fetch_piece(FillTransfer transfer,
-                                                          const FillSource& source) {
+Task<Result<SharedBytes>> FillFetcher::fetch_piece(FillTransfer transfer,
+                                                   const FillSource& source) {
   const PieceId& piece = transfer.piece;
   if (piece.kind == PieceKind::kDerived) co_return co_await derive_section(source);
   std::vector<Extent> extents;
@@ -60,11 +65,11 @@ Task<std::optional<SharedBytes>> FillFetcher::fetch_piece(FillTransfer transfer,
   } else {
     // The checksums of all planned row groups would take a thousandth of the disk's size in memory.
     const std::optional<SharedBytes> metadata = co_await read_stored_metadata(source);
-    if (!metadata) co_return std::nullopt;
+    if (!metadata) co_return make_unavailable_error(piece, "its metadata is not on the disk");
     for (BlockPiece& block : list_block_pieces(source, metadata->get_view(), piece.object)) {
       if (block.id == piece) extents = std::move(block.extents);
     }
-    if (extents.empty()) co_return std::nullopt;
+    if (extents.empty()) co_return make_unavailable_error(piece, "its metadata does not list it");
   }
   co_return co_await fetch_range(transfer, *source.range, extents);
 }
@@ -82,7 +87,7 @@ Task<std::optional<SharedBytes>> FillFetcher::read_stored_metadata(const FillSou
   co_return bytes;
 }
 
-Task<std::optional<SharedBytes>> FillFetcher::derive_section(const FillSource& source) {
+Task<Result<SharedBytes>> FillFetcher::derive_section(const FillSource& source) {
   static SourceCounters counters("manifest");
   static SourceCounters peer_counters("peer");
   const PieceId piece = source.compute_key();
@@ -97,11 +102,10 @@ Task<std::optional<SharedBytes>> FillFetcher::derive_section(const FillSource& s
     co_return **reply;
   }
   const RequestOptions options{RequestClass::kFill, make_deadline(kStoreTimeout)};
-  const Result<SharedBytes> section =
+  Result<SharedBytes> section =
       co_await fetch_manifest_section(cache_, source.extent, source.range->bounds, options);
-  if (!section) co_return std::nullopt;
-  counters.record_read(*section);
-  co_return *section;
+  if (section) counters.record_read(*section);
+  co_return section;
 }
 
 Task<std::optional<SharedBytes>> FillFetcher::read_own_range(PieceId piece,
@@ -120,9 +124,9 @@ Task<std::optional<SharedBytes>> FillFetcher::read_own_range(PieceId piece,
   co_return bytes;
 }
 
-Task<std::optional<SharedBytes>> FillFetcher::fetch_range(FillTransfer transfer,
-                                                          const AssignedRange& range,
-                                                          std::span<const Extent> extents) {
+Task<Result<SharedBytes>> FillFetcher::fetch_range(FillTransfer transfer,
+                                                   const AssignedRange& range,
+                                                   std::span<const Extent> extents) {
   static SourceCounters disk_counters("disk");
   static SourceCounters peer_counters("peer");
   static SourceCounters store_counters("store");
@@ -130,7 +134,7 @@ Task<std::optional<SharedBytes>> FillFetcher::fetch_range(FillTransfer transfer,
   const ByteRange byte_range{piece.offset, piece.size};
   if (const std::optional<SharedBytes> local = co_await read_own_range(piece, extents)) {
     disk_counters.record_read(*local);
-    co_return local;
+    co_return *local;
   }
 
   MemberIds peers = find_staged_owners_ ? find_staged_owners_(piece.object) : MemberIds();
@@ -151,7 +155,8 @@ Task<std::optional<SharedBytes>> FillFetcher::fetch_range(FillTransfer transfer,
     should_wait_for_peer |=
         bytes.size() == 0 && range.owner_rank > 0 && peer == range.peers.front();
   }
-  if (should_wait_for_peer && transfer.failure_count < kMaxPeerWaitCount) co_return std::nullopt;
+  if (should_wait_for_peer && transfer.failure_count < kMaxPeerWaitCount)
+    co_return make_unavailable_error(piece, "its first owner has not loaded it");
 
   const RequestOptions options{RequestClass::kFill,
                                make_transfer_deadline(kStoreTimeout, byte_range.length)};
@@ -159,10 +164,11 @@ Task<std::optional<SharedBytes>> FillFetcher::fetch_range(FillTransfer transfer,
   const Result<SharedBytes> bytes = co_await store_.read_range(key, byte_range, options);
   if (!bytes) {
     spdlog::debug("cannot fill {}: {}", key, bytes.error().message);
-    co_return std::nullopt;
+    co_return std::unexpected(bytes.error());
   }
   store_counters.record_read(*bytes);
-  if (!verify_piece(piece, extents, *bytes)) co_return std::nullopt;
+  if (!verify_piece(piece, extents, *bytes))
+    co_return make_error(ErrorCode::kCorruptData, "cannot fill {}: checksum mismatch", key);
   co_return *bytes;
 }
 

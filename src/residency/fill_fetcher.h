@@ -28,19 +28,19 @@ class FillFetcher {
         disk_(disk),
         find_staged_owners_(std::move(find_staged_owners)) {}
 
-  /// `source` demands the piece. Returns nothing if the transfer should be retried later.
-  Task<std::optional<SharedBytes>> fetch_piece(FillTransfer transfer, const FillSource& source);
+  /// `source` demands the piece. After an error, the transfer should be retried later.
+  Task<Result<SharedBytes>> fetch_piece(FillTransfer transfer, const FillSource& source);
 
   /// Returns the manifest section or the index directory of `source`, unless the disk lacks it.
   Task<std::optional<SharedBytes>> read_stored_metadata(const FillSource& source);
 
  private:
-  Task<std::optional<SharedBytes>> derive_section(const FillSource& source);
+  Task<Result<SharedBytes>> derive_section(const FillSource& source);
   /// Returns the piece if this replica's disk has it, in other pieces or as demand-filled extents.
   Task<std::optional<SharedBytes>> read_own_range(PieceId piece, std::span<const Extent> extents);
   /// `extents` are the checksummed parts of the piece.
-  Task<std::optional<SharedBytes>> fetch_range(FillTransfer transfer, const AssignedRange& range,
-                                               std::span<const Extent> extents);
+  Task<Result<SharedBytes>> fetch_range(FillTransfer transfer, const AssignedRange& range,
+                                        std::span<const Extent> extents);
 
   ObjectReader& store_;
   ObjectCache& cache_;

@@ -184,7 +184,7 @@ void FillInventory::invalidate_progress(TableId table) {
 }
 
 /// Ignores the data of later commits, which the present owners are loading too. Otherwise a table
-/// that changes continuously would never move.
+/// that changes continuously would never move. Also ignores unloadable pieces.
 std::vector<std::uint64_t> FillInventory::list_complete_copies(const Table& table) const {
   std::vector<std::uint64_t> copy_ids;
   for (const auto& range : table.ranges) {
@@ -193,9 +193,11 @@ std::vector<std::uint64_t> FillInventory::list_complete_copies(const Table& tabl
   if (is_full_ || copy_ids.empty()) return copy_ids;
   for (const auto& [key, entry] : table.entries) {
     if (!entry.source.is_refill || !is_incoming(entry.source.range)) continue;
-    bool is_complete = !entry.source.holds_blocks || entry.block_pieces;
+    const std::optional<PieceId> metadata = entry.source.find_metadata_piece();
+    bool is_complete = !entry.source.holds_blocks || entry.block_pieces ||
+                       (metadata && scheduler_.is_unloadable(*metadata));
     visit_demands(entry, [&](const PieceId& piece, std::uint64_t, FillPriority) {
-      is_complete &= scheduler_.is_stored(piece);
+      is_complete &= scheduler_.is_stored(piece) || scheduler_.is_unloadable(piece);
     });
     if (!is_complete) std::erase(copy_ids, entry.source.range->incoming_copy_id);
   }

@@ -65,6 +65,7 @@ void FillScheduler::remove_demand(const PieceId& id, FillPriority priority) {
 
 void FillScheduler::complete_transfer(const PieceId& id, std::uint64_t size) {
   Piece& piece = end_transfer(id);
+  piece.failed_read_count = 0;
   piece.size = size;
   piece.failure_count = 0;
   write_pause_count_ = 0;
@@ -82,6 +83,12 @@ void FillScheduler::fail_transfer(const PieceId& id) {
 void FillScheduler::fail_write(const PieceId& id) {
   if (tick_ >= resume_tick_) ++write_pause_count_;
   resume_tick_ = tick_ + kWritePauseTickCount;
+  fail_transfer(id);
+}
+
+void FillScheduler::fail_read(const PieceId& id) {
+  std::uint8_t& count = pieces_.at(id).failed_read_count;
+  if (count < kMaxFailedReadCount) ++count;
   fail_transfer(id);
 }
 
@@ -120,6 +127,7 @@ FillActions FillScheduler::take_actions() {
       // It would otherwise block the pieces behind it.
       dequeue_piece(piece);
       enqueue_piece(piece, State::kDelayed, tick_ + kMaxRetryTickCount);
+      actions.oversized_pieces.push_back(piece.id);
       continue;
     }
     if (!loading.entries.empty() && loading.size + piece.size > limits_.max_transfer_size) break;
@@ -137,6 +145,11 @@ FillActions FillScheduler::take_actions() {
 bool FillScheduler::is_stored(const PieceId& id) const {
   const auto entry = pieces_.find(id);
   return entry != pieces_.end() && entry->second.state >= State::kPlanned;
+}
+
+bool FillScheduler::is_unloadable(const PieceId& id) const {
+  const Piece& piece = pieces_.at(id);
+  return piece.size > limits_.capacity || piece.failed_read_count == kMaxFailedReadCount;
 }
 
 std::uint64_t FillScheduler::get_used_size() const {

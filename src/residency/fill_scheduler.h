@@ -58,6 +58,8 @@ struct FillTransfer {
 struct FillActions {
   std::vector<PieceId> evictions;
   std::vector<FillTransfer> transfers;
+  /// The pieces that were skipped because they exceed `FillLimits::capacity`.
+  std::vector<PieceId> oversized_pieces;
 };
 
 /// Decides which pieces one replica loads and evicts, and in which order. It loads the most
@@ -76,6 +78,8 @@ class FillScheduler {
   /// The delay before a retry doubles from one tick up to this.
   static constexpr std::uint64_t kMaxRetryTickCount = 64;
   static constexpr std::uint64_t kWritePauseTickCount = 40;
+  /// A piece is unloadable after this many calls of `fail_read`.
+  static constexpr std::uint8_t kMaxFailedReadCount = 3;
   /// A request for so few row groups saves about one miss, and one for a manifest or an index
   /// saves the first of two misses in sequence, for many lookups.
   static constexpr std::uint64_t kMaxSmallBlockSize = 64 << 10;
@@ -89,11 +93,13 @@ class FillScheduler {
   void add_demand(const PieceId& id, std::uint64_t size, FillPriority priority);
   void remove_demand(const PieceId& id, FillPriority priority);
 
-  /// One of these three ends each transfer. A failed write pauses all transfers, because each would
-  /// spend a request on bytes that the disk cannot take.
+  /// One of these four ends each transfer. A failed write pauses all transfers, because each would
+  /// spend a request on bytes that the disk cannot take. `fail_read` is for a piece that is missing
+  /// or corrupt in the store.
   void complete_transfer(const PieceId& id, std::uint64_t size);
   void fail_transfer(const PieceId& id);
   void fail_write(const PieceId& id);
+  void fail_read(const PieceId& id);
   /// Records that a stored piece has disappeared from the disk. Ignores any other piece.
   void record_loss(const PieceId& id);
   void advance_tick();
@@ -105,6 +111,9 @@ class FillScheduler {
   /// evicted for the next one, or found that writes keep failing.
   bool is_full() const { return is_full_; }
   bool is_stored(const PieceId& id) const;
+  /// Whether the planned piece `id` exceeds the capacity, or is missing or corrupt in the store.
+  /// It is still retried, but nothing should wait for it.
+  bool is_unloadable(const PieceId& id) const;
   /// `id` is planned or stored.
   std::uint64_t get_piece_size(const PieceId& id) const { return pieces_.at(id).size; }
   /// Of the stored pieces and those in transfer.
@@ -143,6 +152,7 @@ class FillScheduler {
     std::uint64_t size = 0;
     absl::InlinedVector<FillPriority, 2> demands;
     State state = State::kMissing;
+    std::uint8_t failed_read_count = 0;
     std::uint32_t failure_count = 0;
     QueueEntry entry;
   };

@@ -23,6 +23,12 @@ constexpr std::uint64_t kHeadroomFraction = 16;
 /// Readers prefer other copies while a replica holds less than this share of its planned pieces.
 constexpr double kLoadedShare = 0.9;
 
+/// Whether the object is missing, truncated or corrupt, as opposed to an outage of the store.
+bool indicates_damage(const Error& error) {
+  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kOutOfRange ||
+         error.code == ErrorCode::kCorruptData;
+}
+
 }  // namespace
 
 Filler::Filler(ObjectReader& store, ObjectCache& cache, Catalog& catalog, Executor executor,
@@ -70,6 +76,7 @@ Task<> Filler::run_fill_loop() {
     scheduler_.set_limits(compute_limits());
     FillActions actions = scheduler_.take_actions();
     for (const PieceId& piece : actions.evictions) inventory_.handle_piece_change(piece);
+    for (const PieceId& piece : actions.oversized_pieces) inventory_.handle_piece_change(piece);
     eviction_count.Increment(static_cast<double>(actions.evictions.size()));
     // The sources are copied now, because a commit may remove them during the erasure.
     std::vector<Task<>> transfers;
@@ -191,7 +198,7 @@ FillLimits Filler::compute_limits() const {
 
 Task<> Filler::run_transfer(FillTransfer transfer, FillSource source) {
   const PieceId& piece = transfer.piece;
-  std::optional<SharedBytes> bytes;
+  Result<SharedBytes> bytes = make_error(ErrorCode::kUnavailable, "the refill is paused");
   if (!source.is_refill || !plan_->is_refill_paused)
     bytes = co_await fetcher_.fetch_piece(transfer, source);
   bool is_written = false;
@@ -200,6 +207,9 @@ Task<> Filler::run_transfer(FillTransfer transfer, FillSource source) {
     scheduler_.fail_write(piece);
   } else if (is_written && disk_.get_resident_store().contains(piece)) {
     scheduler_.complete_transfer(piece, compute_allocated_size(bytes->size()));
+    inventory_.handle_piece_change(piece);
+  } else if (!bytes && indicates_damage(bytes.error())) {
+    scheduler_.fail_read(piece);
     inventory_.handle_piece_change(piece);
   } else {
     scheduler_.fail_transfer(piece);
@@ -228,6 +238,12 @@ void Filler::publish_progress() {
   auto progress = std::make_shared<const FillProgress>(disk_.get_capacity(), *std::move(tables));
   const std::scoped_lock lock(mutex_);
   progress_.swap(progress);
+}
+
+Task<> erase_all_pieces(DiskTier& disk) {
+  std::vector<PieceId> ids;
+  for (const auto& [id, size] : disk.get_resident_store().list_pieces()) ids.push_back(id);
+  return disk.erase_pieces(std::move(ids));
 }
 
 }  // namespace fenceline

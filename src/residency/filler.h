@@ -70,4 +70,8 @@ class Filler {
   std::shared_ptr<const FillProgress> progress_;
 };
 
+/// For a server without a filler. Nothing else would evict the pieces that an earlier process left
+/// on `disk`, and they take the space of the demand-filled cache.
+Task<> erase_all_pieces(DiskTier& disk);
+
 }  // namespace fenceline

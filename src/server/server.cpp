@@ -235,6 +235,8 @@ class Server {
           std::bind_front(&StagedLoader::answer_request, &*staged_loader_);
       handlers[PeerRequestKind::kDerivedPiece] = std::bind_front(
           answer_derived_piece_request, std::ref(*cache_->get_local_reader().get_disk()));
+    } else if (DiskTier* disk = cache_->get_local_reader().get_disk()) {
+      spawn_task(fill_loop_.get_executor(), erase_all_pieces(*disk));
     }
     serve_peers(*network_, std::move(handlers), cache_->get_pool());
     const auto set_members = [this, own_address](const std::vector<PoolMember>& members) {
