@@ -69,12 +69,12 @@ Task<Result<AuditedLog>> audit_stored_log(ObjectReader& reader, ObjectWriter* li
 Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lister,
                                          AuditedLog log) {
   if (log.problem || is_released_at_end(log)) co_return log;
-  while (Clock::now() < log.start_time + ProtocolOptions().listing_delay) {
+  do {
     const RequestOptions options{RequestClass::kLog, make_deadline(kRequestTimeout)};
     const auto lease = co_await reader.read_object(std::string(kLeaseKey), options);
     if (lease && lease->entity_tag != log.lease.entity_tag) co_return log;
     co_await sleep_for(kLeasePollInterval);
-  }
+  } while (Clock::now() < log.start_time + ProtocolOptions().listing_delay);
   co_return co_await audit_stored_log(reader, &lister, log.state.incarnation);
 }
 
