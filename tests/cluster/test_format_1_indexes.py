@@ -29,8 +29,9 @@ def store(tmp_path):
 
 @contextmanager
 def connect_without_migration(store, directory):
-    """Starts a primary with empty caches."""
-    with start_candidate(store, directory, "--migration-interval=1h") as server:
+    """Starts a primary with empty caches, which hedges no read."""
+    options = ("--migration-interval=1h", "--hedge-share=0", "--store-request-limit=1000000")
+    with start_candidate(store, directory, *options) as server:
         server.wait_until_ready()
         with psycopg.connect(server.dsn, autocommit=True) as connection:
             yield connection
@@ -49,8 +50,9 @@ def check_cold_lookup(store, connection, table, first_id, output="id"):
     sql = f"SELECT {output} FROM {table} WHERE code = {first_id // 64 * 7919 % 1009}"
     assert sorted(connection.execute(sql)) == [(first_id + n,) for n in range(64)]
     counts = count_reads(store) - previous_counts
-    assert counts["parquet"] == 1
-    assert counts["index"] <= 2
+    # Each limit allows for the retry of one slow request.
+    assert 1 <= counts["parquet"] <= 2
+    assert counts["index"] <= 3
 
 
 def check_lookups_against_scan(connection, table, columns):

@@ -64,6 +64,14 @@ TEST_F(FillSchedulerTest, loads_both_copies_of_popular_data_then_other_metadata_
   EXPECT_EQ(run_transfers(), (Numbers{1, 2, 3, 4, 5, 6, 7, 8, 9}));
 }
 
+TEST_F(FillSchedulerTest, reports_a_piece_that_exceeds_the_capacity_as_unloadable) {
+  scheduler_.add_demand(make_piece(1), 101 * kPieceSize, make_block_priority(200));
+  add_demand(2, make_block_priority(100));
+  EXPECT_EQ(scheduler_.take_actions().oversized_pieces, std::vector{make_piece(1)});
+  EXPECT_TRUE(scheduler_.is_unloadable(make_piece(1)));
+  EXPECT_FALSE(scheduler_.is_unloadable(make_piece(2)));
+}
+
 TEST_F(FillSchedulerTest, loads_small_popular_blocks_after_all_metadata_and_evicts_them_later) {
   constexpr std::uint64_t kSmallSize = FillScheduler::kMaxSmallBlockSize;
   add_demand(6, make_block_priority(1));
