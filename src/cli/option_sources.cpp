@@ -16,11 +16,21 @@ namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
-/// CLI11 would ignore a variable with an invalid value. A value added here is validated.
+std::string format_variable_name(std::string_view option_name) {
+  return "FENCELINE_" + absl::AsciiStrToUpper(absl::StrReplaceAll(option_name, {{"-", "_"}}));
+}
+
+/// CLI11 would ignore a variable with an invalid value. A value added here is validated. Each name
+/// of an option has a variable, and the first one that is set applies.
 void apply_variables(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
-    const char* value = std::getenv(option->get_envname().c_str());
-    if (value != nullptr && *value != '\0') option->add_result(value);
+    if (option->get_envname().empty()) continue;
+    for (const std::string& name : option->get_lnames()) {
+      const char* value = std::getenv(format_variable_name(name).c_str());
+      if (value == nullptr || *value == '\0') continue;
+      option->add_result(value);
+      break;
+    }
   }
 }
 
@@ -75,8 +85,7 @@ void add_option_sources(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     if (option == command.get_help_ptr()) continue;
     reject_undefined_numbers(*option);
-    option->envname("FENCELINE_" + absl::AsciiStrToUpper(
-                                       absl::StrReplaceAll(option->get_lnames()[0], {{"-", "_"}})));
+    option->envname(format_variable_name(option->get_lnames()[0]));
   }
   command.preparse_callback([&command](std::size_t) { apply_variables(command); });
 }

@@ -1,0 +1,14 @@
+# L23: `FENCELINE_INDEX_SUMMARY_INTERVAL` was ignored
+
+- State: fixed
+- Test: `tests/cluster/test_renamed_options.py::test_variable_of_an_earlier_option_name_is_read`
+
+**Found by** a model-run test of the upgrade.
+
+**Symptom.** Release 1's variable had no effect, although `--index-summary-interval` had.
+
+**Cause.** Only an option's first name had a variable, and that is now `--migration-interval`.
+
+**Fix.** Each name has one.
+
+**Cost.** None.
