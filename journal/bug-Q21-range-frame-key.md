@@ -2,6 +2,7 @@
 
 - State: fixed
 - Test: `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan`
+- Upgrade: Compute a volatile sort key of a `RANGE` frame with an offset in a subquery in `FROM`.
 - Change: A `RANGE` offset over a sort key with a subquery or a volatile function fails with 0A000.
 
 **Found by** model-generated queries.

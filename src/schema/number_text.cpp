@@ -197,6 +197,9 @@ Result<std::int64_t> parse_integer(TypeId type, std::string_view text) {
     if (rest.empty()) error = parse_whole_text(digits, value, base);
     if (error == std::errc::invalid_argument) return make_input_syntax_error(type, text);
   }
+  // As in PostgreSQL, a negative integer denotes the OID with the same bits.
+  if (type == TypeId::kOid && std::in_range<std::int32_t>(value))
+    value = static_cast<std::uint32_t>(value);
   const bool fits = type == TypeId::kSmallint  ? std::in_range<std::int16_t>(value)
                     : type == TypeId::kInteger ? std::in_range<std::int32_t>(value)
                     : type == TypeId::kOid     ? std::in_range<std::uint32_t>(value)

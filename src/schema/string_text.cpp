@@ -61,6 +61,7 @@ Status validate_text(std::string_view text) {
 Result<std::string_view> parse_string(const DataType& type, std::string_view text) {
   RETURN_IF_ERROR(validate_text(text));
   if (type.id == TypeId::kChar) return parse_single_byte(text);
+  if (type.id == TypeId::kName) return truncate_text(text, kMaxNameSize);
   if (type.max_length == 0 || text.size() <= type.max_length) return text;
   const std::size_t size = get_prefix(text, type.max_length).size();
   if (text.find_first_not_of(' ', size) != text.npos) {

@@ -30,7 +30,6 @@ TIME_ZONES = ["UTC", "America/New_York"]
 # Each must fail with 0A000, and no other may.
 REFUSED_QUERY_SEEDS = {
     *(8, 71, 72, 92, 145, 280),  # A subquery in the condition of an outer or LATERAL join
-    *(17, 197, 212),  # An outer column in a window call or in the condition of an outer join
     *(66, 130, 158, 181),  # EXCLUDE TIES between two offsets
 }
 REFUSED_WRITE_SEEDS = {34, 66, 77}

@@ -531,6 +531,8 @@ class PlanCompiler final : public ExpressionCompiler {
     }
     Aggregation step = make_aggregation(query.source, query.group_keys, order);
     for (const Bound call : query.aggregates) {
+      // The sort would also reorder the input of a string_agg without ORDER BY.
+      decline_unless(order.empty() || call->name != "string_agg" || !call->call->order_by.empty());
       aggregates_[call] = make_column(query.source, step.group_key_count + step.aggregates.size());
       step.aggregates.push_back(compile_aggregate(call));
     }

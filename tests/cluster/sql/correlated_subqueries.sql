@@ -9,3 +9,8 @@ SELECT id FROM accounts WHERE id < 9 AND EXISTS (SELECT generate_series(2, paren
 SELECT id FROM accounts a WHERE EXISTS (SELECT 1 FROM lines WHERE account_id = a.id AND a.region LIKE ANY (ARRAY['no%', 'E%']));
 SELECT id, (SELECT count(*) FILTER (WHERE quantity >= ALL (ARRAY[a.parent_id, 0])) || ' ' || count(amount < ANY (CASE a.id % 3 WHEN 0 THEN ARRAY[a.credit] WHEN 1 THEN '{}' END)) FROM lines WHERE account_id = a.id) FROM accounts a;
 SELECT id, (SELECT min(id) + 3 FROM lines) > ANY (ARRAY[id, parent_id]) FROM accounts;
+-- Outer columns in the condition of an outer join, and in a window call.
+SELECT id, (SELECT count(*) || ' ' || count(b.id) FROM lines l LEFT JOIN accounts b ON b.id = l.quantity AND b.region = a.region WHERE l.account_id = a.id) FROM accounts a;
+SELECT id, (SELECT count(*) || ' ' || count(b.id) FROM accounts b RIGHT JOIN lines l ON b.id = l.quantity AND b.credit > a.credit) FROM accounts a;
+SELECT a.id, t.* FROM accounts a, LATERAL (SELECT sum(l.id + a.parent_id) OVER (ORDER BY l.id * a.id) FROM lines l WHERE account_id = a.id AND l.id < 50) t;
+SELECT id, (SELECT sum(id + 1) OVER ()) FROM accounts;

@@ -27,3 +27,7 @@ SET TIME ZONE 'GMT';
 SELECT to_char(timestamptz '2025-01-01', 'TZ tz OF TZH:TZM');
 SET TIME ZONE 'utc';
 SELECT to_char(timestamptz '2025-01-01', 'TZ tz OF TZH:TZM');
+SELECT repeat('é', 40)::name, (name || repeat('x', 70))::name FROM accounts;
+SELECT (id - 5)::oid, (id + 2147483640::bigint)::oid::integer, '-1'::oid, (-2)::smallint::oid FROM accounts;
+SELECT (-id)::bigint::oid FROM accounts;
+SELECT id FROM accounts LIMIT -1 OFFSET -1;

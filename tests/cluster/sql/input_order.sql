@@ -14,3 +14,4 @@ SELECT * FROM ((SELECT name, credit FROM accounts ORDER BY id) UNION ALL SELECT 
 SELECT count(*) FROM ((SELECT FROM accounts ORDER BY id) UNION ALL SELECT) t;
 SELECT * FROM ((SELECT id FROM accounts ORDER BY id) UNION ALL SELECT 1, 2) t;
 SELECT * FROM ((SELECT id FROM accounts ORDER BY id) UNION ALL SELECT '5') t;
+SELECT string_agg(id::text, ','), string_agg(id::text, ',' ORDER BY id) FILTER (WHERE id > 1) FROM (SELECT id FROM lines WHERE id < 9 ORDER BY id DESC) sorted;

@@ -71,7 +71,10 @@ TypedSql convert_value(TypedSql value, const DataType& target, CastContext conte
                                       : call_cast_function(value, kNumericType),
                    target, context);
   }
-  if (source.id == kBigint && target.id == kOid) return make_input(make_output_text(value), target);
+  if (source.id == kBigint && target.id == kOid) {
+    const Error error{ErrorCode::kNumericValueOutOfRange, "OID out of range"};
+    return make_input(make_output_text({make_minimum_check(value, 0, error), source}), target);
+  }
   // An oid and a 32-bit integer convert by their bits.
   if (is_integer(source) && target.id == kOid)
     return make_sql(target, "(CAST({} AS BIGINT) & 4294967295)", value.sql);

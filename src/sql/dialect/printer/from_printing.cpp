@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/dialect/printer/localized_columns.h"
 #include "sql/dialect/printer/printer.h"
 
 namespace fenceline::dialect {
@@ -130,8 +131,16 @@ std::string print_join_condition(Bound condition, Printer& printer) {
 
 std::string print_join(const BoundFrom& join, Printer& printer) {
   constexpr std::array<std::string_view, 4> kKeywords = {"INNER", "LEFT", "RIGHT", "FULL"};
-  const std::string left = print_item(*join.left, printer);
+  std::string left = print_item(*join.left, printer);
   std::string right = print_item(*join.right, printer);
+  LocalizedColumns localized(printer);
+  const bool is_left = join.join_kind == JoinKind::kLeft;
+  if ((is_left || join.join_kind == JoinKind::kRight) && !join.right->is_lateral &&
+      join.condition != nullptr && !join.condition->flags.has_subquery) {
+    std::string& preserved = is_left ? left : right;
+    const std::string item = localized.make_item({&join.condition, 1});
+    if (!item.empty()) preserved = fmt::format("({} CROSS JOIN {})", preserved, item);
+  }
   std::string condition = print_join_condition(join.condition, printer);
   const BoundFrom* first = &join;
   while (first->kind == BoundFromKind::kJoin) first = first->left;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sql/dialect/printer/comparison.h"
+#include "sql/dialect/printer/localized_columns.h"
 #include "sql/dialect/printer/printer.h"
 
 namespace fenceline::dialect {
@@ -200,9 +201,9 @@ std::string SelectPrinter::print_limits(const std::string& order) {
   }
   if (query_.offset == nullptr) return fmt::format("{} LIMIT {}", order, limit);
   // A correlated subquery returns no rows if the sum of its limit and offset overflows. DuckDB
-  // reads a NULL limit as the largest one, and least ignores NULL.
-  return fmt::format("{} LIMIT least({}, {} - coalesce({}, 0)){}", order, limit, max_row_count,
-                     offset, offset_clause);
+  // reads a NULL limit as the largest one, and least ignores NULL. The offset is checked first.
+  return fmt::format("{} LIMIT least({} - coalesce({}, 0), {}){}", order, max_row_count, offset,
+                     limit, offset_clause);
 }
 
 PrintedQuery SelectPrinter::assemble_query(std::string_view clauses,
@@ -234,6 +235,14 @@ PrintedQuery SelectPrinter::assemble_query(std::string_view clauses,
 
 PrintedQuery SelectPrinter::print_select(QueryUse use) {
   std::string clauses = query_.from.empty() ? "" : " FROM " + print_from(query_.from, printer_);
+  std::vector<Bound> window_outputs;
+  for (const BoundOutput& output : query_.outputs) {
+    if (output.expression->flags.has_window_call && !query_.is_grouped)
+      window_outputs.push_back(output.expression);
+  }
+  LocalizedColumns localized(printer_);
+  if (const std::string item = localized.make_item(window_outputs); !item.empty())
+    clauses += (clauses.empty() ? " FROM " : ", ") + item;
   const std::size_t alias_count = printer_.alias_count;
   clauses += print_condition("WHERE", query_.where, printer_);
   clauses += print_group_by();
