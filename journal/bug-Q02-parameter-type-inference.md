@@ -3,7 +3,7 @@
 - State: fixed
 - Test: `tests/cluster/test_sql_differential.py::test_statements_match_postgres[parameter_types]`
 - Change: A parameter without a declared type gets the type that PostgreSQL gives it, and a `character` parameter loses its padding.
-- Upgrade: One untyped parameter for columns of two types, as in `VALUES ($1, $1)`, now fails with 42P08 as in PostgreSQL. Declare or cast its type.
+- Upgrade: One untyped parameter for columns of two types, as in `VALUES ($1, $1)`, now fails with 42P08 as in PostgreSQL. `SELECT concat($1, id) ... WHERE id >= $1` fails too, because the select list now makes `$1` text. Declare or cast its type.
 
 **Found by** model-run tests of SQL and of the clients.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Test: `tests/cluster/test_sql_differential.py::test_statements_match_postgres[column_defaults]`
 - Change: A date or time literal anywhere in a `DEFAULT` has the value that it had in the defining session.
-- Upgrade: Run `ALTER COLUMN ... SET DEFAULT` again for a default of release 1 that casts a `timestamptz` literal without an offset, or a date that is not in ISO format.
+- Upgrade: Run `ALTER COLUMN ... SET DEFAULT` again for a default of release 1 that casts a `timestamptz` literal without an offset, or with a zone abbreviation, which now depends on the session's zone. Do the same if it casts a date that is not in ISO format, which a session with `DateStyle = DMY` now refuses.
 
 **Found by** model-run tests of SQL and of storage.
 

@@ -48,8 +48,11 @@ class DateTimeParser {
     const bool starts_with_time = rest_.substr(0, 3).contains(':');
     has_date_ = type_ != TypeId::kTime || !starts_with_time;
     if (has_date_) RETURN_IF_ERROR(parse_date());
-    // As in 2026-01-31-10:30, what follows may be a time of day as well as an offset.
-    if (rest_.starts_with('-')) return make_syntax_error();
+    // In 2026-01-31-10:30, a time of day may follow. As in PostgreSQL, a hyphen starts an offset
+    // only after a date with another separator.
+    const std::string_view date_text(text_.begin(), rest_.begin());
+    if (rest_.starts_with('-') && date_text.find_first_of("/.") == date_text.npos)
+      return make_syntax_error();
     if (!absl::ConsumePrefix(&rest_, "T") && !absl::ConsumePrefix(&rest_, "t"))
       skip_separators(" ,");
     if (starts_with_digit()) {

@@ -34,6 +34,7 @@ absl::flat_hash_map<std::string, std::string> list_time_zone_names() {
 struct Meaning {
   absl::Time start_time;
   absl::TimeZone fixed_zone;
+  bool is_daylight_saving;
 };
 
 using MeaningsByAbbreviation = absl::flat_hash_map<std::string, std::vector<Meaning>>;
@@ -45,8 +46,9 @@ MeaningsByAbbreviation list_abbreviations(const absl::TimeZone& zone) {
     const absl::TimeZone::CivilInfo local = zone.At(time);
     std::vector<Meaning>& meanings = abbreviations[local.zone_abbr];
     const absl::TimeZone fixed_zone = absl::FixedTimeZone(local.offset);
-    if (meanings.empty() || meanings.back().fixed_zone != fixed_zone)
-      meanings.push_back({time, fixed_zone});
+    if (meanings.empty() || meanings.back().fixed_zone != fixed_zone ||
+        meanings.back().is_daylight_saving != local.is_dst)
+      meanings.push_back({time, fixed_zone, local.is_dst});
     if (!zone.NextTransition(time, &transition)) return abbreviations;
     time = absl::FromCivil(transition.from, fixed_zone);
   }

@@ -55,3 +55,11 @@ def test_time_zone_change_affects_a_prepared_statement_as_in_postgresql(
         actual.prepare_threshold = reference.prepare_threshold = None
         expected = run_in_two_zones(reference, statement, uses_protocol, alters_table)
         assert run_in_two_zones(actual, statement, uses_protocol, alters_table) == expected
+
+
+def test_default_keeps_a_literal_that_continues_on_the_next_line(cluster):
+    literal = "'2026-01-01 10:00:00.1'\n'2'"
+    with cluster.connect() as connection:
+        connection.execute(f"CREATE TABLE stamps (id integer, at timestamp DEFAULT {literal})")
+        row = connection.execute("INSERT INTO stamps VALUES (1) RETURNING at::text").fetchone()
+    assert row == ("2026-01-01 10:00:00.12",)

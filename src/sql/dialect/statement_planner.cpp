@@ -59,7 +59,11 @@ std::string replace_datetime_literals(const dialect::BoundStatement& statement) 
   for (const auto& [offset, literal] : literals) {
     text += fmt::format("{}'{}'", statement.text.substr(copied_size, offset - copied_size),
                         format_text(literal->type, *literal->value, {}));
-    copied_size = offset + Lexer(statement.text.substr(offset)).read_token().text.size();
+    // A literal can continue in further tokens.
+    Lexer lexer(statement.text.substr(offset));
+    for (Token token = lexer.read_token(); token.kind == TokenKind::kString;
+         token = lexer.read_token())
+      copied_size = static_cast<std::size_t>(token.text.end() - statement.text.begin());
   }
   return text.append(statement.text.substr(copied_size));
 }

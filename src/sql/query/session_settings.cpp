@@ -83,8 +83,11 @@ Result<Lsn> parse_lsn(std::string_view text) {
 std::string get_posix_abbreviation(const NamedTimeZone& time_zone) {
   const std::string& name = time_zone.name;
   if (name == time_zone.zone.name()) return "";
-  return name.starts_with('<') ? name.substr(1, name.find('>') - 1)
-                               : name.substr(0, name.find_first_of("+-0123456789"));
+  const std::string abbreviation = name.starts_with('<')
+                                       ? name.substr(1, name.find('>') - 1)
+                                       : name.substr(0, name.find_first_of("+-0123456789"));
+  // A bare offset names itself.
+  return abbreviation.empty() ? name : abbreviation;
 }
 
 Status write_time_zone(SessionSettings& settings, std::string_view text) {
@@ -107,6 +110,8 @@ std::string read_date_style(const SessionSettings& settings) {
 /// A value without a field order keeps the current one.
 Status write_date_style(SessionSettings& settings, std::string_view text) {
   const std::string words = absl::AsciiStrToUpper(text);
+  if (std::ranges::count_if(kDateOrderNames, [&](auto name) { return words.contains(name); }) > 1)
+    return make_error(ErrorCode::kInvalidParameterValue, "Expected at most one field order.");
   for (const std::string_view word :
        absl::StrSplit(words, absl::ByAnyChar(", '"), absl::SkipEmpty())) {
     if (word == "ISO") continue;

@@ -14,3 +14,5 @@ SELECT id, (SELECT count(*) || ' ' || count(b.id) FROM lines l LEFT JOIN account
 SELECT id, (SELECT count(*) || ' ' || count(b.id) FROM accounts b RIGHT JOIN lines l ON b.id = l.quantity AND b.credit > a.credit) FROM accounts a;
 SELECT a.id, t.* FROM accounts a, LATERAL (SELECT sum(l.id + a.parent_id) OVER (ORDER BY l.id * a.id) FROM lines l WHERE account_id = a.id AND l.id < 50) t;
 SELECT id, (SELECT sum(id + 1) OVER ()) FROM accounts;
+SELECT id, v.*, n FROM accounts a, LATERAL (VALUES (a.region LIKE ANY (ARRAY['n%']))) v, generate_series(1, (a.id > ALL (ARRAY[0, 1]))::integer) n;
+SELECT id, (SELECT array_remove(ARRAY[l.id, 1, NULL], a.parent_id) FROM lines l WHERE l.id = a.id), array_remove(array_remove(CASE WHEN id > 1 THEN ARRAY[region, 'x'] END, NULL), 'x') FROM accounts a;

@@ -15,3 +15,5 @@ SET DateStyle = YMD;
 SELECT date '01/28/2025';
 RESET DateStyle;
 SELECT date '30/01/2025';
+SELECT timestamptz '01/31/2026-05', timestamptz '2026.01.31-05';
+SET DateStyle = 'dmy,mdy';

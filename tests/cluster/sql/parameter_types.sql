@@ -27,3 +27,5 @@ PREPARE p15 (numeric(10,2), varchar(3)) AS INSERT INTO payments (id, rate, code)
 PREPARE p16 (numeric(3,1)[]) AS SELECT $1; EXECUTE p16 ('{1.25}');
 SELECT * FROM payments;
 DROP TABLE payments;
+-- Each item of an IN list decides by itself whether padding matters.
+PREPARE padded (bpchar, bpchar[]) AS SELECT code IN ($1, 'b'), $1 IN (code, note), note = ANY ($2::text[]), nullif($1, note) FROM (VALUES ('a'::varchar, 'a'), ('a ', 'a ')) t (code, note); EXECUTE padded ('a  ', '{"a ",b}');

@@ -36,3 +36,4 @@ INSERT INTO elements SELECT id, unnest(ARRAY[5, 1, 4, 2, 3]) FROM lines ORDER BY
 UPDATE elements e SET element = t.element + 1 FROM (SELECT 1 AS one) o, LATERAL (SELECT o.*, 5 AS element) t WHERE e.id = t.one RETURNING e.*;
 DELETE FROM elements e WHERE EXISTS (SELECT e.* FROM accounts WHERE id = e.element + 7) RETURNING *;
 DROP TABLE elements;
+SELECT DISTINCT ON (region) region, NULL FROM accounts UNION ALL SELECT 'x', 1;

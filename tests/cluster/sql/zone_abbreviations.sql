@@ -18,3 +18,8 @@ SET TimeZone = 'GMT-3';
 SELECT timestamptz '2025-01-31 12:00 GMT', timestamp '2025-01-31 12:00' AT TIME ZONE '+03';
 SET TimeZone = 'America/Sao_Paulo';
 SELECT timestamp '2025-01-31 12:00' AT TIME ZONE '-03', timestamp '2025-01-31 12:00' AT TIME ZONE '-05';
+SET TimeZone = '-03:00';
+SELECT timestamptz '2026-01-15 12:00+00' AT TIME ZONE '+03', timestamptz '2026-01-15 12:00+00' AT TIME ZONE '-03:00';
+-- BST has also been a standard time.
+SET TimeZone = 'Europe/London';
+SELECT date_trunc('day', timestamptz '2026-01-15 12:00+00', 'BST'), timestamptz '2026-01-15 12:00 BST';

@@ -21,6 +21,7 @@ Bound make_nullif(Binder& binder, Bound value, Bound other) {
   // unless an operator exists for the two types.
   const DataType& compared = is_equal->arguments[0]->type;
   if (is_unknown(value->type) || has_id(value->type, TypeId::kVarchar) ||
+      (has_id(value->type, TypeId::kBpchar) && other->type == kTextType) ||
       (compared == kNumericType && is_integer(value->type)) ||
       (compared == kDoubleType && value->type.id != TypeId::kReal)) {
     value = coerce(binder, value, compared);

@@ -72,10 +72,8 @@ Bound coerce(Binder& binder, Bound value, const DataType& target, CastContext co
     throw_error_at(value->position, ErrorCode::kCannotCoerce, "cannot cast type {} to {}",
                    get_base_type(value->type), get_base_type(target));
   }
-  if (value->type.id == kBpchar && is_string(get_element_type(target))) {
-    if (value->type.is_array) throw_unsupported("a cast of character[]", value->position);
-    if (!target.is_array) return coerce(binder, remove_padding(binder, value), target, context);
-  }
+  if (has_id(value->type, kBpchar) && is_string(target))
+    return coerce(binder, remove_padding(binder, value), target, context);
   if (value->kind == BoundKind::kConstant) {
     if (std::optional<Value> folded = fold_cast(*value, target))
       return binder.create_constant(target, *std::move(folded), value->position);

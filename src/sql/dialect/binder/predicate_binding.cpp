@@ -118,10 +118,11 @@ Bound bind_between(const Expression& expression, Scope& scope) {
 
 /// `values` are the operand and then the list. PostgreSQL gives a common type only to the constants
 /// of the list, and compares each other item by itself. That matters if the type of all `values` is
-/// real, if they have none, or if the operand is volatile.
+/// real, if they have none, if one is a `character`, or if the operand is volatile.
 Bound compare_with_list(Binder& binder, Row values) {
   const std::optional<DataType> type = find_common_type(get_types(values));
-  if (type && !has_id(*type, TypeId::kReal) && !values[0]->flags.is_volatile)
+  const bool has_padding = std::ranges::contains(get_types(values), TypeId::kBpchar, &DataType::id);
+  if (type && !has_id(*type, TypeId::kReal) && !has_padding && !values[0]->flags.is_volatile)
     return compare_values(binder, BoundKind::kIn, "=", std::move(values));
   const Bound operand = values[0];
   Row conditions;

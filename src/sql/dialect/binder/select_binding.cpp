@@ -222,7 +222,8 @@ void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_output
   // The clauses are bound in PostgreSQL's order, except that the bound tree needs the keys first.
   if (!binder.is_inferring_parameters) bind_group_keys();
   bound.outputs =
-      list.bind_items(query.is_distinct ? UntypedOutputs::kResolve : UntypedOutputs::kKeep);
+      list.bind_items(query.is_distinct && query.distinct_on.empty() ? UntypedOutputs::kResolve
+                                                                     : UntypedOutputs::kKeep);
   bound.where = bind_condition(query.where, scope, Clause::kWhere, "WHERE");
   bound.having = bind_condition(query.having, scope, Clause::kHaving, "HAVING");
   list.bind_order_by(query);

@@ -33,7 +33,9 @@ void add_array_functions(FunctionRegistry& registry) {
     registry.add_sql(fmt::format("array_position({0}[], {0}) int4", type),
                      "list_position({0}, {1})");
     registry.add_sql(fmt::format("array_remove({0}[], {0}) {0}[]", type),
-                     "list_filter({0}, lambda element: element IS DISTINCT FROM {1})");
+                     // A lambda can read no outer column, so the arguments are passed as a row.
+                     "list_transform([row({0}, {1})], lambda operands: list_filter(operands[1], "
+                     "lambda element: element IS DISTINCT FROM operands[2]))[1]");
     registry.add_sql(fmt::format("&&({0}[], {0}[]) bool", type), "list_has_any({0}, {1})");
     registry.add_sql(fmt::format("@>({0}[], {0}[]) bool", type),
                      "(list_has_all({0}, {1}) = (list_position({1}, NULL) IS NULL) AND "

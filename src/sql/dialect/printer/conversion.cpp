@@ -54,6 +54,7 @@ TypedSql convert_value(TypedSql value, const DataType& target, CastContext conte
   const DataType source = value.type;
   if (source.is_array && target.is_array) {
     return transform_elements(value, [&](TypedSql element) {
+      if (source.id == kBpchar) element = make_sql(kTextType, "rtrim({}, ' ')", element.sql);
       return convert(std::move(element), get_element_type(target), context);
     });
   }

@@ -69,6 +69,17 @@ TypedSql compare_with_subquery(const BoundExpression& node, Printer& printer) {
                   source.sql, is_any ? "" : "NOT ", test, is_any);
 }
 
+/// Whether the kAny or kAll `node` is in a correlated query or in a FROM item, which can be
+/// lateral.
+bool may_read_outer_columns(const BoundExpression& node, const Printer& printer) {
+  if (printer.level == nullptr) return false;
+  // The source of a FROM item is created after those within it.
+  bool is_in_from = false;
+  visit_sources(printer.level->query.from,
+                [&](const BoundFrom& item) { is_in_from |= item.source > node.source; });
+  return is_in_from || printer.level->query.is_correlated();
+}
+
 /// Returns the result of the condition of `node` for each element of its array. The operand is
 /// paired with the elements, since a lambda of DuckDB can read no subquery and no outer column.
 TypedSql compare_paired_elements(const BoundExpression& node, Printer& printer) {
@@ -98,8 +109,7 @@ TypedSql compare_with_array(const BoundExpression& node, Printer& printer) {
   const bool needs_pairs = !is_search && !node.flags.is_volatile &&
                            condition->arguments.size() == 2 &&
                            condition->arguments[0]->flags.is_variable &&
-                           (condition->flags.has_subquery ||
-                            (printer.level != nullptr && printer.level->query.is_correlated()));
+                           (condition->flags.has_subquery || may_read_outer_columns(node, printer));
   const TypedSql haystack =
       needs_pairs
           ? compare_paired_elements(node, printer)
