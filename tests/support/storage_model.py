@@ -200,7 +200,8 @@ class StatementGenerator:
             if action == "add":
                 default = self.choose_value()
                 if self.random.random() < 0.3:
-                    commands.append(f"ALTER TABLE {table_name} ADD unused text, DROP unused")
+                    commands.append(f"ALTER TABLE {table_name} ADD unused text")
+                    commands.append(f"ALTER TABLE {table_name} DROP unused")
                 clause = f"ADD {new_name} integer DEFAULT {format_value(default)}"
                 target.columns.append((new_name, default))
                 target.rows = [(*row, default) for row in target.rows]
