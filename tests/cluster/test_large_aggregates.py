@@ -2,19 +2,28 @@
 
 import pytest
 
-pytestmark = [pytest.mark.emulator, pytest.mark.uninstrumented("sorts over a million rows")]
+pytestmark = [pytest.mark.emulator, pytest.mark.uninstrumented("sorts up to 600,000 rows")]
+
+
+def compute_hash_group(key):
+    """Returns which of its 16 groups of window partitions DuckDB chooses for the bigint `key`."""
+    for _ in range(2):
+        key = (key ^ key >> 32) * 0xD6E8FEB86659FD93 % 2**64
+    return key >> 44 & 15
 
 
 def test_ordered_window_aggregate_reads_only_its_partition(cluster):
-    """The engine divides the partitions among 16 hash groups, so each has more than 65,536."""
+    """Of 1,100,000 partitions, uses those of one hash group, which are finalized together."""
+    keys = [str(key) for key in range(1_100_000) if compute_hash_group(key) == 0]
+    assert len(keys) > 2**16
     query = """
         SELECT count(*), count(*) FILTER (WHERE total IS DISTINCT FROM n)
-        FROM (SELECT n, sum(n::float8) OVER (PARTITION BY n ORDER BY n % 7
+        FROM (SELECT n, sum(n::float8) OVER (PARTITION BY n ORDER BY n / 7
                   ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) AS total
-              FROM generate_series(1, 1100000) n) totals
+              FROM (SELECT string_to_table(%s, ',')::bigint AS n) keys) totals
     """
     with cluster.connect() as connection:
-        assert connection.execute(query).fetchone() == (1_100_000, 0)
+        assert connection.execute(query, [",".join(keys)]).fetchone() == (len(keys), 0)
 
 
 def test_aggregate_keeps_order_of_large_sorted_subquery(cluster):
