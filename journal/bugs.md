@@ -1,0 +1,233 @@
+# Bugs
+
+Every known bug, with its state, test and journal file. [The promises](promises.md) that they break have IDs too.
+
+## Open
+
+| ID | Bug | State | Test |
+|---|---|---|---|
+| B03 | [An incomplete copy was accepted](bug-B03-incomplete-copy.md) | partly fixed | `tests/faults/test_restores.py::test_copy_that_lacks_only_commits_after_the_last_renewal_is_refused` |
+| Q41 | [Some forms that release 1 listed are refused](bug-Q41-newly-refused-forms.md) | open | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
+| Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
+| S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` (expected failure) |
+| S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
+
+## Fixed: known in release 1
+
+| ID | Bug | State | Test |
+|---|---|---|---|
+| A01 | [LIMIT over GROUP BY, DISTINCT or UNION loses its rows](bug-A01-limit-loses-rows.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[subquery_limits]` |
+| A02 | [Doubled sums, lost rows, a false comparison, the wrong relation and the wrong zone](bug-A02-wrong-answers-of-rewrites.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[grouping_sets]` |
+| A04 | [Rarer wrong answers and false errors](bug-A04-rare-wrong-answers.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[function_edge_cases]` |
+| B01 | [A dropped superuser kept its rights in REPEATABLE READ](bug-B01-superuser-in-repeatable-read.md) | fixed | `tests/cluster/test_privilege_changes.py::test_repeatable_read_of_a_dropped_superuser_runs_nothing` |
+| B02 | [The start-up sweep deleted a nested database and foreign files](bug-B02-probe-sweep.md) | fixed | `tests/faults/test_restores.py::test_sweeps_keep_nested_databases_and_foreign_files` |
+| B04 | [A primary that was paused through a restore ruined the bucket](bug-B04-paused-primary-after-restore.md) | fixed | `tests/faults/test_restores.py::test_paused_servers_of_an_earlier_incarnation_exit_without_writing` |
+| B05 | [A replica answered from a discarded history](bug-B05-replica-after-restore.md) | fixed | `tests/faults/test_restores.py::test_replica_stops_when_the_bucket_is_restored` |
+| B06 | [A candidate started on a log with a gap](bug-B06-log-gap.md) | fixed | `tests/faults/test_restores.py::test_log_with_missing_slots_is_refused` |
+| B07 | [`s3://b/tenant#2` opened the database `tenant`](bug-B07-store-url-suffix.md) | fixed | `tests/faults/test_store_behavior.py::test_ambiguous_store_url_is_refused` |
+| B08 | [A replica that was cut off served dropped users and tables for ever](bug-B08-unbounded-staleness.md) | fixed | `tests/faults/test_staleness.py::test_isolated_replica_refuses_and_resumes` |
+| B09 | [The detail of 23505 showed values to a user without SELECT](bug-B09-key-values-in-errors.md) | fixed | `tests/cluster/test_privilege_changes.py::test_errors_show_no_values_without_the_select_privilege` |
+| B10 | [A store with non-atomic preconditions passed the start-up check](bug-B10-non-atomic-store.md) | fixed | `tests/faults/test_store_behavior.py::test_refusal_of_a_non_atomic_store_stands_until_it_is_deleted` |
+| B12 | [The catalogs showed the old definition in REPEATABLE READ](bug-B12-catalogs-in-repeatable-read.md) | fixed | `tests/cluster/test_catalog_freshness.py::test_every_catalog_shows_the_replayed_definitions` |
+| C01 | [A dead client's statement kept its table lock](bug-C01-dead-client-lock.md) | fixed | `tests/cluster/test_client_connection.py::test_closed_client_loses_its_locks_and_its_pending_requests` |
+| C02 | [A timeout or cancel request waited for a stalled store](bug-C02-timeout-on-stalled-store.md) | fixed | `tests/cluster/test_cancellation.py::test_interrupts_a_commit_whose_upload_stalls` |
+| C03 | [One bad address of the store stopped writes](bug-C03-bad-store-address.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::avoids_a_failing_address_for_conditional_writes_too` |
+| C04 | [A stalled request was not retried](bug-C04-stalled-request.md) | fixed | `tests/faults/test_store_behavior.py::test_commit_succeeds_once_although_a_write_stalls` |
+| C05 | [A slow listing stopped truncation and collection](bug-C05-slow-listing.md) | fixed | `tests/faults/test_store_behavior.py::test_truncation_and_collection_continue_with_slow_listings` |
+| C06 | [Object Lock, encryption policies and versioning caused endless retries](bug-C06-bucket-settings.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::satisfies_a_policy_that_requires_encryption_headers_or_names_the_option` |
+| C08 | [A certificate with a key of another type crashed the start](bug-C08-key-of-other-type.md) | fixed | `tests/cluster/test_certificate_reload.py::test_refuses_a_key_of_another_algorithm_and_names_both_files` |
+| C09 | [Sync did not flush](bug-C09-sync-flush.md) | fixed | `tests/cluster/test_client_connection.py::test_sync_flushes_before_the_next_statement_completes` |
+| C11 | [Scans stalled after the loss of the primary](bug-C11-scans-stall-after-takeover.md) | fixed | `tests/unit/pool_simulator/simulation_test.cpp`, seed 9446 |
+| D01 | [Import misreads MariaDB's CSV, Parquet timestamps and Hive paths](bug-D01-misread-files.md) | fixed | `tests/cluster/transfer/test_import_fidelity.py::test_imports_exactly_what_was_exported` |
+| E05 | [A cache owner without the store was never bypassed](bug-E05-owner-without-store.md) | fixed | `tests/faults/test_pool_failover.py::test_peers_read_the_misses_of_a_replica_without_a_store` |
+| E06 | [Concurrent wide lookups took gigabytes outside the budget](bug-E06-wide-lookups-memory.md) | fixed | `tests/cluster/test_wide_lookups.py::test_bounds_memory_of_concurrent_wide_lookups` |
+| E07 | [Idle connections kept their output buffers](bug-E07-idle-output-buffers.md) | fixed | `tests/cluster/test_memory_queue.py::test_releases_buffers_of_idle_connections` |
+| E09 | [Large constants occupied an I/O thread](bug-E09-large-constants-on-io-thread.md) | fixed | `tests/cluster/test_costly_binding.py::test_large_constants_are_bound_outside_the_io_threads` |
+| E10 | [Large statements that each fit failed each other](bug-E10-large-statements-fail-each-other.md) | fixed | `tests/cluster/test_memory_queue.py::test_runs_large_queries_in_turn` |
+| E13 | [EXPLAIN and EXPLAIN ANALYZE name different paths](bug-E13-explain-paths.md) | fixed | `tests/cluster/test_portal_queries.py::test_explain_shows_the_plan_that_runs` |
+| I01 | [`HEADER MATCH` accepts empty input](bug-I01-header-match-empty-input.md) | fixed | `tests/cluster/test_copy.py::test_input_is_read_as_postgres_reads_it` |
+| I02 | [Import skips rows above the header](bug-I02-rows-above-header.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_rows_above_the_header` |
+| I03 | [Import merges rows at a stray quote](bug-I03-stray-quote-merges-rows.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_does_not_merge_rows_between_two_quotes` |
+| I04 | [Import commits a prefix of a truncated file](bug-I04-file-changes-during-import.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_refuses_a_file_that_is_rewritten` |
+| I05 | [Import shifts the fields of an overlong row](bug-I05-shifted-fields.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_row_with_shifted_fields` |
+| I06 | [Import misreports its commit, and a retry doubles the rows](bug-I06-import-outcome.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_reports_an_unknown_outcome_after_a_signal_in_the_commit` |
+| I07 | [`--partition ""` appends](bug-I07-empty-partition-name.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_refuses_an_empty_partition_name` |
+| I08 | [Import discards a time of day or a UTC offset](bug-I08-import-discards-time.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_refuses_to_discard_a_time_or_an_offset` |
+| I09 | [The text of `--null` decides the notation](bug-I09-null-text-decides-notation.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_null_text_does_not_decide_the_notation` |
+| I10 | [Parquet floats and quoted `bytea` change on import](bug-I10-converted-values-change.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_keeps_a_parquet_value_of_another_type` |
+| I11 | [Import loads an ignored column, and drops an unnamed one](bug-I11-ignored-and-unnamed-columns.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_ignores_a_column_in_any_spelling` |
+| I12 | [A total row loads as data](bug-I12-total-rows.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_total_row_in_a_table_without_a_key` |
+| I13 | [Export replaces a file, its mode or a symbolic link](bug-I13-export-replaces-file.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_export_keeps_a_file_that_appears_meanwhile` |
+| I14 | [Import aborts on a Parquet batch above 4 GiB](bug-I14-large-parquet-batch.md) | fixed | `tests/unit/transfer/parquet_source_test.cpp::bounds_the_bytes_of_a_batch` |
+| I15 | [Import refuses listed numbers and some exported files](bug-I15-refused-valid-files.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_loads_an_integer_with_an_exponent_unless_it_may_be_rounded` |
+| I16 | [Exponents in text, the staging schema, and a partial file](bug-I16-float-text-staging-schema-partial-file.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_export_deletes_its_temporary_file_on_a_signal` |
+| L01 | [A holder with slow writes kept the standby out](bug-L01-unconfirmed-renewals.md) | fixed | `tests/faults/test_lease.py::test_holder_whose_renewals_are_never_confirmed_is_replaced` |
+| L02 | [A read of the log never ended under steady commits](bug-L02-endless-log-read.md) | fixed | `tests/faults/test_log_reads.py::test_reads_of_the_log_end_under_continuous_commits` |
+| L03 | [Write load cost the primary its lease](bug-L03-uploads-delay-lease.md) | fixed | `tests/unit/object_store/upload_queue_test.cpp::limits_concurrent_uploads_and_extends_the_deadlines_of_a_backlog` |
+| L04 | [A deletion of over 60 s stopped collection](bug-L04-long-deletion.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::gives_each_batch_of_a_deletion_its_own_timeout` |
+| L05 | [A damaged `lease` or `checkpoint` left no primary and no message](bug-L05-damaged-lease-or-checkpoint.md) | fixed | `tests/faults/test_log_reads.py::test_primary_repairs_a_damaged_checkpoint` |
+| L06 | [A former primary answered writes with 40001 or 0A000](bug-L06-former-primary-sqlstate.md) | fixed | `tests/faults/test_open_transactions.py::test_primary_without_the_store_sends_writers_elsewhere` |
+| L07 | [A restarted primary followed itself](bug-L07-primary-follows-itself.md) | fixed | `tests/faults/test_lease.py::test_restarted_primary_does_not_connect_to_itself` |
+| L08 | [A stalled `credential_process` ended all reloads](bug-L08-credential-process.md) | fixed | `tests/cluster/test_store_credentials.py::test_stalled_process_has_no_sockets_and_is_replaced` |
+| L09 | [A store outage stopped a replica that had not read the users](bug-L09-users-not-loaded.md) | fixed | `tests/cluster/test_store_outages.py::test_idle_replica_reads_changed_users_before_an_outage`, `test_server_is_not_ready_until_it_has_read_the_users` |
+| L10 | [A slot that took two lease periods to download was unreadable](bug-L10-large-slot.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::continues_a_log_read_past_its_deadline_while_it_makes_progress` |
+| L11 | [A draining standby took the lease, and a switchover failed between lease periods](bug-L11-switchover.md) | fixed | `tests/faults/test_lease.py::test_draining_standby_leaves_the_lease_to_others` |
+| L12 | [A catalog query on a cold primary made writes fail](bug-L12-catalog-query-starves-writes.md) | fixed | `tests/cluster/test_store_outages.py::test_catalog_query_on_cold_primary_leaves_quota_to_writes` |
+| L13 | [A join waited twice in a store outage](bug-L13-join-waits-twice.md) | fixed | `tests/cluster/test_store_outages.py::test_join_does_not_repeat_a_read_that_timed_out` |
+| M01 | [A GROUP BY beyond the memory budget aborted the server](bug-M01-aggregate-destructors-abort.md) | fixed | `tests/cluster/test_memory_queue.py::test_ends_statement_whose_cleanup_exceeds_the_budget` |
+| M02 | [A negative oid in a binary array aborted the server](bug-M02-oid-array-aborts.md) | fixed | `tests/cluster/test_array_transfer.py::test_converts_negative_integers_to_oids_and_back` |
+| M03 | [PREPARE with the type unknown[] aborted the server](bug-M03-unknown-array-aborts.md) | fixed | `tests/cluster/test_array_transfer.py::test_refuses_the_array_type_of_unknown` |
+| M04 | [A GROUP BY that was not read to its end leaked its states](bug-M04-aggregate-states-leak.md) | fixed | `tests/cluster/test_memory_release.py::test_frees_states_of_groups_that_are_not_read` |
+| M05 | [Small requests took gigabytes outside the budget](bug-M05-allocations-outside-budget.md) | fixed | `tests/cluster/test_amplified_requests.py::test_refuses_lookup_that_repeats_a_long_column` |
+| M06 | [Refused statements lowered the engine's memory limit](bug-M06-refusals-lower-engine-limit.md) | fixed | `tests/cluster/test_memory_release.py::test_refused_statements_leave_the_whole_budget_to_later_ones` |
+| M07 | [operator new threw inside DuckDB](bug-M07-throwing-operator-new.md) | fixed | `tests/cluster/test_planning_limits.py::test_refuses_planning_beyond_budget` |
+| M08 | [Canceled ordered aggregates kept part of the budget](bug-M08-canceled-aggregates-keep-budget.md) | fixed | `tests/cluster/test_memory_release.py::test_frees_states_of_groups_that_are_not_read` |
+| M09 | [A timestamptz[] parameter at the minimum closed the connection](bug-M09-minimum-timestamp-array.md) | fixed | `tests/cluster/test_array_transfer.py::test_accepts_the_minimum_instant_in_a_western_time_zone` |
+| O01 | [The benchmark passes after every replica has died](bug-O01-benchmark-passes-without-replicas.md) | fixed | `tests/cluster/test_bench_exit_status.py::test_fails_if_the_replicas_die_after_the_job` |
+| O02 | [A second `cluster up` forgot its options](bug-O02-cluster-up-forgets-options.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_keeps_store_and_server_options` |
+| O03 | [`cluster down` on a copy stopped the original](bug-O03-copied-cluster-directory.md) | fixed | `tests/cluster/test_local_cluster.py::test_copied_directory_has_no_processes` |
+| O04 | [The write DSN hung behind a frozen primary](bug-O04-write-dsn-hangs.md) | fixed | `tests/cluster/test_local_cluster.py::test_write_dsn_passes_frozen_candidate` |
+| O05 | [`verify` waited for ever for an unreachable store](bug-O05-verify-without-store.md) | fixed | `tests/faults/test_log_reads.py::test_verify_fails_if_the_store_never_answers_its_listing` |
+| O06 | [`cluster up` ignored signals, and raced `start-node`](bug-O06-cluster-up-signals-and-races.md) | fixed | `tests/cluster/test_local_cluster.py::test_signal_ends_up_while_store_is_unreachable`, `test_start_node_waits_for_up` |
+| O07 | [An invalid configuration started a server](bug-O07-invalid-configuration.md) | fixed | `tests/cluster/test_configuration.py::test_refuses_invalid_configuration` |
+| O08 | [A candidate started without the permission to delete](bug-O08-permission-to-delete.md) | fixed | `tests/faults/test_takeover.py::test_server_refuses_a_store_that_denies_access` |
+| O09 | [Metrics omitted denied requests and refused connections](bug-O09-metrics-omit-failures.md) | fixed | `tests/cluster/test_store_outages.py::test_failure_metric_counts_denied_requests`, `test_error_metric_counts_refused_logins` |
+| O10 | [The benchmark passes without a job or a report](bug-O10-benchmark-exit-status.md) | fixed | `tests/cluster/test_bench_exit_status.py::test_fails_if_it_cannot_do_what_an_option_requests` |
+| Q01 | [A window aggregate over a million partitions is wrong](bug-Q01-window-over-many-partitions.md) | fixed | `tests/cluster/test_large_aggregates.py::test_ordered_window_aggregate_reads_only_its_partition` |
+| Q02 | [A parameter gets its type from the wrong use](bug-Q02-parameter-type-inference.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[parameter_types]` |
+| Q03 | [A timestamptz literal in a default follows the inserting session](bug-Q03-default-literal-time-zone.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[column_defaults]` |
+| Q04 | [PREPARE applies the precision of a parameter type](bug-Q04-parameter-type-modifier.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[parameter_types]` |
+| Q05 | [ROLLUP gives a subtotal the wrong key](bug-Q05-rollup-of-nested-keys.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[group_key_matching]` |
+| Q06 | [CST in Asia/Shanghai is read as Chicago time](bug-Q06-session-zone-abbreviations.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[zone_abbreviations]` |
+| Q07 | [json_agg over a large sorted subquery loses the order](bug-Q07-order-of-large-subquery.md) | fixed | `tests/cluster/test_large_aggregates.py::test_aggregate_keeps_order_of_large_sorted_subquery` |
+| Q08 | [An upsert gives a false 21000, and skips a NOT NULL check](bug-Q08-upsert-checks.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[conflict_conditions]` |
+| Q09 | [A join before LEFT JOIN LATERAL becomes a cross product](bug-Q09-join-before-lateral.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[lateral_joins]` |
+| Q10 | [An IN list of five constants fails in a shared WITH query, and escapes CASE](bug-Q10-in-list-as-join.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[in_lists]` |
+| Q11 | [CREATE INDEX breaks a prepared sum](bug-Q11-prepared-result-type.md) | fixed | `tests/cluster/test_extended_protocol.py::test_prepared_aggregate_survives_a_change_of_its_access_path` |
+| Q12 | [The actions of one ALTER TABLE run in another order](bug-Q12-alter-table-order.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[alter_table_order]` |
+| Q13 | [A date compared with an instant in a repeated midnight hour](bug-Q13-date-in-repeated-midnight.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_comparisons]` |
+| Q14 | [An exchange swaps the defaults 0 and -0](bug-Q14-exchange-zero-defaults.md) | fixed | `tests/cluster/test_exchanged_defaults.py::test_exchange_keeps_the_sign_of_a_zero_default` |
+| Q15 | [uuidv7() does not ascend, and clock_timestamp() is constant in a batch](bug-Q15-clock-functions.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[volatile_functions]` |
+| Q16 | [Different answers were documented instead of fixed](bug-Q16-listed-differences.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[json]` |
+| Q17 | [FILTER does not guard sort keys](bug-Q17-filter-and-sort-keys.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[aggregate_arguments]` |
+| Q18 | [An invalid default is accepted](bug-Q18-invalid-default.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[column_defaults]` |
+| Q19 | [Four settings are accepted without their effect](bug-Q19-settings-without-effect.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[setting_effects]` |
+| Q20 | [AKST is unknown, and the array limit counts a batch](bug-Q20-false-errors.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[zone_abbreviations]` |
+| R01 | [Without `checkpoint`, a candidate deleted every table](bug-R01-missing-checkpoint.md) | fixed | `tests/faults/test_restores.py::test_reincarnation_recovers_every_commit_without_a_mutable_object` |
+| R02 | [A flipped bit in a listing or a deletion result deleted a live object](bug-R02-corrupt-store-reply.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::repeats_a_listing_with_a_key_outside_its_prefix` |
+| R03 | [An acknowledged row of 385 MB could never be read or deleted](bug-R03-long-row-unreadable.md) | fixed | `tests/faults/test_long_rows.py::test_reads_and_deletes_a_row_whose_transfer_outlasts_the_store_timeout` |
+| R04 | [`reincarnate` and `verify` accepted a gap within the listing delay](bug-R04-gap-within-listing-delay.md) | fixed | `tests/faults/test_restores.py::test_gap_that_listings_do_not_show_yet_is_refused` |
+| R05 | [A primary survived the emptying of its bucket](bug-R05-emptied-bucket.md) | fixed | `tests/faults/test_restores.py::test_primary_stops_when_a_slow_deletion_of_the_database_reaches_identity` |
+| R06 | [A server on a copy followed the primary of the original](bug-R06-copy-follows-original.md) | fixed | `tests/faults/test_restores.py::test_replica_on_a_copy_does_not_follow_the_primary_of_the_original` |
+| R07 | [The emulator discards confirmed writes after a flipped bit](bug-R07-emulator-bit-flip.md) | fixed | `tests/tools/test_store_emulator_recovery.py::test_ignores_a_flipped_bit_in_a_deleted_object_and_refuses_one_in_a_live_object` |
+| R08 | [An emulator with closed standard streams overwrites its data](bug-R08-closed-standard-streams.md) | fixed | `tests/tools/test_store_emulator_recovery.py::test_keeps_objects_when_started_with_closed_standard_streams` |
+| R09 | [Deleting `lease` gave two primaries](bug-R09-deleted-lease.md) | fixed | `tests/faults/test_lease.py::test_lost_lease_is_replaced_only_after_its_validity` |
+| R10 | [A jump of a standby's clock ended a valid lease](bug-R10-standby-clock-jump.md) | fixed | `tests/faults/test_lease.py::test_clock_jump_of_a_standby_does_not_end_a_valid_lease` |
+| R11 | [Truncation deleted foreign keys](bug-R11-truncation-of-foreign-keys.md) | fixed | `tests/faults/test_restores.py::test_sweeps_keep_nested_databases_and_foreign_files` |
+| R12 | [A foreign key hid a gap from `verify`](bug-R12-gap-behind-foreign-key.md) | fixed | `tests/faults/test_restores.py::test_gap_after_the_last_lease_renewal_is_refused` |
+| R13 | [A late write of an interrupted `reincarnate` prevented every start](bug-R13-late-write-of-reincarnate.md) | fixed | `tests/faults/test_restores.py::test_late_write_of_an_interrupted_reincarnation_has_no_effect` |
+| R14 | [A candidate replaced a missing `identity`](bug-R14-missing-identity.md) | fixed | `tests/faults/test_restores.py::test_copy_without_identity_does_not_become_a_new_database` |
+| R15 | [`reincarnate` accepted a missing fence, and leaked uploads when repeated](bug-R15-reincarnate-fences-and-epochs.md) | fixed | `tests/faults/test_restores.py::test_repeated_reincarnation_collects_the_uploads_of_a_discarded_epoch` |
+| R16 | [With a dot segment in the prefix, nothing was collected](bug-R16-dot-segments.md) | fixed | `tests/unit/object_store/store_url_test.cpp::resolves_dot_segments` |
+| R17 | [`verify` reported damage on a healthy bucket](bug-R17-false-damage.md) | fixed | `tests/faults/test_log_reads.py::test_verify_takes_a_collected_object_neither_as_damage_nor_as_an_orphan` |
+| R18 | [An unknown record type aborted `serve` and `verify`](bug-R18-unknown-record-type.md) | fixed | `tests/unit/log/log_reader_test.cpp::refuses_slot_with_unknown_record_type` |
+| T01 | [A lock on an unchanged table was released before the commit was visible](bug-T01-early-lock-release.md) | fixed | `tests/cluster/test_lock_handover.py::test_next_lock_holder_sees_the_commit_of_the_previous_one` |
+| T02 | [A transaction that was open across a takeover read its old table versions](bug-T02-lock-holder-after-takeover.md) | fixed | `tests/faults/test_open_transactions.py::test_takeover_fails_a_lock_holder` |
+| T03 | [A lock holder missed a commit that appeared after 08007](bug-T03-lock-holder-after-late-commit.md) | fixed | `tests/faults/test_open_transactions.py::test_late_commit_fails_a_lock_holder` |
+| T04 | [A table that shadowed the target of a waiting write crashed the primary](bug-T04-shadowed-write-target.md) | fixed | `tests/cluster/test_lock_handover.py::test_write_follows_a_name_that_is_shadowed_during_its_lock_wait` |
+| T05 | [DDL in REPEATABLE READ used the old catalog](bug-T05-ddl-in-repeatable-read.md) | fixed | `tests/cluster/test_catalog_freshness.py::test_statements_do_not_resolve_names_in_a_replaced_catalog` |
+| T06 | [A pipelined COMMIT appeared after the documented check found it absent](bug-T06-commit-of-closed-connection.md) | fixed | `tests/cluster/test_lock_handover.py::test_transaction_of_a_closed_connection_does_not_commit_after_a_later_one` |
+| T07 | [57P01 or 40001 was reported for a job that had committed](bug-T07-refusal-after-commit.md) | fixed | `tests/faults/test_open_transactions.py::test_stopping_server_answers_what_follows_a_commit` |
+| T08 | [`latest` was ignored once REPEATABLE READ had a snapshot](bug-T08-latest-after-snapshot.md) | fixed | `tests/faults/test_open_transactions.py::test_latest_applies_after_repeatable_read_has_a_snapshot` |
+| T09 | [The next writer saw a structure change that later failed](bug-T09-failed-definition-seen.md) | fixed | `tests/cluster/test_lock_handover.py::test_next_writer_does_not_see_a_definition_whose_commit_fails` |
+| T10 | [Describe of a prepared statement gave the old columns](bug-T10-outdated-description.md) | fixed | `tests/cluster/test_session_protocol.py::test_description_of_a_statement_is_not_outdated` |
+| T11 | [Transaction modes could change within a savepoint](bug-T11-modes-in-savepoint.md) | fixed | `tests/cluster/test_session_protocol.py::test_savepoint_fixes_the_transaction_modes` |
+| T12 | [`fenceline_commit_lsn()` was 0 after an idempotent retry](bug-T12-commit-lsn-without-change.md) | fixed | `tests/cluster/test_lock_handover.py::test_commit_lsn_covers_what_a_write_without_effect_has_read` |
+| T13 | [An empty Query reported idle without a commit](bug-T13-empty-query-without-commit.md) | fixed | `tests/cluster/test_session_protocol.py::test_empty_query_commits_the_statements_before_it` |
+| U01 | [A dropped user's unused session became the next user of that name](bug-U01-recreated-user-session.md) | fixed | `tests/cluster/test_privilege_changes.py::test_session_without_a_statement_does_not_become_a_recreated_user` |
+| U02 | [A waiting statement or a bound portal kept a revoked SUPERUSER](bug-U02-superuser-during-wait.md) | fixed | `tests/cluster/test_privilege_changes.py::test_statement_is_authorized_after_its_wait_for_a_new_name` |
+| U03 | [A dropped user's waiting ALTER USER set the recreated user's password](bug-U03-password-of-recreated-user.md) | fixed | `tests/cluster/test_privilege_changes.py::test_waiting_statement_does_not_act_as_a_recreated_user` |
+| U04 | [REVOKE ON ALL TABLES missed a table that was renamed during its wait](bug-U04-revoke-misses-renamed-table.md) | fixed | `tests/cluster/test_lock_handover.py::test_revocation_on_all_tables_covers_tables_that_appear_during_its_wait` |
+| U05 | [An open password change blocked all administration](bug-U05-password-change-blocks-administration.md) | fixed | `tests/cluster/test_privilege_changes.py::test_open_password_change_does_not_block_administration` |
+| U06 | [A start-up parameter could store invalid UTF-8](bug-U06-startup-parameter-encoding.md) | fixed | `tests/cluster/test_session_protocol.py::test_startup_parameter_must_be_valid_text` |
+| U07 | [Sockets that never logged in used up `--max-connections`](bug-U07-sockets-without-login.md) | fixed | `tests/cluster/test_session_protocol.py::test_sockets_without_a_login_do_not_count_as_connections` |
+| W01 | [A slowly fed COPY ignored its timeout and cancel requests](bug-W01-slow-copy-input.md) | fixed | `tests/cluster/test_session_protocol.py::test_timeout_ends_a_slowly_fed_copy` |
+| W02 | [A pipeline whose client stopped reading kept its locks](bug-W02-unread-pipeline.md) | fixed | `tests/cluster/test_session_protocol.py::test_timeout_releases_the_lock_of_a_pipeline_that_is_not_read` |
+| W03 | [`lock_timeout` was ignored by several waits](bug-W03-lock-timeout-sites.md) | fixed | `tests/cluster/test_lock_handover.py::test_lock_timeout_limits_the_wait_for_the_previous_commit` |
+| W04 | [LIKE and chains of GROUP BY kept a core busy after the timeout](bug-W04-cpu-after-timeout.md) | fixed | `tests/cluster/test_planning_limits.py::test_plans_a_long_chain_of_steps` |
+| W05 | [An error in a parallel window left threads spinning](bug-W05-window-threads-spin.md) | fixed | `tests/cluster/test_memory_release.py::test_error_in_a_parallel_window_ends_all_its_threads` |
+| W06 | [Interleaved list partitions, or one message of many lookups, stalled an I/O thread](bug-W06-io-thread-stalls.md) | fixed | `tests/cluster/test_list_partition_search.py::test_cost_does_not_depend_on_the_interleaving_of_list_values` |
+| W07 | [The wait for `min_lsn` ignored cancellation, and CREATE INDEX its timeout](bug-W07-uninterrupted-waits.md) | fixed | `tests/cluster/test_cancellation.py::test_interrupts_a_wait_for_a_position` |
+| W08 | [A cancel request failed over TLS, or hit the next statement](bug-W08-cancel-requests.md) | fixed | `tests/cluster/test_session_protocol.py::test_cancel_request_over_tls_ends_a_copy_without_input` |
+| W09 | [The idle timeout closed the connection without 25P03](bug-W09-idle-timeout-sqlstate.md) | fixed | `tests/cluster/test_session_protocol.py::test_idle_timeout_reports_its_sqlstate` |
+| X01 | [A replica filled from the store before it knew its peers](bug-X01-fill-before-member-list.md) | fixed | `tests/cluster/test_resident_data.py::test_copies_damaged_pieces_from_the_other_owner` |
+| X02 | [A statement took over 300 s under ThreadSanitizer](bug-X02-quadratic-split-under-sanitizer.md) | fixed | `tests/cluster/test_planning_limits.py::test_refuses_planning_beyond_budget` |
+| X03 | [A crashed server could pass a test](bug-X03-unchecked-exit-status.md) | fixed | `tests/cluster/test_local_cluster.py::test_crashed_server_fails_the_test` |
+
+## Fixed: found later
+
+| ID | Bug | State | Test |
+|---|---|---|---|
+| I20 | [A repeated header loads as a row](bug-I20-repeated-header.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_repeated_header` |
+| I21 | [Import skips the empty file of a failed export in a directory](bug-I21-empty-file-in-directory.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_an_empty_data_file_in_a_directory` |
+| I22 | [Import commits the truncated output of a pipe](bug-I22-truncated-pipe.md) | fixed | `tests/cluster/transfer/test_import_inputs.py::test_refuses_a_pipe_that_ends_inside_a_line` |
+| I30 | [With escapes, `NULL` loads as text](bug-I30-escaped-file-null-word.md) | fixed | `tests/cluster/transfer/test_import_inputs.py::test_refuses_ambiguous_columns_without_names` |
+| I31 | [`--escape backslash` strips quotes and merges rows](bug-I31-escaped-file-quotes.md) | fixed | `tests/cluster/transfer/test_import_inputs.py::test_refuses_ambiguous_columns_without_names` |
+| I32 | [`--escape backslash` changes carriage returns, BLOBs and numeric escapes](bug-I32-escaped-file-values.md) | fixed | `tests/cluster/transfer/test_import_inputs.py::test_reads_escaped_bytea_as_bytes_or_hexadecimal` |
+| I33 | [A directory import loads an unfinished export](bug-I33-directory-loads-partial-export.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_import_skips_the_file_of_an_unfinished_export` |
+| I34 | [Standard input takes values from the working directory, and `--columns` shifts fields](bug-I34-values-from-wrong-source.md) | fixed | `tests/cluster/transfer/test_import_inputs.py::test_standard_input_takes_no_value_from_the_working_directory` |
+| I41 | [A stray quote merges rows that have no typed values](bug-I41-stray-quote-without-typed-values.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_does_not_merge_rows_without_typed_values` |
+| I42 | [A total loads after a row number, with `--null`, or with the sum 0](bug-I42-total-after-row-number.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_total_with_a_row_number_null_text_or_zero_sum` |
+| I43 | [`--ignore-column _id` discards `id`](bug-I43-ignored-underscore-name.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_ignoring_a_name_with_a_leading_underscore_keeps_the_plain_name` |
+| I44 | [A second header in another spelling or order loads as a row](bug-I44-second-header-spelling.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_second_header_in_any_order_and_spelling` |
+| I45 | [Fields shift after an ignored column, or below a trailing delimiter](bug-I45-shift-after-ignored-column.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_row_with_shifted_fields` |
+| I46 | [Import refuses ordinary files of release 1](bug-I46-ordinary-files-refused.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_skips_titles_above_a_text_column`, `test_loads_trailing_delimiters_that_shift_no_field` |
+| I47 | [The emulator takes a flipped bit for a torn append](bug-I47-flipped-bit-resembles-torn-append.md) | fixed | `tests/unit/store_emulator/segment_store_test.cpp::keeps_contents_or_refuses_to_open_after_any_bit_flip` |
+| I48 | [SIGHUP ends `nohup fenceline cluster up`](bug-I48-nohup-cluster-up.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_ignores_sighup_under_nohup` |
+| I49 | [A Parquet FLOAT loads as another number than in release 1](bug-I49-parquet-float-upgrade.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_keeps_a_parquet_value_of_another_type` |
+| I50 | [A row above the header is skipped if its text ends with a colon](bug-I50-row-with-colon-above-header.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_rows_that_resemble_titles` |
+| I51 | [Import loads a rounded integer, and export fails in rare cases](bug-I51-transfer-edge-cases.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_loads_an_integer_with_an_exponent_unless_it_may_be_rounded` |
+| L20 | [A full cache disk blocked a drain](bug-L20-drain-with-full-disk.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_ends_although_a_next_owner_cannot_write` |
+| L21 | [A piece that no next owner could load blocked a drain](bug-L21-drain-with-unloadable-piece.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_drain_ends_although_an_object_is_unreadable` |
+| L22 | [A replica restarted with `--warm-cache=false` never evicted its pieces](bug-L22-pieces-without-fill.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_replica_without_a_fill_releases_the_pieces_of_an_earlier_run` |
+| L23 | [`FENCELINE_INDEX_SUMMARY_INTERVAL` was ignored](bug-L23-renamed-option-variable.md) | fixed | `tests/cluster/test_renamed_options.py::test_variable_of_an_earlier_option_name_is_read` |
+| L30 | [A former primary answered EXECUTE of a write with 40001](bug-L30-execute-on-former-primary.md) | fixed | `tests/faults/test_open_transactions.py::test_primary_without_the_store_sends_writers_elsewhere` |
+| M20 | [A comparison with a long array ignored the timeout](bug-M20-any-ignores-timeout.md) | fixed | `tests/cluster/test_memory_release.py::test_timeout_ends_a_comparison_with_a_long_array` |
+| M21 | [ORDER BY with 100,000 keys ignored the timeout](bug-M21-sort-keys-ignore-timeout.md) | fixed | `tests/cluster/test_limits.py::test_refuses_statement_beyond_limit` |
+| M40 | [max(text) in a restarted or limited GROUP BY used up the budget](bug-M40-restarted-aggregates-leak-budget.md) | fixed | `tests/cluster/test_memory_release.py::test_frees_states_of_groups_that_are_not_read` |
+| M41 | [A window aggregate with a tracked state omitted rows of its frame](bug-M41-window-loses-frame-rows.md) | fixed | `tests/cluster/test_window_frames.py::test_aggregates_with_heap_states_match_postgres` |
+| O11 | [`cluster up` timed out before a long lease expired](bug-O11-cluster-up-long-lease.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_waits_for_long_lease_after_crash` |
+| Q21 | [RANGE with an offset over a subquery gives XX000](bug-Q21-range-frame-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
+| Q22 | [mode() of a constant fails](bug-Q22-mode-of-constant.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[aggregate_arguments]` |
+| Q23 | [Volatile conditions are merged or repeated](bug-Q23-volatile-join-conditions.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[volatile_conditions]` |
+| Q24 | [OFFSET with a subquery is refused](bug-Q24-computed-offset.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[subquery_limits]` |
+| Q25 | [A join of LATERAL items after a comma matches the wrong rows](bug-Q25-nested-lateral-joins.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[lateral_joins]` |
+| Q26 | [Two forms of correlated subqueries fail with an internal error](bug-Q26-internal-errors-of-subqueries.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_subqueries]` |
+| Q40 | [A lookup with concurrent index scans loses rows](bug-Q40-lookup-limit-loses-rows.md) | fixed | `tests/unit/catalog/lookup_usage_test.cpp::LookupUsageTest.StaysExceededWhenAnotherScanRaisesTheLimit` |
+| Q42 | [EXISTS on the lookup path ignores a set-returning function](bug-Q42-exists-with-set-returning-call.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_subqueries]` |
+| Q43 | [string_agg with DISTINCT ignores the separator on the lookup path](bug-Q43-distinct-separators.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
+| Q44 | [LIKE ANY or > ALL of an array fails if it reads an outer column](bug-Q44-array-comparison-of-outer-column.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_subqueries]` |
+| Q45 | [A report gets another session's cached result](bug-Q45-session-state-in-lambdas.md) | fixed | `tests/cluster/test_partial_aggregates.py::test_reports_equal_postgres_on_each_replica_and_when_repeated` |
+| Q47 | [One aggregate's ORDER BY reorders the input of another](bug-Q47-shared-aggregate-order.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[input_order]` |
+| Q48 | [Casts to name and oid, and the order of two errors](bug-Q48-name-and-oid-casts.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[function_edge_cases]` |
+| Q51 | [LIKE ANY fails in LATERAL VALUES and in a function in FROM](bug-Q51-array-comparison-in-from.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_subqueries]` |
+| Q52 | [A default repeats the continuation of its literal](bug-Q52-continued-default-literal.md) | fixed | `tests/cluster/test_prepared_literals.py::test_default_keeps_a_literal_that_continues_on_the_next_line` |
+| Q53 | [A character parameter in an IN list matches other rows](bug-Q53-character-in-lists.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[parameter_types]` |
+| Q54 | [AT TIME ZONE '+03' changes its sign under TimeZone '-03:00'](bug-Q54-bare-offset-abbreviation.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[zone_abbreviations]` |
+| Q55 | [An offset after a date with slashes, two field orders, and DISTINCT ON](bug-Q55-date-offset-and-distinct-on.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_input]` |
+| R20 | [A late lease renewal stopped a standby](bug-R20-late-lease-renewal.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::standby_stops_only_if_a_lease_that_moved_back_expires` |
+| R21 | [A paused primary acknowledged a slot beyond the end of a restored log](bug-R21-late-slot-after-restore.md) | fixed | `tests/faults/test_restores.py::test_commit_that_lands_beyond_the_end_of_a_restored_log_is_not_acknowledged` |
+| R40 | [An index rebuild orphaned a dropped index](bug-R40-rebuild-leaks-dropped-index.md) | fixed | `tests/cluster/test_index_rebuild.py::test_rebuild_leaves_no_orphan_of_a_dropped_index` |
+| R41 | [A table that `--accept-loss-at-lsn` gave up could never be dropped](bug-R41-undroppable-lost-table.md) | fixed | `tests/faults/test_restores.py::test_accepted_loss_drops_a_table_without_its_version_and_replaces_a_fence` |
+| R42 | [A live copy in the documented order was refused](bug-R42-order-of-live-copy.md) | fixed | `tests/faults/test_restores.py::test_copy_in_the_documented_order_is_accepted_although_checkpoints_pass` |
+| R43 | [An isolated zone forgot the standby, and served stale data without limit](bug-R43-forgotten-standby.md) | fixed | `tests/faults/test_staleness.py::test_store_outage_stops_reads_unless_an_absent_standby_has_stopped` |
+| R44 | [A restore over the existing keys had no effect](bug-R44-restore-over-existing-keys.md) | fixed | `tests/cluster/test_reincarnation.py::test_restored_backup_serves_its_own_rows` |
+| S03 | [During an upgrade, each index lookup scanned its table](bug-S03-index-lookups-during-upgrade.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_cold_lookup_reads_one_row_group` |
+| T20 | [The documented retries could apply a change twice](bug-T20-unsafe-retry-advice.md) | fixed | `tests/cluster/test_getting_started.py::test_hourly_job_takes_effect_once_if_repeated_during_and_after_its_commit` |
+| T21 | [EXPLAIN ANALYZE of FOR UPDATE took no lock](bug-T21-explain-analyze-lock.md) | fixed | `tests/cluster/test_lock_handover.py::test_next_lock_holder_sees_the_commit_of_the_previous_one` |
+| T22 | [DECLARE failed in a message of several statements](bug-T22-declare-in-implicit-block.md) | fixed | `tests/cluster/test_session_protocol.py::test_message_of_several_statements_can_declare_a_cursor` |
+| T23 | [A login could complete after NOLOGIN or a new password](bug-T23-login-during-change.md) | fixed | `tests/cluster/test_privilege_changes.py::test_login_fails_if_its_user_changes_during_the_exchange` |
+| T24 | [The query after a commit was refused without autocommit](bug-T24-commit-position-without-autocommit.md) | fixed | `tests/faults/test_open_transactions.py::test_stopping_server_answers_what_follows_a_commit`, `test_primary_without_the_store_sends_writers_elsewhere` |
+| T25 | [The documented retry left no commit position](bug-T25-position-after-duplicate-key.md) | fixed | `tests/cluster/test_lock_handover.py::test_commit_lsn_covers_the_row_of_a_duplicate_key` |
+| W20 | [The idle timeout ended a reader between two fetches](bug-W20-idle-timeout-ends-reader.md) | fixed | `tests/cluster/test_session_protocol.py::test_idle_timeout_spares_a_reader_before_its_sync` |
+| W21 | [`lock_timeout` missed two waits for the previous commit](bug-W21-lock-timeout-behind-commit.md) | fixed | `tests/cluster/test_lock_handover.py::test_lock_timeout_limits_a_commit_behind_the_previous_one`, `test_read_uses_the_current_lock_timeout` |
