@@ -18,4 +18,5 @@ between five collections, and an error within a repartitioning leaves some in tw
 in none.
 
 **Cost.** 16 bytes and one indirection for each such state. Sums, counts and numeric extrema of
-ordinary columns have no destructor, and are unchanged.
+ordinary columns have no destructor, and are unchanged. `max(text)` over 200,000 groups takes 1,910
+ms of CPU time against 984 ms in release 1 (one run, on a loaded machine).

@@ -77,16 +77,18 @@ Result<std::vector<ArrayElement>> split_array_text(std::string_view text) {
   return elements;
 }
 
+void append_array_element(std::string& text, const ArrayElement& element) {
+  if (text.size() > 1) text += ',';
+  if (element) {
+    append_element(text, *element);
+  } else {
+    text += "NULL";
+  }
+}
+
 std::string join_array_text(std::span<const ArrayElement> elements) {
   std::string text = "{";
-  for (const ArrayElement& element : elements) {
-    if (text.size() > 1) text += ',';
-    if (element) {
-      append_element(text, *element);
-    } else {
-      text += "NULL";
-    }
-  }
+  for (const ArrayElement& element : elements) append_array_element(text, element);
   return text + '}';
 }
 

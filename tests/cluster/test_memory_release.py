@@ -87,11 +87,26 @@ def test_error_in_a_parallel_window_ends_all_its_threads(server):
     wait_for_release(server)
 
 
-def test_timeout_ends_a_comparison_with_a_long_array(server):
+@pytest.mark.emulator
+@pytest.mark.uninstrumented("its arrays take hundreds of megabytes")
+@pytest.mark.parametrize(
+    "condition", ["-g = ANY({})", "-g > ANY({})", "ARRAY[-g] && {}", "{} @> ARRAY[-g]"]
+)
+def test_timeout_ends_a_comparison_with_a_long_array(start_cluster, condition):
+    server = start_cluster("--query-memory=4GiB", replicas=0)
+    array = "ARRAY(SELECT generate_series(1, 2000000))"
     with server.connect() as client, pytest.raises(psycopg.errors.QueryCanceled):
         client.execute(
-            """SET statement_timeout = '1s';
+            f"""SET statement_timeout = '500ms';
                 SELECT count(*) FROM generate_series(1, 10000000) g
-                WHERE -g = ANY(ARRAY(SELECT generate_series(1, 300000)))"""
+                WHERE {condition.format(array)}"""
         )
     wait_for_release(server)
+
+
+@pytest.mark.emulator
+@pytest.mark.uninstrumented("it formats 600,000 elements")
+def test_returns_a_long_array_within_a_small_budget(server):
+    with server.connect() as client:
+        row = client.execute("SELECT array_agg(g) FROM generate_series(1, 600000) g").fetchone()
+    assert sorted(row[0]) == list(range(1, 600_001))

@@ -1,7 +1,9 @@
 """A row stays readable however long its transfer from the store takes."""
 
 import random
+from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 from support.waiting import wait_until
 
@@ -19,7 +21,32 @@ def test_reads_and_deletes_a_row_whose_transfer_outlasts_the_store_timeout(start
     wait_until(lambda: successor.get_role() == "primary")
     with deployment.connect(successor.name) as client:
         # The new primary has no cached data. A read of ordinary size fails after 4 s.
-        deployment.store.add_fault("hold_before", method="GET", key="*.parquet", delay_ms=5000)
+        fault = deployment.store.add_fault(
+            "hold_before", method="GET", key="*.parquet", delay_ms=5000
+        )
         row = client.execute("SELECT content FROM files WHERE id = 2", binary=True).fetchone()
         assert row == (value,)
+        assert deployment.store.get_fault(fault)["injected"] > 0
         assert client.execute("DELETE FROM files WHERE id = 2").rowcount == 1
+
+
+@pytest.mark.uninstrumented("it transfers over a gigabyte")
+@pytest.mark.xfail(
+    reason="M44: encoding a row never waits for memory", raises=AssertionError, strict=False
+)
+def test_concurrent_lookups_of_long_rows_wait_for_memory(start_deployment):
+    deployment = start_deployment("--query-memory=256MiB", candidates=1, replicas=0)
+    with deployment.connect() as client:
+        client.execute("CREATE TABLE files (id integer PRIMARY KEY, content bytea)")
+        client.execute("INSERT INTO files VALUES (1, %b)", [bytes(20_000_000)])
+
+    def is_refused(_):
+        with deployment.connect() as reader:
+            try:
+                reader.execute("SELECT content FROM files WHERE id = 1")
+            except psycopg.errors.OutOfMemory:
+                return True
+        return False
+
+    with ThreadPoolExecutor(24) as executor:
+        assert sum(executor.map(is_refused, range(48))) == 0

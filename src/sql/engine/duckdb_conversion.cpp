@@ -35,16 +35,17 @@ duckdb::Value parse_list(const DataType& element_type, std::string_view text) {
   return duckdb::Value::LIST(to_duckdb_type(element_type), std::move(values));
 }
 
-std::string format_list(const DataType& element_type, const duckdb::Value& list) {
-  std::vector<ArrayElement> elements;
-  for (const duckdb::Value& value : duckdb::ListValue::GetChildren(list)) {
+std::string format_list(const DataType& element_type, const duckdb::Vector& elements,
+                        const duckdb::list_entry_t& list) {
+  std::string text = "{";
+  for (std::size_t index = list.offset; index < list.offset + list.length; ++index) {
     check_statement_limits();
-    elements.emplace_back();
-    if (!value.IsNull()) {
-      elements.back() = format_text(element_type, from_duckdb_value(element_type, value), {});
-    }
+    const Value value = from_duckdb_value(element_type, elements.GetValue(index));
+    append_array_element(text,
+                         is_null(value) ? ArrayElement() : format_text(element_type, value, {}));
   }
-  return join_array_text(elements);
+  text += '}';
+  return text;
 }
 
 template <typename Target, typename Source>
@@ -254,11 +255,10 @@ void append_duckdb_vector(ColumnVector& output, const DataType& type, duckdb::Ve
   duckdb::UnifiedVectorFormat format;
   input.ToUnifiedFormat(row_count, format);
   if (type.is_array) {
-    return for_each_value<duckdb::list_entry_t>(format, row_count, [&](auto row, const auto* list) {
+    return for_each_value<duckdb::list_entry_t>(format, row_count, [&](auto, const auto* list) {
       if (list == nullptr) return output.append_null();
-      // `GetValue` grows a vector of values by doubling.
-      get_or_throw(check_allocation(2 * list->length * sizeof(duckdb::Value)));
-      append_checked_bytes(output, format_list(get_element_type(type), input.GetValue(row)));
+      append_checked_bytes(
+          output, format_list(get_element_type(type), duckdb::ListVector::GetEntry(input), *list));
     });
   }
   const std::size_t first_row = output.size();
@@ -283,7 +283,6 @@ duckdb::Value to_duckdb_value(const DataType& type, const Value& value) {
 
 Value from_duckdb_value(const DataType& type, const duckdb::Value& value) {
   if (value.IsNull()) return Null();
-  if (type.is_array) return format_list(get_element_type(type), value);
   duckdb::Vector vector(value);
   ColumnVector column(type.get_physical_type());
   append_duckdb_vector(column, type, vector, 1);

@@ -66,12 +66,13 @@ std::optional<TypedSql> specialize_extract(const TypedSql& unit_name, const Type
 /// DuckDB optimizes, and pushes down, only a LIKE without an escape character. Its matcher cannot
 /// be interrupted, and backtracks at each % of a pattern that has an underscore.
 bool is_simple_like_pattern(std::string_view pattern) {
-  constexpr std::size_t kMaxPatternSize = 256;
+  // Bounds the time for each byte of text.
+  const std::size_t max_size = pattern.contains('_') ? 16 : 256;
   if (pattern.contains('\\')) return false;
   const auto search_count =
       std::ranges::count(pattern.substr(0, pattern.find_last_not_of('%') + 1), '%');
   return search_count == 0 ||
-         (pattern.size() <= kMaxPatternSize && (search_count == 1 || !pattern.contains('_')));
+         (pattern.size() <= max_size && (search_count == 1 || !pattern.contains('_')));
 }
 
 /// Finds an expression that is equivalent to that of `signature`, but faster.
