@@ -166,7 +166,13 @@ def fill_budget(connection):
 
 def test_ends_statement_whose_cleanup_exceeds_the_budget(server):
     """DuckDB allocates while it destroys the state of max(text)."""
-    query = make_large_query(sleep_s=600).replace("count(*)", "max(text)")
+    # Only the outer concatenation of the last row reaches the size that `hold_memory` waits for.
+    # It is the last allocation before the sleep, so only the cleanup meets the exhausted budget.
+    query = f"""
+        SELECT max(lpad(g::text, 100)),
+               count(pg_sleep(length((part || part) || (part || part)))::text)
+        FROM (SELECT g, repeat('x', g / 4097 * {ROW_COUNT * VALUE_SIZE // 6}) AS part
+              FROM generate_series(1, 4097) g) parts"""
     with contextlib.ExitStack() as stack, hold_memory(server, query) as holder:
         # The small reservations of new sessions fill what large ones leave.
         reserved_size = 0
@@ -174,9 +180,8 @@ def test_ends_statement_whose_cleanup_exceeds_the_budget(server):
             fill_budget(stack.enter_context(server.connect()))
         holder.cancel()
         wait_until(lambda: holder.pgconn.consume_input() or not holder.pgconn.is_busy())
-        # The sessions may have taken memory that the statement still needed.
         sqlstate = holder.pgconn.get_result().error_field(psycopg.pq.DiagnosticField.SQLSTATE)
-        assert sqlstate in (b"57014", b"53200")
+        assert sqlstate == b"57014"
 
 
 def test_releases_buffers_of_idle_connections(server):
