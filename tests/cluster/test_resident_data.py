@@ -1,7 +1,10 @@
 """Replicas load what the residency plan assigns to them, and answer from it."""
 
+import filecmp
 import hashlib
 import itertools
+import math
+import os
 import shutil
 
 import pytest
@@ -10,6 +13,7 @@ from support.waiting import wait_until
 
 REPLICAS = ("replica-1", "replica-2")
 ROW_COUNT = 40_000
+ALLOCATION_UNIT = 4096
 STORE_READS = 'fenceline_cache_reads_total{tier="store"}'
 STORE_FILLS = 'fenceline_fill_requests_total{source="store"}'
 PEER_FILLS = 'fenceline_fill_requests_total{source="peer"}'
@@ -76,6 +80,27 @@ class Pool:
     def get_piece_directory(self, replica):
         return self.cluster.directory / replica / "cache" / "resident"
 
+    def restart_with_only_pieces(self, replica):
+        """Empties the memory and the demand-filled disk cache, which answer instead of a piece."""
+        self.cluster.send_signal(replica)
+        os.waitid(os.P_PID, self.cluster.get_process_id(replica), os.WEXITED | os.WNOWAIT)
+        for segment_path in self.get_piece_directory(replica).parent.glob("[0-9]*"):
+            segment_path.unlink()
+        self.cluster.start_node(replica)
+        # The first login reads the users from the store.
+        self.read_accounts([])
+        wait_until(self.is_filled)
+        wait_until(lambda: self.get_metric("fenceline_cache_members", [replica]) == len(REPLICAS))
+        wait_until(lambda: self.get_metric("fenceline_cache_bypassed_members") == 0)
+
+    def has_equal_pieces(self):
+        """Whether the files that are equal on both replicas have the size of the planned pieces."""
+        first, second = map(self.get_piece_directory, REPLICAS)
+        names, _, _ = filecmp.cmpfiles(first, second, os.listdir(second), shallow=False)
+        sizes = ((first / name).stat().st_size for name in names)
+        equal_size = sum(math.ceil(size / ALLOCATION_UNIT) for size in sizes) * ALLOCATION_UNIT
+        return equal_size >= self.get_metric("fenceline_fill_expected_bytes", REPLICAS[:1])
+
 
 def compute_note(account, month):
     return hashlib.md5(str(account + month).encode()).hexdigest()
@@ -103,14 +128,21 @@ def overwrite_files(directory):
 
 @pytest.mark.parametrize("damage_directory", [overwrite_files, shutil.rmtree])
 def test_copies_damaged_pieces_from_the_other_owner(pool, damage_directory):
+    pool.restart_with_only_pieces("replica-1")
     store_fill_count = pool.get_metric(STORE_FILLS)
     peer_fill_count = pool.get_metric(PEER_FILLS)
     damage_directory(pool.get_piece_directory("replica-1"))
-    pool.count_store_reads_of_lookups()
-    assert pool.get_metric(LOST_PIECES) > 0
-    wait_until(lambda: pool.get_metric(PEER_FILLS) > peer_fill_count)
-    # The replica learns of a damaged piece only by reading it, which one pass may not do.
-    wait_until(lambda: pool.count_store_reads_of_lookups() == 0 and pool.is_filled())
+
+    def is_repaired():
+        # The replica detects a damaged piece only by reading it.
+        pool.count_store_reads_of_lookups()
+        return pool.has_equal_pieces() and pool.is_filled()
+
+    wait_until(is_repaired)
+    lost_piece_count = pool.get_metric(LOST_PIECES)
+    assert pool.count_store_reads_of_lookups() == 0
+    assert pool.get_metric(LOST_PIECES) == lost_piece_count > 0
+    assert pool.get_metric(PEER_FILLS) > peer_fill_count
     assert pool.get_metric(STORE_FILLS) == store_fill_count
 
 
