@@ -8,6 +8,7 @@ target_link_options(fenceline_options INTERFACE -no-pie)
 # Warnings are the job of the release build.
 target_compile_options(fenceline_options INTERFACE -O1 -w -fclang-abi-compat=17
                        -fsanitize=${FENCELINE_SANITIZE} -fno-sanitize-recover=all
+                       "SHELL:-include ${PROJECT_SOURCE_DIR}/tests/sanitizers/asio_reference_count.h"
                        "SHELL:-include ${PROJECT_SOURCE_DIR}/tests/sanitizers/uninstrumented_absl.h")
 target_link_options(fenceline_options INTERFACE -fsanitize=${FENCELINE_SANITIZE})
 
