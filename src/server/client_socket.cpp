@@ -221,6 +221,8 @@ Task<> ClientSocket::write_in_background(std::string bytes) {
     // The next `flush` or `receive` fails too.
     std::ignore = co_await write_bytes(bytes);
     bytes.clear();
+    // The timer sends the output that was scheduled during the write.
+    if (flush_timer_) break;
   }
   std::exchange(background_write_, nullptr)->set();
 }

@@ -126,17 +126,24 @@ def test_pipeline_keeps_the_order_of_its_replies_over_tls(start_cluster, tmp_pat
         libpq.exit_pipeline_mode()
 
 
-@pytest.mark.uninstrumented(reason="many statements must run within the delay of a reply")
+def count_received_packets(client_socket):
+    info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 256)
+    return struct.unpack_from("I", info, DATA_SEGMENTS_IN_OFFSET)[0]
+
+
 def test_fast_pipeline_shares_packets_among_its_replies(cluster):
-    request_count = 2000
+    """The server writes at most once in each millisecond, and when it has no further request."""
+    batch_count = 20
+    # The server receives a batch with one read, since it is smaller than the 4 KiB input buffer.
+    batch = [make_query("SELECT fenceline_replay_lsn()")] * 100
     with cluster.connect() as connection, contextlib.closing(RawClient(connection)) as client:
         connection.execute("SELECT 1")
+        initial_packet_count = count_received_packets(client.socket)
         start_time = time.monotonic()
-        client.send_messages([make_query("SELECT fenceline_replay_lsn()")] * request_count)
-        for _ in range(request_count):
-            assert client.read_until_ready()[-2] == (b"C", b"SELECT 1\0")
+        for _ in range(batch_count):
+            client.send_messages(batch)
+            for _ in batch:
+                assert client.read_until_ready()[-2] == (b"C", b"SELECT 1\0")
+        packet_count = count_received_packets(client.socket) - initial_packet_count
         elapsed_ms = (time.monotonic() - start_time) * 1000
-        info = client.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 256)
-    (packet_count,) = struct.unpack_from("I", info, DATA_SEGMENTS_IN_OFFSET)
-    # A reply waits for at most a millisecond, so a slow server sends about two packets in each.
-    assert 0 < packet_count < min(max(request_count / 10, 3 * elapsed_ms), request_count / 2)
+    assert batch_count <= packet_count <= batch_count + elapsed_ms
