@@ -23,14 +23,12 @@ def get_cpu_ticks(cluster):
     return io_ticks, total_ticks
 
 
-@pytest.mark.uninstrumented(reason="a sanitizer changes the share of each thread")
 def test_large_constants_are_bound_outside_the_io_threads(cluster):
     sql = "SELECT " + ", ".join(["1e131000"] * 200)
     with cluster.connect() as connection:
         initial_io_ticks, initial_total_ticks = io_ticks, total_ticks = get_cpu_ticks(cluster)
         while total_ticks - initial_total_ticks < MIN_TOTAL_TICKS:
-            for _ in range(5):
-                with pytest.raises(psycopg.errors.StatementTooComplex):
-                    connection.execute(sql)
+            with pytest.raises(psycopg.errors.StatementTooComplex):
+                connection.execute(sql)
             io_ticks, total_ticks = get_cpu_ticks(cluster)
     assert io_ticks - initial_io_ticks < (total_ticks - initial_total_ticks) / 2
