@@ -28,6 +28,10 @@ function(fenceline_add_test name directory)
                                                 "${PROJECT_BINARY_DIR}/tests")
   fenceline_use_precompiled_header(${name}_test)
   add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1)
+  # Only these tests stop event loops that have waiting tasks; see leak_suppressions.txt.
+  if(NOT name MATCHES "^(cache|pool_simulator|residency|store_contract)$")
+    set_tests_properties(${name} PROPERTIES ENVIRONMENT_MODIFICATION LSAN_OPTIONS=unset:)
+  endif()
 endfunction()
 
 # fenceline_add_program(<program> <library>...): builds main.cpp as build/bin/<program>.
