@@ -69,7 +69,7 @@ violated a property that a fuzzer asserts, or was seen while writing such a prop
 The fill, the staging and the losing request of a hedge are suspended when a unit test stops its event loop. Such a task and its
 `Event::Waiter` own each other, so LeakSanitizer reported them in three test programs and in the emulator. Destroying them with the
 loop would run destructors that use objects which are already gone. The suppression names `Event::wait`, because Asio recycles
-coroutine frames and their allocation stacks do not identify the task. The cost is that the check no longer finds a task that never ends.
+coroutine frames and their allocation stacks do not identify the task. The cost is that the check finds no task that never ends in those programs.
 
 ThreadSanitizer does not model the fence with which Asio releases a shared executor, and reported 93 races once statements had one.
-That destructor is suppressed. The same run found one real defect: the failover simulation destroyed a host before its channels.
+Sanitizer builds therefore decrement its reference count with acquire-release order. The same run found one real defect: the failover simulation destroyed a host before its channels.
