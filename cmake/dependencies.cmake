@@ -32,8 +32,9 @@ fenceline_import_library(zstd)
 
 file(GLOB_RECURSE duckdb_inputs CONFIGURE_DEPENDS third_party/duckdb/*)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${duckdb_inputs} scripts/install-duckdb)
-execute_process(COMMAND "${PROJECT_SOURCE_DIR}/scripts/install-duckdb" OUTPUT_VARIABLE duckdb_prefix
-                OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+execute_process(COMMAND "${PROJECT_SOURCE_DIR}/scripts/install-duckdb" ${FENCELINE_SANITIZE}
+                OUTPUT_VARIABLE duckdb_prefix OUTPUT_STRIP_TRAILING_WHITESPACE
+                COMMAND_ERROR_IS_FATAL ANY)
 add_library(duckdb SHARED IMPORTED GLOBAL)
 set_target_properties(duckdb PROPERTIES IMPORTED_LOCATION
                                         "${duckdb_prefix}/lib/libfenceline_duckdb.so")

@@ -1,8 +1,7 @@
 # X04: Checks that tolerated too much
 
-- State: partly fixed
+- State: fixed
 - Test: `tests/cluster/test_client_connection.py::test_fast_pipeline_shares_packets_among_its_replies`
-- Known issue: `make sanitize` does not detect data races within the general engine's scans and SQL functions. None is known.
 
 **Found by** a model-run review of the tests and their history.
 
@@ -23,11 +22,11 @@
 | `race:~shared_target_executor` | TSan does not model Asio's fence | Sanitizer builds decrement the count with acquire-release order. No rule |
 | `leak:fenceline::Event::wait` in every program | Three unit test programs and the store emulator stop event loops that have waiting tasks | The other unit tests run without the rule |
 
-`race:libfenceline_duckdb.so` hides every race in our scans and functions. `race_top` cannot replace it,
+`race:libfenceline_duckdb.so` hid every race in our scans and functions. `race_top` cannot replace it,
 because both accesses of its false reports are in our code. We built DuckDB with instrumented atomic
 operations, and ran the cluster tests without the rule, those of the engine twice, at a load of 45 to 120
 on 32 cores. There was no report. A race planted in `pg_sleep` was reported, and was hidden by the rule.
-The rule stays, because the fault tests have not run that way.
+The TSan build now uses that library, and has no such rule.
 
 These tolerances remain:
 
@@ -37,4 +36,4 @@ These tolerances remain:
 - `test_portal_queries.py` lets the general engine refuse a query or exceed 500 ms, for up to three quarters
   of them. The lookups, which are its subject, must all equal PostgreSQL's results.
 
-**Cost.** None.
+**Cost.** `make sanitize` builds DuckDB a second time, which took 38 CPU minutes on a loaded machine.

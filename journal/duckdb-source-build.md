@@ -25,7 +25,7 @@ The C API was not taken further than that: it can neither cancel planning nor pr
 answers. The cost of the choice is that each later version needs the patches and the scan ported.
 
 The first build took 4 min 14 s with 16 jobs on 32 loaded cores, which suggests about 23 minutes on two.
-It is made once, for the release and sanitizer builds. Parquet, JSON, ICU and the HTTP client are left
+The release and ASan builds share it. Parquet, JSON, ICU and the HTTP client are left
 out, and code that no statement runs is compiled with `-O0`. That took `-O2` from 53 to 42 CPU minutes.
 
 ## What became of each correction

@@ -28,8 +28,8 @@ guess that instrumented servers would lose their leases. They do not: all 150 te
 All come from synchronization inside a library, which it cannot see:
 
 - DuckDB ends a query after atomic counters say that its tasks are done. The destructor of our
-  scan state then seems to race with the last read. The rule for DuckDB therefore has to cover our
-  callbacks, so **races within a scan or a SQL function are not detected**.
+  scan state then seems to race with the last read. A rule for DuckDB would also hide the races of our
+  scans and SQL functions, so the TSan build compiles DuckDB with instrumented atomic operations.
 - Arrow's allocator hands one thread's freed buffer to another. The tests select its `system` pool.
 - OpenSSL publishes its algorithm table by read-copy-update.
 - spdlog creates its registry in a function-local static.
