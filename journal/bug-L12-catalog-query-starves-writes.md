@@ -13,5 +13,6 @@ only 200 ms for quota.
 
 **Fix.** It reads them in the class of scans, which waits for quota and yields to writes and
 lookups.
+That class could starve, so [L31](bug-L31-catalog-query-starves.md) replaced it.
 
 **Cost.** The first catalog query on a cold server waits for the scans' quota instead of failing.

@@ -11,7 +11,8 @@ last write.
 **Cause.** The write was proposed behind its predecessor, after which no wait may end. Only writes
 passed the setting to the transaction.
 
-**Fix.** With a `lock_timeout`, a commit awaits its predecessors before its proposal. Each statement
-passes the setting.
+**Fix.** Each statement passes the setting. A proposed commit is withdrawn if a predecessor's uploads
+outlast the timeout and 1 s. The first attempt awaited the predecessors before the proposal, which
+caused [W22](bug-W22-lock-timeout-ends-group-commit.md).
 
-**Cost.** Writers of one table that set `lock_timeout` share no log slots.
+**Cost.** A withdrawal fails the commits that build on it, with 40001.

@@ -65,10 +65,11 @@ void FillScheduler::remove_demand(const PieceId& id, FillPriority priority) {
 
 void FillScheduler::complete_transfer(const PieceId& id, std::uint64_t size) {
   Piece& piece = end_transfer(id);
+  // A nearly full file system still accepts smaller pieces.
+  if (piece.size >= failed_write_size_) write_pause_count_ = 0;
   piece.failed_read_count = 0;
   piece.size = size;
   piece.failure_count = 0;
-  write_pause_count_ = 0;
   classify_piece(piece, true);
 }
 
@@ -82,6 +83,7 @@ void FillScheduler::fail_transfer(const PieceId& id) {
 
 void FillScheduler::fail_write(const PieceId& id) {
   if (tick_ >= resume_tick_) ++write_pause_count_;
+  failed_write_size_ = pieces_.at(id).size;
   resume_tick_ = tick_ + kWritePauseTickCount;
   fail_transfer(id);
 }

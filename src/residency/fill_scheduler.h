@@ -177,8 +177,9 @@ class FillScheduler {
   std::uint64_t tick_ = 0;
   std::uint64_t resume_tick_ = 0;
   std::uint64_t next_sequence_ = 0;
-  /// Pauses since the last successful write.
+  /// Pauses since the last successful write of at least `failed_write_size_`.
   std::uint64_t write_pause_count_ = 0;
+  std::uint64_t failed_write_size_ = 0;
   bool is_full_ = false;
 };
 

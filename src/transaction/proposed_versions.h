@@ -22,6 +22,8 @@ struct TableState {
 struct ProposedVersion {
   TableState state;
   AsyncValue<Result<Lsn>> decision;
+  /// Set once the end of its uploads is reported to the log, or it is withdrawn.
+  AsyncValue<Status> upload_report;
 };
 
 /// The table versions that are proposed but undecided. The next writer builds on the newest one

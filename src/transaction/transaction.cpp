@@ -26,10 +26,20 @@ std::unexpected<Error> make_failed_base_error() {
                     "a change that this transaction was based on failed; retry it");
 }
 
+std::unexpected<Error> make_predecessor_timeout_error() {
+  return make_error(ErrorCode::kLockNotAvailable,
+                    "canceling statement due to lock timeout on the previous writer's commit");
+}
+
 /// Reports the end of the uploads, unless the proposal was withdrawn by setting `reported`.
+/// It cannot commit before its predecessors, so it stays withdrawable until they have reported.
 Task<> report_uploads(CommitLog& log, std::shared_ptr<Uploader> uploader,
-                      AsyncValue<Status> reported) {
+                      AsyncValue<Status> reported,
+                      std::vector<AsyncValue<Status>> predecessor_reports) {
   Status status = co_await uploader->wait_for_uploads();
+  for (const AsyncValue<Status>& report : predecessor_reports) {
+    if (status) std::ignore = co_await report.wait();
+  }
   if (reported.set(status)) log.finish_uploads(uploader->get_transaction_id(), std::move(status));
 }
 
@@ -145,6 +155,7 @@ Task<Status> Transaction::open_table(const TableEntry& committed_entry) {
   if (const std::optional<ProposedVersion> proposed = manager_.proposed_versions_.find_newest(id)) {
     state = proposed->state;
     predecessors_.push_back(proposed->decision);
+    predecessor_reports_.push_back(proposed->upload_report);
   } else {
     // A proposal may have been committed since the caller's snapshot.
     const std::shared_ptr<const CatalogSnapshot> snapshot = manager_.catalog_.get_snapshot();
@@ -232,11 +243,7 @@ Task<Status> Transaction::wait_for_predecessors() {
       decision = co_await predecessors_.back().wait_until(check_time);
       if (decision) break;
       CO_RETURN_IF_ERROR(check_interrupts());
-      if (Clock::now() >= deadline) {
-        co_return make_error(
-            ErrorCode::kLockNotAvailable,
-            "canceling statement due to lock timeout on the previous writer's commit");
-      }
+      if (Clock::now() >= deadline) co_return make_predecessor_timeout_error();
     }
     if (!*decision) co_return make_failed_base_error();
   }
@@ -315,7 +322,7 @@ Result<AsyncValue<Result<Lsn>>> Transaction::propose_changes(std::vector<TableCh
   std::vector<ProposedVersion> versions;
   if (keeps_definitions) {
     for (const TableChange& change : changes)
-      versions.push_back({*tables_.at(change.id).current, decision});
+      versions.push_back({*tables_.at(change.id).current, decision, upload_report_});
   }
   if (!manager_.proposed_versions_.add_proposal(changes, versions)) return make_failed_base_error();
   CommitProposal proposal{.changes = changes};
@@ -353,9 +360,7 @@ Task<Result<std::optional<Lsn>>> Transaction::commit(std::function<Status()> che
   const auto is_unchanged = [&](const auto& entry) {
     return get_version(entry.second.base) == get_version(entry.second.current);
   };
-  // No timeout can end the wait for a predecessor once this transaction is proposed.
-  const bool has_lock_timeout = lock_timeout_ != Duration::zero();
-  if (std::erase_if(tables_, is_unchanged) > 0 || tables_.empty() || has_lock_timeout) {
+  if (std::erase_if(tables_, is_unchanged) > 0 || tables_.empty()) {
     CO_RETURN_IF_ERROR(co_await wait_for_predecessors());
   }
   if (tables_.empty()) co_return std::nullopt;
@@ -375,8 +380,9 @@ Task<Result<Lsn>> Transaction::wait_for_decision(std::span<const TableChange> ch
                                                  AsyncValue<Result<Lsn>> decision,
                                                  const std::function<Status()>& check_client) {
   const Executor executor = co_await asio::this_coro::executor;
-  const AsyncValue<Status> reported;
-  spawn_task(executor, report_uploads(manager_.log_, uploader_, reported));
+  const AsyncValue<Status> reported = upload_report_;
+  spawn_task(executor, report_uploads(manager_.log_, uploader_, reported, predecessor_reports_));
+  const Deadline lock_deadline = make_lock_deadline();
   // The log appends no COMMIT before the uploads are reported, so until then a failure is certain.
   for (Deadline check_time = make_deadline(kMinWithdrawalDelay); !reported.is_set();
        check_time = get_next_check_time(interruption_)) {
@@ -384,7 +390,12 @@ Task<Result<Lsn>> Transaction::wait_for_decision(std::span<const TableChange> ch
     if (result) co_return *result;
     // A withdrawal is of no use to a lost client, whose next session may already build on this.
     if (check_client && !check_client()) break;
-    if (const Status status = check_interrupts(); !status && reported.set(status)) {
+    Status status = check_interrupts();
+    if (status && Clock::now() >= lock_deadline &&
+        !std::ranges::all_of(predecessor_reports_, &AsyncValue<Status>::is_set)) {
+      status = make_predecessor_timeout_error();
+    }
+    if (!status && reported.set(status)) {
       manager_.log_.finish_uploads(uploader_->get_transaction_id(), status);
       manager_.proposed_versions_.remove_proposal(changes, false);
       co_return std::unexpected(status.error());

@@ -174,6 +174,9 @@ class Transaction {
   /// The names of the tables in `tables_`, and of their indexes.
   std::map<QualifiedName, TableId> names_;
   std::vector<AsyncValue<Result<Lsn>>> predecessors_;
+  /// See `ProposedVersion::upload_report`.
+  const AsyncValue<Status> upload_report_;
+  std::vector<AsyncValue<Status>> predecessor_reports_;
   DeferredChange deferred_change_;
   RewriteThrottle throttle_;
   InsertBuffer insert_buffer_{*this};

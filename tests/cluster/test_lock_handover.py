@@ -174,6 +174,18 @@ def test_lock_timeout_limits_a_commit_behind_the_previous_one(cluster, connect):
     assert first.execute("TABLE parent").fetchall() == []
 
 
+def test_writers_with_a_lock_timeout_propose_behind_the_previous_commit(cluster, connect):
+    first, second = connect(), connect()
+    second.execute("SET lock_timeout = '10min'")
+    with ThreadPoolExecutor() as executor:
+        with hold_commit(cluster.store, first.execute, "INSERT INTO parent VALUES (6)"):
+            insert = executor.submit(second.execute, "INSERT INTO parent VALUES (7)")
+            query = "SELECT count(*) FROM fenceline.pending_changes"
+            observer = connect()
+            wait_until(lambda: observer.execute(query).fetchone() == (2,), timeout_s=15)
+        assert insert.result().rowcount == 1
+
+
 def test_read_uses_the_current_lock_timeout(cluster, connect):
     first, second = connect(), connect()
     with hold_commit(cluster.store, first.execute, "DELETE FROM parent"):

@@ -82,7 +82,7 @@ def wait_for_hold(store, fault_id):
 def test_killed_migration_resumes(reference_dsn, format_1_store, tmp_path, method, key):
     """The kill precedes the commit, or interrupts the collection of the old objects."""
     store, old_keys = format_1_store, format_1_store.admin.list_keys()
-    hold = store.admin.add_fault("hold_after", method=method, key=key, count=1)
+    hold = store.admin.add_fault("hold_after", method=method, key=key)
     with start_candidate(store, tmp_path / "first", *MIGRATION_OPTIONS) as server:
         server.wait_until_ready()
         wait_for_hold(store, hold)
@@ -112,6 +112,35 @@ def test_migration_keeps_a_change_that_commits_while_it_builds(format_1_store, t
             assert writer.execute("SELECT id FROM lines WHERE invoice = 5000").fetchall() == [
                 (99999,)
             ]
+
+
+@pytest.mark.uninstrumented("shows a known limit")
+@pytest.mark.xfail(
+    reason="S04: the retry holds the table lock", raises=AssertionError, strict=False
+)
+def test_migration_after_a_conflict_blocks_no_writer(format_1_store, tmp_path):
+    store = format_1_store
+    store.admin.add_fault("hold_after", method="GET", key="*.parquet", delay_ms=1000)
+    with start_candidate(
+        store, tmp_path / "server", *MIGRATION_OPTIONS, "--lease-period=20s"
+    ) as server:
+        server.wait_until_ready()
+        with psycopg.connect(server.dsn, autocommit=True) as writer:
+            wait_until(lambda: writer.execute("SHOW in_hot_standby").fetchone() == ("off",))
+            writer.execute("SET lock_timeout = '700ms'")
+            errors = []
+
+            def try_change():
+                try:
+                    writer.execute("ALTER TABLE lines ADD extra int; ALTER TABLE lines DROP extra")
+                except psycopg.errors.LockNotAvailable as error:
+                    errors.append(error)
+                return errors or fetch_metrics(server.http_url).get(
+                    "fenceline_migrated_partitions_total"
+                )
+
+            wait_until(try_change)
+    assert not errors
 
 
 def test_migration_does_not_fail_a_repeatable_read_writer(format_1_store, tmp_path):

@@ -1,6 +1,9 @@
 """What a server answers and reports while the store fails, or its quota is short."""
 
+import contextlib
+import random
 import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -9,10 +12,18 @@ from support.server import REPLICA_KEYS, Server, fetch_metrics, get_store_argume
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.emulator
+REFUSALS = "fenceline_store_refusals_total"
 
 
 def get_metric(cluster, name, server="candidate-1"):
     return fetch_metrics(cluster.http_urls[server]).get(name, 0)
+
+
+def restart_primary(cluster):
+    cluster.send_signal("candidate-1", signal.SIGTERM)
+    wait_until(lambda: not cluster.get_status()["nodes"][0]["pid"])
+    cluster.start_node("candidate-1")
+    cluster.wait_for_primary()
 
 
 def test_server_is_not_ready_until_it_has_read_the_users(start_cluster, tmp_path):
@@ -43,6 +54,37 @@ def test_idle_replica_reads_changed_users_before_an_outage(start_cluster):
     assert reader.execute("SELECT id FROM t WHERE id = 1").fetchall() == [(1,)]
 
 
+@pytest.mark.uninstrumented("the lookups must arrive faster than the quota")
+def test_catalog_query_on_cold_primary_ends_while_lookups_use_the_quota(start_cluster):
+    cluster = start_cluster("--store-request-limit=100", "--disk-cache=1MiB", "--memory-cache=2MiB")
+    with cluster.connect() as writer:
+        writer.execute("CREATE TABLE lines (id integer PRIMARY KEY, memo text)")
+        writer.execute(
+            "INSERT INTO lines SELECT g, md5(g::text) FROM generate_series(1, 1000000) g"
+        )
+        writer.execute(";".join(f"CREATE TABLE t{index} (id integer)" for index in range(60)))
+    # These responses keep the servers from raising the limit.
+    cluster.store.add_fault(
+        "error", status=503, key="*.parquet", access_key="replica*", probability=0.02
+    )
+    cluster.suspend_planner()
+    is_stopped = threading.Event()
+
+    def run_lookups(reader):
+        while not is_stopped.wait(0.02):
+            with contextlib.suppress(psycopg.errors.SerializationFailure):
+                reader.execute("SELECT memo FROM lines WHERE id = %s", [random.randrange(1000000)])
+
+    with ThreadPoolExecutor(16) as executor, contextlib.ExitStack() as stack:
+        stack.callback(is_stopped.set)
+        executor.map(run_lookups, [cluster.connect("replica-1") for _ in range(16)])
+        restart_primary(cluster)
+        expected_count = get_metric(cluster, REFUSALS, "replica-1") + 500
+        wait_until(lambda: get_metric(cluster, REFUSALS, "replica-1") >= expected_count)
+        query = "SELECT oid FROM pg_type WHERE typname = 'int4'"
+        assert cluster.connect().execute(query).fetchone() == (23,)
+
+
 def test_catalog_query_on_cold_primary_leaves_quota_to_writes(start_cluster):
     cluster = start_cluster("--store-request-limit=40", replicas=0)
     table_count = 200
@@ -50,10 +92,7 @@ def test_catalog_query_on_cold_primary_leaves_quota_to_writes(start_cluster):
         ";".join(f"CREATE TABLE t{index} (id integer)" for index in range(table_count))
     )
     cluster.suspend_planner()
-    cluster.send_signal("candidate-1", signal.SIGTERM)
-    wait_until(lambda: not cluster.get_status()["nodes"][0]["pid"])
-    cluster.start_node("candidate-1")
-    cluster.wait_for_primary()
+    restart_primary(cluster)
     reader, writer = cluster.connect(), cluster.connect()
     with ThreadPoolExecutor() as executor:
         query = executor.submit(

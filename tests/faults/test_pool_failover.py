@@ -195,6 +195,17 @@ def test_drain_ends_although_a_next_owner_cannot_write(start_pool):
     workload.stop()
 
 
+def test_drain_waits_for_a_replica_that_has_just_connected(start_deployment):
+    deployment = start_deployment(LONG_LEASE, candidates=1, replicas=1)
+    with deployment.connect() as primary:
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            primary.execute(DRAIN)
+        deployment.add_server("replica").start()
+        query = "SELECT count(*) FROM fenceline.replicas"
+        wait_until(lambda: primary.execute(query).fetchone() == (2,))
+        assert primary.execute(DRAIN).rowcount == 1
+
+
 def test_rolling_restart_moves_nothing(start_pool):
     pool, workload = start_pool(LONG_LEASE, replicas=4)
     reader, *restarted = pool.replicas

@@ -14,6 +14,7 @@ namespace fenceline {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kJoinTimeout = std::chrono::seconds(10);
 
 std::shared_ptr<const PoolState> get_pool_state(const FunctionCall& call,
                                                 std::string_view function) {
@@ -29,10 +30,13 @@ void wait_for_next_poll() {
   std::this_thread::sleep_for(kPollInterval);
 }
 
+MemberId get_member_id(const ReplicaStatus& replica) {
+  return compute_member_id(get_or_throw(parse_network_address(replica.peer_address)));
+}
+
 MemberId find_replica(const FunctionCall& call, const std::string& name) {
   for (const ReplicaStatus& replica : call.services.replication.get_replicas()) {
-    if (replica.name == name && replica.role == ServerRole::kReplica)
-      return compute_member_id(get_or_throw(parse_network_address(replica.peer_address)));
+    if (replica.name == name && replica.role == ServerRole::kReplica) return get_member_id(replica);
   }
   throw_error(ErrorCode::kUndefinedObject,
               "replica \"{}\" is not connected; see fenceline.replicas", name);
@@ -42,6 +46,7 @@ Value drain_replica(const FunctionCall& call) {
   constexpr std::string_view kFunction = "fenceline_drain_replica";
   std::shared_ptr<const PoolState> state = get_pool_state(call, kFunction);
   const std::string& name = call.get_text(0);
+  const Deadline join_deadline = make_deadline(kJoinTimeout);
   for (;; wait_for_next_poll(), state = get_pool_state(call, kFunction)) {
     const MemberId id = find_replica(call, name);
     if (!state->members.contains(id)) continue;
@@ -50,6 +55,14 @@ Value drain_replica(const FunctionCall& call) {
       return entry.first != id && !entry.second->member.is_draining;
     };
     if (std::ranges::none_of(state->members, can_take_over)) {
+      // The pool state lags behind the list of connected replicas.
+      const auto is_joining = [&](const ReplicaStatus& replica) {
+        return replica.role == ServerRole::kReplica &&
+               !state->members.contains(get_member_id(replica));
+      };
+      if (Clock::now() < join_deadline &&
+          std::ranges::any_of(call.services.replication.get_replicas(), is_joining))
+        continue;
       throw_error(ErrorCode::kObjectNotInPrerequisiteState,
                   "cannot drain replica \"{}\": no other replica can take its ranges", name);
     }

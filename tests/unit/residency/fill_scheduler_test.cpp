@@ -148,6 +148,22 @@ TEST_F(FillSchedulerTest, retries_with_back_off_and_pauses_after_a_failed_write)
   EXPECT_EQ(run_transfers(), (Numbers{2, 1}));
 }
 
+TEST_F(FillSchedulerTest, is_full_while_only_smaller_pieces_can_be_written) {
+  add_demand(1, make_block_priority(0));
+  for (std::uint32_t number = 2; number < 5; ++number) {
+    scheduler_.add_demand(make_piece(number), 1, make_block_priority(0));
+    advance_ticks(FillScheduler::kWritePauseTickCount);
+    ASSERT_EQ(scheduler_.take_actions().transfers.size(), 2);
+    scheduler_.fail_write(make_piece(1));
+    scheduler_.complete_transfer(make_piece(number), 1);
+  }
+  EXPECT_EQ(run_transfers(), Numbers());
+  EXPECT_TRUE(scheduler_.is_full());
+  advance_ticks(FillScheduler::kWritePauseTickCount);
+  EXPECT_EQ(run_transfers(), Numbers{1});
+  EXPECT_FALSE(scheduler_.is_full());
+}
+
 TEST(FillScheduler, stays_within_its_capacity_and_converges_to_the_most_valuable_pieces) {
   constexpr std::uint32_t kPieceCount = 60;
   constexpr std::size_t kStoredCount = 16;

@@ -16,11 +16,13 @@ using Summaries = std::vector<std::shared_ptr<const TableSummary>>;
 Task<Status> load_summary(const StatementContext& context, const TableEntry& entry,
                           std::shared_ptr<const TableSummary>& target) {
   std::shared_ptr<const TableVersion> version = find_loaded_version(context, entry);
-  if (!version) {
-    // As a scan, the reads of all tables wait for quota, and leave some to writes and lookups.
+  if (!version && context.settings->is_hot_standby) {
+    CO_ASSIGN_OR_RETURN(version, co_await load_version(context, entry));
+  } else if (!version) {
+    // The primary has a reserve for this class, so these reads neither starve nor fail writes.
     const CacheReader reader = context.catalog->make_reader(context.interruption.get());
-    CO_ASSIGN_OR_RETURN(version,
-                        co_await load_table_version(reader, entry.version, RequestClass::kScan));
+    CO_ASSIGN_OR_RETURN(
+        version, co_await load_table_version(reader, entry.version, RequestClass::kCollection));
   }
   TableSummary summary{entry, version->definition, version->partitions.size()};
   for (std::size_t index = 0; index < summary.partition_count; ++index) {
