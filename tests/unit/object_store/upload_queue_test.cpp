@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kUploadCount = 1000;
+constexpr std::size_t kUploadCount = 2500;
 
 /// Holds every upload until `release` is set.
 class HoldingTransport final : public HttpTransport {
@@ -32,7 +32,8 @@ class HoldingTransport final : public HttpTransport {
 class UploadQueueTest : public testing::Test {
  protected:
   /// Sends all uploads, and releases them once a later request of the log has ended.
-  void send_requests() {
+  void send_requests(Duration slow_upload_duration = 1h) {
+    queue_ = create_upload_queue(std::move(queue_), slow_upload_duration);
     const auto start_task = [this](std::size_t index) {
       return index < kUploadCount ? send_upload() : release_uploads();
     };
@@ -42,6 +43,7 @@ class UploadQueueTest : public testing::Test {
 
   HoldingTransport* store_ = new HoldingTransport;
   const Deadline deadline_ = make_deadline(1h);
+  std::size_t min_held_count_ = 320;
   std::size_t held_count_ = 0;
 
  private:
@@ -54,20 +56,28 @@ class UploadQueueTest : public testing::Test {
   Task<Status> release_uploads() {
     const HttpRequest request{.options = {RequestClass::kLog}};
     CO_RETURN_IF_ERROR(co_await queue_->send_request(request));
+    const Deadline deadline = make_deadline(60s);
+    while (store_->deadlines.size() < min_held_count_ && Clock::now() < deadline)
+      co_await sleep_for(1ms);
     co_await sleep_for(10ms);
     held_count_ = store_->deadlines.size();
     store_->release.set();
     co_return Status();
   }
 
-  std::unique_ptr<HttpTransport> queue_ =
-      create_upload_queue(std::unique_ptr<HttpTransport>(store_));
+  std::unique_ptr<HttpTransport> queue_{store_};
 };
 
 TEST_F(UploadQueueTest, limits_concurrent_uploads_and_extends_the_deadlines_of_a_backlog) {
   send_requests();
   EXPECT_EQ(held_count_, 320);
   EXPECT_GE(store_->deadlines.back(), deadline_ + 10ms);
+}
+
+TEST_F(UploadQueueTest, applies_a_higher_limit_to_slow_uploads) {
+  min_held_count_ = 2048;
+  send_requests(1ms);
+  EXPECT_EQ(held_count_, 2048);
 }
 
 TEST_F(UploadQueueTest, extends_no_deadline_while_uploads_fail) {
