@@ -29,7 +29,17 @@ void Checkpointer::wait_for_next_round() {
     // A snapshot past a successor's checkpoint would be neither used nor deleted.
     if (log_.get_state().get_epoch() != epoch_) return;
     if (!has_valid_lease()) return wait_for_next_round();
-    is_checkpoint_due() ? start_checkpoint() : truncate_log_if_due();
+    if (is_checkpoint_due()) return start_checkpoint();
+    // A takeover needs a readable `checkpoint`, so its repair cannot wait for further commits.
+    read_checkpoint(
+        effects_, log_.get_state().incarnation, [this](const auto& current, const EntityTag&) {
+          if (log_.get_state().get_epoch() != epoch_ || !has_valid_lease())
+            return wait_for_next_round();
+          const bool is_damaged = !current && current.error().code == ErrorCode::kCorruptData;
+          if (is_damaged && effects_.get_time() >= earliest_snapshot_time_)
+            return start_checkpoint();
+          truncate_log_if_due();
+        });
   });
 }
 

@@ -6,7 +6,7 @@ import threading
 import psycopg
 import pytest
 from faults.deployment import KEY_PREFIX
-from faults.fault_steps import EAGER_COLLECTION, wait_for_fault
+from faults.fault_steps import EAGER_COLLECTION, add_request_counter, wait_for_fault
 from faults.workload import run_in_background
 from support.store_emulator import BUCKET, create_s3_client
 from support.waiting import wait_until
@@ -70,6 +70,99 @@ def test_primary_repairs_a_damaged_checkpoint(start_deployment):
         )
     assert "cannot decode the checkpoint" in primary.read_log()
     assert deployment.run_verify().returncode == 0
+
+
+def test_idle_primary_repairs_a_damaged_checkpoint(start_deployment):
+    deployment = start_deployment(candidates=1, replicas=0)
+    (primary,) = deployment.candidates
+    create_counter(deployment)
+    wait_until(lambda: "checkpoint" in deployment.list_keys())
+    client = create_s3_client(deployment.endpoint)
+    location = {"Bucket": BUCKET, "Key": f"{KEY_PREFIX}checkpoint"}
+    # The second repair has no new slot, and rewrites the current snapshot.
+    for _ in range(2):
+        client.put_object(**location, Body=b"damaged")
+        wait_until(lambda: client.get_object(**location)["Body"].read() != b"damaged")
+    assert "cannot decode the checkpoint" in primary.read_log()
+    primary.restart()
+    deployment.wait_for_primary()
+
+
+@pytest.mark.uninstrumented(reason="reproduces an open bug")
+@pytest.mark.xfail(
+    reason="L57: only a primary repairs `checkpoint`", raises=AssertionError, strict=False
+)
+def test_standby_takes_over_despite_a_damaged_checkpoint(start_deployment):
+    deployment = start_deployment(candidates=2, replicas=0)
+    primary, standby = deployment.candidates
+    create_counter(deployment)
+    primary.kill()
+    client = create_s3_client(deployment.endpoint)
+    client.put_object(Bucket=BUCKET, Key=f"{KEY_PREFIX}checkpoint", Body=b"damaged")
+    counter = add_request_counter(deployment.store, key=f"{KEY_PREFIX}lease")
+    wait_until(
+        lambda: (
+            standby.get_role() == "primary" or deployment.store.get_fault(counter)["matched"] > 80
+        )
+    )
+    assert standby.get_role() == "primary"
+
+
+@pytest.mark.uninstrumented(reason="reproduces an open bug")
+@pytest.mark.xfail(
+    reason="R54: a second copy changes `lease` as a renewal does",
+    raises=AssertionError,
+    strict=False,
+)
+def test_replica_on_a_refreshed_copy_does_not_follow_the_original(start_deployment):
+    deployment = start_deployment(candidates=1, replicas=0)
+    create_counter(deployment)
+    wait_until(lambda: "checkpoint" in deployment.list_keys())
+    client = create_s3_client(deployment.endpoint)
+
+    def copy_objects(keys):
+        for key in keys:
+            body = client.get_object(Bucket=BUCKET, Key=KEY_PREFIX + key)["Body"].read()
+            client.put_object(Bucket=BUCKET, Key=f"copy/{key}", Body=body)
+
+    def wait_for_polls():
+        counter = add_request_counter(deployment.store, method="GET", key="copy/lease")
+        wait_until(
+            lambda: (
+                deployment.count_followers() or deployment.store.get_fault(counter)["matched"] > 5
+            )
+        )
+
+    copy_objects(["lease"])
+    copy_objects(set(deployment.list_keys()) - {"lease"})
+    deployment.options[0] = f"--store=s3://{BUCKET}/copy"
+    deployment.add_server("replica").restart()
+    wait_for_polls()
+    copy_objects(["lease"])
+    wait_for_polls()
+    assert deployment.count_followers() == 0
+
+
+@pytest.mark.uninstrumented(reason="the primary must write slots faster than the replica reads")
+@pytest.mark.xfail(
+    reason="L59: a read of the log that the stream overtakes needs too many round trips",
+    raises=AssertionError,
+    strict=False,
+)
+def test_latest_read_meets_the_default_timeout_under_continuous_commits(start_deployment):
+    deployment = start_deployment(candidates=1, replicas=1)
+    create_counter(deployment)
+    with deployment.connect("candidate-1") as writer, deployment.connect("replica-1") as reader:
+        writer.execute("CREATE TABLE settings (id integer)")
+        reader.execute("SET fenceline.read_consistency = 'latest'")
+        deployment.store.add_fault("hold_before", access_key="replica-1", delay_ms=100)
+        errors = []
+        for _ in range(3):
+            query = run_in_background(lambda: reader.execute("TABLE settings"))
+            while not query.done():
+                increment_counter(writer)
+            errors.append(query.exception())
+    assert not any(errors)
 
 
 def test_verify_reads_again_after_a_corrupt_response(start_deployment):

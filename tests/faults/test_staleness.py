@@ -191,6 +191,26 @@ def test_store_outage_stops_reads_unless_an_absent_standby_has_stopped(
             wait_until(lambda: not try_query(connection))
 
 
+@pytest.mark.uninstrumented(reason="waits until the servers may forget the former primary")
+@pytest.mark.xfail(
+    reason="L58: a primary that stops without announcing it is never forgotten",
+    raises=AssertionError,
+    strict=False,
+)
+def test_reads_continue_in_an_outage_after_an_unannounced_clean_stop(start_deployment):
+    deployment = start_deployment(STALENESS_OPTION, replicas=1)
+    (primary, successor), (replica,) = deployment.candidates, deployment.replicas
+    with contextlib.closing(create_cached_table(deployment, replica)) as connection:
+        # Like release 1, this primary releases the lease and answers no probe with DEPARTING.
+        primary.proxy.block_traffic()
+        primary.process.terminate()
+        wait_until(lambda: successor.get_role() == "primary")
+        wait_until(lambda: try_query(connection))
+        assert_answers_for(connection, 2 * OMISSION_TIMEOUT_S)
+        deployment.emulator.kill()
+        assert_answers_for(connection, 2 * MAX_STALENESS)
+
+
 def test_zero_is_unlimited(start_workload):
     options = {"candidates": 1, "replicas": 1, "has_adjustable_clocks": True}
     deployment = start_workload("--max-staleness=0", **options).cluster

@@ -189,7 +189,8 @@ class HistoryFaultInjector {
   }
 
   /// No read of the end of the log may succeed on a server that is past `next_slot` when it begins.
-  /// The stream can still deliver a discarded slot afterwards, which the next read detects.
+  /// The same must hold when the read ends, but the stream can deliver a discarded slot meanwhile.
+  /// That is the open bug R58, whose expected failure is in log_reader_test.cpp.
   void start_latest_reads(SlotIndex next_slot) {
     for (const auto& server : cluster_.servers) {
       server->post_event({}, [&checker = checker_, &server = *server, next_slot] {

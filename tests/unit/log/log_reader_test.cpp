@@ -1,5 +1,6 @@
 #include "log/log_reader.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -63,6 +64,7 @@ class LogReaderTest : public testing::Test, private LogObserver {
   std::size_t read_count_ = 0;
   /// Called once.
   std::function<void()> before_snapshot_read_;
+  std::function<void()> before_checkpoint_read_;
   EffectQueue queue_;
   std::map<std::string, SharedBytes> bucket_;
   LogReader reader_{queue_, IncarnationId{1}, *this};
@@ -72,6 +74,8 @@ class LogReaderTest : public testing::Test, private LogObserver {
     ++read_count_;
     if (key.starts_with(kSnapshotPrefix) && before_snapshot_read_)
       std::exchange(before_snapshot_read_, nullptr)();
+    if (key == kCheckpointKey && before_checkpoint_read_)
+      std::exchange(before_checkpoint_read_, nullptr)();
     if (bucket_.contains(key)) return EffectOutput{bucket_.at(key)};
     return make_error(ErrorCode::kNotFound, "key \"{}\" does not exist", key);
   }
@@ -104,6 +108,16 @@ TEST_F(LogReaderTest, stops_if_current_snapshot_is_missing) {
     bucket_.erase(bucket_.lower_bound(std::string(kSnapshotPrefix)));
   };
   expect_stop("the bucket lacks snapshots/");
+}
+
+/// An expected failure: bug R58 is open.
+TEST_F(LogReaderTest, excludes_discarded_slot_that_is_streamed_during_read) {
+  expect_reader_reaches_end();
+  const SharedBytes discarded_slot = encode_log_object(log_.start_slot(Epoch{1}, 1));
+  before_checkpoint_read_ = [&] { reader_.add_durable_slot(discarded_slot); };
+  const bool has_accepted_slot = read_log() && reader_.get_state().next_slot > log_.next_slot;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_accepted_slot) << "R58", "R58");
+  expect_stop("the bucket was restored");
 }
 
 TEST_F(LogReaderTest, stops_if_applied_slot_disappears) {
