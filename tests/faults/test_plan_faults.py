@@ -95,8 +95,9 @@ def test_key_ranges_keep_their_owners_in_a_restart_of_everything(start_cluster):
     def count_block_reads():
         return cluster.store.get_statistics()["requests_by_class"]["replica"]["parquet"]["GET"]
 
-    assert count_block_reads() == 0
-    cluster.connect("replica-1").close()  # The first login reads the table of users.
+    # Each replica has read the block of the users. Without clients, only the fill reads others.
+    store_fills = 'fenceline_fill_requests_total{source="store"}'
+    assert [get_metric(cluster, f"replica-{n}", store_fills) for n in (1, 2, 3)] == [0, 0, 0]
     read_count = count_block_reads()
     check_lookups(cluster, range(2))
     assert count_block_reads() == read_count

@@ -99,9 +99,19 @@ def test_second_copies_carry_a_lost_zone_with_the_primary(start_pool, inject_fau
     workload.check_history()
 
 
+def measure_resident_size(replica):
+    """Includes the pieces that are no longer planned."""
+    size = 0
+    for path in replica.cache_directory.glob("resident/**/*"):
+        with contextlib.suppress(FileNotFoundError):
+            size += path.stat().st_size
+    return size
+
+
 def test_lost_copies_are_made_again_from_peers_after_the_grace_period(start_pool):
     pool, workload = start_pool(LONG_LEASE, "--ownership-grace-period=1s")
-    lost, *survivors = pool.replicas
+    # The first two owners may still have every piece, so the third must be a survivor.
+    *survivors, lost = sorted(pool.replicas, key=measure_resident_size)
     pool.start_lookups(workload, survivors)
     peer_fill_count = sum_metric(survivors, PEER_FILLS)
     count_block_reads = pool.count_block_reads()
