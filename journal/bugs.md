@@ -7,10 +7,17 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | ID | Bug | State | Test |
 |---|---|---|---|
 | B03 | [An incomplete copy was accepted](bug-B03-incomplete-copy.md) | partly fixed | `tests/faults/test_restores.py::test_copy_that_lacks_only_commits_after_the_last_renewal_is_refused` |
+| L57 | [An idle primary did not repair a damaged `checkpoint`](bug-L57-idle-damaged-checkpoint.md) | partly fixed | `tests/faults/test_log_reads.py::test_idle_primary_repairs_a_damaged_checkpoint` |
+| L58 | [A cleanly stopped primary of release 1 is never forgotten](bug-L58-release-1-primary-not-forgotten.md) | open | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_an_unannounced_clean_stop` |
+| L59 | [`latest` times out on a replica with slow store reads under steady commits](bug-L59-latest-with-slow-reads.md) | open | `tests/faults/test_log_reads.py::test_latest_read_meets_the_default_timeout_under_continuous_commits` |
+| M44 | [Concurrent lookups of long rows fail each other instead of waiting](bug-M44-long-row-lookups-fail-each-other.md) | open | `tests/faults/test_long_rows.py::test_concurrent_lookups_of_long_rows_wait_for_memory` |
 | Q41 | [Some forms that release 1 listed are refused](bug-Q41-newly-refused-forms.md) | open | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
+| R54 | [A server on a refreshed copy follows the primary of the original](bug-R54-refreshed-copy.md) | open | `tests/faults/test_log_reads.py::test_replica_on_a_refreshed_copy_does_not_follow_the_original` |
+| R58 | [A `latest` read can include a slot that a restore has just discarded](bug-R58-discarded-slot-during-read.md) | open | `tests/unit/log/log_reader_test.cpp::excludes_discarded_slot_that_is_streamed_during_read` |
 | S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` (expected failure) |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
+| S04 | [A repeated migration step blocks writers](bug-S04-migration-blocks-writers.md) | open | `tests/cluster/test_released_formats.py::test_migration_after_a_conflict_blocks_no_writer` (expected failure) |
 
 ## Fixed: known in release 1
 
@@ -28,6 +35,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | B08 | [A replica that was cut off served dropped users and tables for ever](bug-B08-unbounded-staleness.md) | fixed | `tests/faults/test_staleness.py::test_isolated_replica_refuses_and_resumes` |
 | B09 | [The detail of 23505 showed values to a user without SELECT](bug-B09-key-values-in-errors.md) | fixed | `tests/cluster/test_privilege_changes.py::test_errors_show_no_values_without_the_select_privilege` |
 | B10 | [A store with non-atomic preconditions passed the start-up check](bug-B10-non-atomic-store.md) | fixed | `tests/faults/test_store_behavior.py::test_refusal_of_a_non_atomic_store_stands_until_it_is_deleted` |
+| B11 | [Other local users could read and delete a local cluster](bug-B11-local-cluster-privacy.md) | fixed | `tests/cluster/test_local_privacy.py::test_cluster_writes_only_private_files`, `test_only_the_owner_gets_the_secrets_of_the_store` |
 | B12 | [The catalogs showed the old definition in REPEATABLE READ](bug-B12-catalogs-in-repeatable-read.md) | fixed | `tests/cluster/test_catalog_freshness.py::test_every_catalog_shows_the_replayed_definitions` |
 | C01 | [A dead client's statement kept its table lock](bug-C01-dead-client-lock.md) | fixed | `tests/cluster/test_client_connection.py::test_closed_client_loses_its_locks_and_its_pending_requests` |
 | C02 | [A timeout or cancel request waited for a stalled store](bug-C02-timeout-on-stalled-store.md) | fixed | `tests/cluster/test_cancellation.py::test_interrupts_a_commit_whose_upload_stalls` |
@@ -35,8 +43,10 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | C04 | [A stalled request was not retried](bug-C04-stalled-request.md) | fixed | `tests/faults/test_store_behavior.py::test_commit_succeeds_once_although_a_write_stalls` |
 | C05 | [A slow listing stopped truncation and collection](bug-C05-slow-listing.md) | fixed | `tests/faults/test_store_behavior.py::test_truncation_and_collection_continue_with_slow_listings` |
 | C06 | [Object Lock, encryption policies and versioning caused endless retries](bug-C06-bucket-settings.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::satisfies_a_policy_that_requires_encryption_headers_or_names_the_option` |
+| C07 | [SIGHUP ended the server](bug-C07-sighup-ends-server.md) | fixed | `tests/cluster/test_certificate_reload.py::test_sighup_without_a_certificate_keeps_the_server_running` |
 | C08 | [A certificate with a key of another type crashed the start](bug-C08-key-of-other-type.md) | fixed | `tests/cluster/test_certificate_reload.py::test_refuses_a_key_of_another_algorithm_and_names_both_files` |
 | C09 | [Sync did not flush](bug-C09-sync-flush.md) | fixed | `tests/cluster/test_client_connection.py::test_sync_flushes_before_the_next_statement_completes` |
+| C10 | [An early follower report dereferenced an empty optional](bug-C10-early-follower-report.md) | fixed | `tests/unit/replication/replication_node_test.cpp`, `refuses_a_follower_that_reports_during_construction` |
 | C11 | [Scans stalled after the loss of the primary](bug-C11-scans-stall-after-takeover.md) | fixed | `tests/unit/pool_simulator/simulation_test.cpp`, seed 9446 |
 | D01 | [Import misreads MariaDB's CSV, Parquet timestamps and Hive paths](bug-D01-misread-files.md) | fixed | `tests/cluster/transfer/test_import_fidelity.py::test_imports_exactly_what_was_exported` |
 | E05 | [A cache owner without the store was never bypassed](bug-E05-owner-without-store.md) | fixed | `tests/faults/test_pool_failover.py::test_peers_read_the_misses_of_a_replica_without_a_store` |
@@ -163,6 +173,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | X01 | [A replica filled from the store before it knew its peers](bug-X01-fill-before-member-list.md) | fixed | `tests/cluster/test_resident_data.py::test_copies_damaged_pieces_from_the_other_owner` |
 | X02 | [A statement took over 300 s under ThreadSanitizer](bug-X02-quadratic-split-under-sanitizer.md) | fixed | `tests/cluster/test_planning_limits.py::test_refuses_planning_beyond_budget` |
 | X03 | [A crashed server could pass a test](bug-X03-unchecked-exit-status.md) | fixed | `tests/cluster/test_local_cluster.py::test_crashed_server_fails_the_test` |
+| X04 | [Checks that tolerated too much](bug-X04-tolerant-checks.md) | fixed | `tests/cluster/test_client_connection.py::test_fast_pipeline_shares_packets_among_its_replies` |
 
 ## Fixed: found later
 
@@ -191,11 +202,17 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | L21 | [A piece that no next owner could load blocked a drain](bug-L21-drain-with-unloadable-piece.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_drain_ends_although_an_object_is_unreadable` |
 | L22 | [A replica restarted with `--warm-cache=false` never evicted its pieces](bug-L22-pieces-without-fill.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_replica_without_a_fill_releases_the_pieces_of_an_earlier_run` |
 | L23 | [`FENCELINE_INDEX_SUMMARY_INTERVAL` was ignored](bug-L23-renamed-option-variable.md) | fixed | `tests/cluster/test_renamed_options.py::test_variable_of_an_earlier_option_name_is_read` |
+| L24 | [A drain was refused just after a replica joined](bug-L24-drain-refused-after-join.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_waits_for_a_replica_that_has_just_connected` |
 | L30 | [A former primary answered EXECUTE of a write with 40001](bug-L30-execute-on-former-primary.md) | fixed | `tests/faults/test_open_transactions.py::test_primary_without_the_store_sends_writers_elsewhere` |
+| L31 | [A catalog query starved behind lookups](bug-L31-catalog-query-starves.md) | fixed | `tests/cluster/test_store_outages.py::test_catalog_query_on_cold_primary_ends_while_lookups_use_the_quota` |
+| L32 | [A nearly full cache disk still blocked a drain](bug-L32-drain-with-nearly-full-disk.md) | fixed | `tests/unit/residency/fill_scheduler_test.cpp`, `is_full_while_only_smaller_pieces_can_be_written` |
+| L53 | [The upload queue made commits time out on a store with slow writes](bug-L53-slow-uploads-in-queue.md) | fixed | `tests/unit/object_store/upload_queue_test.cpp::applies_a_higher_limit_to_slow_uploads` |
 | M20 | [A comparison with a long array ignored the timeout](bug-M20-any-ignores-timeout.md) | fixed | `tests/cluster/test_memory_release.py::test_timeout_ends_a_comparison_with_a_long_array` |
 | M21 | [ORDER BY with 100,000 keys ignored the timeout](bug-M21-sort-keys-ignore-timeout.md) | fixed | `tests/cluster/test_limits.py::test_refuses_statement_beyond_limit` |
 | M40 | [max(text) in a restarted or limited GROUP BY used up the budget](bug-M40-restarted-aggregates-leak-budget.md) | fixed | `tests/cluster/test_memory_release.py::test_frees_states_of_groups_that_are_not_read` |
 | M41 | [A window aggregate with a tracked state omitted rows of its frame](bug-M41-window-loses-frame-rows.md) | fixed | `tests/cluster/test_window_frames.py::test_aggregates_with_heap_states_match_postgres` |
+| M42 | [&&, @> and LIKE used a core long after the timeout](bug-M42-array-operators-ignore-timeout.md) | fixed | `tests/cluster/test_memory_release.py::test_timeout_ends_a_comparison_with_a_long_array` |
+| M43 | [max(text) was slow, and a 4 MB array was refused](bug-M43-cost-of-counted-values.md) | fixed | `tests/cluster/test_memory_release.py::test_returns_a_long_array_within_a_small_budget` |
 | O11 | [`cluster up` timed out before a long lease expired](bug-O11-cluster-up-long-lease.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_waits_for_long_lease_after_crash` |
 | Q21 | [RANGE with an offset over a subquery gives XX000](bug-Q21-range-frame-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
 | Q22 | [mode() of a constant fails](bug-Q22-mode-of-constant.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[aggregate_arguments]` |
@@ -231,3 +248,4 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | T25 | [The documented retry left no commit position](bug-T25-position-after-duplicate-key.md) | fixed | `tests/cluster/test_lock_handover.py::test_commit_lsn_covers_the_row_of_a_duplicate_key` |
 | W20 | [The idle timeout ended a reader between two fetches](bug-W20-idle-timeout-ends-reader.md) | fixed | `tests/cluster/test_session_protocol.py::test_idle_timeout_spares_a_reader_before_its_sync` |
 | W21 | [`lock_timeout` missed two waits for the previous commit](bug-W21-lock-timeout-behind-commit.md) | fixed | `tests/cluster/test_lock_handover.py::test_lock_timeout_limits_a_commit_behind_the_previous_one`, `test_read_uses_the_current_lock_timeout` |
+| W22 | [`lock_timeout` made concurrent inserts fail](bug-W22-lock-timeout-ends-group-commit.md) | fixed | `tests/cluster/test_lock_handover.py::test_writers_with_a_lock_timeout_propose_behind_the_previous_commit` |

@@ -323,7 +323,7 @@ Contradictions:
 
 ## Where the documents since release 1 promise less, or contradict each other
 
-The list above describes release 1. This one describes the documents at `9e5ae55`.
+The list above describes release 1. This one describes the documents at `9e5ae55`. [The list of bugs](bugs.md) has what was fixed since, and what remains.
 
 Weaker than release 1:
 

@@ -87,7 +87,6 @@ class Pool:
         for segment_path in self.get_piece_directory(replica).parent.glob("[0-9]*"):
             segment_path.unlink()
         self.cluster.start_node(replica)
-        # The first login reads the users from the store.
         self.read_accounts([])
         wait_until(self.is_filled)
         wait_until(lambda: self.get_metric("fenceline_cache_members", [replica]) == len(REPLICAS))
@@ -150,7 +149,6 @@ def test_restart_of_all_servers_loads_nothing_again(pool):
     pool.cluster.stop()
     pool.cluster.start()
     pool.writer = pool.cluster.connect()
-    # The first login reads the users from the store.
     pool.read_accounts([])
     wait_until(pool.is_filled)
     assert pool.count_store_reads_of_lookups() == 0

@@ -30,9 +30,6 @@ def cluster(start_cluster):
     with cluster.connect() as primary:
         primary.execute(CREATE_TABLES)
     wait_until(lambda: sum_metric(cluster, "fenceline_cache_members") == len(REPLICAS) ** 2)
-    # The first login reads the list of users from the store.
-    for name in REPLICAS:
-        cluster.connect(name).close()
     return cluster
 
 
