@@ -35,10 +35,7 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
     send_request(
         ReadEffect{std::string(kLeaseKey)}, [=, this](const EffectResult& result) -> Status {
           if (is_absent(result)) {
-            if (end_slot_ == 0) return {};
-            effects_.stop_protocol(
-                "the bucket lacks `lease`, so any commits after lsn={} cannot be accounted for",
-                log_.get_state().lsn);
+            lacks_lease_ = end_slot_ > 0;
             return {};
           }
           RETURN_IF_ERROR(result);
@@ -109,8 +106,16 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
 
   void finish_audit() {
     if (effects_.is_stopped()) return;
+    // A gap has priority over an absent lease, whose replacement alone loses no commit.
+    const auto conclude = [this, owner = shared_from_this()](const Status& status) {
+      if (!status || !lacks_lease_) return callback_(status);
+      effects_.stop_protocol(
+          "the bucket lacks `lease`, so any commits after lsn={} cannot be accounted for",
+          log_.get_state().lsn);
+    };
     // A running primary may have written the required slots since the first pass.
-    status_&& log_.lacks_required_slots() ? log_.read_to_end(callback_) : callback_(status_);
+    if (status_ && log_.lacks_required_slots()) return log_.read_to_end(conclude);
+    conclude(status_);
   }
 
   Effects& effects_;
@@ -120,6 +125,7 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
   SlotIndex end_slot_;
   Epoch epoch_;
   std::size_t pending_count_ = 0;
+  bool lacks_lease_ = false;
   Status status_;
 };
 

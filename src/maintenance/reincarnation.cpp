@@ -22,6 +22,10 @@ RequestOptions make_options() {
   return {RequestClass::kLog, make_deadline(std::chrono::minutes(1))};
 }
 
+bool is_missing_or_damaged(const Error& error) {
+  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruptData;
+}
+
 std::string format_table_name(const LogState& state, TableId table) {
   const QualifiedName& name = state.tables.at(table).name;
   return fmt::format("{:?}.{:?}", name.schema, name.name);
@@ -33,12 +37,20 @@ Status check_losses(const VerificationReport& losses, const LogState& state,
   const bool lacks_users = std::ranges::any_of(losses.damaged_tables, [&](TableId table) {
     return state.tables.at(table).name.schema == kSystemSchemaName;
   });
-  if (losses.problems.empty() || (accepted_lsn == state.lsn && !lacks_users)) return {};
-  std::string advice = "; they hold the users, without which nobody can log in";
-  if (!lacks_users) {
+  if (losses.problems.empty()) return {};
+  std::string advice;
+  if (lacks_users) {
+    advice = "; they hold the users, without which nobody can log in";
+  } else if (state.lsn == Lsn()) {
+    advice = "; no commit is readable without them";
+  } else {
+    if (accepted_lsn == state.lsn) return {};
     advice = ", or give them up";
-    for (const TableId table : losses.lost_tables)
-      advice += fmt::format(" and drop table {}", format_table_name(state, table));
+    for (const TableId table : losses.damaged_tables) {
+      advice += fmt::format(" and {} table {}",
+                            losses.lost_tables.contains(table) ? "drop" : "lose a part of",
+                            format_table_name(state, table));
+    }
     advice += fmt::format(" with --accept-loss-at-lsn={}", state.lsn);
   }
   return make_error(ErrorCode::kObjectNotInPrerequisiteState,
@@ -106,11 +118,21 @@ class Reincarnation {
       log.state.tables.erase(table);
     }
     CO_ASSIGN_OR_RETURN(const auto unlogged_epochs, co_await find_unlogged_epochs(log.state));
+    // Without a lease its period is unknown, so a primary can be between two renewals. Only a fence
+    // in the next slot stops its commits.
+    bool fences_next_slot = !log.problem;
+    if (!old_lease.message) {
+      const std::string next_key = format_slot_key(log.state.next_slot);
+      CO_ASSIGN_OR_RETURN(const ObjectContent next_slot, co_await read_if_present(next_key));
+      const auto slot = decode_log_object<proto::LogSlot>(next_slot.bytes);
+      // If a primary has continued the log since the audit, the write of the fence fails.
+      fences_next_slot = next_slot.entity_tag.empty() || (slot && log.state.is_next_slot(*slot));
+    }
     CO_RETURN_IF_ERROR(co_await check_lease_is_idle(old_lease.entity_tag));
 
     const DatabaseIdentity identity = generate_identity();
     const auto [fence, checkpoint, lease] =
-        plan_incarnation({log.state, !log.problem, Epoch{last_lease.epoch()}, unlogged_epochs,
+        plan_incarnation({log.state, fences_next_slot, Epoch{last_lease.epoch()}, unlogged_epochs,
                           losses.epochs_without_fence},
                          identity.incarnation, std::chrono::system_clock::now());
     CO_RETURN_IF_ERROR(co_await swap_object(format_slot_key(fence.index()),
@@ -184,29 +206,62 @@ class Reincarnation {
     co_return co_await confirm_log_end(overlay_, writer_, std::move(log));
   }
 
+  Task<Result<IncarnationId>> read_snapshot_incarnation(proto::CheckpointPointer pointer) {
+    CO_ASSIGN_OR_RETURN(const ObjectContent content,
+                        co_await reader_.read_object(format_snapshot_key(pointer), make_options()));
+    const Result<LogState> state = decode_checkpoint({pointer, content.bytes});
+    if (!state) co_return std::unexpected(state.error());
+    co_return state->incarnation;
+  }
+
   Task<Result<AuditedLog>> read_log(const std::optional<proto::CheckpointPointer>& pointer) {
-    // The checkpoint has priority over `identity`, which an interrupted run has not yet replaced.
-    if (pointer) {
-      const auto start_read = [&] { return rebuild_pointer(format_snapshot_key(*pointer)); };
-      CO_ASSIGN_OR_RETURN(const auto rebuilt, co_await retry_after_corruption(start_read));
-      co_return co_await audit_log(IncarnationId{rebuilt.incarnation()});
+    if (!pointer) {
+      CO_ASSIGN_OR_RETURN(const IncarnationId incarnation, co_await read_incarnation(reader_));
+      co_return co_await read_log_without_checkpoint(incarnation);
     }
-    CO_ASSIGN_OR_RETURN(const IncarnationId incarnation, co_await read_incarnation(reader_));
+    // The checkpoint has priority over `identity`, which an interrupted run has not yet replaced.
+    const auto start_read = [&] { return read_snapshot_incarnation(*pointer); };
+    const auto incarnation = co_await retry_after_corruption(start_read);
+    if (incarnation) co_return co_await audit_log(*incarnation);
+    if (!is_missing_or_damaged(incarnation.error())) co_return std::unexpected(incarnation.error());
+    co_return co_await read_log_without_snapshot(*pointer);
+  }
+
+  /// The snapshot that `pointer` names is missing or damaged.
+  Task<Result<AuditedLog>> read_log_without_snapshot(proto::CheckpointPointer pointer) {
+    const std::string key = format_snapshot_key(pointer);
+    overlay_.replace_object(key, std::nullopt);
+    overlay_.replace_object(kCheckpointKey, std::nullopt);
+    IncarnationId incarnation{pointer.incarnation()};
+    // A pointer of release 1 has no incarnation.
+    if (incarnation == IncarnationId()) {
+      CO_ASSIGN_OR_RETURN(incarnation, co_await read_incarnation(reader_));
+    }
+    Result<AuditedLog> log = co_await read_log_without_checkpoint(incarnation);
+    std::string problem = fmt::format("{}, which `checkpoint` names, is missing or damaged", key);
+    if (!log) co_return make_error(log.error().code, "{}; {}", problem, log.error().message);
+    if (log->problem) problem += fmt::format("; {}", *log->problem);
+    if (log->state.next_slot < pointer.next_slot())
+      problem += fmt::format("; that snapshot's commits after lsn={} are missing", log->state.lsn);
+    log->problem = std::move(problem);
+    co_return log;
+  }
+
+  Task<Result<AuditedLog>> read_log_without_checkpoint(IncarnationId incarnation) {
     Result<AuditedLog> log = co_await audit_log(incarnation);
     if (log ? !log->problem : log.error().code != ErrorCode::kObjectNotInPrerequisiteState)
       co_return log;
     // The log may be truncated. Continuing from its first slots would give up every table.
     CO_ASSIGN_OR_RETURN(const auto newest_pointer, co_await find_newest_snapshot(incarnation));
-    if (!newest_pointer) co_return log;
+    const SlotIndex end_slot = log ? log->state.next_slot : 0;
+    if (!newest_pointer || newest_pointer->next_slot() <= end_slot) co_return log;
     overlay_.replace_object(kCheckpointKey, encode_log_object(*newest_pointer));
     CO_ASSIGN_OR_RETURN(AuditedLog recovered, co_await audit_log(incarnation));
-    if (!recovered.problem) {
-      recovered.problem = fmt::format(
-          "`checkpoint` is missing or damaged, and the log lacks {}; {} and its later slots reach "
-          "lsn={}",
-          format_slot_key(log ? log->state.next_slot : 0), format_snapshot_key(*newest_pointer),
-          recovered.state.lsn);
-    }
+    recovered.problem = fmt::format(
+        "`checkpoint` is missing or unusable, and the log lacks {}; {} and its later slots reach "
+        "lsn={}{}",
+        format_slot_key(end_slot), format_snapshot_key(*newest_pointer), recovered.state.lsn,
+        recovered.problem ? "; " + *recovered.problem : "");
     co_return recovered;
   }
 
@@ -226,16 +281,14 @@ class Reincarnation {
       IncarnationId incarnation) {
     CO_ASSIGN_OR_RETURN(
         const auto snapshots,
-        co_await writer_.list_objects(std::string(kSnapshotPrefix), "", make_options()));
+        co_await list_after_delay(writer_, std::string(kSnapshotPrefix), start_time_));
     for (const ListedObject& snapshot : snapshots | std::views::reverse) {
       if (!parse_slot_index(snapshot.key)) continue;
       const auto start_read = [&] { return rebuild_pointer(snapshot.key); };
       const auto pointer = co_await retry_after_corruption(start_read);
       if (pointer && pointer->incarnation() == incarnation.value) co_return *pointer;
-      if (!pointer && pointer.error().code != ErrorCode::kNotFound &&
-          pointer.error().code != ErrorCode::kCorruptData) {
+      if (!pointer && !is_missing_or_damaged(pointer.error()))
         co_return std::unexpected(pointer.error());
-      }
     }
     co_return std::nullopt;
   }
@@ -269,6 +322,7 @@ class Reincarnation {
   ObjectReader& reader_;
   ObjectWriter& writer_;
   OverlayReader overlay_;
+  TimePoint start_time_ = Clock::now();
 };
 
 }  // namespace

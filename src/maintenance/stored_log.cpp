@@ -1,5 +1,7 @@
 #include "maintenance/stored_log.h"
 
+#include <algorithm>
+
 #include "log/database_identity.h"
 #include "log/log_audit.h"
 #include "replication/effect_executor.h"
@@ -53,7 +55,19 @@ bool is_released_at_end(const AuditedLog& log) {
          lease->next_slot() == log.state.next_slot;
 }
 
+TimePoint get_listing_deadline(TimePoint start_time) {
+  return start_time + ProtocolOptions().listing_delay;
+}
+
 }  // namespace
+
+Task<Result<std::vector<ListedObject>>> list_after_delay(ObjectWriter& lister, std::string prefix,
+                                                         TimePoint start_time) {
+  co_await sleep_for(
+      std::max<Duration>(get_listing_deadline(start_time) - Clock::now(), Duration()));
+  const RequestOptions options{RequestClass::kLog, make_deadline(std::chrono::minutes(1))};
+  co_return co_await lister.list_objects(std::move(prefix), "", options);
+}
 
 Task<Result<IncarnationId>> read_incarnation(ObjectReader& reader) {
   const auto start_read = [&] { return load_identity(reader, nullptr); };
@@ -68,13 +82,14 @@ Task<Result<AuditedLog>> audit_stored_log(ObjectReader& reader, ObjectWriter* li
 
 Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lister,
                                          AuditedLog log) {
-  if (log.problem || is_released_at_end(log)) co_return log;
+  const bool has_lease = !log.lease.entity_tag.empty();
+  if (has_lease && (log.problem || is_released_at_end(log))) co_return log;
   do {
     const RequestOptions options{RequestClass::kLog, make_deadline(kRequestTimeout)};
     const auto lease = co_await reader.read_object(std::string(kLeaseKey), options);
     if (lease && lease->entity_tag != log.lease.entity_tag) co_return log;
     co_await sleep_for(kLeasePollInterval);
-  } while (Clock::now() < log.start_time + ProtocolOptions().listing_delay);
+  } while (Clock::now() < get_listing_deadline(log.start_time));
   co_return co_await audit_stored_log(reader, &lister, log.state.incarnation);
 }
 

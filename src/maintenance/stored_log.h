@@ -36,8 +36,13 @@ Task<Result<IncarnationId>> read_incarnation(ObjectReader& reader);
 Task<Result<AuditedLog>> audit_stored_log(ObjectReader& reader, ObjectWriter* lister,
                                           IncarnationId incarnation);
 
+/// Waits until listings show every write that preceded `start_time`, and then lists `prefix`.
+Task<Result<std::vector<ListedObject>>> list_after_delay(ObjectWriter& lister, std::string prefix,
+                                                         TimePoint start_time);
+
 /// The listings of the audit `log` can have omitted slots after a gap. Repeats that audit after the
-/// listing delay, unless the lease was released at the end of `log` or a primary renews it.
+/// listing delay, unless a primary writes the lease, or the lease exists and the end of `log` is
+/// certain: the lease was released there, or the next slot is known to be lost.
 Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lister,
                                          AuditedLog log);
 

@@ -37,8 +37,8 @@ bool is_store_failure(const Error& error) {
 
 class Verifier {
  public:
-  /// `listing` covers the whole database. Without `reads_listed_data`, it stands in for the content
-  /// of blocks and indexes. The objects in `results` are not read again.
+  /// `listing` covers the whole database. Without `reads_listed_data`, only the last byte of a
+  /// listed block or index is read. The objects in `results` are not read again.
   Verifier(ObjectReader& reader, const AuditedLog& log, const std::vector<ListedObject>& listing,
            bool reads_listed_data, ObjectResults& results)
       : report{log.state.lsn, log.state.tables.size()},
@@ -153,7 +153,12 @@ class Verifier {
     const std::string key = format_object_key(object.id);
     const bool is_data =
         object.id.kind == ObjectKind::kBlock || object.id.kind == ObjectKind::kIndex;
-    if (is_data && !reads_listed_data_ && find_listed_size(key) == object.size) co_return Status();
+    if (is_data && !reads_listed_data_ && find_listed_size(key) == object.size) {
+      // A listing can include deleted objects. After any error, the full read decides.
+      const ByteRange last_byte{object.size - 1, 1};
+      const auto bytes = co_await reader_.read_range(key, last_byte, make_options());
+      if (bytes) co_return Status();
+    }
     if (!results_.contains(object.id)) {
       const auto start_read = [&] { return read_and_decode(object); };
       auto result = co_await retry_after_corruption(start_read);
@@ -216,11 +221,9 @@ Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWri
     CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
     CO_RETURN_IF_ERROR(co_await verifier.find_garbage());
     CO_RETURN_IF_ERROR(co_await verifier.classify_keys());
-    if (verifier.report.problems.empty()) {
-      CO_ASSIGN_OR_RETURN(const AuditedLog confirmed,
-                          co_await confirm_log_end(reader, lister, log));
-      if (confirmed.problem) verifier.report.problems.push_back(*confirmed.problem);
-    }
+    CO_ASSIGN_OR_RETURN(const AuditedLog confirmed, co_await confirm_log_end(reader, lister, log));
+    if (confirmed.problem && confirmed.problem != log.problem)
+      verifier.report.problems.push_back(*confirmed.problem);
     co_return std::move(verifier.report);
   }
   co_return make_error(ErrorCode::kTimeout,

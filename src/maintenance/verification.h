@@ -30,8 +30,8 @@ struct VerificationReport {
 /// Reads every object that the end of the log references. Uses `lister` only to list.
 Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister);
 
-/// Like `verify_database` for `log`, but looks for neither garbage nor orphans, and does not read
-/// the blocks and indexes that are listed with their expected size.
+/// Like `verify_database` for `log`, but looks for neither garbage nor orphans, and reads only
+/// the last byte of the blocks and indexes that are listed with their expected size.
 Task<Result<VerificationReport>> find_missing_objects(ObjectReader& reader, ObjectWriter& lister,
                                                       const AuditedLog& log);
 

@@ -153,6 +153,22 @@ def take_backup(database):
     return backup
 
 
+def insert_until_truncation(database):
+    """Returns the IDs of the inserted notes."""
+    truncation = run_in_background(wait_for_truncation, database.store)
+    note_ids = itertools.count()
+    wait_until(lambda: database.insert_notes([next(note_ids)]) or truncation.done())
+    truncation.result()
+    return list(range(next(note_ids)))
+
+
+def restore_with_delayed_listings(database, missing_keys):
+    backup = database.read_objects(database.deployment.list_keys() - set(missing_keys))
+    database.restore_objects({})
+    database.store.set_listing_delay(8000)
+    database.write_objects(backup)
+
+
 def test_paused_servers_of_an_earlier_incarnation_exit_without_writing(start_database):
     database = start_database(candidates=2, replicas=1)
     old_servers = list(database.deployment.servers.values())
@@ -409,10 +425,7 @@ def test_copy_without_a_part_of_the_log_is_refused(start_database, prefix, messa
 )
 def test_reincarnation_recovers_every_commit_without_a_mutable_object(start_database, key, content):
     database = start_database(*EAGER_COLLECTION)
-    truncation = run_in_background(wait_for_truncation, database.store)
-    note_ids = itertools.count()
-    wait_until(lambda: database.insert_notes([next(note_ids)]) or truncation.done())
-    truncation.result()
+    expected_notes = insert_until_truncation(database)
     database.stop_primary()
     if content:
         database.write_objects({key: content})
@@ -423,7 +436,101 @@ def test_reincarnation_recovers_every_commit_without_a_mutable_object(start_data
     assert refusal.returncode == 1
     assert f"`{key}`" in refusal.stderr
     database.reincarnate(refusal.stderr.split()[-1])
-    assert database.read_notes(database.start_candidate()) == list(range(next(note_ids)))
+    assert database.read_notes(database.start_candidate()) == expected_notes
+
+
+@pytest.mark.uninstrumented(reason="waits twice for the listing delay")
+def test_snapshot_that_listings_do_not_show_yet_replaces_the_checkpoint(start_database):
+    database = start_database(*EAGER_COLLECTION)
+    expected_notes = insert_until_truncation(database)
+    database.stop_primary()
+    restore_with_delayed_listings(database, ["checkpoint"])
+    refusal = database.run_reincarnation().stderr
+    assert "`checkpoint`" in refusal
+    database.reincarnate(refusal.split()[-1])
+    assert database.read_notes(database.start_candidate()) == expected_notes
+
+
+@pytest.mark.uninstrumented(reason="waits for the listing delay")
+@pytest.mark.parametrize("command", ["verify", "reincarnate"])
+def test_missing_lease_does_not_hide_a_gap(start_database, command):
+    database = start_database()
+    database.store.add_fault("error", method="PUT", key="*/snapshots/*", access_key="candidate-1")
+    database.insert_notes(range(10))
+    database.stop_primary()
+    missing_keys = sorted(database.deployment.list_keys("log/"))[-12:-2]
+    restore_with_delayed_listings(database, ["lease", *missing_keys])
+    result = (
+        database.deployment.run_verify() if command == "verify" else database.run_reincarnation()
+    )
+    assert result.returncode == 1
+    assert f"the log lacks {missing_keys[0]}" in result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("content", [None, b"damaged"])
+def test_slots_replace_a_lost_snapshot(start_database, content):
+    database = start_database()
+    database.insert_notes([1])
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    database.stop_primary()
+    snapshot_keys = database.deployment.list_keys("snapshots/")
+    database.delete_objects(snapshot_keys)
+    if content:
+        database.write_objects(dict.fromkeys(snapshot_keys, content))
+    refusal = database.run_reincarnation().stderr
+    assert any(key in refusal for key in snapshot_keys)
+    database.reincarnate(refusal.split()[-1])
+    assert database.deployment.run_verify().returncode == 0
+    assert database.read_notes(database.start_candidate()) == [1]
+
+
+@pytest.mark.uninstrumented(reason="waits for the listing delay")
+def test_loss_of_every_commit_cannot_be_accepted(start_database):
+    database = start_database()
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    database.stop_primary()
+    database.delete_objects(["log/0000000000000001", *database.deployment.list_keys("snapshots/")])
+    result = database.run_reincarnation("--accept-loss-at-lsn=0")
+    assert result.returncode == 1
+    assert "no commit is readable" in result.stderr
+
+
+def test_deleted_block_that_listings_still_show_is_refused(start_database):
+    database = start_database()
+    database.insert_notes([1])
+    database.stop_primary()
+    missing_key = max(key for key in database.deployment.list_keys() if key.endswith(".parquet"))
+    database.store.set_listing_delay(3000)
+    wait_until(
+        lambda: database.s3.list_objects_v2(Bucket=BUCKET, Prefix=KEY_PREFIX + missing_key).get(
+            "Contents"
+        )
+    )
+    database.delete_objects([missing_key])
+    refusal = database.run_reincarnation().stderr
+    assert missing_key in refusal
+    assert 'lose a part of table "public"."notes"' in refusal
+
+
+@pytest.mark.uninstrumented(reason="waits for the listing delay")
+def test_reincarnation_without_a_lease_fences_a_running_primary(start_deployment):
+    database = Database(start_deployment(*RARE_RENEWALS, candidates=1, replicas=0))
+    with database.deployment.connect() as connection:
+        (lsn,) = connection.execute("SELECT fenceline_replay_lsn()").fetchone()
+        wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+        database.primary.pause_process()
+
+        def reincarnate_without_lease():
+            """Fails if a write that the primary sent before its pause lands meanwhile."""
+            database.delete_objects(["lease"])
+            return database.run_reincarnation(f"--accept-loss-at-lsn={lsn}").returncode == 0
+
+        wait_until(reincarnate_without_lease, timeout_s=60)
+        database.primary.resume_process()
+        with pytest.raises(psycopg.Error):
+            connection.execute("INSERT INTO notes VALUES (1)")
+    wait_for_exit(database.primary, "another incarnation")
+    assert database.read_notes(database.start_candidate()) == []
 
 
 def test_copy_with_objects_but_no_log_does_not_become_a_new_database(start_database):
