@@ -239,6 +239,11 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | R42 | [A live copy in the documented order was refused](bug-R42-order-of-live-copy.md) | fixed | `tests/faults/test_restores.py::test_copy_in_the_documented_order_is_accepted_although_checkpoints_pass` |
 | R43 | [An isolated zone forgot the standby, and served stale data without limit](bug-R43-forgotten-standby.md) | fixed | `tests/faults/test_staleness.py::test_store_outage_stops_reads_unless_an_absent_standby_has_stopped` |
 | R44 | [A restore over the existing keys had no effect](bug-R44-restore-over-existing-keys.md) | fixed | `tests/cluster/test_reincarnation.py::test_restored_backup_serves_its_own_rows` |
+| R51 | [Within the listing delay, `reincarnate` advised giving up every commit](bug-R51-snapshot-within-listing-delay.md) | fixed | `tests/faults/test_restores.py::test_snapshot_that_listings_do_not_show_yet_replaces_the_checkpoint` |
+| R52 | [A missing `lease` hid a gap in the log](bug-R52-missing-lease-hides-gap.md) | fixed | `tests/faults/test_restores.py::test_missing_lease_does_not_hide_a_gap` |
+| R55 | [`reincarnate` could not recover from a lost snapshot](bug-R55-lost-snapshot.md) | fixed | `tests/faults/test_restores.py::test_slots_replace_a_lost_snapshot` |
+| R56 | [`reincarnate` took the listing of a deleted block as the block](bug-R56-stale-listing-hides-block.md) | fixed | `tests/faults/test_restores.py::test_deleted_block_that_listings_still_show_is_refused` |
+| R57 | [Without `lease`, `reincarnate` neither detected nor fenced a primary](bug-R57-primary-without-lease.md) | fixed | `tests/faults/test_restores.py::test_reincarnation_without_a_lease_fences_a_running_primary` |
 | S03 | [During an upgrade, each index lookup scanned its table](bug-S03-index-lookups-during-upgrade.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_cold_lookup_reads_one_row_group` |
 | T20 | [The documented retries could apply a change twice](bug-T20-unsafe-retry-advice.md) | fixed | `tests/cluster/test_getting_started.py::test_hourly_job_takes_effect_once_if_repeated_during_and_after_its_commit` |
 | T21 | [EXPLAIN ANALYZE of FOR UPDATE took no lock](bug-T21-explain-analyze-lock.md) | fixed | `tests/cluster/test_lock_handover.py::test_next_lock_holder_sees_the_commit_of_the_previous_one` |
