@@ -77,7 +77,7 @@ package: build
 test-minio: build
 	@scripts/install-environment environments/reference.yml .deps/reference
 	FENCELINE_TEST_STORE=minio FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin \
-	  pytest -n $$(( ($(JOBS) + 1) / 2 )) -m 'not emulator' tests/cluster
+	  pytest -n $$(( ($(JOBS) + 3) / 4 )) -m 'not emulator' tests/cluster
 
 test-package: package
 	@scripts/install-environment environments/reference.yml .deps/reference

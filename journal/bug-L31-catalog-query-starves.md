@@ -13,4 +13,5 @@ lookups used the quota.
 **Fix.** The primary reads the versions in the class of background work, for which it has a reserve.
 Other servers have no writes to protect, and read them as in release 1.
 
-**Cost.** None.
+**Cost.** While lookups use the whole quota, that query has only the reserve: 61 s for 300 tables at a
+limit of 100 requests/s, against 5.4 s of retries on release 1.

@@ -206,6 +206,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | L30 | [A former primary answered EXECUTE of a write with 40001](bug-L30-execute-on-former-primary.md) | fixed | `tests/faults/test_open_transactions.py::test_primary_without_the_store_sends_writers_elsewhere` |
 | L31 | [A catalog query starved behind lookups](bug-L31-catalog-query-starves.md) | fixed | `tests/cluster/test_store_outages.py::test_catalog_query_on_cold_primary_ends_while_lookups_use_the_quota` |
 | L32 | [A nearly full cache disk still blocked a drain](bug-L32-drain-with-nearly-full-disk.md) | fixed | `tests/unit/residency/fill_scheduler_test.cpp`, `is_full_while_only_smaller_pieces_can_be_written` |
+| L33 | [A drain ended early after a full disk had recovered](bug-L33-drain-ends-early.md) | fixed | `tests/unit/residency/fill_scheduler_test.cpp`, `is_not_full_once_the_unwritten_piece_has_no_demand` |
 | L53 | [The upload queue made commits time out on a store with slow writes](bug-L53-slow-uploads-in-queue.md) | fixed | `tests/unit/object_store/upload_queue_test.cpp::applies_a_higher_limit_to_slow_uploads` |
 | M20 | [A comparison with a long array ignored the timeout](bug-M20-any-ignores-timeout.md) | fixed | `tests/cluster/test_memory_release.py::test_timeout_ends_a_comparison_with_a_long_array` |
 | M21 | [ORDER BY with 100,000 keys ignored the timeout](bug-M21-sort-keys-ignore-timeout.md) | fixed | `tests/cluster/test_limits.py::test_refuses_statement_beyond_limit` |
@@ -234,6 +235,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | Q55 | [An offset after a date with slashes, two field orders, and DISTINCT ON](bug-Q55-date-offset-and-distinct-on.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_input]` |
 | R20 | [A late lease renewal stopped a standby](bug-R20-late-lease-renewal.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::standby_stops_only_if_a_lease_that_moved_back_expires` |
 | R21 | [A paused primary acknowledged a slot beyond the end of a restored log](bug-R21-late-slot-after-restore.md) | fixed | `tests/faults/test_restores.py::test_commit_that_lands_beyond_the_end_of_a_restored_log_is_not_acknowledged` |
+| R22 | [A late lease renewal stopped its holder at the second read](bug-R22-late-renewal-read-twice.md) | fixed | `tests/unit/replication/protocol_node_test.cpp`, `holder_continues_after_reading_its_late_renewal_twice` |
 | R40 | [An index rebuild orphaned a dropped index](bug-R40-rebuild-leaks-dropped-index.md) | fixed | `tests/cluster/test_index_rebuild.py::test_rebuild_leaves_no_orphan_of_a_dropped_index` |
 | R41 | [A table that `--accept-loss-at-lsn` gave up could never be dropped](bug-R41-undroppable-lost-table.md) | fixed | `tests/faults/test_restores.py::test_accepted_loss_drops_a_table_without_its_version_and_replaces_a_fence` |
 | R42 | [A live copy in the documented order was refused](bug-R42-order-of-live-copy.md) | fixed | `tests/faults/test_restores.py::test_copy_in_the_documented_order_is_accepted_although_checkpoints_pass` |
@@ -254,3 +256,4 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | W20 | [The idle timeout ended a reader between two fetches](bug-W20-idle-timeout-ends-reader.md) | fixed | `tests/cluster/test_session_protocol.py::test_idle_timeout_spares_a_reader_before_its_sync` |
 | W21 | [`lock_timeout` missed two waits for the previous commit](bug-W21-lock-timeout-behind-commit.md) | fixed | `tests/cluster/test_lock_handover.py::test_lock_timeout_limits_a_commit_behind_the_previous_one`, `test_read_uses_the_current_lock_timeout` |
 | W22 | [`lock_timeout` made concurrent inserts fail](bug-W22-lock-timeout-ends-group-commit.md) | fixed | `tests/cluster/test_lock_handover.py::test_writers_with_a_lock_timeout_propose_behind_the_previous_commit` |
+| W23 | [A commit waited for a table whose change it had rolled back](bug-W23-commit-waits-for-rolled-back-table.md) | fixed | `tests/cluster/test_lock_handover.py::test_commit_does_not_wait_for_a_table_whose_change_it_rolled_back` |

@@ -157,8 +157,10 @@ void LeaseKeeper::watch_lease(const std::optional<proto::Lease>& lease, bool is_
 void LeaseKeeper::check_succession(const proto::Lease& lease) {
   log_.check_lease(lease);
   const bool is_own = lease.holder_id() == options_.writer_id;
-  const bool has_failed = is_own && std::erase(failed_renewal_counts_, lease.renewal_count()) > 0;
+  const bool has_failed = std::ranges::contains(failed_renewal_counts_, lease.renewal_count());
   if (!is_older(lease, stored_lease_)) {
+    // A backup can contain a write that was applied in order.
+    if (is_own) std::erase(failed_renewal_counts_, lease.renewal_count());
     stored_lease_ = lease;
   } else if (lease.epoch() != stored_lease_.epoch() || (is_own && !has_failed)) {
     report_restore(lease);

@@ -65,8 +65,6 @@ void FillScheduler::remove_demand(const PieceId& id, FillPriority priority) {
 
 void FillScheduler::complete_transfer(const PieceId& id, std::uint64_t size) {
   Piece& piece = end_transfer(id);
-  // A nearly full file system still accepts smaller pieces.
-  if (piece.size >= failed_write_size_) write_pause_count_ = 0;
   piece.failed_read_count = 0;
   piece.size = size;
   piece.failure_count = 0;
@@ -83,9 +81,14 @@ void FillScheduler::fail_transfer(const PieceId& id) {
 
 void FillScheduler::fail_write(const PieceId& id) {
   if (tick_ >= resume_tick_) ++write_pause_count_;
-  failed_write_size_ = pieces_.at(id).size;
+  if (!lacks_unwritten_piece() || pieces_.at(id).size > pieces_.at(*unwritten_piece_).size)
+    unwritten_piece_ = id;
   resume_tick_ = tick_ + kWritePauseTickCount;
   fail_transfer(id);
+}
+
+bool FillScheduler::lacks_unwritten_piece() const {
+  return unwritten_piece_ && pieces_.contains(*unwritten_piece_) && !is_stored(*unwritten_piece_);
 }
 
 void FillScheduler::fail_read(const PieceId& id) {
@@ -113,6 +116,10 @@ void FillScheduler::advance_tick() {
 
 FillActions FillScheduler::take_actions() {
   FillActions actions;
+  if (!lacks_unwritten_piece()) {
+    unwritten_piece_.reset();
+    write_pause_count_ = 0;
+  }
   // A write that fails again after a pause shows a full or failed file system.
   is_full_ = write_pause_count_ > 1;
   const bool is_paused = tick_ < resume_tick_;

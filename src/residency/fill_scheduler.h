@@ -160,6 +160,7 @@ class FillScheduler {
   Queue& get_queue(State state) { return queues_[std::to_underlying(state)]; }
   const Queue& get_queue(State state) const { return queues_[std::to_underlying(state)]; }
   void enqueue_piece(Piece& piece, State state, std::uint64_t order);
+  bool lacks_unwritten_piece() const;
   void dequeue_piece(const Piece& piece);
   /// Enqueues a dequeued piece by its demands, or forgets it if it has none and is not stored.
   void classify_piece(Piece& piece, bool is_stored);
@@ -177,9 +178,10 @@ class FillScheduler {
   std::uint64_t tick_ = 0;
   std::uint64_t resume_tick_ = 0;
   std::uint64_t next_sequence_ = 0;
-  /// Pauses since the last successful write of at least `failed_write_size_`.
+  /// The largest missing piece whose write has failed. A nearly full disk accepts smaller ones.
+  std::optional<PieceId> unwritten_piece_;
+  /// Pauses since `unwritten_piece_` was last empty.
   std::uint64_t write_pause_count_ = 0;
-  std::uint64_t failed_write_size_ = 0;
   bool is_full_ = false;
 };
 

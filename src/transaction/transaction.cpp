@@ -35,9 +35,9 @@ std::unexpected<Error> make_predecessor_timeout_error() {
 /// It cannot commit before its predecessors, so it stays withdrawable until they have reported.
 Task<> report_uploads(CommitLog& log, std::shared_ptr<Uploader> uploader,
                       AsyncValue<Status> reported,
-                      std::vector<AsyncValue<Status>> predecessor_reports) {
+                      std::map<TableId, AsyncValue<Status>> predecessor_reports) {
   Status status = co_await uploader->wait_for_uploads();
-  for (const AsyncValue<Status>& report : predecessor_reports) {
+  for (const auto& [table, report] : predecessor_reports) {
     if (status) std::ignore = co_await report.wait();
   }
   if (reported.set(status)) log.finish_uploads(uploader->get_transaction_id(), std::move(status));
@@ -155,7 +155,7 @@ Task<Status> Transaction::open_table(const TableEntry& committed_entry) {
   if (const std::optional<ProposedVersion> proposed = manager_.proposed_versions_.find_newest(id)) {
     state = proposed->state;
     predecessors_.push_back(proposed->decision);
-    predecessor_reports_.push_back(proposed->upload_report);
+    predecessor_reports_.insert_or_assign(id, proposed->upload_report);
   } else {
     // A proposal may have been committed since the caller's snapshot.
     const std::shared_ptr<const CatalogSnapshot> snapshot = manager_.catalog_.get_snapshot();
@@ -364,6 +364,9 @@ Task<Result<std::optional<Lsn>>> Transaction::commit(std::function<Status()> che
     CO_RETURN_IF_ERROR(co_await wait_for_predecessors());
   }
   if (tables_.empty()) co_return std::nullopt;
+  // A rollback to a savepoint can have removed a table.
+  std::erase_if(predecessor_reports_,
+                [&](const auto& entry) { return !tables_.contains(entry.first); });
 
   std::vector<TableChange> changes;
   for (auto& [table, work] : tables_) {
@@ -392,7 +395,8 @@ Task<Result<Lsn>> Transaction::wait_for_decision(std::span<const TableChange> ch
     if (check_client && !check_client()) break;
     Status status = check_interrupts();
     if (status && Clock::now() >= lock_deadline &&
-        !std::ranges::all_of(predecessor_reports_, &AsyncValue<Status>::is_set)) {
+        !std::ranges::all_of(predecessor_reports_,
+                             [](const auto& entry) { return entry.second.is_set(); })) {
       status = make_predecessor_timeout_error();
     }
     if (!status && reported.set(status)) {

@@ -176,7 +176,7 @@ class Transaction {
   std::vector<AsyncValue<Result<Lsn>>> predecessors_;
   /// See `ProposedVersion::upload_report`.
   const AsyncValue<Status> upload_report_;
-  std::vector<AsyncValue<Status>> predecessor_reports_;
+  std::map<TableId, AsyncValue<Status>> predecessor_reports_;
   DeferredChange deferred_change_;
   RewriteThrottle throttle_;
   InsertBuffer insert_buffer_{*this};

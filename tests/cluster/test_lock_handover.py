@@ -186,6 +186,15 @@ def test_writers_with_a_lock_timeout_propose_behind_the_previous_commit(cluster,
         assert insert.result().rowcount == 1
 
 
+def test_commit_does_not_wait_for_a_table_whose_change_it_rolled_back(cluster, connect):
+    first, second = connect(), connect()
+    second.execute("CREATE TABLE unrelated (id int); SET lock_timeout = '50ms'")
+    with hold_commit(cluster.store, first.execute, "INSERT INTO parent VALUES (6)", count=1):
+        second.execute("BEGIN; INSERT INTO unrelated VALUES (1); SAVEPOINT s")
+        second.execute("INSERT INTO parent VALUES (7); ROLLBACK TO s; COMMIT")
+        assert second.execute("TABLE unrelated").fetchall() == [(1,)]
+
+
 def test_read_uses_the_current_lock_timeout(cluster, connect):
     first, second = connect(), connect()
     with hold_commit(cluster.store, first.execute, "DELETE FROM parent"):

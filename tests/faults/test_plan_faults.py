@@ -74,7 +74,7 @@ def test_popularity_survives_a_restart_of_everything(planned_cluster):
 
 
 def test_key_ranges_keep_their_owners_in_a_restart_of_everything(start_cluster):
-    cluster = start_cluster("--disk-cache=16MiB", replicas=3)
+    cluster = start_cluster("--disk-cache=16MiB", "--hedge-share=0", replicas=3)
     create_lines(cluster, month_count=2, account_count=100_000)
 
     def list_held_sizes():
@@ -98,6 +98,7 @@ def test_key_ranges_keep_their_owners_in_a_restart_of_everything(start_cluster):
     # Each replica has read the block of the users. Without clients, only the fill reads others.
     store_fills = 'fenceline_fill_requests_total{source="store"}'
     assert [get_metric(cluster, f"replica-{n}", store_fills) for n in (1, 2, 3)] == [0, 0, 0]
+    assert count_block_reads() <= 3
     read_count = count_block_reads()
     check_lookups(cluster, range(2))
     assert count_block_reads() == read_count

@@ -82,6 +82,13 @@ class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
       const auto next = running_.extract(running_.begin());
       const auto& [id, effect] = next.mapped();
       queue_.set_time(now_ = next.key());
+      const auto* write = std::get_if<WriteEffect>(&effect);
+      if (write != nullptr && write->key == kLeaseKey && lease_timeout_count_ > 0) {
+        --lease_timeout_count_;
+        timed_out_lease_ = write->bytes;
+        queue_.complete_effect(id, make_error(ErrorCode::kTimeout, "timeout"));
+        continue;
+      }
       queue_.complete_effect(id,
                              std::holds_alternative<TimerEffect>(effect)
                                  ? EffectResult()
@@ -130,6 +137,9 @@ class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
   PartiallyDeletingWriter writer_{store_};
   Duration slot_write_latency_ = 10ms;
   Duration compute_duration_{};
+  /// The number of further writes of the lease that time out without an effect.
+  int lease_timeout_count_ = 0;
+  SharedBytes timed_out_lease_;
   EffectQueue queue_;
   std::optional<ProtocolNode> node_;
   TimePoint now_;
@@ -155,6 +165,18 @@ class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
   std::multimap<TimePoint, std::pair<EffectId, Effect>> running_;
   std::uint64_t last_sequence_ = 0;
 };
+
+TEST_F(ProtocolNodeTest, holder_continues_after_reading_its_late_renewal_twice) {
+  start_primary();
+  lease_timeout_count_ = 1;
+  run_for(options_.lease_period);
+  expect_ok(
+      run_to_completion(store_.write_object(std::string(kLeaseKey), timed_out_lease_, {}, {})));
+  lease_timeout_count_ = 2;
+  run_for(options_.lease_period);
+  ASSERT_EQ(queue_.get_stop_reason(), std::nullopt);
+  EXPECT_GT(node_->get_primary_expiry(), now_);
+}
 
 TEST_F(ProtocolNodeTest, standby_stops_only_if_a_lease_that_moved_back_expires) {
   write_foreign_lease(5);

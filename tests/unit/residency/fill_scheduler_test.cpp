@@ -164,6 +164,19 @@ TEST_F(FillSchedulerTest, is_full_while_only_smaller_pieces_can_be_written) {
   EXPECT_FALSE(scheduler_.is_full());
 }
 
+TEST_F(FillSchedulerTest, is_not_full_once_the_unwritten_piece_has_no_demand) {
+  add_demand(1, make_block_priority(0));
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    advance_ticks(FillScheduler::kWritePauseTickCount);
+    scheduler_.fail_write(scheduler_.take_actions().transfers.at(0).piece);
+  }
+  run_transfers();
+  EXPECT_TRUE(scheduler_.is_full());
+  scheduler_.remove_demand(make_piece(1), make_block_priority(0));
+  run_transfers();
+  EXPECT_FALSE(scheduler_.is_full());
+}
+
 TEST(FillScheduler, stays_within_its_capacity_and_converges_to_the_most_valuable_pieces) {
   constexpr std::uint32_t kPieceCount = 60;
   constexpr std::size_t kStoredCount = 16;
