@@ -1,16 +1,22 @@
-# S04: A repeated migration step blocks writers
+# S04: A repeated migration step blocked writers
 
-- State: open
-- Test: `tests/cluster/test_released_formats.py::test_migration_after_a_conflict_blocks_no_writer` (expected failure)
-- Known issue: During the migration to format 2, a change that conflicts with a step makes the table's writers wait while the step is repeated: 12 s for a partition of 8 million rows. Readers do not wait.
+- State: fixed
+- Test: `tests/cluster/test_format_1_indexes.py::test_migration_follows_a_change_and_blocks_no_writer`, `tests/cluster/test_index_rebuild.py::test_rebuild_follows_a_change_of_the_definition_without_the_lock`
+- Change: A change during the migration, or during the background rebuild of an index, no longer makes the table's writers wait for the whole build.
 
 **Found by** a model-run test of the upgrade.
 
 **Symptom.** An INSERT waited 11.6 s on a partition of 8 million rows.
 
-**Cause.** After a conflict with a change, the step builds its indexes again under the table's lock,
-so that a busy table is migrated at all.
+**Cause.** After a conflict with a change, the step built its indexes again under the table's lock,
+so that a busy table was migrated at all. The background rebuild of a degraded index did the same
+after any change of the definition, such as an exchange of another partition.
 
-**Fix.** None was attempted.
+**Fix.** A step keeps what it has built, and adds the blocks that were written meanwhile; entries of
+replaced blocks are stale, as after a DELETE. It writes manifests and discards objects only at the
+end, under the lock. Only a change of the primary key or of the indexed columns, or a replaced
+index, repeats a step, and then without the lock. The expected failure raced a clock, and was
+replaced by tests that hold a read.
 
-**Cost.** None.
+**Cost.** Writers still wait while the step indexes the blocks that were written during its last
+pass. A partition whose blocks were mostly replaced is rebuilt once more in the background.

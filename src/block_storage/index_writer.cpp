@@ -117,6 +117,18 @@ void IndexWriter::start_rebuild() {
   start_build();
 }
 
+void IndexWriter::start_extension(std::uint64_t stale_row_count) {
+  const auto lacks_segments = [](const PartitionIndex& index) { return index.segments.empty(); };
+  if (std::ranges::any_of(kept_, lacks_segments) ||
+      lacks_indexes(reader_.get_definition(), old_content_)) {
+    return start_rebuild();
+  }
+  for (PartitionIndex& index : std::exchange(kept_, {})) {
+    index.changed_row_count = stale_row_count;
+    pending_.push_back({std::move(index)});
+  }
+}
+
 void IndexWriter::start_change(const RowDelta& delta, std::span<const ManifestBlock> old_blocks,
                                std::span<const BlockRewrite> rewrites) {
   const bool has_key = !reader_.get_definition().primary_key.empty();

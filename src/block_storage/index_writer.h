@@ -26,6 +26,9 @@ class IndexWriter {
                     std::span<const BlockRewrite> rewrites);
   /// Builds the indexes that the content lacks, and keeps the others.
   void start_build();
+  /// Extends the indexes by all rows of the added blocks, or rebuilds them if one is missing or has
+  /// no segments. `stale_row_count` rows then have entries that are outdated.
+  void start_extension(std::uint64_t stale_row_count);
 
   /// Whether `add_block` reads its `bytes`.
   bool needs_block_bytes() const { return !pending_.empty() && inserted_rows_ == nullptr; }

@@ -242,6 +242,52 @@ Task<Result<PartitionContent>> PartitionWriter::build_indexes(PartitionContent c
   co_return co_await finish_content(manifests, std::move(blocks), indexes);
 }
 
+Task<Result<std::vector<ManifestBlock>>> PartitionWriter::prepare_indexes(
+    PartitionContent content, PreparedIndexes& prepared) const {
+  content.indexes = prepared.indexes;
+  const ManifestWriter manifests = edit_manifests(content);
+  CO_ASSIGN_OR_RETURN(std::vector<ManifestBlock> blocks, co_await manifests.load_blocks());
+  std::vector<std::pair<std::string, ManifestBlock*>> new_blocks;
+  // A block that `content` lacks loses its entries in a rebuild, and an exchange can bring it back.
+  auto previous_blocks = std::exchange(prepared.blocks, {});
+  for (ManifestBlock& stored : blocks) {
+    // The object ID is no sufficient key, because an exchange can bind the file to other columns.
+    std::string key = encode_manifest(std::span(&stored, 1), TransactionId());
+    if (auto node = previous_blocks.extract(key)) {
+      stored = node.mapped();
+      prepared.blocks.insert(std::move(node));
+    } else {
+      prepared.row_count += stored.row_count;
+      new_blocks.emplace_back(std::move(key), &stored);
+    }
+  }
+  if (new_blocks.empty()) co_return blocks;
+  IndexWriter indexes(services_, reader_, content.get_view());
+  indexes.start_extension(prepared.row_count - content.row_count);
+  const auto start_block = [&](std::size_t index) {
+    return reindex_block(*new_blocks[index].second, indexes);
+  };
+  CO_RETURN_IF_ERROR(
+      co_await run_concurrently(new_blocks.size(), kMaxConcurrentRewrites, start_block));
+  indexes.check_block_order(blocks);
+  CO_ASSIGN_OR_RETURN(PartitionContent indexed, co_await indexes.finish(content));
+  prepared.indexes = std::move(indexed.indexes);
+  for (auto& [key, stored] : new_blocks) prepared.blocks.emplace(std::move(key), *stored);
+  co_return blocks;
+}
+
+Task<Result<PartitionContent>> PartitionWriter::install_indexes(PartitionContent content,
+                                                                PreparedIndexes prepared) const {
+  CO_ASSIGN_OR_RETURN(std::vector<ManifestBlock> blocks,
+                      co_await prepare_indexes(content, prepared));
+  for (const PartitionIndex& index : unpack_indexes(content.indexes))
+    discard_segments(services_.sink, index.segments);
+  content.indexes = std::move(prepared.indexes);
+  const ManifestWriter manifests = edit_manifests(content);
+  IndexWriter indexes(services_, reader_, content.get_view());
+  co_return co_await finish_content(manifests, std::move(blocks), indexes);
+}
+
 Task<Status> PartitionWriter::reindex_block(ManifestBlock& stored, IndexWriter& indexes) const {
   CO_ASSIGN_OR_RETURN(Block block, decompress_block(stored));
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(block));

@@ -13,50 +13,97 @@ constexpr Duration kLockTimeout = std::chrono::seconds(30);
 constexpr std::size_t kMaxStepPartitionCount = 128;
 constexpr std::uint64_t kMaxStepByteCount = 256 << 20;
 constexpr std::size_t kMaxConcurrentPartitions = 4;
+/// Each pass reads only the blocks that were written during the previous one.
+constexpr int kMaxUnlockedPassCount = 3;
 
-std::vector<std::size_t> select_partitions(const TableVersion& table) {
-  std::vector<std::size_t> indexes;
+/// The work of one step on one partition.
+struct PartitionBuild {
+  Partition base;
+  std::size_t base_index = 0;
+  /// Otherwise the partition has degraded indexes of format 2.
+  bool is_migration = false;
+  PreparedIndexes prepared;
+  std::optional<PartitionContent> rebuilt;
+};
+
+std::vector<PartitionBuild> select_partitions(const TableVersion& table) {
+  std::vector<PartitionBuild> builds;
   std::uint64_t byte_count = 0;
   for (std::size_t index = 0;
-       index < table.partitions.size() && indexes.size() < kMaxStepPartitionCount &&
+       index < table.partitions.size() && builds.size() < kMaxStepPartitionCount &&
        byte_count < kMaxStepByteCount;
        ++index) {
     const ContentView content = table.partitions.get_view(index).content;
-    if (!lacks_indexes(*table.definition, content) &&
-        !has_degraded_index(*table.definition, content)) {
-      continue;
-    }
-    indexes.push_back(index);
+    const bool is_migration = lacks_indexes(*table.definition, content);
+    if (!is_migration && !has_degraded_index(*table.definition, content)) continue;
+    builds.push_back({table.partitions[index], index, is_migration});
     byte_count += content.byte_count;
   }
-  return indexes;
+  return builds;
 }
 
-Task<Status> build_indexes(WriterServices services, const TableDefinition& definition,
-                           PartitionContent old_content, PartitionContent& content) {
-  const PartitionWriter writer(services, definition);
-  const bool is_migration = lacks_indexes(definition, old_content.get_view());
-  Task<Result<PartitionContent>> building =
-      is_migration ? writer.build_indexes(old_content)
-                   : rebuild_indexes(services, definition, old_content);
-  CO_ASSIGN_OR_RETURN(content, co_await std::move(building));
+/// Whether an index that was built for one definition is valid for the other.
+bool have_same_index_entries(const TableDefinition& left, const TableDefinition& right) {
+  return left.primary_key == right.primary_key &&
+         left.get_indexed_columns() == right.get_indexed_columns();
+}
+
+std::optional<std::size_t> find_partition(const TableVersion& table, const PartitionBuild& build) {
+  if (build.base_index < table.partitions.size() &&
+      table.partitions.get_view(build.base_index).name == build.base.name) {
+    return build.base_index;
+  }
+  return table.partitions.find_by_name(build.base.name);
+}
+
+/// Returns nothing if another transaction has dropped, emptied or indexed the partition.
+std::optional<std::size_t> find_unmigrated_partition(const TableVersion& table,
+                                                     const PartitionBuild& build) {
+  const std::optional<std::size_t> index = find_partition(table, build);
+  if (index && lacks_indexes(*table.definition, table.partitions.get_view(*index).content))
+    return index;
+  return std::nullopt;
+}
+
+Task<Status> advance_build(WriterServices services, const TableVersion& table,
+                           PartitionBuild& build) {
+  if (!build.is_migration) {
+    if (build.rebuilt) co_return Status();
+    CO_ASSIGN_OR_RETURN(build.rebuilt,
+                        co_await rebuild_indexes(services, *table.definition, build.base.content));
+  } else if (const auto index = find_unmigrated_partition(table, build)) {
+    const PartitionWriter writer(services, *table.definition);
+    CO_RETURN_IF_ERROR(
+        co_await writer.prepare_indexes(table.partitions[*index].content, build.prepared));
+  }
   co_return Status();
 }
 
-/// Puts `built`, which derives from `base`, into the partition at `index`. Returns false if that
-/// has changed since in a way that `built` cannot follow.
-bool install_indexes(ObjectSink& sink, const Partition& base, PartitionContent built,
-                     std::size_t index, TableVersion& version) {
-  if (index >= version.partitions.size()) return false;
-  const Partition current = version.partitions[index];
-  std::optional<PartitionContent> content;
-  if (!lacks_indexes(*version.definition, base.content.get_view())) {
-    content = adopt_rebuilt_indexes(sink, base.content, built, current.content);
-  } else if (encode_partition(current) == encode_partition(base)) {
-    content = std::move(built);
+/// Returns whether the partition still needed the indexes of `build`.
+Task<Result<bool>> install_migration(WriterServices services, PartitionBuild build,
+                                     TableVersion& table) {
+  const std::optional<std::size_t> index = find_unmigrated_partition(table, build);
+  if (!index) {
+    for (const PartitionIndex& unused : unpack_indexes(build.prepared.indexes))
+      discard_segments(services.sink, unused.segments);
+    co_return false;
   }
+  const PartitionWriter writer(services, *table.definition);
+  CO_ASSIGN_OR_RETURN(
+      PartitionContent content,
+      co_await writer.install_indexes(table.partitions[*index].content, std::move(build.prepared)));
+  table.partitions.set_content(*index, std::move(content));
+  co_return true;
+}
+
+/// Returns false if the partition has changed in a way that the rebuilt indexes cannot follow.
+bool install_rebuild(ObjectSink& sink, const PartitionBuild& build, TableVersion& table) {
+  const std::optional<std::size_t> index = find_partition(table, build);
+  if (!index || !build.rebuilt) return false;
+  std::optional<PartitionContent> content = adopt_rebuilt_indexes(
+      sink, build.base.content, *build.rebuilt, table.partitions[*index].content);
   if (!content) return false;
-  version.partitions.set_content(index, *std::move(content));
+  table.partitions.set_content(*index, *std::move(content));
   return true;
 }
 
@@ -107,14 +154,12 @@ Task<> IndexMigrator::run_rounds(Duration interval) {
 
 Task<Status> IndexMigrator::migrate_table(TableId id) {
   for (StepOutcome outcome = StepOutcome::kCommitted; outcome != StepOutcome::kFinished;) {
-    CO_ASSIGN_OR_RETURN(outcome,
-                        co_await migrate_partitions(id, outcome == StepOutcome::kConflict));
+    CO_ASSIGN_OR_RETURN(outcome, co_await migrate_partitions(id));
   }
   co_return Status();
 }
 
-Task<Result<IndexMigrator::StepOutcome>> IndexMigrator::migrate_partitions(TableId id,
-                                                                           bool locks_first) {
+Task<Result<IndexMigrator::StepOutcome>> IndexMigrator::migrate_partitions(TableId id) {
   static auto& migrated_count =
       get_counter("fenceline_migrated_partitions_total",
                   "Partitions whose missing or degraded indexes were built");
@@ -125,50 +170,57 @@ Task<Result<IndexMigrator::StepOutcome>> IndexMigrator::migrate_partitions(Table
   TableState base{*entry};
   CO_ASSIGN_OR_RETURN(
       base.version, co_await load_table_version(cache_, entry->version, RequestClass::kCollection));
-  if (base.version->index_summaries.empty() && select_partitions(*base.version).empty())
-    co_return StepOutcome::kFinished;
+  std::vector<PartitionBuild> builds = select_partitions(*base.version);
+  if (base.version->index_summaries.empty() && builds.empty()) co_return StepOutcome::kFinished;
 
   const Interruption interruption;
   CO_ASSIGN_OR_RETURN(const auto transaction,
                       Transaction::begin(transactions_, nullptr, interruption));
   transaction->set_lock_timeout(kLockTimeout);
   WriterServices services = transaction->get_writer_services();
-  // After a rename or a drop, the next round examines the table's new version.
-  if (locks_first) {
-    CO_ASSIGN_OR_RETURN(const auto locked, co_await lock_table(*transaction, *entry));
-    if (!locked) co_return StepOutcome::kFinished;
-    base = *locked;
-  } else {
-    services.read_class = RequestClass::kCollection;
-  }
-  const PartitionMap& base_partitions = base.version->partitions;
-  const std::vector<std::size_t> indexes = select_partitions(*base.version);
-  std::vector<PartitionContent> contents(indexes.size());
+  services.read_class = RequestClass::kCollection;
   const TableDefinition& definition = *base.version->definition;
-  const auto start_build = [&](std::size_t position) {
-    return build_indexes(services, definition, base_partitions[indexes[position]].content,
-                         contents[position]);
-  };
-  CO_RETURN_IF_ERROR(
-      co_await run_concurrently(indexes.size(), kMaxConcurrentPartitions, start_build));
+  TableState latest = base;
+  for (int pass_count = 1;; ++pass_count) {
+    const auto start_build = [&](std::size_t position) {
+      return advance_build(services, *latest.version, builds[position]);
+    };
+    CO_RETURN_IF_ERROR(
+        co_await run_concurrently(builds.size(), kMaxConcurrentPartitions, start_build));
+    const std::shared_ptr<const CatalogSnapshot> later_snapshot = catalog_.get_snapshot();
+    const TableEntry* later_entry = later_snapshot->find_table(id);
+    if (later_entry == nullptr) co_return StepOutcome::kFinished;
+    if (later_entry->version.id == latest.entry.version.id || pass_count == kMaxUnlockedPassCount)
+      break;
+    latest.entry = *later_entry;
+    CO_ASSIGN_OR_RETURN(latest.version, co_await load_table_version(cache_, later_entry->version,
+                                                                    RequestClass::kCollection));
+    if (!have_same_index_entries(definition, *latest.version->definition))
+      co_return StepOutcome::kConflict;
+  }
 
-  CO_ASSIGN_OR_RETURN(const auto current, co_await lock_table(*transaction, *entry));
+  CO_ASSIGN_OR_RETURN(const auto current, co_await lock_table(*transaction, latest.entry));
+  // After a rename or a drop, the next round examines the table's new version.
   if (!current) co_return StepOutcome::kFinished;
-  // A change of columns, indexes or partitions gives the table a new definition version.
-  if (current->entry.definition_version != base.entry.definition_version)
+  if (!have_same_index_entries(definition, *current->version->definition))
     co_return StepOutcome::kConflict;
   TableVersion version = *current->version;
-  for (std::size_t position = 0; position < indexes.size(); ++position) {
-    const std::size_t index = indexes[position];
-    if (!install_indexes(services.sink, base_partitions[index], std::move(contents[position]),
-                         index, version)) {
+  std::size_t installed_count = builds.size();
+  for (PartitionBuild& build : builds) {
+    if (build.is_migration) {
+      // Writers wait for these reads, so they do not use the quota of garbage collection.
+      CO_ASSIGN_OR_RETURN(const bool is_installed,
+                          co_await install_migration(transaction->get_writer_services(),
+                                                     std::move(build), version));
+      if (!is_installed) --installed_count;
+    } else if (!install_rebuild(services.sink, build, version)) {
       co_return StepOutcome::kConflict;
     }
   }
   // The commit that leaves no partition without an index releases the table's summaries.
   transaction->update_indexes(std::move(version), current->entry);
   CO_RETURN_IF_ERROR(co_await transaction->commit());
-  migrated_count.Increment(static_cast<double>(indexes.size()));
+  migrated_count.Increment(static_cast<double>(installed_count));
   co_return StepOutcome::kCommitted;
 }
 

@@ -22,9 +22,9 @@ class IndexMigrator {
 
   Task<> run_rounds(Duration interval);
   Task<Status> migrate_table(TableId id);
-  /// Migrates some partitions in one transaction. Unless `locks_first`, it blocks no writer while
-  /// it builds, and has no effect if one changes a partition of format 1 meanwhile.
-  Task<Result<StepOutcome>> migrate_partitions(TableId id, bool locks_first);
+  /// Migrates some partitions in one transaction. It builds without the table's lock, which it
+  /// takes only to add the most recently written blocks and to commit.
+  Task<Result<StepOutcome>> migrate_partitions(TableId id);
 
   Catalog& catalog_;
   ObjectCache& cache_;

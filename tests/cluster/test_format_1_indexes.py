@@ -9,6 +9,7 @@ from support.format_fixture import restore_fixture, start_candidate
 from support.format_migration import MIGRATION_OPTIONS, run_offline_command, wait_for_migration
 from support.programs import BIN_DIRECTORY
 from support.store_emulator import StoreEmulator
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.emulator
 #: The outputs that select the lookup path and the general path.
@@ -130,3 +131,43 @@ def test_outdated_index_hides_no_row_and_is_collected(store, tmp_path, statement
         wait_for_migration(store, old_keys)
         with psycopg.connect(server.dsn, autocommit=True) as connection:
             check_lookups_against_scan(connection, "events", ("code", "batch", "added"))
+
+
+@pytest.mark.parametrize(
+    ("table", "statement"),
+    [
+        ("events", "UPDATE events SET code = 500 WHERE day IN (0, 3) AND id % 1000 = 0"),
+        ("keyless", "UPDATE keyless SET code = 500 WHERE day IN (0, 3) AND id % 1000 = 0"),
+        ("events", "ALTER TABLE events ADD extra integer"),
+        ("events", "ALTER TABLE events DROP PARTITION p0"),
+        ("events", "DROP INDEX events_batch"),
+        ("events", EXCHANGE),
+    ],
+)
+def test_migration_follows_a_change_and_blocks_no_writer(store, tmp_path, table, statement):
+    old_keys = store.admin.list_keys()
+    # The block of a partition that no statement reads.
+    key = f"*{17 if table == 'events' else 18}/0000000c.parquet"
+    first_hold = store.admin.add_fault("hold_after", method="GET", key=key)
+    options = (*MIGRATION_OPTIONS, "--lease-period=5s", "--memory-cache=1KiB", "--disk-cache=0")
+    with start_candidate(store, tmp_path / "server", *options) as server:
+        server.wait_until_ready()
+        wait_until(lambda: store.admin.get_fault(first_hold)["held"])
+        with psycopg.connect(server.dsn, autocommit=True) as writer:
+            # A held read times out after 4 s, which would release the lock.
+            writer.execute("SET lock_timeout = '2s'")
+            writer.execute(statement)
+            position = writer.execute("SELECT fenceline_replay_lsn()").fetchone()
+            second_hold = store.admin.add_fault("hold_after", method="GET", key=key)
+            store.admin.remove_fault(first_hold)
+            wait_until(
+                lambda: (
+                    store.admin.get_fault(second_hold)["held"]
+                    or writer.execute("SELECT fenceline_replay_lsn()").fetchone() != position
+                )
+            )
+            writer.execute(f"INSERT INTO {table} (day, id, code) VALUES (3, 99999, 5000)")
+            store.admin.remove_fault(second_hold)
+            wait_for_migration(store, old_keys)
+            check_lookups_against_scan(writer, table, ("code",))
+            check_lookups_against_scan(writer, "staging", ("code",))

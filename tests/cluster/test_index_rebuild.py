@@ -98,3 +98,23 @@ def test_rebuild_leaves_no_orphan_of_a_dropped_index(rebuild_cluster):
     connection.execute("INSERT INTO codes VALUES (1, -1)")
     cluster.wait_for_collection()
     check_lookups(connection)
+
+
+def test_rebuild_follows_a_change_of_the_definition_without_the_lock(rebuild_cluster):
+    cluster, connection = rebuild_cluster, rebuild_cluster.connect()
+    create_nearly_degraded_table(connection)
+    cluster.wait_for_collection()
+    _, highest_block, _ = sorted(key for key in cluster.store.list_keys() if ".parquet" in key)
+    first_hold = cluster.store.add_fault("hold_after", method="GET", key=highest_block)
+    connection.execute("DELETE FROM codes WHERE id <= 67000")
+    wait_until(lambda: cluster.store.get_fault(first_hold)["held"])
+    connection.execute("ALTER TABLE codes ADD extra integer")
+    second_hold = cluster.store.add_fault("hold_after", method="GET", key=highest_block)
+    cluster.store.remove_fault(first_hold)
+    wait_until(lambda: get_rebuild_count(cluster) or cluster.store.get_fault(second_hold)["held"])
+    # A held read times out after 4 s, which would release the lock.
+    connection.execute("SET lock_timeout = '2s'")
+    connection.execute("ALTER TABLE codes DROP extra")
+    cluster.store.remove_fault(second_hold)
+    wait_until(lambda: get_rebuild_count(cluster) == 1)
+    check_lookups(connection)

@@ -114,35 +114,6 @@ def test_migration_keeps_a_change_that_commits_while_it_builds(format_1_store, t
             ]
 
 
-@pytest.mark.uninstrumented("shows a known limit")
-@pytest.mark.xfail(
-    reason="S04: the retry holds the table lock", raises=AssertionError, strict=False
-)
-def test_migration_after_a_conflict_blocks_no_writer(format_1_store, tmp_path):
-    store = format_1_store
-    store.admin.add_fault("hold_after", method="GET", key="*.parquet", delay_ms=1000)
-    with start_candidate(
-        store, tmp_path / "server", *MIGRATION_OPTIONS, "--lease-period=20s"
-    ) as server:
-        server.wait_until_ready()
-        with psycopg.connect(server.dsn, autocommit=True) as writer:
-            wait_until(lambda: writer.execute("SHOW in_hot_standby").fetchone() == ("off",))
-            writer.execute("SET lock_timeout = '700ms'")
-            errors = []
-
-            def try_change():
-                try:
-                    writer.execute("ALTER TABLE lines ADD extra int; ALTER TABLE lines DROP extra")
-                except psycopg.errors.LockNotAvailable as error:
-                    errors.append(error)
-                return errors or fetch_metrics(server.http_url).get(
-                    "fenceline_migrated_partitions_total"
-                )
-
-            wait_until(try_change)
-    assert not errors
-
-
 def test_migration_does_not_fail_a_repeatable_read_writer(format_1_store, tmp_path):
     store, old_keys = format_1_store, format_1_store.admin.list_keys()
     hold = store.admin.add_fault("hold_after", method="GET", key="*.parquet", count=1)
