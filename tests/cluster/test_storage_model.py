@@ -1,6 +1,5 @@
 """Random transactions leave the rows of a model, and each object reachable or garbage."""
 
-import itertools
 import os
 from collections import Counter
 from random import Random
@@ -138,8 +137,10 @@ def split_and_remove_map_pages(connection):
 
 
 @pytest.mark.timeout(900)
-def test_random_transactions_match_the_model(start_cluster):
-    random = Random(SEED)
+@pytest.mark.parametrize("method", ["RANGE", "LIST"])
+@pytest.mark.parametrize("has_key", [True, False])
+def test_random_transactions_match_the_model(start_cluster, method, has_key):
+    random = Random(f"{SEED} {method} {has_key}")
     # Without caches, a read of a block that was released or collected too early fails.
     cache_options = ["--memory-cache=1KiB", "--disk-cache=0"] if SEED % 2 else []
     cluster = start_cluster("--retention=0s", *cache_options)
@@ -148,11 +149,10 @@ def test_random_transactions_match_the_model(start_cluster):
         replica.execute("SET fenceline.read_consistency = latest")
         replica.execute("SET fenceline.replay_timeout = '1min'")
         split_and_remove_map_pages(primary)
-        for method, has_key in itertools.product(["RANGE", "LIST"], [True, False]):
-            generator, model = StatementGenerator(random, method, has_key), Model()
-            primary.execute(f"DROP TABLE IF EXISTS archive, staging; {generator.format_schema()}")
-            for _ in range(TRANSACTION_COUNT):
-                model = run_transaction(primary, generator, model, random)
-                check_rows(random.choice([primary, replica]), model, random)
+        generator, model = StatementGenerator(random, method, has_key), Model()
+        primary.execute(f"DROP TABLE IF EXISTS archive, staging; {generator.format_schema()}")
+        for _ in range(TRANSACTION_COUNT):
+            model = run_transaction(primary, generator, model, random)
+            check_rows(random.choice([primary, replica]), model, random)
 
     cluster.wait_for_collection()
