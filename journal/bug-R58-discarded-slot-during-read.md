@@ -1,19 +1,21 @@
-# R58: A `latest` read can include a slot that a restore has just discarded
+# R58: A `latest` read could include a slot that a restore had just discarded
 
-- State: open
+- State: fixed
 - Test: `tests/unit/log/log_reader_test.cpp::excludes_discarded_slot_that_is_streamed_during_read`
-- Known issue: If a backup is restored under running servers, a `latest` read in progress can show a commit that the restore discarded, before the replica exits at its next read of the log; stop every server before a restore.
+- Change: A `latest` read that begins after a restore no longer shows a discarded commit that reaches the replica during the read.
 
 **Found by** the protocol simulator.
 
 **Symptom.** A read of the log began after a restore and succeeded, although the stream had delivered a
 discarded slot in the meantime.
 
-**Cause.** A pass checks the history up to the slot that it found absent, but its callers use the state at its
-end.
+**Cause.** A pass checked the history up to the slot that it found absent, but its callers used the state at its
+end. A statement took its snapshot later still.
 
-**Fix.** None. Reading on until the state is checked never ends under steady commits (L02). Callers would have
-to use the checked position, or the stream would have to wait for the pass. The simulator's `start_latest_reads`
-judges the state at the start of a read because of this bug, and must judge it at the end once this is fixed.
+**Fix.** If the stream delivers the absent slot before the pass ends, the pass reads it again and compares the
+checksums. It also compares every read that the stream overtakes. A statement whose snapshot is past the checked
+position reads the log once more; no test forces that interleaving. The simulator's `start_latest_reads` judges
+the state at the end of a read again.
 
-**Cost.** None.
+**Cost.** One more round trip in a `latest` read during which a slot arrives, and a second read of the log if a
+commit arrives between the first and the statement's snapshot.

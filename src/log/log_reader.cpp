@@ -12,9 +12,8 @@ constexpr SlotIndex kSlotsPerCheckpointRead = 32;
 constexpr SlotIndex kMinSlotsPerCheckpointRead = 4;
 /// Keeps that additional read from failing most passes while the store rejects many requests.
 constexpr int kMaxPredecessorAttemptCount = 4;
-/// The reads after which a pass starts to probe, and the same if the stream overtakes them.
+/// The reads after which a pass starts to probe at doubling distances.
 constexpr std::size_t kReadCountBeforeProbe = 8;
-constexpr std::size_t kOvertakenReadCountBeforeProbe = 2;
 
 Result<proto::LogSlot> decode_slot(const SharedBytes& bytes) {
   ASSIGN_OR_RETURN(proto::LogSlot slot, decode_log_object<proto::LogSlot>(bytes));
@@ -83,6 +82,7 @@ void LogReader::apply_slot(const proto::LogSlot& slot, const SharedBytes& bytes)
     state_ = LogState{state_.incarnation};
     return effects_.stop_protocol("{}", commits.error().message);
   }
+  if (pass_ && pass_->read_index == slot.index()) pass_->applied_checksum = state_.last_checksum;
   recent_slots_.add_slot(slot.index(), bytes);
   observer_.handle_slot(state_, *commits);
   early_slots_.erase(early_slots_.begin(), early_slots_.lower_bound(state_.next_slot));
@@ -96,32 +96,48 @@ void LogReader::read_to_end(Callback callback) {
 }
 
 void LogReader::start_pass() {
+  const bool was_overtaken = pass_ && pass_->is_overtaken;
   pass_ = std::make_shared<Pass>(state_.next_slot);
   read_next_slot();
+  if (was_overtaken) probe_ahead_of_stream();
+}
+
+void LogReader::probe_slot(SlotIndex index, const Callback& callback) {
+  effects_.read_object(format_slot_key(index), [=, this, pass = pass_](const EffectResult& result) {
+    if (!is_absent(result)) return callback(result.transform([](const EffectOutput&) {}));
+    // Truncation may have deleted the slot.
+    read_checkpoint(effects_, state_.incarnation, [=](const auto& pointer, const EntityTag&) {
+      if (!pointer) return callback(std::unexpected(pointer.error()));
+      if (pointer->next_slot() <= index)
+        pass->unwritten_slot = std::min(index, pass->unwritten_slot.value_or(index));
+      callback({});
+    });
+  });
 }
 
 void LogReader::probe_later_slot() {
   if (pass_->unwritten_slot || std::exchange(pass_->is_probing, true)) return;
   pass_->probe_distance = std::max(2 * pass_->probe_distance, state_.next_slot - pass_->first_slot);
-  const SlotIndex index = state_.next_slot + pass_->probe_distance;
-  effects_.read_object(format_slot_key(index), [=, this, pass = pass_](const EffectResult& result) {
-    pass->is_probing = is_absent(result);
-    if (!pass->is_probing) {
-      // Only a slot that exists is a reason to double the distance.
-      if (!result) pass->probe_distance /= 2;
-      return;
-    }
-    // Truncation may have deleted the slot.
-    read_checkpoint(effects_, state_.incarnation, [=](const auto& pointer, const EntityTag&) {
-      pass->is_probing = false;
-      if (!pointer) pass->probe_distance /= 2;
-      if (pointer && pointer->next_slot() <= index) pass->unwritten_slot = index;
-    });
+  probe_slot(state_.next_slot + pass_->probe_distance, [pass = pass_](const Status& status) {
+    pass->is_probing = false;
+    // Only a slot that was written is a reason to double the distance.
+    if (!status) pass->probe_distance /= 2;
   });
+}
+
+/// At a constant commit rate, the first slot is absent for the probe, and the stream passes it
+/// during the read of `checkpoint`. The second slot covers a rate that increases.
+void LogReader::probe_ahead_of_stream() {
+  const SlotIndex distance = (streamed_slots_per_read_ * 3 / 2) + 1;
+  for (const SlotIndex index : {state_.next_slot + distance, state_.next_slot + (2 * distance)}) {
+    if (!pass_->unwritten_slot || index < *pass_->unwritten_slot)
+      probe_slot(index, [](const Status&) {});
+  }
 }
 
 void LogReader::read_next_slot() {
   const SlotRead read{state_.next_slot, state_.last_checksum, lacks_required_slots()};
+  pass_->read_index = read.index;
   effects_.read_object(format_slot_key(read.index),
                        std::bind_front(&LogReader::handle_stored_slot, this, read));
 }
@@ -132,23 +148,31 @@ void LogReader::handle_stored_slot(const SlotRead& read, const EffectResult& res
   if (!result) return finish_pass(std::unexpected(result.error()));
   const Result<proto::LogSlot> slot = decode_slot(result->bytes);
   if (!slot) return finish_pass(std::unexpected(slot.error()));
-  const bool is_overtaken = index < state_.next_slot;
-  if (++pass_->read_count >=
-      (is_overtaken ? kOvertakenReadCountBeforeProbe : kReadCountBeforeProbe))
-    probe_later_slot();
+  if (++pass_->read_count >= kReadCountBeforeProbe) probe_later_slot();
 
-  const auto apply_and_continue = [this, index, slot = *slot, bytes = result->bytes] {
-    if (index == state_.next_slot) {
-      if (!state_.is_next_slot(slot)) {
-        return effects_.stop_protocol("{} does not continue the history up to lsn={}",
-                                      format_slot_key(index), state_.lsn);
-      }
-      apply_slot(slot, bytes);
-    }
+  const bool is_overtaken = index < state_.next_slot;
+  const auto continue_pass = [=, this] {
     // The stream cannot end a pass, because it may carry a history that a restore has discarded.
+    // This slot reached the bucket after the pass began, and so did any successor of it.
     if (pass_->unwritten_slot && index >= *pass_->unwritten_slot) return finish_pass({});
     read_next_slot();
+    if (is_overtaken) probe_ahead_of_stream();
   };
+  const auto apply_and_continue = [=, this, slot = *slot] {
+    if (index < state_.next_slot)
+      return check_applied_slot(index, pass_->applied_checksum, result, continue_pass);
+    if (!state_.is_next_slot(slot)) {
+      return effects_.stop_protocol("{} does not continue the history up to lsn={}",
+                                    format_slot_key(index), state_.lsn);
+    }
+    apply_slot(slot, result->bytes);
+    continue_pass();
+  };
+  if (is_overtaken) {
+    pass_->is_overtaken = true;
+    streamed_slots_per_read_ = state_.next_slot - index;
+    return apply_and_continue();
+  }
   const bool is_far_behind = pass_->unwritten_slot > index + kSlotsPerCheckpointRead;
   const SlotIndex interval = is_far_behind ? kMinSlotsPerCheckpointRead : kSlotsPerCheckpointRead;
   // A stalled candidate's TAKEOVER can land in a truncated slot, with a valid checksum chain.
@@ -167,7 +191,8 @@ void LogReader::handle_missing_slot(const SlotRead& read) {
                              format_slot_key(read.index), requirement_evidence_, state_.lsn);
     });
   }
-  if (read.index == 0) return check_truncation(read.index, [this] { finish_pass({}); });
+  const auto finish = [=, this] { finish_at_missing_slot(read.index); };
+  if (read.index == 0) return check_truncation(read.index, finish);
 
   // The two reads are concurrent, so that the predecessor adds no round trip.
   struct Replies {
@@ -179,8 +204,8 @@ void LogReader::handle_missing_slot(const SlotRead& read) {
     if (!replies->predecessor || !replies->pointer) return;
     const Result<proto::CheckpointPointer>& pointer = *replies->pointer;
     handle_checkpoint(read.index, pointer, [&] {
-      if (pointer->next_slot() == read.index) return finish_pass({});
-      handle_predecessor(read, *replies->predecessor);
+      if (pointer->next_slot() == read.index) return finish();
+      check_applied_slot(read.index - 1, read.previous_checksum, *replies->predecessor, finish);
     });
   };
   effects_.request_with_retries(ReadEffect{format_slot_key(read.index - 1)},
@@ -194,19 +219,31 @@ void LogReader::handle_missing_slot(const SlotRead& read) {
   });
 }
 
-void LogReader::handle_predecessor(const SlotRead& read, const EffectResult& result) {
-  if (result && compute_checksum(result->bytes.get_view()) == read.previous_checksum)
-    return finish_pass({});
+/// If the stream has since delivered the slot `index`, it was either written after the read that
+/// found it absent, or discarded by a restore. A second read distinguishes the two.
+void LogReader::finish_at_missing_slot(SlotIndex index) {
+  if (index == state_.next_slot) return finish_pass({});
+  effects_.request_with_retries(ReadEffect{format_slot_key(index)}, kMaxPredecessorAttemptCount,
+                                [=, this](const EffectResult& result) {
+                                  check_applied_slot(index, pass_->applied_checksum, result,
+                                                     [this] { finish_pass({}); });
+                                });
+}
+
+/// `result` is from a read of the slot `index`, which this server applied with `checksum`.
+void LogReader::check_applied_slot(SlotIndex index, Checksum checksum, const EffectResult& result,
+                                   const std::function<void()>& if_equal) {
+  if (result && compute_checksum(result->bytes.get_view()) == checksum) return if_equal();
   // Bytes that were damaged in transit are not evidence of another history.
   const auto slot = result.and_then(
       [](const EffectOutput& output) { return decode_log_object<proto::LogSlot>(output.bytes); });
   if (!slot && !is_absent(result)) return finish_pass(std::unexpected(slot.error()));
   // A truncation may have run between the two reads.
-  check_truncation(read.index - 1, [=, this] {
+  check_truncation(index, [=, this] {
     effects_.stop_protocol(
         "the bucket was restored or damaged: it no longer has the {} that this "
         "server applied",
-        format_slot_key(read.index - 1));
+        format_slot_key(index));
   });
 }
 

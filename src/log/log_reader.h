@@ -58,7 +58,8 @@ class LogReader {
   }
 
   /// Reads the store by exact key. `callback` succeeds once the state includes every slot that was
-  /// durable at this call. Calls share passes over the store.
+  /// durable at this call, and none that a restore had discarded by then. The stream can add such a
+  /// slot after `callback` returns. Calls share passes over the store.
   void read_to_end(Callback callback);
 
   /// Records that every slot below `next_slot` was durable, as `evidence` says in an error message.
@@ -83,17 +84,25 @@ class LogReader {
     std::size_t read_count = 0;
     SlotIndex probe_distance = 0;
     bool is_probing = false;
-    /// A slot that had not been written when the pass began.
+    bool is_overtaken = false;
+    /// The lowest slot that is known not to have been in the bucket when the pass began.
     std::optional<SlotIndex> unwritten_slot;
+    /// The slot that the pass is reading, and its checksum once the state includes it.
+    SlotIndex read_index = 0;
+    Checksum applied_checksum;
   };
 
   void start_pass();
+  void probe_slot(SlotIndex index, const Callback& callback);
   void probe_later_slot();
+  void probe_ahead_of_stream();
   void apply_slot(const proto::LogSlot& slot, const SharedBytes& bytes);
   void read_next_slot();
   void handle_stored_slot(const SlotRead& read, const EffectResult& result);
   void handle_missing_slot(const SlotRead& read);
-  void handle_predecessor(const SlotRead& read, const EffectResult& result);
+  void check_applied_slot(SlotIndex index, Checksum checksum, const EffectResult& result,
+                          const std::function<void()>& if_equal);
+  void finish_at_missing_slot(SlotIndex index);
   void check_truncation(SlotIndex index, std::function<void()> if_not_truncated);
   void handle_checkpoint(SlotIndex index, const Result<proto::CheckpointPointer>& pointer,
                          const std::function<void()>& if_not_truncated);
@@ -110,6 +119,8 @@ class LogReader {
   std::string requirement_evidence_;
   /// Shared with its probe, which can outlast it.
   std::shared_ptr<Pass> pass_;
+  /// The number of slots that the stream delivered during the last read that it overtook.
+  SlotIndex streamed_slots_per_read_ = 0;
   /// The callers of the pass in progress, and those who arrived after it began.
   std::vector<Callback> current_callbacks_;
   std::vector<Callback> next_callbacks_;

@@ -144,18 +144,15 @@ def test_replica_on_a_refreshed_copy_does_not_follow_the_original(start_deployme
 
 
 @pytest.mark.uninstrumented(reason="the primary must write slots faster than the replica reads")
-@pytest.mark.xfail(
-    reason="L59: a read of the log that the stream overtakes needs too many round trips",
-    raises=AssertionError,
-    strict=False,
-)
-def test_latest_read_meets_the_default_timeout_under_continuous_commits(start_deployment):
+def test_latest_read_ends_within_ten_round_trips_under_continuous_commits(start_deployment):
+    """The ratio is that of the default timeout to 100 ms; the scale tolerates scheduling delays."""
     deployment = start_deployment(candidates=1, replicas=1)
     create_counter(deployment)
     with deployment.connect("candidate-1") as writer, deployment.connect("replica-1") as reader:
         writer.execute("CREATE TABLE settings (id integer)")
         reader.execute("SET fenceline.read_consistency = 'latest'")
-        deployment.store.add_fault("hold_before", access_key="replica-1", delay_ms=100)
+        reader.execute("SET fenceline.replay_timeout = '5s'")
+        deployment.store.add_fault("hold_before", access_key="replica-1", delay_ms=500)
         errors = []
         for _ in range(3):
             query = run_in_background(lambda: reader.execute("TABLE settings"))

@@ -188,15 +188,13 @@ class HistoryFaultInjector {
     return {};
   }
 
-  /// No read of the end of the log may succeed on a server that is past `next_slot` when it begins.
-  /// The same must hold when the read ends, but the stream can deliver a discarded slot meanwhile.
-  /// That is the open bug R58, whose expected failure is in log_reader_test.cpp.
+  /// No read of the end of the log may succeed on a server that is past `next_slot` when it ends.
   void start_latest_reads(SlotIndex next_slot) {
     for (const auto& server : cluster_.servers) {
       server->post_event({}, [&checker = checker_, &server = *server, next_slot] {
         LogReader& log = server.get_node().get_log();
-        const bool has_discarded_slot = log.get_state().next_slot > next_slot;
-        log.read_to_end([&checker, &server, has_discarded_slot](const Status& status) {
+        log.read_to_end([&checker, &server, &log, next_slot](const Status& status) {
+          const bool has_discarded_slot = log.get_state().next_slot > next_slot;
           checker.expect(!status || !has_discarded_slot, Promise::kSingleHistory,
                          "{} takes a discarded slot as the end of the log", server.get_name());
         });

@@ -75,8 +75,8 @@ Task<Status> SessionState::wait_for_required_lsn() {
   const Interruption& interruption = *activity.get_interruption();
   const Deadline deadline = make_deadline(current->replay_timeout);
   if (needs_latest_lsn()) {
-    CO_ASSIGN_OR_RETURN(const Lsn latest_lsn, co_await transaction.fetch_latest_lsn(deadline));
-    required_lsn = std::max(required_lsn, latest_lsn);
+    CO_ASSIGN_OR_RETURN(latest_lsn_, co_await transaction.fetch_latest_lsn(deadline));
+    required_lsn = std::max(required_lsn, latest_lsn_);
   }
   if (const CatalogSnapshot* pinned = transaction.get_pinned_snapshot();
       pinned != nullptr && pinned->get_lsn() < required_lsn) {
@@ -110,6 +110,7 @@ Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* qu
   const SnapshotUse use = query ? query->get_snapshot_use() : SnapshotUse::kRead;
   // A retryable error directly after COMMIT would make a script repeat its transaction.
   const bool needs_snapshot = use != SnapshotUse::kCommitLsn || transaction.find_writer();
+  const bool is_latest_read = needs_snapshot && needs_latest_lsn();
   if (needs_snapshot && (lacks_required_lsn() || !services.replication.check_staleness())) {
     const Status status = co_await wait_for_freshness();
     // Only kReadOnlyTransaction makes a client look for the new primary.
@@ -132,6 +133,12 @@ Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* qu
                            .transaction_start_time = transaction.get_start_time(),
                            .statement_start_time = activity.get_start_time(),
                            .interruption = activity.get_interruption()};
+  // A slot that the stream delivered after the read of the log may have been discarded by a
+  // restore.
+  if (is_latest_read && context.snapshot->get_lsn() > latest_lsn_) {
+    const Deadline deadline = make_deadline(context.settings->replay_timeout);
+    CO_RETURN_IF_ERROR(co_await transaction.fetch_latest_lsn(deadline));
+  }
   if (transaction.get_pinned_snapshot()) context.latest_snapshot = services.catalog.get_snapshot();
   if (context.transaction) CO_RETURN_IF_ERROR(context.transaction->check_locks());
   const Lsn newest_lsn = context.get_newest_snapshot().get_lsn();

@@ -60,6 +60,8 @@ struct SessionState {
 
   /// The client may have chosen this server as the primary, and then relies on current reads.
   bool was_primary_ = false;
+  /// The position that this session's last read of the log compared with the store.
+  Lsn latest_lsn_;
   std::shared_ptr<const SessionAuthorization> authorization_;
   /// The committed position at which `authorization_` is current.
   std::optional<Lsn> authorization_lsn_;

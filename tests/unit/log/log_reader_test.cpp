@@ -1,6 +1,5 @@
 #include "log/log_reader.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -37,6 +36,9 @@ class LogReaderTest : public testing::Test, private LogObserver {
     std::optional<Status> status;
     reader_.read_to_end([&](const Status& result) { status = result; });
     while (!status && !queue_.get_stop_reason()) {
+      ++round_trip_count_;
+      for (int count = 0; count < slots_per_round_trip_; ++count)
+        reader_.add_durable_slot(append_slot(log_.start_slot(Epoch{1}, 1)));
       for (const auto& [id, effect] : queue_.take_effects())
         queue_.complete_effect(id, read_object(std::get<ReadEffect>(effect).key));
     }
@@ -62,6 +64,9 @@ class LogReaderTest : public testing::Test, private LogObserver {
 
   LogState log_{IncarnationId{1}};
   std::size_t read_count_ = 0;
+  std::size_t round_trip_count_ = 0;
+  /// Written and streamed before the store handles each batch of requests.
+  int slots_per_round_trip_ = 0;
   /// Called once.
   std::function<void()> before_snapshot_read_;
   std::function<void()> before_checkpoint_read_;
@@ -110,14 +115,43 @@ TEST_F(LogReaderTest, stops_if_current_snapshot_is_missing) {
   expect_stop("the bucket lacks snapshots/");
 }
 
-/// An expected failure: bug R58 is open.
 TEST_F(LogReaderTest, excludes_discarded_slot_that_is_streamed_during_read) {
   expect_reader_reaches_end();
   const SharedBytes discarded_slot = encode_log_object(log_.start_slot(Epoch{1}, 1));
   before_checkpoint_read_ = [&] { reader_.add_durable_slot(discarded_slot); };
-  const bool has_accepted_slot = read_log() && reader_.get_state().next_slot > log_.next_slot;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_accepted_slot) << "R58", "R58");
   expect_stop("the bucket was restored");
+}
+
+TEST_F(LogReaderTest, accepts_slot_that_is_written_and_streamed_during_read) {
+  expect_reader_reaches_end();
+  before_checkpoint_read_ = [&] {
+    reader_.add_durable_slot(append_slot(log_.start_slot(Epoch{1}, 1)));
+  };
+  expect_reader_reaches_end();
+}
+
+TEST_F(LogReaderTest, stops_if_overtaken_read_differs_from_streamed_slot) {
+  expect_reader_reaches_end();
+  reader_.read_to_end([](const Status& status) { EXPECT_FALSE(status); });
+  const proto::LogSlot other_slot = log_.start_slot(Epoch{1}, 2);
+  reader_.add_durable_slot(append_slot(log_.start_slot(Epoch{1}, 1)));
+  bucket_[format_slot_key(other_slot.index())] = encode_log_object(other_slot);
+  slots_per_round_trip_ = 3;
+  expect_stop("no longer has the log/0000000000000003");
+}
+
+TEST_F(LogReaderTest, bounds_round_trips_under_continuous_commits) {
+  for (const int slot_count : {1, 2, 6, 100}) {
+    slots_per_round_trip_ = 0;
+    expect_reader_reaches_end();
+    slots_per_round_trip_ = slot_count;
+    // The first pass measures the commit rate.
+    for (const std::size_t max_round_trip_count : {4U, 3U, 3U}) {
+      round_trip_count_ = 0;
+      expect_reader_reaches_end();
+      EXPECT_LE(round_trip_count_, max_round_trip_count) << "slot_count=" << slot_count;
+    }
+  }
 }
 
 TEST_F(LogReaderTest, stops_if_applied_slot_disappears) {
