@@ -27,7 +27,7 @@ class CommitLog {
   virtual Result<std::shared_ptr<TransactionTicket>> begin_transaction() = 0;
 
   /// Appends INTENT. Proposals are ordered as the calls are. `proposal.on_decision` succeeds after
-  /// the commit is durable and visible in this server's `Catalog`.
+  /// the commit is durable, recorded in `lease`, and visible in this server's `Catalog`.
   virtual void propose_commit(TransactionId id, CommitProposal proposal) = 0;
 
   /// Reports that every object of a proposal is confirmed in the store, or that one has failed.

@@ -48,7 +48,7 @@ void add_commit_record(proto::LogSlot& slot, const CommitProposal& proposal) {
 }  // namespace
 
 CommitPipeline::CommitPipeline(EffectQueue& queue, const ProtocolOptions& options, LogReader& log,
-                               const LeaseKeeper& lease, SlotPublisher& publisher)
+                               LeaseKeeper& lease, SlotPublisher& publisher)
     : effects_(queue),
       options_(options),
       log_(log),
@@ -252,13 +252,27 @@ void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcom
     if (!pending.lsn) continue;
     FENCELINE_ASSERT(pending.phase == Phase::kDecisionSent);
     FENCELINE_ASSERT(late_commit_lsn_ < *pending.lsn && *pending.lsn <= log_.get_state().lsn);
-    if (!pending.proposal.on_decision) late_commit_lsn_ = *pending.lsn;
-    decide(pending.proposal, *pending.lsn);
+    if (pending.proposal.on_decision) {
+      acknowledge_commit(pending);
+    } else {
+      late_commit_lsn_ = *pending.lsn;
+    }
   }
   pending_.remove_if([](const Pending& pending) { return pending.phase == Phase::kDecisionSent; });
   if (on_collection_durable_ && collected_count_ == 0)
     std::exchange(on_collection_durable_, nullptr)();
   write_next_slot();
+}
+
+/// The listing of a copy can omit the newest slots, so only `lease` shows that the copy lacks them.
+void CommitPipeline::acknowledge_commit(Pending& pending) {
+  if (pending.proposal.on_durable) pending.proposal.on_durable();
+  auto on_outcome = [on_decision = std::exchange(pending.proposal.on_decision, nullptr),
+                     lsn = *pending.lsn](bool is_recorded) {
+    if (is_recorded) return on_decision(lsn);
+    on_decision(make_unknown_outcome_error("no renewal of the lease recorded its log slot"));
+  };
+  lease_.record_log_end(pending.deadline, std::move(on_outcome));
 }
 
 void CommitPipeline::fail_transactions(bool is_slot_rejected) {

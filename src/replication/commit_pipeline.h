@@ -23,6 +23,9 @@ struct CommitProposal {
   /// Called once. Errors: kSerializationFailure if the change will never appear;
   /// kProgramLimitExceeded, likewise; kCommitOutcomeUnknown.
   std::function<void(const Result<Lsn>&)> on_decision;
+  /// Optional. Called when the commit is durable and applied, unless it is decided already. The
+  /// decision is then success, once `lease` records the slot, or kCommitOutcomeUnknown.
+  std::function<void()> on_durable;
 };
 
 /// Takes what the primary sends to its followers.
@@ -46,7 +49,7 @@ class CommitPipeline {
  public:
   /// `log` has just applied this primary's TAKEOVER.
   CommitPipeline(EffectQueue& queue, const ProtocolOptions& options, LogReader& log,
-                 const LeaseKeeper& lease, SlotPublisher& publisher);
+                 LeaseKeeper& lease, SlotPublisher& publisher);
   /// Fails the transactions that are undecided.
   ~CommitPipeline();
 
@@ -101,12 +104,13 @@ class CommitPipeline {
   void add_transaction_records(proto::LogSlot& slot);
   void add_abort_record(proto::LogSlot& slot, CommitProposal& proposal, std::string_view cause);
   void handle_outcome(const SharedBytes& bytes, SlotOutcome outcome);
+  void acknowledge_commit(Pending& pending);
   void fail_transactions(bool is_slot_rejected);
 
   Effects effects_;
   const ProtocolOptions& options_;
   LogReader& log_;
-  const LeaseKeeper& lease_;
+  LeaseKeeper& lease_;
   SlotPublisher& publisher_;
   Epoch epoch_;
   bool is_fenced_ = false;

@@ -35,6 +35,10 @@ LeaseKeeper::LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options, Log
   read_lease();
 }
 
+LeaseKeeper::~LeaseKeeper() {
+  for (const Waiter& waiter : waiters_) waiter.on_outcome(false);
+}
+
 std::optional<Epoch> LeaseKeeper::get_epoch() const {
   if (state_ != State::kHolding) return std::nullopt;
   return Epoch{own_lease_.epoch()};
@@ -52,11 +56,32 @@ void LeaseKeeper::postpone_acquisition() {
       std::max(earliest_acquisition_, effects_.get_time() + options_.lease_period);
 }
 
-void LeaseKeeper::record_log_growth() {
-  const LogState& state = log_.get_state();
-  if (is_log_idle_ && get_epoch() == state.get_epoch() &&
-      state.next_slot > own_lease_.next_slot() && std::exchange(is_write_scheduled_, false)) {
-    write_lease();
+void LeaseKeeper::request_renewal() {
+  requested_next_slot_ = log_.get_state().next_slot;
+  if (is_renewal_requested() && std::exchange(is_write_scheduled_, false)) write_lease();
+}
+
+bool LeaseKeeper::is_renewal_requested() const {
+  return get_epoch() == log_.get_state().get_epoch() &&
+         requested_next_slot_ > own_lease_.next_slot();
+}
+
+void LeaseKeeper::record_log_end(TimePoint deadline, std::function<void(bool)> on_outcome) {
+  waiters_.emplace_back(log_.get_state().next_slot, deadline, std::move(on_outcome));
+  request_renewal();
+}
+
+void LeaseKeeper::notify_waiters() {
+  for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
+    // A successor of release 1 records no slot, and has erased the record of all earlier ones.
+    const bool is_recorded =
+        waiter->next_slot <= stored_lease_.next_slot() || stored_lease_.incarnation() == 0;
+    if (!is_recorded && effects_.get_time() < waiter->deadline) {
+      ++waiter;
+      continue;
+    }
+    waiter->on_outcome(is_recorded);
+    waiter = waiters_.erase(waiter);
   }
 }
 
@@ -194,7 +219,11 @@ void LeaseKeeper::check_identity(std::function<void(bool)> continuation) {
 void LeaseKeeper::replace_lost_lease() {
   check_identity([this](bool is_readable) {
     if (!is_readable) return retry_read();
-    log_.read_to_end([this](const Status& status) { status ? acquire_lease() : retry_read(); });
+    log_.read_to_end([this](const Status& status) {
+      if (!status) return retry_read();
+      recovered_next_slot_ = log_.get_state().next_slot;
+      acquire_lease();
+    });
   });
 }
 
@@ -214,10 +243,9 @@ void LeaseKeeper::write_lease() {
   own_lease_.set_is_released(is_release);
   // Only this server's TAKEOVER proves that its log state is the bucket's.
   const LogState& state = log_.get_state();
-  const SlotIndex next_slot =
-      state.get_epoch().value == own_lease_.epoch() ? state.next_slot : stored_lease_.next_slot();
-  is_log_idle_ = next_slot == stored_lease_.next_slot();
-  own_lease_.set_next_slot(next_slot);
+  own_lease_.set_next_slot(state.get_epoch().value == own_lease_.epoch()
+                               ? state.next_slot
+                               : std::max(stored_lease_.next_slot(), recovered_next_slot_));
   const WriteEffect write{std::string(kLeaseKey), encode_log_object(own_lease_),
                           make_swap_condition(*entity_tag_)};
   const TimePoint send_time = effects_.get_time();
@@ -242,6 +270,7 @@ void LeaseKeeper::write_lease() {
     if (state_ == State::kReleasing) return write_lease();
     state_ = State::kHolding;
     expiry_ = send_time + options_.get_lease_validity();
+    if (is_renewal_requested()) return write_lease();
     const TimePoint renewal_time = send_time + options_.lease_period / kRenewalsPerPeriod;
     schedule_write(std::max(renewal_time - effects_.get_time(), Duration::zero()));
   });

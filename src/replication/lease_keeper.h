@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <functional>
+#include <list>
 #include <optional>
 
 #include "log/log_reader.h"
@@ -17,6 +18,8 @@ namespace fenceline {
 class LeaseKeeper {
  public:
   LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options, LogReader& log);
+  /// Ends the waits of `record_log_end` with false.
+  ~LeaseKeeper();
 
   /// The epoch that this server acquired, unless it has seen a successor or has given it up.
   std::optional<Epoch> get_epoch() const;
@@ -33,14 +36,25 @@ class LeaseKeeper {
   void release_lease();
   /// Makes this server leave the lease to others from now on. Does not release it.
   void stop_acquiring() { earliest_acquisition_ = TimePoint::max(); }
-  /// Renews at once if the log has grown after an idle renewal interval. A copy of the bucket whose
-  /// listing omits the new slots then has a lease that requires them.
-  void record_log_growth();
+  /// Has the slots that are applied now recorded in `lease` without waiting for the next periodic
+  /// renewal. A copy of the bucket that lacks a recorded slot is refused.
+  void request_renewal();
+  /// Like `request_renewal`. Calls `on_outcome` once: with true when the lease of this server or of
+  /// a successor records those slots, or with false at `deadline`.
+  void record_log_end(TimePoint deadline, std::function<void(bool)> on_outcome);
+  /// Ends the waits of `record_log_end` that are decided. Call it after each event.
+  void notify_waiters();
   /// Whether the store may still show this server as the holder.
   bool is_release_pending() const { return state_ == State::kReleasing; }
 
  private:
   enum class State : std::uint8_t { kWatching, kHolding, kReleasing };
+
+  struct Waiter {
+    SlotIndex next_slot;
+    TimePoint deadline;
+    std::function<void(bool)> on_outcome;
+  };
 
   void read_lease();
   void update_unchanged_time();
@@ -57,6 +71,7 @@ class LeaseKeeper {
   void check_identity(std::function<void(bool)> continuation);
   void replace_lost_lease();
   void postpone_acquisition();
+  bool is_renewal_requested() const;
   void write_lease();
   void schedule_write(Duration delay);
   void acquire_lease();
@@ -67,9 +82,12 @@ class LeaseKeeper {
   LogReader& log_;
   State state_ = State::kWatching;
   bool is_write_scheduled_ = false;
-  /// Whether the last write recorded no new slot.
-  bool is_log_idle_ = false;
   bool has_lease_been_lost_ = false;
+  /// Of the log state at the last `request_renewal`.
+  SlotIndex requested_next_slot_ = 0;
+  /// The end of the log that this server read before it replaced a lost lease.
+  SlotIndex recovered_next_slot_ = 0;
+  std::list<Waiter> waiters_;
   /// The lease that this server wrote or tried to write last.
   proto::Lease own_lease_;
   /// The last lease that this server read or successfully wrote. Its epoch is 0 if there is none.

@@ -87,7 +87,7 @@ void ProtocolNode::finish_event() {
     if (!term_) staleness_tracker_.announce_departure();
     if (!term_ && lease_->get_epoch()) lease_->release_lease();
   }
-  lease_->record_log_growth();
+  lease_->notify_waiters();
   if (!term_ && !is_taking_over_ && lease_->get_epoch()) take_over(*lease_->get_epoch());
 }
 
@@ -120,6 +120,8 @@ void ProtocolNode::take_over(Epoch epoch) {
       FENCELINE_ASSERT(!term_ && epoch > last_term_epoch_);
       last_term_epoch_ = epoch;
       term_ = std::make_unique<Term>(*this);
+      // The former primary may be waiting to acknowledge its last slot.
+      lease_->request_renewal();
     });
   });
 }

@@ -327,6 +327,10 @@ Result<AsyncValue<Result<Lsn>>> Transaction::propose_changes(std::vector<TableCh
   if (!manager_.proposed_versions_.add_proposal(changes, versions)) return make_failed_base_error();
   CommitProposal proposal{.changes = changes};
   uploader_->fill_proposal(proposal);
+  // Later proposals stay valid if the outcome of a durable commit is reported as unknown.
+  proposal.on_durable = [&manager = manager_, changes] {
+    manager.proposed_versions_.remove_proposal(changes, true);
+  };
   proposal.on_decision = [&manager = manager_, decision,
                           changes = std::move(changes)](const Result<Lsn>& result) {
     if (!result && result.error().code == ErrorCode::kCommitOutcomeUnknown)

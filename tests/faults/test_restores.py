@@ -603,12 +603,6 @@ def test_first_commit_after_an_idle_time_renews_the_lease(start_deployment):
     assert "`lease` has next_slot" in deployment.run_verify().stderr
 
 
-@pytest.mark.xfail(
-    reason="B03: a commit after the copied lease renewal that the listing omits leaves no evidence",
-    raises=AssertionError,
-    strict=True,
-)
-@pytest.mark.uninstrumented(reason="waits for the listing delay")
 def test_copy_that_lacks_only_commits_after_the_last_renewal_is_refused(start_deployment):
     database = Database(start_deployment(*RARE_RENEWALS, candidates=1, replicas=0))
     wait_until(lambda: "checkpoint" in database.deployment.list_keys())
@@ -618,6 +612,19 @@ def test_copy_that_lacks_only_commits_after_the_last_renewal_is_refused(start_de
     database.primary.kill()
     database.restore_objects(copy)
     assert database.deployment.run_verify().returncode == 1
+
+
+def test_former_primary_acknowledges_a_commit_that_its_successor_records(start_deployment):
+    database = Database(start_deployment("--lease-period=4s", replicas=0))
+    deployment, store, primary = database.deployment, database.store, database.primary
+    hold = add_commit_fault(store, "hold_after")
+    insertion = run_in_background(database.insert_notes, [1])
+    wait_for_fault(store, hold)
+    store.add_fault("error", method="PUT", key="*/lease", access_key=primary.name)
+    store.remove_fault(hold)
+    insertion.result()
+    assert "role=primary" in deployment.candidates[1].read_log()
+    assert database.read_notes(deployment.wait_for_primary(excluded=primary)) == [1]
 
 
 def test_accepted_loss_drops_a_table_without_its_version_and_replaces_a_fence(start_database):

@@ -27,7 +27,18 @@ void Checker::check_write(const std::string& key, const SharedBytes& bytes) {
     expect(bucket_.contains(format_snapshot_key(pointer)), kDurability,
            "the checkpoint at slot={} has no snapshot", pointer.next_slot());
     checkpoint_ = pointer;
+  } else if (key == kLeaseKey) {
+    check_lease(bytes);
   }
+}
+
+void Checker::check_lease(const SharedBytes& bytes) {
+  // A copy with a damaged lease is refused.
+  const auto lease = decode_log_object<proto::Lease>(bytes);
+  if (!lease || acknowledged_lsn_ > get_lsn()) return;
+  expect(lease->next_slot() >= commit_slot_counts_[acknowledged_lsn_.value], kCompleteCopies,
+         "`lease` has next_slot={}, which omits the acknowledged lsn={}", lease->next_slot(),
+         acknowledged_lsn_);
 }
 
 void Checker::append_slot(const SharedBytes& bytes) {
@@ -54,6 +65,7 @@ void Checker::append_commit(TransactionId transaction, const proto::LogRecord& r
   expect(intents_.erase(transaction) == 1, kAtomicity, "lsn={} has no durable intent", get_lsn());
   expect(!failures_.contains(transaction), kDurability, "lsn={} was reported as failed", get_lsn());
   commits_[transaction] = get_lsn();
+  commit_slot_counts_.push_back(slots_.size());
   std::vector<const ModelObject*> new_versions;
   for (const proto::TableChange& message : record.changes()) {
     const TableChange change = decode_change(message).value();
@@ -99,6 +111,8 @@ void Checker::check_decision(TransactionId transaction, const Result<Lsn>& resul
     expect(commit != commits_.end() && commit->second == *result, kDurability,
            "the acknowledged commit at lsn={} is not in the log", *result);
     acknowledged_lsn_ = std::max(acknowledged_lsn_, *result);
+    if (const auto lease = bucket_.find(kLeaseKey); lease != bucket_.end())
+      check_lease(lease->second.bytes);
     const Duration now = scheduler_.get_time();
     max_commit_gap_ = std::max(max_commit_gap_, now - acknowledgment_time_.value_or(now));
     acknowledgment_time_ = now;

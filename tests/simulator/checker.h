@@ -35,6 +35,8 @@ enum class Promise : std::uint8_t {
   kSingleHistory,
   /// A server deletes only keys that its database wrote.
   kOwnKeys,
+  /// `lease` records the slot of every acknowledged commit, so a copy without that slot is refused.
+  kCompleteCopies,
 };
 
 struct Violation {
@@ -94,6 +96,7 @@ class Checker {
   std::optional<std::string> find_bucket_difference() const;
 
  private:
+  void check_lease(const SharedBytes& bytes);
   void append_slot(const SharedBytes& bytes);
   void append_commit(TransactionId transaction, const proto::LogRecord& record);
 
@@ -111,6 +114,8 @@ class Checker {
   proto::CheckpointPointer checkpoint_;
   /// Indexed by LSN.
   std::vector<TableVersions> history_{1};
+  /// The number of slots up to each commit, indexed by LSN.
+  std::vector<SlotIndex> commit_slot_counts_{0};
   std::map<std::uint64_t, std::string> table_names_;
   std::set<TransactionId> intents_;
   std::map<TransactionId, Lsn> commits_;

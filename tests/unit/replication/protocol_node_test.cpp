@@ -229,6 +229,34 @@ TEST_F(ProtocolNodeTest, refuses_commits_at_garbage_limit_and_resumes_despite_pi
   EXPECT_EQ(count_objects(), 1) << "a small queue respects the pinned snapshot";
 }
 
+TEST_F(ProtocolNodeTest, acknowledges_durable_commits_only_after_a_renewal) {
+  start_primary();
+  lease_timeout_count_ = std::numeric_limits<int>::max();
+  const Decision first = propose_commit(Lsn{0});
+  run_for(100ms);
+  const Decision second = propose_commit(Lsn{1});
+  run_for(100ms);
+  ASSERT_EQ(get_state().lsn, Lsn{2});
+  EXPECT_FALSE(first->has_value() || second->has_value());
+  node_->step_down();
+  run_for(100ms);
+  ASSERT_EQ(node_->get_term(), nullptr);
+  lease_timeout_count_ = 0;
+  run_for(100ms);
+  EXPECT_EQ(expect_ok(first->value()), Lsn{1});
+  EXPECT_EQ(expect_ok(second->value()), Lsn{2});
+}
+
+TEST_F(ProtocolNodeTest, reports_unknown_outcome_if_no_renewal_records_a_durable_commit) {
+  options_.commit_timeout = 1s;
+  start_primary();
+  lease_timeout_count_ = std::numeric_limits<int>::max();
+  const Decision decision = propose_commit(Lsn{0});
+  run_for(2s);
+  ASSERT_EQ(get_state().lsn, Lsn{1});
+  EXPECT_EQ(get_error_code(decision->value()), ErrorCode::kCommitOutcomeUnknown);
+}
+
 TEST_F(ProtocolNodeTest, aborts_transaction_that_began_before_commit_with_unknown_outcome) {
   options_.commit_timeout = 3s;
   start_primary();

@@ -59,11 +59,14 @@ class IgnoresIncarnationOfLease final : public ServerBehavior {
   }
 };
 
-class IgnoresCheckpointOfOtherIncarnation final : public ServerBehavior {
+/// The check of either `checkpoint` or `lease` alone prevents an acknowledgment.
+class IgnoresOtherIncarnation final : public ServerBehavior {
   void intercept_result(const std::string& /*key*/, EffectResult& result) const override {
     rewrite_result<proto::CheckpointPointer>(result, [](auto& pointer) {
       if (pointer.incarnation() != kIncarnation.value) pointer.Clear();
     });
+    rewrite_result<proto::Lease>(result,
+                                 [](auto& lease) { lease.set_incarnation(kIncarnation.value); });
   }
 };
 
@@ -121,8 +124,7 @@ TEST(HistoryFault, DetectsCommitAcknowledgedAfterRestore) {
     // The primary must pause before it sends a slot, and its client must still wait afterwards.
     Scenario scenario{.faults = {.slot_pause_rate = 0.2}, .history_fault = HistoryFault::kRestore};
     scenario.protocol.commit_timeout = 1h;
-    const auto violation =
-        run_simulation(scenario, seed, IgnoresCheckpointOfOtherIncarnation()).violation;
+    const auto violation = run_simulation(scenario, seed, IgnoresOtherIncarnation()).violation;
     EXPECT_FALSE(run_simulation(scenario, seed).violation) << "seed=" << seed;
     return violation && violation->message.contains("is acknowledged");
   }));

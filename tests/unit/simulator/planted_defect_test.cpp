@@ -50,6 +50,16 @@ class DeletesFenceSlots final : public ServerBehavior {
   }
 };
 
+class OmitsLastSlotFromLease final : public ServerBehavior {
+  void intercept_effect(Effect& effect, const LogState& /*state*/) const override {
+    auto* write = std::get_if<WriteEffect>(&effect);
+    if (write == nullptr || write->key != kLeaseKey) return;
+    auto lease = decode_log_object<proto::Lease>(write->bytes).value();
+    if (lease.next_slot() > 0) lease.set_next_slot(lease.next_slot() - 1);
+    write->bytes = encode_log_object(lease);
+  }
+};
+
 /// Whether one of the first seeds breaks `promise`.
 bool is_detected(const ServerBehavior& defect, Promise promise) {
   return std::ranges::any_of(std::views::iota(1U, 500U), [&](std::uint64_t seed) {
@@ -72,6 +82,10 @@ TEST(PlantedDefect, DetectsCacheKeyedByName) {
 
 TEST(PlantedDefect, DetectsAcknowledgmentBeforeUpload) {
   EXPECT_TRUE(is_detected(AcknowledgesBeforeUpload(), Promise::kDurability));
+}
+
+TEST(PlantedDefect, DetectsAcknowledgmentOfUnrecordedSlot) {
+  EXPECT_TRUE(is_detected(OmitsLastSlotFromLease(), Promise::kCompleteCopies));
 }
 
 TEST(PlantedDefect, DetectsSlotAppliedBeforeConfirmation) {
