@@ -56,6 +56,12 @@ def test_message_of_several_statements_can_declare_a_cursor(client):
     assert client.read_until_ready()[0] == (b"E", b"25P01")
 
 
+def test_message_of_several_statements_cannot_discard_all(client):
+    client.send_messages([make_query("SELECT 1; DISCARD ALL"), make_query("DISCARD ALL;")])
+    assert client.read_until_ready()[-2:] == [(b"E", b"25001"), (b"Z", b"I")]
+    assert client.read_until_ready()[0] == (b"C", b"DISCARD ALL\0")
+
+
 def test_description_of_a_statement_is_not_outdated(client):
     client.send_messages(
         [make_parse("SELECT * FROM t", "all"), make_parse("SELECT id FROM t", "id")]

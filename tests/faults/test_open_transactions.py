@@ -12,6 +12,13 @@ from support.waiting import wait_until
 
 # The pool of asyncpg sends it within each call.
 POOL_RESET = "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;"
+COMMIT_LSN_QUERIES = [
+    "SELECT pg_catalog.fenceline_commit_lsn()",
+    "SELECT * FROM fenceline_commit_lsn()",
+    "select * from pg_catalog.fenceline_commit_lsn() as result",
+    "SELECT lsn FROM fenceline_commit_lsn() lsn",
+    'SELECT CAST("fenceline_commit_lsn"() AS bigint) "LSN"',
+]
 TABLES = """CREATE TABLE checking (amount int); CREATE TABLE savings (amount int);
     INSERT INTO checking VALUES (100); INSERT INTO savings VALUES (0)"""
 TRANSFER = "UPDATE checking SET amount = 0; UPDATE savings SET amount = 100"
@@ -105,6 +112,10 @@ def test_primary_without_the_store_sends_writers_elsewhere(start_deployment, sta
     client.rollback()
     client.execute(POOL_RESET)
     client.execute("SELECT fenceline_commit_lsn() lsn")
+    for query in COMMIT_LSN_QUERIES:
+        assert fetch_value(client, query) > 0
+    with expect_error("40001"):
+        client.execute("SELECT * FROM fenceline_commit_lsn() NATURAL JOIN checking")
     client.autocommit = False
     assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
 
@@ -127,6 +138,8 @@ def test_stopping_server_answers_what_follows_a_commit(start_deployment, stack, 
         client.execute(POOL_RESET)
         client.autocommit = autocommit
         assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
+        for query in COMMIT_LSN_QUERIES:
+            assert fetch_value(client, query) > 0
     except psycopg.Error as error:
         # On a slow machine, the server steps down and exits first.
         # libpq can report 57P01 without its code, as part of a connection error.

@@ -60,8 +60,8 @@ Task<Result<std::shared_ptr<const SystemDefinition>>> SystemDefinitionCache::loa
       SystemDefinition loaded,
       co_await read_definition(catalog.make_reader(interruption), std::move(table)));
   auto definition = std::make_shared<const SystemDefinition>(std::move(loaded));
-  if (is_committed) {
-    const std::scoped_lock lock(mutex_);
+  if (const std::scoped_lock lock(mutex_); is_committed && snapshot.get_lsn() >= lsn_) {
+    lsn_ = snapshot.get_lsn();
     version_ = entry->version;
     definition_ = definition;
   }

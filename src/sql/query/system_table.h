@@ -21,8 +21,8 @@ Task<Result<SystemDefinition>> lock_system_definition(Transaction& transaction);
 /// Follows `lock_system_definition`.
 Task<Status> store_system_definition(Transaction& transaction, const SystemDefinition& definition);
 
-/// Keeps the last committed definition that was loaded, so that logins and statements do not depend
-/// on the store or on cache eviction. Thread-safe.
+/// Keeps the newest committed definition that was loaded, so that logins and statements do not
+/// depend on the store or on cache eviction. Thread-safe.
 class SystemDefinitionCache {
  public:
   /// Includes the changes of `transaction`. It and `interruption` may be null.
@@ -32,6 +32,8 @@ class SystemDefinitionCache {
 
  private:
   std::mutex mutex_;
+  /// The position of the snapshot from which `version_` was loaded.
+  Lsn lsn_;
   ObjectReference version_;
   std::shared_ptr<const SystemDefinition> definition_;
 };

@@ -13,20 +13,41 @@ bool is_any_keyword(const Token& token, std::initializer_list<std::string_view> 
                              [&](std::string_view keyword) { return token.is_keyword(keyword); });
 }
 
+bool is_name(const Token& token, std::string_view name) {
+  return token.is_keyword(name) || (token.kind == TokenKind::kQuotedIdentifier &&
+                                    token.text.substr(1, token.text.size() - 2) == name);
+}
+
 }  // namespace
 
+// SELECT [{* | column} FROM] [CAST(] [pg_catalog.]function() [AS type)] [::type ...] [[AS] alias]
 bool is_commit_lsn_query(std::string_view sql) {
   Lexer lexer(sql);
-  if (!lexer.read_token().is_keyword("select") ||
-      !is_any_keyword(lexer.read_token(), {"fenceline_commit_lsn", "pg_advisory_unlock_all"}) ||
-      !lexer.read_token().is_symbol("(") || !lexer.read_token().is_symbol(")")) {
+  Token token = lexer.read_token();
+  const auto consume_if = [&](bool matches) {
+    if (matches) token = lexer.read_token();
+    return matches;
+  };
+  const auto consume_symbol = [&](std::string_view symbol) {
+    return consume_if(token.is_symbol(symbol));
+  };
+  if (!consume_if(token.is_keyword("select"))) return false;
+  if (Lexer lookahead = lexer; lookahead.read_token().is_keyword("from")) {
+    lexer = lookahead;
+    token = lexer.read_token();
+  }
+  const bool has_cast = consume_if(token.is_keyword("cast")) && consume_symbol("(");
+  if (consume_if(is_name(token, "pg_catalog")) && !consume_symbol(".")) return false;
+  if (!consume_if(is_name(token, "fenceline_commit_lsn") ||
+                  is_name(token, "pg_advisory_unlock_all")) ||
+      !consume_symbol("(") || !consume_symbol(")")) {
     return false;
   }
-  // Only a cast and an alias may follow.
-  Token token = lexer.read_token();
-  for (; token.is_symbol("::") || token.is_keyword("as"); token = lexer.read_token())
-    lexer.read_token();
-  if (token.kind == TokenKind::kWord) token = lexer.read_token();
+  while (consume_symbol("::") || consume_if(token.is_keyword("as"))) {
+    token = lexer.read_token();
+    if (has_cast) consume_symbol(")");
+  }
+  consume_if(token.kind == TokenKind::kWord || token.kind == TokenKind::kQuotedIdentifier);
   return token.kind == TokenKind::kEnd;
 }
 

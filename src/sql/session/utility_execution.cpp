@@ -164,7 +164,7 @@ Execution execute(SessionState& session, const utility::Deallocate& deallocate) 
 }
 
 Execution execute(SessionState& session, const utility::DiscardAll&) {
-  if (session.transaction.get_status() != TransactionStatus::kIdle) {
+  if (session.transaction.get_status() != TransactionStatus::kIdle || session.is_implicit_block) {
     co_return make_error(ErrorCode::kActiveTransaction,
                          "DISCARD ALL cannot run inside a transaction block");
   }
