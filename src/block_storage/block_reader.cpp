@@ -5,6 +5,7 @@
 
 #include "block_storage/row_group_slice.h"
 #include "common/allocation_guard.h"
+#include "common/memory_queue.h"
 
 namespace fenceline {
 namespace {
@@ -126,7 +127,12 @@ Task<Result<RowBatch>> BlockReader::read_row_group(const Block& block, const Row
                                                    std::span<const ColumnId> columns,
                                                    RequestOptions options,
                                                    DecodingMemory* memory) const {
-  if (memory != nullptr) CO_RETURN_IF_ERROR(memory->add_size(row_group.extent.size));
+  MemoryQueue::PendingRelease pending_release;
+  const auto reserve_size = [&](std::size_t size) {
+    pending_release.add_size(size);
+    return memory->add_size(size);
+  };
+  if (memory != nullptr) CO_RETURN_IF_ERROR(reserve_size(row_group.extent.size));
   std::optional<SharedBytes> bytes = find_in_written_block(*cache_, block, row_group.extent);
   if (!bytes) {
     CO_ASSIGN_OR_RETURN(bytes,
@@ -141,7 +147,7 @@ Task<Result<RowBatch>> BlockReader::read_row_group(const Block& block, const Row
                                                get_chunk_type(definition_.get_column(column).type));
       CO_ASSIGN_OR_RETURN(const std::size_t size,
                           read_decoded_size(row_group, bytes->get_view(), chunk));
-      CO_RETURN_IF_ERROR(memory->add_size(size));
+      CO_RETURN_IF_ERROR(reserve_size(size));
     }
     CO_ASSIGN_OR_RETURN(ColumnVector values,
                         decode_column(block, row_group, column, bytes->get_view()));

@@ -12,6 +12,13 @@ namespace {
 constexpr std::size_t kMinSmallStatementSize = 1 << 20;
 
 std::atomic<std::size_t> total_unused_grant_size;
+std::mutex users_mutex;
+
+/// Requires `users_mutex`.
+std::map<std::string, UserMemory>& get_users() {
+  static auto& users = *new std::map<std::string, UserMemory>();
+  return users;
+}
 
 /// Up to this size, all memory of a statement has MemoryPriority::kSmall.
 std::size_t get_small_statement_size() {
@@ -38,10 +45,15 @@ Status reserve_user_memory(UserMemory& user, std::size_t size, MemoryPriority pr
 }  // namespace
 
 UserMemory& get_user_memory(const std::string& user_name) {
-  static std::mutex mutex;
-  static auto& users = *new std::map<std::string, UserMemory>();
-  const std::scoped_lock lock(mutex);
-  return users[user_name];
+  const std::scoped_lock lock(users_mutex);
+  return get_users()[user_name];
+}
+
+std::size_t get_unattributed_size() {
+  const std::scoped_lock lock(users_mutex);
+  std::size_t size = get_reserved_memory();
+  for (const auto& [name, user] : get_users()) size -= std::min<std::size_t>(size, user.size);
+  return size;
 }
 
 std::size_t get_unused_grant_size() { return total_unused_grant_size; }
@@ -51,7 +63,7 @@ std::size_t get_large_statement_size() {
 }
 
 MemoryAccount::~MemoryAccount() {
-  if (has_grant_) set_grant(0);
+  if (grant_size_ > 0) set_grant(0);
   if (is_registered_) MemoryQueue::get_instance().remove_statement(*this);
 }
 
@@ -64,23 +76,41 @@ Status MemoryAccount::reserve(std::size_t size, MemoryPriority priority, std::st
     optional_size_ += size;
     return {};
   }
-  const std::size_t required_size = required_size_ + size;
+  RETURN_IF_ERROR(meet_demand(required_size_ + size, priority, purpose));
+  required_size_ += size;
+  update_unused_grant();
+  return {};
+}
+
+Status MemoryAccount::extend_grant(std::size_t size, std::string_view purpose) {
+  if (kind_ == Kind::kStatement && !is_registered_)
+    MemoryQueue::get_instance().add_statement(*this);
+  const std::scoped_lock lock(mutex_);
+  RETURN_IF_ERROR(meet_demand(std::max(size, required_size_), MemoryPriority::kNormal, purpose));
+  grant_size_ = std::max(grant_size_, size);
+  update_unused_grant();
+  return {};
+}
+
+Status MemoryAccount::meet_demand(std::size_t demand, MemoryPriority priority,
+                                  std::string_view purpose) {
   const std::size_t large_size = get_large_statement_size();
-  const bool becomes_large =
-      !has_grant_ && peak_demand_ < large_size && required_size >= large_size;
-  peak_demand_ = std::max<std::size_t>(peak_demand_, required_size);
+  const bool becomes_large = !has_grant_ && peak_demand_ < large_size && demand >= large_size;
+  peak_demand_ = std::max<std::size_t>(peak_demand_, demand);
   if (becomes_large && is_restartable_ && MemoryQueue::get_instance().has_waiters()) {
     return make_error(ErrorCode::kOutOfMemory,
                       "out of memory: cannot reserve {} bytes for {}: earlier statements wait for "
                       "query_memory={} MiB; retry later",
-                      size, purpose, get_memory_budget() >> 20);
+                      demand - required_size_, purpose, get_memory_budget() >> 20);
   }
-  if (kind_ == Kind::kStatement && required_size <= get_small_statement_size())
+  if (kind_ == Kind::kStatement && demand <= get_small_statement_size())
     priority = MemoryPriority::kSmall;
-  RETURN_IF_ERROR(resize(std::max(required_size, grant_size_) + optional_size_, priority, purpose));
-  required_size_ = required_size;
-  update_unused_grant();
-  return {};
+  return resize(std::max(demand, grant_size_) + optional_size_, priority, purpose);
+}
+
+std::size_t MemoryAccount::get_required_size() {
+  const std::scoped_lock lock(mutex_);
+  return required_size_;
 }
 
 void MemoryAccount::reserve_or_overdraw(std::size_t size, std::string_view purpose) {

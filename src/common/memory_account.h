@@ -19,6 +19,9 @@ struct UserMemory {
 /// The result is never destroyed, so `user_name` must be authenticated. Thread-safe.
 UserMemory& get_user_memory(const std::string& user_name);
 
+/// The reserved memory of no account, such as that of planning and of a lookup's first attempt.
+std::size_t get_unattributed_size();
+
 /// The sum over all accounts. Up to 3/16 of the budget, it raises the limit of optional memory.
 std::size_t get_unused_grant_size();
 
@@ -50,10 +53,14 @@ class MemoryAccount {
   void release(std::size_t size, MemoryPriority priority);
   /// Replaces the grant. Returns false, and changes nothing, if it does not fit.
   bool set_grant(std::size_t size);
+  /// Raises the grant to `size`, under the rules of `reserve`. Errors: kOutOfMemory.
+  [[nodiscard]] Status extend_grant(std::size_t size, std::string_view purpose);
 
   UserMemory& get_user() const { return user_; }
   /// Includes the unused part of the grant.
   std::size_t get_size() const { return size_; }
+  /// Excludes optional memory and the unused part of the grant.
+  std::size_t get_required_size();
   /// The most that the account has required at once, refused requests included.
   std::size_t get_peak_demand() const { return peak_demand_; }
   bool is_large() const { return has_grant_ || size_ >= get_large_statement_size(); }
@@ -69,7 +76,8 @@ class MemoryAccount {
   }
 
  private:
-  /// These two require `mutex_`.
+  /// These three require `mutex_`.
+  Status meet_demand(std::size_t demand, MemoryPriority priority, std::string_view purpose);
   void update_unused_grant();
   Status resize(std::size_t size, MemoryPriority priority, std::string_view purpose);
 

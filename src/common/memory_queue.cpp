@@ -25,6 +25,16 @@ prometheus::Gauge& get_waiter_gauge() {
 
 }  // namespace
 
+MemoryQueue::PendingRelease::~PendingRelease() {
+  if (is_large_) --get_instance().large_pending_release_count_;
+}
+
+void MemoryQueue::PendingRelease::add_size(std::size_t size) {
+  size_ += size;
+  if (size_ >= get_large_statement_size() && !std::exchange(is_large_, true))
+    ++get_instance().large_pending_release_count_;
+}
+
 MemoryQueue& MemoryQueue::get_instance() {
   static auto& queue = *new MemoryQueue();
   return queue;
@@ -145,7 +155,8 @@ bool MemoryQueue::admit_first_waiter(const UserQueue& queue, std::size_t& claime
 
 bool MemoryQueue::expects_release(const UserMemory* user, bool includes_small_statements,
                                   TimePoint now) const {
-  std::size_t small_size = 0;
+  if (user == nullptr && large_pending_release_count_ > 0) return true;
+  std::size_t small_size = user == nullptr ? get_unattributed_size() : 0;
   for (const MemoryAccount* account : statements_) {
     if (account->get_active_deadline() <= now || (user != nullptr && &account->get_user() != user))
       continue;

@@ -25,6 +25,21 @@ class MemoryQueue {
   /// A statement stays active for this long while it waits for its client.
   static constexpr Duration kMaxClientDelay = std::chrono::seconds(3);
 
+  /// Declares memory whose release depends on no client and no lock, so that statements wait for it
+  /// even if it is charged to no account.
+  class PendingRelease {
+   public:
+    PendingRelease() = default;
+    PendingRelease(const PendingRelease&) = delete;
+    ~PendingRelease();
+
+    void add_size(std::size_t size);
+
+   private:
+    std::size_t size_ = 0;
+    bool is_large_ = false;
+  };
+
   static MemoryQueue& get_instance();
 
   /// Gives `account` a grant of `size`, or of all that is available once no active statement holds
@@ -71,6 +86,7 @@ class MemoryQueue {
   /// None is empty. The user whose turn it is comes first.
   std::list<UserQueue> queues_;
   std::atomic<std::size_t> waiter_count_ = 0;
+  std::atomic<std::size_t> large_pending_release_count_ = 0;
   TimePoint admission_time_;
   std::vector<std::shared_ptr<Event>> pending_wake_ups_;
 };

@@ -45,6 +45,14 @@ Executor make_account_executor(Executor inner, std::shared_ptr<MemoryAccount> ac
 StatementMemory::StatementMemory(UserMemory& user)
     : account_(std::make_shared<MemoryAccount>(user, MemoryAccount::Kind::kStatement)) {}
 
+Status StatementMemory::reserve_result(std::size_t batch_size, std::size_t encoding_size) {
+  const std::size_t size = std::max(account_->get_required_size(), batch_size) + encoding_size;
+  // The sizes are estimates, which must not refuse a statement that fits alone.
+  const std::size_t max_size = get_user_memory_limit(MemoryPriority::kNormal) / 8 * 7;
+  has_reserved_result_ = true;
+  return account_->extend_grant(std::min(size, max_size), "result rows");
+}
+
 void StatementMemory::forbid_restart() {
   account_->set_restartable(false);
   const std::size_t demand = account_->get_peak_demand();
@@ -83,7 +91,9 @@ Task<Status> StatementMemory::wait_for_grant(std::size_t size, const Interruptio
 }
 
 void StatementMemory::release_grant() {
-  if (std::exchange(grant_size_, 0) > 0) account_->set_grant(0);
+  if (grant_size_ > 0 || has_reserved_result_) account_->set_grant(0);
+  grant_size_ = 0;
+  has_reserved_result_ = false;
 }
 
 void StatementMemory::suspend_activity() {

@@ -50,6 +50,9 @@ class StatementMemory {
 
   /// Declares that the caller passes each error to `wait_for_restart`, until `forbid_restart`.
   void allow_restart() { account_->set_restartable(true); }
+  /// Extends the grant so that it covers a batch of `batch_size` bytes, which the statement may
+  /// have reserved already, and `encoding_size` further bytes. Errors: kOutOfMemory.
+  [[nodiscard]] Status reserve_result(std::size_t batch_size, std::size_t encoding_size);
   /// Call this before the first row is sent. A large statement keeps what it has used so far, since
   /// a refusal would now be final.
   void forbid_restart();
@@ -63,12 +66,13 @@ class StatementMemory {
   Task<Status> wait_for_grant(std::size_t size, const Interruption& interruption);
   /// Call this at the end of the statement.
   void release_grant();
-
- private:
+  /// The statement now waits for its client, and is active for `MemoryQueue::kMaxClientDelay`.
   void suspend_activity();
 
+ private:
   std::shared_ptr<MemoryAccount> account_;
   std::size_t grant_size_ = 0;
+  bool has_reserved_result_ = false;
   /// Whether the grant is all that waiting can obtain.
   bool is_last_attempt_ = false;
 };

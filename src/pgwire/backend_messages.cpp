@@ -10,6 +10,7 @@
 #include "pgwire/sqlstate.h"
 #include "schema/binary_format.h"
 #include "schema/number_text.h"
+#include "schema/string_text.h"
 
 namespace fenceline::pgwire {
 namespace {
@@ -69,15 +70,35 @@ class OutputCursor {
   std::size_t get_offset() const { return static_cast<std::size_t>(position_ - output_.data()); }
 
   Status write_field(std::string_view bytes) {
-    if (static_cast<std::size_t>(end_ - position_) < kLengthSize + bytes.size()) [[unlikely]]
-      RETURN_IF_ERROR(check_allocation(2 * get_offset() + bytes.size()));
-    char* const target = reserve_bytes(kLengthSize + bytes.size());
-    store_big_endian(target, static_cast<std::int32_t>(bytes.size()));
-    position_ = std::ranges::copy(bytes, target + kLengthSize).out;
+    RETURN_IF_ERROR(begin_field(bytes.size()));
+    position_ = std::ranges::copy(bytes, position_).out;
+    return {};
+  }
+
+  /// Converts `bytes` in parts, since a temporary copy of the text would not be reserved.
+  Status write_bytea_text(std::string_view bytes) {
+    constexpr std::size_t kPrefixSize = 2;
+    constexpr std::size_t kPartSize = 16 << 10;
+    RETURN_IF_ERROR(begin_field(kPrefixSize + 2 * bytes.size()));
+    std::string text;
+    for (std::size_t offset = 0; offset == 0 || offset < bytes.size(); offset += kPartSize) {
+      text.clear();
+      append_bytea_text(text, bytes.substr(offset, kPartSize));
+      position_ += text.copy(position_, text.size(), offset == 0 ? 0 : kPrefixSize);
+    }
     return {};
   }
 
  private:
+  /// Writes the length of a field, and makes room for its `size` bytes.
+  Status begin_field(std::size_t size) {
+    if (static_cast<std::size_t>(end_ - position_) < kLengthSize + size) [[unlikely]]
+      RETURN_IF_ERROR(check_allocation(2 * get_offset() + size));
+    store_big_endian(reserve_bytes(kLengthSize + size), static_cast<std::int32_t>(size));
+    position_ += kLengthSize;
+    return {};
+  }
+
   void grow_output(std::size_t size) {
     const std::size_t offset = get_offset();
     output_.resize(offset);
@@ -105,8 +126,10 @@ struct FieldEncoder {
       char* const end = writer(start, type, column, row, options);
       store_big_endian(target, static_cast<std::int32_t>(end - start));
       cursor.set_position(end);
-    } else if (is_sent_verbatim(type)) {
+    } else if (is_sent_verbatim(type) || (is_bytea() && is_binary)) {
       return cursor.write_field(column.get_bytes(row));
+    } else if (is_bytea()) {
+      return cursor.write_bytea_text(column.get_bytes(row));
     } else {
       std::string bytes;
       if (is_binary) {
@@ -122,9 +145,10 @@ struct FieldEncoder {
   std::size_t estimate_size(std::size_t row) const {
     const std::size_t size =
         column.physical_type == PhysicalType::kBytes ? column.get_bytes(row).size() : 0;
-    const bool is_hexadecimal = type == DataType{TypeId::kBytea} && !is_binary;
-    return kLengthSize + kMaxWrittenSize + (is_hexadecimal ? 2 * size : size);
+    return kLengthSize + kMaxWrittenSize + (is_bytea() && !is_binary ? 2 * size : size);
   }
+
+  bool is_bytea() const { return type.id == TypeId::kBytea && !type.is_array; }
 
   const DataType& type;
   const ColumnVector& column;

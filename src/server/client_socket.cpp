@@ -196,6 +196,19 @@ Task<Status> ClientSocket::flush() {
   co_return status;
 }
 
+Task<Status> ClientSocket::send_messages(std::string_view messages,
+                                         const std::function<void()>& on_progress) {
+  Status status = co_await flush();
+  is_flushing_ = true;
+  for (std::size_t offset = 0; status && offset < messages.size(); offset += kMaxTransferSize) {
+    status = co_await write_bytes(messages.substr(offset, kMaxTransferSize));
+    on_progress();
+  }
+  is_flushing_ = false;
+  ++flush_count_;
+  co_return status;
+}
+
 void ClientSocket::schedule_flush() {
   scheduled_size_ = output_.size();
   if (flush_timer_) return;

@@ -63,6 +63,9 @@ class ClientSocket {
   [[nodiscard]] Status reserve_output(std::size_t fallback_size);
   /// Sends all output. A client that does not read suspends its own statement.
   Task<Status> flush();
+  /// Sends all output and then `messages`, whose memory the caller has reserved. Calls
+  /// `on_progress` whenever the client has received a part.
+  Task<Status> send_messages(std::string_view messages, const std::function<void()>& on_progress);
   /// Sends the current output within a millisecond, unless `flush` does so first. The caller may
   /// append to the output meanwhile, and its offsets in the output stay valid.
   void schedule_flush();

@@ -4,12 +4,14 @@
 #include "common/byte_order.h"
 #include "common/concurrency.h"
 #include "common/metrics.h"
+#include "common/statement_memory.h"
 #include "common/time_slice.h"
 #include "pgwire/backend_messages.h"
 #include "pgwire/sqlstate.h"
 #include "schema/binary_format.h"
 #include "server/statement_latency.h"
 #include "sql/query/lexer.h"
+#include "sql/session/row_size.h"
 
 namespace fenceline {
 namespace {
@@ -25,7 +27,7 @@ constexpr std::size_t kMaxInlineMessageSize = 16 << 10;
 /// The size of the values that are encoded in one step.
 constexpr std::size_t kStepSize = 16 << 10;
 constexpr std::size_t kCopyStepSize = 128 << 10;
-/// A compute thread encodes a larger batch, any row of which may be too long for one step.
+/// A compute thread encodes a larger batch, in steps of this size.
 constexpr std::size_t kMaxInlineBatchSize = 1 << 20;
 /// After statement_timeout, a client that is only slow has this long to receive the error.
 constexpr Duration kTransferGracePeriod = std::chrono::seconds(2);
@@ -440,41 +442,65 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
   co_return portal.get_command_tag(row_count);
 }
 
-Task<Status> QueryHandler::send_large_batch(const Portal& portal, const FormatCodes& formats,
+Task<Status> QueryHandler::send_large_batch(Portal& portal, const FormatCodes& formats,
                                             RowBatch batch) {
-  const std::size_t size = batch.get_memory_size();
-  const bool is_inline = size <= kMaxInlineBatchSize;
-  const std::size_t step_row_count = std::max<std::size_t>(
-      1, batch.columns.front()->size() * (is_inline ? kStepSize : kMaxInlineBatchSize) / size);
-  const auto append_rows = [&](std::string& output) {
-    return append_data_rows(output, portal.get_result_columns(), formats,
-                            session_.get_format_options(), batch);
-  };
-  const auto encode_rows = [&]() -> Result<std::string> {
-    std::string output;
-    RETURN_IF_ERROR(call_guarded("result rows", nullptr, [&] { return append_rows(output); }));
-    return output;
-  };
+  const std::vector<ResultColumn>& columns = portal.get_result_columns();
+  const bool is_inline = batch.get_memory_size() <= kMaxInlineBatchSize;
+  const std::size_t step_size = is_inline ? kStepSize : kMaxInlineBatchSize;
   for (const std::size_t end = batch.offset + batch.row_count; batch.offset < end;
        batch.offset += batch.row_count) {
-    batch.row_count = std::min(step_row_count, end - batch.offset);
-    std::size_t previous_size = output_.size();
-    if (is_inline) {
-      CO_RETURN_IF_ERROR(append_rows(output_));
-    } else {
-      CO_ASSIGN_OR_RETURN(std::string rows,
-                          co_await run_on(runtime_.get_compute_executor(), encode_rows));
-      if (rows.size() < kFlushThreshold) {
-        output_ += rows;
-      } else {
-        CO_RETURN_IF_ERROR(co_await flush_during_statement());
-        output_ = std::move(rows);
-        previous_size = 0;
-      }
+    // A step has one long row, or only short ones.
+    std::size_t size = estimate_row_size(columns, batch, batch.offset);
+    const bool is_long = size > kMaxShortRowSize;
+    std::size_t next_row = batch.offset + 1;
+    for (; !is_long && next_row < end && size < step_size; ++next_row) {
+      const std::size_t row_size = estimate_row_size(columns, batch, next_row);
+      if (row_size > kMaxShortRowSize) break;
+      size += row_size;
     }
-    CO_RETURN_IF_ERROR(socket_.reserve_output(previous_size));
+    batch.row_count = next_row - batch.offset;
+    if (is_long || !is_inline) {
+      StatementMemory* const memory = is_long ? portal.find_statement_memory() : nullptr;
+      CO_RETURN_IF_ERROR(co_await encode_and_send(portal, formats, batch, memory));
+    } else {
+      const std::size_t previous_size = output_.size();
+      CO_RETURN_IF_ERROR(
+          append_data_rows(output_, columns, formats, session_.get_format_options(), batch));
+      CO_RETURN_IF_ERROR(socket_.reserve_output(previous_size));
+    }
     CO_RETURN_IF_ERROR(co_await flush_and_yield());
   }
+  co_return Status();
+}
+
+Task<Status> QueryHandler::encode_and_send(const Portal& portal, const FormatCodes& formats,
+                                           const RowBatch& batch, StatementMemory* memory) {
+  std::optional<AllocationGuard> guard;
+  std::string rows;
+  const auto encode_rows = [&]() -> Status {
+    const MemoryAccountScope scope(memory ? memory->get_account() : session_.get_memory_account());
+    Status status;
+    RETURN_IF_ERROR(guard.emplace("result rows", nullptr).call_function([&] {
+      status = append_data_rows(rows, portal.get_result_columns(), formats,
+                                session_.get_format_options(), batch);
+    }));
+    return status;
+  };
+  {
+    std::optional<StatementMemory::ActiveScope> activity;
+    if (memory != nullptr) activity.emplace(*memory);
+    CO_RETURN_IF_ERROR(co_await run_on(runtime_.get_compute_executor(), encode_rows));
+  }
+  if (rows.size() < kFlushThreshold) {
+    output_ += rows;
+    co_return socket_.reserve_output(output_.size() - rows.size());
+  }
+  const std::function<void()> record_progress = [memory] {
+    if (memory != nullptr) memory->suspend_activity();
+  };
+  socket_.set_deadline(get_transfer_deadline());
+  CO_RETURN_IF_ERROR(co_await socket_.send_messages(rows, record_progress));
+  socket_.set_deadline(kNoDeadline);
   co_return Status();
 }
 

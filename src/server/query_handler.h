@@ -53,8 +53,10 @@ class QueryHandler {
   /// Sends rows, and returns the command tag, or nothing if `max_row_count` suspended the portal.
   Task<Result<std::optional<std::string>>> run_portal(Portal& portal, std::size_t max_row_count);
   /// For a batch that is too large to encode in one step.
-  Task<Status> send_large_batch(const Portal& portal, const pgwire::FormatCodes& formats,
-                                RowBatch batch);
+  Task<Status> send_large_batch(Portal& portal, const pgwire::FormatCodes& formats, RowBatch batch);
+  /// Encodes `batch` on a compute thread, and charges `memory`, or the session if that is null.
+  Task<Status> encode_and_send(const Portal& portal, const pgwire::FormatCodes& formats,
+                               const RowBatch& batch, StatementMemory* memory);
   Task<Status> receive_copy_data(CopyTransfer& transfer);
   Task<Status> send_copy_data(CopyTransfer& transfer);
   /// Between the steps of a long reply: flushes full output, and yields after a time slice.

@@ -1,11 +1,15 @@
 """A row stays readable however long its transfer from the store takes."""
 
+import contextlib
 import random
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from support.protocol_messages import RawClient, make_query
 from support.waiting import wait_until
+
+LOOKUP = "SELECT content FROM files WHERE id = 1"
 
 
 @pytest.mark.uninstrumented("it transfers a row of 60 MB")
@@ -31,11 +35,18 @@ def test_reads_and_deletes_a_row_whose_transfer_outlasts_the_store_timeout(start
 
 
 @pytest.mark.uninstrumented("it transfers over a gigabyte")
-@pytest.mark.xfail(
-    reason="M44: encoding a row never waits for memory", raises=AssertionError, strict=False
+@pytest.mark.parametrize(
+    ("cache_size", "query"),
+    [
+        ("1GiB", LOOKUP),
+        ("16MiB", LOOKUP),
+        ("1GiB", "SELECT content FROM files WHERE random() < 2"),
+    ],
+    ids=["cached", "uncached", "general_engine"],
 )
-def test_concurrent_lookups_of_long_rows_wait_for_memory(start_deployment):
-    deployment = start_deployment("--query-memory=256MiB", candidates=1, replicas=0)
+def test_concurrent_lookups_of_long_rows_wait_for_memory(start_deployment, cache_size, query):
+    options = ("--query-memory=256MiB", f"--memory-cache={cache_size}")
+    deployment = start_deployment(*options, candidates=1, replicas=0)
     with deployment.connect() as client:
         client.execute("CREATE TABLE files (id integer PRIMARY KEY, content bytea)")
         client.execute("INSERT INTO files VALUES (1, %b)", [bytes(20_000_000)])
@@ -43,10 +54,35 @@ def test_concurrent_lookups_of_long_rows_wait_for_memory(start_deployment):
     def is_refused(_):
         with deployment.connect() as reader:
             try:
-                reader.execute("SELECT content FROM files WHERE id = 1")
+                reader.execute(query)
             except psycopg.errors.OutOfMemory:
                 return True
         return False
 
     with ThreadPoolExecutor(24) as executor:
         assert sum(executor.map(is_refused, range(48))) == 0
+
+
+@pytest.mark.uninstrumented("it transfers rows of 50 MB")
+def test_lookup_does_not_wait_for_a_client_that_does_not_read(start_deployment):
+    deployment = start_deployment("--query-memory=1GiB", candidates=1, replicas=0)
+    value = random.Random(1).randbytes(25_000_000)
+    with deployment.connect() as client:
+        client.execute("CREATE TABLE files (id integer PRIMARY KEY, content bytea)")
+        client.execute("INSERT INTO files VALUES (1, %b)", [value])
+    deployment.options[-1] = "--query-memory=128MiB"
+    replica = deployment.add_server("replica")
+    replica.start()
+    replica.wait_until_ready()
+    with deployment.connect(replica.name) as reader:
+        with (
+            contextlib.closing(deployment.connect(replica.name)) as connection,
+            contextlib.closing(RawClient(connection)) as stalled,
+        ):
+            stalled.send_messages([make_query(LOOKUP)])
+            assert stalled.read_reply()[0] == b"T"
+            with pytest.raises(psycopg.errors.OutOfMemory):
+                reader.execute(LOOKUP)
+            assert stalled.read_until_ready()[0][1].endswith(b"\\x" + value.hex().encode())
+        assert reader.execute(LOOKUP).fetchone() == (value,)
+        wait_until(lambda: replica.get_metric("fenceline_query_memory_bytes") < 1 << 20)

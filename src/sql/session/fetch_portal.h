@@ -33,6 +33,8 @@ class FetchPortal final : public SessionPortal {
     co_return std::nullopt;
   }
 
+  StatementMemory* find_statement_memory() override { return cursor_->find_statement_memory(); }
+
   std::string get_command_tag(std::uint64_t sent_row_count) const override {
     return returns_rows_ ? fmt::format("FETCH {}", sent_row_count)
                          : fmt::format("MOVE {}", row_count_);

@@ -16,6 +16,8 @@
 
 namespace fenceline {
 
+class StatementMemory;
+
 enum class CopyDirection : std::uint8_t { kIn, kOut };
 
 /// The data transfer of a COPY statement. One call is in progress at a time.
@@ -49,6 +51,9 @@ class Portal {
   /// Executes the statement and returns between 1 and `max_row_count` rows, or nothing once it is
   /// complete. For COPY it returns nothing once the transfer can begin.
   virtual Task<Result<std::optional<RowBatch>>> fetch_batch(std::size_t max_row_count) = 0;
+
+  /// The memory in which to encode the long rows of the last batch. Null for that of the session.
+  virtual StatementMemory* find_statement_memory() { return nullptr; }
 
   /// Null unless the statement is a COPY for which `fetch_batch` has returned.
   virtual CopyTransfer* get_copy_transfer() { return nullptr; }

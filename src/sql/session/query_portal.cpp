@@ -6,6 +6,7 @@
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/table_locking.h"
+#include "sql/session/row_size.h"
 #include "sql/session/session_state.h"
 
 namespace fenceline {
@@ -119,7 +120,7 @@ Task<Status> QueryPortal::execute_write() {
     Status status = co_await run_with_account(context_.memory, run_attempt());
     if (!status && restart_point)
       status = co_await restart_after_refusal(std::move(status), &*restart_point);
-    memory_.release_grant();
+    status&& pending_rows_ ? memory_.forbid_restart() : memory_.release_grant();
     CO_RETURN_IF_ERROR(std::move(status));
   }
   affected_row_count_ = stream_->get_affected_row_count();
@@ -133,12 +134,24 @@ Task<Status> QueryPortal::execute_write() {
 Task<Status> QueryPortal::run_attempt() {
   CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
   CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
-  co_return Status();
+  co_return pending_rows_ ? reserve_long_rows(*pending_rows_) : Status();
+}
+
+Status QueryPortal::reserve_long_rows(const RowBatch& batch) {
+  const std::size_t batch_size = batch.get_memory_size();
+  if (batch_size <= kMaxShortRowSize / 2) return {};
+  std::size_t row_size = 0;
+  for (std::size_t row = batch.offset; row < batch.offset + batch.row_count; ++row)
+    row_size = std::max(row_size, estimate_row_size(get_result_columns(), batch, row));
+  if (row_size <= kMaxShortRowSize) return {};
+  // The allocator rounds a size up by at most a quarter.
+  return memory_.reserve_result(batch_size, row_size + row_size / 4);
 }
 
 Task<Status> QueryPortal::restart_after_refusal(Status status,
                                                 const Transaction::Savepoint* restart_point) {
   while (!status && status.error().code == ErrorCode::kOutOfMemory) {
+    pending_rows_.reset();
     stream_.reset();
     context_.memory.reset();
     if (restart_point != nullptr) writer_->roll_back_to(*restart_point);

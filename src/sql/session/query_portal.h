@@ -26,6 +26,7 @@ class QueryPortal final : public SessionPortal {
     return plan_->get_result_columns();
   }
   Task<Result<std::optional<RowBatch>>> fetch_batch(std::size_t max_row_count) override;
+  StatementMemory* find_statement_memory() override { return &memory_; }
   std::string get_command_tag(std::uint64_t sent_row_count) const override;
   bool is_read() const override { return plan_->get_write_target() == nullptr; }
 
@@ -36,6 +37,8 @@ class QueryPortal final : public SessionPortal {
   Task<Status> execute_write();
   /// Starts the plan, and fetches its first rows.
   Task<Status> run_attempt();
+  /// Reserves the memory for sending the long rows of `batch`, while the statement can restart.
+  Status reserve_long_rows(const RowBatch& batch);
   /// Handles the failure of an attempt: repeats it if it was refused memory that other statements
   /// release. `restart_point` is null for a read.
   Task<Status> restart_after_refusal(Status status, const Transaction::Savepoint* restart_point);
