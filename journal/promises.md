@@ -233,7 +233,7 @@ In each table, release 1's promises (`2fe5d90`) come first, with that release's 
 | LIM-5 | Large writes spill to a file that no error or crash leaves behind; RETURNING stays in memory. | sql-reference.md: Large and small writes |
 | LIM-6 | A slow reader suspends its own statement; load cannot delay the lease. | architecture.md: The path of a query, Threads |
 | LIM-7 | The default memory budget and thread counts follow the control group's limits. | operations.md: Options, Memory |
-| LIM-8 | A server needs its caches and up to 3 times `--query-memory`, which covers lookups, planning and `min` and `max` too; an idle connection keeps at most 16 KiB. Changes LIM-3. | operations.md: Memory |
+| LIM-8 | `--query-memory` covers lookups, planning and `min` and `max` too; an idle connection keeps at most 16 KiB. | operations.md: Memory |
 | LIM-9 | Statements that each fit wait for memory, with users taking turns; a restarted write takes effect once; none waits for idle, blocked or silent sessions. Changes LIM-4. | operations.md: Memory; guarantees.md: Tests |
 | LIM-10 | One user holds at most 3/4 of the budget for large statements; logins and lookups below 16 KiB always succeed. | operations.md: Memory |
 | LIM-11 | Many small statements, costly planning, long messages and large results do not delay lookups; long tasks yield their I/O thread. | CHANGELOG.md; architecture.md: Threads |
@@ -321,6 +321,21 @@ Contradictions:
 13. A wrong answer exits with 1, but with 2 in the `archive` profile (benchmarking.md).
 14. `identity` is "created once" (storage-format.md), but `reincarnate` replaces its contents (protocol.md).
 
+Items 5, 10 and 11 now have the weaker of their two wordings. The stronger one conflicts with other promises:
+
+- Item 5. A primary that was paused without any clock showing it has the same state as one that was not, so
+  only a round trip reveals a takeover. `read_consistency = 'latest'` makes that trip and needs no clock. As
+  the default, it would make every read on the primary wait for the store.
+- Item 10. Objects cannot stay for a cursor without limit. The primary cannot tell a cut-off replica from a
+  dead one, and a full garbage list refuses commits, whereas TXN-8 says that a cursor delays no change. Copying
+  the result at DECLARE needs unbounded space. The cursor fails with 40001, and never returns fewer rows.
+- Item 11. Holding the lock until the decision is possible, but allows a table one commit for each log write.
+  [W22](bug-W22-lock-timeout-ends-group-commit.md) measured that: 31 commits instead of 536, and 157 lock
+  timeouts in a program that works on release 1. The early release shows no uncommitted row. Its only
+  visible effect is a retryable 40001 after the previous commit has failed. For the same reason
+  `lock_timeout` does not end a commit that waits only for the log, even behind its predecessor's slot: the
+  log may already be writing it, so 55P03 could be reported for a change that appears (TXN-10).
+
 ## Where the documents since release 1 promise less, or contradict each other
 
 The list above describes release 1. This one describes the documents at `9e5ae55`. [The list of bugs](bugs.md) has what was fixed since, and what remains.
@@ -328,7 +343,7 @@ The list above describes release 1. This one describes the documents at `9e5ae55
 Weaker than release 1:
 
 15. TKO-7: cached reads outlasted any store outage. Now one dead candidate during it stops every server after 30 s (guarantees.md: Limits), as does any outage during an upgrade (CHANGELOG.md).
-16. LIM-3: the bound rises from 2.5 to 3 times `--query-memory` (operations.md), and transfers take up to 64 MiB more (caching.md: Residency). One user gets 3/4 of the budget instead of 7/8.
+16. LIM-3: the bound rose from 2.5 to 3 times `--query-memory` (restored by [M60](bug-M60-resident-size-exceeds-bound.md)), and transfers take up to 64 MiB more (caching.md: Residency). One user gets 3/4 of the budget instead of 7/8.
 17. CCH-6 and CCH-9: warming used only spare quota. The fill now precedes lookups, with up to 80% of the reads; hedging is on by default, multiplies the requests of misses by 2.5, and may use 95% of the limit (caching.md).
 18. CCH-8: "a joining replica takes about 1/N of the extents, and no others move" is removed, without another bound (caching.md).
 19. OPS-13: a database whose prefix has `#`, `?`, `%`, `\` or `//` no longer opens, and must be copied. CHANGELOG.md omits the `.` and `..` segments and the outer spaces that deployment.md also refuses.

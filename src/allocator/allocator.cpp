@@ -25,8 +25,25 @@ const int kHookCount = __sanitizer_install_malloc_and_free_hooks(
 #else
 
 #include <mimalloc.h>
+#include <sys/prctl.h>
 
 #include <new>
+
+#include "common/resident_limit.h"
+
+namespace {
+
+void configure_purging(bool is_immediate) {
+  static const auto kDefaultDelay = mi_option_get(mi_option_purge_delay);
+  static const bool kDisablesHugePages = prctl(PR_GET_THP_DISABLE, 0UL, 0UL, 0UL, 0UL) > 0;
+  mi_option_set(mi_option_purge_delay, is_immediate ? 0 : kDefaultDelay);
+  // Each thread has its own partly used pages, which huge pages make resident in full.
+  prctl(PR_SET_THP_DISABLE, is_immediate || kDisablesHugePages ? 1UL : 0UL, 0UL, 0UL, 0UL);
+}
+
+[[maybe_unused]] const auto kPurgingHook = fenceline::set_immediate_purging = configure_purging;
+
+}  // namespace
 
 // The shared libraries use these operators too, and the array and nothrow forms call them.
 void* operator new(std::size_t size) {

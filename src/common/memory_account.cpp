@@ -12,13 +12,6 @@ namespace {
 constexpr std::size_t kMinSmallStatementSize = 1 << 20;
 
 std::atomic<std::size_t> total_unused_grant_size;
-std::mutex users_mutex;
-
-/// Requires `users_mutex`.
-std::map<std::string, UserMemory>& get_users() {
-  static auto& users = *new std::map<std::string, UserMemory>();
-  return users;
-}
 
 /// Up to this size, all memory of a statement has MemoryPriority::kSmall.
 std::size_t get_small_statement_size() {
@@ -45,15 +38,10 @@ Status reserve_user_memory(UserMemory& user, std::size_t size, MemoryPriority pr
 }  // namespace
 
 UserMemory& get_user_memory(const std::string& user_name) {
-  const std::scoped_lock lock(users_mutex);
-  return get_users()[user_name];
-}
-
-std::size_t get_unattributed_size() {
-  const std::scoped_lock lock(users_mutex);
-  std::size_t size = get_reserved_memory();
-  for (const auto& [name, user] : get_users()) size -= std::min<std::size_t>(size, user.size);
-  return size;
+  static std::mutex mutex;
+  static auto& users = *new std::map<std::string, UserMemory>();
+  const std::scoped_lock lock(mutex);
+  return users[user_name];
 }
 
 std::size_t get_unused_grant_size() { return total_unused_grant_size; }

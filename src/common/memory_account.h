@@ -19,9 +19,6 @@ struct UserMemory {
 /// The result is never destroyed, so `user_name` must be authenticated. Thread-safe.
 UserMemory& get_user_memory(const std::string& user_name);
 
-/// The reserved memory of no account, such as that of planning and of a lookup's first attempt.
-std::size_t get_unattributed_size();
-
 /// The sum over all accounts. Up to 3/16 of the budget, it raises the limit of optional memory.
 std::size_t get_unused_grant_size();
 

@@ -5,6 +5,8 @@
 #include <limits>
 
 #include "common/memory_account.h"
+#include "common/memory_queue.h"
+#include "common/resident_limit.h"
 
 namespace fenceline {
 namespace {
@@ -46,10 +48,13 @@ Status reserve_memory(std::size_t size, MemoryPriority priority, std::string_vie
                         size, purpose, reserved >> 20, budget_size >> 20);
     }
   } while (!reserved_size.compare_exchange_weak(reserved, reserved + size));
+  if (reserved + size > budget_size / 8) check_resident_size(size);
   return {};
 }
 
-void release_memory(std::size_t size) { reserved_size -= size; }
+void release_memory(std::size_t size) {
+  if ((reserved_size -= size) <= budget_size / 8) end_immediate_purging();
+}
 
 MemoryAccountScope::MemoryAccountScope(std::shared_ptr<MemoryAccount> account)
     : account_(std::move(account)), outer_scope_(std::exchange(current_scope, this)) {}
@@ -66,11 +71,13 @@ Status MemoryReservation::grow(std::size_t size) {
   const MemoryPriority priority = is_small ? MemoryPriority::kSmall : priority_;
   RETURN_IF_ERROR(account_ ? account_->reserve(size - size_, priority, purpose_)
                            : reserve_memory(size - size_, priority, purpose_));
+  if (!account_) MemoryQueue::get_instance().resize_unattributed(size_, size);
   size_ = size;
   return {};
 }
 
 void MemoryReservation::release(std::size_t released_size) {
+  if (!account_) MemoryQueue::get_instance().resize_unattributed(size_, size_ - released_size);
   size_ -= released_size;
   account_ ? account_->release(released_size, priority_) : release_memory(released_size);
 }

@@ -87,6 +87,12 @@ void MemoryQueue::remove_statement(MemoryAccount& account) {
   unlock_and_wake(lock);
 }
 
+void MemoryQueue::resize_unattributed(std::size_t old_size, std::size_t new_size) {
+  old_size = subtract_saturating(old_size, MemoryReservation::kMaxSmallSize);
+  new_size = subtract_saturating(new_size, MemoryReservation::kMaxSmallSize);
+  if (new_size != old_size) unattributed_size_ += new_size - old_size;
+}
+
 void MemoryQueue::add_waiter(Waiter& waiter) {
   waiter.account.set_active_deadline(Deadline::min());
   UserMemory* user = &waiter.account.get_user();
@@ -156,7 +162,7 @@ bool MemoryQueue::admit_first_waiter(const UserQueue& queue, std::size_t& claime
 bool MemoryQueue::expects_release(const UserMemory* user, bool includes_small_statements,
                                   TimePoint now) const {
   if (user == nullptr && large_pending_release_count_ > 0) return true;
-  std::size_t small_size = user == nullptr ? get_unattributed_size() : 0;
+  std::size_t small_size = user == nullptr ? unattributed_size_.load() : 0;
   for (const MemoryAccount* account : statements_) {
     if (account->get_active_deadline() <= now || (user != nullptr && &account->get_user() != user))
       continue;

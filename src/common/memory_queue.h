@@ -52,6 +52,9 @@ class MemoryQueue {
   /// For `MemoryAccount`. A statement is registered from its first reservation on.
   void add_statement(MemoryAccount& account);
   void remove_statement(MemoryAccount& account);
+  /// For a `MemoryReservation` of no account, such as one of planning or of a lookup's first
+  /// attempt. Its part above `kMaxSmallSize` counts as a small statement.
+  void resize_unattributed(std::size_t old_size, std::size_t new_size);
 
  private:
   struct Waiter {
@@ -87,6 +90,7 @@ class MemoryQueue {
   std::list<UserQueue> queues_;
   std::atomic<std::size_t> waiter_count_ = 0;
   std::atomic<std::size_t> large_pending_release_count_ = 0;
+  std::atomic<std::size_t> unattributed_size_ = 0;
   TimePoint admission_time_;
   std::vector<std::shared_ptr<Event>> pending_wake_ups_;
 };

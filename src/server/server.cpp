@@ -16,6 +16,7 @@
 #include "common/concurrency.h"
 #include "common/cryptography.h"
 #include "common/memory_budget.h"
+#include "common/resident_limit.h"
 #include "common/resource_limits.h"
 #include "log/database_identity.h"
 #include "maintenance/index_migrator.h"
@@ -336,6 +337,7 @@ class Server {
 Status run_server(const ServerOptions& options) {
   RETURN_IF_ERROR(validate_options(options));
   set_memory_budget(choose_query_memory_size(options, read_memory_capacity()));
+  limit_resident_growth(options.cache.memory_size + get_memory_budget() / 2);
   // Every thread inherits this mask, so only `sigwait` receives these signals.
   const sigset_t signals = get_control_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);

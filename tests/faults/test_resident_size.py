@@ -1,0 +1,53 @@
+"""A server needs its caches and about 2.5 times its query memory."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from faults.fault_steps import LONG_LEASE
+from psycopg.errors import OutOfMemory, QueryCanceled
+
+BUDGET = 192 << 20
+CACHE_SIZE = 16 << 20
+REPORTS = [
+    "SELECT max(c) FROM (SELECT count(*) c FROM events GROUP BY body) s",
+    "SELECT count(*) FROM events a JOIN events b USING (body)",
+    "SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY kind ORDER BY body) r FROM events) s",
+    "SELECT body FROM events ORDER BY body OFFSET 599990",
+    "SELECT count(DISTINCT body), percentile_cont(0.5) WITHIN GROUP (ORDER BY id) FROM events",
+    "SELECT max(length(a)) FROM (SELECT string_agg(body, ',') a FROM events GROUP BY kind) s",
+]
+
+
+def read_peak_resident_size(server):
+    status = Path(f"/proc/{server.process.pid}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) << 10
+
+
+@pytest.mark.uninstrumented("it measures resident memory")
+def test_concurrent_reports_stay_within_the_documented_size(start_deployment):
+    deployment = start_deployment(LONG_LEASE, candidates=1, replicas=0)
+    with deployment.connect() as client:
+        client.execute(
+            """CREATE TABLE events (id integer PRIMARY KEY, kind integer, body text);
+            INSERT INTO events SELECT g, g % 1000, md5(g::text) FROM generate_series(1, 600000) g"""
+        )
+    replica = deployment.add_server("replica")
+    replica.command.remove("--compute-threads=2")
+    replica.start(
+        "--compute-threads=16", f"--query-memory={BUDGET}", f"--memory-cache={CACHE_SIZE}"
+    )
+    replica.wait_until_ready()
+    with deployment.connect(replica.name) as client:
+        client.execute("SELECT sum(g) FROM generate_series(1, 3) g")
+    initial_size = read_peak_resident_size(replica)
+
+    def run_report(query):
+        with deployment.connect(replica.name, options="-c statement_timeout=3s") as reader:
+            with contextlib.suppress(OutOfMemory, QueryCanceled):
+                reader.execute(query)
+
+    with ThreadPoolExecutor(24) as executor:
+        list(executor.map(run_report, REPORTS * 8))
+    assert read_peak_resident_size(replica) - initial_size < CACHE_SIZE + 2.5 * BUDGET
