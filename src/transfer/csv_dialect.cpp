@@ -151,7 +151,7 @@ Result<CsvDialect> detect_line_ends(const std::filesystem::path& path, const Csv
   return CsvDialect{syntax};
 }
 
-/// Whether import may take `record` for a header, a total or several rows.
+/// Whether import may take `record` for a header, a total, several rows or the start of a file.
 bool has_ambiguous_structure(const HeaderMatcher& header_matcher, std::string_view record) {
   // One line that starts with an integer needs no parsing, unless that names a column.
   const bool is_one_line = record.find('\n') + 1 == record.size() && !record.contains('\r');
@@ -159,6 +159,7 @@ bool has_ambiguous_structure(const HeaderMatcher& header_matcher, std::string_vi
   if (digit_count > 0 && record[digit_count] == ',' && is_one_line &&
       !header_matcher.has_name(record.substr(0, digit_count)))
     return false;
+  if (record.starts_with("\uFEFF")) return true;
   static const ImportOptions kDefaultOptions;
   thread_local std::vector<CsvField> fields;
   return parse_csv_record(record, {}, fields) &&

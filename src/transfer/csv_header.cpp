@@ -130,7 +130,6 @@ bool HeaderMatcher::has_name(std::string_view text) const {
 }
 
 bool HeaderMatcher::is_header(std::span<const CsvField> fields) const {
-  if (fields.size() < 2) return false;
   std::set<std::u16string> names;
   for (const CsvField& field : fields) {
     std::string_view text = field.text;

@@ -28,7 +28,7 @@ class HeaderMatcher {
  public:
   HeaderMatcher(std::span<const std::string> header_names, std::span<const TableColumn> table);
 
-  /// Whether `fields` are several, and hold as many names as `header_names`, from those or from
+  /// Whether `fields` hold as many names as `header_names`, from those or from
   /// `table`, in any order and spelling.
   bool is_header(std::span<const CsvField> fields) const;
   bool has_name(std::string_view text) const;

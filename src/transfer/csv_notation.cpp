@@ -77,6 +77,8 @@ Result<std::string> expand_exponent(std::string number) {
   // printf's %g rounds to 6 digits, and spreadsheets round numbers of 12 digits or more.
   constexpr int kRoundedMantissaDigitCount = 6;
   constexpr int kRoundedIntegerDigitCount = 12;
+  // A spreadsheet's scientific format.
+  constexpr int kScientificMantissaDigitCount = 3;
   if (!number.contains('e')) return number;
   Result<std::string> expanded = normalize_numeric_text(number);
   if (!expanded) return number;
@@ -86,10 +88,11 @@ Result<std::string> expand_exponent(std::string number) {
   const auto mantissa_digit_count = count_digits_before(number, 'e');
   const auto integer_digit_count = count_digits_before(*expanded, '.');
   // %g also omits trailing zeros. An exact writer, such as R, uses an exponent only to save space.
-  const bool has_redundant_exponent =
-      integer_digit_count > kRoundedMantissaDigitCount && number.size() > expanded->size();
+  const bool may_hide_digits =
+      integer_digit_count > kRoundedMantissaDigitCount &&
+      (number.size() > expanded->size() || mantissa_digit_count >= kScientificMantissaDigitCount);
   if (mantissa_digit_count >= integer_digit_count ||
-      (!has_redundant_exponent && mantissa_digit_count < kRoundedMantissaDigitCount &&
+      (!may_hide_digits && mantissa_digit_count < kRoundedMantissaDigitCount &&
        integer_digit_count < kRoundedIntegerDigitCount)) {
     return expanded;
   }

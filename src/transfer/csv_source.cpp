@@ -154,7 +154,7 @@ class RecordConverter {
     ASSIGN_OR_RETURN(const std::uint64_t total_line, total_line_.get());
     if (record_.line != total_line) return {};
     return make_error(ErrorCode::kBadCopyFileFormat,
-                      "line {}: may be a total of the rows above it; remove it, or pass "
+                      "line {}: may be a total of other rows; remove it, or pass "
                       "--keep-totals to load it",
                       record_.line);
   }
@@ -241,6 +241,13 @@ class RecordConverter {
           "line {}: repeats the header; remove it, or import each part as its own file",
           record_.line);
     }
+    if (!dialect_.is_marked_export && !fields.front().is_quoted &&
+        fields.front().text.starts_with("\uFEFF")) {
+      return make_error(ErrorCode::kBadCopyFileFormat,
+                        "line {}: starts with a byte order mark; import each part as its own file, "
+                        "or quote the value",
+                        record_.line);
+    }
     for (std::size_t index = 0; index < std::max(fields.size(), header_.names.size()); ++index) {
       const bool has_name = index < header_.names.size() && !header_.names[index].empty();
       if (index < std::min(fields.size(), header_.names.size()) &&
@@ -285,7 +292,7 @@ class RecordConverter {
       const bool has_decimal_point =
           header_.delimiter == ',' && may_have_three_decimals && field.text.contains('.');
       ASSIGN_OR_RETURN(std::string text, normalize_value(numbers_, field.text, has_decimal_point));
-      if (is_integer_type(type.id)) {
+      if (is_integer_type(type.id) || (type.id == TypeId::kNumeric && type.scale == 0)) {
         ASSIGN_OR_RETURN(text, expand_exponent(std::move(text)));
       }
       return append_text_value(output, type, text, options_.value_options);

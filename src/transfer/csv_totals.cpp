@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -45,8 +46,9 @@ TotalLabel find_total_label(std::span<const CsvField> fields, const ImportOption
     return TotalLabel::kAbsent;
   bool has_total_word = false;
   bool has_other_word = false;
+  const std::string text = absl::StrReplaceAll(label->text, {{"\u00A0", " "}, {"\u202F", " "}});
   for (const std::string_view word :
-       absl::StrSplit(label->text, absl::ByAnyChar(" :-*"), absl::SkipEmpty())) {
+       absl::StrSplit(text, absl::ByAnyChar(" :-*"), absl::SkipEmpty())) {
     const auto is_word = [&](std::string_view known) {
       return word.size() == known.size() && absl::EqualsIgnoreCase(word, known);
     };
@@ -68,9 +70,10 @@ std::optional<double> parse_summand(const CsvField& field, DecimalSeparator sepa
   return std::nullopt;
 }
 
-/// Summarizes the values of one field in the preceding rows.
+/// Summarizes the values of one field in other rows.
 struct FieldSummary {
-  bool is_number = false;
+  /// A field that is not loaded may be one.
+  bool is_number = true;
   bool has_blank = false;
   /// One for each of `kSeparators`.
   std::array<double, kSeparators.size()> sums{};
@@ -122,10 +125,49 @@ bool is_total(std::span<const CsvField> fields, std::span<const FieldSummary> su
   // The sum of rounded or filtered rows differs from their total.
   if (label == TotalLabel::kExact) return has_sum || (has_first_blank && has_digit);
   if (label == TotalLabel::kPartial && lacks_key) return has_digit;
+  // Two ordinary rows often share a value, so the sum of one row needs more evidence.
+  if (label == TotalLabel::kPartial)
+    return has_sum && (preceding_row_count > 1 || has_first_blank || other_value_count <= 1);
   // One other value may be a label in any language.
-  return has_sum && preceding_row_count > 1 &&
-         (label == TotalLabel::kPartial || other_value_count <= 1);
+  return has_sum && other_value_count <= (preceding_row_count > 1 ? 1 : 0);
 }
+
+/// Summarizes the rows of which another row may be the total.
+class RowSummary {
+ public:
+  RowSummary(const CsvHeader& header, const ColumnMapping& mapping, const ImportOptions& options)
+      : options_(options),
+        first_loaded_index_(mapping.field_indexes.front()),
+        fields_(header.names.size()) {
+    for (const auto& [column, index] : std::views::zip(mapping.columns, mapping.field_indexes))
+      fields_[index].is_number = is_number_type(column.type.id);
+  }
+
+  void add_row(std::span<const CsvField> row) {
+    for (auto [field, summary] : std::views::zip(row, fields_)) summary.add_field(field, options_);
+    ++row_count_;
+  }
+
+  bool has_label(std::span<const CsvField> row) const {
+    return std::ranges::any_of(std::array{0UZ, first_loaded_index_}, [&](std::size_t index) {
+      return index < row.size() &&
+             find_total_label(row.subspan(index), options_) != TotalLabel::kAbsent;
+    });
+  }
+
+  bool has_total(std::span<const CsvField> row) const {
+    return std::ranges::any_of(std::array{0UZ, first_loaded_index_}, [&](std::size_t index) {
+      return index < row.size() &&
+             is_total(row.subspan(index), std::span(fields_).subspan(index), row_count_, options_);
+    });
+  }
+
+ private:
+  const ImportOptions& options_;
+  std::size_t first_loaded_index_;
+  std::vector<FieldSummary> fields_;
+  std::uint64_t row_count_ = 0;
+};
 
 }  // namespace
 
@@ -140,23 +182,23 @@ bool may_be_total(std::span<const CsvField> fields, std::size_t first_loaded_ind
 
 std::uint64_t find_total_line(CsvReader& reader, const CsvHeader& header,
                               const ColumnMapping& mapping, const ImportOptions& options) {
-  std::vector<FieldSummary> summaries(header.names.size());
-  for (const auto& [column, index] : std::views::zip(mapping.columns, mapping.field_indexes))
-    summaries[index].is_number = is_number_type(column.type.id);
-  std::uint64_t row_count = 0;
+  RowSummary preceding_rows(header, mapping, options);
+  // The first labelled row can be the total of rows below it.
+  RowSummary unlabelled_rows(header, mapping, options);
+  CsvRecord first_labelled;
   for (CsvRecord record; reader.read_record(record).value_or(false);) {
     if (record.line <= header.line || std::ranges::all_of(record.fields, is_blank)) continue;
-    const auto is_total_from = [&](std::size_t index) {
-      return index < record.fields.size() &&
-             is_total(std::span(record.fields).subspan(index), std::span(summaries).subspan(index),
-                      row_count, options);
-    };
-    if (is_total_from(0) || is_total_from(mapping.field_indexes.front())) return record.line;
-    for (auto [field, summary] : std::views::zip(record.fields, summaries))
-      summary.add_field(field, options);
-    ++row_count;
+    if (preceding_rows.has_total(record.fields)) return record.line;
+    preceding_rows.add_row(record.fields);
+    if (!unlabelled_rows.has_label(record.fields)) {
+      unlabelled_rows.add_row(record.fields);
+    } else if (first_labelled.fields.empty()) {
+      first_labelled = record;
+    } else if (unlabelled_rows.has_total(first_labelled.fields)) {
+      break;
+    }
   }
-  return 0;
+  return unlabelled_rows.has_total(first_labelled.fields) ? first_labelled.line : 0;
 }
 
 }  // namespace fenceline::transfer

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 
 #include "transfer/arrow_status.h"
 #include "transfer/system_error.h"
@@ -59,6 +60,14 @@ Result<std::vector<fs::path>> expand_directory(const fs::path& path) {
   if (paths.empty())
     return make_error(ErrorCode::kIoError, "{}: the directory has no data files", path.string());
   std::ranges::sort(paths);
+  std::map<fs::path, fs::path> names_by_target;
+  for (const fs::path& name : paths) {
+    const auto [entry, is_new] = names_by_target.emplace(fs::weakly_canonical(name), name);
+    if (is_new) continue;
+    return make_error(ErrorCode::kIoError,
+                      "{} and {} are the same file; remove the symbolic link, or list the files",
+                      entry->second.string(), name.string());
+  }
   return paths;
 }
 

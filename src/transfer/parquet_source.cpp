@@ -4,6 +4,7 @@
 #include <parquet/arrow/reader.h>
 #include <parquet/column_reader.h>
 #include <parquet/file_reader.h>
+#include <parquet/page_index.h>
 
 #include <algorithm>
 #include <array>
@@ -22,6 +23,38 @@ namespace {
 
 constexpr std::int64_t kBatchRowCount = 8192;
 constexpr std::int64_t kBatchSize = 8 << 20;
+
+/// The footer of concatenated files is that of the last one, but its offsets address the first one.
+Status check_single_file(const std::filesystem::path& path, const parquet::FileMetaData& metadata) {
+  constexpr std::string_view kBoundary = "PAR1PAR1";
+  std::int64_t offset = 0;
+  for (int group_index = 0; group_index < metadata.num_row_groups(); ++group_index) {
+    const auto group = metadata.RowGroup(group_index);
+    for (int index = 0; index < group->num_columns(); ++index) {
+      const auto chunk = group->ColumnChunk(index);
+      const std::int64_t start = chunk->dictionary_page_offset() > 0
+                                     ? chunk->dictionary_page_offset()
+                                     : chunk->data_page_offset();
+      std::int64_t end = 0;
+      if (!__builtin_add_overflow(start, chunk->total_compressed_size(), &end))
+        offset = std::max(offset, end);
+      // The column indexes, which hold values, precede the offset indexes.
+      if (const auto location = chunk->GetOffsetIndexLocation())
+        offset = std::max(offset, location->offset);
+    }
+  }
+  ASSIGN_OR_RETURN(const auto file, from_arrow(arrow::io::ReadableFile::Open(path)));
+  ASSIGN_OR_RETURN(const std::int64_t file_size, from_arrow(file->GetSize()));
+  for (const std::int64_t end = file_size - 8 - metadata.size(); offset < end;
+       offset += kBatchSize) {
+    const std::int64_t size = std::min(end - offset, kBatchSize + std::ssize(kBoundary));
+    ASSIGN_OR_RETURN(const auto bytes, from_arrow(file->ReadAt(offset, size)));
+    if (!std::string_view(*bytes).contains(kBoundary)) continue;
+    return make_error(ErrorCode::kBadCopyFileFormat,
+                      "consists of several Parquet files; import each as its own file");
+  }
+  return {};
+}
 
 /// Whether `value` is a whole float to which no other integer rounds.
 bool is_exact_integer(const DataType& type, double value) {
@@ -136,6 +169,7 @@ class ParquetSource final : public RowSource {
     properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
     parquet::arrow::FileReaderBuilder builder;
     RETURN_IF_ERROR(from_arrow(builder.OpenFile(path, /*memory_map=*/false, file_properties)));
+    RETURN_IF_ERROR(check_single_file(path, *builder.raw_reader()->metadata()));
     properties.set_batch_size(choose_batch_row_count(*builder.raw_reader()->metadata()));
     ASSIGN_OR_RETURN(file_, from_arrow(builder.properties(properties)->Build()));
     ASSIGN_OR_RETURN(batches_, from_arrow(file_->GetRecordBatchReader()));

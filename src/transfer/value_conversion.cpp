@@ -64,9 +64,11 @@ Status append_text_value(ColumnVector& output, const DataType& type, std::string
 
   const Int128 local_time =
       Int128{output.integers.back()} * (type.id == kDate ? kMicrosecondsPerDay : 1);
+  ASSIGN_OR_RETURN(const std::int64_t written_time, parse_datetime(kTimestamp, text, options));
   const auto check_instant = [&](const absl::TimeZone& time_zone) -> Status {
     ASSIGN_OR_RETURN(const std::int64_t instant, parse_datetime(kTimestampTz, text, {time_zone}));
-    if (instant == convert_local_to_utc(static_cast<std::int64_t>(local_time), time_zone))
+    if (written_time == local_time &&
+        instant == convert_local_to_utc(static_cast<std::int64_t>(local_time), time_zone))
       return {};
     return make_error(ErrorCode::kInvalidDatetimeFormat,
                       "type {} would discard the {}UTC offset of {:?}", type,

@@ -89,6 +89,8 @@ EXPORTED_TABLES = {
     "total_label": ("a text, b integer", [("x", 1), ("y", 2), ("Total", 3)]),
     "total_without_key": ("a integer, b integer", [(1, 1), (2, 2), (None, 3)]),
     "column_names": ("a text, b text", [("a", "b")]),
+    "only_column_name": ("a text", [("x",), ("a",)]),
+    "later_byte_order_mark": ("a text", [("x",), ("\ufeffy",)]),
     "reordered_column_names": ("a text, b text", [("B", "a ")]),
     "numeric_column_names": ('"1" integer, "2" integer', [(2, 1)]),
     "rows_in_a_value": ("a integer, b text", [(1, "x\n2,y\n3,z")]),

@@ -185,6 +185,42 @@ def test_refuses_a_total_whose_label_is_a_valid_key(import_text):
     assert "line 3: may be a total" in import_text(content, "--no-header", columns=columns)
 
 
+@pytest.mark.parametrize(
+    ("rows", "line"),
+    [
+        ("Acme,a,5,,\nAcme Total,,5,,\nBolt,b,1,,\nBolt,c,2,,\nBolt Total,,3,,\n", 3),
+        ("Total,,8,,\nAcme,a,5,,\nBolt,b,3,,\n", 2),
+        ("Acme Total,,5,,\nAcme,a,2,,\nAcme,b,3,,\nBolt Total,,1,,\nBolt,c,1,,\n", 2),
+        ("Acme,a,5,1,6\nBolt,b,3,1,4\n,,8,2,10\n", 4),
+        ("Acme,a,8,,\n,,8,,\n", 3),
+        ("Acme,a,5,,\nBolt,b,3,,\nTotal\u00a0:,,8,,\n", 4),
+    ],
+)
+def test_refuses_the_totals_of_a_spreadsheet(import_text, rows, line):
+    options = ["--ignore-column=tax", "--ignore-column=gross"]
+    content = "invoice,memo,amount,tax,gross\n" + rows
+    assert f"line {line}: may be a total" in import_text(content, *options, columns=INVOICE_COLUMNS)
+
+
+def test_loads_names_that_contain_the_label_of_a_total(import_text):
+    content = "name,year,amount\nTotal Gas,2026,7\nBP,2026,5\nTotal Gas,2026,9\n"
+    assert len(import_text(content, columns="name text, year integer, amount integer")) == 3
+
+
+def test_refuses_concatenated_files_of_one_column_or_without_a_header(import_text):
+    assert "line 3: repeats the header" in import_text("name\na\nname\nb\n", columns="name text")
+    message = import_text('\ufeff"1"\n\ufeff"2"\n', "--no-header", columns="name text")
+    assert "line 2: starts with a byte order mark" in message
+
+
+def test_refuses_a_file_that_a_symbolic_link_includes_twice(run_import, tmp_path):
+    (tmp_path / "archive/january").mkdir(parents=True)
+    (tmp_path / "archive/january/lines.csv").write_text(HEADER + ROWS)
+    (tmp_path / "archive/latest").symlink_to("january")
+    assert len(run_import(COLUMNS, "archive/latest")) == 2
+    assert "are the same file" in run_import(COLUMNS, "archive")
+
+
 def test_loads_rows_that_are_not_totals(import_text):
     rows = import_text(HEADER + ROWS + "3,Total,11.00,\n,tax,4.00,\n")
     assert [row[0] for row in rows] == [1, 2, 3, None]

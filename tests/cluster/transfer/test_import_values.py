@@ -25,6 +25,7 @@ def import_fields(run_import, tmp_path):
     [
         ("date", "20260131T233000", []),
         ("date", "2026-01-31+05", []),
+        ("date", "2026-01-31T09:00:00+09:00", []),
         ("timestamp", "20260131T233000-0500", []),
         ("timestamptz", "20260131T233000.1234567", []),
         ("timestamp", "2026-01-31T23:30:00Z", [BERLIN]),
@@ -56,6 +57,14 @@ def test_null_text_does_not_decide_the_notation(import_fields, column_type, text
 def test_keeps_whitespace_and_empty_values_of_bytea(import_fields):
     fields = ['""', "", '" signed\n"', '"  "', r" \x00ff"]
     assert import_fields("bytea", fields) == [b"", None, b" signed\n", b"  ", b"\x00\xff"]
+
+
+@pytest.mark.parametrize(
+    ("column_type", "text"),
+    [("numeric(20,0)", "4.11111E+15"), ("bigint", "1.2346e+10"), ("bigint", "1.23E+08")],
+)
+def test_refuses_a_rounded_identifier(import_fields, column_type, text):
+    assert "may be a rounded integer" in import_fields(column_type, [text])
 
 
 def test_loads_an_integer_with_an_exponent_unless_it_may_be_rounded(import_fields):
@@ -105,3 +114,13 @@ def test_ignoring_a_name_with_a_leading_underscore_keeps_the_plain_name(run_impo
     (tmp_path / "region=us/b.csv").write_text("id\n2\n")
     options = ["--ignore-column=_id", "--ignore-column=_region"]
     assert run_import("id integer, region text", "region=us", *options) == [(1, "us"), (2, "us")]
+
+
+def test_refuses_concatenated_parquet_files(run_import, tmp_path):
+    paths = [tmp_path / f"{number}.parquet" for number in (1, 2)]
+    for path in paths:
+        run_duckdb(f"COPY (SELECT {path.stem} AS id, 'PAR1PAR1' AS memo) TO '{path}'")
+    columns = "id integer, memo text"
+    assert run_import(columns, *paths) == [(1, "PAR1PAR1"), (2, "PAR1PAR1")]
+    (tmp_path / "both").write_bytes(b"".join(path.read_bytes() for path in paths))
+    assert "several Parquet files" in run_import(columns, "both")
