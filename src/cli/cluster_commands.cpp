@@ -119,7 +119,8 @@ Status start_cluster(const CLI::App& up, const ClusterArguments& arguments) {
   fmt::println(stderr, "\nPress Ctrl-C to stop the cluster.");
   int signal_number = 0;
   sigwait(&stop_signals, &signal_number);
-  cluster.stop_all();
+  // `add-replica` may have extended the layout.
+  open_cluster(arguments.directory).value_or(cluster).stop_all();
   return {};
 }
 

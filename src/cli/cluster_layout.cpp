@@ -160,6 +160,17 @@ Result<ClusterLayout> write_cluster_layout(const std::filesystem::path& director
   return layout;
 }
 
+Status check_free_ports(const ClusterLayout& layout, std::initializer_list<std::uint16_t> ports) {
+  PortAllocator allocator(ip::make_address(layout.host));
+  for (const std::uint16_t port : ports) {
+    if (allocator.claim_port(port)) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "another process listens on {}:{}; `cluster up` chooses free ports",
+                      layout.host, port);
+  }
+  return {};
+}
+
 Result<ClusterLayout> add_replica_layouts(const std::filesystem::path& directory,
                                           std::size_t count) {
   ASSIGN_OR_RETURN(ClusterLayout layout, read_cluster_layout(directory));

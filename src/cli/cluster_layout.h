@@ -75,6 +75,10 @@ struct ClusterLayout {
 [[nodiscard]] Result<ClusterLayout> write_cluster_layout(const std::filesystem::path& directory,
                                                          const ClusterOptions& options);
 
+/// Fails if a process, such as one of a copy of the cluster, listens on one of `ports`.
+[[nodiscard]] Status check_free_ports(const ClusterLayout& layout,
+                                      std::initializer_list<std::uint16_t> ports);
+
 /// Appends `count` replicas to the layout in `directory`, which continue its names and zones.
 [[nodiscard]] Result<ClusterLayout> add_replica_layouts(const std::filesystem::path& directory,
                                                         std::size_t count);

@@ -208,6 +208,13 @@ Status LocalCluster::start_node(std::string_view name) const {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} already runs with pid={}", name,
                       *process_id);
   }
+  const auto check_ports = [&] {
+    return name == kStoreName
+               ? check_free_ports(layout_, {layout_.store_port})
+               : check_free_ports(layout_, {node->sql_port, node->peer_port, node->http_port});
+  };
+  // The sockets of a killed process close only with its last thread.
+  if (!wait_until([&] { return check_ports().has_value(); }, 10s)) RETURN_IF_ERROR(check_ports());
   return name == kStoreName ? start_store() : start_servers({node, 1});
 }
 

@@ -74,6 +74,9 @@ def test_copied_directory_has_no_processes(tmp_path, start_cluster):
         original.directory, copy.directory, ignore=shutil.ignore_patterns("cache", "data")
     )
     assert copy.get_status()["nodes"][0]["pid"] is None
+    command = [BIN_DIRECTORY / "fenceline", "cluster", "start-node", "--dir", copy.directory]
+    result = subprocess.run([*command, "store"], env=ENVIRONMENT, capture_output=True, check=False)
+    assert b"another process listens" in result.stderr
     copy.stop()
     assert original.connect().execute("SELECT 1").fetchone() == (1,)
 
@@ -105,6 +108,25 @@ def test_signal_ends_up_while_store_is_unreachable(tmp_path, signal_number):
     finally:
         process.kill()
         cluster.stop()
+
+
+def test_signal_to_up_stops_added_replicas(tmp_path):
+    cluster = Cluster(tmp_path / "cluster", replicas=0)
+    with cluster:
+        cluster.stop()
+        command = [BIN_DIRECTORY / "fenceline", "cluster", "up", "--dir", cluster.directory]
+        command += [argument for argument in cluster.up_arguments if argument != "--detach"]
+        with subprocess.Popen(
+            command, env=ENVIRONMENT, stdout=subprocess.PIPE
+        ) as process:
+            try:
+                assert process.stdout.readline()
+                cluster.run_command("add-replica")
+                cluster.process_names.update(cluster.read_process_names())
+            finally:
+                process.send_signal(signal.SIGINT)
+                process.communicate()
+        assert [node["pid"] for node in cluster.get_status()["nodes"]] == [None, None]
 
 
 def test_up_ignores_sighup_under_nohup(tmp_path, external_store):
