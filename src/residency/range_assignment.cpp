@@ -144,6 +144,8 @@ class Assignment {
       if (slots.front().copy_index > 0 && slots.front().load.get_weighted_sum() == 0 &&
           !members_[*index].is_absent)
         return;
+      // An absent member cannot load the further blocks of a first owner, which a move awaits.
+      if (members_[*index].is_absent && owner != range.owners.front()) slots = slots.last(1);
       set_member(slots.front(), *index);
       slots = slots.subspan(1);
       if (slots.empty()) return;

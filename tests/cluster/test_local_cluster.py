@@ -116,9 +116,7 @@ def test_signal_to_up_stops_added_replicas(tmp_path):
         cluster.stop()
         command = [BIN_DIRECTORY / "fenceline", "cluster", "up", "--dir", cluster.directory]
         command += [argument for argument in cluster.up_arguments if argument != "--detach"]
-        with subprocess.Popen(
-            command, env=ENVIRONMENT, stdout=subprocess.PIPE
-        ) as process:
+        with subprocess.Popen(command, env=ENVIRONMENT, stdout=subprocess.PIPE) as process:
             try:
                 assert process.stdout.readline()
                 cluster.run_command("add-replica")

@@ -2,12 +2,14 @@
 
 import contextlib
 import resource
+import signal
 
 import psycopg
 import pytest
 from faults.fault_steps import LONG_LEASE, SHORT_LEASE
 from faults.resident_pool import ResidentPool
 from faults.workload import Workload, run_in_background
+from support.server import fetch_metrics
 from support.waiting import wait_until
 
 HEDGE_WINS = "fenceline_cache_hedge_wins_total"
@@ -298,3 +300,22 @@ def test_pool_functions_refuse_invalid_calls(start_cluster):
                     replica.execute(statement)
                 with pytest.raises(psycopg.errors.InsufficientPrivilege):
                     clerk.execute(statement)
+
+
+@pytest.mark.uninstrumented("Runs five servers")
+def test_drain_does_not_wait_for_an_absent_replica(start_cluster):
+    cluster = start_cluster("--ownership-grace-period=1h", replicas=4)
+    with cluster.connect() as connection:
+        # Enough ranges that one has the drained replica as first, and the absent as second owner.
+        for index in range(60):
+            connection.execute(
+                f"""CREATE TABLE t{index} (id integer PRIMARY KEY, memo text);
+                INSERT INTO t{index} SELECT n, md5(n::text) FROM generate_series(1, 5000) n"""
+            )
+        query = "SELECT DISTINCT target_copies, cached_fraction FROM fenceline.cache"
+        wait_until(lambda: connection.execute(query).fetchall() == [(2, 1)])
+        cluster.send_signal("replica-2", signal.SIGKILL)
+        connection.execute("SET statement_timeout = '1min'")
+        connection.execute(DRAIN)
+    drained_url = cluster.http_urls["replica-1"]
+    wait_until(lambda: fetch_metrics(drained_url)["fenceline_fill_expected_bytes"] == 0)
