@@ -316,3 +316,14 @@ def test_errors_show_the_key_with_the_select_privilege(scenario):
     errors = describe_write_errors(scenario, "ALL", PARTITIONS)
     assert errors[WRITES[0]] == errors[f"1,{SECRET}"] == (b"23505", True, True)
     assert errors[WRITES[1]] == errors["5,1"] == (b"23514", True, False)
+
+
+@pytest.mark.parametrize("call", ["fenceline_drain_replica('none')", "fenceline_set_refill(true)"])
+def test_former_superuser_cannot_execute_a_prepared_pool_function(scenario, call):
+    scenario.run_as_admin("ALTER USER {user} SUPERUSER")
+    with contextlib.closing(RawClient(scenario.connect_user())) as client:
+        client.send_messages([make_parse(f"SELECT {call}"), SYNC])
+        client.read_until_ready()
+        scenario.run_as_admin("ALTER USER {user} NOSUPERUSER")
+        client.send_messages([make_bind(), make_execute(), SYNC])
+        assert (b"E", b"42501") in client.read_until_ready()

@@ -18,7 +18,7 @@ constexpr Duration kJoinTimeout = std::chrono::seconds(10);
 
 std::shared_ptr<const PoolState> get_pool_state(const FunctionCall& call,
                                                 std::string_view function) {
-  if (!call.context.settings->is_superuser)
+  if (!call.context.authorization->is_superuser)
     throw_error(ErrorCode::kInsufficientPrivilege, "{} requires a superuser", function);
   std::shared_ptr<const PoolState> state = call.services.get_pool_state();
   if (!state) throw_error(ErrorCode::kReadOnlyTransaction, "{} must run on the primary", function);
