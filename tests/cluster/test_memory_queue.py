@@ -89,6 +89,22 @@ def test_restarts_write_without_repeating_its_changes(server):
         assert counts.fetchall() == [(1, 1), (2, 400_000), (ROW_COUNT, 1)]
 
 
+def test_restarts_read_of_own_changes(server):
+    query = f"SELECT a, (SELECT count(*) FROM own_rows) FROM ({make_large_query()}) q(a, b)"
+    with contextlib.closing(server.connect()) as client, ThreadPoolExecutor() as executor:
+        client.execute("BEGIN; CREATE TABLE own_rows (n int); INSERT INTO own_rows VALUES (1)")
+        with hold_memory(server):
+            client.execute(f"SAVEPOINT s; DECLARE c CURSOR FOR {query}")
+            client.execute("INSERT INTO own_rows VALUES (2)")
+            # A restart would count the second row.
+            with contextlib.suppress(psycopg.errors.OutOfMemory):
+                assert client.execute("FETCH c").fetchall() == [(ROW_COUNT, 1)]
+            client.execute("ROLLBACK TO s")
+            result = executor.submit(client.execute, query)
+            wait_until(lambda: read_metric(server, WAITING) == 1 or result.done())
+        assert result.result().fetchall() == [(ROW_COUNT, 1)]
+
+
 def load_table(data, client, index):
     client.execute(f"CREATE TABLE loaded_{index} (id integer PRIMARY KEY, note text)")
     with client.cursor().copy(f"COPY loaded_{index} FROM STDIN") as copy:

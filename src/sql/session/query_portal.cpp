@@ -51,6 +51,7 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
   CO_RETURN_IF_ERROR(session_.transaction.check_not_failed());
   session_.resume_statement();
   CO_RETURN_IF_ERROR(context_.check_interrupts());
+  if (bound_change_sequence_) resume_read_of_own_changes();
   if (!has_started_ && !is_read()) {
     Status status = co_await execute_write();
     status = redact_column_values(context_, plan_->get_write_target()->name, std::move(status));
@@ -59,7 +60,9 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
     const StatementMemory::ActiveScope activity(memory_);
     memory_.allow_restart();
     Status status = co_await run_attempt();
-    if (!status) CO_RETURN_IF_ERROR(co_await restart_after_refusal(std::move(status), nullptr));
+    if (!status) status = co_await restart_after_refusal(std::move(status), nullptr);
+    context_.transaction = nullptr;
+    CO_RETURN_IF_ERROR(std::move(status));
     memory_.forbid_restart();
   } else if (!pending_rows_ && stream_) {
     const StatementMemory::ActiveScope activity(memory_);
@@ -78,13 +81,27 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
 }
 
 Task<Status> QueryPortal::start_read_of_own_changes() {
-  has_started_ = true;
   CO_RETURN_IF_ERROR(co_await session_.transaction.flush_inserts());
   CO_RETURN_IF_ERROR(co_await wait_for_predecessors(context_));
   CO_RETURN_IF_ERROR(co_await update_plan());
-  CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
+  const StatementMemory::ActiveScope activity(memory_);
+  memory_.allow_restart();
+  Status status = co_await start_plan();
+  if (!status)
+    status = co_await restart_after_refusal(std::move(status), nullptr, &QueryPortal::start_plan);
   context_.transaction = nullptr;
-  co_return Status();
+  bound_change_sequence_ = session_.transaction.get_change_sequence();
+  co_return status;
+}
+
+void QueryPortal::resume_read_of_own_changes() {
+  if (std::exchange(bound_change_sequence_, {}) == session_.transaction.get_change_sequence()) {
+    context_.transaction = session_.transaction.find_writer();
+    return;
+  }
+  // Another attempt would read the changes of later statements.
+  has_started_ = true;
+  memory_.forbid_restart();
 }
 
 Task<Status> QueryPortal::lock_write_target() {
@@ -131,8 +148,16 @@ Task<Status> QueryPortal::execute_write() {
   co_return Status();
 }
 
-Task<Status> QueryPortal::run_attempt() {
+Task<Status> QueryPortal::start_plan() {
   CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
+  co_return Status();
+}
+
+Task<Status> QueryPortal::run_attempt() {
+  // A call of `start_plan` would cost each lookup a coroutine frame.
+  if (!stream_) {
+    CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
+  }
   CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
   co_return pending_rows_ ? reserve_long_rows(*pending_rows_) : Status();
 }
@@ -149,7 +174,8 @@ Status QueryPortal::reserve_long_rows(const RowBatch& batch) {
 }
 
 Task<Status> QueryPortal::restart_after_refusal(Status status,
-                                                const Transaction::Savepoint* restart_point) {
+                                                const Transaction::Savepoint* restart_point,
+                                                Attempt attempt) {
   while (!status && status.error().code == ErrorCode::kOutOfMemory) {
     pending_rows_.reset();
     stream_.reset();
@@ -157,7 +183,7 @@ Task<Status> QueryPortal::restart_after_refusal(Status status,
     if (restart_point != nullptr) writer_->roll_back_to(*restart_point);
     CO_RETURN_IF_ERROR(co_await memory_.wait_for_restart(status.error(), *context_.interruption));
     context_.memory = memory_.get_account();
-    status = co_await run_with_account(context_.memory, run_attempt());
+    status = co_await run_with_account(context_.memory, (this->*attempt)());
   }
   co_return status;
 }

@@ -31,17 +31,23 @@ class QueryPortal final : public SessionPortal {
   bool is_read() const override { return plan_->get_write_target() == nullptr; }
 
  private:
+  using Attempt = Task<Status> (QueryPortal::*)();
+
   Task<Status> start_read_of_own_changes();
+  /// Precedes the first fetch after `start_read_of_own_changes`.
+  void resume_read_of_own_changes();
   /// Afterwards, the target's name resolves to a locked table in the snapshot of `context_`.
   Task<Status> lock_write_target();
   Task<Status> execute_write();
-  /// Starts the plan, and fetches its first rows.
+  Task<Status> start_plan();
+  /// Starts the plan unless it is running, and fetches its first rows.
   Task<Status> run_attempt();
   /// Reserves the memory for sending the long rows of `batch`, while the statement can restart.
   Status reserve_long_rows(const RowBatch& batch);
   /// Handles the failure of an attempt: repeats it if it was refused memory that other statements
   /// release. `restart_point` is null for a read.
-  Task<Status> restart_after_refusal(Status status, const Transaction::Savepoint* restart_point);
+  Task<Status> restart_after_refusal(Status status, const Transaction::Savepoint* restart_point,
+                                     Attempt attempt = &QueryPortal::run_attempt);
   Task<Status> update_plan();
 
   SessionState& session_;
@@ -54,6 +60,8 @@ class QueryPortal final : public SessionPortal {
   std::vector<Value> parameters_;
   std::unique_ptr<RowStream> stream_;
   bool has_started_ = false;
+  /// The transaction's change sequence at `start_read_of_own_changes`, until the first fetch.
+  std::optional<std::uint64_t> bound_change_sequence_;
   std::optional<RowBatch> pending_rows_;
   MemoryReservation pending_memory_{"the rows of a cursor"};
   std::uint64_t affected_row_count_ = 0;

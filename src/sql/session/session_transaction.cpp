@@ -81,6 +81,7 @@ Result<std::shared_ptr<Transaction>> SessionTransaction::get_writer(std::string_
   }
   writer_->set_lock_timeout(settings_.get_current()->lock_timeout);
   release_replaced_objects();
+  ++change_sequence_;
   return writer_;
 }
 
@@ -88,6 +89,7 @@ void SessionTransaction::discard_writer() {
   // A portal that is older than a savepoint survives a rollback to it, and can share the writer.
   if (writer_) writer_->release_all_locks();
   writer_.reset();
+  ++change_sequence_;
   saved_table_count_ = 0;
 }
 
@@ -202,6 +204,7 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
   close_portals_from(savepoint->next_portal_sequence);
   if (savepoint->changes) {
     writer_->roll_back_to(*savepoint->changes);
+    ++change_sequence_;
   } else {
     discard_writer();
   }

@@ -56,6 +56,8 @@ class SessionTransaction {
 
   /// Null until the transaction writes.
   Transaction* find_writer() const { return writer_.get(); }
+  /// Increases whenever the changes that a statement would read may become different.
+  std::uint64_t get_change_sequence() const { return change_sequence_; }
   /// Errors: kReadOnlyTransaction, naming `command`.
   [[nodiscard]] Status check_writable(std::string_view command) const;
   /// Begins the `Transaction` if there is none. A statement calls this once, before it reads or
@@ -120,6 +122,7 @@ class SessionTransaction {
   bool is_snapshot_latest_ = false;
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
   std::shared_ptr<Transaction> writer_;
+  std::uint64_t change_sequence_ = 0;
   /// The number of tables in the last restart point of `writer_`.
   std::size_t saved_table_count_ = 0;
   std::vector<NamedSavepoint> savepoints_;
