@@ -1,19 +1,31 @@
 # Q41: Some forms that release 1 listed are refused
 
-- State: open
+- State: partly fixed
 - Test: `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql`
-- Upgrade: Rewrite queries that use a volatile function, `ntile`, grouping sets, a `RANGE` offset or `substring` in a form that docs/sql-functions.md now lists as unsupported: compute the value in a subquery in `FROM`, write `UNBOUNDED`, or use `regexp_match`.
-- Known issue: These fail with 0A000: `random()` and other volatile functions in the positions that docs/sql-functions.md lists, an `ntile` argument that varies within a partition, a repeated empty grouping set in a correlated subquery, grouping sets over both a value and its cast, an infinite `RANGE` offset, and quotation markers in `substring`. Compute the value in a subquery in `FROM`, write `UNBOUNDED`, or use `regexp_match`.
+- Change: Volatile functions such as `random()` work in correlated subqueries, `FROM` functions, group, sort and window keys and row comparisons. So do a varying `ntile` argument, an infinite or computed zero `RANGE` offset, quotation markers in `substring`, and grouping sets over a value and its cast or over an outer column.
+- Upgrade: Rewrite queries that use a volatile function in a position that docs/sql-functions.md lists as unsupported: compute the value in a top-level `WITH` query, or in a subquery in `FROM` of the outer query.
+- Known issue: These fail with 0A000: `random()` and other volatile functions in the positions that docs/sql-functions.md lists, such as a `WITH` query inside a correlated subquery, and a repeated empty grouping set in a correlated subquery. Compute the value in a top-level `WITH` query or in the outer query, and use `UNION ALL` for the repeated set.
 
 **Found by** a model-run comparison of the documents with those of release 1.
 
-**Symptom.** 0A000 for the forms under "Known issue". Release 1 accepted them, and could answer them wrongly.
+**Symptom.** 0A000 for the forms under "Change" and "Known issue". Release 1 accepted them, and could answer
+them wrongly.
 
 **Cause.** DuckDB evaluates a correlated subquery once for each distinct outer value, and the generated SQL
 repeats some operands, so a volatile call runs too rarely or too often. The other forms have another meaning
 in DuckDB.
 
-**Fix.** None was attempted beyond the refusal. The repeated operands need a projection below the grouping or
-window, which the printer cannot emit.
+**Fix.** The printer marks each volatile call of a correlated query, and a DuckDB patch makes the outer row's
+number a parameter of such a subquery (`volatile_subqueries.sql`). Projections below the grouping, the windows
+and the sort compute repeated operands once (`volatile_functions.sql`, `window_arguments.sql`,
+`grouping_sets.sql`). A patch places infinite `RANGE` bounds (`range_frames.sql`). `substring` searches for
+the two split offsets (`strings.sql`). Of 1,200 random queries with volatile conditions and window keys, and
+1,500 random patterns, none gave another result than PostgreSQL, other than 0A000.
 
-**Cost.** None.
+What remains: PostgreSQL's plan decides how often an uncorrelated input of a correlated subquery runs, so no
+one answer matches it. A volatile `WITH` query there cannot be copied for each reference. A subquery that
+reads only columns from further out, or none within a recursive term, must run less often than DuckDB's join
+runs it. For an empty input, that join restores one empty grouping set, not several.
+
+**Cost.** A volatile correlated subquery processes its inner rows for each outer row. `substring` with markers
+can take time quadratic in the text's length, and can be cancelled.

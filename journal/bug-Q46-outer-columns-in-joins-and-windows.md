@@ -2,8 +2,8 @@
 
 - State: partly fixed
 - Test: `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql`
-- Change: A correlated subquery can read an outer column in the condition of a `LEFT` or `RIGHT` join, and in a window call.
-- Known issue: Unless it runs as a lookup, a correlated subquery fails with 0A000 if it reads an outer column in a window call while it has `GROUP BY` or aggregates, in the `ON` of an inner `LATERAL` join, or in an outer join condition that also has a subquery. Move the grouping or the subquery into a subquery in `FROM`, and the inner join's condition to `WHERE`.
+- Change: A correlated subquery can read an outer column in the condition of a `LEFT`, `RIGHT` or `LATERAL` join, and in a window call.
+- Known issue: Unless it runs as a lookup, a correlated subquery fails with 0A000 if a join condition has both an outer column and a subquery, and the join is a `RIGHT JOIN` or its right input is a parenthesized join. Write a `LEFT JOIN` whose right input is a table or a subquery.
 
 **Found by** a model-run test of queries.
 
@@ -13,7 +13,8 @@ gave 0A000 on the general engine.
 **Cause.** DuckDB binds no correlated column there.
 
 **Fix.** `LocalizedColumns` selects those columns in a FROM item of one row, from which the condition or call
-reads them (`correlated_subqueries.sql`). In a grouped query they would have to become keys, which changes an
-empty input's result. A FULL JOIN has no input that is never padded with NULL.
+reads them (`correlated_subqueries.sql`). A grouped query completes its grouping in a subquery first. The
+condition of an inner LATERAL join, or of a LEFT JOIN with a subquery, becomes a filter within the right
+input, which must not be a join itself. A FULL JOIN has no input that is never padded with NULL.
 
 **Cost.** None.

@@ -37,6 +37,15 @@ struct DateTimeFields {
   std::string_view zone_abbreviation;
 };
 
+/// In 2026-01-31-10:30, a time of day may follow. As in PostgreSQL, a hyphen starts an offset only
+/// if `date` starts with a digit and its separators are all slashes or all periods.
+bool allows_adjacent_hyphen(std::string_view date) {
+  date = absl::StripLeadingAsciiWhitespace(date);
+  std::string separators(date);
+  std::erase_if(separators, absl::ascii_isalnum);
+  return (separators == "//" || separators == "..") && absl::ascii_isdigit(date[0]);
+}
+
 /// Reads `[date] [time] [AM|PM] [zone] [BC|AD]`.
 class DateTimeParser {
  public:
@@ -48,10 +57,7 @@ class DateTimeParser {
     const bool starts_with_time = rest_.substr(0, 3).contains(':');
     has_date_ = type_ != TypeId::kTime || !starts_with_time;
     if (has_date_) RETURN_IF_ERROR(parse_date());
-    // In 2026-01-31-10:30, a time of day may follow. As in PostgreSQL, a hyphen starts an offset
-    // only after a date with another separator.
-    const std::string_view date_text(text_.begin(), rest_.begin());
-    if (rest_.starts_with('-') && date_text.find_first_of("/.") == date_text.npos)
+    if (rest_.starts_with('-') && !allows_adjacent_hyphen({text_.begin(), rest_.begin()}))
       return make_syntax_error();
     if (!absl::ConsumePrefix(&rest_, "T") && !absl::ConsumePrefix(&rest_, "t"))
       skip_separators(" ,");

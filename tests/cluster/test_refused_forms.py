@@ -4,19 +4,13 @@ import pytest
 
 QUERIES = {
     "Q41: the form is refused": [
-        "SELECT count(*) FROM (SELECT floor(random())::numeric FROM t GROUP BY 1) s",
-        "SELECT avg(floor(random())) OVER () FROM t",
-        "SELECT count(*) OVER (ORDER BY floor(random()) RANGE 1 PRECEDING) FROM t",
-        "SELECT count(*) FROM t, generate_series(1, n + floor(random())::integer)",
-        "SELECT ntile(n) OVER (ORDER BY n) FROM t",
+        "SELECT (SELECT r + n FROM (SELECT floor(random()) r) u) FROM t",
+        "SELECT (WITH w AS (SELECT n + floor(random()) r) SELECT r FROM w) FROM t",
+        "SELECT n FROM t WHERE (floor(random()), n) IN (SELECT 0, 2)",
         "SELECT c FROM t, LATERAL (SELECT count(*) c WHERE n > 1 GROUP BY GROUPING SETS ((), ()))",
-        "SELECT count(*) FROM t GROUP BY GROUPING SETS (n::text, n::text::varchar)",
-        "SELECT count(*) OVER (ORDER BY n::float8 RANGE 'Infinity' PRECEDING) FROM t",
-        "SELECT substring('INV-7' FROM '%!\"7!\"' FOR '!')",
     ],
     "Q46: the general engine binds no outer column here": [
-        "SELECT (SELECT sum(count(*) + t.n) OVER () FROM t u) FROM t",
-        "SELECT (SELECT count(v.n) FROM t u LEFT JOIN t v ON u.n = v.n + t.n + (SELECT 0)) FROM t",
+        "SELECT (SELECT count(v.n) FROM t v RIGHT JOIN t u ON u.n = v.n + t.n + (SELECT 0)) FROM t",
     ],
 }
 

@@ -63,35 +63,19 @@ PARAMETERIZED_QUERIES = [
 REFUSED_QUERIES = [
     "SELECT (SELECT count(a)) FROM accounts a",
     "SELECT (SELECT GROUPING(a.region)) FROM accounts a GROUP BY ROLLUP (region)",
-    "SELECT ntile(parent_id) OVER (ORDER BY id) FROM accounts",
-    "SELECT ntile(count(*)::int) OVER (ORDER BY parent_id) FROM accounts GROUP BY parent_id",
-    "SELECT ntile((SELECT a.id)) OVER (PARTITION BY region) FROM accounts a",
-    "SELECT ntile((random() * 3)::int + 1) OVER () FROM accounts",
     "SELECT t.* FROM accounts a, LATERAL (SELECT count(*) FROM lines WHERE account_id = -a.id "
     "GROUP BY GROUPING SETS ((), ROLLUP (quantity))) t",
-    "SELECT substring('INV-7' FROM '%!\"7!\"' FOR '!')",
     "SELECT INTERVAL '2147483647 months 2147483647 days 9223372036854775807 microseconds'",
     "SELECT sum(id) OVER (ORDER BY id ROWS BETWEEN 4 FOLLOWING AND 1 FOLLOWING EXCLUDE TIES) "
     "FROM accounts",
-    "SELECT (SELECT min(id) FROM lines GROUP BY GROUPING SETS (a.id, id) HAVING a.id = id) "
-    "FROM accounts a",
     "SELECT (WITH w AS (SELECT a.id + random() AS x) SELECT (SELECT x FROM w)) FROM accounts a",
-    "SELECT (SELECT gen_random_uuid() WHERE a.parent_id IS NULL) FROM accounts a",
-    "SELECT r FROM accounts a, LATERAL (SELECT random() AS r WHERE a.parent_id IS NULL) t",
     "SELECT string_agg(DISTINCT region, name::text ORDER BY region, name::text) "
     "FROM accounts WHERE id < 9",
-    "SELECT n FROM accounts, generate_series(1, (random() * credit / 100)::integer) n",
-    "SELECT * FROM generate_series(1, (random() * 9)::integer) WITH ORDINALITY",
-    "SELECT floor(random() * 9)::numeric FROM accounts GROUP BY 1",
-    "SELECT avg(nullif(floor(random() * 2), 0)) OVER () FROM accounts",
-    "SELECT id FROM accounts WHERE (floor(random() * 2), id) <= (0, 5)",
     "SELECT id FROM accounts WHERE (floor(random() * 2), id) IN (SELECT 0, 5)",
-    "SELECT id FROM accounts WHERE (0, id) IN (SELECT floor(random() * 2), 5)",
     "SELECT id FROM accounts WHERE (floor(random() * 2), 5) = (SELECT 0, 5)",
-    "SELECT region, region::varchar FROM accounts GROUP BY GROUPING SETS (region, region::varchar)",
-    "SELECT count(*) OVER (ORDER BY score RANGE 'Infinity' PRECEDING) FROM lines",
-    "SELECT count(*) OVER (ORDER BY (SELECT 1) RANGE 1 PRECEDING) FROM accounts",
-    "SELECT count(*) OVER (ORDER BY random() RANGE 0.1 PRECEDING) FROM accounts",
+    "SELECT (SELECT r + a.id FROM (SELECT random() AS r) t) FROM accounts a",
+    "SELECT t.* FROM accounts a, LATERAL (SELECT a.id UNION ALL SELECT random()) t",
+    "SELECT (SELECT count(DISTINCT id + (SELECT random() + a.id)) FROM lines) FROM accounts a",
     "SELECT (SELECT a) FROM accounts a",
     "SELECT sum(random()) FROM accounts GROUP BY region ORDER BY -sum(random())",
     "WITH RECURSIVE t (n, r) AS (SELECT 0, 0::float8 "
@@ -158,6 +142,8 @@ def execute_prepared(connection, sql, parameters):
 @pytest.fixture(scope="module")
 def connections(cluster, postgres):
     with cluster.connect() as fenceline, postgres.connect() as reference:
+        # With Memoize, the plan decides whether outer rows share a volatile subquery's result.
+        reference.execute("SET enable_memoize = off")
         for statement in read_statements("schema"):
             fenceline.execute(statement)
             reference.execute(statement)

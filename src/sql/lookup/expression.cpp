@@ -229,6 +229,8 @@ Bound strip_identity_casts(Bound bound) {
 Expression ExpressionCompiler::compile_expression(Bound bound) {
   bound = strip_identity_casts(bound);
   decline_unless(!bound->flags.is_volatile && !is_catalog_type(bound->type));
+  // Sorting and grouping would have to ignore the trailing spaces.
+  decline_unless(bound->type.id != TypeId::kBpchar || bound->kind == BoundKind::kParameter);
   // A node that is compiled repeatedly can make the plan larger than the statement.
   memory_size +=
       2 * sizeof(Expression) + (bound->value != nullptr ? get_values_size({bound->value, 1}) : 0);

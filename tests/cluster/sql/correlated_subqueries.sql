@@ -16,3 +16,19 @@ SELECT a.id, t.* FROM accounts a, LATERAL (SELECT sum(l.id + a.parent_id) OVER (
 SELECT id, (SELECT sum(id + 1) OVER ()) FROM accounts;
 SELECT id, v.*, n FROM accounts a, LATERAL (VALUES (a.region LIKE ANY (ARRAY['n%']))) v, generate_series(1, (a.id > ALL (ARRAY[0, 1]))::integer) n;
 SELECT id, (SELECT array_remove(ARRAY[l.id, 1, NULL], a.parent_id) FROM lines l WHERE l.id = a.id), array_remove(array_remove(CASE WHEN id > 1 THEN ARRAY[region, 'x'] END, NULL), 'x') FROM accounts a;
+-- An outer column in a window call over groups, in a grouping set, or in a join condition.
+SELECT id, (SELECT sum(count(*) + a.id) OVER () FROM lines) FROM accounts a;
+SELECT id, (SELECT sum(count(*) + a.id) OVER () FROM lines WHERE account_id = -a.id) FROM accounts a;
+SELECT a.id, t.* FROM accounts a, LATERAL (SELECT quantity, avg(amount), sum(sum(amount) * a.id) OVER (ORDER BY quantity), rank() OVER (PARTITION BY quantity % a.id ORDER BY count(*)) FROM lines WHERE account_id = a.id GROUP BY quantity HAVING count(*) > 1) t;
+SELECT a.id, t.* FROM accounts a, LATERAL (SELECT quantity, GROUPING(quantity), max(count(*) + a.id) OVER (PARTITION BY GROUPING(quantity)) FROM lines WHERE account_id = a.id - 5 GROUP BY ROLLUP (quantity)) t;
+SELECT (SELECT min(id) FROM lines GROUP BY GROUPING SETS (a.id, id) HAVING a.id = id) FROM accounts a;
+SELECT a.id, t.* FROM accounts a, LATERAL (SELECT a.id, a.id + 1, quantity, count(*) FROM lines GROUP BY GROUPING SETS (a.id, a.id + 1, quantity, ())) t;
+SELECT id, (SELECT count(*) FROM accounts b JOIN LATERAL (SELECT quantity FROM lines WHERE account_id = b.id) l ON l.quantity + b.id = a.id) FROM accounts a;
+SELECT id, (SELECT count(*) FROM accounts b JOIN LATERAL generate_series(1, b.id) n ON n < a.id AND b.id <> a.parent_id) FROM accounts a;
+SELECT id, (SELECT count(c.id) FROM accounts b LEFT JOIN accounts c ON b.id = c.id + a.id + (SELECT 0)) FROM accounts a;
+SELECT id, (SELECT count(c.id) * 100 + count(*) FROM accounts b LEFT JOIN accounts c ON b.id = c.parent_id AND c.id IN (SELECT quantity FROM lines WHERE account_id = a.id)) FROM accounts a;
+SELECT a.id, b.id FROM accounts a JOIN LATERAL (SELECT * FROM accounts WHERE parent_id = a.id) b ON b.name || a.name LIKE ANY (ARRAY['A%', a.region]);
+BEGIN;
+UPDATE accounts a SET is_active = v.x FROM lines l, LATERAL (VALUES (l.note LIKE ANY (ARRAY['f%']))) v (x) WHERE l.id = a.id RETURNING a.id, a.is_active;
+DELETE FROM accounts a USING lines l LEFT JOIN LATERAL unnest(ARRAY[l.id > ALL (ARRAY[1, 5])]) u (x) ON l.note LIKE ANY (ARRAY['%e%']) WHERE l.id = a.id RETURNING a.id, u.x;
+ROLLBACK;

@@ -17,3 +17,11 @@ RESET DateStyle;
 SELECT date '30/01/2025';
 SELECT timestamptz '01/31/2026-05', timestamptz '2026.01.31-05';
 SET DateStyle = 'dmy,mdy';
+-- A hyphen starts an offset only if the date starts with a digit and has one kind of separator.
+SELECT timestamp 'Jan. 31 2026-10:30';
+SELECT date 'Jan. 31 2026-10:30';
+SELECT timestamptz '31. Jan 2026-10:30';
+SELECT timestamptz 'Jan/31/2026-10:30';
+SELECT timestamptz '2026/01-31-10:30';
+SELECT timestamptz '2026.01/31-10:30';
+SELECT timestamptz ' 2026/Jan/31-10:30', timestamptz '31.Jan.2026-05';

@@ -22,3 +22,7 @@ SELECT count(*) FROM lines WHERE false GROUP BY GROUPING SETS ((), ());
 SELECT quantity, count(*) FROM lines WHERE id < 0 GROUP BY GROUPING SETS (ROLLUP (quantity), CUBE (quantity));
 SELECT 1 GROUP BY GROUPING SETS ((), ());
 SELECT (SELECT count(*) FROM lines GROUP BY GROUPING SETS ((), ())) FROM accounts;
+-- A value and its cast are two keys.
+SELECT region, region::varchar, count(*) FROM accounts GROUP BY GROUPING SETS (region, region::varchar);
+SELECT name, name::text, GROUPING(name, name::text), count(name) FROM accounts GROUP BY CUBE (name, name::text);
+SELECT credit, credit::numeric, count(*) FROM accounts GROUP BY ROLLUP (credit::numeric, credit);

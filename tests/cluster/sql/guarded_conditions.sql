@@ -12,3 +12,13 @@ SELECT id FROM lines WHERE quantity <> 0 AND 100 / quantity IN (20, 25, 50, 1, 2
 SELECT id FROM lines WHERE CASE WHEN quantity = 0 THEN false ELSE 100 / quantity IN (20, 25, 50, 1, 2, 3) END;
 SELECT id, coalesce(nullif(quantity = 0, false), 100 / quantity NOT IN (1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 25)) FROM lines;
 SELECT id FROM (SELECT id, 100 / quantity AS share FROM lines WHERE quantity > 0) t WHERE share IN (1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 25);
+-- And for the cast of each element of an array.
+SELECT id FROM lines WHERE id < 4 AND ARRAY[id * 10000]::smallint[] <> ARRAY[quantity];
+SELECT id FROM lines WHERE quantity > 0 AND ARRAY[CASE WHEN quantity > 0 THEN '1' ELSE 'x' END]::int[] = ARRAY[account_id];
+SELECT n FROM (VALUES (1, '1'), (0, 'x')) t (n, s) WHERE n > 0 AND ARRAY[s]::int[] = ARRAY[n];
+SELECT n FROM (VALUES (1, ARRAY['1']), (0, ARRAY['x'])) t (n, s) WHERE n > 0 AND cardinality(s::int[]) = n;
+-- The conditions of a subquery precede those on its computed columns.
+SELECT id FROM (SELECT id, right(name, 2)::int AS n FROM accounts WHERE name ~ '\d\d$') t WHERE n IN (10, 12);
+SELECT id FROM (SELECT id, right(name, 2)::int AS n FROM accounts WHERE name ~ '\d\d$') t WHERE n IS NOT NULL;
+WITH t AS (SELECT id, ARRAY[right(name, 2)]::int[] AS a FROM accounts WHERE name ~ '\d\d$') SELECT id FROM t WHERE a && ARRAY[11];
+SELECT l.id FROM lines l JOIN (SELECT id, right(name, 2)::int AS n FROM accounts WHERE name ~ '\d\d$') t ON t.id = l.account_id WHERE n < 11 OR n > 11;

@@ -29,3 +29,8 @@ SELECT * FROM payments;
 DROP TABLE payments;
 -- Each item of an IN list decides by itself whether padding matters.
 PREPARE padded (bpchar, bpchar[]) AS SELECT code IN ($1, 'b'), $1 IN (code, note), note = ANY ($2::text[]), nullif($1, note) FROM (VALUES ('a'::varchar, 'a'), ('a ', 'a ')) t (code, note); EXECUTE padded ('a  ', '{"a ",b}');
+PREPARE padded_extrema (bpchar, bpchar) AS SELECT min($1), max($2), greatest($1, $2), least($2, $1); EXECUTE padded_extrema ('a', 'a  ');
+EXECUTE padded_extrema ('a ', E'a\t');
+PREPARE padded_groups (bpchar, bpchar) AS SELECT min(c)::text, max(c) FILTER (WHERE n = 2), count(DISTINCT c), array_agg(n ORDER BY c, n DESC), max(CASE WHEN random() < 2 THEN c END)::text FROM (VALUES (1, $1), (2, $2)) t (n, c); EXECUTE padded_groups ('a', 'a  ');
+EXECUTE padded_groups ('a ', E'a\t');
+PREPARE padded_sets (bpchar, bpchar) AS SELECT (SELECT count(*) FROM (SELECT $1 UNION SELECT $2) u), (SELECT count(*) FROM (SELECT $1 EXCEPT SELECT $2) e), (SELECT count(*) FROM (VALUES ($1), ($2)) t (c) GROUP BY c), ARRAY[$1] = ARRAY[$2], $1 = ANY (ARRAY[$2]); EXECUTE padded_sets ('a', 'a  ');

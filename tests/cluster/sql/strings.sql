@@ -24,3 +24,5 @@ SELECT 'a' ~ '[b-a]';
 SELECT 'a' ~ 'a{1';
 SELECT 'a' ~ '^*';
 SELECT 'a' ~ 'a\';
+-- Quotation markers in a SIMILAR TO pattern.
+SELECT s, p, substring(s FROM p FOR '#'), s SIMILAR TO p ESCAPE '#' FROM unnest(ARRAY['foobar', 'INV-77', 'éaéb', 'a"b', '']) s, unnest(ARRAY['%#"o_b#"%', '#"o_b#"%', '%#"[0-9]+#"', '%#"_', '_#"%#"_', '#"%#"', '%#"#"%', 'f|fo#"o|oob|ob#"%', '(fo|f)#"o*#"%', '%#"[#"é]#"%', '%#"[[:digit:]_]+#"%', '%#"[]%a]#"%']) p;

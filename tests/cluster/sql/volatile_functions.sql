@@ -23,3 +23,23 @@ SELECT avg(random()) BETWEEN 0.45 AND 0.55, avg(DISTINCT floor(random() * 3)) FR
 SELECT array_agg(n ORDER BY key) = array_agg(n ORDER BY n), min(substr(key::text, 15, 1)), max(substr(key::text, 15, 1)) FROM (SELECT n, uuidv7() AS key FROM generate_series(1, 1000) n) t;
 -- One value for each batch of 2,048 rows would give 49.
 SELECT count(DISTINCT clock_timestamp()) > 100 FROM generate_series(1, 100000);
+-- A volatile value that the generated SQL reads several times is computed once.
+SELECT count(*), count(DISTINCT k), sum(c) FROM (SELECT floor(random() * 3)::numeric AS k, count(*) AS c FROM generate_series(1, 500) GROUP BY 1) t;
+SELECT count(*), count(DISTINCT k) FROM (SELECT floor(random() * 3) * interval '1 day' AS k FROM generate_series(1, 500) GROUP BY ROLLUP (1)) t;
+SELECT DISTINCT avg(nullif(floor(random() * 2), 0)) OVER () FROM generate_series(1, 500);
+SELECT DISTINCT avg(n / n) FILTER (WHERE n <> 0 AND random() < 0.5) OVER (PARTITION BY random() < 0.5) FROM generate_series(0, 500) n;
+SELECT account_id, avg(count(*) + floor(random())) OVER (ORDER BY account_id) FROM lines GROUP BY 1;
+SELECT bool_and(c = e) FROM (SELECT c, count(*) OVER (ORDER BY r RANGE 0.1 PRECEDING) AS e FROM (SELECT random() AS r, count(*) OVER (ORDER BY random() RANGE 0.1 PRECEDING) AS c FROM lines) t) u;
+SELECT bool_and(a = b AND a = c) FROM (SELECT row_number() OVER w AS a, rank() OVER w AS b, count(*) OVER (ORDER BY random()) AS c FROM lines WINDOW w AS (ORDER BY random())) t;
+SELECT mode() WITHIN GROUP (ORDER BY floor(random() * 1.1)) FROM generate_series(1, 500);
+SELECT array_agg(r) = array_agg(r ORDER BY r) FROM (SELECT random()::numeric AS r FROM lines ORDER BY r) t;
+SELECT array_agg(r) = array_agg(r ORDER BY r) FROM (SELECT count(*) * random()::numeric AS r FROM lines GROUP BY account_id ORDER BY r) t;
+SELECT DISTINCT floor(random() * 3)::numeric FROM generate_series(1, 500) ORDER BY 1;
+SELECT count(*) > 1, max(k) FROM (SELECT floor(random() * 3) AS k FROM generate_series(1, 500) ORDER BY 1 FETCH FIRST ROW WITH TIES) t;
+SELECT count(*) FROM (SELECT id FROM lines ORDER BY rank() OVER (ORDER BY quantity) FETCH FIRST ROW WITH TIES) t;
+SELECT bool_and(n IS NOT DISTINCT FROM i) FROM generate_series(1, 1 + (random() * 99)::integer) WITH ORDINALITY t (n, i);
+SELECT count(*) BETWEEN 4500 AND 5500 FROM generate_series(1, 10000) n WHERE (floor(random() * 2), n) <= (0, (SELECT 10000));
+SELECT id, (floor(random()), parent_id, id) > (0, 1, 4), (nullif(floor(random()), 0), id) < (0, 5) FROM accounts;
+SELECT count(*) FROM lines WHERE (id, account_id) IN (SELECT id, account_id FROM lines ORDER BY random() LIMIT 5);
+SELECT count(*) FROM lines WHERE (id, account_id) = (SELECT id, account_id FROM lines ORDER BY random() LIMIT 1);
+SELECT id, (0, parent_id) IN (SELECT floor(random()), 2), (0, parent_id) <> ALL (SELECT floor(random()), 2), (0, id) IN (SELECT random(), 1 WHERE false) FROM accounts;

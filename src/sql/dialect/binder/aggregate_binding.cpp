@@ -28,7 +28,7 @@ constexpr auto kDeclarations = std::to_array<Declarations>({
     {"min max",
      "(numeric) numeric; (float4) float4; (float8) float8; (oid) oid; (text) text; (bytea) bytea; "
      "(date) date; (time) time; (timestamp) timestamp; (timestamptz) timestamptz; "
-     "(interval) interval; (any[]) any[]"},
+     "(interval) interval; (bpchar) bpchar; (any[]) any[]"},
     {"bool_and bool_or every", "(bool) bool"},
     {"any_value mode", "(any) any; (any[]) any[]"},
     {"array_agg", "(any) any[]"},

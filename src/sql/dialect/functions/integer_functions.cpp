@@ -100,6 +100,9 @@ void add_integer_functions(FunctionRegistry& registry) {
   // A condition that the optimizer cannot remove.
   registry.add_internal("pg_opaque_true", [] { return true; });
   registry.kernels.back().stability = Stability::kVolatile;
+  // Marks a volatile call in a correlated subquery; see `restrict_evaluation_order`.
+  registry.add_internal("pg_for_each_outer_row", [] { return true; });
+  registry.kernels.back().stability = Stability::kVolatile;
   registry.add("cast", [](bool value) { return std::int32_t{value}; });
   registry.add("cast", [](std::int32_t value) { return value != 0; });
 }

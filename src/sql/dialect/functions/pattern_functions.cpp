@@ -8,6 +8,7 @@
 #include "common/utf8.h"
 #include "sql/dialect/functions/function_registry.h"
 #include "sql/dialect/functions/regex.h"
+#include "sql/dialect/functions/similar_pattern.h"
 #include "sql/dialect/statement_error.h"
 
 namespace fenceline::dialect {
@@ -139,24 +140,14 @@ std::string normalize_like_escape(Text pattern, Text escape) {
 
 std::string convert_similar_pattern(Text pattern, Text escape) {
   check_escape(escape);
-  std::string output = "^(?:";
-  for (bool is_in_class = false; !pattern.empty();) {
-    const Text character = take_character(pattern);
-    if (character == escape) {
-      if (pattern.starts_with('"')) throw_unsupported("a quotation marker in a SIMILAR TO pattern");
-      if (!pattern.empty()) output.append("\\").append(take_character(pattern));
-    } else if (is_in_class || character == "[") {
-      is_in_class = character != "]";
-      output += character == "\\" ? "\\\\" : character;
-    } else {
-      if (Text("\\.^$").contains(character)) output += '\\';
-      output += character == "%"   ? ".*"
-                : character == "_" ? "."
-                : character == "(" ? "(?:"
-                                   : character;
-    }
-  }
-  return output + ")$";
+  return join_similar_parts(split_similar_pattern(pattern, escape));
+}
+
+std::optional<Text> extract_similar_match(Text text, Text pattern, Text escape) {
+  check_escape(escape);
+  std::vector<std::string> parts = split_similar_pattern(pattern, escape);
+  return parts.size() == 1 ? find_first_group(text, join_similar_parts(parts))
+                           : extract_marked_part(text, std::move(parts));
 }
 
 /// Removes from both arguments what `pattern` matches at the start of `text`, up to its next %.
@@ -237,9 +228,7 @@ void add_pattern_functions(FunctionRegistry& registry) {
   registry.add("regexp_match",
                [](Text text, Text pattern) { return find_groups(text, pattern, ""); });
   registry.add("substring", find_first_group);
-  registry.add("substring", [](Text text, Text pattern, Text escape) {
-    return find_first_group(text, convert_similar_pattern(pattern, escape));
-  });
+  registry.add("substring", extract_similar_match);
   registry.add("regexp_substr", [](Text text, Text pattern) {
     std::optional<Text> first;
     for_each_match(text, compile_regex(pattern, ""), false, [&](const Match& match) {

@@ -25,9 +25,23 @@ std::optional<T> interpolate_percentile(const Array<T>& sorted, double fraction)
   return lower + (upper - lower) * (position - std::floor(position));
 }
 
+/// Returns the bucket of the zero-based `row_index`, or NULL if that is negative.
+std::optional<std::int32_t> compute_ntile(std::int32_t bucket_count, std::int64_t row_index,
+                                          std::int64_t row_count) {
+  if (bucket_count <= 0)
+    throw_error(ErrorCode::kInvalidArgumentForNtile, "argument of ntile must be greater than zero");
+  if (row_index < 0) return std::nullopt;
+  // The first `larger_count` buckets have one more row.
+  const std::int64_t size = row_count / bucket_count;
+  const std::int64_t larger_count = row_count % bucket_count;
+  return 1 + (row_index < larger_count * (size + 1) ? row_index / (size + 1)
+                                                    : (row_index - larger_count) / size);
+}
+
 }  // namespace
 
 void add_percentile_functions(FunctionRegistry& registry) {
+  registry.add_internal("pg_ntile", compute_ntile);
   registry.add_internal("pg_percentile_cont", interpolate_percentile<double>);
   registry.add_internal("pg_percentile_cont", interpolate_percentile<Interval>);
   registry.add_internal("pg_percentile_index", [](std::int64_t count, double fraction) {

@@ -49,6 +49,11 @@ bool Regex::has_match(std::string_view text) const {
   return RE2::PartialMatch(text, *whole_regex_);
 }
 
+bool Regex::matches_range(std::string_view text, std::size_t begin, std::size_t end) const {
+  const UnguardedScope scope;
+  return whole_regex_->Match(text, begin, end, RE2::ANCHOR_BOTH, nullptr, 0);
+}
+
 bool Regex::find_match(std::string_view text, std::size_t offset, bool needs_groups, Match& match) {
   const UnguardedScope scope;
   // Where the end is fixed, a match has only one length.

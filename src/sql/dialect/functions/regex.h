@@ -24,6 +24,8 @@ class Regex {
   ~Regex();
 
   bool has_match(std::string_view text) const;
+  /// Whether it matches exactly the bytes of `text` from `begin` to `end`.
+  bool matches_range(std::string_view text, std::size_t begin, std::size_t end) const;
   /// Finds the first match that starts at or after `offset`. Sets its groups if `needs_groups`.
   bool find_match(std::string_view text, std::size_t offset, bool needs_groups, Match& match);
 

@@ -154,9 +154,8 @@ TypedSql AggregateCall::print_average() {
   TypedSql value = arguments_[0];
   if (value.type.id == kReal) value = convert(std::move(value), kDoubleType);
   // The sum and the count must see the same NULLs and the same results of the filter.
-  collects_inputs_ = is_volatile_;
-  if (collects_inputs_ && clauses_.window)
-    throw_unsupported("avg of a volatile function in a window");
+  // For a window, `project_window_inputs` has ensured that.
+  collects_inputs_ = is_volatile_ && !clauses_.window;
   TypedSql sum = print_sum(value);
   TypedSql count{apply("count", get_fastest_form(value).sql), kBigintType};
   // Without rows the sum is NULL, so there is no division by zero.
@@ -194,6 +193,11 @@ TypedSql AggregateCall::print_extremum() const {
   }
   if (!needs_sort_key(value.type)) return {apply(name_, value.sql), value.type};
   if (type.is_array) throw_unsupported(fmt::format("{}({})", name_, type));
+  if (type.id == kBpchar) {
+    return {
+        apply(fmt::format("arg_{}", name_), fmt::format("{}, {}", value.sql, make_sort_key(value))),
+        type};
+  }
   return {
       apply(fmt::format("pg_{}_{}", describe_type(value.type.id).internal_name, name_), value.sql),
       value.type};
@@ -220,7 +224,6 @@ TypedSql AggregateCall::print_ordered_set() {
     if (!is_float_type(value.type.id) || value.type.is_array)
       return {apply("mode", value.sql), value.type};
     // DuckDB counts each NaN as another value, so a second call counts texts. Adding 0 makes -0 0.
-    if (value.is_volatile) throw_unsupported("mode of a random floating-point value");
     const std::string text =
         fmt::format("CASE WHEN isnan({0}) THEN 'NaN' ELSE CAST({0} + 0 AS VARCHAR) END", value.sql);
     return make_sql(value.type, "CASE WHEN {} = 'NaN' THEN {} ELSE {} END", apply("mode", text),
@@ -270,6 +273,12 @@ TypedSql AggregateCall::print_call() {
 }
 
 }  // namespace
+
+bool repeats_volatile_input(const BoundExpression& call) {
+  if (!call.flags.is_volatile) return false;
+  if (call.name == "min" || call.name == "max") return call.type.id == kBpchar;
+  return call.call->window ? call.name == "avg" : call.name == "mode";
+}
 
 TypedSql print_aggregate(const BoundExpression& call, Printer& printer) {
   return AggregateCall(call, printer).print_call();

@@ -47,7 +47,7 @@ TypedSql compare_with_bounds(std::string_view name, const TypedSql& column, cons
 }  // namespace
 
 bool needs_sort_key(const DataType& type) {
-  return (type.id == kNumeric && type.precision == 0) || type.id == kInterval;
+  return (type.id == kNumeric && type.precision == 0) || type.id == kInterval || type.id == kBpchar;
 }
 
 std::string make_sort_key(const TypedSql& value) {
@@ -59,6 +59,7 @@ std::string make_sort_key(const TypedSql& value) {
                [](const TypedSql& element) { return TypedSql{make_sort_key(element), {kBytea}}; })
         .sql;
   }
+  if (value.type.id == kBpchar) return fmt::format("encode(rtrim({}, ' '))", value.sql);
   return fmt::format("pg_{}_key({})", describe_type(value.type.id).internal_name, value.sql);
 }
 

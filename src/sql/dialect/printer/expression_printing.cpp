@@ -1,5 +1,7 @@
 #include <algorithm>
+#include <set>
 
+#include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/printer/printer.h"
 
 namespace fenceline::dialect {
@@ -53,6 +55,18 @@ TypedSql print_unnest(const BoundExpression& node, Printer& printer) {
   return make_sql(get_element_type(array.type), "unnest({})", array.sql);
 }
 
+void register_volatile_subquery(const BoundExpression& node, Printer& printer) {
+  if (!node.subquery->is_correlated()) return void(++printer.volatile_subquery_count);
+  // PostgreSQL runs it once for all rows of the current level.
+  if (printer.level != nullptr &&
+      std::ranges::all_of(node.subquery->outer_references, [&](Bound column) {
+        return column->source < printer.level->query.source;
+      })) {
+    throw_unsupported("a volatile subquery that is correlated only with a query above its parent",
+                      node.position);
+  }
+}
+
 TypedSql print_by_kind(const BoundExpression& node, Printer& printer) {
   switch (node.kind) {
     case kConstant:
@@ -66,7 +80,9 @@ TypedSql print_by_kind(const BoundExpression& node, Printer& printer) {
     case kCast:
       return print_cast(node, printer);
     case kCall:
-      return print_call(node, printer);
+      return printer.is_correlated && is_volatile_function(node.name)
+                 ? make_null_unless({"pg_for_each_outer_row()"}, print_call(node, printer))
+                 : print_call(node, printer);
     case kGenericCall:
       return print_generic_call(node, printer);
     case kCase:
@@ -125,10 +141,13 @@ TypedSql make_opaque_condition(std::size_t id) {
 }
 
 TypedSql print_expression(Bound expression, Printer& printer) {
+  if (printer.level != nullptr && printer.level->projected_values.contains(expression))
+    return printer.level->projected_values.at(expression);
+  if (expression->subquery != nullptr && expression->subquery->is_volatile)
+    register_volatile_subquery(*expression, printer);
   TypedSql value = print_by_kind(*expression, printer);
   value.is_constant = !expression->flags.is_variable;
   value.is_volatile = expression->flags.is_volatile;
-  if (expression->subquery != nullptr && value.is_volatile) ++printer.volatile_subquery_count;
   printer.count_printed_bytes(value.sql.size());
   return value;
 }
@@ -139,6 +158,17 @@ std::vector<TypedSql> print_expressions(std::span<const Bound> expressions, Prin
   for (const Bound expression : expressions)
     values.push_back(print_expression(expression, printer));
   return values;
+}
+
+std::vector<Bound> find_nodes(std::span<const Bound> expressions, BoundKind kind) {
+  std::vector<Bound> nodes;
+  std::set<Bound> visited_nodes;
+  const auto visit_node = [&](this const auto& self, Bound node) -> void {
+    if (node->kind != kind) return visit_operands(*node, self);
+    if (visited_nodes.insert(node).second) nodes.push_back(node);
+  };
+  std::ranges::for_each(expressions, visit_node);
+  return nodes;
 }
 
 std::string print_condition(std::string_view keyword, Bound condition, Printer& printer) {

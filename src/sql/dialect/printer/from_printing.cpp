@@ -47,32 +47,32 @@ PrintedQuery print_integer_series(const BoundExpression& call, bool is_correlate
 /// Returns a SELECT of the rows of set-returning functions, and then their ordinals if needed.
 PrintedQuery print_arrays(const BoundFrom& item, bool needs_ordinals, Printer& printer) {
   std::vector<TypedSql> arrays;
-  std::vector<TypedSql> columns;
-  for (const Bound function : item.functions) {
-    const TypedSql& array = arrays.emplace_back(print_expression(function->arguments[0], printer));
-    if (item.has_ordinality && array.is_volatile)
-      throw_unsupported("WITH ORDINALITY of a volatile function");
-    columns.push_back(make_sql(get_element_type(array.type), "unnest({})", array.sql));
+  for (const Bound function : item.functions)
+    arrays.push_back(print_expression(function->arguments[0], printer));
+  std::string from_clause;
+  if (needs_ordinals && std::ranges::any_of(arrays, &TypedSql::is_volatile)) {
+    PrintedSource source = make_source({"SELECT " + format_select_list(arrays), arrays}, printer);
+    arrays = std::move(source.columns);
+    from_clause = " FROM " + source.sql;
   }
+  std::vector<TypedSql> columns;
+  columns.reserve(arrays.size());
+  for (const TypedSql& array : arrays)
+    columns.push_back(make_sql(get_element_type(array.type), "unnest({})", array.sql));
   std::string sql = "SELECT " + format_select_list(columns);
   if (needs_ordinals) {
     sql += format_hidden_column(fmt::format("unnest(range(1, greatest(len({})) + 1))",
                                             fmt::join(get_sql_list(arrays), "), len(")),
                                 arrays.size());
   }
-  return {std::move(sql), std::move(columns)};
+  return {sql + from_clause, std::move(columns)};
 }
 
 PrintedQuery print_function(const BoundFrom& item, Printer& printer) {
   bool is_correlated = false;
   for (const Bound function : item.functions)
     visit_columns(*function, [&](Bound) { is_correlated = true; });
-  // DuckDB calls it once for each distinct value of its parameters, so rows would share a result.
-  if (is_correlated && std::ranges::any_of(item.functions, [](Bound function) {
-        return function->flags.is_volatile;
-      })) {
-    throw_unsupported("a volatile function in a correlated FROM item");
-  }
+  const bool was_correlated = std::exchange(printer.is_correlated, is_correlated);
   const Bound first = item.functions[0];
   PrintedQuery query;
   if (first->kind != BoundKind::kUnnest) {
@@ -81,13 +81,17 @@ PrintedQuery print_function(const BoundFrom& item, Printer& printer) {
   } else {
     ++printer.sequence_count;
     const BoundExpression& call = *first->arguments[0];
-    query = call.name == "generate_series" && is_integer(first->type) && !item.has_ordinality
+    const bool repeats_volatile_step =
+        is_correlated && call.arguments.size() == 3 && call.arguments[2]->flags.is_volatile;
+    query = call.name == "generate_series" && is_integer(first->type) && !item.has_ordinality &&
+                    !repeats_volatile_step
                 ? print_integer_series(call, is_correlated, printer)
                 : print_arrays(item, item.has_ordinality || is_correlated, printer);
     // DuckDB keeps the order of the rows unless the function is correlated.
     if (is_correlated) query.order = {{item.functions.size()}};
   }
   if (item.has_ordinality) query.columns.push_back({"", kBigintType});
+  printer.is_correlated = was_correlated;
   return query;
 }
 
@@ -114,6 +118,27 @@ bool is_native_join_term(const BoundExpression& term, SourceId first_source, Sou
          (term.kind == BoundKind::kComparison && !(subquery_reads_left && subquery_reads_right));
 }
 
+/// DuckDB's joins accept few conditions with a subquery, an outer column or a LATERAL input. A
+/// filter within the right input may be any condition, but is slower.
+bool needs_lateral_filter(const BoundFrom& join, const Printer& printer) {
+  if (join.right->kind == BoundFromKind::kJoin) return false;
+  bool reads_outer_column = false;
+  if (join.condition != nullptr && printer.level != nullptr) {
+    visit_columns(*join.condition, [&](Bound column) {
+      reads_outer_column |= column->source < printer.level->query.source;
+    });
+  }
+  if (join.join_kind != JoinKind::kLeft)
+    return join.join_kind == JoinKind::kInner && join.right->is_lateral && reads_outer_column;
+  const BoundFrom* first = &join;
+  while (first->kind == BoundFromKind::kJoin) first = first->left;
+  const auto is_native = [&](Bound term) {
+    return is_native_join_term(*term, first->source, join.right->source);
+  };
+  return join.right->is_lateral || (reads_outer_column && join.condition->flags.has_subquery) ||
+         !std::ranges::all_of(get_conjuncts(join.condition), is_native);
+}
+
 std::string print_item(const BoundFrom& item, Printer& printer);
 
 /// DuckDB merges equal terms, and evaluates the operands of a comparison once for each input row.
@@ -135,22 +160,18 @@ std::string print_join(const BoundFrom& join, Printer& printer) {
   std::string right = print_item(*join.right, printer);
   LocalizedColumns localized(printer);
   const bool is_left = join.join_kind == JoinKind::kLeft;
+  const bool is_filtered = needs_lateral_filter(join, printer);
   if ((is_left || join.join_kind == JoinKind::kRight) && !join.right->is_lateral &&
       join.condition != nullptr && !join.condition->flags.has_subquery) {
     std::string& preserved = is_left ? left : right;
     const std::string item = localized.make_item({&join.condition, 1});
     if (!item.empty()) preserved = fmt::format("({} CROSS JOIN {})", preserved, item);
   }
+  const bool was_correlated =
+      std::exchange(printer.is_correlated, printer.is_correlated || is_filtered);
   std::string condition = print_join_condition(join.condition, printer);
-  const BoundFrom* first = &join;
-  while (first->kind == BoundFromKind::kJoin) first = first->left;
-  const auto is_native = [&](Bound term) {
-    return is_native_join_term(*term, first->source, join.right->source);
-  };
-  // DuckDB's outer joins accept few conditions on a LATERAL item. A filter within one may be
-  // any condition, but is slower.
-  if (join.join_kind == JoinKind::kLeft && join.right->kind != BoundFromKind::kJoin &&
-      (join.right->is_lateral || !std::ranges::all_of(get_conjuncts(join.condition), is_native))) {
+  printer.is_correlated = was_correlated;
+  if (is_filtered) {
     right =
         fmt::format("(SELECT * FROM {} WHERE {}) AS {}", right, std::exchange(condition, "true"),
                     printer.sources[join.right->source].alias);

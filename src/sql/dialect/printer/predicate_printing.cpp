@@ -20,10 +20,19 @@ TypedSql print_comparison(std::string_view name, const BoundExpression& node, Pr
                          print_operand(node.arguments[1], node.arguments[0]));
 }
 
-/// For a comparison of rows that is not printed so as to evaluate `condition` once for each row.
-void reject_volatile(Bound condition) {
-  if (condition->flags.is_volatile)
-    throw_unsupported("a volatile function in this comparison of rows", condition->position);
+/// Compares the volatile pair `fields` with the operator `name`, or yields `tie_result` if equal.
+TypedSql compare_volatile_fields(std::string_view name, const BoundExpression& fields,
+                                 const TypedSql& tie_result, Printer& printer) {
+  const std::vector<TypedSql> keys =
+      make_comparison_keys(print_expressions(fields.arguments, printer));
+  TypedSql operands =
+      make_sql(kTextType, "row({}, {}, {})", keys[0].sql, keys[1].sql, tie_result.sql);
+  operands.is_volatile = true;
+  return evaluate_once(std::move(operands), [&](const TypedSql& row) {
+    return make_sql(kBooleanType,
+                    "CASE WHEN {0}[1] = {0}[2] THEN {0}[3] ELSE {0}[1] {1} {0}[2] END", row.sql,
+                    name);
+  });
 }
 
 TypedSql print_row_comparison(const BoundExpression& node, Printer& printer) {
@@ -31,7 +40,10 @@ TypedSql print_row_comparison(const BoundExpression& node, Printer& printer) {
   TypedSql result = print_expression(node.arguments.back(), printer);
   for (std::size_t index = node.arguments.size() - 1; index-- > 0;) {
     const Bound fields = node.arguments[index];
-    reject_volatile(fields);
+    if (fields->flags.is_volatile) {
+      result = compare_volatile_fields(strict, *fields, result, printer);
+      continue;
+    }
     // The bound on the first field stands alone, so that the scan can prune with it.
     result = make_sql(kBooleanType, "({} AND ({} OR CASE WHEN {} THEN {} END))",
                       print_comparison(strict + "=", *fields, printer).sql,
@@ -56,28 +68,26 @@ TypedSql compare_with_subquery(const BoundExpression& node, Printer& printer) {
     return make_sql(kBooleanType, "({} {} {} (SELECT {} FROM {}))", keys[0].sql, condition->name,
                     is_any ? "ANY" : "ALL", keys[1].sql, source.sql);
   }
-  reject_volatile(condition);
+  // The condition is evaluated for each row of the subquery.
+  if (condition->flags.is_volatile)
+    throw_unsupported("a volatile function in a row that is compared with a subquery",
+                      condition->position);
   const std::string test = print_expression(condition, printer).sql;
   if (node.kind == kSubquery)
     return make_sql(kBooleanType, "(SELECT {} FROM {})", test, source.sql);
-  if (node.subquery->is_volatile)
-    throw_unsupported("a volatile subquery in a comparison of rows", node.position);
+  if (node.subquery->is_volatile) {
+    // Runs the subquery only once. The codes of false, unknown and true are 1, 2 and 3.
+    return make_sql(
+        kBooleanType,
+        "[false, NULL, true][coalesce((SELECT {}(code) FROM (SELECT coalesce(CAST({} AS "
+        "INTEGER) * 2 + 1, 2) AS code FROM {})), {})]",
+        is_any ? "max" : "min", test, source.sql, is_any ? 1 : 3);
+  }
   // The first row with the deciding result decides; otherwise an unknown result does.
   return make_sql(kBooleanType,
                   "CASE WHEN EXISTS (SELECT 1 FROM {0} WHERE {1}{2}) THEN {3} "
                   "WHEN NOT EXISTS (SELECT 1 FROM {0} WHERE {2} IS NULL) THEN NOT {3} END",
                   source.sql, is_any ? "" : "NOT ", test, is_any);
-}
-
-/// Whether the kAny or kAll `node` is in a correlated query or in a FROM item, which can be
-/// lateral.
-bool may_read_outer_columns(const BoundExpression& node, const Printer& printer) {
-  if (printer.level == nullptr) return false;
-  // The source of a FROM item is created after those within it.
-  bool is_in_from = false;
-  visit_sources(printer.level->query.from,
-                [&](const BoundFrom& item) { is_in_from |= item.source > node.source; });
-  return is_in_from || printer.level->query.is_correlated();
 }
 
 /// Returns the result of the condition of `node` for each element of its array. The operand is
@@ -109,7 +119,7 @@ TypedSql compare_with_array(const BoundExpression& node, Printer& printer) {
   const bool needs_pairs = !is_search && !node.flags.is_volatile &&
                            condition->arguments.size() == 2 &&
                            condition->arguments[0]->flags.is_variable &&
-                           (condition->flags.has_subquery || may_read_outer_columns(node, printer));
+                           (condition->flags.has_subquery || printer.is_correlated);
   const TypedSql haystack =
       needs_pairs
           ? compare_paired_elements(node, printer)

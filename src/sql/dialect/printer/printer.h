@@ -46,6 +46,10 @@ struct PrintedSource {
 /// The state of the SELECT whose expressions are being printed.
 struct QueryLevel {
   const BoundQuery& query;
+  /// The SQL from FROM to HAVING, as far as it is printed.
+  std::string clauses;
+  /// The expressions that a subquery in `clauses` has computed.
+  std::map<Bound, TypedSql> projected_values;
   /// What GROUP BY lists, for each listed key.
   std::vector<std::string> group_keys;
   /// The arrays whose elements the set-returning calls return, unless they are volatile.
@@ -79,9 +83,11 @@ struct Printer {
   std::map<SourceId, PrintedQuery> common_tables;
   /// Null outside of any SELECT.
   QueryLevel* level = nullptr;
+  /// Whether the innermost query or function in FROM reads outer columns.
+  bool is_correlated = false;
   std::size_t alias_count = 0;
   std::size_t printed_byte_count = 0;
-  /// Counts the volatile subqueries in expressions and WITH, which PostgreSQL runs only once.
+  /// Counts the volatile WITH queries and uncorrelated subqueries, which PostgreSQL runs only once.
   std::size_t volatile_subquery_count = 0;
   /// Counts VALUES lists and set-returning calls, whose rows have an order.
   std::size_t sequence_count = 0;
@@ -92,6 +98,8 @@ struct Printer {
 TypedSql make_opaque_condition(std::size_t id);
 TypedSql print_expression(Bound expression, Printer& printer);
 std::vector<TypedSql> print_expressions(std::span<const Bound> expressions, Printer& printer);
+/// Returns the distinct outermost nodes of `kind` within `expressions`, outside of subqueries.
+std::vector<Bound> find_nodes(std::span<const Bound> expressions, BoundKind kind);
 /// Returns ` <keyword> <condition>`, or nothing if `condition` is null.
 std::string print_condition(std::string_view keyword, Bound condition, Printer& printer);
 
@@ -120,9 +128,12 @@ TypedSql print_json_aggregate_input(const BoundExpression& call, Printer& printe
 TypedSql finish_json_aggregate(std::string_view name, const TypedSql& inputs);
 
 // aggregate_printing.cpp
+/// Whether the SQL of the aggregate or window call `call` would evaluate a volatile input twice.
+bool repeats_volatile_input(const BoundExpression& call);
 TypedSql print_aggregate(const BoundExpression& call, Printer& printer);
 
 // window_printing.cpp
+const BoundWindow& get_window(const BoundExpression& call);
 TypedSql print_window_call(const BoundExpression& call, Printer& printer);
 /// Returns ` OVER (...)`.
 std::string print_over_clause(const BoundExpression& call, Printer& printer);

@@ -81,12 +81,25 @@ PrintedQuery print_recursive_union(const BoundCommonTable& table, const std::str
   return result;
 }
 
+/// Whether PostgreSQL runs an uncorrelated input of the correlated `query` again for each outer row
+/// depends on its plan. A WITH query of `query` would be copied for each reference.
+void check_volatile_inputs(const BoundQuery& query) {
+  const auto check_input = [](const BoundQuery* input) {
+    if (input != nullptr && input->is_volatile && !input->is_correlated())
+      throw_unsupported("a volatile function in an uncorrelated input of a correlated subquery");
+  };
+  check_input(query.left);
+  check_input(query.right);
+  visit_sources(query.from, [&](const BoundFrom& item) { check_input(item.subquery); });
+  if (std::ranges::any_of(query.with, &BoundQuery::is_volatile, &BoundCommonTable::query))
+    throw_unsupported("a volatile function in a WITH query of a correlated subquery");
+}
+
 }  // namespace
 
 PrintedQuery print_query(const BoundQuery& query, Printer& printer, QueryUse use) {
-  // DuckDB runs it once for each distinct value of its parameters, so rows would share a value.
-  if (query.is_correlated() && query.is_volatile)
-    throw_unsupported("a volatile function in a correlated subquery");
+  if (query.is_correlated() && query.is_volatile) check_volatile_inputs(query);
+  const bool was_correlated = std::exchange(printer.is_correlated, query.is_correlated());
   const std::string with = print_with(query.with, query.depth, printer);
   const bool is_order_used =
       query.order_by.empty() &&
@@ -99,6 +112,7 @@ PrintedQuery print_query(const BoundQuery& query, Printer& printer, QueryUse use
                                : print_set_operation(query, is_order_used, printer),
                            query, use, printer);
   result.sql.insert(0, with);
+  printer.is_correlated = was_correlated;
   return result;
 }
 

@@ -3,8 +3,9 @@
 #include <set>
 
 #include "sql/dialect/printer/comparison.h"
-#include "sql/dialect/printer/localized_columns.h"
+#include "sql/dialect/printer/input_projection.h"
 #include "sql/dialect/printer/printer.h"
+#include "sql/dialect/printer/window_inputs.h"
 
 namespace fenceline::dialect {
 namespace {
@@ -35,9 +36,15 @@ class SelectPrinter {
     return index < query_.column_count && !needs_sort_key(outputs_[index].type);
   }
 
+  void project_grouping_inputs();
   std::string print_group_key(std::size_t index);
   std::string print_group_by();
   bool needs_row_count(QueryUse use) const;
+  void print_having(QueryUse use);
+  /// Completes the grouping in a subquery, so that further projections can follow it.
+  void project_groups();
+  /// Returns the outputs that ORDER BY or DISTINCT would repeat, but cannot.
+  std::vector<Bound> find_unrepeatable_outputs() const;
   void print_outputs();
   std::string get_sort_key(std::size_t index) const;
   std::string print_distinct() const;
@@ -49,8 +56,7 @@ class SelectPrinter {
   std::string print_limits(const std::string& order);
   /// `input_order` is that of a query without ORDER BY, by which it sorts again if
   /// `restores_order`.
-  PrintedQuery assemble_query(std::string_view clauses, std::vector<SortKey> input_order,
-                              bool restores_order, QueryUse use);
+  PrintedQuery assemble_query(std::vector<SortKey> input_order, bool restores_order, QueryUse use);
 
   const BoundQuery& query_;
   Printer& printer_;
@@ -59,16 +65,29 @@ class SelectPrinter {
   std::vector<TypedSql> outputs_;
 };
 
+void SelectPrinter::project_grouping_inputs() {
+  for (const Bound call : query_.aggregates) {
+    if (repeats_volatile_input(*call)) project_call_inputs(*call, printer_);
+  }
+  const bool has_sets = !query_.grouping_sets.empty();
+  std::vector<Bound> keys;
+  std::set<std::string> printed_keys;
+  for (const Bound key : std::span(query_.group_keys).first(query_.listed_key_count)) {
+    // DuckDB does not replace an outer column with NULL in the sets that omit it. Some casts print
+    // as their operand, and DuckDB would merge the two keys.
+    if ((key->flags.is_volatile && needs_sort_key(key->type)) ||
+        (has_sets && (reads_only_outer_columns(*key, &query_) ||
+                      !printed_keys.insert(make_sort_key(print_expression(key, printer_))).second)))
+      keys.push_back(key);
+  }
+  project_expressions(keys, printer_);
+}
+
 /// Defines the value of the key after grouping, and returns what GROUP BY lists.
 std::string SelectPrinter::print_group_key(std::size_t index) {
   const Bound key = query_.group_keys[index];
   const TypedSql value = print_expression(key, printer_);
   const bool has_sets = !query_.grouping_sets.empty();
-  // DuckDB does not replace such a key with NULL in the sets that omit it.
-  if (has_sets && reads_only_outer_columns(*key, &query_))
-    throw_unsupported("a column of an outer query in a grouping set", key->position);
-  if (needs_sort_key(value.type) && value.is_volatile)
-    throw_unsupported("grouping by a random numeric or interval", key->position);
   std::string key_sql = make_sort_key(value);
   std::string sql = value.sql;
   if (needs_sort_key(value.type) || index >= query_.listed_key_count) {
@@ -81,15 +100,13 @@ std::string SelectPrinter::print_group_key(std::size_t index) {
 
 std::string SelectPrinter::print_group_by() {
   std::vector<std::string>& keys = level_.group_keys;
-  printer_.sources[query_.source] = {};
   for (std::size_t index = 0; index < query_.group_keys.size(); ++index)
     keys.push_back(print_group_key(index));
   keys.resize(query_.listed_key_count);
+  // An expression above the grouping can share the node of a key, but not its input column.
+  for (const Bound key : query_.group_keys) level_.projected_values.erase(key);
   if (query_.grouping_sets.empty())
     return keys.empty() ? "" : fmt::format(" GROUP BY {}", fmt::join(keys, ", "));
-  // Some casts print as their operand, and DuckDB would then merge the two keys.
-  if (std::set(keys.begin(), keys.end()).size() < keys.size())
-    throw_unsupported("grouping sets over both a value and its cast");
   const auto get_key = [&](std::uint32_t index) -> const std::string& { return keys[index]; };
   std::vector<std::string> sets;
   for (const std::vector<std::uint32_t>& set : query_.grouping_sets) {
@@ -116,6 +133,45 @@ bool SelectPrinter::needs_row_count(QueryUse use) const {
                                   !value->arguments.empty() && value->call->filter == nullptr &&
                                   value->call->order_by.empty() && !value->call->is_distinct;
   return query_.is_grouped && query_.depth > 0 && !is_aggregate_value;
+}
+
+void SelectPrinter::print_having(QueryUse use) {
+  level_.clauses += print_condition("HAVING", query_.having, printer_);
+  // DuckDB's optimizer removes this condition.
+  if (needs_row_count(use))
+    level_.clauses +=
+        fmt::format(" {} (count(*) = 0 OR true)", query_.having != nullptr ? "AND" : "HAVING");
+}
+
+void SelectPrinter::project_groups() {
+  std::map<Bound, TypedSql> values;
+  for (const auto& [index, output] : std::views::enumerate(query_.outputs)) {
+    level_.is_in_sort_key = std::cmp_greater_equal(index, query_.column_count);
+    for (const BoundKind kind : {BoundKind::kAggregate, BoundKind::kGrouping}) {
+      for (const Bound node : find_nodes({&output.expression, 1}, kind))
+        values[node] = print_expression(node, printer_);
+    }
+  }
+  level_.is_in_sort_key = false;
+  print_having(QueryUse::kRows);
+  level_.projected_values = std::move(values);
+  visit_sources(query_.from, [&](const BoundFrom& item) { printer_.sources[item.source] = {}; });
+  project_values({}, printer_);
+}
+
+std::vector<Bound> SelectPrinter::find_unrepeatable_outputs() const {
+  std::vector<Bound> outputs;
+  if (has_set_returning_calls()) return outputs;
+  for (std::size_t index = 0; index < query_.outputs.size(); ++index) {
+    const Bound output = query_.outputs[index].expression;
+    const bool is_volatile = output->flags.is_volatile;
+    if (!is_volatile && !output->flags.has_window_call) continue;
+    const bool is_sort_key = std::ranges::contains(query_.order_by, index, &OutputOrder::index);
+    if ((is_sort_key && query_.keeps_ties) ||
+        (is_volatile && needs_sort_key(output->type) && (is_sort_key || query_.is_distinct)))
+      outputs.push_back(output);
+  }
+  return outputs;
 }
 
 void SelectPrinter::print_outputs() {
@@ -169,7 +225,9 @@ std::string SelectPrinter::print_order(std::span<const SortKey> keys) const {
 std::string SelectPrinter::print_rank() const {
   std::vector<SortKey> keys;
   for (const auto& [index, is_descending, has_nulls_first] : query_.order_by) {
-    const ExpressionFlags flags = query_.outputs[index].expression->flags;
+    const Bound key = query_.outputs[index].expression;
+    const ExpressionFlags flags =
+        level_.projected_values.contains(key) ? ExpressionFlags() : key->flags;
     if (is_select_distinct() || has_set_returning_calls() || flags.has_window_call ||
         flags.is_volatile) {
       throw_unsupported(
@@ -206,8 +264,7 @@ std::string SelectPrinter::print_limits(const std::string& order) {
                      limit, offset_clause);
 }
 
-PrintedQuery SelectPrinter::assemble_query(std::string_view clauses,
-                                           std::vector<SortKey> input_order, bool restores_order,
+PrintedQuery SelectPrinter::assemble_query(std::vector<SortKey> input_order, bool restores_order,
                                            QueryUse use) {
   const bool is_sorted = !query_.order_by.empty();
   std::vector<SortKey> keys = is_sorted ? std::vector<SortKey>() : std::move(input_order);
@@ -229,32 +286,36 @@ PrintedQuery SelectPrinter::assemble_query(std::string_view clauses,
     }
   }
   const std::string limits = print_limits(is_sorted || restores_order ? print_order(keys) : "");
-  result.sql = fmt::format("SELECT {}{}{}", select_list, clauses, limits);
+  result.sql = fmt::format("SELECT {}{}{}", select_list, level_.clauses, limits);
   return result;
 }
 
 PrintedQuery SelectPrinter::print_select(QueryUse use) {
-  std::string clauses = query_.from.empty() ? "" : " FROM " + print_from(query_.from, printer_);
-  std::vector<Bound> window_outputs;
-  for (const BoundOutput& output : query_.outputs) {
-    if (output.expression->flags.has_window_call && !query_.is_grouped)
-      window_outputs.push_back(output.expression);
-  }
-  LocalizedColumns localized(printer_);
-  if (const std::string item = localized.make_item(window_outputs); !item.empty())
-    clauses += (clauses.empty() ? " FROM " : ", ") + item;
+  printer_.sources[query_.source] = {};
+  if (!query_.from.empty()) level_.clauses = " FROM " + print_from(query_.from, printer_);
   const std::size_t alias_count = printer_.alias_count;
-  clauses += print_condition("WHERE", query_.where, printer_);
-  clauses += print_group_by();
+  level_.clauses += print_condition("WHERE", query_.where, printer_);
+  project_grouping_inputs();
+  level_.clauses += print_group_by();
+  const auto outputs = query_.outputs | std::views::transform(&BoundOutput::expression) |
+                       std::ranges::to<std::vector>();
+  const std::vector<Bound> window_calls = find_nodes(outputs, BoundKind::kWindowCall);
+  const std::vector<Bound> unrepeatable_outputs = find_unrepeatable_outputs();
+  const bool projects_groups =
+      query_.is_grouped &&
+      (!unrepeatable_outputs.empty() || std::ranges::any_of(window_calls, [&](Bound call) {
+        return needs_projected_inputs(*call, query_);
+      }));
+  if (projects_groups) project_groups();
+  project_window_inputs(window_calls, printer_);
+  project_expressions(unrepeatable_outputs, printer_);
+  LocalizedColumns localized(printer_);
+  localize_window_columns(window_calls, localized, printer_);
   print_outputs();
-  clauses += print_condition("HAVING", query_.having, printer_);
-  // DuckDB's optimizer removes this condition.
-  if (needs_row_count(use))
-    clauses +=
-        fmt::format(" {} (count(*) = 0 OR true)", query_.having != nullptr ? "AND" : "HAVING");
+  if (!projects_groups) print_having(use);
   if (query_.is_grouped || level_.has_sorting_windows || has_set_returning_calls() ||
       (query_.is_distinct && query_.distinct_on.empty())) {
-    return assemble_query(clauses, {}, false, use);
+    return assemble_query({}, false, use);
   }
   // Whether DuckDB may select or return the rows in another order than it reads them. It implements
   // a subquery as a join, also if that is this query itself.
@@ -263,12 +324,13 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
       (!query_.distinct_on.empty() ||
        (query_.is_correlated() ? query_.limit != nullptr || query_.offset != nullptr
                                : printer_.alias_count > alias_count));
-  return assemble_query(clauses, get_input_order(printer_), can_reorder, use);
+  return assemble_query(get_input_order(printer_), can_reorder, use);
 }
 
 PrintedQuery SelectPrinter::print_result_clauses(const PrintedSource& input, QueryUse use) {
   print_outputs();
-  return assemble_query(" FROM " + input.sql, input.row_order, true, use);
+  level_.clauses = " FROM " + input.sql;
+  return assemble_query(input.row_order, true, use);
 }
 
 }  // namespace

@@ -51,11 +51,6 @@ TypedSql prepare_range_key(const TypedSql& key) {
   throw_unsupported(fmt::format("RANGE with an offset on type {}", key.type));
 }
 
-bool is_zero_constant(const TypedSql& value) {
-  const std::string text = value.input_text.value_or(std::nullopt).value_or("");
-  return text.contains('0') && text.find_first_of("123456789") == text.npos;
-}
-
 /// Makes `offset_sql` fail with `error` unless `condition` holds.
 std::string guard_offset(std::string_view offset_sql, const std::string& condition,
                          const Error& error) {
@@ -64,18 +59,8 @@ std::string guard_offset(std::string_view offset_sql, const std::string& conditi
                      offset_sql);
 }
 
-/// Makes `offset_sql`, the final form of the RANGE offset `offset`, fail if that is zero.
-std::string reject_zero_offset(const TypedSql& offset, std::string_view offset_sql) {
-  const TypedSql zero = make_constant(offset.type, get_or_throw(parse_text(offset.type, "0", {})));
-  return guard_offset(offset_sql, make_comparison("<>", offset, zero).sql,
-                      {ErrorCode::kFeatureNotSupported,
-                       "a computed RANGE offset of zero is not supported here; use CURRENT ROW"});
-}
-
-/// Returns nothing for CURRENT ROW. `is_inner` holds for a FOLLOWING start and a PRECEDING end,
-/// where DuckDB omits peers of the current row if a RANGE offset is zero.
-std::optional<std::string> print_offset(Bound expression, const std::optional<TypedSql>& range_key,
-                                        bool is_inner, Printer& printer) {
+std::string print_offset(Bound expression, const std::optional<TypedSql>& range_key,
+                         Printer& printer) {
   TypedSql offset = print_expression(expression, printer);
   const Error negative{ErrorCode::kInvalidWindowFrameOffset, "frame offset must not be negative"};
   const Error null{ErrorCode::kNullValueNotAllowed, "frame offset must not be null"};
@@ -96,21 +81,17 @@ std::optional<std::string> print_offset(Bound expression, const std::optional<Ty
     throw_unsupported(fmt::format("a RANGE offset of type {} on type {}", offset.type, key_type),
                       expression->position);
   }
-  if (is_inner && is_zero_constant(offset)) return std::nullopt;
   offset = convert(std::move(offset), type);
   if (has_id(type, kDouble)) {
-    // DuckDB accepts NaN, and misplaces a bound that is the sum of two opposite infinities.
-    offset.sql = guard_offset(offset.sql, fmt::format("(NOT isnan({}))", offset.sql), negative);
-    offset.sql = guard_offset(
-        offset.sql, fmt::format("({} IS DISTINCT FROM CAST('inf' AS DOUBLE))", offset.sql),
-        {ErrorCode::kFeatureNotSupported,
-         "an infinite RANGE offset is not supported; use UNBOUNDED"});
+    // DuckDB accepts NaN, and a negative offset that does not change the key.
+    offset.sql = guard_offset(offset.sql, fmt::format("(NOT isnan({0}) AND {0} >= 0)", offset.sql),
+                              negative);
   }
   const std::string sql = is_time ? fmt::format("pg_check_frame_offset({}, {})", offset.sql,
                                                 key_type.id == kTimestampTz)
                           : is_integer(type) ? make_minimum_check(offset, 0, negative)
                                              : offset.sql;
-  return reject_null(offset, is_inner ? reject_zero_offset(offset, sql) : sql);
+  return reject_null(offset, sql);
 }
 
 std::string print_order_and_frame(const BoundWindow& window, Printer& printer) {
@@ -120,12 +101,7 @@ std::string print_order_and_frame(const BoundWindow& window, Printer& printer) {
   std::vector<SortKey> keys;
   for (const auto& [key, is_descending, has_nulls_first] : window.order_by) {
     const TypedSql value = print_expression(key, printer);
-    if (frame.unit == "range" && has_offsets) {
-      // DuckDB copies the key into each bound.
-      if (key->flags.has_subquery || key->flags.is_volatile)
-        throw_unsupported("RANGE with an offset over a subquery or a volatile key", key->position);
-      range_key = prepare_range_key(value);
-    }
+    if (frame.unit == "range" && has_offsets) range_key = prepare_range_key(value);
     keys.push_back(
         {range_key ? range_key->sql : make_sort_key(value), is_descending, has_nulls_first});
   }
@@ -137,30 +113,16 @@ std::string print_order_and_frame(const BoundWindow& window, Printer& printer) {
     if (kind == FrameBoundKind::kCurrentRow)
       return can_stream(window) && frame.unit == "rows" && is_end ? "0 FOLLOWING" : "CURRENT ROW";
     const bool is_preceding = kind < FrameBoundKind::kCurrentRow;
-    const std::optional<std::string> distance =
-        offset != nullptr ? print_offset(offset, range_key, is_preceding == is_end, printer)
-                          : "UNBOUNDED";
-    if (!distance) return "CURRENT ROW";
-    return fmt::format("{} {}", *distance, is_preceding ? "PRECEDING" : "FOLLOWING");
+    const std::string distance =
+        offset != nullptr ? print_offset(offset, range_key, printer) : "UNBOUNDED";
+    return fmt::format("{} {}", distance, is_preceding ? "PRECEDING" : "FOLLOWING");
   };
   return fmt::format("{} {} BETWEEN {} AND {} EXCLUDE {}", format_order_by(keys), frame.unit,
                      print_bound(frame.start, frame.start_offset, false),
                      print_bound(frame.end, frame.end_offset, true), frame.exclusion);
 }
 
-/// PostgreSQL reads the argument of ntile once in each partition, and DuckDB for each row, so this
-/// refuses one that can vary within a partition.
-void check_ntile_argument(const BoundExpression& call, const BoundWindow& window,
-                          const BoundQuery& query) {
-  const Bound argument = strip_implicit_cast(call.arguments[0]);
-  bool reads_row = argument->flags.has_aggregate;
-  visit_columns(*argument, [&](Bound column) { reads_row |= column->source >= query.source; });
-  const auto is_argument = [&](Bound key) { return are_equal(*key, *argument); };
-  if (argument->flags.is_volatile ||
-      (reads_row && std::ranges::none_of(window.partition_by, is_argument))) {
-    throw_unsupported("an argument of ntile that varies within a partition", call.position);
-  }
-}
+}  // namespace
 
 const BoundWindow& get_window(const BoundExpression& call) {
   const std::optional<BoundWindow>& window = call.call->window;
@@ -168,12 +130,9 @@ const BoundWindow& get_window(const BoundExpression& call) {
   return *window;
 }
 
-}  // namespace
-
 TypedSql print_window_call(const BoundExpression& call, Printer& printer) {
   std::string_view name = call.name;
   if (!is_window_function(name)) return print_aggregate(call, printer);
-  if (name == "ntile") check_ntile_argument(call, get_window(call), printer.level->query);
   const std::string over = print_over_clause(call, printer);
   std::vector<TypedSql> arguments = print_expressions(call.arguments, printer);
   if (name == "nth_value") {

@@ -4,11 +4,14 @@
 #include <duckdb/main/config.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
-#include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_limit.hpp>
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
+#include <duckdb/planner/subquery/flatten_dependent_join.hpp>
+#include <mutex>
+
+#include "sql/engine/expression_search.h"
 
 namespace fenceline::dialect {
 namespace {
@@ -19,15 +22,18 @@ using OperatorPointer = duckdb::unique_ptr<duckdb::LogicalOperator>;
 
 /// `pg_opaque_true` is declared volatile, but always has the same value.
 bool is_volatile(const ExpressionPointer& expression) {
-  if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
-    const auto& function = expression->Cast<duckdb::BoundFunctionExpression>().function;
-    if (function.stability == duckdb::FunctionStability::VOLATILE)
-      return function.name != "pg_opaque_true";
-  }
-  bool has_volatile_child = false;
-  duckdb::ExpressionIterator::EnumerateChildren(
-      *expression, [&](ExpressionPointer& child) { has_volatile_child |= is_volatile(child); });
-  return has_volatile_child;
+  return contains_expression(*expression, [](const duckdb::Expression& node) {
+    const auto* call = get_function_call(node);
+    return call != nullptr && call->function.stability == duckdb::FunctionStability::VOLATILE &&
+           call->function.name != "pg_opaque_true";
+  });
+}
+
+bool has_outer_row_marker(const duckdb::Expression& expression) {
+  return contains_expression(expression, [](const duckdb::Expression& node) {
+    const auto* call = get_function_call(node);
+    return call != nullptr && call->function.name == "pg_for_each_outer_row";
+  });
 }
 
 /// A barrier is a limit without bounds. The optimizer moves no filter across it.
@@ -100,6 +106,9 @@ bool has_volatile_expression(duckdb::LogicalOperator& plan) {
 }
 
 void restrict_evaluation_order(duckdb::DatabaseInstance& database) {
+  static std::once_flag has_callback;
+  std::call_once(has_callback,
+                 [] { duckdb::FlattenDependentJoins::is_volatile = has_outer_row_marker; });
   auto& extension = duckdb::DBConfig::GetConfig(database).optimizer_extensions.emplace_back();
   extension.pre_optimize_function = [](auto&, auto& plan) { protect_volatile_expressions(plan); };
   extension.optimize_function = [](auto&, auto& plan) { finish_filters(plan); };

@@ -6,13 +6,12 @@
 #include <duckdb/common/serializer/binary_deserializer.hpp>
 #include <duckdb/common/serializer/binary_serializer.hpp>
 #include <duckdb/common/serializer/memory_stream.hpp>
-#include <duckdb/function/lambda_functions.hpp>
 #include <duckdb/main/database.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
-#include <duckdb/planner/expression_iterator.hpp>
 
 #include "common/cryptography.h"
 #include "sql/dialect/functions/function_registry.h"
+#include "sql/engine/expression_search.h"
 #include "sql/engine/partial/partial_messages.pb.h"
 #include "sql/engine/scan/group_key_dictionary.h"
 #include "sql/engine/session_functions.h"
@@ -48,27 +47,6 @@ bool reads_clock(const std::string& function_name) {
     return names;
   }();
   return kNames.contains(function_name);
-}
-
-/// Returns null unless `expression` calls a scalar function.
-const duckdb::BoundFunctionExpression* get_function_call(const Expression& expression) {
-  if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_FUNCTION) return nullptr;
-  return &expression.Cast<duckdb::BoundFunctionExpression>();
-}
-
-/// Unlike DuckDB's traversals, also searches the bodies of lambdas.
-bool contains_expression(const Expression& root, bool (*predicate)(const Expression&)) {
-  bool is_found = predicate(root);
-  const auto search = [&](const Expression& child) {
-    is_found |= contains_expression(child, predicate);
-  };
-  duckdb::ExpressionIterator::EnumerateChildren(root, search);
-  if (const auto* call = get_function_call(root);
-      call != nullptr && call->function.bind_lambda != nullptr) {
-    if (const auto& body = call->bind_info->Cast<duckdb::ListLambdaBindData>().lambda_expr)
-      search(*body);
-  }
-  return is_found;
 }
 
 bool is_stable_call(const Expression& expression) {

@@ -1,0 +1,17 @@
+#pragma once
+
+namespace duckdb {
+class BoundFunctionExpression;
+class Expression;
+}  // namespace duckdb
+
+namespace fenceline {
+
+/// Returns null unless `expression` calls a scalar function.
+const duckdb::BoundFunctionExpression* get_function_call(const duckdb::Expression& expression);
+
+/// Unlike DuckDB's traversals, also searches the bodies of lambdas.
+bool contains_expression(const duckdb::Expression& root,
+                         bool (*predicate)(const duckdb::Expression&));
+
+}  // namespace fenceline
