@@ -6,6 +6,7 @@
 #include "cli/json_log.h"
 #include "cli/option_sources.h"
 #include "cli/store_options.h"
+#include "schema/time_zone.h"
 #include "server/server.h"
 
 namespace fenceline {
@@ -192,6 +193,7 @@ void add_serve_command(CLI::App& program) {
     options->store.thread_count = options->compute_thread_count / 8 + 1;
     options->administrator_password = read_secret(kAdministratorPasswordVariable);
     options->http_password = read_secret(kHttpPasswordVariable);
+    load_time_zones();
     return run_server(*options);
   });
 }

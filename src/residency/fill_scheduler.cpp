@@ -81,14 +81,9 @@ void FillScheduler::fail_transfer(const PieceId& id) {
 
 void FillScheduler::fail_write(const PieceId& id) {
   if (tick_ >= resume_tick_) ++write_pause_count_;
-  if (!lacks_unwritten_piece() || pieces_.at(id).size > pieces_.at(*unwritten_piece_).size)
-    unwritten_piece_ = id;
+  unwritten_pieces_.insert(id);
   resume_tick_ = tick_ + kWritePauseTickCount;
   fail_transfer(id);
-}
-
-bool FillScheduler::lacks_unwritten_piece() const {
-  return unwritten_piece_ && pieces_.contains(*unwritten_piece_) && !is_stored(*unwritten_piece_);
 }
 
 void FillScheduler::fail_read(const PieceId& id) {
@@ -116,10 +111,7 @@ void FillScheduler::advance_tick() {
 
 FillActions FillScheduler::take_actions() {
   FillActions actions;
-  if (!lacks_unwritten_piece()) {
-    unwritten_piece_.reset();
-    write_pause_count_ = 0;
-  }
+  if (unwritten_pieces_.empty()) write_pause_count_ = 0;
   // A write that fails again after a pause shows a full or failed file system.
   is_full_ = write_pause_count_ > 1;
   const bool is_paused = tick_ < resume_tick_;
@@ -186,6 +178,7 @@ void FillScheduler::dequeue_piece(const Piece& piece) {
 }
 
 void FillScheduler::classify_piece(Piece& piece, bool is_stored) {
+  if (is_stored || piece.demands.empty()) unwritten_pieces_.erase(piece.id);
   if (!piece.demands.empty()) {
     const FillPriority best = std::ranges::min(piece.demands);
     enqueue_piece(piece, is_stored ? State::kPlanned : State::kMissing,

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
 #include <array>
-#include <optional>
 #include <vector>
 
 #include "cache/piece_id.h"
@@ -160,7 +160,6 @@ class FillScheduler {
   Queue& get_queue(State state) { return queues_[std::to_underlying(state)]; }
   const Queue& get_queue(State state) const { return queues_[std::to_underlying(state)]; }
   void enqueue_piece(Piece& piece, State state, std::uint64_t order);
-  bool lacks_unwritten_piece() const;
   void dequeue_piece(const Piece& piece);
   /// Enqueues a dequeued piece by its demands, or forgets it if it has none and is not stored.
   void classify_piece(Piece& piece, bool is_stored);
@@ -178,9 +177,9 @@ class FillScheduler {
   std::uint64_t tick_ = 0;
   std::uint64_t resume_tick_ = 0;
   std::uint64_t next_sequence_ = 0;
-  /// The largest missing piece whose write has failed. A nearly full disk accepts smaller ones.
-  std::optional<PieceId> unwritten_piece_;
-  /// Pauses since `unwritten_piece_` was last empty.
+  /// The missing pieces whose write has failed. A nearly full disk accepts smaller ones.
+  absl::flat_hash_set<PieceId> unwritten_pieces_;
+  /// Pauses since `unwritten_pieces_` was last empty.
   std::uint64_t write_pause_count_ = 0;
   bool is_full_ = false;
 };

@@ -30,6 +30,11 @@ absl::flat_hash_map<std::string, std::string> list_time_zone_names() {
   return names;
 }
 
+const absl::flat_hash_map<std::string, std::string>& get_time_zone_names() {
+  static const auto kNames = list_time_zone_names();
+  return kNames;
+}
+
 /// From `start_time` on, an abbreviation denotes `fixed_zone`.
 struct Meaning {
   absl::Time start_time;
@@ -108,11 +113,18 @@ absl::flat_hash_map<std::string_view, absl::TimeZone> list_default_abbreviations
 
 }  // namespace
 
+void load_time_zones() {
+  for (const auto& [key, name] : get_time_zone_names()) {
+    // These directories hold variants of every zone.
+    if (!key.starts_with("posix/") && !key.starts_with("right/")) find_time_zone(name);
+  }
+}
+
 std::optional<absl::TimeZone> find_time_zone(std::string_view name) {
-  static const auto kNames = list_time_zone_names();
-  const auto entry = kNames.find(absl::AsciiStrToLower(name));
+  const auto& names = get_time_zone_names();
+  const auto entry = names.find(absl::AsciiStrToLower(name));
   absl::TimeZone time_zone;
-  if (entry == kNames.end() || !absl::LoadTimeZone(entry->second, &time_zone)) return std::nullopt;
+  if (entry == names.end() || !absl::LoadTimeZone(entry->second, &time_zone)) return std::nullopt;
   return time_zone;
 }
 

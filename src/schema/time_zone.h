@@ -10,6 +10,10 @@
 
 namespace fenceline {
 
+/// Reads the system's time zone database. A server calls it at start-up, because a failed read, as
+/// without a free file descriptor, is never repeated.
+void load_time_zones();
+
 /// Finds a zone of the system's time zone database, such as "Europe/Berlin", in any letter case.
 /// A name never reaches a file outside that database.
 std::optional<absl::TimeZone> find_time_zone(std::string_view name);

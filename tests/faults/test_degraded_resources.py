@@ -187,6 +187,21 @@ def test_server_recovers_from_descriptor_exhaustion(start_workload, server_name)
     workload.check_history()
 
 
+@pytest.mark.uninstrumented("The checks of UndefinedBehaviorSanitizer need free descriptors")
+def test_time_zone_is_found_without_a_free_descriptor(start_cluster):
+    cluster = start_cluster()
+    process_id = cluster.get_process_id("replica-1")
+    limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
+    with cluster.connect("replica-1") as connection:
+        resource.prlimit(process_id, resource.RLIMIT_NOFILE, (3, limits[1]))
+        try:
+            connection.execute("SET TimeZone = 'Europe/Berlin'")
+        finally:
+            resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
+        query = "SELECT '2026-07-01 10:00Z'::timestamptz::text"
+        assert connection.execute(query).fetchone() == ("2026-07-01 12:00:00+02",)
+
+
 def fill_cache(workload, server, groups):
     server.restart()
     for group in groups:

@@ -177,6 +177,19 @@ TEST_F(FillSchedulerTest, is_not_full_once_the_unwritten_piece_has_no_demand) {
   EXPECT_FALSE(scheduler_.is_full());
 }
 
+TEST_F(FillSchedulerTest, is_full_although_the_largest_unwritten_piece_is_replaced) {
+  scheduler_.add_demand(make_piece(1), 1, make_block_priority(0));
+  for (const std::uint32_t number : {2, 3}) {
+    add_demand(number, make_block_priority(0));
+    advance_ticks(FillScheduler::kWritePauseTickCount);
+    for (const FillTransfer& transfer : scheduler_.take_actions().transfers)
+      scheduler_.fail_write(transfer.piece);
+    scheduler_.remove_demand(make_piece(number), make_block_priority(0));
+    run_transfers();
+  }
+  EXPECT_TRUE(scheduler_.is_full());
+}
+
 TEST(FillScheduler, stays_within_its_capacity_and_converges_to_the_most_valuable_pieces) {
   constexpr std::uint32_t kPieceCount = 60;
   constexpr std::size_t kStoredCount = 16;
