@@ -280,3 +280,16 @@ def test_commit_lsn_covers_the_row_of_a_duplicate_key(connect):
         second.execute("INSERT INTO parent VALUES (2)")
     query = "SELECT fenceline_commit_lsn()"
     assert second.execute(query).fetchone() >= first.execute(query).fetchone()
+
+
+def test_write_does_not_keep_a_parameter_type_of_a_replaced_column(cluster, connect, executor):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE child ADD paid date")
+    first.execute("BEGIN; ALTER TABLE child DROP paid; ALTER TABLE child ADD paid timestamp")
+    arguments = ("INSERT INTO child VALUES (1, %s)", ["2026-01-31 14:30:00"])
+    insert = start_until_waiting(cluster, executor, second.execute, *arguments)
+    first.execute("COMMIT")
+    with expect_error("40001"):
+        insert.result()
+    second.execute(*arguments)
+    assert first.execute("SELECT paid::text FROM child").fetchall() == [("2026-01-31 14:30:00",)]

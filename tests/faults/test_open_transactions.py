@@ -146,6 +146,18 @@ def test_stopping_server_answers_what_follows_a_commit(start_deployment, stack, 
         assert "did not run the statement" not in str(error)
 
 
+def test_former_primary_reports_a_commit_in_a_read_write_transaction(start_deployment, stack):
+    deployment = start_deployment(LONG_LEASE, replicas=0)
+    client = open_connection(stack, deployment, TABLES)
+    deployment.candidates[0].process.send_signal(signal.SIGUSR1)
+    deployment.wait_for_primary(excluded=deployment.candidates[0])
+    client.execute(POOL_RESET)
+    client.execute("BEGIN READ WRITE")
+    assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
+    with expect_error("25006"):
+        client.execute(TRANSFER)
+
+
 SET_LATEST = "SELECT set_config('fenceline.read_consistency', 'latest', true)"
 
 

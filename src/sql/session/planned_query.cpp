@@ -28,6 +28,7 @@ Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementCon
   bool is_reusable = plan_ && search_path_ == context.settings->search_path;
   if (is_reusable) {
     CO_ASSIGN_OR_RETURN(is_reusable, co_await has_same_definitions(context));
+    if (!is_reusable) CO_RETURN_IF_ERROR(co_await check_inferred_types(session, context));
   }
   if (!is_reusable) CO_RETURN_IF_ERROR(co_await replace_plan(session, context));
 
@@ -55,6 +56,21 @@ Task<Result<bool>> PlannedQuery::has_same_definitions(const StatementContext& co
     }
   }
   co_return true;
+}
+
+Task<Status> PlannedQuery::check_inferred_types(SessionState& session,
+                                                const StatementContext& context) const {
+  // In PostgreSQL, Parse locks the tables until its transaction ends. Later ones keep the types.
+  if (declared_types_ == parameter_types_ ||
+      !was_parsed_at(session.transaction.get_change_sequence())) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const auto plan,
+                      co_await session.planner.plan_query(sql_, declared_types_, context));
+  if (plan->get_parameter_types() == parameter_types_) co_return Status();
+  co_return make_error(
+      ErrorCode::kSerializationFailure,
+      "a concurrent change of a table has changed the parameter types; retry the statement");
 }
 
 Task<Status> PlannedQuery::replace_plan(SessionState& session, const StatementContext& context) {

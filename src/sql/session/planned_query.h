@@ -19,6 +19,7 @@ class PlannedQuery {
   /// Parameter types that are kUnknown or missing are inferred by the first plan.
   PlannedQuery(std::string sql, std::vector<DataType> parameter_types, SnapshotUse snapshot_use)
       : sql_(std::move(sql)),
+        declared_types_(parameter_types),
         parameter_types_(std::move(parameter_types)),
         snapshot_use_(snapshot_use) {}
 
@@ -28,8 +29,15 @@ class PlannedQuery {
   /// True if an earlier `update_plan` has done the work for `context`. This is the fast path.
   bool is_current(const StatementContext& context) const;
 
+  /// Call this when the client has parsed the query. `change_sequence` is that of its transaction.
+  void record_parse(std::uint64_t change_sequence) { parse_sequence_ = change_sequence; }
+  bool was_parsed_at(std::uint64_t change_sequence) const {
+    return parse_sequence_ == change_sequence;
+  }
+
   /// Makes the plan valid for `context`, and checks the user's privileges.
-  /// Errors: kSerializationFailure if REPEATABLE READ would read an outdated definition.
+  /// Errors: kSerializationFailure if REPEATABLE READ would read an outdated definition, or if a
+  /// concurrent change has outdated the parameter types that this transaction has just inferred.
   Task<Status> update_plan(SessionState& session, const StatementContext& context);
 
   /// Null before the first `update_plan`.
@@ -41,10 +49,13 @@ class PlannedQuery {
 
  private:
   Task<Result<bool>> has_same_definitions(const StatementContext& context) const;
+  Task<Status> check_inferred_types(SessionState& session, const StatementContext& context) const;
   Task<Status> replace_plan(SessionState& session, const StatementContext& context);
 
   std::string sql_;
+  std::vector<DataType> declared_types_;
   std::vector<DataType> parameter_types_;
+  std::optional<std::uint64_t> parse_sequence_;
   SnapshotUse snapshot_use_;
   std::shared_ptr<QueryPlan> plan_;
   std::size_t plan_count_ = 0;

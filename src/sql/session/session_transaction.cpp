@@ -45,6 +45,7 @@ void SessionTransaction::record_statement_start(absl::Time time) {
 
 std::shared_ptr<const CatalogSnapshot> SessionTransaction::take_snapshot(bool is_read) {
   has_taken_snapshot_ = true;
+  follows_commit_ = false;
   has_read_snapshot_ |= is_read;
   is_snapshot_latest_ |= settings_.get_current()->read_consistency == ReadConsistency::kLatest;
   if (pinned_snapshot_) return pinned_snapshot_;
@@ -150,6 +151,7 @@ Task<Status> SessionTransaction::commit() {
   Status status;
   if (writer_) {
     const Result<Lsn> lsn = co_await commit_writer();
+    follows_commit_ = lsn.has_value();
     if (lsn) last_commit_lsn_ = *lsn;
     if (!lsn) status = std::unexpected(lsn.error());
   }
@@ -158,6 +160,7 @@ Task<Status> SessionTransaction::commit() {
 }
 
 void SessionTransaction::abort() {
+  follows_commit_ = false;
   if (status_ == TransactionStatus::kIdle) return roll_back();
   status_ = TransactionStatus::kFailed;
   // Nothing can keep the changes after the last savepoint, so their locks are released early.

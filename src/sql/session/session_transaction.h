@@ -34,6 +34,8 @@ class SessionTransaction {
   /// Errors: kNoActiveTransaction, naming `command`, outside a transaction block.
   [[nodiscard]] Status check_in_block(std::string_view command) const;
   Lsn get_last_commit_lsn() const { return last_commit_lsn_; }
+  /// Whether a write has committed, and no statement has taken a snapshot or failed since.
+  bool follows_commit() const { return follows_commit_; }
 
   /// The first statement's start is the transaction's.
   void record_statement_start(absl::Time time);
@@ -56,7 +58,7 @@ class SessionTransaction {
 
   /// Null until the transaction writes.
   Transaction* find_writer() const { return writer_.get(); }
-  /// Increases whenever the changes that a statement would read may become different.
+  /// Increases with each write, each rollback to a savepoint and each end of a transaction.
   std::uint64_t get_change_sequence() const { return change_sequence_; }
   /// Errors: kReadOnlyTransaction, naming `command`.
   [[nodiscard]] Status check_writable(std::string_view command) const;
@@ -128,6 +130,7 @@ class SessionTransaction {
   std::vector<NamedSavepoint> savepoints_;
   MemoryReservation savepoint_memory_{"savepoints"};
   Lsn last_commit_lsn_;
+  bool follows_commit_ = false;
   NamedObjects<SessionPortal> portals_;
   std::uint64_t first_portal_sequence_ = 0;
   std::uint64_t next_portal_sequence_ = 0;

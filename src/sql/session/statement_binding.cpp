@@ -134,6 +134,7 @@ Task<Status> plan_statement(SessionState& session, PlannedQuery& query,
                             PreparedStatement& statement) {
   CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context(&query));
   CO_RETURN_IF_ERROR(co_await query.update_plan(session, context));
+  query.record_parse(session.transaction.get_change_sequence());
   statement.parameter_types = query.get_plan()->get_parameter_types();
   const auto* set_config = std::get_if<SetConfigQuery>(statement.body.get());
   statement.result_columns =
@@ -214,7 +215,10 @@ Task<Result<StatementPointer>> prepare_statement(SessionState& session, std::str
     CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context(&query));
     Status status;
     if (!query.is_current(context)) status = co_await query.update_plan(session, context);
-    if (status && query.matches_new_statement(*context.settings)) co_return cached;
+    if (status && query.matches_new_statement(*context.settings)) {
+      query.record_parse(session.transaction.get_change_sequence());
+      co_return cached;
+    }
   }
   co_return co_await prepare_new_statement(session, sql, std::move(parameter_types));
 }

@@ -34,7 +34,9 @@ Status apply_assignments(SessionState& session, const std::vector<utility::Assig
 
 Status check_mode_change(const SessionState& session, const SessionSettings& before,
                          const SessionSettings& after) {
-  if (after.is_hot_standby && after.is_read_only == false && before.is_read_only != false) {
+  // A driver may begin such a transaction for fenceline_commit_lsn(). A write in it still fails.
+  if (after.is_hot_standby && after.is_read_only == false && before.is_read_only != false &&
+      !session.transaction.follows_commit()) {
     // A replica answers like PostgreSQL. The client of a candidate must look for the new primary.
     return make_error(session.services.transactions ? ErrorCode::kReadOnlyTransaction
                                                     : ErrorCode::kFeatureNotSupported,
