@@ -44,6 +44,12 @@ void raise_file_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+std::size_t get_file_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
 std::size_t read_memory_capacity(const std::filesystem::path& root) {
   auto capacity = static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   for (const std::filesystem::path& directory : list_control_groups(root, "memory")) {

@@ -7,6 +7,8 @@ namespace fenceline {
 
 /// Raises the soft limit to the hard limit, since each connection needs a file descriptor.
 void raise_file_descriptor_limit();
+/// Returns the soft limit.
+std::size_t get_file_descriptor_limit();
 
 /// Returns the machine's memory, or the lowest limit of this process's control groups (version 1 or
 /// 2) if that is less. `root` contains proc/ and sys/.

@@ -16,6 +16,7 @@
 #include <sstream>
 
 #include "common/cryptography.h"
+#include "common/resource_limits.h"
 #include "object_store/store_url.h"
 #include "object_store/upload_queue.h"
 
@@ -367,7 +368,8 @@ Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
     transport = create_hedging_transport(std::move(transport), *admission, options.hedging);
     transport = create_admitting_transport(std::move(transport), *admission);
   }
-  transport = create_upload_queue(create_retrying_transport(std::move(transport)));
+  transport = create_upload_queue(create_retrying_transport(std::move(transport)),
+                                  get_file_descriptor_limit());
   return std::make_unique<S3Store>(std::move(transport), std::move(bucket_url),
                                    std::move(location.prefix), std::move(encryption_headers));
 }

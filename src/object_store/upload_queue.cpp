@@ -16,8 +16,11 @@ constexpr std::size_t kMaxConcurrentUploadCount = 2048;
 
 class UploadQueue final : public HttpTransport {
  public:
-  UploadQueue(std::unique_ptr<HttpTransport> inner, Duration slow_upload_duration)
-      : inner_(std::move(inner)), slow_upload_duration_(slow_upload_duration) {}
+  UploadQueue(std::unique_ptr<HttpTransport> inner, std::size_t file_descriptor_limit,
+              Duration slow_upload_duration)
+      : inner_(std::move(inner)),
+        slow_upload_duration_(slow_upload_duration),
+        semaphore_(std::min(kMaxConcurrentUploadCount, file_descriptor_limit / 4)) {}
 
   Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
     if (request.options.request_class == RequestClass::kUpload) return send_upload(request);
@@ -67,15 +70,17 @@ class UploadQueue final : public HttpTransport {
   std::unique_ptr<HttpTransport> inner_;
   Duration slow_upload_duration_;
   AsyncSemaphore recent_semaphore_{kMaxRecentUploadCount};
-  AsyncSemaphore semaphore_{kMaxConcurrentUploadCount};
+  AsyncSemaphore semaphore_;
   std::atomic<TimePoint> last_success_time_;
 };
 
 }  // namespace
 
 std::unique_ptr<HttpTransport> create_upload_queue(std::unique_ptr<HttpTransport> inner,
+                                                   std::size_t file_descriptor_limit,
                                                    Duration slow_upload_duration) {
-  return std::make_unique<UploadQueue>(std::move(inner), slow_upload_duration);
+  return std::make_unique<UploadQueue>(std::move(inner), file_descriptor_limit,
+                                       slow_upload_duration);
 }
 
 }  // namespace fenceline

@@ -32,8 +32,9 @@ class HoldingTransport final : public HttpTransport {
 class UploadQueueTest : public testing::Test {
  protected:
   /// Sends all uploads, and releases them once a later request of the log has ended.
-  void send_requests(Duration slow_upload_duration = 1h) {
-    queue_ = create_upload_queue(std::move(queue_), slow_upload_duration);
+  void send_requests(Duration slow_upload_duration = 1h,
+                     std::size_t file_descriptor_limit = 65536) {
+    queue_ = create_upload_queue(std::move(queue_), file_descriptor_limit, slow_upload_duration);
     const auto start_task = [this](std::size_t index) {
       return index < kUploadCount ? send_upload() : release_uploads();
     };
@@ -78,6 +79,12 @@ TEST_F(UploadQueueTest, applies_a_higher_limit_to_slow_uploads) {
   min_held_count_ = 2048;
   send_requests(1ms);
   EXPECT_EQ(held_count_, 2048);
+}
+
+TEST_F(UploadQueueTest, uses_at_most_half_of_the_file_descriptors) {
+  min_held_count_ = 256;
+  send_requests(1ms, 1024);
+  EXPECT_EQ(held_count_, 256);
 }
 
 TEST_F(UploadQueueTest, extends_no_deadline_while_uploads_fail) {
