@@ -1,5 +1,7 @@
 #include "residency/filler.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
@@ -12,6 +14,7 @@ namespace {
 constexpr Duration kTickInterval = std::chrono::milliseconds(FillScheduler::kTickMilliseconds);
 /// After a restart, the pieces on the disk are kept for this long while there is no plan.
 constexpr std::uint64_t kPlanWaitTickCount = std::chrono::minutes(1) / kTickInterval;
+constexpr Duration kWarningInterval = std::chrono::seconds(10);
 constexpr std::uint64_t kTableRetryTickCount = 8;
 constexpr std::size_t kMaxConcurrentTableCount = 16;
 constexpr std::size_t kMaxConcurrentListingCount = 4;
@@ -201,6 +204,12 @@ Task<> Filler::run_transfer(FillTransfer transfer, FillSource source) {
   Result<SharedBytes> bytes = make_error(ErrorCode::kUnavailable, "the refill is paused");
   if (!source.is_refill || !plan_->is_refill_paused)
     bytes = co_await fetcher_.fetch_piece(transfer, source);
+  // A drain waits until an operator grants the access.
+  if (!bytes && bytes.error().code == ErrorCode::kAccessDenied &&
+      Clock::now() >= next_warning_time_) {
+    next_warning_time_ = make_deadline(kWarningInterval);
+    spdlog::warn("cannot fill the cache: {}", bytes.error().message);
+  }
   bool is_written = false;
   if (bytes) is_written = co_await disk_.write_piece(piece, *bytes);
   if (bytes && !is_written) {

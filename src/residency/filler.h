@@ -63,6 +63,7 @@ class Filler {
   absl::btree_set<TableId> failed_tables_;
   std::size_t running_listing_count_ = 0;
   std::uint64_t tick_count_ = 0;
+  TimePoint next_warning_time_;
   /// Set when the fill loop has work.
   std::shared_ptr<Event> wakeup_ = std::make_shared<Event>();
 

@@ -54,6 +54,20 @@ def test_drain_ends_although_an_object_is_unreadable(start_deployment, fault, su
     drain_first_owner(cluster)
 
 
+@pytest.mark.uninstrumented("waits for several retries of the fill")
+def test_denied_block_is_logged_and_the_drain_ends_once_it_is_readable(start_deployment):
+    cluster = start_deployment(LONG_LEASE, candidates=1, replicas=0)
+    create_lines(cluster, month_count=4, account_count=12000)
+    key = max(key for key in cluster.list_keys() if key.endswith(".parquet"))
+    denial = cluster.store.add_fault("error", status=403, method="GET", key=f"*/{key}")
+    start_first_owner(cluster)
+    replica = start_replica(cluster)
+    wait_until(lambda: "cannot fill the cache" in replica.read_log())
+    assert key in replica.read_log()
+    cluster.store.remove_fault(denial)
+    drain_first_owner(cluster)
+
+
 def test_replica_without_a_fill_releases_the_pieces_of_an_earlier_run(start_deployment):
     cluster = start_deployment(LONG_LEASE, candidates=1, replicas=0)
     create_lines(cluster, month_count=2)
