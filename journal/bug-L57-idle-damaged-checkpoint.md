@@ -1,18 +1,26 @@
-# L57: An idle primary did not repair a damaged `checkpoint`
+# L57: No candidate took over while `checkpoint` was damaged
 
-- State: partly fixed
-- Test: `tests/faults/test_log_reads.py::test_idle_primary_repairs_a_damaged_checkpoint`
-- Known issue: If the primary stops before it has repaired a damaged `checkpoint`, which normally takes a second, no candidate takes over; stop all servers and run `fenceline reincarnate`.
+- State: fixed
+- Test: `tests/faults/test_log_reads.py::test_standby_takes_over_despite_a_damaged_checkpoint`
+- Change: A candidate starts and takes over although `checkpoint` is damaged, and then repairs it.
 
 **Found by** a model-run test of restores and replication.
 
-**Symptom.** Nothing reported the damage, and a switchover 40 s later left no primary.
+**Symptom.** If the primary stopped before it had repaired the damage, no candidate took over.
 
-**Cause.** The primary read `checkpoint` only every 64 slots, and a takeover needs it readable.
+**Cause.** Only a primary repairs `checkpoint`, and a takeover needed it to tell a truncated slot from the end of
+the log.
 
-**Fix.** The primary reads it twice in each lease period, and starts a checkpoint if it is damaged. The rule for
-the replacement is unchanged. A standby still cannot repair it, because without `checkpoint` it cannot tell a
-truncated slot from the end of the log; `test_standby_takes_over_despite_a_damaged_checkpoint` is the expected
-failure.
+**Fix.** A truncation waits until a renewal of the lease has followed its checkpoint, so no slot from the lease's
+`next_slot` on is deleted. A candidate that reads the same damaged bytes three times uses that bound and the
+newest listed snapshot (`read_truncation_bound`). For an earlier slot that no listed snapshot covers, or a lease of
+release 1, it first waits for the listing delay, as `reincarnate` does. Behind an older primary whose retention is
+below the lease period, the listing and the previous slot are the only evidence. The Spin model has the lease's
+bound but no listings; the simulator damages `checkpoint` at random.
 
-**Cost.** One GET per second on the primary.
+The first version compared entity tags, which are equal after corruption in transit, and listed under the quota of
+garbage collection, of which a standby has none. The simulator also showed that a repair whose write had no
+confirmation was not repeated, which left superseded slots in the bucket.
+
+**Cost.** With a `--retention` below 90% of the lease period, slots stay that long. Listings of snapshots count as
+requests of the log.

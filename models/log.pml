@@ -16,6 +16,9 @@
 #ifndef HAS_LATE_WRITES
 #define HAS_LATE_WRITES true
 #endif
+#if defined(WITHOUT_RENEWAL_BEFORE_DELETION)
+#define HAS_DAMAGED_CHECKPOINT
+#endif
 
 /* A writer has one content per slot, so the epoch and the record type identify it. */
 #define ABSENT 0
@@ -28,6 +31,16 @@
 byte slots[SLOT_COUNT + 1];
 /* The first slot that the checkpoint does not cover. */
 byte checkpoint;
+/*
+ * read_truncation_bound. With HAS_DAMAGED_CHECKPOINT, readers and slot writers cannot decode
+ * `checkpoint`, and use the `next_slot` of `lease`. Listings are left out.
+ */
+#ifdef HAS_DAMAGED_CHECKPOINT
+byte lease_slot;
+#define TRUNCATION_BOUND lease_slot
+#else
+#define TRUNCATION_BOUND checkpoint
+#endif
 /* The slot of the commit for which each epoch has uploaded an object, until that is deleted. */
 byte uploaded_slot[EPOCH_COUNT + 1];
 /* One write that has timed out, and can still take effect. */
@@ -89,6 +102,8 @@ hidden byte other_epoch;
 
 #ifdef WITHOUT_CHECKPOINT_BEFORE_DELETION
 #define TRUNCATION_LIMIT history_length
+#elif defined(HAS_DAMAGED_CHECKPOINT) && !defined(WITHOUT_RENEWAL_BEFORE_DELETION)
+#define TRUNCATION_LIMIT (checkpoint < lease_slot -> checkpoint : lease_slot)
 #else
 #define TRUNCATION_LIMIT checkpoint
 #endif
@@ -156,7 +171,7 @@ inline write_slot(content) {
   od;
   atomic {
     if
-    :: checkpoint > next_slot && WRITER_CHECKS_TRUNCATION(content) -> outcome = TRUNCATED
+    :: TRUNCATION_BOUND > next_slot && WRITER_CHECKS_TRUNCATION(content) -> outcome = TRUNCATED
     :: else -> outcome = (seen == content -> WRITTEN : REJECTED)
     fi;
     seen = 0;
@@ -222,6 +237,9 @@ active [EPOCH_COUNT] proctype Candidate() {
   do
   :: atomic { CAN_SWAP_CHECKPOINT -> checkpoint = next_slot }
   :: atomic { collect_garbage() }
+#ifdef HAS_DAMAGED_CHECKPOINT
+  :: atomic { lease_slot < next_slot -> lease_slot = next_slot }
+#endif
   /*
    * Checkpointer::replace_damaged_pointer, which cannot compare the slots. Its swap fails if
    * `checkpoint` changes after the read, and fences are permanent, so it is one step.
@@ -257,7 +275,7 @@ inline check_probe() {
 #ifdef WITHOUT_CHECK_AFTER_PROBE
   assert(seen != ABSENT)
 #else
-  assert(seen != ABSENT || checkpoint > index)
+  assert(seen != ABSENT || TRUNCATION_BOUND > index)
 #endif
 }
 
@@ -285,7 +303,7 @@ active proctype Reader() {
     }
   od;
   /* The server must now avoid applying the slot, or taking its absence as the end of the log. */
-  assert(checkpoint > index && READER_CHECKS_TRUNCATION(seen));
+  assert(TRUNCATION_BOUND > index && READER_CHECKS_TRUNCATION(seen));
   check_probe()
 }
 

@@ -78,6 +78,8 @@ class EffectQueue {
  public:
   /// The driver calls this before each event.
   void set_time(TimePoint now) { now_ = now; }
+  /// Declares that the driver performs listings, which omit a new object for at most `delay`.
+  void set_listing_delay(Duration delay) { listing_delay_ = delay; }
   std::vector<std::pair<EffectId, Effect>> take_effects() { return std::exchange(queued_, {}); }
   void complete_effect(EffectId id, const EffectResult& result);
   /// Set once the bucket has proved not to hold the history that the state machines follow. No
@@ -89,6 +91,7 @@ class EffectQueue {
 
   std::optional<std::string> stop_reason_;
   TimePoint now_;
+  std::optional<Duration> listing_delay_;
   EffectId last_id_ = 0;
   std::vector<std::pair<EffectId, Effect>> queued_;
   std::map<EffectId, Continuation> continuations_;
@@ -102,6 +105,8 @@ class Effects {
   Effects(const Effects&) = delete;
 
   TimePoint get_time() const { return queue_.now_; }
+  /// See `EffectQueue::set_listing_delay`.
+  std::optional<Duration> get_listing_delay() const { return queue_.listing_delay_; }
   void request_effect(Effect effect, Continuation continuation);
   /// Repeats a read or a listing at once after any error but kNotFound, up to `max_attempt_count`
   /// attempts in all.

@@ -21,18 +21,28 @@ std::string format_snapshot_key(const proto::CheckpointPointer& pointer) {
                      pointer.snapshot_checksum());
 }
 
-std::optional<SlotIndex> parse_slot_index(std::string_view key) {
+std::optional<proto::CheckpointPointer> parse_snapshot_key(std::string_view key) {
   const std::vector<std::string_view> parts = absl::StrSplit(key, absl::ByAnyChar("/-"));
   SlotIndex slot = 0;
-  if (parts.size() < 2 || !absl::SimpleHexAtoi(parts[1], &slot)) return std::nullopt;
-  if (key == format_slot_key(slot)) return slot;
   std::uint64_t checksum = 0;
-  if (!absl::SimpleHexAtoi(parts.back(), &checksum)) return std::nullopt;
+  if (parts.size() != 3 || !absl::SimpleHexAtoi(parts[1], &slot) ||
+      !absl::SimpleHexAtoi(parts[2], &checksum)) {
+    return std::nullopt;
+  }
   proto::CheckpointPointer pointer;
   pointer.set_next_slot(slot);
   pointer.set_snapshot_checksum(checksum);
-  if (key == format_snapshot_key(pointer)) return slot;
-  return std::nullopt;
+  if (key != format_snapshot_key(pointer)) return std::nullopt;
+  return pointer;
+}
+
+std::optional<SlotIndex> parse_slot_index(std::string_view key) {
+  if (SlotIndex slot = 0; key.starts_with(kSlotPrefix) &&
+                          absl::SimpleHexAtoi(key.substr(kSlotPrefix.size()), &slot) &&
+                          key == format_slot_key(slot)) {
+    return slot;
+  }
+  return parse_snapshot_key(key).transform([](const auto& pointer) { return pointer.next_slot(); });
 }
 
 bool is_takeover(const proto::LogSlot& slot) {

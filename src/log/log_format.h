@@ -23,6 +23,8 @@ inline constexpr std::string_view kObjectPrefix = "objects/";
 
 std::string format_slot_key(SlotIndex slot);
 std::string format_snapshot_key(const proto::CheckpointPointer& pointer);
+/// The inverse of `format_snapshot_key`.
+std::optional<proto::CheckpointPointer> parse_snapshot_key(std::string_view key);
 /// Returns the slot in `key` if it is exactly the key of a slot or of a snapshot. A nested database
 /// or a user can own other keys under their prefixes.
 std::optional<SlotIndex> parse_slot_index(std::string_view key);

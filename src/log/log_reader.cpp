@@ -1,6 +1,7 @@
 #include "log/log_reader.h"
 
 #include "common/checksum.h"
+#include "log/truncation_bound.h"
 
 namespace fenceline {
 namespace {
@@ -36,17 +37,21 @@ void check_incarnation(Effects& effects, std::string_view key, IncarnationId sto
       key, stored, expected);
 }
 
+Result<proto::CheckpointPointer> decode_pointer(Effects& effects, IncarnationId incarnation,
+                                                const EffectResult& result) {
+  if (is_absent(result)) return proto::CheckpointPointer();
+  RETURN_IF_ERROR(result);
+  ASSIGN_OR_RETURN(auto pointer, decode_log_object<proto::CheckpointPointer>(result->bytes));
+  check_incarnation(effects, kCheckpointKey, IncarnationId{pointer.incarnation()}, incarnation);
+  return pointer;
+}
+
 void read_checkpoint(
     Effects& effects, IncarnationId incarnation,
     std::function<void(const Result<proto::CheckpointPointer>&, const EntityTag&)> continuation) {
   effects.read_object(kCheckpointKey, [=, &effects](const EffectResult& result) {
-    if (is_absent(result)) return continuation(proto::CheckpointPointer(), "");
-    if (!result) return continuation(std::unexpected(result.error()), "");
-    const auto pointer = decode_log_object<proto::CheckpointPointer>(result->bytes);
-    if (pointer)
-      check_incarnation(effects, kCheckpointKey, IncarnationId{pointer->incarnation()},
-                        incarnation);
-    if (!effects.is_stopped()) continuation(pointer, result->entity_tag);
+    const auto pointer = decode_pointer(effects, incarnation, result);
+    if (!effects.is_stopped()) continuation(pointer, result ? result->entity_tag : EntityTag());
   });
 }
 
@@ -106,7 +111,7 @@ void LogReader::probe_slot(SlotIndex index, const Callback& callback) {
   effects_.read_object(format_slot_key(index), [=, this, pass = pass_](const EffectResult& result) {
     if (!is_absent(result)) return callback(result.transform([](const EffectOutput&) {}));
     // Truncation may have deleted the slot.
-    read_checkpoint(effects_, state_.incarnation, [=](const auto& pointer, const EntityTag&) {
+    read_truncation_bound(effects_, state_.incarnation, index, [=](const auto& pointer) {
       if (!pointer) return callback(std::unexpected(pointer.error()));
       if (pointer->next_slot() <= index)
         pass->unwritten_slot = std::min(index, pass->unwritten_slot.value_or(index));
@@ -176,10 +181,12 @@ void LogReader::handle_stored_slot(const SlotRead& read, const EffectResult& res
   const bool is_far_behind = pass_->unwritten_slot > index + kSlotsPerCheckpointRead;
   const SlotIndex interval = is_far_behind ? kMinSlotsPerCheckpointRead : kSlotsPerCheckpointRead;
   // A stalled candidate's TAKEOVER can land in a truncated slot, with a valid checksum chain.
-  if (is_takeover(*slot) || !state_.is_next_slot(*slot) || index % interval == 0) {
+  if (is_takeover(*slot) || !state_.is_next_slot(*slot))
     return check_truncation(index, apply_and_continue);
-  }
-  apply_and_continue();
+  if (index % interval != 0) return apply_and_continue();
+  read_checkpoint(effects_, state_.incarnation, [=, this](const auto& pointer, const EntityTag&) {
+    pointer ? handle_checkpoint(index, pointer, apply_and_continue) : apply_and_continue();
+  });
 }
 
 /// A missing slot is the end of the log only if truncation did not delete it, nothing shows that it
@@ -213,7 +220,7 @@ void LogReader::handle_missing_slot(const SlotRead& read) {
                                   replies->predecessor = result;
                                   conclude();
                                 });
-  read_checkpoint(effects_, state_.incarnation, [=](const auto& pointer, const EntityTag&) {
+  read_truncation_bound(effects_, state_.incarnation, read.index, [=](const auto& pointer) {
     replies->pointer = pointer;
     conclude();
   });
@@ -248,7 +255,7 @@ void LogReader::check_applied_slot(SlotIndex index, Checksum checksum, const Eff
 }
 
 void LogReader::check_truncation(SlotIndex index, std::function<void()> if_not_truncated) {
-  read_checkpoint(effects_, state_.incarnation, [=, this](const auto& pointer, const EntityTag&) {
+  read_truncation_bound(effects_, state_.incarnation, index, [=, this](const auto& pointer) {
     handle_checkpoint(index, pointer, if_not_truncated);
   });
 }
@@ -256,6 +263,12 @@ void LogReader::check_truncation(SlotIndex index, std::function<void()> if_not_t
 void LogReader::handle_checkpoint(SlotIndex index, const Result<proto::CheckpointPointer>& pointer,
                                   const std::function<void()>& if_not_truncated) {
   if (!pointer) return finish_pass(std::unexpected(pointer.error()));
+  if (pointer->next_slot() <= state_.next_slot && Epoch{pointer->epoch()} > state_.get_epoch()) {
+    return effects_.stop_protocol(
+        "`checkpoint` has epoch={} at next_slot={:#x}, but the slots that this server applied lack "
+        "its fence",
+        pointer->epoch(), pointer->next_slot());
+  }
   if (pointer->next_slot() <= index) return if_not_truncated();
   if (pointer->next_slot() <= state_.next_slot) return read_next_slot();
   load_snapshot(*pointer);
@@ -265,8 +278,8 @@ void LogReader::load_snapshot(const proto::CheckpointPointer& pointer) {
   effects_.read_object(format_snapshot_key(pointer), [=, this](const EffectResult& result) {
     if (is_absent(result)) {
       // The next checkpoint deletes this snapshot.
-      return read_checkpoint(
-          effects_, state_.incarnation, [=, this](const auto& current, const EntityTag&) {
+      return read_truncation_bound(
+          effects_, state_.incarnation, pointer.next_slot(), [=, this](const auto& current) {
             if (!current) return finish_pass(std::unexpected(current.error()));
             if (current->next_slot() > pointer.next_slot()) return load_snapshot(*current);
             effects_.stop_protocol("the bucket lacks {}, which `checkpoint` names",

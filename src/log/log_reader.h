@@ -25,8 +25,12 @@ class LogObserver {
 void check_incarnation(Effects& effects, std::string_view key, IncarnationId stored,
                        IncarnationId expected);
 
-/// Reads `checkpoint`. An absent object gives a pointer to slot 0 and an empty entity tag. A
-/// pointer of another incarnation stops the protocol.
+/// Decodes a read of `checkpoint`. An absent object gives a pointer to slot 0. A pointer of another
+/// incarnation stops the protocol.
+Result<proto::CheckpointPointer> decode_pointer(Effects& effects, IncarnationId incarnation,
+                                                const EffectResult& result);
+
+/// Reads `checkpoint`; see `decode_pointer`. The entity tag is empty if the read gave no object.
 void read_checkpoint(
     Effects& effects, IncarnationId incarnation,
     std::function<void(const Result<proto::CheckpointPointer>&, const EntityTag&)> continuation);

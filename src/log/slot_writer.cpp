@@ -1,6 +1,7 @@
 #include "log/slot_writer.h"
 
-#include "log/log_reader.h"
+#include "common/checksum.h"
+#include "log/truncation_bound.h"
 
 namespace fenceline {
 namespace {
@@ -44,7 +45,8 @@ struct SlotWrite {
   }
 
   void check_checkpoint(bool holds_own_bytes, bool lacks_predecessor) const {
-    read_checkpoint(*effects, incarnation, [=, *this](const auto& pointer, const EntityTag&) {
+    const SlotIndex checked_index = lacks_predecessor ? index - 1 : index;
+    read_truncation_bound(*effects, incarnation, checked_index, [=, *this](const auto& pointer) {
       if (!pointer) return retry_conclusion(holds_own_bytes);
       if (lacks_predecessor && pointer->next_slot() < index) {
         return effects->stop_protocol("the bucket was restored or damaged: it no longer has {}",
@@ -52,13 +54,31 @@ struct SlotWrite {
       }
       const bool is_in_log = holds_own_bytes && !is_takeover;
       if (!is_in_log && pointer->next_slot() > index) return continuation(SlotOutcome::kTruncated);
+      if (is_in_log && Epoch{pointer->epoch()} > epoch) return check_successor_fence();
       continuation(holds_own_bytes ? SlotOutcome::kWritten : SlotOutcome::kRejected);
+    });
+  }
+
+  /// A successor's history includes this slot only if its fence is the next slot.
+  void check_successor_fence() const {
+    effects->read_object(format_slot_key(index + 1), [*this](const EffectResult& result) {
+      const auto fence = result.and_then([](const EffectOutput& output) {
+        return decode_log_object<proto::LogSlot>(output.bytes);
+      });
+      if (!fence && !is_absent(result)) return retry_conclusion(true);
+      if (fence && fence->previous_checksum() == compute_checksum(bytes.get_view()).value)
+        return continuation(SlotOutcome::kWritten);
+      effects->stop_protocol(
+          "the bucket was restored or damaged: `checkpoint` has an epoch after epoch={}, but no "
+          "fence follows {}",
+          epoch, format_slot_key(index));
     });
   }
 
   Effects* effects;
   IncarnationId incarnation;
   SlotIndex index;
+  Epoch epoch;
   bool is_takeover;
   SharedBytes bytes;
   TimePoint lease_expiry;
@@ -69,13 +89,10 @@ struct SlotWrite {
 
 void write_slot(Effects& effects, const proto::LogSlot& slot, const SharedBytes& bytes,
                 TimePoint lease_expiry, std::function<void(SlotOutcome)> continuation) {
-  SlotWrite{&effects,
-            IncarnationId{slot.incarnation()},
-            slot.index(),
-            is_takeover(slot),
-            bytes,
-            lease_expiry,
-            std::move(continuation)}
+  SlotWrite{&effects,          IncarnationId{slot.incarnation()},
+            slot.index(),      Epoch{slot.epoch()},
+            is_takeover(slot), bytes,
+            lease_expiry,      std::move(continuation)}
       .create_slot();
 }
 

@@ -118,12 +118,23 @@ class Verifier {
     co_return std::unexpected(bytes.error());
   }
 
+  Task<Result<proto::LogSlot>> read_slot(std::string key) {
+    CO_ASSIGN_OR_RETURN(const ObjectContent content,
+                        co_await reader_.read_object(key, make_options()));
+    co_return decode_log_object<proto::LogSlot>(content.bytes);
+  }
+
   Task<Status> verify_fence(Epoch epoch) {
     const std::string key = format_slot_key(state_.epochs.at(epoch).takeover_slot);
-    CO_ASSIGN_OR_RETURN(const bool exists, co_await check_existence(key));
-    if (exists) co_return Status();
+    const auto start_read = [&] { return read_slot(key); };
+    const Result<proto::LogSlot> slot = co_await retry_after_corruption(start_read);
+    if (!slot && is_store_failure(slot.error())) co_return std::unexpected(slot.error());
+    // The fence of a reincarnation can substitute for those of earlier epochs.
+    if (slot && is_takeover(*slot) && Epoch{slot->epoch()} >= epoch) co_return Status();
     report.epochs_without_fence.insert(epoch);
-    report.problems.push_back(fmt::format("the log lacks {}, the fence of epoch={}", key, epoch));
+    const bool exists = slot || slot.error().code != ErrorCode::kNotFound;
+    report.problems.push_back(fmt::format("the log lacks {}, the fence of epoch={}{}", key, epoch,
+                                          exists ? ": the object is damaged or overwritten" : ""));
     co_return Status();
   }
 

@@ -24,33 +24,45 @@ Checkpointer::Checkpointer(EffectQueue& queue, const ProtocolOptions& options, c
   start_checkpoint();
 }
 
+void Checkpointer::read_pointer(
+    std::function<void(const Result<proto::CheckpointPointer>&, const EntityTag&)> continuation) {
+  read_checkpoint(effects_, log_.get_state().incarnation,
+                  [this, continuation = std::move(continuation)](const auto& current,
+                                                                 const EntityTag& entity_tag) {
+                    if (!current || current->next_slot() >= checkpoint_slot_)
+                      return continuation(current, entity_tag);
+                    effects_.stop_protocol(
+                        "the bucket was restored: `checkpoint` moved back from slot={} to slot={}",
+                        checkpoint_slot_, current->next_slot());
+                  });
+}
+
 void Checkpointer::wait_for_next_round() {
   effects_.start_timer(options_.lease_period / 2, [this] {
     // A snapshot past a successor's checkpoint would be neither used nor deleted.
     if (log_.get_state().get_epoch() != epoch_) return;
     if (!has_valid_lease()) return wait_for_next_round();
     if (is_checkpoint_due()) return start_checkpoint();
-    // A takeover needs a readable `checkpoint`, so its repair cannot wait for further commits.
-    read_checkpoint(
-        effects_, log_.get_state().incarnation, [this](const auto& current, const EntityTag&) {
-          if (log_.get_state().get_epoch() != epoch_ || !has_valid_lease())
-            return wait_for_next_round();
-          const bool is_damaged = !current && current.error().code == ErrorCode::kCorruptData;
-          if (is_damaged && effects_.get_time() >= earliest_snapshot_time_)
-            return start_checkpoint();
-          truncate_log_if_due();
-        });
+    // Replicas need a readable `checkpoint`, so its repair cannot wait for further commits.
+    read_pointer([this](const auto& current, const EntityTag&) {
+      if (log_.get_state().get_epoch() != epoch_ || !has_valid_lease())
+        return wait_for_next_round();
+      const bool is_damaged = !current && current.error().code == ErrorCode::kCorruptData;
+      if (is_damaged && effects_.get_time() >= earliest_snapshot_time_) return start_checkpoint();
+      truncate_log_if_due();
+    });
   });
 }
 
 bool Checkpointer::is_checkpoint_due() const {
   return effects_.get_time() >= earliest_snapshot_time_ &&
-         (!has_claimed_checkpoint() ||
+         (has_unconfirmed_checkpoint_ ||
           log_.get_state().next_slot >= checkpoint_slot_ + options_.checkpoint_interval);
 }
 
 void Checkpointer::start_checkpoint() {
   FENCELINE_ASSERT(log_.get_state().get_epoch() == epoch_);
+  has_unconfirmed_checkpoint_ = true;
   const auto state = std::make_shared<const LogState>(log_.get_state());
   const auto checkpoint = std::make_shared<Checkpoint>();
   effects_.request_effect(ComputeEffect{[=] { *checkpoint = encode_checkpoint(*state); }},
@@ -71,22 +83,15 @@ void Checkpointer::advance_pointer(const proto::CheckpointPointer& pointer) {
   FENCELINE_ASSERT(Epoch{pointer.epoch()} == epoch_);
   FENCELINE_ASSERT(checkpoint_slot_ <= pointer.next_slot() &&
                    pointer.next_slot() <= log_.get_state().next_slot);
-  read_checkpoint(
-      effects_, log_.get_state().incarnation,
-      [=, this](const auto& current, const EntityTag& entity_tag) {
-        if (current && current->next_slot() < checkpoint_slot_) {
-          return effects_.stop_protocol(
-              "the bucket was restored: `checkpoint` moved back from slot={} to slot={}",
-              checkpoint_slot_, current->next_slot());
-        }
-        if (!current && current.error().code == ErrorCode::kCorruptData)
-          return replace_damaged_pointer(pointer, entity_tag);
-        if (!current || current->epoch() > pointer.epoch() ||
-            current->next_slot() > pointer.next_slot()) {
-          return wait_for_next_round();
-        }
-        write_pointer(pointer, entity_tag);
-      });
+  read_pointer([=, this](const auto& current, const EntityTag& entity_tag) {
+    if (!current && current.error().code == ErrorCode::kCorruptData)
+      return replace_damaged_pointer(pointer, entity_tag);
+    if (!current || current->epoch() > pointer.epoch() ||
+        current->next_slot() > pointer.next_slot()) {
+      return wait_for_next_round();
+    }
+    write_pointer(pointer, entity_tag);
+  });
 }
 
 /// The damaged pointer can be ahead of `pointer` only if a successor wrote it. That successor's
@@ -117,6 +122,7 @@ void Checkpointer::write_pointer(const proto::CheckpointPointer& pointer,
   effects_.request_effect(write, [=, this](const EffectResult& result) {
     if (!result) return wait_for_next_round();
     checkpoint_slot_ = pointer.next_slot();
+    has_unconfirmed_checkpoint_ = false;
     schedule_truncation();
     truncate_log_if_due();
   });
@@ -124,8 +130,11 @@ void Checkpointer::write_pointer(const proto::CheckpointPointer& pointer,
 
 void Checkpointer::schedule_truncation() {
   if (pending_truncation_ || truncation_slot_ == checkpoint_slot_) return;
-  pending_truncation_ = {checkpoint_slot_,
-                         effects_.get_time() + std::min(options_.retention, kMaxTruncationDelay)};
+  // A lease that is valid after this delay was written after the checkpoint, so its `next_slot`
+  // bounds the truncation. `read_truncation_bound` relies on that.
+  const Duration delay =
+      std::max(std::min(options_.retention, kMaxTruncationDelay), options_.get_lease_validity());
+  pending_truncation_ = {checkpoint_slot_, effects_.get_time() + delay};
 }
 
 void Checkpointer::truncate_log_if_due() {

@@ -26,6 +26,9 @@ class Checkpointer {
 
   /// Without a valid lease the bucket may have been restored, so nothing is written or deleted.
   bool has_valid_lease() const { return effects_.get_time() < pipeline_.get_expiry(); }
+  /// Reads `checkpoint`, and stops the protocol if it is behind the last one that this term wrote.
+  void read_pointer(
+      std::function<void(const Result<proto::CheckpointPointer>&, const EntityTag&)> continuation);
   void wait_for_next_round();
   bool is_checkpoint_due() const;
   void start_checkpoint();
@@ -47,6 +50,8 @@ class Checkpointer {
   const CommitPipeline& pipeline_;
   Epoch epoch_;
   SlotIndex checkpoint_slot_ = 0;
+  /// From the start of a checkpoint until the store confirms the write of its pointer.
+  bool has_unconfirmed_checkpoint_ = false;
   /// Slots and snapshots below this one are deleted.
   SlotIndex truncation_slot_ = 0;
   std::optional<PendingTruncation> pending_truncation_;

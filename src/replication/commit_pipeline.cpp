@@ -242,6 +242,14 @@ void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcom
     is_fenced_ = true;
     return fail_transactions(outcome == SlotOutcome::kRejected);
   }
+  const auto& epochs = log_.get_state().epochs;
+  if (const auto successor = epochs.upper_bound(epoch_);
+      successor != epochs.end() &&
+      successor->second.takeover_slot <= decode_log_object<proto::LogSlot>(bytes)->index()) {
+    return effects_.stop_protocol(
+        "the bucket was restored or damaged: it no longer has the fence {}",
+        format_slot_key(successor->second.takeover_slot));
+  }
   log_.add_durable_slot(bytes);
   if (bytes.size() >= options_.min_early_slot_size) {
     publisher_.publish_confirmation(compute_checksum(bytes.get_view()));

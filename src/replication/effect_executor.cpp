@@ -41,8 +41,11 @@ struct EffectExecutor {
   }
 
   Task<EffectResult> operator()(const ListEffect& list) const {
-    CO_ASSIGN_OR_RETURN(auto objects, co_await writer->list_objects(list.prefix, list.start_after,
-                                                                    make_collection_options()));
+    // A takeover can depend on the snapshots, and a standby has no quota for collection.
+    const RequestOptions options =
+        list.prefix == kSnapshotPrefix ? make_log_options(list.prefix) : make_collection_options();
+    CO_ASSIGN_OR_RETURN(auto objects,
+                        co_await writer->list_objects(list.prefix, list.start_after, options));
     EffectOutput output;
     for (ListedObject& object : objects) output.keys.push_back(std::move(object.key));
     co_return output;

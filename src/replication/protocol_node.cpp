@@ -37,6 +37,7 @@ ProtocolNode::ProtocolNode(EffectQueue& queue, ProtocolOptions options, Incarnat
       observer_(observer),
       log_(queue, incarnation, observer),
       staleness_tracker_(queue, options_, log_, observer, [this] { return get_primary_expiry(); }) {
+  if (options_.is_candidate) queue.set_listing_delay(options_.listing_delay);
   poll_store();
 }
 

@@ -88,10 +88,6 @@ def test_idle_primary_repairs_a_damaged_checkpoint(start_deployment):
     deployment.wait_for_primary()
 
 
-@pytest.mark.uninstrumented(reason="reproduces an open bug")
-@pytest.mark.xfail(
-    reason="L57: only a primary repairs `checkpoint`", raises=AssertionError, strict=False
-)
 def test_standby_takes_over_despite_a_damaged_checkpoint(start_deployment):
     deployment = start_deployment(candidates=2, replicas=0)
     primary, standby = deployment.candidates
@@ -106,6 +102,38 @@ def test_standby_takes_over_despite_a_damaged_checkpoint(start_deployment):
         )
     )
     assert standby.get_role() == "primary"
+
+
+def test_candidate_starts_with_every_commit_despite_a_damaged_checkpoint(start_deployment):
+    deployment = start_deployment(*EAGER_COLLECTION, candidates=1, replicas=0)
+    (primary,) = deployment.candidates
+    create_counter(deployment)
+    with deployment.connect(primary.name) as connection:
+        wait_until(
+            lambda: increment_counter(connection) or f"log/{1:016x}" not in deployment.list_keys()
+        )
+        (expected_value,) = connection.execute("TABLE counter").fetchone()
+    primary.kill()
+    client = create_s3_client(deployment.endpoint)
+    location = {"Bucket": BUCKET, "Key": f"{KEY_PREFIX}checkpoint"}
+    client.put_object(**location, Body=b"damaged")
+    primary.restart()
+    wait_until(lambda: client.get_object(**location)["Body"].read() != b"damaged")
+    with deployment.connect(primary.name) as connection:
+        assert connection.execute("TABLE counter").fetchone() == (expected_value,)
+
+
+def test_idle_primary_stops_if_the_checkpoint_is_deleted(start_deployment):
+    deployment = start_deployment(candidates=1, replicas=0)
+    (primary,) = deployment.candidates
+    create_counter(deployment)
+    wait_until(lambda: "checkpoint" in deployment.list_keys())
+    # These reads follow the primary's own write.
+    counter = add_request_counter(deployment.store, method="GET", key=f"{KEY_PREFIX}checkpoint")
+    wait_until(lambda: deployment.store.get_fault(counter)["matched"] >= 2)
+    client = create_s3_client(deployment.endpoint)
+    client.delete_object(Bucket=BUCKET, Key=f"{KEY_PREFIX}checkpoint")
+    wait_until(lambda: "`checkpoint` moved back" in primary.read_log())
 
 
 @pytest.mark.uninstrumented(reason="reproduces an open bug")
@@ -160,6 +188,57 @@ def test_latest_read_ends_within_ten_round_trips_under_continuous_commits(start_
                 increment_counter(writer)
             errors.append(query.exception())
     assert not any(errors)
+
+
+def test_replica_and_verify_detect_an_overwritten_fence(start_deployment):
+    deployment = start_deployment(candidates=1, replicas=0)
+    (primary,) = deployment.candidates
+    create_counter(deployment)
+    client = create_s3_client(deployment.endpoint)
+
+    def read_object(key):
+        return client.get_object(Bucket=BUCKET, Key=KEY_PREFIX + key)["Body"].read()
+
+    def write_object(key, body):
+        client.put_object(Bucket=BUCKET, Key=KEY_PREFIX + key, Body=body)
+
+    # Removes the last COMMIT slot, as if the store had not yet applied its write.
+    wait_until(lambda: "checkpoint" in deployment.list_keys())
+    lease, checkpoint = read_object("lease"), read_object("checkpoint")
+    with deployment.connect() as connection:
+        connection.execute("UPDATE counter SET value = 1")
+    primary.kill()
+    slot_key = max(deployment.list_keys("log/"))
+    late_slot = read_object(slot_key)
+    client.delete_object(Bucket=BUCKET, Key=KEY_PREFIX + slot_key)
+    write_object("lease", lease)
+
+    replica = deployment.add_server("replica")
+    replica.restart()
+    replica.pause_process()
+    successor = deployment.add_server("candidate")
+    successor.restart()
+    wait_until(lambda: read_object("checkpoint") != checkpoint)
+    successor.kill()
+    write_object(slot_key, late_slot)
+    replica.resume_process()
+
+    result = deployment.run_verify()
+    assert result.returncode == 1
+    assert "damaged or overwritten" in result.stdout + result.stderr
+
+    def read_counter():
+        with (
+            contextlib.suppress(psycopg.OperationalError),
+            deployment.connect(replica.name) as connection,
+        ):
+            connection.execute("SET fenceline.read_consistency = 'latest'")
+            return connection.execute("TABLE counter").fetchone()
+        return None
+
+    # The replica exits, unless it reads `checkpoint` first and therefore skips the slot.
+    assert wait_until(lambda: replica.process.poll() or read_counter()) in (3, (0,))
+    replica.kill()
 
 
 def test_verify_reads_again_after_a_corrupt_response(start_deployment):

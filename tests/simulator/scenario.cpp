@@ -51,6 +51,7 @@ Scenario generate_scenario(std::uint64_t seed) {
   protocol.max_staleness = 1s + random.draw_duration(3s);
   if (scenario.has_accurate_clocks() && random.draw_chance(0.2))
     scenario.history_fault = static_cast<HistoryFault>(random.draw_index(3));
+  scenario.faults.checkpoint_damage_rate = draw_rate(0.3);
   return scenario;
 }
 

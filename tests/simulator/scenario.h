@@ -44,6 +44,8 @@ struct Faults {
   double peer_isolation_rate = 0;
   double step_down_rate = 0;
   double slow_upload_rate = 0;
+  /// The stored `checkpoint` becomes undecodable. Ignored in a scenario with a `history_fault`.
+  double checkpoint_damage_rate = 0;
 
   /// Bounds each stall, pause, outage, isolation and restart.
   Duration max_duration = 3s;

@@ -23,6 +23,10 @@ class Simulation {
   SimulationResult run() {
     const Checker& checker = environment_.checker;
     add_foreign_keys(environment_);
+    // A candidate reads `identity` before it replaces the lease.
+    const std::string identity_key(kIdentityKey);
+    environment_.bucket[identity_key].bytes = encode_identity({kIncarnation});
+    environment_.checker.add_foreign_key(identity_key);
     if (environment_.scenario.lease_fault) schedule_lease_fault();
     run_clients();
     cluster_.run_until(environment_.scenario.fault_duration, [] { return false; });
@@ -57,10 +61,6 @@ class Simulation {
   }
 
   void schedule_lease_fault() {
-    // A candidate reads `identity` before it replaces the lease.
-    const std::string identity_key(kIdentityKey);
-    environment_.bucket[identity_key].bytes = encode_identity({kIncarnation});
-    environment_.checker.add_foreign_key(identity_key);
     const Duration half_duration = environment_.scenario.fault_duration / 2;
     scheduler_.schedule_action(half_duration + scheduler_.draw_duration(half_duration), [this] {
       environment_.trace_event("the lease is deleted or corrupted");
@@ -112,6 +112,14 @@ class Simulation {
     }
     if (scheduler_.draw_chance(faults.peer_isolation_rate)) {
       isolate(server.send_isolation_end, server.receive_isolation_end);
+    }
+    if (faults.checkpoint_damage_rate > 0 && !environment_.scenario.history_fault &&
+        environment_.bucket.contains(kCheckpointKey) &&
+        scheduler_.draw_chance(faults.checkpoint_damage_rate)) {
+      environment_.count_event("damaged_checkpoints");
+      environment_.trace_event("the checkpoint is damaged");
+      environment_.bucket[std::string(kCheckpointKey)].bytes =
+          SharedBytes(fmt::format("damaged at time_ns={}", scheduler_.get_time() / 1ns));
     }
     if (scheduler_.draw_chance(faults.step_down_rate)) {
       server.post_event({}, [&server] { server.get_node().step_down(); });

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "log/slot_writer.h"
 #include "support/result_matchers.h"
 
 namespace fenceline {
@@ -152,6 +153,29 @@ TEST_F(LogReaderTest, bounds_round_trips_under_continuous_commits) {
       EXPECT_LE(round_trip_count_, max_round_trip_count) << "slot_count=" << slot_count;
     }
   }
+}
+
+TEST_F(LogReaderTest, stops_if_late_write_replaced_fence_before_checkpoint) {
+  expect_reader_reaches_end();
+  const proto::LogSlot late_slot = log_.start_slot(Epoch{1}, 1);
+  append_slot(log_.make_takeover_slot(Epoch{2}, 2, ""));
+  write_checkpoint();
+  bucket_[format_slot_key(late_slot.index())] = encode_log_object(late_slot);
+  expect_stop("lack its fence");
+}
+
+TEST_F(LogReaderTest, stops_if_own_slot_is_absent_from_history_of_successor) {
+  const proto::LogSlot late_slot = log_.start_slot(Epoch{1}, 1);
+  append_slot(log_.make_takeover_slot(Epoch{2}, 2, ""));
+  write_checkpoint();
+  const SharedBytes bytes = bucket_[format_slot_key(late_slot.index())] =
+      encode_log_object(late_slot);
+  Effects effects(queue_);
+  write_slot(effects, late_slot, bytes, TimePoint(), [](SlotOutcome) { ADD_FAILURE(); });
+  queue_.complete_effect(queue_.take_effects().front().first, EffectOutput());
+  // Each read of the log also performs the reads of the writer.
+  std::ignore = read_log();
+  expect_stop("no fence follows log/0000000000000003");
 }
 
 TEST_F(LogReaderTest, stops_if_applied_slot_disappears) {

@@ -1,0 +1,88 @@
+#include "log/truncation_bound.h"
+
+#include "log/log_reader.h"
+
+namespace fenceline {
+namespace {
+
+constexpr Duration kListingInterval = std::chrono::milliseconds(250);
+
+proto::CheckpointPointer find_newest_snapshot(const std::vector<std::string>& keys) {
+  proto::CheckpointPointer newest;
+  for (const std::string& key : keys) {
+    const auto pointer = parse_snapshot_key(key);
+    if (pointer && pointer->next_slot() > newest.next_slot()) newest = *pointer;
+  }
+  return newest;
+}
+
+/// Each step passes a copy of itself to the next one.
+struct TruncationBoundRead {
+  using Step = std::function<void(const TruncationBoundRead&)>;
+
+  /// A primary repairs `checkpoint`, and corruption in transit varies, so every read of it must
+  /// give the same undecodable bytes. Any other result goes to `callback`.
+  void require_damaged_checkpoint(const Step& next_step) const {
+    effects->read_object(
+        kCheckpointKey, [next_step, read = *this](const EffectResult& result) mutable {
+          const auto pointer = decode_pointer(*read.effects, read.incarnation, result);
+          if (read.effects->is_stopped()) return;
+          const bool is_damaged = result && !pointer &&
+                                  pointer.error().code == ErrorCode::kCorruptData &&
+                                  read.damaged_bytes.value_or(result->bytes) == result->bytes;
+          if (!is_damaged || !read.effects->get_listing_delay()) return read.callback(pointer);
+          read.damaged_bytes = result->bytes;
+          next_step(read);
+        });
+  }
+
+  /// A primary deletes only slots below the `next_slot` of its lease. For those, a listing must be
+  /// late enough to show the snapshot that the damaged pointer named.
+  void read_lease() const {
+    effects->read_object(kLeaseKey, [*this](const EffectResult& result) {
+      const auto lease = result.and_then(
+          [](const EffectOutput& output) { return decode_log_object<proto::Lease>(output.bytes); });
+      if (!lease) {
+        return callback(make_error(ErrorCode::kCorruptData,
+                                   "`checkpoint` is damaged, and `lease` is unreadable: {}",
+                                   lease.error().message));
+      }
+      check_incarnation(*effects, kLeaseKey, IncarnationId{lease->incarnation()}, incarnation);
+      // Release 1 does not record `next_slot`.
+      const bool is_retained = lease->next_slot() > 0 && lease->next_slot() <= index;
+      const Duration delay = is_retained ? Duration() : effects->get_listing_delay().value();
+      require_damaged_checkpoint(
+          [time = effects->get_time() + delay](const auto& read) { read.list_snapshots(time); });
+    });
+  }
+
+  void list_snapshots(TimePoint complete_listing_time) const {
+    const bool is_complete = effects->get_time() >= complete_listing_time;
+    const ListEffect list{std::string(kSnapshotPrefix)};
+    effects->request_effect(list, [=, *this](const EffectResult& listing) {
+      if (!listing) return callback(std::unexpected(listing.error()));
+      const proto::CheckpointPointer newest = find_newest_snapshot(listing->keys);
+      require_damaged_checkpoint([=, *this](const auto&) {
+        if (is_complete || newest.next_slot() > index) return callback(newest);
+        effects->start_timer(kListingInterval,
+                             [=, *this] { list_snapshots(complete_listing_time); });
+      });
+    });
+  }
+
+  Effects* effects;
+  IncarnationId incarnation;
+  SlotIndex index;
+  PointerCallback callback;
+  std::optional<SharedBytes> damaged_bytes;
+};
+
+}  // namespace
+
+void read_truncation_bound(Effects& effects, IncarnationId incarnation, SlotIndex index,
+                           PointerCallback callback) {
+  const TruncationBoundRead read{&effects, incarnation, index, std::move(callback)};
+  read.require_damaged_checkpoint(&TruncationBoundRead::read_lease);
+}
+
+}  // namespace fenceline

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <functional>
+
+#include "log/effects.h"
+#include "log/log_format.h"
+
+namespace fenceline {
+
+using PointerCallback = std::function<void(const Result<proto::CheckpointPointer>&)>;
+
+/// Gives a pointer to a snapshot of the log. If its `next_slot` is at most `index`, no truncation
+/// had deleted the slot `index` before this call. The pointer is `checkpoint`. If that is damaged
+/// and the driver can list, it names the newest listed snapshot instead, and has no epoch.
+void read_truncation_bound(Effects& effects, IncarnationId incarnation, SlotIndex index,
+                           PointerCallback callback);
+
+}  // namespace fenceline
