@@ -59,6 +59,24 @@ PARAMETERIZED_QUERIES = [
     ("UPDATE accounts SET credit = $1, name = $2 WHERE id = $3", ["1.005", "x", "0"]),
     ("INSERT INTO accounts SELECT $1, $2 WHERE $3", ["99", "x", "false"]),
     ("SELECT $2", ["a", "b"]),
+    ("SELECT date($1), oid($2)", ["2026-01-31T23:30:00.000-05:00", "7"]),
+    ("SELECT id, count(*) OVER (ORDER BY account_id RANGE $1 PRECEDING) FROM lines", ["2"]),
+    ("SELECT id, count(*) OVER (ORDER BY discount RANGE $1 PRECEDING) FROM lines", ["0.751"]),
+    ("SELECT id, count(*) OVER (ORDER BY discount RANGE $1 PRECEDING) FROM lines", [None]),
+    *(
+        (sql, ["2025-12-09 14:30Z"])
+        for sql in (
+            "SELECT $1::date = ANY (SELECT billed_on FROM lines WHERE paid_at <= $1)",
+            "SELECT (1, $1::date) IN (SELECT id, billed_on FROM lines WHERE paid_at <= $1)",
+            "SELECT (1, $1::date) = (SELECT 1, max(billed_on) FROM lines WHERE paid_at <= $1)",
+            "SELECT $1 IN (SELECT billed_on FROM lines WHERE paid_at > $1)",
+            "SELECT count(*) OVER (PARTITION BY billed_on >= $1 ORDER BY paid_at > $1) FROM lines",
+            "SELECT id FROM lines WHERE billed_on IN ($1, paid_at)",
+            "SELECT id, $1 FROM lines WHERE billed_on IN ('2025-12-09 14:30Z', paid_at)",
+            "SELECT id, $1 FROM lines WHERE '2025-12-09 14:30Z' IN (billed_on, paid_at)",
+            "UPDATE lines SET paid_at = $1::timestamp, (billed_on) = (SELECT $1::date) WHERE false",
+        )
+    ),
 ]
 REFUSED_QUERIES = [
     "SELECT (SELECT count(a)) FROM accounts a",
@@ -141,9 +159,10 @@ def execute_prepared(connection, sql, parameters):
 
 @pytest.fixture(scope="module")
 def connections(cluster, postgres):
-    with cluster.connect() as fenceline, postgres.connect() as reference:
-        # With Memoize, the plan decides whether outer rows share a volatile subquery's result.
-        reference.execute("SET enable_memoize = off")
+    # With Memoize, the plan decides whether outer rows share a volatile subquery's result.
+    # A startup option survives RESET ALL.
+    options = "-c enable_memoize=off"
+    with cluster.connect() as fenceline, postgres.connect(options=options) as reference:
         for statement in read_statements("schema"):
             fenceline.execute(statement)
             reference.execute(statement)
@@ -296,6 +315,7 @@ def test_refuses_binary_infinite_interval(connections, fields, text):
 
 def test_parameter_types_and_results_match_postgres(connections):
     fenceline, reference = connections
+    assert_same_results(connections, [], "UTC")
     for sql, parameters in PARAMETERIZED_QUERIES:
         expected = execute_prepared(reference, sql, parameters)
         assert execute_prepared(fenceline, sql, parameters) == expected, sql

@@ -32,3 +32,4 @@ BEGIN;
 UPDATE accounts a SET is_active = v.x FROM lines l, LATERAL (VALUES (l.note LIKE ANY (ARRAY['f%']))) v (x) WHERE l.id = a.id RETURNING a.id, a.is_active;
 DELETE FROM accounts a USING lines l LEFT JOIN LATERAL unnest(ARRAY[l.id > ALL (ARRAY[1, 5])]) u (x) ON l.note LIKE ANY (ARRAY['%e%']) WHERE l.id = a.id RETURNING a.id, u.x;
 ROLLBACK;
+SELECT id FROM accounts WHERE (name LIKE ANY (ARRAY['A%']), id) IN (SELECT true, 6);

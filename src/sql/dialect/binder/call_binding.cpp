@@ -91,6 +91,12 @@ Bound call_cast(Binder& binder, std::string_view name, BoundList& arguments) {
       std::ranges::contains(kExcluded, type->id)) {
     return nullptr;
   }
+  // For an untyped parameter, unlike a literal, PostgreSQL chooses among the functions of the name.
+  if (arguments[0]->kind == BoundKind::kParameter && is_unknown(arguments[0]->type)) {
+    if (type->id == TypeId::kDate)
+      arguments[0] = coerce(binder, arguments[0], {TypeId::kTimestampTz});
+    if (type->id == TypeId::kOid) arguments[0] = coerce(binder, arguments[0], kBigintType);
+  }
   return binder.copy_with_modifier(coerce(binder, arguments[0], {type->id}, CastContext::kExplicit),
                                    -1);
 }

@@ -146,6 +146,24 @@ class ChangeBinder {
     return row;
   }
 
+  /// Binds the next subquery of `SET (a, b) = (SELECT ...)` if `value` is its first column.
+  void bind_assigned_subquery(const Expression& value, Scope& scope) {
+    const std::size_t bound_count = change_.assigned_subqueries.size();
+    if (bound_count == statement_.assigned_subqueries.size()) return;
+    const AssignedSubquery& assigned = statement_.assigned_subqueries[bound_count];
+    if (value.kind != ExpressionKind::kColumn || value.qualifier != assigned.table_name) return;
+    const BoundQuery* query =
+        bind_subquery(BoundKind::kSubquery, assigned.subquery, scope, assigned.column_count)
+            .subquery;
+    const BoundFrom* item = change_.assigned_subqueries.emplace_back(make_subquery_item(query));
+    ScopeTable* table = make_table(binder_, item->source, query->get_columns());
+    table->name = assigned.table_name;
+    table->has_visible_columns = false;
+    for (const auto& [index, column] : std::views::enumerate(table->columns))
+      column.name = binder_.arena.copy_text(std::to_string(index));
+    scope.tables.push_back(table);
+  }
+
   /// Returns the row of the target after a SET clause.
   std::vector<Bound> apply_assignments(std::span<const Assignment> assignments, Scope& scope) {
     binder_.add_cost(relation_.columns.size());
@@ -153,8 +171,10 @@ class ChangeBinder {
     for (const ScopeColumn& column : tables_[0]->columns) row.push_back(column.value);
     const std::vector<std::size_t> indexes = find_columns(
         assignments | std::views::transform(&Assignment::column), ErrorCode::kSyntaxError);
-    for (const auto& [assignment, index] : std::views::zip(assignments, indexes))
+    for (const auto& [assignment, index] : std::views::zip(assignments, indexes)) {
+      bind_assigned_subquery(assignment.value, scope);
       row[index] = bind_new_value(assignment.value, index, scope);
+    }
     coerce_untyped_values();
     return row;
   }
@@ -199,18 +219,6 @@ class ChangeBinder {
     change_.where = bind_condition(statement_.query.where, scope, Clause::kWhere, "WHERE");
     // PostgreSQL analyzes RETURNING before SET.
     bind_returning_clause();
-    for (const AssignedSubquery& assigned : statement_.assigned_subqueries) {
-      const BoundQuery* query =
-          bind_subquery(BoundKind::kSubquery, assigned.subquery, scope, assigned.column_count)
-              .subquery;
-      const BoundFrom* item = change_.assigned_subqueries.emplace_back(make_subquery_item(query));
-      ScopeTable* table = make_table(binder_, item->source, query->get_columns());
-      table->name = assigned.table_name;
-      table->has_visible_columns = false;
-      for (const auto& [index, column] : std::views::enumerate(table->columns))
-        column.name = binder_.arena.copy_text(std::to_string(index));
-      scope.tables.push_back(table);
-    }
     BoundAction& action = change_.actions.emplace_back(statement_.kind);
     if (statement_.kind == RelationUse::kUpdate)
       action.new_row = apply_assignments(statement_.assignments, scope);

@@ -116,22 +116,33 @@ Bound bind_between(const Expression& expression, Scope& scope) {
   return join_conditions(binder, BoundKind::kOr, std::array{ascending_test, descending_test});
 }
 
+bool reads_column(Bound value) {
+  bool is_found = false;
+  visit_columns(*value, [&](Bound) { is_found = true; });
+  return is_found;
+}
+
 /// `values` are the operand and then the list. PostgreSQL gives a common type only to the constants
 /// of the list, and compares each other item by itself. That matters if the type of all `values` is
-/// real, if they have none, if one is a `character`, or if the operand is volatile.
+/// real, if they have none, if one is a `character`, if the operand is volatile, or if an item with
+/// a column would decide the type of an untyped value.
 Bound compare_with_list(Binder& binder, Row values) {
   const std::optional<DataType> type = find_common_type(get_types(values));
   const bool has_padding = std::ranges::contains(get_types(values), TypeId::kBpchar, &DataType::id);
-  if (type && !has_id(*type, TypeId::kReal) && !has_padding && !values[0]->flags.is_volatile)
+  const std::span list = std::span(values).subspan(1);
+  const bool has_untyped_value =
+      std::ranges::any_of(values[0]->kind == BoundKind::kParameter ? list : std::span(values),
+                          is_unknown, &BoundExpression::type);
+  if (type && !has_id(*type, TypeId::kReal) && !has_padding &&
+      !(has_untyped_value && std::ranges::any_of(list, reads_column)) &&
+      !values[0]->flags.is_volatile)
     return compare_values(binder, BoundKind::kIn, "=", std::move(values));
   const Bound operand = values[0];
   Row conditions;
   Row constants{operand};
-  for (const Bound item : std::span(values).subspan(1)) {
-    bool reads_column = false;
-    visit_columns(*item, [&](Bound) { reads_column = true; });
-    reads_column ? conditions.push_back(make_comparison(binder, "=", operand, item))
-                 : constants.push_back(item);
+  for (const Bound item : list) {
+    reads_column(item) ? conditions.push_back(make_comparison(binder, "=", operand, item))
+                       : constants.push_back(item);
   }
   const std::span items = std::span(constants).subspan(1);
   const std::optional<DataType> item_type = find_common_type(get_types(constants));
@@ -162,27 +173,30 @@ Bound bind_in(const Expression& expression, Scope& scope) {
 }
 
 /// Compares `left` with the rows of the subquery of `right`, in a node of `kind`.
-Bound compare_with_subquery(BoundKind kind, std::string_view name, const Row& left,
+Bound compare_with_subquery(BoundKind kind, std::string_view name, const Expression& left,
                             const Expression& right, Scope& scope) {
   Binder& binder = scope.binder;
-  BoundExpression node = bind_subquery(kind, right, scope, left.size());
+  // PostgreSQL analyzes the subquery first, which can give a parameter of `left` its type.
+  BoundExpression node =
+      bind_subquery(kind, right, scope, left.kind == kRow ? left.arguments.size() : 1);
   node.source = binder.create_source();
   Row fields;
   for (const BoundOutput& column : node.subquery->get_columns())
     fields.push_back(binder.create_column(node.source, fields.size(), column.expression->type));
-  const Bound condition = compare_rows(binder, name, left, fields);
+  const Bound condition = compare_rows(binder, name, bind_fields(left, scope), fields);
   node.arguments = {&condition, 1};
   return binder.create_node(node);
 }
 
 Bound compare_with_row(const Expression& expression, Scope& scope) {
-  const Row left = bind_fields(expression.arguments[0], scope);
   const Expression& right = expression.arguments.back();
   if (expression.arguments.size() != 2 || (right.kind != kRow && right.kind != kScalarSubquery))
     throw_unsupported("a row value in this position", expression.position);
-  if (right.kind == kRow)
-    return compare_rows(scope.binder, expression.text, left, bind_fields(right, scope));
-  return compare_with_subquery(BoundKind::kSubquery, expression.text, left, right, scope);
+  if (right.kind != kRow)
+    return compare_with_subquery(BoundKind::kSubquery, expression.text, expression.arguments[0],
+                                 right, scope);
+  const Row left = bind_fields(expression.arguments[0], scope);
+  return compare_rows(scope.binder, expression.text, left, bind_fields(right, scope));
 }
 
 Bound compare_with_array(BoundKind kind, const Expression& expression, Bound value, Scope& scope) {
@@ -209,8 +223,7 @@ Bound compare_with_array(BoundKind kind, const Expression& expression, Bound val
 Bound bind_quantified(const Expression& expression, Scope& scope) {
   const BoundKind kind = expression.kind == kAny ? BoundKind::kAny : BoundKind::kAll;
   if (expression.subquery != nullptr) {
-    return compare_with_subquery(kind, expression.text, bind_fields(expression.arguments[0], scope),
-                                 expression, scope);
+    return compare_with_subquery(kind, expression.text, expression.arguments[0], expression, scope);
   }
   return scope.binder.evaluate_once(
       bind_expression(expression.arguments[0], scope),

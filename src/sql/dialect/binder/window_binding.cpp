@@ -49,12 +49,14 @@ Bound bind_offset(const FrameBound& bound, std::string_view unit, const BoundWin
     throw_error(ErrorCode::kWindowingError,
                 "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
   }
-  const Bound offset = bind_in_clause(bound.offset, scope, Clause::kLimit);
+  Bound offset = bind_in_clause(bound.offset, scope, Clause::kLimit);
   if (is_null_literal(offset))
     throw_error(ErrorCode::kNullValueNotAllowed, "frame offset must not be null");
   if (!is_range) return coerce_argument(scope.binder, offset, kBigintType, "ROWS");
   const DataType& key_type = window.order_by[0].expression->type;
   const DataType type = get_offset_type(key_type);
+  if (is_unknown(offset->type) && is_integer(key_type))
+    offset = coerce(scope.binder, offset, key_type);
   if (!can_cast(offset->type, type, CastContext::kImplicit)) {
     throw_unsupported(fmt::format("a RANGE offset of type {} on type {}", offset->type, key_type),
                       bound.offset.position);
@@ -64,9 +66,10 @@ Bound bind_offset(const FrameBound& bound, std::string_view unit, const BoundWin
 
 BoundWindow bind_window(const WindowClauses& clauses, Scope& scope) {
   BoundWindow window;
+  // PostgreSQL analyzes ORDER BY first, which can give a parameter its type.
+  window.order_by = bind_sort_items(clauses.order_by, scope);
   for (const Expression& key : clauses.partition_by)
     window.partition_by.push_back(resolve_key(scope.binder, bind_expression(key, scope)));
-  window.order_by = bind_sort_items(clauses.order_by, scope);
   if (clauses.frame == nullptr) return window;
   const WindowFrame& frame = *clauses.frame;
   if (frame.unit == "groups" && window.order_by.empty())

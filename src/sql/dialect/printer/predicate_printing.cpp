@@ -72,7 +72,9 @@ TypedSql compare_with_subquery(const BoundExpression& node, Printer& printer) {
   if (condition->flags.is_volatile)
     throw_unsupported("a volatile function in a row that is compared with a subquery",
                       condition->position);
+  const bool was_correlated = std::exchange(printer.is_correlated, true);
   const std::string test = print_expression(condition, printer).sql;
+  printer.is_correlated = was_correlated;
   if (node.kind == kSubquery)
     return make_sql(kBooleanType, "(SELECT {} FROM {})", test, source.sql);
   if (node.subquery->is_volatile) {

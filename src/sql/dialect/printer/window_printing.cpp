@@ -2,6 +2,7 @@
 #include <array>
 
 #include "common/assertion.h"
+#include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/printer/comparison.h"
 #include "sql/dialect/printer/decimal_arithmetic.h"
 #include "sql/dialect/printer/printer.h"
@@ -59,7 +60,8 @@ std::string guard_offset(std::string_view offset_sql, const std::string& conditi
                      offset_sql);
 }
 
-std::string print_offset(Bound expression, const std::optional<TypedSql>& range_key,
+/// `is_inner` holds for a FOLLOWING start and a PRECEDING end.
+std::string print_offset(Bound expression, const std::optional<TypedSql>& range_key, bool is_inner,
                          Printer& printer) {
   TypedSql offset = print_expression(expression, printer);
   const Error negative{ErrorCode::kInvalidWindowFrameOffset, "frame offset must not be negative"};
@@ -78,8 +80,15 @@ std::string print_offset(Bound expression, const std::optional<TypedSql>& range_
   const bool is_time = key_type.id == kTimestamp || key_type.id == kTimestampTz;
   const DataType type = is_time ? offset.type : key_type;
   if (is_decimal(type) && (!is_decimal(offset.type) || offset.type.scale > type.scale)) {
-    throw_unsupported(fmt::format("a RANGE offset of type {} on type {}", offset.type, key_type),
-                      expression->position);
+    // The keys are multiples of one unit, so rounding the bound into the frame selects the same
+    // rows.
+    const std::string rounded =
+        fmt::format("pg_decimal_bound({}, {}, {})", convert(offset, kNumericType).sql,
+                    std::to_underlying(is_inner ? RoundingMode::kCeiling : RoundingMode::kFloor),
+                    encode_type(type));
+    offset = {guard_offset(rounded, make_comparison(">=", offset, make_numeric_constant("0")).sql,
+                           negative),
+              type};
   }
   offset = convert(std::move(offset), type);
   if (has_id(type, kDouble)) {
@@ -114,7 +123,8 @@ std::string print_order_and_frame(const BoundWindow& window, Printer& printer) {
       return can_stream(window) && frame.unit == "rows" && is_end ? "0 FOLLOWING" : "CURRENT ROW";
     const bool is_preceding = kind < FrameBoundKind::kCurrentRow;
     const std::string distance =
-        offset != nullptr ? print_offset(offset, range_key, printer) : "UNBOUNDED";
+        offset != nullptr ? print_offset(offset, range_key, is_preceding == is_end, printer)
+                          : "UNBOUNDED";
     return fmt::format("{} {}", distance, is_preceding ? "PRECEDING" : "FOLLOWING");
   };
   return fmt::format("{} {} BETWEEN {} AND {} EXCLUDE {}", format_order_by(keys), frame.unit,
