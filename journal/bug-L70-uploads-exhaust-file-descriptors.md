@@ -15,4 +15,5 @@ failed, and the primary could not accept connections.
 hedged upload has two connections. Also checked: cancellation and
 `statement_timeout` end a statement whose uploads are queued.
 
-**Cost.** Fewer concurrent uploads below a limit of 8,192.
+**Cost.** Fewer concurrent uploads below a limit of 8,192. At 1,024, four of those ten transactions reach the
+commit timeout, and the stalled uploads of one transaction can delay the others.

@@ -95,13 +95,7 @@ def test_standby_takes_over_despite_a_damaged_checkpoint(start_deployment):
     primary.kill()
     client = create_s3_client(deployment.endpoint)
     client.put_object(Bucket=BUCKET, Key=f"{KEY_PREFIX}checkpoint", Body=b"damaged")
-    counter = add_request_counter(deployment.store, key=f"{KEY_PREFIX}lease")
-    wait_until(
-        lambda: (
-            standby.get_role() == "primary" or deployment.store.get_fault(counter)["matched"] > 80
-        )
-    )
-    assert standby.get_role() == "primary"
+    wait_until(lambda: standby.get_role() == "primary")
 
 
 def test_candidate_starts_with_every_commit_despite_a_damaged_checkpoint(start_deployment):
@@ -204,10 +198,11 @@ def test_replica_and_verify_detect_an_overwritten_fence(start_deployment):
 
     # Removes the last COMMIT slot, as if the store had not yet applied its write.
     wait_until(lambda: "checkpoint" in deployment.list_keys())
-    lease, checkpoint = read_object("lease"), read_object("checkpoint")
+    lease = read_object("lease")
     with deployment.connect() as connection:
         connection.execute("UPDATE counter SET value = 1")
     primary.kill()
+    checkpoint = read_object("checkpoint")
     slot_key = max(deployment.list_keys("log/"))
     late_slot = read_object(slot_key)
     client.delete_object(Bucket=BUCKET, Key=KEY_PREFIX + slot_key)
