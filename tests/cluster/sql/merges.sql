@@ -2,6 +2,11 @@ CREATE TABLE balances (id integer PRIMARY KEY, total numeric(12,2) NOT NULL DEFA
 INSERT INTO balances SELECT id * 2, id * 10.5, id, 'old' FROM accounts
 SELECT * FROM balances WHERE id < 7 ORDER BY id LIMIT 2 FOR UPDATE
 SELECT b.id, a.name FROM balances b JOIN accounts a USING (id) FOR NO KEY UPDATE OF b
+SELECT * FROM balances ORDER BY id FOR UPDATE LIMIT 2 OFFSET 1
+SELECT * FROM balances b ORDER BY id FOR SHARE OF b FETCH FIRST ROW ONLY
+SELECT * FROM unnest(ARRAY[2, 3, 4]) u (id) JOIN balances USING (id) FOR UPDATE
+WITH ids AS (SELECT 4 AS id) SELECT * FROM ids JOIN balances USING (id) FOR UPDATE
+WITH balances AS (SELECT 4 AS id) SELECT b.* FROM balances JOIN public.balances b USING (id) FOR UPDATE
 SELECT count(*) FROM balances FOR SHARE
 SELECT * FROM ONLY balances FOR UPDATE OF missing
 UPDATE balances b SET (total, line_count) = (SELECT coalesce(sum(amount), 0), count(*) FROM lines WHERE account_id = b.id), (note) = (SELECT name FROM accounts WHERE id = b.id - 1 AND id < 4) WHERE id < 17 RETURNING *, old.total, new.total - old.total

@@ -32,8 +32,13 @@ void resolve_locked_table(const Query& query, NameList names, Binder& binder) {
                   "relation \"{}\" in a row locking clause not found in FROM clause", names[0]);
     }
   }
-  if (names.size() > 1 || items.size() != 1 || items[0]->kind != FromKind::kTable ||
-      std::ranges::contains(query.with.tables, items[0]->name, &CommonTable::name)) {
+  // The clause does not apply to a function or a WITH query.
+  std::erase_if(items, [&](const FromItem* item) {
+    return item->kind == FromKind::kFunction ||
+           (item->kind == FromKind::kTable && item->schema.empty() &&
+            std::ranges::contains(query.with.tables, item->name, &CommonTable::name));
+  });
+  if (names.size() > 1 || items.size() != 1 || items[0]->kind != FromKind::kTable) {
     throw_unsupported("a row locking clause on anything but one table");
   }
   resolve_relation(binder, *items[0], RelationUse::kUpdate);

@@ -20,6 +20,8 @@ Expression parse_stored_expression(std::string_view sql, Arena& arena);
 Query parse_query(QueryCursor& cursor);
 /// Parses the rest of a query whose WITH clause is already consumed.
 Query parse_query_after(QueryCursor& cursor, WithClause with);
+/// Parses LIMIT, FETCH and OFFSET, unless `query` has them already.
+void parse_row_limits(QueryCursor& cursor, Query& query);
 WithClause parse_with_clause(QueryCursor& cursor);
 SelectItem parse_select_item(QueryCursor& cursor);
 FromItem parse_from_item(QueryCursor& cursor);

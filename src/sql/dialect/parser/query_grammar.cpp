@@ -189,6 +189,29 @@ Query parse_set_operations(QueryCursor& cursor, bool is_intersection) {
   return query;
 }
 
+CommonTable parse_common_table(QueryCursor& cursor) {
+  CommonTable table{cursor.take_identifier()};
+  if (cursor.matches("(")) table.column_aliases = parse_name_list(cursor);
+  cursor.expect("as");
+  if (!cursor.accept("materialized")) cursor.accept("not", "materialized");
+  cursor.expect("(");
+  cursor.reject_keywords({"insert", "update", "delete", "merge"});
+  table.query = cursor.arena.create_object(parse_query(cursor));
+  cursor.expect(")");
+  cursor.reject_keywords({"search", "cycle"});
+  return table;
+}
+
+}  // namespace
+
+Query parse_query(QueryCursor& cursor) {
+  const QueryCursor::NestingGuard guard(cursor);
+  Query query = parse_query_after(cursor, parse_with_clause(cursor));
+  if (cursor.matches("for"))
+    throw_unsupported("a row locking clause in a subquery", cursor.get_byte_position());
+  return query;
+}
+
 void parse_row_limits(QueryCursor& cursor, Query& query) {
   const auto accept_rows = [&] { return cursor.accept("rows") || cursor.accept("row"); };
   while (true) {
@@ -211,29 +234,6 @@ void parse_row_limits(QueryCursor& cursor, Query& query) {
       return;
     }
   }
-}
-
-CommonTable parse_common_table(QueryCursor& cursor) {
-  CommonTable table{cursor.take_identifier()};
-  if (cursor.matches("(")) table.column_aliases = parse_name_list(cursor);
-  cursor.expect("as");
-  if (!cursor.accept("materialized")) cursor.accept("not", "materialized");
-  cursor.expect("(");
-  cursor.reject_keywords({"insert", "update", "delete", "merge"});
-  table.query = cursor.arena.create_object(parse_query(cursor));
-  cursor.expect(")");
-  cursor.reject_keywords({"search", "cycle"});
-  return table;
-}
-
-}  // namespace
-
-Query parse_query(QueryCursor& cursor) {
-  const QueryCursor::NestingGuard guard(cursor);
-  Query query = parse_query_after(cursor, parse_with_clause(cursor));
-  if (cursor.matches("for"))
-    throw_unsupported("a row locking clause in a subquery", cursor.get_byte_position());
-  return query;
 }
 
 Query parse_query_after(QueryCursor& cursor, WithClause with) {

@@ -195,7 +195,7 @@ NameList parse_locking_clause(QueryCursor& cursor) {
   NameList names;
   if (cursor.accept("of"))
     names = cursor.parse_list([](QueryCursor& inner) { return inner.take_identifier(); });
-  cursor.reject_keywords({"nowait", "skip", "for", "limit", "offset", "fetch"});
+  cursor.reject_keywords({"nowait", "skip", "for"});
   return names;
 }
 
@@ -231,7 +231,10 @@ Statement parse_statement(std::string_view sql, Arena& arena) {
     parse_update_or_delete(cursor, statement, RelationUse::kDelete);
   } else {
     statement.query = parse_query_after(cursor, std::exchange(statement.with, {}));
-    if (cursor.accept("for")) statement.locked_tables = parse_locking_clause(cursor);
+    if (cursor.accept("for")) {
+      statement.locked_tables = parse_locking_clause(cursor);
+      parse_row_limits(cursor, statement.query);
+    }
   }
   if (statement.kind != RelationUse::kSelect && cursor.accept("returning")) {
     cursor.reject_keywords({"with"});
