@@ -3,6 +3,7 @@
 import contextlib
 import os
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -65,6 +66,32 @@ def test_refused_statements_leave_the_whole_budget_to_later_ones(server):
                     client.execute(query.format(1_000_000))
         wait_for_release(server)
         assert client.execute(query.format(50_000)).fetchone() == (50_000,)
+
+
+@pytest.mark.emulator
+@pytest.mark.uninstrumented("it fills the budget several times")
+def test_refused_growth_of_a_partial_result_releases_the_budget(start_cluster):
+    server = start_cluster(
+        "--query-memory=96MiB", "--memory-cache=32MiB", replicas=0, compute_thread_count=4
+    )
+    with server.connect() as client:
+        client.execute(
+            """CREATE TABLE memos (id integer PRIMARY KEY, memo text);
+               INSERT INTO memos SELECT g, md5(g::text) FROM generate_series(1, 400000) g"""
+        )
+
+    def run_reports(_):
+        with server.connect() as reader:
+            for _ in range(12):
+                with contextlib.suppress(psycopg.errors.OutOfMemory):
+                    reader.execute(
+                        """SELECT count(m) FROM
+                           (SELECT max(memo) m FROM memos WHERE id <= 100000 GROUP BY id)"""
+                    )
+
+    with ThreadPoolExecutor(6) as executor:
+        list(executor.map(run_reports, range(6)))
+    wait_for_release(server)
 
 
 @pytest.mark.emulator

@@ -1,6 +1,7 @@
 #include "sql/engine/query_memory.h"
 
 #include <algorithm>
+#include <cstddef>
 #include <cstring>
 #include <duckdb/common/allocator.hpp>
 #include <duckdb/main/config.hpp>
@@ -16,10 +17,15 @@ using duckdb::data_ptr_t;
 using duckdb::idx_t;
 using duckdb::PrivateAllocatorData;
 
-/// Precedes each allocation, because any thread may free it. Null if it is charged to no account.
-using AllocationHeader = std::shared_ptr<MemoryAccount>;
+/// Precedes each allocation, because any thread may free it.
+struct alignas(std::max_align_t) AllocationHeader {
+  /// Null if it is charged to no account.
+  std::shared_ptr<MemoryAccount> account;
+  /// After a refused reallocation, DuckDB may free a block with the size that it had requested.
+  std::size_t size = 0;
+};
 
-Status reserve_allocation(const AllocationHeader& account, std::size_t size) {
+Status reserve_allocation(const std::shared_ptr<MemoryAccount>& account, std::size_t size) {
   constexpr std::string_view kPurpose = "a running statement";
   // DuckDB's destructors allocate vectors, and an exception there would end the process.
   constexpr std::size_t kMaxVectorSize = 64 << 10;
@@ -33,12 +39,12 @@ Status reserve_allocation(const AllocationHeader& account, std::size_t size) {
   return {};
 }
 
-void release_allocation(const AllocationHeader& account, std::size_t size) {
+void release_allocation(const std::shared_ptr<MemoryAccount>& account, std::size_t size) {
   account ? account->release(size, MemoryPriority::kNormal) : release_memory(size);
 }
 
 data_ptr_t allocate_data(PrivateAllocatorData*, idx_t size) {
-  AllocationHeader account = MemoryAccountScope::get_current_account();
+  std::shared_ptr<MemoryAccount> account = MemoryAccountScope::get_current_account();
   const Status status = reserve_allocation(account, size);
   if (!status) throw duckdb::OutOfMemoryException(status.error().message);
   // DuckDB's default is malloc. A guard must not count these bytes a second time.
@@ -49,15 +55,18 @@ data_ptr_t allocate_data(PrivateAllocatorData*, idx_t size) {
     release_allocation(account, size);
     return nullptr;
   }
-  new (header) AllocationHeader(std::move(account));
+  new (header) AllocationHeader{std::move(account), size};
   return header + sizeof(AllocationHeader);
 }
 
-void free_data(PrivateAllocatorData*, data_ptr_t pointer, idx_t size) {
-  data_ptr_t header = pointer - sizeof(AllocationHeader);
-  auto* account = std::launder(reinterpret_cast<AllocationHeader*>(header));
-  release_allocation(*account, size);
-  std::destroy_at(account);
+AllocationHeader* get_header(data_ptr_t pointer) {
+  return std::launder(reinterpret_cast<AllocationHeader*>(pointer - sizeof(AllocationHeader)));
+}
+
+void free_data(PrivateAllocatorData*, data_ptr_t pointer, idx_t) {
+  AllocationHeader* const header = get_header(pointer);
+  release_allocation(header->account, header->size);
+  std::destroy_at(header);
   const UnguardedScope scope;
   operator delete(header);
 }
@@ -66,7 +75,7 @@ data_ptr_t reallocate_data(PrivateAllocatorData* data, data_ptr_t pointer, idx_t
                            idx_t size) {
   data_ptr_t result = allocate_data(data, size);
   if (result == nullptr) return nullptr;
-  std::memcpy(result, pointer, std::min(old_size, size));
+  std::memcpy(result, pointer, std::min(get_header(pointer)->size, size));
   free_data(data, pointer, old_size);
   return result;
 }
