@@ -154,7 +154,7 @@ Task<Status> Transaction::open_table(const TableEntry& committed_entry) {
   TableState state;
   if (const std::optional<ProposedVersion> proposed = manager_.proposed_versions_.find_newest(id)) {
     state = proposed->state;
-    predecessors_.push_back(proposed->decision);
+    predecessors_.insert_or_assign(id, proposed->decision);
     predecessor_reports_.insert_or_assign(id, proposed->upload_report);
   } else {
     // A proposal may have been committed since the caller's snapshot.
@@ -234,18 +234,28 @@ void Transaction::discard_content(const ContentView& content) {
 }
 
 Task<Status> Transaction::wait_for_predecessors() {
-  for (; !predecessors_.empty(); predecessors_.pop_back()) {
-    if (!predecessors_.back().is_set()) record_transaction_wait("commit");
+  return wait_for_used_predecessors(predecessors_ | std::views::keys |
+                                    std::ranges::to<std::vector>());
+}
+
+Task<Status> Transaction::wait_for_used_predecessors(std::vector<TableId> read_tables) {
+  for (auto entry = predecessors_.begin(); entry != predecessors_.end();) {
+    if (!tables_.contains(entry->first) && !std::ranges::contains(read_tables, entry->first)) {
+      ++entry;
+      continue;
+    }
+    if (!entry->second.is_set()) record_transaction_wait("commit");
     const Deadline deadline = make_lock_deadline();
     std::optional<Result<Lsn>> decision;
     while (true) {
       const Deadline check_time = std::min(deadline, get_next_check_time(interruption_));
-      decision = co_await predecessors_.back().wait_until(check_time);
+      decision = co_await entry->second.wait_until(check_time);
       if (decision) break;
       CO_RETURN_IF_ERROR(check_interrupts());
       if (Clock::now() >= deadline) co_return make_predecessor_timeout_error();
     }
     if (!*decision) co_return make_failed_base_error();
+    entry = predecessors_.erase(entry);
   }
   co_return check_locks();
 }
@@ -364,8 +374,9 @@ Task<Result<std::optional<Lsn>>> Transaction::commit(std::function<Status()> che
   const auto is_unchanged = [&](const auto& entry) {
     return get_version(entry.second.base) == get_version(entry.second.current);
   };
-  if (std::erase_if(tables_, is_unchanged) > 0 || tables_.empty()) {
-    CO_RETURN_IF_ERROR(co_await wait_for_predecessors());
+  if (tables_.empty() || std::ranges::any_of(tables_, is_unchanged)) {
+    CO_RETURN_IF_ERROR(co_await wait_for_used_predecessors());
+    std::erase_if(tables_, is_unchanged);
   }
   if (tables_.empty()) co_return std::nullopt;
   // A rollback to a savepoint can have removed a table.

@@ -129,6 +129,8 @@ class Transaction {
   /// before telling the client anything that depends on a table's rows.
   /// Errors: kSerializationFailure; kQueryCanceled; kLockNotAvailable.
   Task<Status> wait_for_predecessors();
+  /// Omits the tables whose use a rollback to a savepoint has undone, except `read_tables`.
+  Task<Status> wait_for_used_predecessors(std::vector<TableId> read_tables = {});
 
   /// The insert buffer must be empty.
   Savepoint create_savepoint() const;
@@ -173,7 +175,7 @@ class Transaction {
   std::map<TableId, TableWork> tables_;
   /// The names of the tables in `tables_`, and of their indexes.
   std::map<QualifiedName, TableId> names_;
-  std::vector<AsyncValue<Result<Lsn>>> predecessors_;
+  std::map<TableId, AsyncValue<Result<Lsn>>> predecessors_;
   /// See `ProposedVersion::upload_report`.
   const AsyncValue<Status> upload_report_;
   std::map<TableId, AsyncValue<Status>> predecessor_reports_;

@@ -293,3 +293,21 @@ def test_write_does_not_keep_a_parameter_type_of_a_replaced_column(cluster, conn
         insert.result()
     second.execute(*arguments)
     assert first.execute("SELECT paid::text FROM child").fetchall() == [("2026-01-31 14:30:00",)]
+
+
+def test_only_reads_of_a_rolled_back_table_wait_for_its_previous_writer(cluster, connect):
+    first, second = connect(), connect()
+    second.execute("CREATE TABLE locked (id int); SET lock_timeout = '50ms'")
+    with hold_commit(cluster.store, first.execute, "INSERT INTO parent VALUES (6)", count=1):
+        second.execute("BEGIN; SELECT * FROM locked FOR UPDATE; INSERT INTO child VALUES (1)")
+        second.execute("SAVEPOINT s")
+        for statement in [
+            "UPDATE parent SET memo = 'a'",
+            "TABLE parent",
+            "INSERT INTO child SELECT id FROM parent",
+        ]:
+            with expect_error("55P03"):
+                second.execute(statement)
+            second.execute("ROLLBACK TO s")
+        second.execute("SELECT 1; UPDATE child SET id = 2; COMMIT")
+        assert second.execute("TABLE child").fetchall() == [(2,)]

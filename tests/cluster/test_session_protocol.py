@@ -62,6 +62,30 @@ def test_message_of_several_statements_cannot_discard_all(client):
     assert client.read_until_ready()[0] == (b"C", b"DISCARD ALL\0")
 
 
+def test_execute_allows_only_assignment_casts(client):
+    client.send_messages([make_query("PREPARE echo (int, text) AS SELECT $1, $2")])
+    client.read_until_ready()
+    for arguments, expected_reply in [
+        ("true, 'a'", (b"E", b"42804")),
+        ("'1'::text, 'a'", (b"E", b"42804")),
+        ("1.5::float8, true", (b"C", b"SELECT 1\0")),
+        ("('1'), 2", (b"C", b"SELECT 1\0")),
+        ("NULL, now()", (b"C", b"SELECT 1\0")),
+    ]:
+        client.send_messages([make_query(f"EXECUTE echo ({arguments})")])
+        assert client.read_until_ready()[-2] == expected_reply
+
+
+@pytest.mark.xfail(
+    reason="T65: COMMIT does not evaluate a held cursor", raises=AssertionError, strict=True
+)
+def test_error_of_a_held_cursor_fails_the_commit(cluster):
+    with cluster.connect() as connection, contextlib.closing(RawClient(connection)) as session:
+        declaration = "DECLARE c CURSOR WITH HOLD FOR SELECT 1 / g FROM generate_series(0, 1) g"
+        session.send_messages([make_query(f"BEGIN; {declaration}; COMMIT")])
+        assert (b"E", b"22012") in session.read_until_ready()
+
+
 def test_description_of_a_statement_is_not_outdated(client):
     client.send_messages(
         [make_parse("SELECT * FROM t", "all"), make_parse("SELECT id FROM t", "id")]

@@ -82,7 +82,7 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
 
 Task<Status> QueryPortal::start_read_of_own_changes() {
   CO_RETURN_IF_ERROR(co_await session_.transaction.flush_inserts());
-  CO_RETURN_IF_ERROR(co_await wait_for_predecessors(context_));
+  CO_RETURN_IF_ERROR(co_await wait_for_read_tables());
   CO_RETURN_IF_ERROR(co_await update_plan());
   const StatementMemory::ActiveScope activity(memory_);
   memory_.allow_restart();
@@ -104,6 +104,13 @@ void QueryPortal::resume_read_of_own_changes() {
   memory_.forbid_restart();
 }
 
+Task<Status> QueryPortal::wait_for_read_tables() {
+  std::vector<TableId> tables;
+  for (const TableDependency& table : plan_->get_table_dependencies()) tables.push_back(table.id);
+  CO_RETURN_IF_ERROR(co_await context_.transaction->wait_for_used_predecessors(std::move(tables)));
+  co_return co_await renew_context(context_);
+}
+
 Task<Status> QueryPortal::lock_write_target() {
   const TableDependency& target = *plan_->get_write_target();
   // A statement that returns no rows and reads no other table can share a log slot with the
@@ -115,7 +122,7 @@ Task<Status> QueryPortal::lock_write_target() {
     CO_ASSIGN_OR_RETURN(const TableState table,
                         co_await lock_table(context_, target.name, target.privileges));
     if (may_share_slot) co_return Status();
-    CO_RETURN_IF_ERROR(co_await wait_for_predecessors(context_));
+    CO_RETURN_IF_ERROR(co_await wait_for_read_tables());
     if (resolves_to_table(context_, target.name, table.entry.id)) co_return Status();
   }
 }
@@ -146,7 +153,7 @@ Task<Status> QueryPortal::execute_write() {
   affected_row_count_ = stream_->get_affected_row_count();
   // In a block, the client receives the row count before any commit has validated it.
   if (!plan_->is_blind_insert() && session_.transaction.get_status() != TransactionStatus::kIdle) {
-    co_return co_await writer_->wait_for_predecessors();
+    co_return co_await writer_->wait_for_used_predecessors();
   }
   co_return Status();
 }

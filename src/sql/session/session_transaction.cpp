@@ -116,7 +116,7 @@ Task<Status> SessionTransaction::flush_inserts() {
 Task<Status> SessionTransaction::confirm_status(Status status) {
   // After a lock timeout, which reveals no rows, a second wait would double the timeout.
   if (!status && writer_ && status.error().code != ErrorCode::kLockNotAvailable)
-    CO_RETURN_IF_ERROR(co_await writer_->wait_for_predecessors());
+    CO_RETURN_IF_ERROR(co_await writer_->wait_for_used_predecessors());
   // A retry takes a duplicate key as the commit of its earlier attempt.
   if (!status && status.error().code == ErrorCode::kUniqueViolation)
     last_commit_lsn_ = services_.catalog.get_snapshot()->get_lsn();

@@ -223,6 +223,14 @@ Task<Result<PortalPointer>> bind_execute(SessionState& session, const utility::E
   CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context(query));
   std::vector<Value> parameters(types.size());
   for (std::size_t index = 0; index < types.size(); ++index) {
+    // An argument needs an assignment cast, like a default. The evaluation reports other errors.
+    const auto assignment =
+        co_await session.planner.normalize_default(command.arguments[index], types[index], context);
+    if (!assignment && assignment.error().code == ErrorCode::kDatatypeMismatch) {
+      co_return make_error(ErrorCode::kDatatypeMismatch,
+                           "parameter ${} cannot be coerced to the expected type {}", index + 1,
+                           types[index]);
+    }
     CO_ASSIGN_OR_RETURN(parameters[index], co_await session.planner.evaluate_constant(
                                                command.arguments[index], types[index], context));
   }
