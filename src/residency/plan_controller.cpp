@@ -33,6 +33,12 @@ constexpr std::size_t kMaxConcurrentSampleRequests = 8;
 constexpr std::size_t kMaxSampleRequestCount = 128;
 constexpr Duration kSaveTimeout = 30s;
 
+void record_moving_ranges(std::size_t count) {
+  static auto& gauge =
+      get_gauge("fenceline_plan_moving_ranges", "Ranges whose next owners are still copying them");
+  gauge.Set(static_cast<double>(count));
+}
+
 }  // namespace
 
 PlanController::PlanController(Executor executor, PlanControllerServices services,
@@ -75,6 +81,7 @@ void PlanController::set_refill(bool is_enabled) {
 Task<> PlanController::run_planning() {
   for (;; co_await sleep_for(kTickInterval)) {
     if (!services_.is_primary()) {
+      if (term_) record_moving_ranges(0);
       term_.reset();
       publisher_.close_all();
       recent_inputs_.clear();
@@ -147,14 +154,12 @@ void PlanController::update_plan(const MemberStates& members) {
 }
 
 void PlanController::update_handovers(const MemberStates& members) {
-  static auto& moving_gauge =
-      get_gauge("fenceline_plan_moving_ranges", "Ranges whose next owners are still copying them");
   const Term& term = *term_;
   if (!term.target_plan) return;
   const bool are_members_known = Clock::now() >= term.discovery_end_time;
   std::shared_ptr<const ResidencyPlan> plan = advance_handovers(
       term.plan, {*term.target_plan, members, are_members_known, term.is_refill_paused});
-  moving_gauge.Set(static_cast<double>(count_moving_ranges(*plan)));
+  record_moving_ranges(count_moving_ranges(*plan));
   if (plan != term.plan) install_plan(std::move(plan));
 }
 

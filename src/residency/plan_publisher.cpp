@@ -91,10 +91,18 @@ void PlanPublisher::publish_plan(std::shared_ptr<const ResidencyPlan> plan) {
 }
 
 void PlanPublisher::request_drain(MemberId member) {
+  const auto can_take_over = [&](const auto& entry) {
+    const Follower& follower = entry.second;
+    return follower.is_replica && !follower.is_drain_requested &&
+           !follower.state->member.is_draining && follower.state->member.id != member;
+  };
+  if (std::ranges::none_of(followers_, can_take_over)) return;
   proto::PlanUpdate update;
   update.set_requests_drain(true);
-  for (const auto& [channel, follower] : followers_) {
-    if (follower.state->member.id == member) channel->send_message(update.SerializeAsString());
+  for (auto& [channel, follower] : followers_) {
+    if (follower.state->member.id != member) continue;
+    follower.is_drain_requested = true;
+    channel->send_message(update.SerializeAsString());
   }
 }
 

@@ -26,7 +26,8 @@ class PlanPublisher {
 
   /// Sends each follower the tables that have changed.
   void publish_plan(std::shared_ptr<const ResidencyPlan> plan);
-  /// The replica remembers the request, so that it outlives this primary.
+  /// The replica remembers the request, so that it outlives this primary. Has no effect unless
+  /// another replica remains, also after the requests that no report shows yet.
   void request_drain(MemberId member);
 
   /// Returns the connected replicas.
@@ -40,6 +41,7 @@ class PlanPublisher {
     std::shared_ptr<const MemberState> state;
     bool is_replica = false;
     TimePoint report_time;
+    bool is_drain_requested = false;
   };
 
   void add_reads(const proto::ResidencyReport& report);

@@ -319,3 +319,21 @@ def test_drain_does_not_wait_for_an_absent_replica(start_cluster):
         connection.execute(DRAIN)
     drained_url = cluster.http_urls["replica-1"]
     wait_until(lambda: fetch_metrics(drained_url)["fenceline_fill_expected_bytes"] == 0)
+
+
+def test_concurrent_drains_leave_one_replica(start_pool):
+    pool, _ = start_pool(LONG_LEASE)
+    drains = [
+        run_in_background(pool.execute_on_primary, DRAIN.replace("replica-1", replica.name))
+        for replica in pool.replicas
+    ]
+    errors = [drain.exception(timeout=120) for drain in drains]
+    assert [error.sqlstate for error in errors if error] == ["55000"]
+
+
+def test_former_primary_reports_no_moving_ranges(start_pool):
+    pool, _ = start_pool(LONG_LEASE, candidates=2)
+    start_paused_join(pool)
+    primary = pool.cluster.wait_for_primary()
+    primary.process.send_signal(signal.SIGUSR1)
+    wait_until(lambda: primary.get_metric("fenceline_plan_moving_ranges") == 0)
