@@ -10,7 +10,7 @@
 
 **Cause.** It waited 120 s for a primary, and each attempt observed the lease anew.
 
-**Fix.** The wait grows with the period of the arguments or the environment. A period in a
-`--config` file is not read; pass it as an argument too.
+**Fix.** The wait grows with the period of the arguments or the environment. [L60](bug-L60-cluster-up-lease-in-file.md)
+adds the `--config` file.
 
 **Cost.** None.

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "cli/http_client.h"
+#include "cli/option_sources.h"
 #include "common/resource_limits.h"
 #include "server/server_options.h"
 
@@ -46,14 +47,14 @@ bool wait_until(const std::function<bool()>& is_done, Duration timeout = kStartT
   return true;
 }
 
-/// Returns zero unless `server_arguments` or the environment set `--lease-period`.
+/// Returns zero unless `server_arguments`, the environment or the `--config` file set
+/// `--lease-period`.
 Duration find_lease_period(const std::vector<std::string>& server_arguments) {
   CLI::App parser;
   std::string text;
-  parser.allow_extras()
-      ->add_option("--lease-period", text)
-      ->envname("FENCELINE_LEASE_PERIOD")
-      ->take_last();
+  parser.allow_extras()->add_option("--lease-period", text)->take_last();
+  add_option_sources(parser);
+  parser.get_option("--config")->take_last();
   parser.parse(std::vector(server_arguments.rbegin(), server_arguments.rend()));
   absl::Duration period;
   return absl::ParseDuration(text, &period) ? absl::ToChronoNanoseconds(period) : Duration();

@@ -46,6 +46,7 @@ void apply_file(CLI::App& command, const std::string& path) {
     const std::string key = item.fullname();
     CLI::Option* option =
         command.get_option_no_throw("--" + absl::StrReplaceAll(key, {{"_", "-"}}));
+    if (option == nullptr && command.get_allow_extras()) continue;
     if (option == nullptr || !option->get_configurable()) {
       throw CLI::ConfigError(fmt::format("{}: unknown key \"{}\"", path, key));
     }

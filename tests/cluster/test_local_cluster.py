@@ -177,8 +177,12 @@ def test_start_node_waits_for_up(tmp_path, external_store):
             start_node.result()
 
 
-def test_up_waits_for_long_lease_after_crash(start_cluster):
-    cluster = start_cluster("--lease-period=125s", "--max-staleness=0", replicas=0)
+@pytest.mark.parametrize("uses_file", [False, True], ids=["argument", "file"])
+def test_up_waits_for_long_lease_after_crash(start_cluster, tmp_path, uses_file):
+    config_path = tmp_path / "server.toml"
+    config_path.write_text('lease_period = "125s"\nretention = "10m"\n')
+    option = f"--config={config_path}" if uses_file else "--lease-period=125s"
+    cluster = start_cluster(option, "--max-staleness=0", replicas=0)
     kill_node(cluster, 0)
     restart_cluster(cluster)
     assert cluster.connect().execute("CREATE TABLE t (id integer)").statusmessage == "CREATE TABLE"
