@@ -10,14 +10,13 @@ namespace {
 
 struct ReincarnateOptions {
   S3Options store;
-  std::optional<std::uint64_t> accepted_lsn;
+  std::string accepted_loss;
 };
 
 Status run_reincarnation(const ReincarnateOptions& options) {
   ASSIGN_OR_RETURN(const auto store, open_store(options.store));
-  const auto accepted_lsn = options.accepted_lsn.transform([](auto value) { return Lsn{value}; });
   ASSIGN_OR_RETURN(const ReincarnationReport report,
-                   run_to_completion(reincarnate_database(*store, *store, accepted_lsn)));
+                   run_to_completion(reincarnate_database(*store, *store, options.accepted_loss)));
   fmt::println("incarnation={:016x} lsn={} tables={}", report.incarnation, report.lsn,
                report.table_count);
   return {};
@@ -30,8 +29,10 @@ void add_reincarnate_command(CLI::App& program) {
       "reincarnate", "Give a restored or copied database a new identity, while no server runs");
   const auto options = std::make_shared<ReincarnateOptions>();
   add_store_options(reincarnate, options->store);
-  reincarnate.add_option("--accept-loss-at-lsn", options->accepted_lsn,
-                         "Continue an incomplete database from this LSN, which the refusal names");
+  reincarnate
+      .add_option("--accept-loss-at-lsn", options->accepted_loss,
+                  "Continue an incomplete database with the loss that the refusal names")
+      ->type_name("LSN[:CHECKSUM]");
   set_action(reincarnate, [options] { return run_reincarnation(*options); });
 }
 

@@ -31,9 +31,18 @@ std::string format_table_name(const LogState& state, TableId table) {
   return fmt::format("{:?}.{:?}", name.schema, name.name);
 }
 
+/// Identifies what remains of the database, so that the acceptance of one loss covers no other.
+std::string format_loss_id(const VerificationReport& losses, Lsn lsn) {
+  if (losses.damaged_tables.empty()) return fmt::format("{}", lsn);
+  std::string description = fmt::format("{}", losses.problems.size());
+  for (const TableId table : losses.damaged_tables)
+    description += fmt::format(" {} {}", table.value, losses.lost_tables.contains(table));
+  return fmt::format("{}:{:016x}", lsn, compute_checksum(description).value);
+}
+
 /// Missing slots and objects can hold acknowledged commits, so only the operator may give them up.
 Status check_losses(const VerificationReport& losses, const LogState& state,
-                    std::optional<Lsn> accepted_lsn) {
+                    std::string_view accepted_loss) {
   const bool lacks_users = std::ranges::any_of(losses.damaged_tables, [&](TableId table) {
     return state.tables.at(table).name.schema == kSystemSchemaName;
   });
@@ -44,14 +53,15 @@ Status check_losses(const VerificationReport& losses, const LogState& state,
   } else if (state.lsn == Lsn()) {
     advice = "; no commit is readable without them";
   } else {
-    if (accepted_lsn == state.lsn) return {};
+    const std::string loss_id = format_loss_id(losses, state.lsn);
+    if (accepted_loss == loss_id) return {};
     advice = ", or give them up";
     for (const TableId table : losses.damaged_tables) {
       advice += fmt::format(" and {} table {}",
                             losses.lost_tables.contains(table) ? "drop" : "lose a part of",
                             format_table_name(state, table));
     }
-    advice += fmt::format(" with --accept-loss-at-lsn={}", state.lsn);
+    advice += fmt::format(" with --accept-loss-at-lsn={}", loss_id);
   }
   return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                     "the database is incomplete: {} (problem_count={}; `fenceline verify` lists "
@@ -101,7 +111,7 @@ class Reincarnation {
 
   /// Every write to a fixed key is conditional, so that one of an interrupted run cannot take
   /// effect after the next run.
-  Task<Result<ReincarnationReport>> run(std::optional<Lsn> accepted_lsn) {
+  Task<Result<ReincarnationReport>> run(std::string accepted_loss) {
     CO_ASSIGN_OR_RETURN(const auto old_lease, co_await read_mutable<proto::Lease>(kLeaseKey));
     const proto::Lease last_lease = old_lease.message.value_or(proto::Lease());
     co_await sleep_for(std::chrono::milliseconds(last_lease.period_ms()));
@@ -112,7 +122,7 @@ class Reincarnation {
                         co_await read_mutable<proto::CheckpointPointer>(kCheckpointKey));
     CO_ASSIGN_OR_RETURN(AuditedLog log, co_await read_log(pointer.message));
     CO_ASSIGN_OR_RETURN(const auto losses, co_await find_missing_objects(reader_, writer_, log));
-    CO_RETURN_IF_ERROR(check_losses(losses, log.state, accepted_lsn));
+    CO_RETURN_IF_ERROR(check_losses(losses, log.state, accepted_loss));
     for (const TableId table : losses.lost_tables) {
       spdlog::warn("dropping table {}", format_table_name(log.state, table));
       log.state.tables.erase(table);
@@ -238,6 +248,11 @@ class Reincarnation {
       CO_ASSIGN_OR_RETURN(incarnation, co_await read_incarnation(reader_));
     }
     Result<AuditedLog> log = co_await read_log_without_checkpoint(incarnation);
+    // Only its first snapshot links an incarnation to the log of the previous one.
+    if (!log && log.error().code == ErrorCode::kObjectNotInPrerequisiteState) {
+      CO_ASSIGN_OR_RETURN(const auto previous, co_await find_previous_incarnation(incarnation));
+      if (previous) log = co_await read_log_without_checkpoint(*previous);
+    }
     std::string problem = fmt::format("{}, which `checkpoint` names, is missing or damaged", key);
     if (!log) co_return make_error(log.error().code, "{}; {}", problem, log.error().message);
     if (log->problem) problem += fmt::format("; {}", *log->problem);
@@ -293,6 +308,20 @@ class Reincarnation {
     co_return std::nullopt;
   }
 
+  /// Returns the incarnation of the last readable slot that does not belong to `incarnation`.
+  Task<Result<std::optional<IncarnationId>>> find_previous_incarnation(IncarnationId incarnation) {
+    CO_ASSIGN_OR_RETURN(const auto slots,
+                        co_await list_after_delay(writer_, std::string(kSlotPrefix), start_time_));
+    for (const ListedObject& listed : slots | std::views::reverse) {
+      if (!parse_slot_index(listed.key)) continue;
+      CO_ASSIGN_OR_RETURN(const ObjectContent content, co_await read_if_present(listed.key));
+      const auto slot = decode_log_object<proto::LogSlot>(content.bytes);
+      if (slot && slot->incarnation() != incarnation.value)
+        co_return IncarnationId{slot->incarnation()};
+    }
+    co_return std::nullopt;
+  }
+
   Task<Result<std::set<Epoch>>> find_unlogged_epochs(const LogState& state) {
     // The fence of an interrupted run has no transaction, and follows the unlogged epochs.
     Epoch last_used_epoch;
@@ -328,9 +357,9 @@ class Reincarnation {
 }  // namespace
 
 Task<Result<ReincarnationReport>> reincarnate_database(ObjectReader& reader, ObjectWriter& writer,
-                                                       std::optional<Lsn> accepted_lsn) {
+                                                       std::string accepted_loss) {
   Reincarnation reincarnation(reader, writer);
-  co_return co_await reincarnation.run(accepted_lsn);
+  co_return co_await reincarnation.run(std::move(accepted_loss));
 }
 
 }  // namespace fenceline

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <string>
 
 #include "common/identifiers.h"
 #include "object_store/object_store.h"
@@ -17,8 +17,8 @@ struct ReincarnationReport {
 /// the original can exchange slots or cached objects with it. Changes no table, but omits those
 /// whose version or partition map is lost. After an error or a crash, it can be run again.
 /// Errors: kObjectNotInPrerequisiteState if a primary is running, or if the bucket lacks slots or
-/// objects and its readable log does not end at `accepted_lsn`.
+/// objects and `accepted_loss` is not the value that this error names.
 Task<Result<ReincarnationReport>> reincarnate_database(ObjectReader& reader, ObjectWriter& writer,
-                                                       std::optional<Lsn> accepted_lsn);
+                                                       std::string accepted_loss);
 
 }  // namespace fenceline

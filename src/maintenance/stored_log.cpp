@@ -55,6 +55,25 @@ bool is_released_at_end(const AuditedLog& log) {
          lease->next_slot() == log.state.next_slot;
 }
 
+/// Release 1 records no slot in `lease`, and deletes slots as soon as a checkpoint passes them. A
+/// live copy of its bucket can therefore end at any earlier slot.
+bool has_held_lease_of_release_1(const AuditedLog& log) {
+  const auto lease = decode_log_object<proto::Lease>(log.lease.bytes);
+  return lease && lease->incarnation() == 0 && !lease->is_released();
+}
+
+/// A transaction uploads its table versions only when it proposes its commit.
+bool is_unlogged_version(const LogState& state, const ListedObject& object) {
+  const std::optional<ObjectId> id = parse_object_key(object.key);
+  if (!id || id->kind != ObjectKind::kTableVersion) return false;
+  const auto [epoch, sequence] = id->transaction;
+  if (epoch != state.get_epoch() || state.epochs.empty()) return epoch > state.get_epoch();
+  const EpochState& epoch_state = state.epochs.at(epoch);
+  return sequence >= epoch_state.lowest_open_sequence &&
+         !epoch_state.committed_sequences.contains(sequence) &&
+         !state.pending_intents.contains(sequence);
+}
+
 TimePoint get_listing_deadline(TimePoint start_time) {
   return start_time + ProtocolOptions().listing_delay;
 }
@@ -90,7 +109,21 @@ Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lis
     if (lease && lease->entity_tag != log.lease.entity_tag) co_return log;
     co_await sleep_for(kLeasePollInterval);
   } while (Clock::now() < get_listing_deadline(log.start_time));
-  co_return co_await audit_stored_log(reader, &lister, log.state.incarnation);
+  std::vector<ListedObject> uploads;
+  if (has_held_lease_of_release_1(log)) {
+    CO_ASSIGN_OR_RETURN(
+        uploads, co_await list_after_delay(lister, std::string(kObjectPrefix), log.start_time));
+  }
+  CO_ASSIGN_OR_RETURN(log, co_await audit_stored_log(reader, &lister, log.state.incarnation));
+  const auto version =
+      std::ranges::find_if(uploads, std::bind_front(is_unlogged_version, std::cref(log.state)));
+  if (!log.problem && version != uploads.end()) {
+    log.problem = fmt::format(
+        "the log lacks the transaction of {}, and its primary of release 1 did not record the end "
+        "of the log, so commits after lsn={} may be missing",
+        version->key, log.state.lsn);
+  }
+  co_return log;
 }
 
 Task<Result<LogState>> read_stored_log(ObjectReader& reader) {
