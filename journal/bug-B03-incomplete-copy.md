@@ -1,8 +1,8 @@
 # B03: An incomplete copy was accepted
 
-- State: partly fixed
+- State: fixed
 - Test: `tests/faults/test_restores.py::test_copy_that_lacks_only_commits_after_the_last_renewal_is_refused`
-- Known issue: On a store whose listings lag, a live copy that ignores the documented order can lack the commits of the last quarter of a lease period (0.5 s) before it began, and `verify` accepts it. Copy in the order that operations.md gives, or stop the servers first.
+- Change: A copy that lacks any commit acknowledged before the copy began is refused. Each commit waits for one more write to the store.
 
 **Found by** a model-run test after release 1.
 
@@ -11,11 +11,26 @@
 
 **Cause.** Its listing omitted the newest slots, and no object recorded the end of the log.
 
-**Fix.** Each renewal records the next slot in `lease` (`test_log_with_missing_slots_is_refused`). The first
-slot after an idle time causes a renewal at once, so that a delayed listing conflicts with the lease
-(`test_first_commit_after_an_idle_time_renews_the_lease`). What remains is a listing that has every slot up to
-the copied renewal, but omits a later one. Closing that needs a write of `lease` between each COMMIT slot and
-its acknowledgment, which is a third serial round trip for every commit; it was not built.
+**Fix.** Each renewal records the next slot in `lease`. That alone left out the commits since the last renewal,
+so a commit is now acknowledged only once a lease records its slot. The wait outlives the term: a release, or a
+successor's renewal, also ends it (`test_former_primary_acknowledges_a_commit_that_its_successor_records`). Its
+only failure is 08007 at the commit timeout. A lease that replaces a lost one records the end of the log too.
+The simulator checks the invariant at each acknowledgment and each write of `lease`, and detects the planted
+defect `OmitsLastSlotFromLease`.
 
-**Cost.** Up to four more PUTs for each lease period. To keep the takeover time, a standby omits its last read
-of the lease, and reads ahead while it reads the log's end.
+Writing the lease concurrently with the slot would save the round trip, but a crash between the two would look
+like a lost commit. A primary of release 1 records no slot, so copies of its bucket remain unverifiable.
+
+**Cost.** A third serial PUT for each commit, shared among concurrent commits. Median latencies on the `s3`
+profile, in three alternating runs on a loaded machine:
+
+| Statement | Before (ms) | After (ms) |
+|---|---|---|
+| `INSERT`, one client | 264, 261, 236 | 361, 384, 359 |
+| `ALTER TABLE`, one client | 241, 246, 222 | 360, 361, 329 |
+| `INSERT`, 16 clients on one table | 353, 366, 327 | 485, 495, 472 |
+
+A change of definitions holds its locks for that time too. The primary has one write of `lease` in flight, so it
+does not conflict with itself; the rate was not tested on Amazon S3. A versioned bucket gains up to one version for
+each commit. Under continuous commits the last renewal is closer to a crash, so a takeover starts up to a quarter
+of a lease period later; its upper bound is unchanged.

@@ -39,7 +39,7 @@ class SlotPublisher {
   /// `slot` is durable and applied.
   virtual void publish_slot(const SharedBytes& slot) = 0;
   /// For a large slot these two replace `publish_slot`: its write has started; it is durable and
-  /// applied. See `LogReader::add_unconfirmed_slot`.
+  /// applied. See `StreamVerifier::add_unconfirmed_slot`.
   virtual void publish_unconfirmed_slot(const SharedBytes& slot) = 0;
   virtual void publish_confirmation(Checksum slot_checksum) = 0;
 };

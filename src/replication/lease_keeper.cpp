@@ -12,6 +12,9 @@ using namespace std::chrono_literals;
 
 constexpr int kRenewalsPerPeriod = 4;
 constexpr int kReadsPerPeriod = 10;
+/// A holder that commits renews until just before its crash. Reading its last renewal sooner keeps
+/// that from delaying the takeover.
+constexpr int kBusyReadsPerPeriod = 80;
 constexpr Duration kRetryDelay = 20ms;
 constexpr std::size_t kMaxFailedWriteCount = 64;
 /// Corruption in transit does not give the same bytes this many times.
@@ -29,6 +32,7 @@ LeaseKeeper::LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options, Log
     : effects_(queue), options_(options), log_(log) {
   own_lease_.set_incarnation(log.get_state().incarnation.value);
   own_lease_.set_store_location_hash(options.store_location_hash);
+  own_lease_.set_store_path_hash(options.store_path_hash);
   own_lease_.set_holder_id(options.writer_id);
   own_lease_.set_primary_address(options.peer_address);
   own_lease_.set_period_ms(static_cast<std::uint64_t>(options.lease_period / 1ms));
@@ -111,6 +115,7 @@ void LeaseKeeper::handle_lease(bool has_existed, const EffectResult& result) {
   update_unchanged_time();
   overdue_time_ = TimePoint::max();
   if (!result && !is_absent(result)) return retry_read();
+  const SlotIndex previous_next_slot = stored_lease_.next_slot();
   // Empty if the object is absent or damaged.
   std::optional<proto::Lease> lease;
   if (result) {
@@ -128,7 +133,8 @@ void LeaseKeeper::handle_lease(bool has_existed, const EffectResult& result) {
   if (has_changed) unchanged_time_ = {};
   if (lease && lease->holder_id() == options_.writer_id && !lease->is_released())
     return handle_own_lease(has_changed);
-  watch_lease(lease, !lease && (result || has_existed));
+  watch_lease(lease, !lease && (result || has_existed),
+              stored_lease_.next_slot() > previous_next_slot);
 }
 
 bool LeaseKeeper::is_damage_persistent(const SharedBytes& bytes) {
@@ -149,7 +155,8 @@ void LeaseKeeper::handle_own_lease(bool has_changed) {
   schedule_write(kRetryDelay);
 }
 
-void LeaseKeeper::watch_lease(const std::optional<proto::Lease>& lease, bool is_lost) {
+void LeaseKeeper::watch_lease(const std::optional<proto::Lease>& lease, bool is_lost,
+                              bool has_log_grown) {
   const TimePoint now = effects_.get_time();
   if (std::exchange(state_, State::kWatching) == State::kReleasing) postpone_acquisition();
   expiry_ = {};
@@ -160,8 +167,8 @@ void LeaseKeeper::watch_lease(const std::optional<proto::Lease>& lease, bool is_
   const Duration period =
       is_lost ? std::max(get_stored_period(), options_.lease_period) : get_stored_period();
   // A holder that has released the lease waits only for its own period.
-  const Duration poll_interval =
-      std::min(get_stored_period(), options_.lease_period) / kReadsPerPeriod;
+  const Duration poll_interval = std::min(get_stored_period(), options_.lease_period) /
+                                 (has_log_grown ? kBusyReadsPerPeriod : kReadsPerPeriod);
   const Duration remaining_time = is_released ? Duration() : period - unchanged_time_;
   overdue_time_ = now + remaining_time - period / 4;
   const TimePoint due_time = std::max(now + remaining_time, earliest_acquisition_);
@@ -230,6 +237,7 @@ void LeaseKeeper::replace_lost_lease() {
 void LeaseKeeper::acquire_lease() {
   own_lease_.set_epoch(
       std::max(Epoch{stored_lease_.epoch()}, log_.get_state().get_epoch()).get_next().value);
+  previous_lease_ = stored_lease_;
   acquisition_time_ = effects_.get_time();
   FENCELINE_ASSERT(state_ == State::kWatching);
   write_lease();
@@ -241,6 +249,7 @@ void LeaseKeeper::write_lease() {
   const bool is_release = state_ == State::kReleasing;
   own_lease_.set_renewal_count(own_lease_.renewal_count() + 1);
   own_lease_.set_is_released(is_release);
+  own_lease_.set_is_holder_departing(is_release && earliest_acquisition_ == TimePoint::max());
   // Only this server's TAKEOVER proves that its log state is the bucket's.
   const LogState& state = log_.get_state();
   own_lease_.set_next_slot(state.get_epoch().value == own_lease_.epoch()

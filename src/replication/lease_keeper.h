@@ -26,6 +26,8 @@ class LeaseKeeper {
   /// No other server acquires the lease before this time.
   TimePoint get_expiry() const { return expiry_; }
   TimePoint get_acquisition_time() const { return acquisition_time_; }
+  /// The lease that this server's last acquisition replaced.
+  const proto::Lease& get_previous_lease() const { return previous_lease_; }
   /// Whether the store answers, and the holder has not renewed for three quarters of a period.
   bool is_acquisition_imminent() const {
     return state_ == State::kWatching &&
@@ -44,6 +46,8 @@ class LeaseKeeper {
   void record_log_end(TimePoint deadline, std::function<void(bool)> on_outcome);
   /// Ends the waits of `record_log_end` that are decided. Call it after each event.
   void notify_waiters();
+  /// Whether this server has released the lease after `stop_acquiring`, or has tried to.
+  bool has_departed() const { return own_lease_.is_holder_departing(); }
   /// Whether the store may still show this server as the holder.
   bool is_release_pending() const { return state_ == State::kReleasing; }
 
@@ -64,7 +68,7 @@ class LeaseKeeper {
   void handle_lease(bool has_existed, const EffectResult& result);
   bool is_damage_persistent(const SharedBytes& bytes);
   void handle_own_lease(bool has_changed);
-  void watch_lease(const std::optional<proto::Lease>& lease, bool is_lost);
+  void watch_lease(const std::optional<proto::Lease>& lease, bool is_lost, bool has_log_grown);
   void check_succession(const proto::Lease& lease);
   void report_restore(const proto::Lease& lease);
   /// Stops the protocol if `identity` is absent or foreign. Passes whether it could be read.
@@ -92,6 +96,7 @@ class LeaseKeeper {
   proto::Lease own_lease_;
   /// The last lease that this server read or successfully wrote. Its epoch is 0 if there is none.
   proto::Lease stored_lease_;
+  proto::Lease previous_lease_;
   /// Of this server's latest writes that failed, and that it has not read back since.
   std::deque<std::uint64_t> failed_renewal_counts_;
   /// The entity tag last seen, which is empty for an absent lease.

@@ -18,6 +18,8 @@ constexpr Duration kSlotReadIntervalPerServer = 2ms;
 constexpr Duration kMinPollInterval = 100ms;
 constexpr Duration kHeartbeatTimeout = 500ms;
 constexpr Duration kTakeoverTimeout = 5s;
+/// A predecessor whose last heartbeat is older at the acquisition may have been unreachable.
+constexpr Duration kMaxPredecessorSilence = 1s;
 /// A server that has never had a heartbeat does not know the size of its cluster. It assumes one
 /// more server with each poll, up to this number.
 constexpr std::size_t kMaxAssumedServerCount = 100;
@@ -36,6 +38,7 @@ ProtocolNode::ProtocolNode(EffectQueue& queue, ProtocolOptions options, Incarnat
       options_(std::move(options)),
       observer_(observer),
       log_(queue, incarnation, observer),
+      stream_verifier_(queue, options_, log_),
       staleness_tracker_(queue, options_, log_, observer, [this] { return get_primary_expiry(); }) {
   if (options_.is_candidate) queue.set_listing_delay(options_.listing_delay);
   poll_store();
@@ -123,12 +126,24 @@ void ProtocolNode::take_over(Epoch epoch) {
       term_ = std::make_unique<Term>(*this);
       // The former primary may be waiting to acknowledge its last slot.
       lease_->request_renewal();
+      check_predecessor();
     });
   });
 }
 
+void ProtocolNode::check_predecessor() {
+  const proto::Lease& lease = lease_->get_previous_lease();
+  staleness_tracker_.set_stopped_predecessor(lease.is_holder_departing() ? lease.primary_address()
+                                                                         : "");
+  if (lease.is_released() && lease.incarnation() == 0 &&
+      heartbeat_time_ > lease_->get_acquisition_time() - kMaxPredecessorSilence) {
+    term_->unannounced_predecessor = lease.primary_address();
+  }
+}
+
 void ProtocolNode::handle_heartbeat(SlotIndex next_slot, std::size_t server_count) {
   server_count_ = server_count;
+  stream_verifier_.set_read_interval(kSlotReadIntervalPerServer * static_cast<int>(server_count));
   // The stream is ordered, so a heartbeat that is ahead means missed slots. `poll_store` reads
   // them.
   if (next_slot <= log_.get_state().next_slot) heartbeat_time_ = effects_.get_time();
@@ -139,18 +154,13 @@ void ProtocolNode::follow_lease_holder(const EffectResult& result) {
   const Result<proto::Lease> lease = decode_log_object<proto::Lease>(result->bytes);
   if (!lease) return;
   log_.check_lease(*lease);
-  if (!first_lease_tag_) first_lease_tag_ = result->entity_tag;
-  // The lease in a copy of a bucket names the primary of the original. One bucket can also have
-  // several URLs, so a holder with another URL is followed once it has written to this bucket.
-  if (lease->store_location_hash() != options_.store_location_hash &&
-      result->entity_tag == first_lease_tag_) {
-    return;
-  }
+  // The successor would take this follower for a restart of its predecessor.
+  if (lease_ && lease_->has_departed()) return;
   // The reply can be older than a takeover, or name an earlier process at this server's address.
-  if (lease->is_released() || Epoch{lease->epoch()} < log_.get_state().get_epoch() ||
-      lease->primary_address() == options_.peer_address) {
-    return;
-  }
+  if (Epoch{lease->epoch()} < log_.get_state().get_epoch()) return;
+  if (!stream_verifier_.check_holder(*lease)) return observer_.follow_primary("");
+  if (lease->is_released() || lease->primary_address() == options_.peer_address) return;
+  if (!stream_verifier_.has_same_location()) staleness_tracker_.record_other_location();
   staleness_tracker_.add_candidate(lease->primary_address());
   observer_.follow_primary(lease->primary_address());
 }
@@ -165,6 +175,8 @@ void ProtocolNode::poll_store() {
       heartbeat_time_ && effects_.get_time() < *heartbeat_time_ + kHeartbeatTimeout;
   if (is_caught_up_ && !staleness_tracker_.is_log_read_due() &&
       (has_stream || effects_.get_time() < get_primary_expiry())) {
+    if (has_stream && !stream_verifier_.has_same_location())
+      effects_.read_object(kLeaseKey, std::bind_front(&ProtocolNode::follow_lease_holder, this));
     return wait_for_next_poll();
   }
   if (!heartbeat_time_) server_count_ = std::min(server_count_ + 1, kMaxAssumedServerCount);

@@ -8,13 +8,14 @@
 #include "replication/garbage_collector.h"
 #include "replication/lease_keeper.h"
 #include "replication/staleness_tracker.h"
+#include "replication/stream_verifier.h"
 
 namespace fenceline {
 
 /// What a `ProtocolNode` tells its driver, in addition to the changes of the log state.
 class ProtocolObserver : public LogObserver, public SlotPublisher, public ProbeSender {
  public:
-  /// The stream is silent, and the lease names this address.
+  /// The stream is silent, and the lease names this address. An empty address closes the stream.
   virtual void follow_primary(const std::string& address) = 0;
 };
 
@@ -30,6 +31,9 @@ class ProtocolNode {
     CommitPipeline pipeline;
     Checkpointer checkpointer;
     GarbageCollector collector;
+    /// The address of a predecessor of release 1 that was reachable until it released the lease. It
+    /// announces no stop, so the driver checks whether its process has ended.
+    std::string unannounced_predecessor;
   };
 
   ProtocolNode(EffectQueue& queue, ProtocolOptions options, IncarnationId incarnation,
@@ -44,6 +48,7 @@ class ProtocolNode {
   /// Why the last attempt to read the log failed.
   const Status& get_read_status() const { return read_status_; }
   LogReader& get_log() { return log_; }
+  StreamVerifier& get_stream_verifier() { return stream_verifier_; }
   StalenessTracker& get_staleness_tracker() { return staleness_tracker_; }
 
   /// Null unless this server is the primary, or was and has not noticed its successor.
@@ -77,6 +82,7 @@ class ProtocolNode {
   void poll_store();
   void follow_lease_holder(const EffectResult& result);
   void take_over(Epoch epoch);
+  void check_predecessor();
   bool is_slot_write_overdue() const;
 
   EffectQueue& queue_;
@@ -84,6 +90,7 @@ class ProtocolNode {
   ProtocolOptions options_;
   ProtocolObserver& observer_;
   LogReader log_;
+  StreamVerifier stream_verifier_;
   StalenessTracker staleness_tracker_;
   std::optional<LeaseKeeper> lease_;
   std::unique_ptr<Term> term_;
@@ -96,8 +103,6 @@ class ProtocolNode {
   std::optional<TimePoint> takeover_write_time_;
   bool is_stepping_down_ = false;
   bool has_withdrawn_ = false;
-  /// Of the first lease that `poll_store` read.
-  std::optional<EntityTag> first_lease_tag_;
   std::optional<TimePoint> heartbeat_time_;
   std::size_t server_count_ = 0;
   TimePoint earliest_log_read_;

@@ -15,6 +15,8 @@ struct ProtocolOptions {
   std::uint64_t writer_id = 0;
   /// A hash of the endpoint, bucket and prefix through which this server reaches the database.
   std::uint64_t store_location_hash = 0;
+  /// A hash of the bucket and prefix alone.
+  std::uint64_t store_path_hash = 0;
   bool is_candidate = false;
   Duration lease_period = std::chrono::seconds(2);
   /// A commit that is undecided for this long fails.

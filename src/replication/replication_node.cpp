@@ -29,6 +29,8 @@ constexpr int kForeignHistoryExitStatus = 3;
 constexpr Duration kMaxConfirmationInterval = 1s;
 /// Each server sends two probes within this time.
 constexpr Duration kDepartureDelay = 600ms;
+/// A stopping primary of release 1 exits within this time after it has released the lease.
+constexpr Duration kPredecessorExitTimeout = 2s;
 
 Task<EffectResult> await_on(Executor executor, Task<EffectResult> task) {
   return asio::co_spawn(executor, std::move(task), asio::use_awaitable);
@@ -156,11 +158,20 @@ void ReplicationNode::publish_state() {
     // An overloaded owner must not be able to refuse the reads of a commit.
     if (term != nullptr) services_.set_cache_members({});
     if (term != nullptr) subscriber_->close_stream();
+    if (term != nullptr && !term->unannounced_predecessor.empty())
+      spawn_task(get_executor(), detect_predecessor_exit(epoch, term->unannounced_predecessor));
   }
   primary_expiry_ = node_->get_primary_expiry();
   is_takeover_imminent_ = node_->is_takeover_imminent();
   is_stepping_down_ = node_->is_stepping_down();
   if (node_->is_caught_up()) caught_up_.set();
+}
+
+Task<> ReplicationNode::detect_predecessor_exit(Epoch epoch, std::string address) {
+  const bool is_refused =
+      co_await wait_for_connection_refusal(address, make_deadline(kPredecessorExitTimeout));
+  if (is_refused && node_->get_log().get_state().get_epoch() == epoch)
+    node_->get_staleness_tracker().set_stopped_predecessor(std::move(address));
 }
 
 Task<> ReplicationNode::run_ticks() {
@@ -246,7 +257,11 @@ Task<> ReplicationNode::announce_object(ObjectReference object, bool is_rewrite)
 }
 
 void ReplicationNode::follow_primary(const std::string& address) {
-  if (!subscriber_->open_stream(address)) return;
+  if (address.empty()) {
+    subscriber_->close_stream();
+  } else if (!subscriber_->open_stream(address)) {
+    return;
+  }
   send_report();
   const std::scoped_lock lock(mutex_);
   primary_address_ = address;
@@ -295,15 +310,16 @@ void ReplicationNode::handle_stream_message(const proto::StreamMessage& message)
     if (message.has_heartbeat()) handle_heartbeat(message.heartbeat());
     if (message.has_unconfirmed_slot()) handle_unconfirmed_slot(message.unconfirmed_slot());
     if (message.has_confirmed_slot_checksum())
-      node_->get_log().confirm_slot(Checksum{message.confirmed_slot_checksum()});
-    if (!message.slot().empty()) node_->get_log().add_durable_slot(SharedBytes(message.slot()));
+      node_->get_stream_verifier().confirm_slot(Checksum{message.confirmed_slot_checksum()});
+    if (!message.slot().empty())
+      node_->get_stream_verifier().add_durable_slot(SharedBytes(message.slot()));
   });
 }
 
 void ReplicationNode::handle_unconfirmed_slot(const proto::UnconfirmedSlot& slot) {
   if (slot.size() > kMaxUnconfirmedSlotSize) return;
   if (auto bytes = decompress_bytes(slot.compressed_content(), slot.size()))
-    node_->get_log().add_unconfirmed_slot(SharedBytes(*std::move(bytes)));
+    node_->get_stream_verifier().add_unconfirmed_slot(SharedBytes(*std::move(bytes)));
 }
 
 void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {

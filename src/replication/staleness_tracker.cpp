@@ -55,6 +55,11 @@ void StalenessTracker::add_candidate(const std::string& address) {
   candidates_.try_emplace(address);
 }
 
+void StalenessTracker::set_standbys(std::vector<std::string> addresses) {
+  standbys_ = std::move(addresses);
+  if (std::ranges::contains(standbys_, stopped_predecessor_)) stopped_predecessor_.clear();
+}
+
 void StalenessTracker::add_suspension(Duration duration) {
   FENCELINE_ASSERT(duration > Duration::zero());
   suspended_duration_ += duration;
@@ -63,6 +68,13 @@ void StalenessTracker::add_suspension(Duration duration) {
 
 bool StalenessTracker::holds_lease() const {
   return get_lease_expiry_() > std::max(effects_.get_time(), suspended_lease_expiry_);
+}
+
+/// Any other candidate may run on a copy of this server's bucket, or on its original.
+bool StalenessTracker::has_same_location(const proto::PositionAnswer& answer) const {
+  // An earlier release records its location only in `lease`.
+  if (answer.store_location_hash() == 0) return !has_followed_other_location_;
+  return answer.store_location_hash() == options_.store_location_hash;
 }
 
 bool StalenessTracker::has_lost_store() const {
@@ -100,9 +112,11 @@ proto::PositionAnswer StalenessTracker::answer_probe(const proto::PositionProbe&
   proto::PositionAnswer answer;
   answer.set_send_time(probe.send_time());
   answer.set_lsn(log_.get_state().lsn.value);
+  answer.set_store_location_hash(options_.store_location_hash);
   if (holds_lease()) {
     answer.set_standing(proto::PositionAnswer::LEASE_HOLDER);
     answer.set_epoch(log_.get_state().get_epoch().value);
+    answer.set_stopped_predecessor(stopped_predecessor_);
     answer.add_candidate_addresses(options_.peer_address);
     for (const std::string& address : standbys_) answer.add_candidate_addresses(address);
     return answer;
@@ -129,6 +143,7 @@ void StalenessTracker::handle_answer(const std::string& address,
     std::optional<TimePoint>& departure_time = candidate->second.departure_time;
     departure_time.reset();
     if (answer.standing() == proto::PositionAnswer::DEPARTING) departure_time = send_time;
+    if (!departure_time) candidate->second.liveness_time = send_time;
   }
   if (answer.standing() == proto::PositionAnswer::LEASE_HOLDER)
     return handle_lease_holder(send_time, answer);
@@ -136,13 +151,20 @@ void StalenessTracker::handle_answer(const std::string& address,
   for (const std::string& known_address : answer.candidate_addresses())
     add_candidate(known_address);
   // The last slots before an outage may have reached only some servers.
-  for (const std::string& slot : answer.slots()) log_.add_durable_slot(SharedBytes(slot));
+  if (has_same_location(answer)) {
+    for (const std::string& slot : answer.slots()) log_.add_durable_slot(SharedBytes(slot));
+  }
   std::optional<OutageReport>& report = candidates_[address].report;
   if (!report || report->send_time < send_time) report = {send_time, Lsn{answer.lsn()}};
 }
 
 void StalenessTracker::handle_lease_holder(TimePoint send_time,
                                            const proto::PositionAnswer& answer) {
+  if (!has_same_location(answer)) {
+    if (Epoch{answer.epoch()} == log_.get_state().get_epoch())
+      update_member_list(send_time, answer);
+    return;
+  }
   has_read_failed_ = false;
   update_member_list(send_time, answer);
   TimePoint& time = pending_positions_.try_emplace(Lsn{answer.lsn()}, send_time).first->second;
@@ -173,9 +195,11 @@ void StalenessTracker::update_member_list(TimePoint send_time,
     }
   }
   std::erase_if(candidates_, [&](const auto& entry) {
-    const std::optional<TimePoint>& omission_time = entry.second.omission_time;
-    return entry.second.departure_time && omission_time &&
-           send_time >= *omission_time + kOmissionTimeout;
+    const auto& [address, candidate] = entry;
+    if (!candidate.omission_time || send_time < *candidate.omission_time + kOmissionTimeout)
+      return false;
+    return candidate.departure_time || (address == answer.stopped_predecessor() &&
+                                        candidate.liveness_time < candidate.omission_time);
   });
 }
 

@@ -60,8 +60,12 @@ class StalenessTracker {
 
   /// `address` was named by the lease.
   void add_candidate(const std::string& address);
+  /// Reports that this server follows a holder that has not recorded this server's store location.
+  void record_other_location() { has_followed_other_location_ = true; }
   /// The peer addresses of the standbys that follow this server while it is the primary.
-  void set_standbys(std::vector<std::string> addresses) { standbys_ = std::move(addresses); }
+  void set_standbys(std::vector<std::string> addresses);
+  /// The peer address of the process that released the lease to this one and stopped, or empty.
+  void set_stopped_predecessor(std::string address) { stopped_predecessor_ = std::move(address); }
   /// Reports that this process will never again be the primary.
   void announce_departure() { is_departing_ = true; }
   /// Reports that `duration` has passed without advancing the driver's clock.
@@ -84,10 +88,13 @@ class StalenessTracker {
     std::optional<OutageReport> report;
     /// When it announced its stop, unless it has shown since that it runs.
     std::optional<TimePoint> departure_time;
+    /// When the last probe that it answered without such an announcement was sent.
+    std::optional<TimePoint> liveness_time;
   };
 
   TimePoint get_time() const { return effects_.get_time() + suspended_duration_; }
   bool holds_lease() const;
+  bool has_same_location(const proto::PositionAnswer& answer) const;
   bool has_lost_store() const;
   void send_probes();
   void handle_lease_holder(TimePoint send_time, const proto::PositionAnswer& answer);
@@ -107,7 +114,9 @@ class StalenessTracker {
   /// By peer address. A candidate is among its own.
   std::map<std::string, Candidate> candidates_;
   std::vector<std::string> standbys_;
+  std::string stopped_predecessor_;
   bool is_departing_ = false;
+  bool has_followed_other_location_ = false;
   /// Of the last member list. 0 until the first, before which the candidates are unknown.
   Epoch member_list_epoch_;
   std::optional<TimePoint> member_list_time_;

@@ -199,6 +199,8 @@ class Server {
         compute_checksum(
             fmt::format("{}/{}/{}", options_.store.endpoint, location.bucket, location.prefix))
             .value;
+    options.protocol.store_path_hash =
+        compute_checksum(fmt::format("{}/{}", location.bucket, location.prefix)).value;
     std::string& address = options.protocol.peer_address;
     if (address.empty()) address = format_as(NetworkAddress{options_.peer_address.host, port});
     if (options.name.empty()) options.name = address;

@@ -130,12 +130,6 @@ def test_idle_primary_stops_if_the_checkpoint_is_deleted(start_deployment):
     wait_until(lambda: "`checkpoint` moved back" in primary.read_log())
 
 
-@pytest.mark.uninstrumented(reason="reproduces an open bug")
-@pytest.mark.xfail(
-    reason="R54: a second copy changes `lease` as a renewal does",
-    raises=AssertionError,
-    strict=False,
-)
 def test_replica_on_a_refreshed_copy_does_not_follow_the_original(start_deployment):
     deployment = start_deployment(candidates=1, replicas=0)
     create_counter(deployment)

@@ -495,6 +495,19 @@ def test_loss_of_every_commit_cannot_be_accepted(start_database):
     assert "no commit is readable" in result.stderr
 
 
+@pytest.mark.uninstrumented(reason="waits for the listing delay")
+def test_previous_incarnation_replaces_the_lost_snapshot_of_a_reincarnation(start_database):
+    database = start_database()
+    database.insert_notes([1])
+    database.stop_primary()
+    earlier_keys = database.deployment.list_keys("snapshots/")
+    database.reincarnate()
+    database.delete_objects(database.deployment.list_keys("snapshots/") - earlier_keys)
+    database.reincarnate(database.run_reincarnation().stderr.split()[-1])
+    assert database.deployment.run_verify().returncode == 0
+    assert database.read_notes(database.start_candidate()) == [1]
+
+
 def test_deleted_block_that_listings_still_show_is_refused(start_database):
     database = start_database()
     database.insert_notes([1])
@@ -586,6 +599,39 @@ def test_replica_on_a_copy_does_not_follow_the_primary_of_the_original(start_dat
     assert database.read_notes(replica) == [1]
 
 
+@pytest.mark.uninstrumented(reason="must refresh the mirror within each lease period")
+def test_replica_on_a_mirror_with_the_same_path_applies_only_its_own_slots(
+    start_deployment, tmp_path
+):
+    database = Database(start_deployment("--lease-period=6s", candidates=1, replicas=0))
+    mirror = Deployment(tmp_path / "mirror", candidates=0, replicas=1)
+    (replica,) = mirror.replicas
+    client = create_s3_client(mirror.endpoint)
+
+    def write_mirror_objects(objects):
+        for key, body in objects.items():
+            client.put_object(Bucket=BUCKET, Key=KEY_PREFIX + key, Body=body)
+
+    def is_following_after_refresh():
+        lease = database.read_objects(["lease"])
+        new_keys = database.deployment.list_keys("log/") - mirror.list_keys("log/")
+        write_mirror_objects(database.read_objects(sorted(new_keys)) | lease)
+        return database.deployment.count_followers() == 1
+
+    with contextlib.ExitStack() as stack:
+        stack.callback(mirror.stop)
+        mirror.start_store()
+        mirror.store.set_listing_delay(0)
+        write_mirror_objects(take_backup(database))
+        replica.restart()
+        wait_until(is_following_after_refresh)
+        database.insert_notes([10])
+        wait_until(lambda: database.deployment.count_followers() == 0)
+        write_mirror_objects(database.read_objects(database.deployment.list_keys("objects/")))
+        with mirror.connect(replica.name) as connection:
+            assert connection.execute("SELECT max(id) FROM notes").fetchone() == (9,)
+
+
 def test_replica_with_another_url_of_the_bucket_follows_the_primary(start_database):
     deployment = start_database().deployment
     deployment.options[0] = f"--store=s3://{BUCKET}/./other/../{KEY_PREFIX}"
@@ -645,6 +691,26 @@ def test_accepted_loss_drops_a_table_without_its_version_and_replaces_a_fence(st
     assert database.read_notes(database.start_candidate()) == [1]
     with database.deployment.connect() as connection:
         assert connection.execute("SELECT count(*) FROM fenceline.tables").fetchone() == (1,)
+
+
+@pytest.mark.parametrize("first_loss", ["fence", "block"])
+def test_accepted_loss_covers_no_object_that_is_lost_later(start_database, first_loss):
+    database = start_database()
+    block_keys = []
+    with database.deployment.connect() as connection:
+        for table in ("first", "second"):
+            connection.execute(f"CREATE TABLE {table} (id integer); INSERT INTO {table} VALUES (1)")
+            keys = database.deployment.list_keys("objects/")
+            block_keys.append(max(key for key in keys if key.endswith(".parquet")))
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    database.stop_primary()
+    database.delete_objects([block_keys[0] if first_loss == "block" else "log/0000000000000000"])
+    option = database.run_reincarnation().stderr.split()[-1]
+    database.delete_objects([block_keys[1]])
+    refusal = database.run_reincarnation(option)
+    assert refusal.returncode == 1
+    assert 'table "public"."second"' in refusal.stderr
+    database.reincarnate(refusal.stderr.split()[-1])
 
 
 def test_loss_of_the_users_cannot_be_accepted(start_database):

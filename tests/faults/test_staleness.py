@@ -1,6 +1,7 @@
 """A server that cannot confirm its position refuses after --max-staleness, and then resumes."""
 
 import contextlib
+import signal
 import socket
 import struct
 import time
@@ -192,23 +193,55 @@ def test_store_outage_stops_reads_unless_an_absent_standby_has_stopped(
 
 
 @pytest.mark.uninstrumented(reason="waits until the servers may forget the former primary")
-@pytest.mark.xfail(
-    reason="L58: a primary that stops without announcing it is never forgotten",
-    raises=AssertionError,
-    strict=False,
+@pytest.mark.parametrize(
+    "releases_first",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="L58: the stop of an unreachable server is unknown unless `lease` records it",
+                raises=AssertionError,
+                strict=False,
+            ),
+        ),
+    ],
+    ids=["recorded_in_lease", "without_evidence"],
 )
-def test_reads_continue_in_an_outage_after_an_unannounced_clean_stop(start_deployment):
+def test_reads_continue_in_an_outage_after_an_unannounced_clean_stop(
+    start_deployment, releases_first
+):
     deployment = start_deployment(STALENESS_OPTION, replicas=1)
     (primary, successor), (replica,) = deployment.candidates, deployment.replicas
     with contextlib.closing(create_cached_table(deployment, replica)) as connection:
         # Like release 1, this primary releases the lease and answers no probe with DEPARTING.
         primary.proxy.block_traffic()
+        if releases_first:
+            primary.process.send_signal(signal.SIGUSR1)
+            deployment.wait_for_primary(excluded=primary)
         primary.process.terminate()
         wait_until(lambda: successor.get_role() == "primary")
         wait_until(lambda: try_query(connection))
         assert_answers_for(connection, 2 * OMISSION_TIMEOUT_S)
         deployment.emulator.kill()
         assert_answers_for(connection, 2 * MAX_STALENESS)
+
+
+@pytest.mark.uninstrumented(reason="waits until the servers may forget the former primary")
+def test_store_outage_stops_reads_if_a_former_primary_is_only_paused(start_deployment):
+    deployment = start_deployment(STALENESS_OPTION, replicas=1)
+    (primary, _), (replica,) = deployment.candidates, deployment.replicas
+    with contextlib.closing(create_cached_table(deployment, replica)) as connection:
+        # It releases the lease, and never learns of its successor.
+        deployment.store.add_fault("error", method="GET", key="*/lease", access_key=primary.name)
+        primary.process.send_signal(signal.SIGUSR1)
+        primary.proxy.block_traffic()
+        deployment.wait_for_primary(excluded=primary)
+        primary.pause_process()
+        wait_until(lambda: try_query(connection))
+        assert_answers_for(connection, 2 * OMISSION_TIMEOUT_S)
+        deployment.emulator.kill()
+        wait_until(lambda: not try_query(connection))
 
 
 def test_zero_is_unlimited(start_workload):

@@ -267,6 +267,7 @@ void Server::visit_followers(const std::function<void(Server&)>& visit) {
 }
 
 void Server::follow_primary(const std::string& address) {
+  if (address.empty()) return;
   Server& primary = *servers_.at(std::stoul(address));
   send_message(primary, [&primary, index = index_, generation = generation_] {
     if (primary.get_node().get_term() != nullptr) primary.process_->followers[index] = generation;
@@ -310,17 +311,18 @@ void Server::publish_objects(const std::vector<StoredObject>& objects,
 
 void Server::publish_slot(const SharedBytes& slot) {
   visit_followers([&](Server& follower) {
-    send_message(follower,
-                 [&follower, slot] { follower.get_node().get_log().add_durable_slot(slot); });
+    send_message(follower, [&follower, slot] {
+      follower.get_node().get_stream_verifier().add_durable_slot(slot);
+    });
   });
 }
 
 void Server::publish_unconfirmed_slot(const SharedBytes& slot) {
   visit_followers([&](Server& follower) {
     send_message(follower, [&follower, slot] {
-      LogReader& log = follower.get_node().get_log();
-      if (follower.behavior_.waits_for_confirmation()) return log.add_unconfirmed_slot(slot);
-      log.add_durable_slot(slot);
+      StreamVerifier& verifier = follower.get_node().get_stream_verifier();
+      if (follower.behavior_.waits_for_confirmation()) return verifier.add_unconfirmed_slot(slot);
+      verifier.add_durable_slot(slot);
     });
   });
 }
@@ -328,7 +330,7 @@ void Server::publish_unconfirmed_slot(const SharedBytes& slot) {
 void Server::publish_confirmation(Checksum slot_checksum) {
   visit_followers([&](Server& follower) {
     send_message(follower, [&follower, slot_checksum] {
-      follower.get_node().get_log().confirm_slot(slot_checksum);
+      follower.get_node().get_stream_verifier().confirm_slot(slot_checksum);
     });
   });
 }

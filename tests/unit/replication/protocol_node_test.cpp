@@ -190,6 +190,39 @@ TEST_F(ProtocolNodeTest, standby_stops_only_if_a_lease_that_moved_back_expires) 
   EXPECT_TRUE(queue_.get_stop_reason().value_or("").contains("`lease` moved back"));
 }
 
+TEST_F(ProtocolNodeTest, applies_a_slot_from_another_location_only_if_its_own_store_has_it) {
+  options_.is_candidate = false;
+  options_.store_location_hash = 1;
+  write_foreign_lease(1);
+  start_candidate();
+  run_for(1s);
+  const SharedBytes slot = encode_log_object(get_state().make_takeover_slot(Epoch{1}, 2, "other"));
+  for (const bool is_stored : {false, true}) {
+    if (is_stored)
+      expect_ok(run_to_completion(store_.write_object(format_slot_key(0), slot, {}, {})));
+    node_->handle_heartbeat(0, 2);
+    node_->get_stream_verifier().add_durable_slot(slot);
+    run_for(10ms);
+    EXPECT_EQ(get_state().next_slot, is_stored ? 1 : 0);
+  }
+}
+
+TEST_F(ProtocolNodeTest, lists_again_before_it_takes_a_log_of_release_1_as_empty) {
+  proto::Lease lease;
+  lease.set_epoch(1);
+  lease.set_is_released(true);
+  expect_ok(run_to_completion(
+      store_.write_object(std::string(kLeaseKey), encode_log_object(lease), {}, {})));
+  start_candidate();
+  run_for(options_.listing_delay / 2);
+  ASSERT_EQ(node_->get_term(), nullptr);
+  // The first listing has omitted this slot.
+  expect_ok(run_to_completion(
+      store_.write_object(format_slot_key(100), encode_log_object(proto::LogSlot()), {}, {})));
+  run_for(options_.listing_delay);
+  EXPECT_TRUE(queue_.get_stop_reason().value_or("").contains("the log lacks"));
+}
+
 TEST_F(ProtocolNodeTest, commits_but_deletes_nothing_while_first_snapshot_is_encoded) {
   compute_duration_ = 4 * options_.retention;
   start_primary();

@@ -21,6 +21,8 @@ class StalenessTrackerTest : public testing::Test, private LogObserver, private 
     answer.set_standing(standing);
     answer.set_lsn(lsn.value);
     answer.set_epoch(1);
+    answer.set_store_location_hash(answer_location_hash_);
+    answer.set_stopped_predecessor(stopped_predecessor_);
     answer.mutable_candidate_addresses()->Add(candidates.begin(), candidates.end());
     tracker_.handle_answer(address, answer);
     tracker_.update_confirmation();
@@ -29,6 +31,8 @@ class StalenessTrackerTest : public testing::Test, private LogObserver, private 
   PositionAnswer::Standing get_standing() const { return tracker_.answer_probe({}).standing(); }
 
   const ProtocolOptions options_{.peer_address = "own", .is_candidate = true};
+  std::uint64_t answer_location_hash_ = 0;
+  std::string stopped_predecessor_;
   TimePoint now_;
   TimePoint lease_expiry_;
   EffectQueue queue_;
@@ -88,6 +92,25 @@ TEST_F(StalenessTrackerTest, keeps_an_omitted_candidate_that_may_be_running) {
   }
   EXPECT_TRUE(tracker_.knows_candidate("unreachable"));
   EXPECT_TRUE(tracker_.knows_candidate("restarted"));
+}
+
+TEST_F(StalenessTrackerTest, takes_no_confirmation_from_a_holder_with_another_store_location) {
+  answer_location_hash_ = 1;
+  receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_);
+  EXPECT_FALSE(tracker_.get_confirmation());
+}
+
+TEST_F(StalenessTrackerTest, forgets_a_stopped_predecessor_unless_it_answers_again) {
+  for (const bool is_restarted : {false, true}) {
+    stopped_predecessor_ = "former";
+    tracker_.add_candidate("former");
+    for (int count = 0; count < 7; ++count) {
+      advance_time(1s);
+      if (is_restarted) receive_answer("former", PositionAnswer::STANDBY, now_);
+      receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_, {}, {"primary"});
+    }
+    EXPECT_EQ(tracker_.knows_candidate("former"), is_restarted);
+  }
 }
 
 TEST_F(StalenessTrackerTest, removal_of_a_candidate_validates_no_earlier_report) {

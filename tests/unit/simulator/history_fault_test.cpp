@@ -62,6 +62,10 @@ class IgnoresIncarnationOfLease final : public ServerBehavior {
 /// The check of either `checkpoint` or `lease` alone prevents an acknowledgment.
 class IgnoresOtherIncarnation final : public ServerBehavior {
   void intercept_result(const std::string& /*key*/, EffectResult& result) const override {
+    // The fence of a reincarnation has no writer.
+    const auto slot = result.and_then(
+        [](const EffectOutput& output) { return decode_log_object<proto::LogSlot>(output.bytes); });
+    if (slot && slot->writer_id() == 0) result = make_error(ErrorCode::kNotFound, "absent");
     rewrite_result<proto::CheckpointPointer>(result, [](auto& pointer) {
       if (pointer.incarnation() != kIncarnation.value) pointer.Clear();
     });

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "log/log_reader.h"
+#include "replication/protocol_options.h"
+
+namespace fenceline {
+
+/// The lease in a copy of a bucket names the primary of the original. This class decides whether a
+/// server may follow a lease holder, and passes only slots of the server's own bucket to the log.
+/// Deterministic; performs no I/O.
+class StreamVerifier {
+ public:
+  StreamVerifier(EffectQueue& queue, const ProtocolOptions& options, LogReader& log)
+      : effects_(queue), options_(options), log_(log) {}
+
+  /// Returns whether to follow the holder of `lease`, which was just read from the store.
+  bool check_holder(const proto::Lease& lease);
+  /// Whether that holder has recorded this server's endpoint, bucket and prefix. Otherwise
+  /// `check_holder` must be repeated while the server follows it.
+  bool has_same_location() const { return has_same_location_; }
+  /// Sets the minimum time between two reads that verify slots.
+  void set_read_interval(Duration interval) { read_interval_ = interval; }
+
+  /// Like `LogReader::add_durable_slot`, for a slot from the stream.
+  void add_durable_slot(const SharedBytes& bytes);
+  /// Keeps a slot whose write has only started, in place of the previous one. It has no effect
+  /// until `confirm_slot` reports that the slot with its checksum is durable.
+  void add_unconfirmed_slot(SharedBytes bytes) { unconfirmed_slot_ = std::move(bytes); }
+  void confirm_slot(Checksum checksum);
+
+ private:
+  void verify_slots();
+
+  Effects effects_;
+  const ProtocolOptions& options_;
+  LogReader& log_;
+  SharedBytes unconfirmed_slot_;
+  bool has_same_location_ = true;
+  /// The last lease without this server's location, and when it was first read.
+  std::optional<proto::Lease> unverified_lease_;
+  TimePoint lease_change_time_;
+  /// How often that lease has changed since it last expired.
+  std::size_t lease_change_count_ = 0;
+  /// Each contains the checksum of the one before, so a read of the last one verifies all.
+  std::vector<SharedBytes> unverified_slots_;
+  SlotIndex last_unverified_index_ = 0;
+  bool is_verifying_ = false;
+  Duration read_interval_{};
+};
+
+}  // namespace fenceline
