@@ -32,5 +32,6 @@ profile, in three alternating runs on a loaded machine:
 
 A change of definitions holds its locks for that time too. The primary has one write of `lease` in flight, so it
 does not conflict with itself; the rate was not tested on Amazon S3. A versioned bucket gains up to one version for
-each commit. Under continuous commits the last renewal is closer to a crash, so a takeover starts up to a quarter
-of a lease period later; its upper bound is unchanged.
+each commit. Under continuous commits the last renewal is closer to a crash, so a standby reads `lease` up to eight
+times as often while the log grows. With store requests of up to 200 ms, about 1% of 1,000 simulated takeovers left a
+gap above 4 s between acknowledgments, at most 4.25 s. The measured takeover times are about unchanged.

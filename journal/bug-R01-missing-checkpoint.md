@@ -15,7 +15,7 @@ like its end.
 **Fix.** The slot that `lease` records and any listed snapshot refute that end
 (`test_copy_without_a_part_of_the_log_is_refused`). That refusal still advised `--accept-loss-at-lsn=0`, which
 lost everything, so `reincarnate` now continues from the newest snapshot. A bucket with uploads but no slot is
-refused too. If a log has no commit and a lease of release 1, a candidate lists again after the listing delay;
-that case has no test.
+refused too. If a log has no commit and a lease of release 1, a candidate lists again after the listing delay
+(`lists_again_before_it_takes_a_log_of_release_1_as_empty`).
 
 **Cost.** 10 s at the start of a release 1 database without a commit.

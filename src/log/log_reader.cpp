@@ -75,11 +75,6 @@ void LogReader::add_durable_slot(const SharedBytes& bytes) {
   if (current_callbacks_.empty()) read_to_end([](const Status&) {});
 }
 
-void LogReader::confirm_slot(Checksum checksum) {
-  if (compute_checksum(unconfirmed_slot_.get_view()) == checksum)
-    add_durable_slot(std::exchange(unconfirmed_slot_, {}));
-}
-
 void LogReader::apply_slot(const proto::LogSlot& slot, const SharedBytes& bytes) {
   const Result<std::vector<Commit>> commits = state_.apply_slot(slot, bytes);
   if (!commits) {
@@ -152,7 +147,10 @@ void LogReader::handle_stored_slot(const SlotRead& read, const EffectResult& res
   if (is_absent(result)) return handle_missing_slot(read);
   if (!result) return finish_pass(std::unexpected(result.error()));
   const Result<proto::LogSlot> slot = decode_slot(result->bytes);
-  if (!slot) return finish_pass(std::unexpected(slot.error()));
+  if (!slot) {
+    return finish_pass(make_error(slot.error().code, "cannot decode {}: {}", format_slot_key(index),
+                                  slot.error().message));
+  }
   if (++pass_->read_count >= kReadCountBeforeProbe) probe_later_slot();
 
   const bool is_overtaken = index < state_.next_slot;

@@ -51,11 +51,6 @@ class LogReader {
   /// gap before it is read from the store.
   void add_durable_slot(const SharedBytes& bytes);
 
-  /// Keeps a slot that a primary is writing, in place of an earlier one. It has no effect unless
-  /// `confirm_slot` names the checksum of its bytes, which makes it a durable slot.
-  void add_unconfirmed_slot(SharedBytes bytes) { unconfirmed_slot_ = std::move(bytes); }
-  void confirm_slot(Checksum checksum);
-
   /// Returns the applied slots from `first_index` on, or none if that one is no longer in memory.
   std::vector<SharedBytes> get_recent_slots(SlotIndex first_index) const {
     return recent_slots_.get_slots(first_index);
@@ -117,7 +112,6 @@ class LogReader {
   LogObserver& observer_;
   LogState state_;
   std::map<SlotIndex, SharedBytes> early_slots_;
-  SharedBytes unconfirmed_slot_;
   RecentSlots recent_slots_;
   SlotIndex required_next_slot_ = 0;
   std::string requirement_evidence_;

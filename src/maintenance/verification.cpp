@@ -17,6 +17,9 @@ namespace {
 constexpr std::size_t kMaxConcurrentReads = 32;
 constexpr int kMaxRoundCount = 10;
 
+/// Up to this size, reading a whole object costs about as much as reading its last byte.
+constexpr std::uint64_t kMaxFullReadSize = 1 << 20;
+
 /// The children of each object that was read, or why it is missing or damaged.
 using ObjectResults = absl::flat_hash_map<ObjectId, Result<std::vector<ObjectReference>>>;
 
@@ -38,7 +41,7 @@ bool is_store_failure(const Error& error) {
 class Verifier {
  public:
   /// `listing` covers the whole database. Without `reads_listed_data`, only the last byte of a
-  /// listed block or index is read. The objects in `results` are not read again.
+  /// large, listed block or index is read. The objects in `results` are not read again.
   Verifier(ObjectReader& reader, const AuditedLog& log, const std::vector<ListedObject>& listing,
            bool reads_listed_data, ObjectResults& results)
       : report{log.state.lsn, log.state.tables.size()},
@@ -164,7 +167,8 @@ class Verifier {
     const std::string key = format_object_key(object.id);
     const bool is_data =
         object.id.kind == ObjectKind::kBlock || object.id.kind == ObjectKind::kIndex;
-    if (is_data && !reads_listed_data_ && find_listed_size(key) == object.size) {
+    if (is_data && !reads_listed_data_ && object.size > kMaxFullReadSize &&
+        find_listed_size(key) == object.size) {
       // A listing can include deleted objects. After any error, the full read decides.
       const ByteRange last_byte{object.size - 1, 1};
       const auto bytes = co_await reader_.read_range(key, last_byte, make_options());

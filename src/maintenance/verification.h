@@ -31,7 +31,7 @@ struct VerificationReport {
 Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister);
 
 /// Like `verify_database` for `log`, but looks for neither garbage nor orphans, and reads only
-/// the last byte of the blocks and indexes that are listed with their expected size.
+/// the last byte of the blocks and indexes above 1 MiB that are listed with their expected size.
 Task<Result<VerificationReport>> find_missing_objects(ObjectReader& reader, ObjectWriter& lister,
                                                       const AuditedLog& log);
 

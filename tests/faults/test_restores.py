@@ -1,6 +1,7 @@
 """Restores and copies a bucket while servers run or are paused, and damages its log."""
 
 import contextlib
+import fnmatch
 import itertools
 import os
 import subprocess
@@ -506,6 +507,20 @@ def test_previous_incarnation_replaces_the_lost_snapshot_of_a_reincarnation(star
     database.reincarnate(database.run_reincarnation().stderr.split()[-1])
     assert database.deployment.run_verify().returncode == 0
     assert database.read_notes(database.start_candidate()) == [1]
+
+
+@pytest.mark.parametrize("pattern", ["log/*", "objects/*.parquet"], ids=["slot", "users_block"])
+def test_object_with_a_flipped_bit_is_refused_by_name(start_database, pattern):
+    database = start_database()
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    database.insert_notes([1])
+    database.stop_primary()
+    keys = fnmatch.filter(database.deployment.list_keys(), pattern)
+    key = max(keys) if pattern == "log/*" else min(keys)
+    content = bytearray(database.read_objects([key])[key])
+    content[len(content) // 2] ^= 1
+    database.write_objects({key: bytes(content)})
+    database.assert_refused(key, roles=[])
 
 
 def test_deleted_block_that_listings_still_show_is_refused(start_database):

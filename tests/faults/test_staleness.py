@@ -200,7 +200,7 @@ def test_store_outage_stops_reads_unless_an_absent_standby_has_stopped(
         pytest.param(
             True,
             marks=pytest.mark.xfail(
-                reason="L58: the stop of an unreachable server is unknown unless `lease` records it",
+                reason="L58: an unannounced stop is unknown unless `lease` records it",
                 raises=AssertionError,
                 strict=False,
             ),

@@ -74,7 +74,7 @@ class HistoryFaultInjector {
 
   /// Lists the bucket, reads each key at a random later time, and starts the servers on the copy.
   void copy_bucket() {
-    const Lsn required_lsn = wait_for_stable_primary();
+    const Lsn required_lsn = checker_.get_acknowledged_lsn();
     std::vector<std::pair<Duration, std::string>> reads;
     const Duration duration = scheduler_.draw_duration(scheduler_.draw_chance(0.5) ? 100ms : 4s);
     // A tool that copies one directory after another can reach the slots last.
@@ -165,27 +165,6 @@ class HistoryFaultInjector {
     expect(lsn || !has_running_server(), "a server neither accepts nor refuses the bucket");
     if (!lsn) check_bucket_is_unchanged(bucket, 0);
     return lsn;
-  }
-
-  /// Returns the acknowledged position of one lease period ago, which the lease therefore covers.
-  Lsn wait_for_stable_primary() {
-    const auto find_epoch = [&]() -> std::optional<Epoch> {
-      for (const auto& server : cluster_.servers) {
-        if (server->is_running() && server->is_primary())
-          return server->get_node().get_term()->pipeline.get_epoch();
-      }
-      return std::nullopt;
-    };
-    while (!checker_.get_violation()) {
-      run_until(find_epoch);
-      const std::optional<Epoch> epoch = find_epoch();
-      const Lsn lsn = checker_.get_acknowledged_lsn();
-      run_for(environment_.scenario.protocol.lease_period);
-      checker_.expect(epoch.has_value(), Promise::kConvergence, "no server becomes the primary");
-      if (find_epoch() == epoch) return lsn;
-      environment_.faults = {};
-    }
-    return {};
   }
 
   /// No read of the end of the log may succeed on a server that is past `next_slot` when it ends.

@@ -127,9 +127,11 @@ TEST(Scenario, LateWritesNeverRevealFailedChange) {
 }
 
 TEST(Scenario, PausedWriterResumesAfterTruncation) {
+  // In few seeds does a pause outlast a takeover, a checkpoint and the truncation delay.
   Statistics totals = run_scenario({.candidate_count = 3,
                                     .faults = {.slot_pause_rate = 0.15, .max_duration = 6s},
-                                    .fault_duration = 15s});
+                                    .fault_duration = 15s},
+                                   20 * kSeedCount);
   EXPECT_GT(totals["writes_to_truncated_slots"], 0U);
 }
 

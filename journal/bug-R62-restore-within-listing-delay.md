@@ -1,0 +1,16 @@
+# R62: A restore in place left the newest slots
+
+- State: fixed
+- Test: `tests/faults/test_restores.py::test_running_servers_exit_when_the_bucket_is_restored`
+- Upgrade: In a scripted restore, wait 10 s between stopping the servers and deleting the keys.
+
+**Found by** a model-run test of the operator's tools.
+
+**Symptom.** The commits of the last seconds were replayed on top of the backup.
+
+**Cause.** The procedure deleted the listed keys at once, and the listing omitted the newest ones.
+
+**Fix.** The procedure waits for the listing delay. The tools cannot refuse the remaining slots, because a live
+copy also has slots beyond its lease. The test covers a restore that deletes every key, not the wait.
+
+**Cost.** 10 s for each restore.
