@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "common/assertion.h"
+#include "common/checksum.h"
 
 namespace fenceline {
 namespace {
@@ -11,6 +12,12 @@ namespace {
 constexpr Duration kDelayPerSnapshotByte = std::chrono::microseconds(1);
 /// Bounds the number of keys that a truncation lists.
 constexpr Duration kMaxTruncationDelay = std::chrono::minutes(10);
+
+/// Limits the periodic reads of the snapshot to 100 KB/s.
+Duration compute_verification_interval(const ProtocolOptions& options,
+                                       const SharedBytes& snapshot) {
+  return (5 * options.lease_period) + (10 * kDelayPerSnapshotByte * std::ssize(snapshot));
+}
 
 }  // namespace
 
@@ -49,8 +56,25 @@ void Checkpointer::wait_for_next_round() {
         return wait_for_next_round();
       const bool is_damaged = !current && current.error().code == ErrorCode::kCorruptData;
       if (is_damaged && effects_.get_time() >= earliest_snapshot_time_) return start_checkpoint();
-      truncate_log_if_due();
+      if (!current || Epoch{current->epoch()} != epoch_) return wait_for_next_round();
+      verify_snapshot_if_due(*current);
     });
+  });
+}
+
+/// After a truncation, the snapshot is the only stored copy of the earlier commits.
+void Checkpointer::verify_snapshot_if_due(const proto::CheckpointPointer& pointer) {
+  const TimePoint now = effects_.get_time();
+  const bool is_truncation_due = pending_truncation_ && now >= pending_truncation_->due_time;
+  if (now < snapshot_verification_time_ && !is_truncation_due) return truncate_log_if_due();
+  effects_.read_object(format_snapshot_key(pointer), [=, this](const EffectResult& result) {
+    if (result && compute_checksum(result->bytes.get_view()).value == pointer.snapshot_checksum()) {
+      snapshot_verification_time_ =
+          effects_.get_time() + compute_verification_interval(options_, result->bytes);
+      return truncate_log_if_due();
+    }
+    has_unconfirmed_checkpoint_ |= result || is_absent(result);
+    wait_for_next_round();
   });
 }
 
@@ -72,6 +96,8 @@ void Checkpointer::start_checkpoint() {
 void Checkpointer::write_snapshot(const Checkpoint& checkpoint) {
   if (!has_valid_lease()) return wait_for_next_round();
   const auto& [pointer, bytes] = checkpoint;
+  snapshot_verification_time_ =
+      effects_.get_time() + compute_verification_interval(options_, bytes);
   earliest_snapshot_time_ = effects_.get_time() + kDelayPerSnapshotByte * std::ssize(bytes);
   effects_.request_effect(WriteEffect{format_snapshot_key(pointer), bytes},
                           [=, this](const EffectResult& result) {

@@ -31,6 +31,7 @@ class Checkpointer {
       std::function<void(const Result<proto::CheckpointPointer>&, const EntityTag&)> continuation);
   void wait_for_next_round();
   bool is_checkpoint_due() const;
+  void verify_snapshot_if_due(const proto::CheckpointPointer& pointer);
   void start_checkpoint();
   void write_snapshot(const Checkpoint& checkpoint);
   void advance_pointer(const proto::CheckpointPointer& pointer);
@@ -50,12 +51,14 @@ class Checkpointer {
   const CommitPipeline& pipeline_;
   Epoch epoch_;
   SlotIndex checkpoint_slot_ = 0;
-  /// From the start of a checkpoint until the store confirms the write of its pointer.
+  /// From the start of a checkpoint, or the loss of its snapshot, until the store confirms the
+  /// write of a pointer.
   bool has_unconfirmed_checkpoint_ = false;
   /// Slots and snapshots below this one are deleted.
   SlotIndex truncation_slot_ = 0;
   std::optional<PendingTruncation> pending_truncation_;
   TimePoint earliest_snapshot_time_;
+  TimePoint snapshot_verification_time_;
   SweepSchedule truncation_schedule_;
 };
 

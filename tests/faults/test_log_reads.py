@@ -117,6 +117,33 @@ def test_candidate_starts_with_every_commit_despite_a_damaged_checkpoint(start_d
         assert connection.execute("TABLE counter").fetchone() == (expected_value,)
 
 
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["damaged", "deleted"])
+def test_idle_primary_replaces_its_snapshot(start_deployment, is_deleted):
+    deployment = start_deployment(candidates=1, replicas=0)
+    (primary,) = deployment.candidates
+    create_counter(deployment)
+    client = create_s3_client(deployment.endpoint)
+    wait_until(lambda: "checkpoint" in deployment.list_keys())
+
+    def read_checkpoint():
+        return client.get_object(Bucket=BUCKET, Key=f"{KEY_PREFIX}checkpoint")["Body"].read()
+
+    old_checkpoint = read_checkpoint()
+    snapshot_keys = deployment.list_keys("snapshots/")
+    # A further slot gives the next checkpoint another pointer.
+    with deployment.connect() as connection:
+        connection.execute("UPDATE counter SET value = 1")
+    for key in snapshot_keys:
+        if is_deleted:
+            client.delete_object(Bucket=BUCKET, Key=KEY_PREFIX + key)
+        else:
+            client.put_object(Bucket=BUCKET, Key=KEY_PREFIX + key, Body=b"damaged")
+    wait_until(lambda: read_checkpoint() != old_checkpoint)
+    primary.restart()
+    with deployment.connect(primary.name) as connection:
+        assert connection.execute("TABLE counter").fetchone() == (1,)
+
+
 def test_idle_primary_stops_if_the_checkpoint_is_deleted(start_deployment):
     deployment = start_deployment(candidates=1, replicas=0)
     (primary,) = deployment.candidates

@@ -166,6 +166,16 @@ class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
   std::uint64_t last_sequence_ = 0;
 };
 
+TEST_F(ProtocolNodeTest, primary_stops_if_its_slot_lands_in_place_of_an_applied_fence) {
+  start_primary();
+  slot_write_latency_ = {};
+  propose_commit(Lsn());
+  node_->get_log().add_durable_slot(
+      encode_log_object(get_state().make_takeover_slot(Epoch{2}, 2, "")));
+  run_for(1s);
+  EXPECT_TRUE(queue_.get_stop_reason().value_or("").contains("no longer has the fence"));
+}
+
 TEST_F(ProtocolNodeTest, holder_continues_after_reading_its_late_renewal_twice) {
   start_primary();
   lease_timeout_count_ = 1;
