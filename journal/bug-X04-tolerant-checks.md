@@ -15,6 +15,7 @@
 |---|---|---|
 | `test_minio.py`: half of all queries refused | The test | No refusal |
 | `test_sql_differential.py`: a fifth refused with 0A000 | The test | It lists the refused queries and writes, and has the exact count of refused regular expressions |
+| `test_portal_queries.py`: the general engine refuses or exceeds 500 ms for three quarters of the queries | The test | No timeout. It lists the 5 refused queries, and the other 390 must equal PostgreSQL's results, 8 slow ones on reduced tables |
 | Packet sharing: three packets in each millisecond, and no sanitizer | The server: a background write also sent later replies, ahead of their timer. Under TSan it sent 2.4 packets in each millisecond, and now sends 0.6 | One packet for each millisecond and one for each batch, in every build |
 | Damaged pieces: any number of passes until one reads nothing from the store | The test: other caches answer instead of a damaged piece, so such a pass showed no repair | It empties those caches, waits until the files equal the other owner's, and allows one pass |
 | Cleanup with an exhausted budget: 53200 instead of 57014 | The test filled the budget while the statement was still allocating | It waits for the last allocation, and requires 57014 |
@@ -33,7 +34,5 @@ These tolerances remain:
 - The leak rule applies to the programs that pytest starts. A server ends with `_Exit`, so LeakSanitizer
   never checks it, with or without the rule.
 - `test_pool_failover.py` allows 20 block reads, since an owner that misses a probe is bypassed by design.
-- `test_portal_queries.py` lets the general engine refuse a query or exceed 500 ms, for up to three quarters
-  of them. The lookups, which are its subject, must all equal PostgreSQL's results.
 
 **Cost.** `make sanitize` builds DuckDB a second time, which took 38 CPU minutes on a loaded machine.

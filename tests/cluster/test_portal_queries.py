@@ -3,6 +3,7 @@ PostgreSQL."""
 
 import contextlib
 import os
+import re
 from random import Random
 
 import pytest
@@ -15,8 +16,12 @@ from support.waiting import wait_until
 
 SEED = int(os.environ.get("FENCELINE_TEST_SEED", "1"))
 QUERY_COUNT = int(os.environ.get("FENCELINE_TEST_QUERY_COUNT", "200"))
-#: The general engine refuses some correlated subqueries, and needs minutes for a few.
-GENERAL_ENGINE_SQLSTATES = (b"0A000", b"57014")
+#: Whether `REFUSED_INDEXES` and `SLOW_INDEXES` describe the generated queries.
+USES_DEFAULT_QUERIES = (SEED, QUERY_COUNT) == (1, 200)
+#: The indexes of the queries that the general engine refuses, by time zone.
+REFUSED_INDEXES = {"UTC": [66, 87], "America/New_York": [13, 41, 98]}
+#: Likewise, the queries for which it needs up to minutes on the complete tables.
+SLOW_INDEXES = {"UTC": [7, 62, 132], "America/New_York": [4, 25, 62, 73, 127]}
 
 
 @pytest.fixture(scope="module")
@@ -56,17 +61,29 @@ def run_query(connection, sql, lookup):
     return description if isinstance(description, bytes) else [c[:2] for c in description], rows
 
 
+def run_on_reduced_tables(connection, sql, lookup):
+    """Keeps the first 100 invoices, and those whose ID is in `sql` or in the parameters."""
+    numbers = ", ".join(re.findall(r"\d+", f"{sql} {lookup.parameters}"))
+    with connection.transaction(force_rollback=True):
+        for table, column in (("invoices", "id"), ("items", "invoice"), ("notes", "invoice")):
+            connection.execute(
+                f"DELETE FROM {table} WHERE {column} >= 100 AND {column} NOT IN ({numbers})"
+            )
+        return run_query(connection, sql, lookup)
+
+
 @pytest.mark.parametrize("time_zone", ["UTC", "America/New_York"])
 def test_random_queries_match(cluster, local, portal, reference, time_zone):
     generator = PortalGenerator(Random(f"{SEED} {time_zone}"))
-    lookup_count = general_count = row_count = 0
+    lookup_count = row_count = 0
+    refused_indexes = []
     with contextlib.ExitStack() as stack:
         general = stack.enter_context(cluster.connect())
-        general.execute("SET fenceline.enable_lookups = off; SET statement_timeout = '500ms'")
+        general.execute("SET fenceline.enable_lookups = off; SET statement_timeout = 0")
         readers = [local, *(stack.enter_context(portal.connect(f"replica-{n}")) for n in (1, 2))]
         for connection in (reference, general, *readers):
             connection.execute(f"SET TimeZone = '{time_zone}'")
-        for _ in range(QUERY_COUNT):
+        for index in range(QUERY_COUNT):
             sql, lookup = generator.generate_query()
             if not is_on_lookup_path(local, sql, lookup):
                 continue
@@ -74,13 +91,21 @@ def test_random_queries_match(cluster, local, portal, reference, time_zone):
             expected = run_query(reference, sql, lookup)
             for reader in readers:
                 assert run_query(reader, sql, lookup) == expected, context
-            actual = run_query(general, sql, lookup)
-            assert actual == expected or actual[0] in GENERAL_ENGINE_SQLSTATES, context
             lookup_count += 1
-            general_count += actual == expected
             row_count += len(expected[1])
+            if USES_DEFAULT_QUERIES and index not in SLOW_INDEXES[time_zone]:
+                actual = run_query(general, sql, lookup)
+            else:
+                expected = run_on_reduced_tables(reference, sql, lookup)
+                actual = run_on_reduced_tables(general, sql, lookup)
+            if actual[0] == b"0A000":
+                refused_indexes.append(index)
+            else:
+                assert actual == expected, context
+    if USES_DEFAULT_QUERIES:
+        assert refused_indexes == REFUSED_INDEXES[time_zone]
+    assert len(refused_indexes) < QUERY_COUNT / 10
     assert lookup_count > 0.8 * QUERY_COUNT
-    assert general_count > QUERY_COUNT / 4
     assert row_count > QUERY_COUNT
     assert count_peer_slices(portal) > 0
 
