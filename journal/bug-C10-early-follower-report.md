@@ -9,7 +9,7 @@
 
 **Cause.** The stream accepted followers before the protocol node was constructed.
 
-**Fix.** A follower that reports during construction is refused, and reconnects. The test was not
-run on release 1, whose interfaces differ.
+**Fix.** A follower that reports during construction is refused, and reconnects. Without the fix,
+the test ends with SIGSEGV.
 
 **Cost.** None.

@@ -18,7 +18,8 @@ COPY chunk is encoded again alone before the statement fails. COPY FROM reserves
 defaults, which took 2.4 GiB in a further probe.
 
 A rewrite merges a block in steps of 32 MiB of added columns; refusing it would have made the table
-impossible to update. Large rewrites that the budget does not cover take turns across transactions.
+impossible to update. Large rewrites that the budget does not cover take turns across transactions
+(`rewrite_throttle_test.cpp`).
 
 **Cost.** A lookup that reads a row group parses the page headers of its text columns twice. Up to 4
 MiB of row groups in each read are not reserved, so that lookups continue when the budget is

@@ -12,6 +12,7 @@
 parser refused. The conversion of parameters threw, and only the listener caught that.
 
 **Fix.** The parser applies the limit to the instant, and the conversion returns errors.
-`run_concurrently`, where an exception would have ended the process, now passes it to its caller.
+`run_concurrently`, where an exception would have ended the process, now passes it to its caller
+(`concurrency_test.cpp`).
 
 **Cost.** None.

@@ -11,7 +11,8 @@
 **Cause.** Only the refusals of `job` and `after_job` counted.
 
 **Fix.** The limit also applies to all queries after the warm-up, and each read of a changed
-partition must be answered. The demo compares its replicas before and after.
+partition must be answered. The demo compares its replicas before and after
+(`test_demo_exit_status.py`).
 
 **Cost.** A `--step-rates` run that overloads the replicas until they refuse queries exits with 1.
 Its report is complete.

@@ -15,7 +15,7 @@ to the default `--retention`.
 **Fix.** `up` inherits the endpoint, the profile and the options of `serve`. New options of `serve`
 replace the old ones, which it prints: merging was rejected, because a flag could then never be
 removed. A failed start restores the previous options, so that a mistyped one is not inherited.
-`cluster.json`, which has the only copy of the password, and its directory are now synchronized; no
-test cuts the power.
+`cluster.json`, which has the only copy of the password, and its directory are now synchronized.
+`test_layout_durability.py` makes each `fdatasync` fail; no test cuts the power.
 
 **Cost.** None.

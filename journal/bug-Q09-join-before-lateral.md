@@ -1,7 +1,7 @@
 # Q09: A join before LEFT JOIN LATERAL becomes a cross product
 
 - State: fixed
-- Test: `tests/cluster/test_sql_differential.py::test_statements_match_postgres[lateral_joins]`
+- Test: `tests/cluster/test_lateral_join_memory.py::test_join_condition_applies_before_the_lateral_join`
 - Change: A join before `LEFT JOIN LATERAL` no longer becomes a cross product.
 
 **Found by** a model-run test of SQL.

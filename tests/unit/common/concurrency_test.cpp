@@ -1,5 +1,7 @@
 #include "common/concurrency.h"
 
+#include <stdexcept>
+
 #include "common/event.h"
 #include "common/runtime.h"
 #include "support/result_matchers.h"
@@ -31,6 +33,49 @@ TEST(Concurrency, await_all_returns_error) {
   const EventLoop loop("test", 4);
   EXPECT_EQ(get_error_code(block_on(loop.get_executor(), await_all(make_tasks(9), 4))),
             ErrorCode::kTimeout);
+}
+
+/// One task throws while a second one is suspended.
+struct ThrowingGroup {
+  Task<Status> run_task(std::size_t index) {
+    if (++started_count == 2) both_started.set();
+    co_await both_started.wait();
+    if (index == throwing_index) {
+      thrown.set();
+      throw std::range_error("injected exception");
+    }
+    co_await thrown.wait();
+    co_await yield_executor();
+    ++completed_count;
+    co_return Status();
+  }
+
+  /// Returns whether `run_concurrently` threw, and only after the second task had completed.
+  Task<bool> check_rethrow() {
+    try {
+      std::ignore =
+          co_await run_concurrently(4, 2, std::bind_front(&ThrowingGroup::run_task, this));
+    } catch (const std::range_error&) {
+      co_return completed_count == 1;
+    }
+    co_return false;
+  }
+
+  std::size_t throwing_index = 0;
+  std::size_t started_count = 0;
+  std::size_t completed_count = 0;
+  Event both_started;
+  Event thrown;
+};
+
+TEST(Concurrency, run_concurrently_rethrows_after_the_running_tasks_have_ended) {
+  // One index runs in a spawned worker, and the other in the caller's coroutine.
+  for (const std::size_t throwing_index : {0U, 1U}) {
+    SCOPED_TRACE(throwing_index);
+    ThrowingGroup group{.throwing_index = throwing_index};
+    EXPECT_TRUE(run_to_completion(group.check_rethrow()));
+    EXPECT_EQ(group.started_count, 2U);
+  }
 }
 
 TEST(Concurrency, run_on_uses_other_executor) {

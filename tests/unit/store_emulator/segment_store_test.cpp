@@ -113,7 +113,8 @@ TEST_F(SegmentStoreTest, keeps_contents_or_refuses_to_open_after_any_bit_flip) {
     file.seekp(offset).put(static_cast<char>(byte ^ mask));
   };
   for (std::streamoff offset = 0; std::cmp_less(offset, size); ++offset) {
-    for (const int mask : {0x01, 0x80}) {
+    // 0x04 adds 1,024 to `key_size`, so that a key of a valid size ends beyond the file.
+    for (const int mask : {0x01, 0x04, 0x80}) {
       SCOPED_TRACE(testing::Message() << "offset=" << offset << " mask=" << mask);
       store_.reset();
       flip_bits(offset, mask);
