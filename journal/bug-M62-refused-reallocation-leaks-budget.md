@@ -7,11 +7,13 @@
 **Found by** a model-run test of the core.
 
 **Symptom.** After some seconds of concurrent reports, 72 MB of 96 MiB stayed reserved without a session, and every
-report failed with 53200. Release 1 does not leak.
+report failed with 53200. Release 1 does not leak. At a cache owner, whose partial aggregates have no account, the
+server's own counter wrapped, and it refused the reports of every user.
 
 **Cause.** DuckDB's `MemoryStream` doubles its capacity before the reallocation, and after a refusal frees its block
 with that size. The account released more than it held, and its count wrapped.
 
 **Fix.** Each allocation's header holds its size, so no caller's size is trusted, with or without an account.
+The finder's script for the owner passes; the project's test covers only the case with an account.
 
 **Cost.** 16 bytes for each allocation of DuckDB's allocator.
