@@ -124,6 +124,8 @@ class DateTimeParser {
         break;
       }
     }
+    // In PostgreSQL, three digits after the year are a day of the year, which is not supported.
+    if (date[0].digit_count > 2 && date[1].digit_count == 3) return make_syntax_error();
     // Bring the fields into year, month, day order.
     if (date[0].digit_count <= 2) {
       const bool has_month_name = date[0].digit_count == 0 || date[1].digit_count == 0;

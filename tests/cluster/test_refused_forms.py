@@ -1,4 +1,4 @@
-"""Forms that release 1 documented, and that fail with 0A000."""
+"""Forms that release 1 documented, and that fail."""
 
 import pytest
 
@@ -35,3 +35,22 @@ def test_gives_the_answer_of_postgresql(cluster, postgres, query):
     with cluster.connect() as actual, postgres.connect() as reference:
         actual.execute("SET fenceline.enable_lookups = off")
         assert fetch_column(actual, query) == fetch_column(reference, query)
+
+
+@pytest.mark.xfail(reason="Q68: DuckDB loses a column", raises=AssertionError, strict=False)
+def test_plans_row_subquery_in_join_below_inequality_join(cluster):
+    with cluster.connect() as connection:
+        connection.execute(
+            """CREATE TABLE c (a int PRIMARY KEY);
+               INSERT INTO c SELECT generate_series(0, 255);
+               CREATE TABLE i (a int, n bigint, m numeric(12,3), s text, PRIMARY KEY (a, n));
+               INSERT INTO i SELECT g % 300, g, nullif(g * 7 % 23, 5) / 2.0, 'p' || g % 5
+               FROM generate_series(0, 2999) g"""
+        )
+        result = connection.pgconn.exec_(
+            b"""SELECT s FROM (SELECT a FROM c JOIN LATERAL (SELECT) z ON true) l
+                JOIN (SELECT x.a, x.n s FROM i x JOIN i y ON y.a IN (x.a, x.n) AND y.s = x.s
+                      AND (y.a, y.m) IN (SELECT a, m FROM i)) r ON r.a BETWEEN 1 AND l.a
+                ORDER BY s LIMIT 10"""
+        )
+        assert result.ntuples == 10, result.error_message

@@ -25,3 +25,5 @@ SELECT timestamptz 'Jan/31/2026-10:30';
 SELECT timestamptz '2026/01-31-10:30';
 SELECT timestamptz '2026.01/31-10:30';
 SELECT timestamptz ' 2026/Jan/31-10:30', timestamptz '31.Jan.2026-05';
+-- Three digits after the year are not a month.
+SELECT date '2026-005-05';

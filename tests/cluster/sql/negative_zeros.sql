@@ -39,3 +39,4 @@ UPDATE rates SET (rate, factor) = (SELECT rate, factor FROM rates WHERE id = 1) 
 INSERT INTO rates SELECT id + 10, rate, factor FROM rates ORDER BY rate, factor RETURNING *;
 UPDATE rates SET rate = t.rate FROM (SELECT id, rate, rank() OVER (ORDER BY rate) FROM rates) t WHERE rates.id = t.id AND rank > 0 RETURNING rates.*;
 DROP TABLE rates;
+SELECT greatest(f, -1::real), least(f, 2::real, NULL) FROM (VALUES ('-0'::real), (1.1), ('NaN'), ('Infinity'), (NULL)) v (f);

@@ -34,3 +34,4 @@ EXECUTE padded_extrema ('a ', E'a\t');
 PREPARE padded_groups (bpchar, bpchar) AS SELECT min(c)::text, max(c) FILTER (WHERE n = 2), count(DISTINCT c), array_agg(n ORDER BY c, n DESC), max(CASE WHEN random() < 2 THEN c END)::text FROM (VALUES (1, $1), (2, $2)) t (n, c); EXECUTE padded_groups ('a', 'a  ');
 EXECUTE padded_groups ('a ', E'a\t');
 PREPARE padded_sets (bpchar, bpchar) AS SELECT (SELECT count(*) FROM (SELECT $1 UNION SELECT $2) u), (SELECT count(*) FROM (SELECT $1 EXCEPT SELECT $2) e), (SELECT count(*) FROM (VALUES ($1), ($2)) t (c) GROUP BY c), ARRAY[$1] = ARRAY[$2], $1 = ANY (ARRAY[$2]); EXECUTE padded_sets ('a', 'a  ');
+PREPARE padded_results (varchar, bpchar) AS SELECT 'a'::text IN (SELECT 'b'::text UNION SELECT $2), nullif($1, $2), nullif($1, $2) = 'b'::text, nullif('c ', $2) || '|'; EXECUTE padded_results ('b ', 'a  ');

@@ -20,10 +20,13 @@ Bound make_nullif(Binder& binder, Bound value, Bound other) {
   // The result has the type of the operator's first parameter, which is the type of the comparison
   // unless an operator exists for the two types.
   const DataType& compared = is_equal->arguments[0]->type;
-  if (is_unknown(value->type) || has_id(value->type, TypeId::kVarchar) ||
-      (has_id(value->type, TypeId::kBpchar) && other->type == kTextType) ||
-      (compared == kNumericType && is_integer(value->type)) ||
-      (compared == kDoubleType && value->type.id != TypeId::kReal)) {
+  const bool takes_other_type = is_unknown(value->type) || has_id(value->type, TypeId::kVarchar);
+  if (takes_other_type && has_id(other->type, TypeId::kBpchar)) {
+    value = coerce(binder, apply_inferred_type(binder, value), other->type);
+  } else if (takes_other_type ||
+             (has_id(value->type, TypeId::kBpchar) && other->type == kTextType) ||
+             (compared == kNumericType && is_integer(value->type)) ||
+             (compared == kDoubleType && value->type.id != TypeId::kReal)) {
     value = coerce(binder, value, compared);
   }
   const Bound result =

@@ -59,7 +59,7 @@ std::string make_sort_key(const TypedSql& value) {
                [](const TypedSql& element) { return TypedSql{make_sort_key(element), {kBytea}}; })
         .sql;
   }
-  if (value.type.id == kBpchar) return fmt::format("encode(rtrim({}, ' '))", value.sql);
+  if (value.type.id == kBpchar) return fmt::format("encode({})", remove_padding(value).sql);
   return fmt::format("pg_{}_key({})", describe_type(value.type.id).internal_name, value.sql);
 }
 

@@ -66,8 +66,10 @@ TypedSql print_extremum(std::string_view name, std::vector<TypedSql> arguments) 
   if (!needs_sort_key(type)) {
     unify_representations(arguments);
     const std::string list = fmt::format("{}", fmt::join(get_sql_list(arguments), ", "));
+    // DuckDB's functions restore a real or an array from its sort key, which has no -0.
+    if (has_id(type, TypeId::kReal))
+      return make_duckdb_cast(fmt::format("{}({}, CAST(NULL AS DOUBLE))", name, list), type);
     if (!type.is_array || !is_float_type(type.id)) return make_sql(type, "{}({})", name, list);
-    // DuckDB's functions restore an array from its sort key, which has no -0.
     return make_duckdb_cast(
         fmt::format("list_reduce([{}], lambda best, other: CASE WHEN {}(best, other) IS NOT "
                     "DISTINCT FROM best THEN best ELSE other END)",

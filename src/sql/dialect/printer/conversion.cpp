@@ -54,8 +54,7 @@ TypedSql convert_value(TypedSql value, const DataType& target, CastContext conte
   const DataType source = value.type;
   if (source.is_array && target.is_array) {
     return transform_elements(value, [&](TypedSql element) {
-      if (source.id == kBpchar) element = make_sql(kTextType, "rtrim({}, ' ')", element.sql);
-      return convert(std::move(element), get_element_type(target), context);
+      return convert(remove_padding(std::move(element)), get_element_type(target), context);
     });
   }
   if (is_string(target)) return convert_to_string(std::move(value), target, context);
@@ -99,6 +98,11 @@ TypedSql convert(TypedSql value, const DataType& target, CastContext context) {
   value.is_constant = is_constant;
   value.is_volatile = is_volatile;
   return value;
+}
+
+TypedSql remove_padding(TypedSql value) {
+  if (!has_id(value.type, kBpchar)) return value;
+  return make_sql(kTextType, "rtrim({}, ' ')", value.sql);
 }
 
 TypedSql convert_to_numeric(TypedSql value) {

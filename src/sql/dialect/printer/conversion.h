@@ -28,6 +28,9 @@ TypedSql transform_elements(const TypedSql& array, Convert convert_element) {
   return make_duckdb_cast(sql, get_array_type(element.type));
 }
 
+/// Converts a `character` to text without its trailing spaces. Returns other values unchanged.
+TypedSql remove_padding(TypedSql value);
+
 std::vector<DataType> get_types(std::span<const TypedSql> values);
 
 /// Returns the type that represents each of `values` unchanged, which have one bound type.
