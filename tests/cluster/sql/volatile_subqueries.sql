@@ -40,3 +40,10 @@ SELECT count(DISTINCT token) FROM accounts;
 UPDATE lines l SET (note, score) = (SELECT gen_random_uuid()::text, random() FROM accounts WHERE id = l.account_id);
 SELECT count(DISTINCT note), count(DISTINCT score) FROM lines;
 ROLLBACK;
+-- An uncorrelated input runs once, also if the generated SQL puts it into a correlated subquery.
+SELECT count(DISTINCT r) FROM lines l LEFT JOIN (SELECT id, gen_random_uuid() AS r FROM accounts) a ON a.id = l.account_id AND l.id IN (SELECT id FROM lines WHERE id > 10);
+SELECT count(DISTINCT r) FROM lines l LEFT JOIN (SELECT id, gen_random_uuid() AS r FROM accounts) a ON a.id = l.account_id AND a.id = (SELECT l.account_id + a.id * 0) AND clock_timestamp() > '2000-01-01';
+SELECT count(DISTINCT (SELECT r FROM md5(random()::text) r WHERE l.account_id > 0)) FROM lines l;
+SELECT count(DISTINCT (0.5, id) < (SELECT random(), 1)), count(DISTINCT (0, id - id) IN (SELECT floor(random() * 2), 0)) FROM lines;
+-- A volatile join condition runs for each pair of rows, also if it reads no column.
+SELECT count(x) BETWEEN 4500 AND 5500 FROM generate_series(1, 10000) LEFT JOIN LATERAL (SELECT 1 AS x) s ON random() < 0.5;

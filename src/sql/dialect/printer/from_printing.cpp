@@ -68,10 +68,20 @@ PrintedQuery print_arrays(const BoundFrom& item, bool needs_ordinals, Printer& p
   return {sql + from_clause, std::move(columns)};
 }
 
-PrintedQuery print_function(const BoundFrom& item, Printer& printer) {
+/// Calls `visit` for each column that the subquery or the functions of `item` read from outside it.
+void visit_outer_references(const BoundFrom& item, absl::FunctionRef<void(Bound)> visit) {
+  if (item.subquery != nullptr) std::ranges::for_each(item.subquery->outer_references, visit);
+  for (const Bound function : item.functions) visit_columns(*function, visit);
+}
+
+bool is_correlated_item(const BoundFrom& item) {
   bool is_correlated = false;
-  for (const Bound function : item.functions)
-    visit_columns(*function, [&](Bound) { is_correlated = true; });
+  visit_outer_references(item, [&](Bound) { is_correlated = true; });
+  return is_correlated;
+}
+
+PrintedQuery print_function(const BoundFrom& item, Printer& printer) {
+  const bool is_correlated = is_correlated_item(item);
   const bool was_correlated = std::exchange(printer.is_correlated, is_correlated);
   const Bound first = item.functions[0];
   PrintedQuery query;
@@ -128,10 +138,20 @@ bool needs_lateral_filter(const BoundFrom& join, const Printer& printer) {
       reads_outer_column |= column->source < printer.level->query.source;
     });
   }
-  if (join.join_kind != JoinKind::kLeft)
-    return join.join_kind == JoinKind::kInner && join.right->is_lateral && reads_outer_column;
   const BoundFrom* first = &join;
   while (first->kind == BoundFromKind::kJoin) first = first->left;
+  if (join.condition != nullptr && join.condition->flags.is_volatile) {
+    // A filtered input that reads no left column would run only once.
+    bool reads_left = false;
+    const auto visit_column = [&](Bound column) {
+      reads_left |= column->source >= first->source && column->source != join.right->source;
+    };
+    visit_columns(*join.condition, visit_column);
+    visit_outer_references(*join.right, visit_column);
+    if (!reads_left) return false;
+  }
+  if (join.join_kind != JoinKind::kLeft)
+    return join.join_kind == JoinKind::kInner && join.right->is_lateral && reads_outer_column;
   const auto is_native = [&](Bound term) {
     return is_native_join_term(*term, first->source, join.right->source);
   };
@@ -181,10 +201,18 @@ std::string print_join(const BoundFrom& join, Printer& printer) {
 }
 
 PrintedSource print_source(const BoundFrom& item, Printer& printer) {
-  if (item.kind == BoundFromKind::kSubquery)
-    return make_source(print_query(*item.subquery, printer, QueryUse::kOrderedRows), printer);
-  if (item.kind == BoundFromKind::kFunction)
-    return make_source(print_function(item, printer), printer);
+  if (item.kind == BoundFromKind::kSubquery || item.kind == BoundFromKind::kFunction) {
+    const bool is_subquery = item.kind == BoundFromKind::kSubquery;
+    const bool is_volatile = is_subquery ? item.subquery->is_volatile
+                                         : std::ranges::any_of(item.functions, [](Bound function) {
+                                             return function->flags.is_volatile;
+                                           });
+    const PrintedQuery query = is_subquery
+                                   ? print_query(*item.subquery, printer, QueryUse::kOrderedRows)
+                                   : print_function(item, printer);
+    return is_volatile && !is_correlated_item(item) ? make_isolated_source(query, printer)
+                                                    : make_source(query, printer);
+  }
   if (item.kind == BoundFromKind::kCommonTable)
     return add_alias(printer.common_tables.at(item.common_table->id), printer);
   PrintedQuery scan{item.relation->duckdb_sql};
@@ -208,6 +236,12 @@ std::string print_from(std::span<const BoundFrom* const> items, Printer& printer
 
 PrintedSource make_source(const PrintedQuery& query, Printer& printer) {
   return add_alias({fmt::format("({})", query.sql), query.columns, query.order}, printer);
+}
+
+PrintedSource make_isolated_source(PrintedQuery query, Printer& printer) {
+  // Within a correlated query, DuckDB evaluates the topmost projection for each outer row.
+  query.sql = fmt::format("SELECT * FROM ({})", query.sql);
+  return make_source(query, printer);
 }
 
 void visit_sources(std::span<const BoundFrom* const> items,

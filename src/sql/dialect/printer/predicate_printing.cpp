@@ -59,8 +59,11 @@ std::vector<TypedSql> print_keys(const BoundExpression& node, Printer& printer) 
 
 /// Prints a kAny, kAll or kSubquery whose argument reads the rows of its subquery.
 TypedSql compare_with_subquery(const BoundExpression& node, Printer& printer) {
+  const PrintedQuery query = print_query(*node.subquery, printer);
   const PrintedSource& source = printer.sources[node.source] =
-      make_source(print_query(*node.subquery, printer), printer);
+      node.subquery->is_volatile && !node.subquery->is_correlated()
+          ? make_isolated_source(query, printer)
+          : make_source(query, printer);
   const Bound condition = node.arguments[0];
   const bool is_any = node.kind == kAny;
   if (node.kind != kSubquery && condition->kind == kComparison) {

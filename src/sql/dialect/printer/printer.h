@@ -143,6 +143,8 @@ std::string print_over_clause(const BoundExpression& call, Printer& printer);
 std::string print_from(std::span<const BoundFrom* const> items, Printer& printer);
 /// Returns `query` as a FROM item with a new alias.
 PrintedSource make_source(const PrintedQuery& query, Printer& printer);
+/// As `make_source`, for an uncorrelated `query` whose volatile outputs must be computed only once.
+PrintedSource make_isolated_source(PrintedQuery query, Printer& printer);
 /// Calls `visit` for each item within `items` that is not a join.
 void visit_sources(std::span<const BoundFrom* const> items,
                    absl::FunctionRef<void(const BoundFrom&)> visit);
