@@ -1,10 +1,6 @@
 #include "replication/probe_transport.h"
 
-#include <boost/asio/connect.hpp>
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
-
-#include "common/concurrency.h"
 
 namespace fenceline {
 namespace {
@@ -13,25 +9,6 @@ constexpr Duration kAnswerTimeout = std::chrono::seconds(3);
 constexpr Duration kReconnectionDelay = std::chrono::milliseconds(200);
 
 }  // namespace
-
-Task<bool> wait_for_connection_refusal(std::string address, Deadline deadline) {
-  const Result<NetworkAddress> parsed = parse_network_address(address);
-  if (!parsed) co_return false;
-  const Executor executor = co_await asio::this_coro::executor;
-  while (Clock::now() < deadline) {
-    try {
-      asio::ip::tcp::resolver resolver(executor);
-      const auto endpoints =
-          co_await resolver.async_resolve(parsed->host, std::to_string(parsed->port));
-      asio::ip::tcp::socket socket(executor);
-      co_await asio::async_connect(socket, endpoints);
-    } catch (const boost::system::system_error& error) {
-      if (error.code() == asio::error::connection_refused) co_return Clock::now() < deadline;
-    }
-    co_await sleep_for(kReconnectionDelay);
-  }
-  co_return false;
-}
 
 void ProbeTransport::serve_probes(ProbeHandler on_probe) {
   const auto accept = [executor = executor_,

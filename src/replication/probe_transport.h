@@ -10,10 +10,6 @@
 
 namespace fenceline {
 
-/// Returns whether the host of `address` refuses a TCP connection before `deadline`, as it does
-/// once no process listens there. A paused process and a host that drops packets do not.
-Task<bool> wait_for_connection_refusal(std::string address, Deadline deadline);
-
 /// Carries the probes of a `StalenessTracker` and their answers. Use it only on its executor's
 /// thread, which also runs its handlers. Stop that executor before destroying this.
 class ProbeTransport {

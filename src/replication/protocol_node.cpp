@@ -18,8 +18,6 @@ constexpr Duration kSlotReadIntervalPerServer = 2ms;
 constexpr Duration kMinPollInterval = 100ms;
 constexpr Duration kHeartbeatTimeout = 500ms;
 constexpr Duration kTakeoverTimeout = 5s;
-/// A predecessor whose last heartbeat is older at the acquisition may have been unreachable.
-constexpr Duration kMaxPredecessorSilence = 1s;
 /// A server that has never had a heartbeat does not know the size of its cluster. It assumes one
 /// more server with each poll, up to this number.
 constexpr std::size_t kMaxAssumedServerCount = 100;
@@ -135,10 +133,6 @@ void ProtocolNode::check_predecessor() {
   const proto::Lease& lease = lease_->get_previous_lease();
   staleness_tracker_.set_stopped_predecessor(lease.is_holder_departing() ? lease.primary_address()
                                                                          : "");
-  if (lease.is_released() && lease.incarnation() == 0 &&
-      heartbeat_time_ > lease_->get_acquisition_time() - kMaxPredecessorSilence) {
-    term_->unannounced_predecessor = lease.primary_address();
-  }
 }
 
 void ProtocolNode::handle_heartbeat(SlotIndex next_slot, std::size_t server_count) {

@@ -31,9 +31,6 @@ class ProtocolNode {
     CommitPipeline pipeline;
     Checkpointer checkpointer;
     GarbageCollector collector;
-    /// The address of a predecessor of release 1 that was reachable until it released the lease. It
-    /// announces no stop, so the driver checks whether its process has ended.
-    std::string unannounced_predecessor;
   };
 
   ProtocolNode(EffectQueue& queue, ProtocolOptions options, IncarnationId incarnation,

@@ -29,8 +29,6 @@ constexpr int kForeignHistoryExitStatus = 3;
 constexpr Duration kMaxConfirmationInterval = 1s;
 /// Each server sends two probes within this time.
 constexpr Duration kDepartureDelay = 600ms;
-/// A stopping primary of release 1 exits within this time after it has released the lease.
-constexpr Duration kPredecessorExitTimeout = 2s;
 
 Task<EffectResult> await_on(Executor executor, Task<EffectResult> task) {
   return asio::co_spawn(executor, std::move(task), asio::use_awaitable);
@@ -158,20 +156,11 @@ void ReplicationNode::publish_state() {
     // An overloaded owner must not be able to refuse the reads of a commit.
     if (term != nullptr) services_.set_cache_members({});
     if (term != nullptr) subscriber_->close_stream();
-    if (term != nullptr && !term->unannounced_predecessor.empty())
-      spawn_task(get_executor(), detect_predecessor_exit(epoch, term->unannounced_predecessor));
   }
   primary_expiry_ = node_->get_primary_expiry();
   is_takeover_imminent_ = node_->is_takeover_imminent();
   is_stepping_down_ = node_->is_stepping_down();
   if (node_->is_caught_up()) caught_up_.set();
-}
-
-Task<> ReplicationNode::detect_predecessor_exit(Epoch epoch, std::string address) {
-  const bool is_refused =
-      co_await wait_for_connection_refusal(address, make_deadline(kPredecessorExitTimeout));
-  if (is_refused && node_->get_log().get_state().get_epoch() == epoch)
-    node_->get_staleness_tracker().set_stopped_predecessor(std::move(address));
 }
 
 Task<> ReplicationNode::run_ticks() {

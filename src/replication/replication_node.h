@@ -109,7 +109,6 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   Task<> run_effect(EffectId id, Effect effect);
   /// Limits the rate of warnings for each kind of operation.
   void log_failure(const Effect& effect, const Error& error);
-  Task<> detect_predecessor_exit(Epoch epoch, std::string address);
   Task<> run_ticks();
   void publish_state();
   void log_staleness();
