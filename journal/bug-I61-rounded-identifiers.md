@@ -14,5 +14,6 @@ check of dates compared only instants.
 **Fix.** It covers `numeric` of scale 0, and refuses a mantissa of three digits or more that hides
 digits of an integer above 999,999. A mantissa of one or two digits still counts as exact, since R
 writes round numbers in that way. A date must also have the written time 00:00.
+I63 narrowed that rule.
 
 **Cost.** None.

@@ -115,6 +115,7 @@ HeaderMatcher::HeaderMatcher(std::span<const std::string> header_names,
     if (!name.empty()) normalized_names_.insert(normalize_name(name));
   }
   min_name_count_ = normalized_names_.size();
+  if (header_names.size() == 1) only_name_ = header_names.front();
   for (const TableColumn& column : table) normalized_names_.insert(normalize_name(column.name));
   for (const char16_t unit : normalized_names_ | std::views::join) {
     if (unit < name_characters_.size()) name_characters_.set(unit);
@@ -137,6 +138,7 @@ bool HeaderMatcher::is_header(std::span<const CsvField> fields) const {
     if (absl::ConsumePrefix(&text, "\uFEFF") && absl::ConsumePrefix(&text, "\""))
       absl::ConsumeSuffix(&text, "\"");
     if (absl::StripAsciiWhitespace(text).empty()) continue;
+    if (fields.size() == 1) return text == only_name_;
     if (!has_name(text)) return false;
     names.insert(normalize_name(text));
   }

@@ -29,7 +29,7 @@ class HeaderMatcher {
   HeaderMatcher(std::span<const std::string> header_names, std::span<const TableColumn> table);
 
   /// Whether `fields` hold as many names as `header_names`, from those or from
-  /// `table`, in any order and spelling.
+  /// `table`, in any order and spelling. A single field must repeat the header exactly.
   bool is_header(std::span<const CsvField> fields) const;
   bool has_name(std::string_view text) const;
 
@@ -38,6 +38,8 @@ class HeaderMatcher {
   /// The ASCII characters of `normalized_names_`, which exclude most values without normalization.
   std::bitset<128> name_characters_;
   std::size_t min_name_count_ = 0;
+  /// Empty unless the header has one field. A single value can resemble a name by chance.
+  std::string only_name_;
 };
 
 /// The syntax that `options` states, before anything is detected in the file.

@@ -73,12 +73,11 @@ std::optional<std::string> normalize_number(std::string_view text, DecimalSepara
   return output;
 }
 
-Result<std::string> expand_exponent(std::string number) {
+Result<std::string> expand_exponent(std::string number, std::string_view original) {
   // printf's %g rounds to 6 digits, and spreadsheets round numbers of 12 digits or more.
   constexpr int kRoundedMantissaDigitCount = 6;
   constexpr int kRoundedIntegerDigitCount = 12;
-  // A spreadsheet's scientific format.
-  constexpr int kScientificMantissaDigitCount = 3;
+  constexpr int kExactDoubleDigitCount = 15;
   if (!number.contains('e')) return number;
   Result<std::string> expanded = normalize_numeric_text(number);
   if (!expanded) return number;
@@ -87,10 +86,14 @@ Result<std::string> expand_exponent(std::string number) {
   };
   const auto mantissa_digit_count = count_digits_before(number, 'e');
   const auto integer_digit_count = count_digits_before(*expanded, '.');
+  // Java writes all digits of a double, and no plus sign.
+  if (!original.contains('+') && integer_digit_count <= kExactDoubleDigitCount) return expanded;
   // %g also omits trailing zeros. An exact writer, such as R, uses an exponent only to save space.
+  // A spreadsheet's scientific format has "E+", and rounds to any number of digits.
   const bool may_hide_digits =
       integer_digit_count > kRoundedMantissaDigitCount &&
-      (number.size() > expanded->size() || mantissa_digit_count >= kScientificMantissaDigitCount);
+      (number.size() > expanded->size() || mantissa_digit_count == kRoundedMantissaDigitCount - 1 ||
+       original.contains("E+"));
   if (mantissa_digit_count >= integer_digit_count ||
       (!may_hide_digits && mantissa_digit_count < kRoundedMantissaDigitCount &&
        integer_digit_count < kRoundedIntegerDigitCount)) {

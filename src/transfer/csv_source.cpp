@@ -293,7 +293,7 @@ class RecordConverter {
           header_.delimiter == ',' && may_have_three_decimals && field.text.contains('.');
       ASSIGN_OR_RETURN(std::string text, normalize_value(numbers_, field.text, has_decimal_point));
       if (is_integer_type(type.id) || (type.id == TypeId::kNumeric && type.scale == 0)) {
-        ASSIGN_OR_RETURN(text, expand_exponent(std::move(text)));
+        ASSIGN_OR_RETURN(text, expand_exponent(std::move(text), field.text));
       }
       return append_text_value(output, type, text, options_.value_options);
     }

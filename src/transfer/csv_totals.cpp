@@ -127,7 +127,7 @@ bool is_total(std::span<const CsvField> fields, std::span<const FieldSummary> su
   if (label == TotalLabel::kPartial && lacks_key) return has_digit;
   // Two ordinary rows often share a value, so the sum of one row needs more evidence.
   if (label == TotalLabel::kPartial)
-    return has_sum && (preceding_row_count > 1 || has_first_blank || other_value_count <= 1);
+    return has_sum && (preceding_row_count > 1 || other_value_count <= 1);
   // One other value may be a label in any language.
   return has_sum && other_value_count <= (preceding_row_count > 1 ? 1 : 0);
 }

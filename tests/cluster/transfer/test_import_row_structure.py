@@ -202,15 +202,23 @@ def test_refuses_the_totals_of_a_spreadsheet(import_text, rows, line):
     assert f"line {line}: may be a total" in import_text(content, *options, columns=INVOICE_COLUMNS)
 
 
-def test_loads_names_that_contain_the_label_of_a_total(import_text):
-    content = "name,year,amount\nTotal Gas,2026,7\nBP,2026,5\nTotal Gas,2026,9\n"
-    assert len(import_text(content, columns="name text, year integer, amount integer")) == 3
+@pytest.mark.parametrize(
+    "rows",
+    ["Total Gas,1,7,a\nBP,1,5,b\nTotal Gas,1,9,c\n", "BP,1,5,a\nTotal Gas,1,8,\nShell,1,9,c\n"],
+)
+def test_loads_names_that_contain_the_label_of_a_total(import_text, rows):
+    content = "name,quantity,amount,memo\n" + rows
+    assert len(import_text(content, columns="name text, quantity int, amount int, memo text")) == 3
 
 
 def test_refuses_concatenated_files_of_one_column_or_without_a_header(import_text):
     assert "line 3: repeats the header" in import_text("name\na\nname\nb\n", columns="name text")
     message = import_text('\ufeff"1"\n\ufeff"2"\n', "--no-header", columns="name text")
     assert "line 2: starts with a byte order mark" in message
+
+
+def test_loads_a_single_value_that_resembles_a_column_name(import_text):
+    assert len(import_text("state\nCA\nID\nState\n", columns="id integer, state text")) == 3
 
 
 def test_refuses_a_file_that_a_symbolic_link_includes_twice(run_import, tmp_path):

@@ -67,6 +67,11 @@ def test_refuses_a_rounded_identifier(import_fields, column_type, text):
     assert "may be a rounded integer" in import_fields(column_type, [text])
 
 
+def test_loads_the_exact_exponents_of_java_and_r(import_fields):
+    texts = ["1.25E7", "1.234567E7", "1.25e+08"]
+    assert import_fields("numeric(15,0)", texts) == [12_500_000, 12_345_670, 125_000_000]
+
+
 def test_loads_an_integer_with_an_exponent_unless_it_may_be_rounded(import_fields):
     texts = ["1e+05", "-1.2E7", "1.234567890123000000e+12"]
     assert import_fields("bigint", texts) == [100_000, -12_000_000, 1_234_567_890_123]
