@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `tests/faults/test_pool_failover.py::test_drain_does_not_wait_for_an_absent_replica`
-- Change: A drain no longer waits for a replica that is down.
+- Change: A drain no longer waits for a replica that is down, if another can take the second copies.
 
 **Found by** a model-run test of client histories.
 
@@ -12,5 +12,7 @@
 report.
 
 **Fix.** An absent owner stays second, so that a connected replica takes over from the drained one.
+A second test showed the same wait if that owner died during the drain, so its loss now cancels such a
+move. A drain still waits if the absent replica is the only one that can hold a second copy.
 
 **Cost.** None.

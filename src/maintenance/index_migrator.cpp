@@ -196,14 +196,13 @@ Task<Result<IndexMigrator::StepOutcome>> IndexMigrator::migrate_partitions(Table
     CO_ASSIGN_OR_RETURN(latest.version, co_await load_table_version(cache_, later_entry->version,
                                                                     RequestClass::kCollection));
     if (!have_same_index_entries(definition, *latest.version->definition))
-      co_return StepOutcome::kConflict;
+      co_return StepOutcome::kFinished;
   }
 
   CO_ASSIGN_OR_RETURN(const auto current, co_await lock_table(*transaction, latest.entry));
-  // After a rename or a drop, the next round examines the table's new version.
   if (!current) co_return StepOutcome::kFinished;
   if (!have_same_index_entries(definition, *current->version->definition))
-    co_return StepOutcome::kConflict;
+    co_return StepOutcome::kFinished;
   TableVersion version = *current->version;
   std::size_t installed_count = builds.size();
   for (PartitionBuild& build : builds) {
@@ -214,7 +213,7 @@ Task<Result<IndexMigrator::StepOutcome>> IndexMigrator::migrate_partitions(Table
                                                      std::move(build), version));
       if (!is_installed) --installed_count;
     } else if (!install_rebuild(services.sink, build, version)) {
-      co_return StepOutcome::kConflict;
+      co_return StepOutcome::kFinished;
     }
   }
   // The commit that leaves no partition without an index releases the table's summaries.

@@ -18,7 +18,8 @@ class IndexMigrator {
                 const ReplicationStatus& replication, Duration interval);
 
  private:
-  enum class StepOutcome : std::uint8_t { kFinished, kCommitted, kConflict };
+  /// A conflict also gives kFinished, because the next round examines the table's new version.
+  enum class StepOutcome : std::uint8_t { kFinished, kCommitted };
 
   Task<> run_rounds(Duration interval);
   Task<Status> migrate_table(TableId id);

@@ -30,7 +30,7 @@ std::optional<PartitionContent> adopt_rebuilt_indexes(ObjectSink& sink,
     const std::vector<IndexSegment> segments = extended->unpack_segments();
     const std::vector<IndexSegment> old_segments = old_index->unpack_segments();
     const auto first_new = std::ranges::mismatch(segments, old_segments).in1;
-    if (first_new == segments.begin()) return std::nullopt;
+    if (first_new == segments.begin() && !(is_unchanged && segments.empty())) return std::nullopt;
     discard_segments(sink, {segments.begin(), first_new});
     index.segments.insert(index.segments.end(), first_new, segments.end());
     index.changed_row_count = extended->changed_row_count - old_index->changed_row_count;

@@ -25,11 +25,17 @@ bool holds_table(const HandoverInputs& inputs, MemberId owner, TableId id) {
   return progress->held_size > 0 && 2 * progress->held_size >= progress->expected_size;
 }
 
+/// Whether the next owner `owner` has to load pieces, because it is new or has a better rank.
+bool gains_pieces(const OwnedRange& range, MemberId owner) {
+  const auto rank = std::ranges::find(range.next_owners, owner) - range.next_owners.begin();
+  return !std::ranges::contains(range.owners | std::views::take(rank + 1), owner);
+}
+
 bool has_next_copies(const HandoverInputs& inputs, TableId id, const TablePlan& plan,
                      std::size_t range_index) {
   const OwnedRange& range = plan.ranges[range_index];
   for (const auto& [rank, owner] : std::views::enumerate(range.next_owners)) {
-    if (std::ranges::contains(range.owners | std::views::take(rank + 1), owner)) continue;
+    if (!gains_pieces(range, owner)) continue;
     const auto member = inputs.members.find(owner);
     if (member == inputs.members.end()) return false;
     if (!member->second->can_fill) continue;
@@ -148,16 +154,15 @@ std::shared_ptr<const ResidencyPlan> extract_target_plan(const ResidencyPlan& pu
     if (std::ranges::none_of(table->ranges, is_moving)) continue;
     TablePlan target = *table;
     for (OwnedRange& range : target.ranges) {
-      MemberIds next_owners = std::exchange(range.next_owners, {});
       const auto is_lost = [&](MemberId owner) {
-        return members != nullptr && !members->contains(owner) &&
-               !std::ranges::contains(range.owners, owner);
+        return members != nullptr && !members->contains(owner) && gains_pieces(range, owner);
       };
-      if (std::ranges::any_of(next_owners, is_lost)) {
+      if (std::ranges::any_of(range.next_owners, is_lost)) {
         has_canceled_move = true;
-      } else if (!next_owners.empty()) {
-        range.owners = std::move(next_owners);
+      } else if (!range.next_owners.empty()) {
+        range.owners = range.next_owners;
       }
+      range.next_owners.clear();
     }
     table = std::make_shared<const TablePlan>(std::move(target));
   }

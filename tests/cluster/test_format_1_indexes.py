@@ -1,7 +1,8 @@
 """Lookups use the block indexes and index summaries of format 1 until the migration ends."""
 
 from collections import Counter, defaultdict
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 
 import psycopg
 import pytest
@@ -9,6 +10,7 @@ from support.format_fixture import restore_fixture, start_candidate
 from support.format_migration import MIGRATION_OPTIONS, run_offline_command, wait_for_migration
 from support.programs import BIN_DIRECTORY
 from support.store_emulator import StoreEmulator
+from support.transaction_waits import count_transaction_waits
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.emulator
@@ -171,3 +173,53 @@ def test_migration_follows_a_change_and_blocks_no_writer(store, tmp_path, table,
             wait_for_migration(store, old_keys)
             check_lookups_against_scan(writer, table, ("code",))
             check_lookups_against_scan(writer, "staging", ("code",))
+
+
+@contextmanager
+def change_during_migration(store, directory, statements):
+    """Yields the server and a connection, in whose open transaction `statements` have run.
+
+    The migration of `events` is waiting for its lock.
+    """
+    hold = store.admin.add_fault("hold_after", method="GET", key="*17/0000000c.parquet")
+    options = (*MIGRATION_OPTIONS, "--lease-period=5s", "--memory-cache=1KiB", "--disk-cache=0")
+    with start_candidate(store, directory, *options) as server:
+        server.wait_until_ready()
+        wait_until(lambda: store.admin.get_fault(hold)["held"])
+        with psycopg.connect(server.dsn) as writer:
+            writer.execute("DELETE FROM events WHERE day = 3")
+            store.admin.remove_fault(hold)
+            wait_until(lambda: count_transaction_waits(server.http_url, "lock"))
+            writer.execute(statements)
+            yield server, writer
+
+
+def test_migration_continues_after_a_partition_shrinks(store, tmp_path):
+    old_keys = store.admin.list_keys()
+    deletion = "DELETE FROM events WHERE day = 0 AND id >= 2000"
+    with change_during_migration(store, tmp_path / "server", deletion) as (server, writer):
+        with (
+            psycopg.connect(server.dsn, autocommit=True) as other,
+            ThreadPoolExecutor() as executor,
+        ):
+            wait_count = count_transaction_waits(server.http_url, "lock")
+            creation = executor.submit(other.execute, "CREATE INDEX ON events (day)")
+            wait_until(lambda: count_transaction_waits(server.http_url, "lock") > wait_count)
+            writer.commit()
+            creation.result()
+        wait_for_migration(store, old_keys)
+        check_lookups_against_scan(writer, "events", ("code",))
+
+
+@pytest.mark.uninstrumented("Shows a known limit")
+@pytest.mark.xfail(reason="S04: the last pass holds the lock", raises=AssertionError, strict=False)
+def test_migration_reads_no_block_under_the_lock(store, tmp_path):
+    update = "UPDATE events SET code = 500 WHERE day = 0 AND id = 1"
+    with change_during_migration(store, tmp_path / "server", update) as (_, writer):
+        hold = store.admin.add_fault("hold_after", method="GET", key="*.parquet")
+        writer.commit()
+        wait_until(lambda: store.admin.get_fault(hold)["held"])
+        writer.execute("SET lock_timeout = '2s'")
+        with suppress(psycopg.errors.LockNotAvailable):
+            writer.execute("ALTER TABLE events ADD extra integer")
+        assert writer.info.transaction_status == psycopg.pq.TransactionStatus.INTRANS

@@ -303,7 +303,8 @@ def test_pool_functions_refuse_invalid_calls(start_cluster):
 
 
 @pytest.mark.uninstrumented("Runs five servers")
-def test_drain_does_not_wait_for_an_absent_replica(start_cluster):
+@pytest.mark.parametrize("has_drain_started", [False, True])
+def test_drain_does_not_wait_for_an_absent_replica(start_cluster, has_drain_started):
     cluster = start_cluster("--ownership-grace-period=1h", replicas=4)
     with cluster.connect() as connection:
         # Enough ranges that one has the drained replica as first, and the absent as second owner.
@@ -314,9 +315,17 @@ def test_drain_does_not_wait_for_an_absent_replica(start_cluster):
             )
         query = "SELECT DISTINCT target_copies, cached_fraction FROM fenceline.cache"
         wait_until(lambda: connection.execute(query).fetchall() == [(2, 1)])
-        cluster.send_signal("replica-2", signal.SIGKILL)
-        connection.execute("SET statement_timeout = '1min'")
-        connection.execute(DRAIN)
+        connection.execute("SELECT fenceline_set_refill(false)")
+        if not has_drain_started:
+            cluster.send_signal("replica-2", signal.SIGKILL)
+        with cluster.connect(options="-c statement_timeout=90s") as operator:
+            drain = run_in_background(operator.execute, DRAIN)
+            primary_url = cluster.http_urls["candidate-1"]
+            wait_until(lambda: fetch_metrics(primary_url)["fenceline_plan_moving_ranges"])
+            if has_drain_started:
+                cluster.send_signal("replica-2", signal.SIGKILL)
+            connection.execute("SELECT fenceline_set_refill(true)")
+            drain.result()
     drained_url = cluster.http_urls["replica-1"]
     wait_until(lambda: fetch_metrics(drained_url)["fenceline_fill_expected_bytes"] == 0)
 
