@@ -6,18 +6,14 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 
 | ID | Bug | State | Test |
 |---|---|---|---|
-| B03 | [An incomplete copy was accepted](bug-B03-incomplete-copy.md) | partly fixed | `tests/faults/test_restores.py::test_copy_that_lacks_only_commits_after_the_last_renewal_is_refused` |
-| L57 | [An idle primary did not repair a damaged `checkpoint`](bug-L57-idle-damaged-checkpoint.md) | partly fixed | `tests/faults/test_log_reads.py::test_idle_primary_repairs_a_damaged_checkpoint` |
-| L58 | [A cleanly stopped primary of release 1 is never forgotten](bug-L58-release-1-primary-not-forgotten.md) | open | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_an_unannounced_clean_stop` |
-| L59 | [`latest` times out on a replica with slow store reads under steady commits](bug-L59-latest-with-slow-reads.md) | open | `tests/faults/test_log_reads.py::test_latest_read_meets_the_default_timeout_under_continuous_commits` |
-| M44 | [Concurrent lookups of long rows fail each other instead of waiting](bug-M44-long-row-lookups-fail-each-other.md) | open | `tests/faults/test_long_rows.py::test_concurrent_lookups_of_long_rows_wait_for_memory` |
-| Q41 | [Some forms that release 1 listed are refused](bug-Q41-newly-refused-forms.md) | open | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
+| L58 | [A cleanly stopped primary of release 1 is never forgotten](bug-L58-release-1-primary-not-forgotten.md) | partly fixed | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_an_unannounced_clean_stop` |
+| Q41 | [Some forms that release 1 listed are refused](bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
-| R54 | [A server on a refreshed copy follows the primary of the original](bug-R54-refreshed-copy.md) | open | `tests/faults/test_log_reads.py::test_replica_on_a_refreshed_copy_does_not_follow_the_original` |
-| R58 | [A `latest` read can include a slot that a restore has just discarded](bug-R58-discarded-slot-during-read.md) | open | `tests/unit/log/log_reader_test.cpp::excludes_discarded_slot_that_is_streamed_during_read` |
+| Q68 | [A row IN subquery in a nested join condition can fail with XX000](bug-Q68-row-subquery-in-nested-join.md) | open | `tests/cluster/test_refused_forms.py::test_plans_row_subquery_in_join_below_inequality_join` |
 | S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` (expected failure) |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
-| S04 | [A repeated migration step blocks writers](bug-S04-migration-blocks-writers.md) | open | `tests/cluster/test_released_formats.py::test_migration_after_a_conflict_blocks_no_writer` (expected failure) |
+| S04 | [A repeated migration step blocked writers](bug-S04-migration-blocks-writers.md) | partly fixed | `tests/cluster/test_format_1_indexes.py::test_migration_follows_a_change_and_blocks_no_writer`, `tests/cluster/test_index_rebuild.py::test_rebuild_follows_a_change_of_the_definition_without_the_lock` |
+| T65 | [COMMIT does not report the error of a cursor WITH HOLD](bug-T65-held-cursor-error-after-commit.md) | open | `tests/cluster/test_session_protocol.py::test_error_of_a_held_cursor_fails_the_commit` |
 
 ## Fixed: known in release 1
 
@@ -28,6 +24,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | A04 | [Rarer wrong answers and false errors](bug-A04-rare-wrong-answers.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[function_edge_cases]` |
 | B01 | [A dropped superuser kept its rights in REPEATABLE READ](bug-B01-superuser-in-repeatable-read.md) | fixed | `tests/cluster/test_privilege_changes.py::test_repeatable_read_of_a_dropped_superuser_runs_nothing` |
 | B02 | [The start-up sweep deleted a nested database and foreign files](bug-B02-probe-sweep.md) | fixed | `tests/faults/test_restores.py::test_sweeps_keep_nested_databases_and_foreign_files` |
+| B03 | [An incomplete copy was accepted](bug-B03-incomplete-copy.md) | fixed | `tests/faults/test_restores.py::test_copy_that_lacks_only_commits_after_the_last_renewal_is_refused` |
 | B04 | [A primary that was paused through a restore ruined the bucket](bug-B04-paused-primary-after-restore.md) | fixed | `tests/faults/test_restores.py::test_paused_servers_of_an_earlier_incarnation_exit_without_writing` |
 | B05 | [A replica answered from a discarded history](bug-B05-replica-after-restore.md) | fixed | `tests/faults/test_restores.py::test_replica_stops_when_the_bucket_is_restored` |
 | B06 | [A candidate started on a log with a gap](bug-B06-log-gap.md) | fixed | `tests/faults/test_restores.py::test_log_with_missing_slots_is_refused` |
@@ -111,7 +108,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | Q06 | [CST in Asia/Shanghai is read as Chicago time](bug-Q06-session-zone-abbreviations.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[zone_abbreviations]` |
 | Q07 | [json_agg over a large sorted subquery loses the order](bug-Q07-order-of-large-subquery.md) | fixed | `tests/cluster/test_large_aggregates.py::test_aggregate_keeps_order_of_large_sorted_subquery` |
 | Q08 | [An upsert gives a false 21000, and skips a NOT NULL check](bug-Q08-upsert-checks.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[conflict_conditions]` |
-| Q09 | [A join before LEFT JOIN LATERAL becomes a cross product](bug-Q09-join-before-lateral.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[lateral_joins]` |
+| Q09 | [A join before LEFT JOIN LATERAL becomes a cross product](bug-Q09-join-before-lateral.md) | fixed | `tests/cluster/test_lateral_join_memory.py::test_join_condition_applies_before_the_lateral_join` |
 | Q10 | [An IN list of five constants fails in a shared WITH query, and escapes CASE](bug-Q10-in-list-as-join.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[in_lists]` |
 | Q11 | [CREATE INDEX breaks a prepared sum](bug-Q11-prepared-result-type.md) | fixed | `tests/cluster/test_extended_protocol.py::test_prepared_aggregate_survives_a_change_of_its_access_path` |
 | Q12 | [The actions of one ALTER TABLE run in another order](bug-Q12-alter-table-order.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[alter_table_order]` |
@@ -198,6 +195,10 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | I49 | [A Parquet FLOAT loads as another number than in release 1](bug-I49-parquet-float-upgrade.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_keeps_a_parquet_value_of_another_type` |
 | I50 | [A row above the header is skipped if its text ends with a colon](bug-I50-row-with-colon-above-header.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_rows_that_resemble_titles` |
 | I51 | [Import loads a rounded integer, and export fails in rare cases](bug-I51-transfer-edge-cases.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_loads_an_integer_with_an_exponent_unless_it_may_be_rounded` |
+| I60 | [Import loaded the subtotals of a spreadsheet](bug-I60-more-total-rows.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet` |
+| I61 | [Import loaded rounded integers, and discarded a time of day](bug-I61-rounded-identifiers.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_refuses_a_rounded_identifier` |
+| I62 | [Import lost or doubled the rows of concatenated or linked files](bug-I62-concatenated-files.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_refuses_concatenated_parquet_files`, `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_file_that_a_symbolic_link_includes_twice`, `test_refuses_concatenated_files_of_one_column_or_without_a_header` |
+| I63 | [The fixes of I60 to I62 refused ordinary files](bug-I63-refused-ordinary-files.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_loads_the_exact_exponents_of_java_and_r`, `tests/cluster/transfer/test_import_row_structure.py::test_loads_a_single_value_that_resembles_a_column_name`, `test_loads_names_that_contain_the_label_of_a_total` |
 | L20 | [A full cache disk blocked a drain](bug-L20-drain-with-full-disk.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_ends_although_a_next_owner_cannot_write` |
 | L21 | [A piece that no next owner could load blocked a drain](bug-L21-drain-with-unloadable-piece.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_drain_ends_although_an_object_is_unreadable` |
 | L22 | [A replica restarted with `--warm-cache=false` never evicted its pieces](bug-L22-pieces-without-fill.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_replica_without_a_fill_releases_the_pieces_of_an_earlier_run` |
@@ -208,13 +209,26 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | L32 | [A nearly full cache disk still blocked a drain](bug-L32-drain-with-nearly-full-disk.md) | fixed | `tests/unit/residency/fill_scheduler_test.cpp`, `is_full_while_only_smaller_pieces_can_be_written` |
 | L33 | [A drain ended early after a full disk had recovered](bug-L33-drain-ends-early.md) | fixed | `tests/unit/residency/fill_scheduler_test.cpp`, `is_not_full_once_the_unwritten_piece_has_no_demand` |
 | L53 | [The upload queue made commits time out on a store with slow writes](bug-L53-slow-uploads-in-queue.md) | fixed | `tests/unit/object_store/upload_queue_test.cpp::applies_a_higher_limit_to_slow_uploads` |
+| L57 | [No candidate took over while `checkpoint` was damaged](bug-L57-idle-damaged-checkpoint.md) | fixed | `tests/faults/test_log_reads.py::test_standby_takes_over_despite_a_damaged_checkpoint` |
+| L59 | [`latest` timed out on a replica with slow store reads under steady commits](bug-L59-latest-with-slow-reads.md) | fixed | `tests/faults/test_log_reads.py::test_latest_read_ends_within_ten_round_trips_under_continuous_commits` |
+| L60 | [`cluster up` ignored a long lease period in a configuration file](bug-L60-cluster-up-lease-in-file.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_waits_for_long_lease_after_crash` |
+| L70 | [Slow uploads used every file descriptor](bug-L70-uploads-exhaust-file-descriptors.md) | fixed | `tests/unit/object_store/upload_queue_test.cpp::uses_at_most_half_of_the_file_descriptors` |
+| L71 | [Nothing reported why a drain waited for a block that the store denies](bug-L71-denied-block-is-not-logged.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_denied_block_is_logged_and_the_drain_ends_once_it_is_readable` |
+| L80 | [A drain waited for the grace period of another replica](bug-L80-drain-waits-for-absent-replica.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_does_not_wait_for_an_absent_replica` |
+| L81 | [A full disk blocked a drain while a table was updated](bug-L81-full-disk-under-updates.md) | fixed | `tests/unit/residency/fill_scheduler_test.cpp`, `is_full_although_the_largest_unwritten_piece_is_replaced` |
+| L82 | [Refused drains took effect, and stopped the planning](bug-L82-concurrent-drains.md) | fixed | `tests/faults/test_pool_failover.py::test_concurrent_drains_leave_one_replica`, `test_former_primary_reports_no_moving_ranges` |
 | M20 | [A comparison with a long array ignored the timeout](bug-M20-any-ignores-timeout.md) | fixed | `tests/cluster/test_memory_release.py::test_timeout_ends_a_comparison_with_a_long_array` |
 | M21 | [ORDER BY with 100,000 keys ignored the timeout](bug-M21-sort-keys-ignore-timeout.md) | fixed | `tests/cluster/test_limits.py::test_refuses_statement_beyond_limit` |
 | M40 | [max(text) in a restarted or limited GROUP BY used up the budget](bug-M40-restarted-aggregates-leak-budget.md) | fixed | `tests/cluster/test_memory_release.py::test_frees_states_of_groups_that_are_not_read` |
 | M41 | [A window aggregate with a tracked state omitted rows of its frame](bug-M41-window-loses-frame-rows.md) | fixed | `tests/cluster/test_window_frames.py::test_aggregates_with_heap_states_match_postgres` |
 | M42 | [&&, @> and LIKE used a core long after the timeout](bug-M42-array-operators-ignore-timeout.md) | fixed | `tests/cluster/test_memory_release.py::test_timeout_ends_a_comparison_with_a_long_array` |
 | M43 | [max(text) was slow, and a 4 MB array was refused](bug-M43-cost-of-counted-values.md) | fixed | `tests/cluster/test_memory_release.py::test_returns_a_long_array_within_a_small_budget` |
+| M44 | [Concurrent lookups of long rows failed each other instead of waiting](bug-M44-long-row-lookups-fail-each-other.md) | fixed | `tests/faults/test_long_rows.py::test_concurrent_lookups_of_long_rows_wait_for_memory`, `test_lookup_does_not_wait_for_a_client_that_does_not_read` |
+| M60 | [Large reports made a server exceed its documented memory](bug-M60-resident-size-exceeds-bound.md) | fixed | `tests/faults/test_resident_size.py::test_concurrent_reports_stay_within_the_documented_size` |
+| M61 | [A query in a transaction that had written did not wait for memory](bug-M61-read-after-write-does-not-wait.md) | fixed | `tests/cluster/test_memory_queue.py::test_restarts_read_of_own_changes` |
+| M62 | [Concurrent reports leaked the memory budget](bug-M62-refused-reallocation-leaks-budget.md) | fixed | `tests/cluster/test_memory_release.py::test_refused_growth_of_a_partial_result_releases_the_budget` |
 | O11 | [`cluster up` timed out before a long lease expired](bug-O11-cluster-up-long-lease.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_waits_for_long_lease_after_crash` |
+| O12 | [`cluster up` left added replicas running, and `start-node` reported another cluster](bug-O12-cluster-processes.md) | fixed | `tests/cluster/test_local_cluster.py::test_signal_to_up_stops_added_replicas`, `test_copied_directory_has_no_processes` |
 | Q21 | [RANGE with an offset over a subquery gives XX000](bug-Q21-range-frame-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
 | Q22 | [mode() of a constant fails](bug-Q22-mode-of-constant.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[aggregate_arguments]` |
 | Q23 | [Volatile conditions are merged or repeated](bug-Q23-volatile-join-conditions.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[volatile_conditions]` |
@@ -233,6 +247,18 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | Q53 | [A character parameter in an IN list matches other rows](bug-Q53-character-in-lists.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[parameter_types]` |
 | Q54 | [AT TIME ZONE '+03' changes its sign under TimeZone '-03:00'](bug-Q54-bare-offset-abbreviation.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[zone_abbreviations]` |
 | Q55 | [An offset after a date with slashes, two field orders, and DISTINCT ON](bug-Q55-date-offset-and-distinct-on.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_input]` |
+| Q60 | [min and max of a character parameter drop its padding](bug-Q60-character-padding-in-aggregates.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[parameter_types]` |
+| Q61 | [A time after a date and a hyphen is read as a UTC offset](bug-Q61-hyphen-after-date.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_input]` |
+| Q62 | [LIKE ANY of an outer column fails in the FROM of an UPDATE](bug-Q62-array-comparison-in-update-from.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_subqueries]` |
+| Q63 | [A RANGE frame omits peers of a huge, infinite or NaN key](bug-Q63-range-frame-omits-peers.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[range_frames]` |
+| Q64 | [A condition on a subquery's column fails for rows that the subquery rejects](bug-Q64-outer-condition-runs-first.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[guarded_conditions]` |
+| Q65 | [date($1) and other forms give an untyped parameter the wrong type](bug-Q65-parameter-types-in-remaining-forms.md) | fixed | `tests/cluster/test_sql_differential.py::test_parameter_types_and_results_match_postgres` |
+| Q66 | [FOR UPDATE is refused before LIMIT, or beside a function or WITH query](bug-Q66-locking-clause-forms.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[merges]` |
+| Q67 | [UNION and nullif keep the padding of a character parameter](bug-Q67-character-padding-in-results.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[parameter_types]` |
+| Q69 | [A day of the year is read as a month](bug-Q69-day-of-year-read-as-month.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_input]` |
+| Q70 | [greatest of a real -0 is 0](bug-Q70-greatest-of-negative-real-zero.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[negative_zeros]` |
+| Q71 | [A LEFT JOIN evaluates volatile calls too often or too rarely](bug-Q71-volatile-input-of-left-join.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[volatile_subqueries]` |
+| Q80 | [A shortage of descriptors made time zones unknown until a restart](bug-Q80-time-zones-after-emfile.md) | fixed | `tests/faults/test_degraded_resources.py::test_time_zone_is_found_without_a_free_descriptor` |
 | R20 | [A late lease renewal stopped a standby](bug-R20-late-lease-renewal.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::standby_stops_only_if_a_lease_that_moved_back_expires` |
 | R21 | [A paused primary acknowledged a slot beyond the end of a restored log](bug-R21-late-slot-after-restore.md) | fixed | `tests/faults/test_restores.py::test_commit_that_lands_beyond_the_end_of_a_restored_log_is_not_acknowledged` |
 | R22 | [A late lease renewal stopped its holder at the second read](bug-R22-late-renewal-read-twice.md) | fixed | `tests/unit/replication/protocol_node_test.cpp`, `holder_continues_after_reading_its_late_renewal_twice` |
@@ -243,17 +269,37 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | R44 | [A restore over the existing keys had no effect](bug-R44-restore-over-existing-keys.md) | fixed | `tests/cluster/test_reincarnation.py::test_restored_backup_serves_its_own_rows` |
 | R51 | [Within the listing delay, `reincarnate` advised giving up every commit](bug-R51-snapshot-within-listing-delay.md) | fixed | `tests/faults/test_restores.py::test_snapshot_that_listings_do_not_show_yet_replaces_the_checkpoint` |
 | R52 | [A missing `lease` hid a gap in the log](bug-R52-missing-lease-hides-gap.md) | fixed | `tests/faults/test_restores.py::test_missing_lease_does_not_hide_a_gap` |
+| R54 | [A server on a refreshed copy followed the primary of the original](bug-R54-refreshed-copy.md) | fixed | `tests/faults/test_log_reads.py::test_replica_on_a_refreshed_copy_does_not_follow_the_original` |
 | R55 | [`reincarnate` could not recover from a lost snapshot](bug-R55-lost-snapshot.md) | fixed | `tests/faults/test_restores.py::test_slots_replace_a_lost_snapshot` |
 | R56 | [`reincarnate` took the listing of a deleted block as the block](bug-R56-stale-listing-hides-block.md) | fixed | `tests/faults/test_restores.py::test_deleted_block_that_listings_still_show_is_refused` |
 | R57 | [Without `lease`, `reincarnate` neither detected nor fenced a primary](bug-R57-primary-without-lease.md) | fixed | `tests/faults/test_restores.py::test_reincarnation_without_a_lease_fences_a_running_primary` |
+| R58 | [A `latest` read could include a slot that a restore had just discarded](bug-R58-discarded-slot-during-read.md) | fixed | `tests/unit/log/log_reader_test.cpp::excludes_discarded_slot_that_is_streamed_during_read` |
+| R60 | [`--accept-loss-at-lsn` accepted more loss than the refusal named](bug-R60-accepted-loss-grows.md) | fixed | `tests/faults/test_restores.py::test_accepted_loss_covers_no_object_that_is_lost_later` |
+| R61 | [A live copy of release 1 lacked old commits](bug-R61-live-copy-of-release-1.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp` |
+| R62 | [A restore in place left the newest slots](bug-R62-restore-within-listing-delay.md) | fixed | `tests/faults/test_restores.py::test_running_servers_exit_when_the_bucket_is_restored` |
+| R63 | [A damaged slot was not named, and a damaged block was accepted](bug-R63-damaged-objects-not-named.md) | fixed | `tests/faults/test_restores.py::test_object_with_a_flipped_bit_is_refused_by_name` |
+| R64 | [The lost snapshot of a reincarnation had no recovery](bug-R64-lost-snapshot-of-reincarnation.md) | fixed | `tests/faults/test_restores.py::test_previous_incarnation_replaces_the_lost_snapshot_of_a_reincarnation` |
+| R70 | [A replica and `verify` accepted an overwritten fence](bug-R70-overwritten-fence.md) | fixed | `tests/faults/test_log_reads.py::test_replica_and_verify_detect_an_overwritten_fence` |
+| R71 | [An idle primary ignored a `checkpoint` that was deleted or had moved back](bug-R71-idle-primary-ignores-deleted-checkpoint.md) | fixed | `tests/faults/test_log_reads.py::test_idle_primary_stops_if_the_checkpoint_is_deleted` |
+| R72 | [A former primary accepted a slot that it wrote in place of a discarded fence](bug-R72-slot-in-place-of-discarded-fence.md) | fixed | `tests/unit/log/log_reader_test.cpp::stops_if_own_slot_is_absent_from_history_of_successor` |
+| R73 | [An idle primary did not replace a lost or damaged snapshot](bug-R73-lost-snapshot-is-not-replaced.md) | fixed | `tests/faults/test_log_reads.py::test_idle_primary_replaces_its_snapshot` |
 | S03 | [During an upgrade, each index lookup scanned its table](bug-S03-index-lookups-during-upgrade.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_cold_lookup_reads_one_row_group` |
+| S05 | [The migration repeated one step for ever](bug-S05-migration-loop.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_migration_continues_after_a_partition_shrinks` |
 | T20 | [The documented retries could apply a change twice](bug-T20-unsafe-retry-advice.md) | fixed | `tests/cluster/test_getting_started.py::test_hourly_job_takes_effect_once_if_repeated_during_and_after_its_commit` |
 | T21 | [EXPLAIN ANALYZE of FOR UPDATE took no lock](bug-T21-explain-analyze-lock.md) | fixed | `tests/cluster/test_lock_handover.py::test_next_lock_holder_sees_the_commit_of_the_previous_one` |
 | T22 | [DECLARE failed in a message of several statements](bug-T22-declare-in-implicit-block.md) | fixed | `tests/cluster/test_session_protocol.py::test_message_of_several_statements_can_declare_a_cursor` |
 | T23 | [A login could complete after NOLOGIN or a new password](bug-T23-login-during-change.md) | fixed | `tests/cluster/test_privilege_changes.py::test_login_fails_if_its_user_changes_during_the_exchange` |
 | T24 | [The query after a commit was refused without autocommit](bug-T24-commit-position-without-autocommit.md) | fixed | `tests/faults/test_open_transactions.py::test_stopping_server_answers_what_follows_a_commit`, `test_primary_without_the_store_sends_writers_elsewhere` |
 | T25 | [The documented retry left no commit position](bug-T25-position-after-duplicate-key.md) | fixed | `tests/cluster/test_lock_handover.py::test_commit_lsn_covers_the_row_of_a_duplicate_key` |
+| T60 | [DISCARD ALL ran in a message of several statements](bug-T60-discard-all-in-implicit-block.md) | fixed | `tests/cluster/test_session_protocol.py::test_message_of_several_statements_cannot_discard_all` |
+| T61 | [Other spellings of the query for the commit position were refused](bug-T61-commit-position-spellings.md) | fixed | `tests/faults/test_open_transactions.py::test_stopping_server_answers_what_follows_a_commit`, `test_primary_without_the_store_sends_writers_elsewhere` |
+| T62 | [A write that waited for DDL kept the parameter type of the old definition](bug-T62-parameter-type-after-ddl.md) | fixed | `tests/cluster/test_lock_handover.py::test_write_does_not_keep_a_parameter_type_of_a_replaced_column` |
+| T63 | [The query after a commit got 25006 if the driver sent BEGIN READ WRITE](bug-T63-begin-read-write-after-commit.md) | fixed | `tests/faults/test_open_transactions.py::test_former_primary_reports_a_commit_in_a_read_write_transaction` |
+| T64 | [EXECUTE applied explicit casts to its arguments](bug-T64-execute-explicit-cast.md) | fixed | `tests/cluster/test_session_protocol.py::test_execute_allows_only_assignment_casts` |
+| U60 | [A slow load of older users made logins depend on the store](bug-U60-older-users-replace-newer.md) | fixed | `tests/faults/test_logins.py::test_slow_load_of_older_users_does_not_replace_newer_ones` |
+| U61 | [A former superuser could drain replicas and stop the refill](bug-U61-former-superuser-administers-pool.md) | fixed | `tests/cluster/test_privilege_changes.py::test_former_superuser_cannot_execute_a_prepared_pool_function` |
 | W20 | [The idle timeout ended a reader between two fetches](bug-W20-idle-timeout-ends-reader.md) | fixed | `tests/cluster/test_session_protocol.py::test_idle_timeout_spares_a_reader_before_its_sync` |
 | W21 | [`lock_timeout` missed two waits for the previous commit](bug-W21-lock-timeout-behind-commit.md) | fixed | `tests/cluster/test_lock_handover.py::test_lock_timeout_limits_a_commit_behind_the_previous_one`, `test_read_uses_the_current_lock_timeout` |
 | W22 | [`lock_timeout` made concurrent inserts fail](bug-W22-lock-timeout-ends-group-commit.md) | fixed | `tests/cluster/test_lock_handover.py::test_writers_with_a_lock_timeout_propose_behind_the_previous_commit` |
 | W23 | [A commit waited for a table whose change it had rolled back](bug-W23-commit-waits-for-rolled-back-table.md) | fixed | `tests/cluster/test_lock_handover.py::test_commit_does_not_wait_for_a_table_whose_change_it_rolled_back` |
+| W60 | [After ROLLBACK TO, statements still waited for the rolled-back table](bug-W60-wait-for-rolled-back-table.md) | fixed | `tests/cluster/test_lock_handover.py::test_only_reads_of_a_rolled_back_table_wait_for_its_previous_writer` |
