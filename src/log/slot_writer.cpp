@@ -29,6 +29,7 @@ struct SlotWrite {
   }
 
   void conclude(bool holds_own_bytes) const {
+    if (holds_own_bytes && on_stored) on_stored();
     // The slot after a primary's last one is a TAKEOVER, which is never deleted. So a primary that
     // finds its own bytes was not fenced before this slot.
     const bool is_in_log = holds_own_bytes && !is_takeover;
@@ -83,16 +84,23 @@ struct SlotWrite {
   SharedBytes bytes;
   TimePoint lease_expiry;
   std::function<void(SlotOutcome)> continuation;
+  std::function<void()> on_stored;
 };
 
 }  // namespace
 
 void write_slot(Effects& effects, const proto::LogSlot& slot, const SharedBytes& bytes,
-                TimePoint lease_expiry, std::function<void(SlotOutcome)> continuation) {
-  SlotWrite{&effects,          IncarnationId{slot.incarnation()},
-            slot.index(),      Epoch{slot.epoch()},
-            is_takeover(slot), bytes,
-            lease_expiry,      std::move(continuation)}
+                TimePoint lease_expiry, std::function<void(SlotOutcome)> continuation,
+                std::function<void()> on_stored) {
+  SlotWrite{&effects,
+            IncarnationId{slot.incarnation()},
+            slot.index(),
+            Epoch{slot.epoch()},
+            is_takeover(slot),
+            bytes,
+            lease_expiry,
+            std::move(continuation),
+            std::move(on_stored)}
       .create_slot();
 }
 

@@ -18,8 +18,10 @@ enum class SlotOutcome : std::uint8_t {
 
 /// Creates `slot`, and retries until the outcome is known. A write that ends at or after
 /// `lease_expiry` may have landed in a restored bucket, so it also checks the incarnation and the
-/// previous slot.
+/// previous slot. `on_stored` is optional, and precedes each such check of a slot that holds
+/// `bytes`.
 void write_slot(Effects& effects, const proto::LogSlot& slot, const SharedBytes& bytes,
-                TimePoint lease_expiry, std::function<void(SlotOutcome)> continuation);
+                TimePoint lease_expiry, std::function<void(SlotOutcome)> continuation,
+                std::function<void()> on_stored = nullptr);
 
 }  // namespace fenceline

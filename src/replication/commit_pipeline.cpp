@@ -264,6 +264,7 @@ void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcom
       acknowledge_commit(pending);
     } else {
       late_commit_lsn_ = *pending.lsn;
+      lease_.record_unknown_outcomes();
     }
   }
   pending_.remove_if([](const Pending& pending) { return pending.phase == Phase::kDecisionSent; });

@@ -75,6 +75,16 @@ void LeaseKeeper::record_log_end(TimePoint deadline, std::function<void(bool)> o
   request_renewal();
 }
 
+void LeaseKeeper::record_unknown_outcomes() {
+  unknown_outcome_next_slot_ = log_.get_state().next_slot;
+  request_renewal();
+}
+
+void LeaseKeeper::confirm_unknown_outcomes(std::function<void(bool)> on_outcome) {
+  waiters_.emplace_back(unknown_outcome_next_slot_, effects_.get_time() + options_.commit_timeout,
+                        std::move(on_outcome));
+}
+
 void LeaseKeeper::notify_waiters() {
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     // A successor of release 1 records no slot, and has erased the record of all earlier ones.
@@ -84,6 +94,8 @@ void LeaseKeeper::notify_waiters() {
       ++waiter;
       continue;
     }
+    if (!is_recorded)
+      unknown_outcome_next_slot_ = std::max(unknown_outcome_next_slot_, waiter->next_slot);
     waiter->on_outcome(is_recorded);
     waiter = waiters_.erase(waiter);
   }

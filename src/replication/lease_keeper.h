@@ -44,6 +44,11 @@ class LeaseKeeper {
   /// Like `request_renewal`. Calls `on_outcome` once: with true when the lease of this server or of
   /// a successor records those slots, or with false at `deadline`.
   void record_log_end(TimePoint deadline, std::function<void(bool)> on_outcome);
+  /// Like `request_renewal`, after slots whose commits no `record_log_end` of this server awaits:
+  /// those of a former primary, or one that follows its commit timeout.
+  void record_unknown_outcomes();
+  /// Like `record_log_end`, for only those slots and the ones whose wait has failed.
+  void confirm_unknown_outcomes(std::function<void(bool)> on_outcome);
   /// Ends the waits of `record_log_end` that are decided. Call it after each event.
   void notify_waiters();
   /// Whether this server has released the lease after `stop_acquiring`, or has tried to.
@@ -89,6 +94,8 @@ class LeaseKeeper {
   bool has_lease_been_lost_ = false;
   /// Of the log state at the last `request_renewal`.
   SlotIndex requested_next_slot_ = 0;
+  /// Follows each applied commit whose outcome may have been reported as unknown.
+  SlotIndex unknown_outcome_next_slot_ = 0;
   /// The end of the log that this server read before it replaced a lost lease.
   SlotIndex recovered_next_slot_ = 0;
   std::list<Waiter> waiters_;

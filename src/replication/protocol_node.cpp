@@ -113,7 +113,12 @@ void ProtocolNode::take_over(Epoch epoch) {
         log_.get_state().make_takeover_slot(epoch, options_.writer_id, options_.peer_address);
     const SharedBytes bytes = encode_log_object(slot);
     takeover_write_time_ = effects_.get_time();
-    write_slot(effects_, slot, bytes, TimePoint(), [=, this](SlotOutcome outcome) {
+    // Without a recorded slot, `read_truncation_bound` can wait for the listing delay.
+    const auto extend_timeout = [this, write_time = effects_.get_time()] {
+      if (lease_->get_previous_lease().next_slot() == 0)
+        takeover_write_time_ = write_time + options_.listing_delay;
+    };
+    const auto handle_outcome = [=, this](SlotOutcome outcome) {
       takeover_write_time_.reset();
       is_taking_over_ = false;
       if (outcome != SlotOutcome::kWritten) return;
@@ -123,10 +128,16 @@ void ProtocolNode::take_over(Epoch epoch) {
       last_term_epoch_ = epoch;
       term_ = std::make_unique<Term>(*this);
       // The former primary may be waiting to acknowledge its last slot.
-      lease_->request_renewal();
+      lease_->record_unknown_outcomes();
       check_predecessor();
-    });
+    };
+    write_slot(effects_, slot, bytes, TimePoint(), handle_outcome, extend_timeout);
   });
+}
+
+void ProtocolNode::confirm_unknown_outcomes(std::function<void(bool)> on_outcome) {
+  FENCELINE_ASSERT(lease_.has_value());
+  lease_->confirm_unknown_outcomes(std::move(on_outcome));
 }
 
 void ProtocolNode::check_predecessor() {

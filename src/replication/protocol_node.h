@@ -56,6 +56,9 @@ class ProtocolNode {
     return lease_ && !term_ && (lease_->get_epoch() || lease_->is_acquisition_imminent());
   }
 
+  /// See `LeaseKeeper::confirm_unknown_outcomes`. This server must have had a term.
+  void confirm_unknown_outcomes(std::function<void(bool)> on_outcome);
+
   /// `server_count` scales the interval at which a server without a stream reads the store.
   void handle_heartbeat(SlotIndex next_slot, std::size_t server_count);
 
@@ -96,7 +99,7 @@ class ProtocolNode {
   bool is_caught_up_ = false;
   Status read_status_;
   bool is_taking_over_ = false;
-  /// When the TAKEOVER slot in flight was first sent.
+  /// When the TAKEOVER slot in flight was first sent, plus any extension of its timeout.
   std::optional<TimePoint> takeover_write_time_;
   bool is_stepping_down_ = false;
   bool has_withdrawn_ = false;

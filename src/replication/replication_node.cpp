@@ -472,6 +472,19 @@ Task<Result<Lsn>> ReplicationNode::fetch_latest_lsn(Deadline deadline) {
                        lsn ? lsn->error().message : "timeout");
 }
 
+Task<Status> ReplicationNode::confirm_unknown_outcomes() {
+  const AsyncValue<bool> result;
+  post_event([this, result] {
+    node_->confirm_unknown_outcomes([result](bool is_recorded) { result.set(is_recorded); });
+  });
+  const bool is_recorded = co_await result.wait();
+  if (is_recorded) co_return Status();
+  co_return make_error(
+      ErrorCode::kSerializationFailure,
+      "`lease` does not record an earlier commit after timeout_ms={}; retry the transaction",
+      options_.protocol.commit_timeout / 1ms);
+}
+
 std::vector<ReplicaStatus> ReplicationNode::get_replicas() const {
   const std::scoped_lock lock(mutex_);
   return replicas_;

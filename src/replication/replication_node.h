@@ -80,6 +80,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   Status check_staleness() const override;
   Task<Status> wait_for_confirmation() const override;
   Task<Result<Lsn>> fetch_latest_lsn(Deadline deadline) override;
+  Task<Status> confirm_unknown_outcomes() override;
   std::vector<ReplicaStatus> get_replicas() const override;
   std::vector<PendingChange> get_pending_changes() const override;
   /// The peer address from which this server last requested the stream. Initially empty.

@@ -58,6 +58,10 @@ class ReplicationStatus {
 
   /// Returns a position at or after every commit acknowledged before the call.
   virtual Task<Result<Lsn>> fetch_latest_lsn(Deadline deadline) = 0;
+  /// Waits until `lease` records each visible commit whose client may have lost its outcome in a
+  /// takeover or a commit timeout. Only for a session that has begun a write transaction.
+  /// Errors: kSerializationFailure.
+  virtual Task<Status> confirm_unknown_outcomes() = 0;
 
   /// The servers that follow the primary, as last reported.
   virtual std::vector<ReplicaStatus> get_replicas() const = 0;

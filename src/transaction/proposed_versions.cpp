@@ -10,6 +10,14 @@ std::optional<ProposedVersion> ProposedVersions::find_newest(TableId table) cons
   return chain == chains_.end() ? std::nullopt : std::optional(chain->second.back());
 }
 
+std::optional<AsyncValue<Result<Lsn>>> ProposedVersions::find_durable_decision(
+    TableId table) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = durable_decisions_.find(table);
+  if (entry == durable_decisions_.end() || entry->second.is_set()) return std::nullopt;
+  return entry->second;
+}
+
 bool ProposedVersions::has_newest_base(const TableChange& change) const {
   if (const auto chain = chains_.find(change.id); chain != chains_.end())
     return change.base_version == chain->second.back().state.entry.version;
@@ -30,6 +38,7 @@ bool ProposedVersions::add_proposal(std::span<const TableChange> changes,
 
 void ProposedVersions::remove_proposal(std::span<const TableChange> changes, bool is_committed) {
   const std::scoped_lock lock(mutex_);
+  absl::erase_if(durable_decisions_, [](const auto& entry) { return entry.second.is_set(); });
   for (const TableChange& change : changes) {
     const auto chain = chains_.find(change.id);
     if (chain == chains_.end()) continue;
@@ -38,6 +47,7 @@ void ProposedVersions::remove_proposal(std::span<const TableChange> changes, boo
       return proposed.state.entry == change.new_entry;
     });
     if (version == versions.end()) continue;
+    if (is_committed) durable_decisions_.insert_or_assign(change.id, version->decision);
     versions.erase(version, is_committed ? std::next(version) : versions.end());
     if (versions.empty()) chains_.erase(chain);
   }

@@ -33,6 +33,8 @@ class ProposedVersions {
   explicit ProposedVersions(const Catalog& catalog) : catalog_(catalog) {}
 
   std::optional<ProposedVersion> find_newest(TableId table) const;
+  /// Returns the decision of the last durable version of `table`, unless it is already set.
+  std::optional<AsyncValue<Result<Lsn>>> find_durable_decision(TableId table) const;
 
   /// Adds `versions`, which result from `changes`. Returns false, and adds nothing, if a base
   /// version has failed: a successor would build on this proposal and fail too, without end.
@@ -49,6 +51,7 @@ class ProposedVersions {
   mutable std::mutex mutex_;
   /// Each version is based on the one before it. No chain is empty.
   absl::flat_hash_map<TableId, std::deque<ProposedVersion>> chains_;
+  absl::flat_hash_map<TableId, AsyncValue<Result<Lsn>>> durable_decisions_;
 };
 
 }  // namespace fenceline

@@ -157,6 +157,9 @@ Task<Status> Transaction::open_table(const TableEntry& committed_entry) {
     predecessors_.insert_or_assign(id, proposed->decision);
     predecessor_reports_.insert_or_assign(id, proposed->upload_report);
   } else {
+    // A durable version is visible before `lease` records its slot.
+    if (const auto decision = manager_.proposed_versions_.find_durable_decision(id))
+      predecessors_.insert_or_assign(id, *decision);
     // A proposal may have been committed since the caller's snapshot.
     const std::shared_ptr<const CatalogSnapshot> snapshot = manager_.catalog_.get_snapshot();
     if (snapshot->find_table(id) == nullptr) co_return Status();

@@ -118,9 +118,15 @@ Task<Status> SessionTransaction::confirm_status(Status status) {
   if (!status && writer_ && status.error().code != ErrorCode::kLockNotAvailable)
     CO_RETURN_IF_ERROR(co_await writer_->wait_for_used_predecessors());
   // A retry takes a duplicate key as the commit of its earlier attempt.
-  if (!status && status.error().code == ErrorCode::kUniqueViolation)
+  if (!status && status.error().code == ErrorCode::kUniqueViolation) {
+    if (writer_) CO_RETURN_IF_ERROR(co_await confirm_unknown_outcomes());
     last_commit_lsn_ = services_.catalog.get_snapshot()->get_lsn();
+  }
   co_return status;
+}
+
+Task<Status> SessionTransaction::confirm_unknown_outcomes() const {
+  return run_interruptibly(services_.replication.confirm_unknown_outcomes(), interruption_);
 }
 
 Task<Result<Lsn>> SessionTransaction::commit_writer() {
@@ -134,6 +140,8 @@ Task<Result<Lsn>> SessionTransaction::commit_writer() {
     CO_RETURN_IF_ERROR(co_await fetch_latest_lsn(deadline));
   }
   CO_RETURN_IF_ERROR(writer_->check_locks());
+  // A retry with ON CONFLICT DO NOTHING writes no slot if its earlier attempt has committed.
+  CO_RETURN_IF_ERROR(co_await confirm_unknown_outcomes());
   co_return services_.catalog.get_snapshot()->get_lsn();
 }
 

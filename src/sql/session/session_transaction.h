@@ -107,6 +107,7 @@ class SessionTransaction {
   Result<std::vector<NamedSavepoint>::iterator> find_savepoint(std::string_view name);
   /// Returns a position that includes the changes of `writer_`, and all that it has read.
   Task<Result<Lsn>> commit_writer();
+  Task<Status> confirm_unknown_outcomes() const;
   void discard_writer();
   /// Called when a statement starts, which then is the only user of the unnamed portal.
   void release_replaced_objects();

@@ -317,5 +317,15 @@ TEST_F(ProtocolNodeTest, aborts_transaction_that_began_before_commit_with_unknow
   EXPECT_EQ(expect_ok(current->value()), Lsn{2});
 }
 
+TEST_F(ProtocolNodeTest, takes_over_with_damaged_checkpoint_and_lease_without_next_slot) {
+  write_foreign_lease(1);
+  expect_ok(run_to_completion(store_.write_object(std::string(kCheckpointKey),
+                                                  SharedBytes(std::string("damaged")), {}, {})));
+  start_candidate();
+  run_for(90s);
+  EXPECT_GT(node_->get_primary_expiry(), now_);
+  EXPECT_EQ(get_state().get_epoch(), Epoch{2});
+}
+
 }  // namespace
 }  // namespace fenceline

@@ -107,6 +107,7 @@ class ImmediateLog final : public CommitLog, public ReplicationStatus {
   Duration get_staleness() const override { return {}; }
   Status check_staleness() const override { return {}; }
   Task<Status> wait_for_confirmation() const override { co_return Status(); }
+  Task<Status> confirm_unknown_outcomes() override { co_return Status(); }
   Task<Result<Lsn>> fetch_latest_lsn(Deadline) override {
     co_return make_error(ErrorCode::kUnavailable, "no primary");
   }

@@ -1,0 +1,61 @@
+"""A retry confirms an earlier attempt only once `lease` records the slot of that commit."""
+
+import psycopg
+import pytest
+from faults.fault_steps import add_request_counter, wait_for_fault
+from faults.workload import run_in_background
+
+RARE_RENEWALS = ("--lease-period=1h", "--max-staleness=0s")
+LEASE_WRITES = {"method": "PUT", "key": "*/lease"}
+INSERT = "INSERT INTO requests VALUES (1)"
+
+
+@pytest.fixture
+def deployment(start_deployment):
+    deployment = start_deployment(*RARE_RENEWALS, candidates=1, replicas=0)
+    deployment.store.set_listing_delay(0)
+    with deployment.connect() as connection:
+        connection.execute("CREATE TABLE requests (id integer PRIMARY KEY)")
+    return deployment
+
+
+def assert_retries_wait_for_lease(deployment, hold):
+    wait_for_fault(deployment.store, hold)
+    with deployment.connect() as connection:
+        for statement in (INSERT, f"{INSERT} ON CONFLICT DO NOTHING"):
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                connection.execute(f"SET LOCAL statement_timeout = '300ms'; {statement}")
+        deployment.store.remove_fault(hold)
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            connection.execute(INSERT)
+
+
+def test_retry_waits_until_the_lease_records_the_first_attempt(deployment):
+    hold = deployment.store.add_fault("hold_before", **LEASE_WRITES)
+    with deployment.connect() as connection:
+        first_attempt = run_in_background(connection.execute, INSERT)
+        assert_retries_wait_for_lease(deployment, hold)
+        first_attempt.result()
+
+
+def test_retry_waits_until_the_lease_records_the_takeover(deployment):
+    (primary,) = deployment.candidates
+    with deployment.connect() as connection:
+        connection.execute(INSERT)
+    primary.process.terminate()
+    primary.process.wait()
+    # The first write is the acquisition.
+    hold = deployment.store.add_fault("hold_before", skip=1, **LEASE_WRITES)
+    primary.restart()
+    deployment.wait_for_primary()
+    assert_retries_wait_for_lease(deployment, hold)
+
+
+@pytest.mark.xfail(
+    reason="L86: each serial commit adds a version of `lease`", raises=AssertionError, strict=True
+)
+def test_commits_do_not_add_versions_of_the_lease(deployment):
+    counter = add_request_counter(deployment.store, **LEASE_WRITES)
+    with deployment.connect() as connection:
+        connection.execute(INSERT)
+    assert deployment.store.get_fault(counter)["matched"] == 0
