@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `tests/cluster/test_lock_handover.py::test_only_reads_of_a_rolled_back_table_wait_for_its_previous_writer`
-- Change: After `ROLLBACK TO`, queries, row changes and `COMMIT` no longer wait for the previous writer of a table that they do not use.
+- Change: After `ROLLBACK TO`, `COMMIT` and statements that read only tables that the transaction still writes or locks no longer wait for the previous writer of a rolled-back table.
 
 **Found by** a model-run test of clients, in the fix of W23.
 
@@ -10,8 +10,8 @@
 
 **Cause.** The transaction kept its predecessors without their tables, and awaited all.
 
-**Fix.** It awaits those of the tables that it still uses or that the statement reads. The lock stays, so a read
-of the rolled-back table must wait. `COPY TO` and changes of users and schemas still await all predecessors,
+**Fix.** It awaits those of the tables that it still uses. The lock stays, so a read
+of any other table awaits all (R81). `COPY TO` and changes of users and schemas still await all predecessors,
 because they wait before their tables are known.
 
 **Cost.** None.

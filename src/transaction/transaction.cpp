@@ -242,8 +242,12 @@ Task<Status> Transaction::wait_for_predecessors() {
 }
 
 Task<Status> Transaction::wait_for_used_predecessors(std::vector<TableId> read_tables) {
+  // The lock of a rolled-back table stays, and its previous holder may have changed any table that
+  // this transaction has not opened.
+  const bool reads_unopened_table =
+      std::ranges::any_of(read_tables, [&](TableId table) { return !tables_.contains(table); });
   for (auto entry = predecessors_.begin(); entry != predecessors_.end();) {
-    if (!tables_.contains(entry->first) && !std::ranges::contains(read_tables, entry->first)) {
+    if (!tables_.contains(entry->first) && !reads_unopened_table) {
       ++entry;
       continue;
     }

@@ -129,7 +129,7 @@ class Transaction {
   /// before telling the client anything that depends on a table's rows.
   /// Errors: kSerializationFailure; kQueryCanceled; kLockNotAvailable.
   Task<Status> wait_for_predecessors();
-  /// Omits the tables whose use a rollback to a savepoint has undone, except `read_tables`.
+  /// Omits rolled-back tables, unless `read_tables` has one that the transaction does not use.
   Task<Status> wait_for_used_predecessors(std::vector<TableId> read_tables = {});
 
   /// The insert buffer must be empty.

@@ -94,6 +94,16 @@ def test_next_lock_holder_sees_the_commit_of_the_previous_one(
     assert count.result() == (1,)
 
 
+def test_lock_that_outlasts_a_rollback_orders_reads_of_other_tables(cluster, connect, executor):
+    first, second = connect(), connect()
+    second.execute("BEGIN; CREATE TABLE unrelated (id int); SAVEPOINT s")
+    first.execute("BEGIN; UPDATE parent SET memo = 'changed'; INSERT INTO child VALUES (1)")
+    with hold_commit(cluster.store, first.execute, "COMMIT"):
+        second.execute("INSERT INTO parent VALUES (7); ROLLBACK TO s")
+        read = start_until_waiting(cluster, executor, second.execute, "TABLE child")
+    assert read.result().fetchall() == [(1,)]
+
+
 def run_write(connection, sql):
     return copy_in(connection, sql, "2\n") if sql.startswith("COPY") else connection.execute(sql)
 
