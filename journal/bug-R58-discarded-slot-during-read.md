@@ -14,7 +14,7 @@ end. A statement took its snapshot later still.
 
 **Fix.** If the stream delivers the absent slot before the pass ends, the pass reads it again and compares the
 checksums. It also compares every read that the stream overtakes. A statement whose snapshot is past the checked
-position reads the log once more; no test forces that interleaving. The simulator's `start_latest_reads` judges
+position reads the log once more (`latest_read_returns_no_commit_that_it_has_not_compared_with_the_log`). The simulator's `start_latest_reads` judges
 the state at the end of a read again.
 
 **Cost.** One more round trip in a `latest` read during which a slot arrives, and a second read of the log if a

@@ -60,6 +60,34 @@ TEST_F(SessionTest, repeatable_read_keeps_its_rows_but_refuses_an_outdated_struc
   EXPECT_EQ(client.get_error("ROLLBACK TO s; SELECT * FROM u"), ErrorCode::kSerializationFailure);
 }
 
+TEST_F(SessionTest, latest_read_returns_no_commit_that_it_has_not_compared_with_the_log) {
+  const TableEntry original = *database.catalog.get_snapshot()->find_relation({"public", "t"});
+  other.execute("TRUNCATE t");
+  const TableEntry truncated = *database.catalog.get_snapshot()->find_table(original.id);
+  client.execute("SET fenceline.read_consistency = latest");
+  const auto apply_entry = [&](const TableEntry& entry) {
+    const auto snapshot = database.catalog.get_snapshot();
+    const TableChange change{entry.id, snapshot->find_table(entry.id)->version, entry};
+    database.catalog.apply_commit(snapshot->get_lsn().get_next(), std::span(&change, 1));
+  };
+  int read_count = 0;
+  int last_read_number = 0;
+  database.log.read_log = [&]() -> Result<Lsn> {
+    const Lsn lsn = database.catalog.get_snapshot()->get_lsn();
+    if (++read_count == last_read_number) apply_entry(original);
+    if (last_read_number == 0 || read_count <= last_read_number) return lsn;
+    return make_error(ErrorCode::kUnavailable, "a restore discarded lsn={}", lsn);
+  };
+  // The second execution uses the cached plan, as the third does.
+  client.execute("SELECT * FROM t");
+  read_count = 0;
+  EXPECT_EQ(client.execute("SELECT * FROM t"), "");
+  // The stream delivers a discarded commit between the last read of the log and the snapshot.
+  last_read_number = std::exchange(read_count, 0);
+  EXPECT_EQ(client.get_error("SELECT * FROM t"), ErrorCode::kSerializationFailure);
+  EXPECT_EQ(read_count, last_read_number + 1);
+}
+
 TEST_F(SessionTest, cursor_does_not_see_later_changes_of_its_transaction) {
   client.execute("BEGIN; COPY t FROM STDIN CSV; DECLARE c CURSOR WITH HOLD FOR SELECT * FROM t",
                  "3,c\n");

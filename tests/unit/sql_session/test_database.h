@@ -109,6 +109,7 @@ class ImmediateLog final : public CommitLog, public ReplicationStatus {
   Task<Status> wait_for_confirmation() const override { co_return Status(); }
   Task<Status> confirm_unknown_outcomes() override { co_return Status(); }
   Task<Result<Lsn>> fetch_latest_lsn(Deadline) override {
+    if (read_log) co_return read_log();
     co_return make_error(ErrorCode::kUnavailable, "no primary");
   }
   std::vector<ReplicaStatus> get_replicas() const override { return {}; }
@@ -116,6 +117,8 @@ class ImmediateLog final : public CommitLog, public ReplicationStatus {
 
   ServerRole role = ServerRole::kPrimary;
   bool refuses_commits = false;
+  /// Optional. Gives the result of `fetch_latest_lsn`.
+  std::function<Result<Lsn>()> read_log;
 
  private:
   Catalog& catalog_;
