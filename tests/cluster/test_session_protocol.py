@@ -76,9 +76,6 @@ def test_execute_allows_only_assignment_casts(client):
         assert client.read_until_ready()[-2] == expected_reply
 
 
-@pytest.mark.xfail(
-    reason="T65: COMMIT does not evaluate a held cursor", raises=AssertionError, strict=True
-)
 def test_error_of_a_held_cursor_fails_the_commit(cluster):
     with cluster.connect() as connection, contextlib.closing(RawClient(connection)) as session:
         declaration = "DECLARE c CURSOR WITH HOLD FOR SELECT 1 / g FROM generate_series(0, 1) g"

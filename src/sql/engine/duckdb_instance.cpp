@@ -272,8 +272,9 @@ class DuckDbStream::Query {
       };
       if (type.is_array) {
         // The size of an array's text is known only afterwards.
+        // A cursor computes ahead, so another statement's cancellation must not reach it.
         RETURN_IF_ERROR(
-            call_guarded("result rows", request_.state->context.interruption.get(), append_values));
+            AllocationGuard("result rows", nullptr, &is_interrupted_).call_function(append_values));
         batch_size += column->bytes.size();
         RETURN_IF_ERROR(batch_memory_.resize(previous_fetch_size_ + fetch_size_ + batch_size));
       } else {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/memory_budget.h"
 #include "common/result.h"
@@ -58,6 +59,13 @@ class NamedObjects {
   }
 
   bool has_named_objects() const { return !entries_.empty(); }
+
+  std::vector<std::shared_ptr<T>> list_named_objects() const {
+    std::vector<std::shared_ptr<T>> objects;
+    objects.reserve(entries_.size());
+    for (const auto& [name, entry] : entries_) objects.push_back(entry.object);
+    return objects;
+  }
 
   void remove(std::string_view name) {
     if (name.empty()) {

@@ -12,6 +12,9 @@
 namespace fenceline {
 namespace {
 
+/// `buffer_rows` stops after the batch that reaches this size.
+constexpr std::size_t kMaxBufferedSize = std::size_t{1} << 20;
+
 std::string_view get_command_name(QueryKind kind) {
   constexpr std::array<std::string_view, 6> kNames{"SELECT", "INSERT", "UPDATE",
                                                    "DELETE", "MERGE",  "EXPLAIN"};
@@ -64,6 +67,10 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
     context_.transaction = nullptr;
     CO_RETURN_IF_ERROR(std::move(status));
     memory_.forbid_restart();
+  } else if (!pending_rows_ && !buffered_batches_.empty()) {
+    buffered_size_ -= buffered_batches_.front().get_memory_size();
+    pending_rows_ = std::move(buffered_batches_.front());
+    buffered_batches_.pop_front();
   } else if (!pending_rows_ && stream_) {
     const StatementMemory::ActiveScope activity(memory_);
     CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
@@ -76,8 +83,23 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
     context_.latest_snapshot.reset();
   }
   const bool keeps_rows = pending_rows_ && pending_rows_->row_count > max_row_count;
-  CO_RETURN_IF_ERROR(pending_memory_.resize(keeps_rows ? pending_rows_->get_memory_size() : 0));
+  CO_RETURN_IF_ERROR(
+      pending_memory_.resize(buffered_size_ + (keeps_rows ? pending_rows_->get_memory_size() : 0)));
   co_return take_rows(pending_rows_, max_row_count);
+}
+
+Task<Status> QueryPortal::buffer_rows() {
+  std::list<RowBatch> batches;
+  std::size_t total_size = 0;
+  while (total_size < kMaxBufferedSize) {
+    CO_ASSIGN_OR_RETURN(std::optional<RowBatch> batch, co_await fetch_batch(kAllRows));
+    if (!batch) break;
+    total_size += batch->get_memory_size();
+    batches.push_back(*std::move(batch));
+  }
+  buffered_batches_ = std::move(batches);
+  buffered_size_ = total_size;
+  co_return pending_memory_.resize(buffered_size_);
 }
 
 Task<Status> QueryPortal::start_read_of_own_changes() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -26,6 +27,7 @@ class QueryPortal final : public SessionPortal {
     return plan_->get_result_columns();
   }
   Task<Result<std::optional<RowBatch>>> fetch_batch(std::size_t max_row_count) override;
+  Task<Status> buffer_rows() override;
   StatementMemory* find_statement_memory() override { return &memory_; }
   std::string get_command_tag(std::uint64_t sent_row_count) const override;
   bool is_read() const override { return plan_->get_write_target() == nullptr; }
@@ -65,6 +67,9 @@ class QueryPortal final : public SessionPortal {
   /// The transaction's change sequence at `start_read_of_own_changes`, until the first fetch.
   std::optional<std::uint64_t> bound_change_sequence_;
   std::optional<RowBatch> pending_rows_;
+  /// The rows between `pending_rows_` and `stream_`.
+  std::list<RowBatch> buffered_batches_;
+  std::size_t buffered_size_ = 0;
   MemoryReservation pending_memory_{"the rows of a cursor"};
   std::uint64_t affected_row_count_ = 0;
 };

@@ -142,7 +142,7 @@ Task<Status> Session::finish_implicit_transaction() {
   SessionTransaction& transaction = state_->transaction;
   const bool is_implicit = transaction.get_status() == TransactionStatus::kIdle;
   Status status;
-  if (is_implicit && transaction.find_writer()) {
+  if (is_implicit && (transaction.find_writer() || transaction.get_portals().has_named_objects())) {
     state_->resume_statement();
     status = co_await transaction.commit();
   } else if (is_implicit) {

@@ -14,6 +14,8 @@ class SessionPortal : public Portal {
  public:
   /// True if executing it only returns rows, which a cursor requires.
   virtual bool is_read() const { return false; }
+  /// Evaluates the remaining rows, up to a size limit, and keeps them for `fetch_batch`.
+  virtual Task<Status> buffer_rows() { co_return Status(); }
 
   /// Increases with each named portal, which tells a rollback which ones to close.
   std::uint64_t sequence = 0;

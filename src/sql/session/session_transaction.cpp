@@ -155,9 +155,22 @@ Task<Result<Lsn>> SessionTransaction::fetch_latest_lsn(Deadline deadline) const 
                        lsn.error().message);
 }
 
+Task<Status> SessionTransaction::buffer_held_cursors() {
+  std::vector<std::shared_ptr<SessionPortal>> portals = portals_.list_named_objects();
+  std::ranges::sort(portals, {}, &SessionPortal::sequence);
+  for (const auto& portal : portals) {
+    // A cursor that failed before a rollback to a savepoint has reported its error.
+    if (!portal->is_holdable || portal->sequence < first_portal_sequence_ || !portal->begin_run())
+      continue;
+    CO_RETURN_IF_ERROR(co_await portal->buffer_rows());
+    portal->allow_next_run();
+  }
+  co_return Status();
+}
+
 Task<Status> SessionTransaction::commit() {
-  Status status;
-  if (writer_) {
+  Status status = co_await buffer_held_cursors();
+  if (status && writer_) {
     const Result<Lsn> lsn = co_await commit_writer();
     follows_commit_ = lsn.has_value();
     if (lsn) last_commit_lsn_ = *lsn;

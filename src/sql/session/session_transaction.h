@@ -80,7 +80,7 @@ class SessionTransaction {
   void begin_block() { status_ = TransactionStatus::kInBlock; }
   /// Ends the transaction, after an error too.
   Task<Status> commit();
-  /// Like `commit`, for a transaction without a writer.
+  /// Like `commit`, for a transaction without a writer or named portals.
   void commit_read_only() { end(true); }
   void roll_back() { end(false); }
   /// Handles an error of a statement.
@@ -107,6 +107,8 @@ class SessionTransaction {
   Result<std::vector<NamedSavepoint>::iterator> find_savepoint(std::string_view name);
   /// Returns a position that includes the changes of `writer_`, and all that it has read.
   Task<Result<Lsn>> commit_writer();
+  /// Precedes the commit, so that an error in the query of a cursor WITH HOLD prevents it.
+  Task<Status> buffer_held_cursors();
   Task<Status> confirm_unknown_outcomes() const;
   void discard_writer();
   /// Called when a statement starts, which then is the only user of the unnamed portal.

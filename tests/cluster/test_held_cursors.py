@@ -1,0 +1,69 @@
+"""COMMIT evaluates the first remaining rows of each new cursor WITH HOLD."""
+
+import contextlib
+
+import psycopg
+import pytest
+
+LARGE_ROW_COUNT = 1_000_000
+
+
+@pytest.fixture
+def client(cluster):
+    with cluster.connect() as connection:
+        connection.execute("DROP TABLE IF EXISTS held; CREATE TABLE held (id int)")
+        yield connection
+
+
+def format_declaration(expression, row_count, name="c"):
+    query = f"SELECT {expression} FROM generate_series(1, {row_count}) g"
+    return f"DECLARE {name} CURSOR WITH HOLD FOR {query}"
+
+
+@pytest.mark.parametrize(
+    "script",
+    ["{}", "INSERT INTO held VALUES (1); {}", "BEGIN; {}; INSERT INTO held VALUES (1); COMMIT"],
+)
+def test_error_rolls_back_the_transaction_and_closes_the_cursor(client, script):
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        client.execute(script.format(format_declaration("1 / (g - 5000)", 5000)))
+    assert client.execute("TABLE held").fetchall() == []
+    with pytest.raises(psycopg.errors.InvalidCursorName):
+        client.execute("FETCH c")
+
+
+@pytest.mark.parametrize("row_count", [5, 10_000, 50_000])
+def test_cursor_returns_each_row_once_across_commits(client, row_count):
+    client.execute("BEGIN; " + format_declaration("g, repeat('x', 40) || g", row_count))
+    rows = client.execute("FETCH 2 c").fetchall()
+    client.execute("COMMIT")
+    rows += client.execute("FETCH 2 c").fetchall()
+    client.execute("INSERT INTO held VALUES (1)")
+    rows += client.execute("FETCH ALL c").fetchall()
+    assert rows == [(value, "x" * 40 + str(value)) for value in range(1, row_count + 1)]
+
+
+def test_reported_error_does_not_fail_the_commit(client):
+    client.execute(f"BEGIN; {format_declaration('1 / (g - 1)', 1)}; SAVEPOINT s")
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        client.execute("FETCH c")
+    client.execute("ROLLBACK TO s; INSERT INTO held VALUES (1); COMMIT")
+    assert client.execute("TABLE held").fetchall() == [(1,)]
+
+
+def test_large_cursor_survives_the_timeout_of_another_statement(client):
+    client.execute(format_declaration("g", LARGE_ROW_COUNT))
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        client.execute("SET LOCAL statement_timeout = '1ms'; SELECT pg_sleep(600)")
+    assert client.execute("MOVE ALL c").statusmessage == f"MOVE {LARGE_ROW_COUNT}"
+
+
+@pytest.mark.xfail(
+    reason="T65: COMMIT evaluates only 1 MiB of rows", raises=AssertionError, strict=True
+)
+def test_error_after_the_buffered_rows_prevents_the_commit(client):
+    row_count = 100 * LARGE_ROW_COUNT
+    declaration = format_declaration(f"1 / (g - {row_count})", row_count)
+    with contextlib.suppress(psycopg.errors.DivisionByZero):
+        client.execute(f"INSERT INTO held VALUES (1); {declaration}")
+    assert client.execute("TABLE held").fetchall() == []
