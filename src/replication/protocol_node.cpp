@@ -163,11 +163,16 @@ void ProtocolNode::follow_lease_holder(const EffectResult& result) {
   if (lease_ && lease_->has_departed()) return;
   // The reply can be older than a takeover, or name an earlier process at this server's address.
   if (Epoch{lease->epoch()} < log_.get_state().get_epoch()) return;
-  if (!stream_verifier_.check_holder(*lease)) return observer_.follow_primary("");
+  const bool may_follow = stream_verifier_.check_holder(*lease);
+  if (!may_follow) {
+    observer_.follow_primary("");
+    // Otherwise the holder may commit to this bucket through an alias, so it is a known candidate.
+    if (!stream_verifier_.has_lease_changed()) return;
+  }
   if (lease->is_released() || lease->primary_address() == options_.peer_address) return;
   if (!stream_verifier_.has_same_location()) staleness_tracker_.record_other_location();
   staleness_tracker_.add_candidate(lease->primary_address());
-  observer_.follow_primary(lease->primary_address());
+  if (may_follow) observer_.follow_primary(lease->primary_address());
 }
 
 void ProtocolNode::poll_store() {

@@ -10,15 +10,20 @@ namespace {
 /// Copying a bucket again changes its lease once.
 constexpr std::size_t kMinLeaseChangeCount = 2;
 
+bool is_same_renewal(const proto::Lease& lease, const proto::Lease& other) {
+  return lease.epoch() == other.epoch() && lease.renewal_count() == other.renewal_count();
+}
+
 }  // namespace
 
 bool StreamVerifier::check_holder(const proto::Lease& lease) {
+  if (!first_lease_) first_lease_ = lease;
+  has_lease_changed_ |= !is_same_renewal(*first_lease_, lease);
   has_same_location_ = lease.store_location_hash() == options_.store_location_hash;
   if (has_same_location_) return true;
   const TimePoint now = effects_.get_time();
   const std::optional<proto::Lease> previous = std::exchange(unverified_lease_, lease);
-  if (!previous || previous->epoch() != lease.epoch() ||
-      previous->renewal_count() != lease.renewal_count()) {
+  if (!previous || !is_same_renewal(*previous, lease)) {
     lease_change_time_ = now;
     if (previous) ++lease_change_count_;
   } else if (now >= lease_change_time_ + std::chrono::milliseconds(lease.period_ms())) {

@@ -21,6 +21,8 @@ class StreamVerifier {
   /// Whether that holder has recorded this server's endpoint, bucket and prefix. Otherwise
   /// `check_holder` must be repeated while the server follows it.
   bool has_same_location() const { return has_same_location_; }
+  /// Whether `check_holder` has seen two different leases. That of a static copy never changes.
+  bool has_lease_changed() const { return has_lease_changed_; }
   /// Sets the minimum time between two reads that verify slots.
   void set_read_interval(Duration interval) { read_interval_ = interval; }
 
@@ -39,6 +41,8 @@ class StreamVerifier {
   LogReader& log_;
   SharedBytes unconfirmed_slot_;
   bool has_same_location_ = true;
+  std::optional<proto::Lease> first_lease_;
+  bool has_lease_changed_ = false;
   /// The last lease without this server's location, and when it was first read.
   std::optional<proto::Lease> unverified_lease_;
   TimePoint lease_change_time_;

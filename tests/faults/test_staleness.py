@@ -254,3 +254,22 @@ def test_zero_is_unlimited(start_workload):
         assert replica.get_metric(METRIC) > 3600
         assert try_query(connection)
         assert replica.get_role() == "replica"
+
+
+@pytest.mark.uninstrumented(reason="reproduces an open bug")
+@pytest.mark.xfail(
+    reason="L87: slots from another endpoint need the store", raises=AssertionError, strict=False
+)
+def test_replica_with_another_endpoint_answers_in_a_store_outage(start_deployment):
+    deployment = start_deployment(STALENESS_OPTION, candidates=1, replicas=1)
+    (replica,) = deployment.replicas
+    # A leading zero in the port gives another URL of the same emulator.
+    origin, _, port = deployment.endpoint.rpartition(":")
+    replica.restart(f"--endpoint={origin}:0{port}")
+    wait_until(lambda: deployment.count_followers() == 1)
+    with contextlib.closing(create_cached_table(deployment, replica)) as connection:
+        deployment.store.add_fault("error", access_key=replica.name)
+        with deployment.connect() as writer:
+            writer.execute("CREATE TABLE unverified (id integer)")
+        deployment.emulator.kill()
+        assert_answers_for(connection, 2 * MAX_STALENESS)

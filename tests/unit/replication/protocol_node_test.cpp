@@ -317,6 +317,24 @@ TEST_F(ProtocolNodeTest, aborts_transaction_that_began_before_commit_with_unknow
   EXPECT_EQ(expect_ok(current->value()), Lsn{2});
 }
 
+TEST_F(ProtocolNodeTest, knows_holder_with_another_store_path_once_its_lease_changes) {
+  options_.is_candidate = false;
+  start_candidate();
+  proto::Lease lease;
+  lease.set_incarnation(1);
+  lease.set_epoch(1);
+  lease.set_store_location_hash(1);
+  lease.set_store_path_hash(1);
+  lease.set_primary_address("alias");
+  for (const std::uint64_t renewal_count : {1U, 2U}) {
+    lease.set_renewal_count(renewal_count);
+    expect_ok(run_to_completion(
+        store_.write_object(std::string(kLeaseKey), encode_log_object(lease), {}, {})));
+    run_for(1s);
+    EXPECT_EQ(node_->get_staleness_tracker().knows_candidate("alias"), renewal_count == 2);
+  }
+}
+
 TEST_F(ProtocolNodeTest, takes_over_with_damaged_checkpoint_and_lease_without_next_slot) {
   write_foreign_lease(1);
   expect_ok(run_to_completion(store_.write_object(std::string(kCheckpointKey),
