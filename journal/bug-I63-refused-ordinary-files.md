@@ -10,8 +10,8 @@ rounded integer, and the vendor `Total Energies` in the second row was a total.
 
 **Cause.** Each rule accepted too little evidence.
 
-**Fix.** A single field must equal the header. An exponent without a plus sign is exact up to 15
+**Fix.** A single field must equal the header. An exponent without a plus sign is exact up to 11
 digits; one with `E+`, or with a mantissa of five digits, is not. The total of one row has no other
-value than its label and sums.
+value than its label and sums, or else a first blank and no other number (R84).
 
 **Cost.** None.

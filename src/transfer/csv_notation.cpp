@@ -77,7 +77,6 @@ Result<std::string> expand_exponent(std::string number, std::string_view origina
   // printf's %g rounds to 6 digits, and spreadsheets round numbers of 12 digits or more.
   constexpr int kRoundedMantissaDigitCount = 6;
   constexpr int kRoundedIntegerDigitCount = 12;
-  constexpr int kExactDoubleDigitCount = 15;
   if (!number.contains('e')) return number;
   Result<std::string> expanded = normalize_numeric_text(number);
   if (!expanded) return number;
@@ -86,8 +85,8 @@ Result<std::string> expand_exponent(std::string number, std::string_view origina
   };
   const auto mantissa_digit_count = count_digits_before(number, 'e');
   const auto integer_digit_count = count_digits_before(*expanded, '.');
-  // Java writes all digits of a double, and no plus sign.
-  if (!original.contains('+') && integer_digit_count <= kExactDoubleDigitCount) return expanded;
+  // Java writes all digits of a double, and no plus sign. Others round long numbers in that form.
+  if (!original.contains('+') && integer_digit_count < kRoundedIntegerDigitCount) return expanded;
   // %g also omits trailing zeros. An exact writer, such as R, uses an exponent only to save space.
   // A spreadsheet's scientific format has "E+", and rounds to any number of digits.
   const bool may_hide_digits =

@@ -112,22 +112,27 @@ bool is_total(std::span<const CsvField> fields, std::span<const FieldSummary> su
   std::size_t other_value_count = 0;
   bool has_first_blank = false;
   bool has_digit = false;
+  bool has_other_number = false;
   for (const auto& [field, summary] : std::views::zip(fields, summaries)) {
     const bool is_missing = is_missing_value(field.text, options);
+    const bool field_has_digit = std::ranges::any_of(field.text, absl::ascii_isdigit);
     if (summary.has_sum(field)) {
       has_sum = true;
     } else if (!is_missing) {
       ++other_value_count;
+      has_other_number = has_other_number || (summary.is_number && field_has_digit);
     }
     has_first_blank = has_first_blank || (is_missing && !summary.has_blank);
-    has_digit = has_digit || std::ranges::any_of(field.text, absl::ascii_isdigit);
+    has_digit = has_digit || field_has_digit;
   }
   // The sum of rounded or filtered rows differs from their total.
   if (label == TotalLabel::kExact) return has_sum || (has_first_blank && has_digit);
   if (label == TotalLabel::kPartial && lacks_key) return has_digit;
   // Two ordinary rows often share a value, so the sum of one row needs more evidence.
-  if (label == TotalLabel::kPartial)
-    return has_sum && (preceding_row_count > 1 || other_value_count <= 1);
+  if (label == TotalLabel::kPartial) {
+    return has_sum && (preceding_row_count > 1 || other_value_count <= 1 ||
+                       (has_first_blank && !has_other_number));
+  }
   // One other value may be a label in any language.
   return has_sum && other_value_count <= (preceding_row_count > 1 ? 1 : 0);
 }

@@ -217,6 +217,12 @@ def test_refuses_concatenated_files_of_one_column_or_without_a_header(import_tex
     assert "line 2: starts with a byte order mark" in message
 
 
+def test_refuses_the_subtotal_of_one_row_that_repeats_a_text(import_text):
+    content = "name,currency,amount,memo\nAcme,USD,5,x\nAcme Total,USD,5,\nBP,USD,1,x\n"
+    columns = "name text, currency text, amount int, memo text"
+    assert "line 3: may be a total" in import_text(content, columns=columns)
+
+
 def test_loads_a_single_value_that_resembles_a_column_name(import_text):
     assert len(import_text("state\nCA\nID\nState\n", columns="id integer, state text")) == 3
 

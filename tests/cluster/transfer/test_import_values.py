@@ -61,7 +61,13 @@ def test_keeps_whitespace_and_empty_values_of_bytea(import_fields):
 
 @pytest.mark.parametrize(
     ("column_type", "text"),
-    [("numeric(20,0)", "4.11111E+15"), ("bigint", "1.2346e+10"), ("bigint", "1.23E+08")],
+    [
+        ("numeric(20,0)", "4.11111E+15"),
+        ("bigint", "1.2346e+10"),
+        ("bigint", "1.23E+08"),
+        ("bigint", "3.7828225E14"),
+        ("bigint", "1.2345679E12"),
+    ],
 )
 def test_refuses_a_rounded_identifier(import_fields, column_type, text):
     assert "may be a rounded integer" in import_fields(column_type, [text])
