@@ -33,3 +33,7 @@ UPDATE accounts a SET is_active = v.x FROM lines l, LATERAL (VALUES (l.note LIKE
 DELETE FROM accounts a USING lines l LEFT JOIN LATERAL unnest(ARRAY[l.id > ALL (ARRAY[1, 5])]) u (x) ON l.note LIKE ANY (ARRAY['%e%']) WHERE l.id = a.id RETURNING a.id, u.x;
 ROLLBACK;
 SELECT id FROM accounts WHERE (name LIKE ANY (ARRAY['A%']), id) IN (SELECT true, 6);
+SELECT a.id FROM accounts a WHERE EXISTS (SELECT 1 FROM lines l WHERE l.id IN ('1.5', a.id::numeric(12, 2)));
+SELECT (SELECT d IN ('2026-01-02 06:00', t) FROM (VALUES (date '2026-01-02')) i (d)) FROM (VALUES (timestamp '2026-03-01'), ('2026-01-02'), (NULL)) o (t);
+SELECT d FROM (VALUES (timestamp '2026-03-01')) o (t), LATERAL (SELECT d FROM (VALUES (date '2026-01-02')) i (d) WHERE d NOT IN ('2026-01-02 06:00', t, d + 1)) s;
+SELECT (SELECT d IN ('2026-01-02 06:00', greatest(t, d)) FROM (VALUES (date '2026-01-02')) i (d)) FROM (VALUES (timestamp '2026-03-01')) o (t);

@@ -116,17 +116,19 @@ Bound bind_between(const Expression& expression, Scope& scope) {
   return join_conditions(binder, BoundKind::kOr, std::array{ascending_test, descending_test});
 }
 
-bool reads_column(Bound value) {
+bool reads_local_column(Bound value, const Scope& scope) {
   bool is_found = false;
   visit_columns(*value, [&](Bound) { is_found = true; });
-  return is_found;
+  return is_found && !reads_only_outer_columns(*value, scope.query);
 }
 
 /// `values` are the operand and then the list. PostgreSQL gives a common type only to the constants
 /// of the list, and compares each other item by itself. That matters if the type of all `values` is
 /// real, if they have none, if one is a `character`, if the operand is volatile, or if an item with
-/// a column would decide the type of an untyped value.
-Bound compare_with_list(Binder& binder, Row values) {
+/// a column would decide the type of an untyped value. A column of an outer query is a constant.
+Bound compare_with_list(const Scope& scope, Row values) {
+  Binder& binder = scope.binder;
+  const auto reads_column = [&](Bound item) { return reads_local_column(item, scope); };
   const std::optional<DataType> type = find_common_type(get_types(values));
   const bool has_padding = std::ranges::contains(get_types(values), TypeId::kBpchar, &DataType::id);
   const std::span list = std::span(values).subspan(1);
@@ -163,7 +165,7 @@ Bound compare_with_list(Binder& binder, Row values) {
 Bound bind_in(const Expression& expression, Scope& scope) {
   Binder& binder = scope.binder;
   if (expression.arguments[0].kind != kRow) {
-    return compare_with_list(binder, bind_expressions(expression.arguments, scope));
+    return compare_with_list(scope, bind_expressions(expression.arguments, scope));
   }
   const Row operand = bind_fields(expression.arguments[0], scope);
   Row conditions;
