@@ -62,6 +62,21 @@ def test_message_of_several_statements_cannot_discard_all(client):
     assert client.read_until_ready()[0] == (b"C", b"DISCARD ALL\0")
 
 
+def test_execute_casts_arguments_to_oid_alias_types(connection):
+    connection.execute("PREPARE get_names (regclass, regtype) AS SELECT $1::text, $2::text")
+    for arguments in [
+        "1259, 23",
+        "1259::oid, 23::oid",
+        "'pg_class'::text, 23::bigint",
+        "'pg_class'::varchar, 23::smallint",
+    ]:
+        rows = connection.execute(f"EXECUTE get_names ({arguments})").fetchall()
+        assert rows == [("pg_class", "integer")]
+    for arguments in ["true, 23", "1259, 'integer'::text"]:
+        with expect_error("42804"):
+            connection.execute(f"EXECUTE get_names ({arguments})")
+
+
 def test_execute_allows_only_assignment_casts(client):
     client.send_messages([make_query("PREPARE echo (int, text) AS SELECT $1, $2")])
     client.read_until_ready()

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/memory_budget.h"
+#include "schema/object_identifier.h"
 #include "sql/dialect/binder/type_rules.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/parser/grammar.h"
@@ -15,6 +16,15 @@ namespace {
 
 using dialect::Expression;
 using dialect::ExpressionKind;
+
+/// Includes the casts to OID alias types, which `can_cast` omits since they are function calls.
+bool has_assignment_cast(const DataType& source, const DataType& target) {
+  using enum TypeId;
+  if (dialect::can_cast(source, target, dialect::CastContext::kAssignment)) return true;
+  if (!is_oid_alias(target) || source.is_array) return false;
+  return dialect::is_integer(source) || source.id == kOid ||
+         (target.id == kRegclass && (source.id == kText || source.id == kVarchar));
+}
 
 /// The result refers to `text` and `arena`. An error has no position.
 Result<Expression> parse_text_of_expression(std::string_view text, dialect::Arena& arena) {
@@ -156,7 +166,7 @@ Task<Result<std::string>> StatementPlanner::normalize_default(
     co_return std::unexpected(std::move(statement).error());
   }
   const DataType& source = (*statement)->get_outputs()[0].expression->type;
-  if (!dialect::can_cast(source, type, dialect::CastContext::kAssignment)) {
+  if (!has_assignment_cast(source, type)) {
     co_return make_error(ErrorCode::kDatatypeMismatch,
                          "column is of type {} but default expression {} is of type {}", type,
                          expression, source);
