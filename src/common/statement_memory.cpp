@@ -46,19 +46,33 @@ StatementMemory::StatementMemory(UserMemory& user)
     : account_(std::make_shared<MemoryAccount>(user, MemoryAccount::Kind::kStatement)) {}
 
 Status StatementMemory::reserve_result(std::size_t batch_size, std::size_t encoding_size) {
-  const std::size_t size = std::max(account_->get_required_size(), batch_size) + encoding_size;
+  const std::size_t required_size = account_->get_required_size();
+  // The grant of a restart can already include the result.
+  execution_grant_size_ =
+      grant_size_ > 0 ? std::min(grant_size_, 2 * required_size) : estimate_grant_size();
+  const std::size_t size = std::max(required_size, batch_size) + encoding_size;
   // The sizes are estimates, which must not refuse a statement that fits alone.
   const std::size_t max_size = get_user_memory_limit(MemoryPriority::kNormal) / 8 * 7;
   has_reserved_result_ = true;
   return account_->extend_grant(std::min(size, max_size), "result rows");
 }
 
+void StatementMemory::release_result() {
+  if (!has_reserved_result_ || !account_->set_grant(execution_grant_size_)) return;
+  grant_size_ = execution_grant_size_;
+  has_reserved_result_ = false;
+}
+
+std::size_t StatementMemory::estimate_grant_size() const {
+  const std::size_t demand = account_->get_peak_demand();
+  return demand < get_large_statement_size() ? 0 : std::min(demand, 2 * account_->get_size());
+}
+
 void StatementMemory::forbid_restart() {
   account_->set_restartable(false);
-  const std::size_t demand = account_->get_peak_demand();
-  if (demand < get_large_statement_size() || grant_size_ > 0) return;
-  const std::size_t size = std::min(demand, 2 * account_->get_size());
-  if (account_->set_grant(size)) grant_size_ = size;
+  if (grant_size_ > 0) return;
+  const std::size_t size = estimate_grant_size();
+  if (size > 0 && account_->set_grant(size)) grant_size_ = size;
 }
 
 Task<Status> StatementMemory::wait_for_restart(Error error, const Interruption& interruption) {

@@ -53,6 +53,8 @@ class StatementMemory {
   /// Extends the grant so that it covers a batch of `batch_size` bytes, which the statement may
   /// have reserved already, and `encoding_size` further bytes. Errors: kOutOfMemory.
   [[nodiscard]] Status reserve_result(std::size_t batch_size, std::size_t encoding_size);
+  /// Reduces the grant to what the statement needs without the rows of `reserve_result`.
+  void release_result();
   /// Call this before the first row is sent. A large statement keeps what it has used so far, since
   /// a refusal would now be final.
   void forbid_restart();
@@ -70,8 +72,13 @@ class StatementMemory {
   void suspend_activity();
 
  private:
+  /// The grant that covers what the statement has used so far. 0 for a small statement.
+  std::size_t estimate_grant_size() const;
+
   std::shared_ptr<MemoryAccount> account_;
   std::size_t grant_size_ = 0;
+  /// The grant that `release_result` leaves.
+  std::size_t execution_grant_size_ = 0;
   bool has_reserved_result_ = false;
   /// Whether the grant is all that waiting can obtain.
   bool is_last_attempt_ = false;

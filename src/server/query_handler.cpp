@@ -418,7 +418,10 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
   const FormatCodes formats = get_result_formats(portal);
   std::size_t row_count = 0;
   while (true) {
-    if (row_count == max_row_count) co_return std::nullopt;
+    if (row_count == max_row_count) {
+      portal.release_sent_rows();
+      co_return std::nullopt;
+    }
     CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> batch,
                         co_await portal.fetch_batch(max_row_count - row_count));
     if (!batch) break;

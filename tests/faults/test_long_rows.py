@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from support.protocol_messages import RawClient, make_query
+from support.protocol_messages import SYNC, RawClient, make_execute, make_query
 from support.waiting import wait_until
 
 LOOKUP = "SELECT content FROM files WHERE id = 1"
@@ -86,3 +86,22 @@ def test_lookup_does_not_wait_for_a_client_that_does_not_read(start_deployment):
             assert stalled.read_until_ready()[0][1].endswith(b"\\x" + value.hex().encode())
         assert reader.execute(LOOKUP).fetchone() == (value,)
         wait_until(lambda: replica.get_metric("fenceline_query_memory_bytes") < 1 << 20)
+
+
+@pytest.mark.uninstrumented("it transfers rows of 20 MB")
+@pytest.mark.parametrize(
+    "messages",
+    [[make_query("FETCH 1 c")], [make_query("MOVE 1 c")], [make_execute("c", 1), SYNC]],
+    ids=["fetch", "move", "execute"],
+)
+def test_suspended_portal_releases_the_memory_of_a_sent_row(start_deployment, messages):
+    deployment = start_deployment("--query-memory=256MiB", candidates=1, replicas=0)
+    server = deployment.servers["candidate-1"]
+    with deployment.connect() as client:
+        client.execute("CREATE TABLE files (id integer PRIMARY KEY, content bytea)")
+        client.execute("INSERT INTO files VALUES (1, %b)", [bytes(10_000_000)])
+        client.execute(f"BEGIN; DECLARE c CURSOR FOR {LOOKUP}")
+        with contextlib.closing(RawClient(client)) as session:
+            session.send_messages(messages)
+            assert session.read_until_ready()[-2][0] in (b"C", b"s")
+            wait_until(lambda: server.get_metric("fenceline_query_memory_bytes") < 1 << 20)

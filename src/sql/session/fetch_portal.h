@@ -30,10 +30,12 @@ class FetchPortal final : public SessionPortal {
       row_count_ += batch->row_count;
       if (returns_rows_) co_return batch;
     }
+    release_sent_rows();
     co_return std::nullopt;
   }
 
   StatementMemory* find_statement_memory() override { return cursor_->find_statement_memory(); }
+  void release_sent_rows() override { cursor_->release_sent_rows(); }
 
   std::string get_command_tag(std::uint64_t sent_row_count) const override {
     return returns_rows_ ? fmt::format("FETCH {}", sent_row_count)

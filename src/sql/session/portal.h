@@ -55,6 +55,9 @@ class Portal {
   /// The memory in which to encode the long rows of the last batch. Null for that of the session.
   virtual StatementMemory* find_statement_memory() { return nullptr; }
 
+  /// Call this when a row limit suspends the portal, after sending the fetched rows.
+  virtual void release_sent_rows() {}
+
   /// Null unless the statement is a COPY for which `fetch_batch` has returned.
   virtual CopyTransfer* get_copy_transfer() { return nullptr; }
 

@@ -205,6 +205,10 @@ Status QueryPortal::reserve_long_rows(const RowBatch& batch) {
   return memory_.reserve_result(batch_size, row_size + row_size / 4);
 }
 
+void QueryPortal::release_sent_rows() {
+  if (!pending_rows_ && buffered_batches_.empty()) memory_.release_result();
+}
+
 Task<Status> QueryPortal::restart_after_refusal(Status status,
                                                 const Transaction::Savepoint* restart_point,
                                                 Attempt attempt) {

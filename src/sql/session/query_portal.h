@@ -29,6 +29,7 @@ class QueryPortal final : public SessionPortal {
   Task<Result<std::optional<RowBatch>>> fetch_batch(std::size_t max_row_count) override;
   Task<Status> buffer_rows() override;
   StatementMemory* find_statement_memory() override { return &memory_; }
+  void release_sent_rows() override;
   std::string get_command_tag(std::uint64_t sent_row_count) const override;
   bool is_read() const override { return plan_->get_write_target() == nullptr; }
 
