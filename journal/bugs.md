@@ -7,13 +7,15 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | ID | Bug | State | Test |
 |---|---|---|---|
 | L58 | [A cleanly stopped primary of release 1 is never forgotten](bug-L58-release-1-primary-not-forgotten.md) | partly fixed | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_an_unannounced_clean_stop` |
+| L86 | [On a versioned MinIO bucket, each commit makes later commits slower](bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` |
+| L87 | [A replica with another endpoint can refuse cached reads in a store outage](bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` |
 | Q41 | [Some forms that release 1 listed are refused](bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q68 | [A row IN subquery in a nested join condition can fail with XX000](bug-Q68-row-subquery-in-nested-join.md) | open | `tests/cluster/test_refused_forms.py::test_plans_row_subquery_in_join_below_inequality_join` |
 | S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` (expected failure) |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
 | S04 | [A repeated migration step blocked writers](bug-S04-migration-blocks-writers.md) | partly fixed | `tests/cluster/test_format_1_indexes.py::test_migration_follows_a_change_and_blocks_no_writer`, `tests/cluster/test_index_rebuild.py::test_rebuild_follows_a_change_of_the_definition_without_the_lock` |
-| T65 | [COMMIT does not report the error of a cursor WITH HOLD](bug-T65-held-cursor-error-after-commit.md) | open | `tests/cluster/test_session_protocol.py::test_error_of_a_held_cursor_fails_the_commit` |
+| T65 | [COMMIT does not report the error of a cursor WITH HOLD](bug-T65-held-cursor-error-after-commit.md) | partly fixed | `tests/cluster/test_held_cursors.py::test_error_after_the_buffered_rows_prevents_the_commit` |
 
 ## Fixed: known in release 1
 
@@ -217,6 +219,8 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | L80 | [A drain waited for the grace period of another replica](bug-L80-drain-waits-for-absent-replica.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_does_not_wait_for_an_absent_replica` |
 | L81 | [A full disk blocked a drain while a table was updated](bug-L81-full-disk-under-updates.md) | fixed | `tests/unit/residency/fill_scheduler_test.cpp`, `is_full_although_the_largest_unwritten_piece_is_replaced` |
 | L82 | [Refused drains took effect, and stopped the planning](bug-L82-concurrent-drains.md) | fixed | `tests/faults/test_pool_failover.py::test_concurrent_drains_leave_one_replica`, `test_former_primary_reports_no_moving_ranges` |
+| L85 | [After a primary of release 1, a damaged `checkpoint` made every takeover time out](bug-L85-takeover-timeout-after-release-1.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::takes_over_with_damaged_checkpoint_and_lease_without_next_slot` |
+| L88 | [A drain stopped the planning after the last other replica died](bug-L88-drain-without-other-replica.md) | fixed | `tests/unit/residency/residency_planner_test.cpp`, `uses_a_draining_member_once_no_other_remains` |
 | M20 | [A comparison with a long array ignored the timeout](bug-M20-any-ignores-timeout.md) | fixed | `tests/cluster/test_memory_release.py::test_timeout_ends_a_comparison_with_a_long_array` |
 | M21 | [ORDER BY with 100,000 keys ignored the timeout](bug-M21-sort-keys-ignore-timeout.md) | fixed | `tests/cluster/test_limits.py::test_refuses_statement_beyond_limit` |
 | M40 | [max(text) in a restarted or limited GROUP BY used up the budget](bug-M40-restarted-aggregates-leak-budget.md) | fixed | `tests/cluster/test_memory_release.py::test_frees_states_of_groups_that_are_not_read` |
@@ -227,6 +231,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | M60 | [Large reports made a server exceed its documented memory](bug-M60-resident-size-exceeds-bound.md) | fixed | `tests/faults/test_resident_size.py::test_concurrent_reports_stay_within_the_documented_size` |
 | M61 | [A query in a transaction that had written did not wait for memory](bug-M61-read-after-write-does-not-wait.md) | fixed | `tests/cluster/test_memory_queue.py::test_restarts_read_of_own_changes` |
 | M62 | [Concurrent reports leaked the memory budget](bug-M62-refused-reallocation-leaks-budget.md) | fixed | `tests/cluster/test_memory_release.py::test_refused_growth_of_a_partial_result_releases_the_budget` |
+| M63 | [An idle cursor kept the reservation for a long row that it had sent](bug-M63-idle-cursor-keeps-result-reservation.md) | fixed | `tests/faults/test_long_rows.py::test_suspended_portal_releases_the_memory_of_a_sent_row` |
 | O11 | [`cluster up` timed out before a long lease expired](bug-O11-cluster-up-long-lease.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_waits_for_long_lease_after_crash` |
 | O12 | [`cluster up` left added replicas running, and `start-node` reported another cluster](bug-O12-cluster-processes.md) | fixed | `tests/cluster/test_local_cluster.py::test_signal_to_up_stops_added_replicas`, `test_copied_directory_has_no_processes` |
 | Q21 | [RANGE with an offset over a subquery gives XX000](bug-Q21-range-frame-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
@@ -258,6 +263,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | Q69 | [A day of the year is read as a month](bug-Q69-day-of-year-read-as-month.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_input]` |
 | Q70 | [greatest of a real -0 is 0](bug-Q70-greatest-of-negative-real-zero.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[negative_zeros]` |
 | Q71 | [A LEFT JOIN evaluates volatile calls too often or too rarely](bug-Q71-volatile-input-of-left-join.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[volatile_subqueries]` |
+| Q72 | [An untyped IN item beside an outer column was truncated](bug-Q72-untyped-in-item-with-outer-column.md) | fixed | `tests/cluster/sql/correlated_subqueries.sql` |
 | Q80 | [A shortage of descriptors made time zones unknown until a restart](bug-Q80-time-zones-after-emfile.md) | fixed | `tests/faults/test_degraded_resources.py::test_time_zone_is_found_without_a_free_descriptor` |
 | R20 | [A late lease renewal stopped a standby](bug-R20-late-lease-renewal.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::standby_stops_only_if_a_lease_that_moved_back_expires` |
 | R21 | [A paused primary acknowledged a slot beyond the end of a restored log](bug-R21-late-slot-after-restore.md) | fixed | `tests/faults/test_restores.py::test_commit_that_lands_beyond_the_end_of_a_restored_log_is_not_acknowledged` |
@@ -283,6 +289,11 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | R71 | [An idle primary ignored a `checkpoint` that was deleted or had moved back](bug-R71-idle-primary-ignores-deleted-checkpoint.md) | fixed | `tests/faults/test_log_reads.py::test_idle_primary_stops_if_the_checkpoint_is_deleted` |
 | R72 | [A former primary accepted a slot that it wrote in place of a discarded fence](bug-R72-slot-in-place-of-discarded-fence.md) | fixed | `tests/unit/log/log_reader_test.cpp::stops_if_own_slot_is_absent_from_history_of_successor` |
 | R73 | [An idle primary did not replace a lost or damaged snapshot](bug-R73-lost-snapshot-is-not-replaced.md) | fixed | `tests/faults/test_log_reads.py::test_idle_primary_replaces_its_snapshot` |
+| R80 | [A retry confirmed a commit that `lease` did not record yet](bug-R80-retry-confirms-unrecorded-commit.md) | fixed | `tests/faults/test_commit_confirmation.py::test_retry_waits_until_the_lease_records_the_first_attempt` |
+| R81 | [A lock that outlasted ROLLBACK TO did not order its holders](bug-R81-kept-lock-after-rollback.md) | fixed | `tests/cluster/test_lock_handover.py::test_lock_that_outlasts_a_rollback_orders_reads_of_other_tables` |
+| R82 | [Staleness was unbounded after a takeover through an alias of the bucket](bug-R82-unknown-holder-with-alias.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::knows_holder_with_another_store_path_once_its_lease_changes` |
+| R83 | [Import loaded rounded identifiers whose exponent had no plus sign](bug-R83-rounded-identifier-without-plus-sign.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_refuses_a_rounded_identifier` |
+| R84 | [Import loaded all totals if the first group had one row](bug-R84-subtotal-of-first-row.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_subtotal_of_one_row_that_repeats_a_text` |
 | S03 | [During an upgrade, each index lookup scanned its table](bug-S03-index-lookups-during-upgrade.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_cold_lookup_reads_one_row_group` |
 | S05 | [The migration repeated one step for ever](bug-S05-migration-loop.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_migration_continues_after_a_partition_shrinks` |
 | T20 | [The documented retries could apply a change twice](bug-T20-unsafe-retry-advice.md) | fixed | `tests/cluster/test_getting_started.py::test_hourly_job_takes_effect_once_if_repeated_during_and_after_its_commit` |
@@ -296,6 +307,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | T62 | [A write that waited for DDL kept the parameter type of the old definition](bug-T62-parameter-type-after-ddl.md) | fixed | `tests/cluster/test_lock_handover.py::test_write_does_not_keep_a_parameter_type_of_a_replaced_column` |
 | T63 | [The query after a commit got 25006 if the driver sent BEGIN READ WRITE](bug-T63-begin-read-write-after-commit.md) | fixed | `tests/faults/test_open_transactions.py::test_former_primary_reports_a_commit_in_a_read_write_transaction` |
 | T64 | [EXECUTE applied explicit casts to its arguments](bug-T64-execute-explicit-cast.md) | fixed | `tests/cluster/test_session_protocol.py::test_execute_allows_only_assignment_casts` |
+| T66 | [EXECUTE refused implicit casts to regclass and regtype](bug-T66-execute-oid-alias-arguments.md) | fixed | `tests/cluster/test_session_protocol.py::test_execute_casts_arguments_to_oid_alias_types` |
 | U60 | [A slow load of older users made logins depend on the store](bug-U60-older-users-replace-newer.md) | fixed | `tests/faults/test_logins.py::test_slow_load_of_older_users_does_not_replace_newer_ones` |
 | U61 | [A former superuser could drain replicas and stop the refill](bug-U61-former-superuser-administers-pool.md) | fixed | `tests/cluster/test_privilege_changes.py::test_former_superuser_cannot_execute_a_prepared_pool_function` |
 | W20 | [The idle timeout ended a reader between two fetches](bug-W20-idle-timeout-ends-reader.md) | fixed | `tests/cluster/test_session_protocol.py::test_idle_timeout_spares_a_reader_before_its_sync` |

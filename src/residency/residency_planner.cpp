@@ -119,8 +119,14 @@ void ResidencyPlanner::set_key_samples(TableId table, std::vector<KeySample> sam
 PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
                                            const PopularityModel& popularity,
                                            std::span<const PlannerMember> members, TimePoint now) {
-  if (std::ranges::all_of(members, &PlannerMember::is_draining)) return {plan_};
-  const std::vector<PlannerMember> owners = update_members(members, now);
+  if (members.empty()) return {plan_};
+  std::vector<PlannerMember> owners = update_members(members, now);
+  if (std::ranges::all_of(members, &PlannerMember::is_draining)) {
+    if (!owners.empty()) return {plan_};
+    // The grace period of the last other replica has ended, so the drains are suspended.
+    owners.assign(members.begin(), members.end());
+    std::ranges::sort(owners, {}, &PlannerMember::id);
+  }
   std::erase_if(sampled_keys_, [&](const auto& entry) { return !tables.contains(entry.first); });
   PlanDraft draft = make_draft(tables, popularity.estimate_read_shares(tables), *plan_);
   TargetSelection selection(draft, owners, options_);

@@ -42,7 +42,7 @@ class ResidencyPlanner {
   void set_key_samples(TableId table, std::vector<KeySample> samples);
 
   /// `members` are the replicas that are connected now. Without any that is not draining, the plan
-  /// stays unchanged.
+  /// stays unchanged until the grace period of the others ends, and then uses the draining ones.
   PlanningResult make_plan(const TableLayouts& tables, const PopularityModel& popularity,
                            std::span<const PlannerMember> members, TimePoint now);
 

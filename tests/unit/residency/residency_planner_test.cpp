@@ -296,6 +296,20 @@ TEST_F(ResidencyPlannerTest, moves_the_ranges_of_an_absent_member_after_the_grac
   EXPECT_LT(sum_moved_bytes(*previous), 1.3 * lost_bytes);
 }
 
+TEST_F(ResidencyPlannerTest, uses_a_draining_member_once_no_other_remains) {
+  set_members(2);
+  run_traffic(1);
+  const auto previous = plan_;
+  members_.pop_back();
+  members_.front().is_draining = true;
+  update_plan();
+  EXPECT_EQ(plan_, previous);
+  now_ += PlannerOptions().grace_period + 1s;
+  update_plan();
+  for (const OwnedRange& range : get_ranges())
+    EXPECT_EQ(range.owners, MemberIds{members_.front().id});
+}
+
 TEST_F(ResidencyPlannerTest, keeps_a_surviving_copy_of_each_range_when_a_zone_is_lost) {
   run_traffic();
   const auto previous = plan_;
