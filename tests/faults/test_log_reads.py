@@ -154,7 +154,9 @@ def test_idle_primary_stops_if_the_checkpoint_is_deleted(start_deployment):
     wait_until(lambda: deployment.store.get_fault(counter)["matched"] >= 2)
     client = create_s3_client(deployment.endpoint)
     client.delete_object(Bucket=BUCKET, Key=f"{KEY_PREFIX}checkpoint")
-    wait_until(lambda: "`checkpoint` moved back" in primary.read_log())
+    assert wait_until(primary.process.poll) == 3
+    assert "`checkpoint` moved back" in primary.read_log()
+    primary.kill()
 
 
 def test_replica_on_a_refreshed_copy_does_not_follow_the_original(start_deployment):
