@@ -72,6 +72,10 @@ void PlanController::request_drain(MemberId member) {
   asio::post(executor_, [this, member] { publisher_.request_drain(member); });
 }
 
+void PlanController::cancel_drain(MemberId member) {
+  asio::post(executor_, [this, member] { publisher_.cancel_drain(member); });
+}
+
 void PlanController::set_refill(bool is_enabled) {
   asio::post(executor_, [this, is_enabled] {
     if (term_) term_->is_refill_paused = !is_enabled;

@@ -39,6 +39,7 @@ class PlanController {
 
   /// See PoolCommands.
   void request_drain(MemberId member);
+  void cancel_drain(MemberId member);
   void set_refill(bool is_enabled);
 
   /// Saves the latest plan, if this server is the primary. Run it on the executor.

@@ -106,6 +106,17 @@ void PlanPublisher::request_drain(MemberId member) {
   }
 }
 
+void PlanPublisher::cancel_drain(MemberId member) {
+  proto::PlanUpdate update;
+  update.set_requests_drain(true);
+  update.set_cancels_drain(true);
+  for (auto& [channel, follower] : followers_) {
+    if (follower.state->member.id != member) continue;
+    follower.is_drain_requested = false;
+    channel->send_message(update.SerializeAsString());
+  }
+}
+
 void PlanPublisher::send_complete_plan(Channel& channel) {
   if (complete_update_.size() == 0)
     complete_update_ = SharedBytes(encode_plan_update(*plan_, nullptr).SerializeAsString());

@@ -29,6 +29,7 @@ class PlanPublisher {
   /// The replica remembers the request, so that it outlives this primary. Has no effect unless
   /// another replica remains, also after the requests that no report shows yet.
   void request_drain(MemberId member);
+  void cancel_drain(MemberId member);
 
   /// Returns the connected replicas.
   MemberStates list_members() const;

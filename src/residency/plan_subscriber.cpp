@@ -100,6 +100,10 @@ void PlanSubscriber::handle_update(std::string_view bytes) {
   proto::PlanUpdate update;
   // The next channel starts with a complete plan.
   if (!update.ParseFromString(bytes)) return close_channel();
+  if (update.cancels_drain()) {
+    if (std::exchange(is_draining_, false)) spdlog::info("the primary cancelled the drain");
+    return;
+  }
   if (update.requests_drain()) {
     if (!std::exchange(is_draining_, true))
       spdlog::info("draining: the primary moves this replica's ranges");

@@ -10,6 +10,7 @@ namespace fenceline {
 /// and may be repeated. Thread-safe.
 struct PoolCommands {
   std::function<void(MemberId)> request_drain;
+  std::function<void(MemberId)> cancel_drain;
   std::function<void(bool)> set_refill;
 };
 

@@ -53,6 +53,7 @@ std::shared_ptr<const PoolState> ResidencyService::get_pool_state() const {
 PoolCommands ResidencyService::get_pool_commands() {
   if (!controller_) return {};
   return {std::bind_front(&PlanController::request_drain, &*controller_),
+          std::bind_front(&PlanController::cancel_drain, &*controller_),
           std::bind_front(&PlanController::set_refill, &*controller_)};
 }
 

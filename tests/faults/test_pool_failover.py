@@ -340,6 +340,25 @@ def test_concurrent_drains_leave_one_replica(start_pool):
     assert [error.sqlstate for error in errors if error] == ["55000"]
 
 
+def test_drain_that_loses_the_last_other_replica_is_undone(start_pool):
+    pool, _ = start_pool(LONG_LEASE, replicas=2)
+    other = pool.replicas[1]
+    primary = pool.cluster.wait_for_primary()
+    pool.execute_on_primary("SELECT fenceline_set_refill(false)")
+    drain = run_in_background(pool.execute_on_primary, DRAIN)
+    wait_until(lambda: primary.get_metric("fenceline_plan_moving_ranges"))
+    other.kill()
+    assert drain.exception(timeout=120).sqlstate == "55000"
+    other.start()
+    with pool.cluster.connect() as connection:
+        query = "SELECT count(*) FROM fenceline.replicas"
+        wait_until(lambda: connection.execute(query).fetchone() == (2,))
+    pool.execute_on_primary("SELECT fenceline_set_refill(true)")
+    # This fails with 55000 if replica-1 is still draining.
+    drain = run_in_background(pool.execute_on_primary, DRAIN.replace("replica-1", other.name))
+    assert drain.exception(timeout=120) is None
+
+
 def test_former_primary_reports_no_moving_ranges(start_pool):
     pool, _ = start_pool(LONG_LEASE, candidates=2)
     start_paused_join(pool)

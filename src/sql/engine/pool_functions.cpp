@@ -47,6 +47,7 @@ Value drain_replica(const FunctionCall& call) {
   std::shared_ptr<const PoolState> state = get_pool_state(call, kFunction);
   const std::string& name = call.get_text(0);
   const Deadline join_deadline = make_deadline(kJoinTimeout);
+  bool has_requested_drain = false;
   for (;; wait_for_next_poll(), state = get_pool_state(call, kFunction)) {
     const MemberId id = find_replica(call, name);
     if (!state->members.contains(id)) continue;
@@ -63,10 +64,13 @@ Value drain_replica(const FunctionCall& call) {
       if (Clock::now() < join_deadline &&
           std::ranges::any_of(call.services.replication.get_replicas(), is_joining))
         continue;
+      if (has_requested_drain) call.services.pool_commands.cancel_drain(id);
       throw_error(ErrorCode::kObjectNotInPrerequisiteState,
                   "cannot drain replica \"{}\": no other replica can take its ranges", name);
     }
-    if (!state->members.at(id)->member.is_draining) call.services.pool_commands.request_drain(id);
+    if (state->members.at(id)->member.is_draining) continue;
+    call.services.pool_commands.request_drain(id);
+    has_requested_drain = true;
   }
 }
 
