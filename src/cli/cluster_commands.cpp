@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -124,6 +126,22 @@ Status start_cluster(const CLI::App& up, const ClusterArguments& arguments) {
   return {};
 }
 
+/// A later command, which starts servers with `arguments`, may have another working directory.
+std::vector<std::string> make_paths_absolute(std::vector<std::string> arguments) {
+  constexpr auto kPathOptions = std::to_array<std::string_view>(
+      {"--config", "--tls-certificate", "--tls-key", "--cache-dir", "--spill-dir"});
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    const std::string name = arguments[index].substr(0, arguments[index].find('='));
+    if (!std::ranges::contains(kPathOptions, name)) continue;
+    const std::size_t offset = arguments[index] == name ? 0 : name.size() + 1;
+    if (offset == 0 && ++index == arguments.size()) break;
+    const std::string path = arguments[index].substr(offset);
+    if (!path.empty())
+      arguments[index].replace(offset, path.size(), std::filesystem::absolute(path).string());
+  }
+  return arguments;
+}
+
 void add_up_options(CLI::App& up, ClusterArguments& arguments) {
   ClusterOptions& options = arguments.options;
   up.add_option("--replicas", options.replica_count, "Number of replicas")
@@ -149,7 +167,7 @@ void add_up_options(CLI::App& up, ClusterArguments& arguments) {
     up.add_option_function<std::string>(name, forward, "See `fenceline serve --help`");
   }
   const auto forward_all = [&options](const std::vector<std::string>& values) {
-    options.server_arguments.insert(options.server_arguments.end(), values.begin(), values.end());
+    std::ranges::move(make_paths_absolute(values), std::back_inserter(options.server_arguments));
   };
   up.add_option_function<std::vector<std::string>>("serve-options", forward_all,
                                                    "After --: more options of `fenceline serve`");

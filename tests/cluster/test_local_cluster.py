@@ -186,3 +186,14 @@ def test_up_waits_for_long_lease_after_crash(start_cluster, tmp_path, uses_file)
     kill_node(cluster, 0)
     restart_cluster(cluster)
     assert cluster.connect().execute("CREATE TABLE t (id integer)").statusmessage == "CREATE TABLE"
+
+
+@pytest.mark.parametrize("options", [["--config=server.toml"], ["--config", "server.toml"]])
+def test_relative_path_works_in_another_directory(start_cluster, tmp_path, monkeypatch, options):
+    (tmp_path / "server.toml").write_text('retention = "10m"\n')
+    with monkeypatch.context() as context:
+        context.chdir(tmp_path)
+        cluster = start_cluster(*options, replicas=1)
+    kill_node(cluster, -1)
+    cluster.run_command("start-node", "replica-1")
+    assert cluster.connect("replica-1").execute("SELECT 1").fetchone() == (1,)
