@@ -14,4 +14,8 @@ rounded integer, and the vendor `Total Energies` in the second row was a total.
 digits; one with `E+`, or with a mantissa of five digits, is not. The total of one row has no other
 value than its label and sums, or else a first blank and no other number (R84).
 
+Two refusals remain, because the files have two readings. `SAVE,9.99` above `,9.99` is also one row
+and its unlabelled total (I60), and `1.2E+7` is also a spreadsheet's rounded 12,345,678. Each error
+names the cause and the remedy (`test_keeps_a_row_that_equals_an_unlabelled_total_on_request`).
+
 **Cost.** None.

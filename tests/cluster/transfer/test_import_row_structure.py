@@ -211,6 +211,15 @@ def test_loads_names_that_contain_the_label_of_a_total(import_text, rows):
     assert len(import_text(content, columns="name text, quantity int, amount int, memo text")) == 3
 
 
+def test_keeps_a_row_that_equals_an_unlabelled_total_on_request(import_text):
+    content = "coupon,amount\nSAVE,9.99\n,9.99\n,9.99\n"
+    columns = "coupon text, amount numeric(10,2)"
+    message = import_text(content, columns=columns)
+    assert "line 3: may be a total" in message
+    assert "--keep-totals" in message
+    assert len(import_text(content, "--keep-totals", columns=columns)) == 3
+
+
 def test_refuses_concatenated_files_of_one_column_or_without_a_header(import_text):
     assert "line 3: repeats the header" in import_text("name\na\nname\nb\n", columns="name text")
     message = import_text('\ufeff"1"\n\ufeff"2"\n', "--no-header", columns="name text")
