@@ -105,6 +105,32 @@ def test_restarts_read_of_own_changes(server):
         assert result.result().fetchall() == [(ROW_COUNT, 1)]
 
 
+@pytest.mark.parametrize(
+    "script",
+    [
+        "BEGIN; DECLARE c CURSOR FOR {}",
+        "DECLARE c CURSOR WITH HOLD FOR {}",
+        "BEGIN; CREATE TABLE before_cursor (n int); DECLARE c CURSOR WITH HOLD FOR {}; COMMIT",
+    ],
+    ids=["plain", "held", "held_after_write"],
+)
+def test_restarted_cursor_retains_rows_within_its_grant(server, script):
+    """`repeat` reserves over half of the user's limit, so the restart is granted all of it."""
+    row_count, value_size = 10_000, 200
+    query = f"""
+        SELECT lpad(g::text, {value_size}) FROM generate_series(1, {row_count}) g
+        WHERE g < (SELECT max(length(repeat('x', n * {BUDGET // 7})))
+                   FROM generate_series(1, 1) n)
+        ORDER BY g"""
+    with contextlib.closing(server.connect()) as client, ThreadPoolExecutor() as executor:
+        with hold_memory(server):
+            result = executor.submit(client.execute, script.format(query) + "; MOVE 1 c")
+            wait_until(lambda: read_metric(server, WAITING) == 1 or result.done())
+        result.result()
+        rows = client.execute("FETCH ALL c").fetchall()
+        assert rows == [(str(n).rjust(value_size),) for n in range(2, row_count + 1)]
+
+
 def load_table(data, client, index):
     client.execute(f"CREATE TABLE loaded_{index} (id integer PRIMARY KEY, note text)")
     with client.cursor().copy(f"COPY loaded_{index} FROM STDIN") as copy:

@@ -12,7 +12,7 @@
 namespace fenceline {
 namespace {
 
-/// `buffer_rows` stops after the batch that reaches this size.
+/// `fill_buffer` stops after the batch that reaches this size.
 constexpr std::size_t kMaxBufferedSize = std::size_t{1} << 20;
 
 std::string_view get_command_name(QueryKind kind) {
@@ -46,7 +46,7 @@ QueryPortal::QueryPortal(SessionState& session, std::shared_ptr<PlannedQuery> qu
       context_(std::move(context)),
       parameters_(std::move(parameters)) {
   context_.memory = memory_.get_account();
-  pending_memory_.set_account(session.memory);
+  pending_memory_.set_account(context_.memory);
   memory_size = sizeof(*this) + plan_->get_memory_size() + get_values_size(parameters_);
 }
 
@@ -55,6 +55,7 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
   session_.resume_statement();
   CO_RETURN_IF_ERROR(context_.check_interrupts());
   if (bound_change_sequence_) resume_read_of_own_changes();
+  row_limit_ = max_row_count;
   if (!has_started_ && !is_read()) {
     Status status = co_await execute_write();
     status = redact_column_values(context_, plan_->get_write_target()->name, std::move(status));
@@ -75,31 +76,45 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
     const StatementMemory::ActiveScope activity(memory_);
     CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
   }
-  if (!pending_rows_) {
-    memory_.release_grant();
-    stream_.reset();
-    writer_.reset();
-    context_.snapshot.reset();
-    context_.latest_snapshot.reset();
-  }
-  const bool keeps_rows = pending_rows_ && pending_rows_->row_count > max_row_count;
-  CO_RETURN_IF_ERROR(
-      pending_memory_.resize(buffered_size_ + (keeps_rows ? pending_rows_->get_memory_size() : 0)));
+  if (!pending_rows_) end_execution();
+  CO_RETURN_IF_ERROR(pending_memory_.resize(get_retained_size()));
   co_return take_rows(pending_rows_, max_row_count);
 }
 
 Task<Status> QueryPortal::buffer_rows() {
-  std::list<RowBatch> batches;
-  std::size_t total_size = 0;
-  while (total_size < kMaxBufferedSize) {
-    CO_ASSIGN_OR_RETURN(std::optional<RowBatch> batch, co_await fetch_batch(kAllRows));
-    if (!batch) break;
-    total_size += batch->get_memory_size();
-    batches.push_back(*std::move(batch));
+  // If this is the first fetch, `run_attempt` fills the buffer while the query can restart.
+  CO_RETURN_IF_ERROR(co_await fetch_batch(0));
+  const StatementMemory::ActiveScope activity(memory_);
+  CO_RETURN_IF_ERROR(co_await fill_buffer());
+  if (!stream_) end_execution();
+  co_return Status();
+}
+
+Task<Status> QueryPortal::fill_buffer() {
+  while (stream_ && get_retained_size() < kMaxBufferedSize) {
+    CO_ASSIGN_OR_RETURN(std::optional<RowBatch> batch, co_await stream_->fetch_batch());
+    if (!batch) {
+      stream_.reset();
+      break;
+    }
+    buffered_size_ += batch->get_memory_size();
+    buffered_batches_.push_back(*std::move(batch));
+    CO_RETURN_IF_ERROR(pending_memory_.resize(get_retained_size()));
   }
-  buffered_batches_ = std::move(batches);
-  buffered_size_ = total_size;
-  co_return pending_memory_.resize(buffered_size_);
+  co_return Status();
+}
+
+std::size_t QueryPortal::get_retained_size() const {
+  const bool keeps_rows = pending_rows_ && pending_rows_->row_count > row_limit_;
+  return buffered_size_ + (keeps_rows ? pending_rows_->get_memory_size() : 0);
+}
+
+void QueryPortal::end_execution() {
+  memory_.release_grant();
+  stream_.reset();
+  writer_.reset();
+  context_.snapshot.reset();
+  context_.latest_snapshot.reset();
 }
 
 Task<Status> QueryPortal::start_read_of_own_changes() {
@@ -191,7 +206,11 @@ Task<Status> QueryPortal::run_attempt() {
     CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
   }
   CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
-  co_return pending_rows_ ? reserve_long_rows(*pending_rows_) : Status();
+  if (!pending_rows_) co_return Status();
+  CO_RETURN_IF_ERROR(reserve_long_rows(*pending_rows_));
+  CO_RETURN_IF_ERROR(pending_memory_.resize(get_retained_size()));
+  if (row_limit_ == 0) co_return co_await fill_buffer();
+  co_return Status();
 }
 
 Status QueryPortal::reserve_long_rows(const RowBatch& batch) {
@@ -202,7 +221,7 @@ Status QueryPortal::reserve_long_rows(const RowBatch& batch) {
     row_size = std::max(row_size, estimate_row_size(get_result_columns(), batch, row));
   if (row_size <= kMaxShortRowSize) return {};
   // The allocator rounds a size up by at most a quarter.
-  return memory_.reserve_result(batch_size, row_size + row_size / 4);
+  return memory_.reserve_result(batch_size, get_retained_size() + row_size + row_size / 4);
 }
 
 void QueryPortal::release_sent_rows() {
@@ -214,11 +233,15 @@ Task<Status> QueryPortal::restart_after_refusal(Status status,
                                                 Attempt attempt) {
   while (!status && status.error().code == ErrorCode::kOutOfMemory) {
     pending_rows_.reset();
+    buffered_batches_.clear();
+    buffered_size_ = 0;
+    pending_memory_.set_account(nullptr);
     stream_.reset();
     context_.memory.reset();
     if (restart_point != nullptr) writer_->roll_back_to(*restart_point);
     CO_RETURN_IF_ERROR(co_await memory_.wait_for_restart(status.error(), *context_.interruption));
     context_.memory = memory_.get_account();
+    pending_memory_.set_account(context_.memory);
     status = co_await run_with_account(context_.memory, (this->*attempt)());
   }
   co_return status;

@@ -47,6 +47,11 @@ class QueryPortal final : public SessionPortal {
   Task<Status> start_plan();
   /// Starts the plan unless it is running, and fetches its first rows.
   Task<Status> run_attempt();
+  /// Appends to `buffered_batches_`, and resets `stream_` at its end.
+  Task<Status> fill_buffer();
+  /// The size of the rows that remain in the portal after the current fetch.
+  std::size_t get_retained_size() const;
+  void end_execution();
   /// Reserves the memory for sending the long rows of `batch`, while the statement can restart.
   Status reserve_long_rows(const RowBatch& batch);
   /// Handles the failure of an attempt: repeats it if it was refused memory that other statements
@@ -67,10 +72,13 @@ class QueryPortal final : public SessionPortal {
   bool has_started_ = false;
   /// The transaction's change sequence at `start_read_of_own_changes`, until the first fetch.
   std::optional<std::uint64_t> bound_change_sequence_;
+  /// `max_row_count` of the current fetch, which is 0 in `buffer_rows`.
+  std::size_t row_limit_ = kAllRows;
   std::optional<RowBatch> pending_rows_;
   /// The rows between `pending_rows_` and `stream_`.
   std::list<RowBatch> buffered_batches_;
   std::size_t buffered_size_ = 0;
+  /// Charges the current attempt, whose grant can be all that its user may hold.
   MemoryReservation pending_memory_{"the rows of a cursor"};
   std::uint64_t affected_row_count_ = 0;
 };
