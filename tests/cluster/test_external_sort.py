@@ -144,6 +144,36 @@ def test_update_of_many_partitions_decodes_few_blocks_at_a_time(server):
     assert server.get_memory_size("VmHWM") - initial_size < SCAN_MEMORY_BUDGET
 
 
+@pytest.mark.parametrize("server", [SCAN_MEMORY_BUDGET // 2], indirect=True)
+def test_merge_of_rows_that_exceed_the_budget(server):
+    row_count = 5 * SMALL_ROW_COUNT
+    server.create_table()
+    server.copy_rows(range(1, row_count, 1000))
+    merged = server.connection.execute(
+        f"""MERGE INTO t
+        USING (SELECT g, lpad(g::text, {ROW_SIZE}) FROM generate_series(1, {row_count}) g) s(g, v)
+        ON id = g WHEN MATCHED THEN UPDATE SET note = v
+        WHEN NOT MATCHED THEN INSERT VALUES (g, 0, v)"""
+    )
+    assert merged.rowcount == row_count
+    query = f"SELECT count(*), bool_and(note = lpad(id::text, {ROW_SIZE})) FROM t"
+    assert server.connection.execute(query).fetchone() == (row_count, True)
+
+
+@pytest.mark.parametrize("server", [SCAN_MEMORY_BUDGET // 2], indirect=True)
+def test_merge_refuses_a_second_change_of_a_row_after_spilling(server):
+    row_count = 2 * SMALL_ROW_COUNT
+    server.create_table(is_partitioned=True)
+    server.copy_rows([1, 2])
+    with expect_error("21000"):
+        server.connection.execute(
+            f"""MERGE INTO t USING generate_series(1, {row_count + 1}) g
+            ON id = g % {row_count} WHEN MATCHED THEN DELETE
+            WHEN NOT MATCHED THEN INSERT VALUES (g, 0, lpad(g::text, {ROW_SIZE}))"""
+        )
+    assert server.export_rows() == format_rows([1, 2])
+
+
 def test_duplicate_in_another_run_changes_nothing(server):
     ids = shuffle_ids(SMALL_ROW_COUNT)
     server.create_table()

@@ -29,10 +29,10 @@ struct TranslatedStatement {
   RelationUse kind = RelationUse::kSelect;
   ExplainMode explain_mode = ExplainMode::kNone;
   /// A SELECT whose parameters are a subset of $1, $2, ... It yields, in this order:
-  /// if `has_row_ids`, the `rowid` of each replaced or deleted row, once, or NULL for a new row;
+  /// if `has_row_ids`, the `rowid` of each replaced or deleted row, or NULL for a new row;
   /// for INSERT, UPDATE and MERGE, every column of the new row, cast to the column's type;
   /// for MERGE, a BOOLEAN that is false if the row is only deleted;
-  /// then `result_columns`.
+  /// then `result_columns`. Only MERGE can repeat a `rowid`, which the caller must refuse.
   std::string duckdb_sql;
   std::vector<DataType> parameter_types;
   /// The select list, or the RETURNING list. An unconstrained numeric may have become a decimal.

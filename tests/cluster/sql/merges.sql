@@ -24,6 +24,9 @@ WITH ids AS (SELECT generate_series(1, 5000) AS n) MERGE INTO balances USING ids
 MERGE INTO balances USING generate_series(20, 6000) AS n ON id = n WHEN MATCHED THEN DELETE
 MERGE INTO balances b USING lines l ON b.id = l.account_id WHEN MATCHED THEN UPDATE SET total = 0
 MERGE INTO balances b USING lines l ON b.id = l.account_id WHEN MATCHED AND l.id < 4 THEN UPDATE SET line_count = l.id
+MERGE INTO balances b USING (VALUES (2), (2)) AS s(id) ON b.id = s.id WHEN MATCHED THEN DELETE
+MERGE INTO balances b USING (VALUES (2, 1), (2, 2)) AS s(id, n) ON b.id = s.id WHEN MATCHED AND n = 1 THEN UPDATE SET id = 71 WHEN MATCHED THEN DELETE
+MERGE INTO balances b USING (VALUES (2, 1), (2, 0)) AS s(id, n) ON b.id = s.id WHEN MATCHED AND n = 0 THEN DO NOTHING WHEN MATCHED THEN UPDATE SET line_count = 1 / n
 MERGE INTO balances b USING (VALUES (70), (70)) AS s(id) ON b.id = s.id WHEN NOT MATCHED THEN INSERT VALUES (s.id)
 MERGE INTO balances b USING accounts a ON false WHEN NOT MATCHED THEN INSERT VALUES (b.id)
 MERGE INTO balances b USING accounts a ON true WHEN MATCHED THEN DELETE WHEN MATCHED THEN DO NOTHING

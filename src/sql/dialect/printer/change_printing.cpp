@@ -9,9 +9,9 @@ namespace {
 using Row = std::vector<TypedSql>;
 
 /// A condition that holds if `number` is 1, and otherwise throws kCardinalityViolation.
-std::string make_first_change_check(std::string_view number, std::string_view command) {
+std::string make_first_change_check(std::string_view number) {
   const Error error{ErrorCode::kCardinalityViolation,
-                    fmt::format("{} command cannot affect row a second time", command)};
+                    "ON CONFLICT DO UPDATE command cannot affect row a second time"};
   return fmt::format("({} = -1)", make_minimum_check({fmt::format("-{}", number)}, -1, error));
 }
 
@@ -188,7 +188,7 @@ class ChangePrinter {
           number, is_new, print_expression(action.condition, printer_).sql, format_key(new_row_));
     }
     source_sql_ += fmt::format(" {} {}", action.condition != nullptr ? "QUALIFY" : "WHERE",
-                               make_first_change_check(number, "ON CONFLICT DO UPDATE"));
+                               make_first_change_check(number));
     for (const auto& [column, updated] : std::views::zip(new_row_, action.new_row)) {
       column = make_sql(column.type, "CASE WHEN {} THEN {} ELSE {} END", is_new, column.sql,
                         print_expression(updated, printer_).sql);
@@ -240,10 +240,7 @@ class ChangePrinter {
         printer_.count_printed_bytes(column.sql.size());
       }
     }
-    const std::string number = fmt::format("row_number() OVER (PARTITION BY {})", row_id_[0].sql);
-    source_sql_ +=
-        fmt::format(" WHERE {} IS NOT NULL QUALIFY CASE WHEN {} IS NULL THEN true ELSE {} END",
-                    choice, row_id_[0].sql, make_first_change_check(number, "MERGE"));
+    source_sql_ += fmt::format(" WHERE {} IS NOT NULL", choice);
   }
 
   const BoundChange& change_;

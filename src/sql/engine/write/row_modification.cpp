@@ -1,5 +1,9 @@
 #include "sql/engine/write/row_modification.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include <bitset>
+
 #include "sql/engine/buffered_stream.h"
 #include "sql/query/name_resolution.h"
 #include "transaction/row_changes.h"
@@ -9,6 +13,29 @@ namespace {
 
 /// The insert buffer looks up each key by itself, which for more rows costs more than a write.
 constexpr std::size_t kMaxBufferedRowCount = 2000;
+
+/// The target rows that a MERGE has changed, as a sparse bitmap. A check in its query would hold
+/// all new rows in memory.
+class MergedRowSet {
+ public:
+  /// Errors: kCardinalityViolation if `row` is already in the set; kOutOfMemory.
+  Status insert_row(RowId row) {
+    const auto id = static_cast<std::uint64_t>(row);
+    auto& word = words_[id / kWordBitCount];
+    if (word.test(id % kWordBitCount)) {
+      return make_error(ErrorCode::kCardinalityViolation,
+                        "MERGE command cannot affect row a second time");
+    }
+    word.set(id % kWordBitCount);
+    return memory_.resize(words_.capacity() * sizeof(decltype(words_)::value_type));
+  }
+
+ private:
+  static constexpr std::size_t kWordBitCount = 64;
+
+  absl::flat_hash_map<std::uint64_t, std::bitset<kWordBitCount>> words_;
+  MemoryReservation memory_{"the IDs of changed rows"};
+};
 
 RowBatch select_columns(const RowBatch& batch, std::size_t first, std::size_t count) {
   const auto columns = std::span(batch.columns).subspan(first, count);
@@ -46,6 +73,7 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan, bool
   const std::size_t first_returned =
       row_id_count + new_column_count + (kind == QueryKind::kMerge ? 1 : 0);
   std::optional<RowChanges> changes;
+  MergedRowSet merged_rows;
   auto result = std::make_unique<BufferedStream>();
   std::size_t returned_size = 0;
   while (true) {
@@ -74,7 +102,10 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan, bool
     }
     for (std::size_t row = 0; has_row_ids && row < batch->row_count; ++row) {
       const ColumnVector& row_ids = *batch->columns[0];
-      if (!row_ids.is_null(row)) CO_RETURN_IF_ERROR(changes->delete_row(row_ids.integers[row]));
+      if (row_ids.is_null(row)) continue;
+      if (kind == QueryKind::kMerge)
+        CO_RETURN_IF_ERROR(merged_rows.insert_row(row_ids.integers[row]));
+      CO_RETURN_IF_ERROR(changes->delete_row(row_ids.integers[row]));
     }
     if (new_column_count > 0 && new_rows.row_count > 0)
       CO_RETURN_IF_ERROR(co_await changes->insert_rows(std::move(new_rows)));
