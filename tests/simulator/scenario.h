@@ -55,6 +55,9 @@ enum class HistoryFault : std::uint8_t { kRestore, kCopy, kDeletedSlot };
 
 enum class LeaseFault : std::uint8_t { kDeletion, kCorruption };
 
+/// The part in which two URLs of one bucket differ.
+enum class StoreAlias : std::uint8_t { kEndpoint, kPath };
+
 /// The configuration of one simulation.
 struct Scenario {
   std::size_t candidate_count = 2;
@@ -79,6 +82,8 @@ struct Scenario {
   std::optional<HistoryFault> history_fault;
   /// Affects the stored lease once, within `fault_duration`.
   std::optional<LeaseFault> lease_fault;
+  /// Gives the servers with an odd index another URL of the bucket.
+  std::optional<StoreAlias> store_alias;
 
   /// Otherwise a deposed primary can serve a stale read. Every other check still applies.
   bool has_accurate_clocks() const { return faults.clock_jump_rate == 0; }

@@ -53,6 +53,10 @@ void Server::start_process() {
   options.peer_address = get_address();
   options.writer_id = generation_ * servers_.size() + index_;
   options.is_candidate = is_candidate_;
+  if (const std::optional<StoreAlias> alias = environment_.scenario.store_alias) {
+    options.store_location_hash = 1 + (index_ % 2);
+    options.store_path_hash = alias == StoreAlias::kPath ? options.store_location_hash : 1;
+  }
   process_ = std::make_unique<Process>(*this, options, get_local_time());
   apply_event([this] { run_tick(); });
 }
@@ -262,11 +266,18 @@ bool Server::send_message(Server& receiver, Event on_receipt) {
 void Server::visit_followers(const std::function<void(Server&)>& visit) {
   for (const auto& [index, generation] : process_->followers) {
     Server& follower = *servers_[index];
-    if (follower.is_running() && follower.generation_ == generation) visit(follower);
+    if (follower.is_running() && follower.generation_ == generation &&
+        follower.process_->primary_address == get_address()) {
+      visit(follower);
+    }
   }
 }
 
+/// Closes the stream from any other address. Messages that are already in flight still arrive.
 void Server::follow_primary(const std::string& address) {
+  if (address.empty() && !process_->primary_address.empty())
+    environment_.count_event("closed_streams");
+  process_->primary_address = address;
   if (address.empty()) return;
   Server& primary = *servers_.at(std::stoul(address));
   send_message(primary, [&primary, index = index_, generation = generation_] {

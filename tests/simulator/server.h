@@ -69,6 +69,8 @@ class Server final : private ProtocolObserver {
     std::vector<std::weak_ptr<const CatalogSnapshot>> pinned_snapshots;
     /// The index and the generation of each.
     std::map<std::size_t, std::uint64_t> followers;
+    /// The source of this server's only stream. Empty if the stream is closed.
+    std::string primary_address;
     /// Of the last confirmation that was checked.
     TimePoint confirmation_time;
     /// The candidates that the server did not know when it confirmed its position without a store.

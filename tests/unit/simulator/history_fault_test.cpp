@@ -19,12 +19,15 @@ SimulationResult run_with_fault(std::optional<HistoryFault> fault, std::uint64_t
   return run_simulation(scenario, seed, behavior);
 }
 
+bool has_violation(const SimulationResult& result, std::string_view text) {
+  return result.violation && result.violation->message.contains(text);
+}
+
 /// Whether one of the first seeds gives a violation whose message contains `text`.
 template <typename Defect>
 bool is_detected(std::optional<HistoryFault> fault, std::string_view text) {
   return std::ranges::any_of(std::views::iota(0UL, 5 * kSeedCount), [&](std::uint64_t seed) {
-    const auto violation = run_with_fault(fault, seed, Defect()).violation;
-    return violation && violation->message.contains(text);
+    return has_violation(run_with_fault(fault, seed, Defect()), text);
   });
 }
 
@@ -59,18 +62,27 @@ class IgnoresIncarnationOfLease final : public ServerBehavior {
   }
 };
 
-/// The check of either `checkpoint` or `lease` alone prevents an acknowledgment.
-class IgnoresOtherIncarnation final : public ServerBehavior {
+class IgnoresCheckpointOfOtherIncarnation final : public ServerBehavior {
+ public:
   void intercept_result(const std::string& /*key*/, EffectResult& result) const override {
-    // The fence of a reincarnation has no writer.
-    const auto slot = result.and_then(
-        [](const EffectOutput& output) { return decode_log_object<proto::LogSlot>(output.bytes); });
-    if (slot && slot->writer_id() == 0) result = make_error(ErrorCode::kNotFound, "absent");
     rewrite_result<proto::CheckpointPointer>(result, [](auto& pointer) {
       if (pointer.incarnation() != kIncarnation.value) pointer.Clear();
     });
+  }
+};
+
+class AcceptsLeaseOfOtherIncarnation final : public ServerBehavior {
+ public:
+  void intercept_result(const std::string& /*key*/, EffectResult& result) const override {
     rewrite_result<proto::Lease>(result,
                                  [](auto& lease) { lease.set_incarnation(kIncarnation.value); });
+  }
+};
+
+class IgnoresOtherIncarnation final : public ServerBehavior {
+  void intercept_result(const std::string& key, EffectResult& result) const override {
+    IgnoresCheckpointOfOtherIncarnation().intercept_result(key, result);
+    AcceptsLeaseOfOtherIncarnation().intercept_result(key, result);
   }
 };
 
@@ -123,15 +135,41 @@ TEST(HistoryFault, DetectsTakeoverOfAnotherIncarnation) {
   EXPECT_TRUE(is_detected<IgnoresIncarnationOfLease>(HistoryFault::kRestore, "changes lease"));
 }
 
-TEST(HistoryFault, DetectsCommitAcknowledgedAfterRestore) {
-  EXPECT_TRUE(std::ranges::any_of(std::views::iota(0UL, 5 * kSeedCount), [](std::uint64_t seed) {
-    // The primary must pause before it sends a slot, and its client must still wait afterwards.
-    Scenario scenario{.faults = {.slot_pause_rate = 0.2}, .history_fault = HistoryFault::kRestore};
-    scenario.protocol.commit_timeout = 1h;
-    const auto violation = run_simulation(scenario, seed, IgnoresOtherIncarnation()).violation;
+TEST(HistoryFault, DetectsIgnoredCheckpointOfOtherIncarnation) {
+  Scenario scenario{.faults = {.slot_pause_rate = 0.2}, .history_fault = HistoryFault::kRestore};
+  scenario.protocol.commit_timeout = 1h;
+  const IgnoresCheckpointOfOtherIncarnation defect;
+  bool is_defect_detected = false;
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
     EXPECT_FALSE(run_simulation(scenario, seed).violation) << "seed=" << seed;
-    return violation && violation->message.contains("is acknowledged");
-  }));
+    if (is_defect_detected) continue;
+    is_defect_detected =
+        has_violation(run_simulation(scenario, seed, defect), "takes a discarded slot");
+  }
+  EXPECT_TRUE(is_defect_detected);
+}
+
+TEST(HistoryFault, DetectsCommitAcknowledgedAfterRestore) {
+  // The primary must pause before it sends a slot, and its client must still wait afterwards.
+  // The violation of a replica would end the simulation before the acknowledgment.
+  Scenario scenario{.replica_count = 0,
+                    .faults = {.slot_pause_rate = 0.8},
+                    .history_fault = HistoryFault::kRestore};
+  scenario.protocol.commit_timeout = 1h;
+  scenario.protocol.lease_period = 5s;
+  int detection_count = 0;
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    const auto is_acknowledged = [&](const ServerBehavior& defect) {
+      return has_violation(run_simulation(scenario, seed, defect), "is acknowledged");
+    };
+    EXPECT_FALSE(run_simulation(scenario, seed).violation) << "seed=" << seed;
+    if (!is_acknowledged(IgnoresOtherIncarnation())) continue;
+    ++detection_count;
+    // The check of either `checkpoint` or `lease` alone prevents the acknowledgment.
+    EXPECT_FALSE(is_acknowledged(IgnoresCheckpointOfOtherIncarnation())) << "seed=" << seed;
+    EXPECT_FALSE(is_acknowledged(AcceptsLeaseOfOtherIncarnation())) << "seed=" << seed;
+  }
+  EXPECT_GT(detection_count, 0);
 }
 
 TEST(HistoryFault, DetectsAnswerFromDiscardedHistory) {

@@ -60,10 +60,12 @@ class OmitsLastSlotFromLease final : public ServerBehavior {
   }
 };
 
-/// Whether one of the first seeds breaks `promise`.
-bool is_detected(const ServerBehavior& defect, Promise promise) {
+/// Whether one of the first seeds breaks `promise`. Without `scenario`, each seed generates one.
+bool is_detected(const ServerBehavior& defect, Promise promise,
+                 const std::optional<Scenario>& scenario = {}) {
   return std::ranges::any_of(std::views::iota(1U, 500U), [&](std::uint64_t seed) {
-    const auto violation = run_simulation(generate_scenario(seed), seed, defect).violation;
+    const auto violation =
+        run_simulation(scenario.value_or(generate_scenario(seed)), seed, defect).violation;
     return violation && violation->promise == promise;
   });
 }
@@ -95,7 +97,9 @@ TEST(PlantedDefect, DetectsSlotAppliedBeforeConfirmation) {
 // The deletion itself is not checked: the violation is a slot that a fenced primary takes as
 // durable.
 TEST(PlantedDefect, DetectsDeletedFenceSlot) {
-  EXPECT_TRUE(is_detected(DeletesFenceSlots(), Promise::kDurability));
+  // A pause must outlast a takeover, a checkpoint and the truncation delay.
+  const Scenario scenario{.faults = {.slot_pause_rate = 0.02, .max_duration = 10s}};
+  EXPECT_TRUE(is_detected(DeletesFenceSlots(), Promise::kDurability, scenario));
 }
 
 }  // namespace

@@ -128,11 +128,26 @@ TEST(Scenario, LateWritesNeverRevealFailedChange) {
 
 TEST(Scenario, PausedWriterResumesAfterTruncation) {
   // In few seeds does a pause outlast a takeover, a checkpoint and the truncation delay.
+  // paused_writer_test.cpp forces that order in each seed.
   Statistics totals = run_scenario({.candidate_count = 3,
                                     .faults = {.slot_pause_rate = 0.15, .max_duration = 6s},
                                     .fault_duration = 15s},
                                    20 * kSeedCount);
   EXPECT_GT(totals["writes_to_truncated_slots"], 0U);
+}
+
+TEST(Scenario, ServersWithAliasesOfTheBucketKeepPromises) {
+  for (const StoreAlias alias : {StoreAlias::kEndpoint, StoreAlias::kPath}) {
+    std::uint64_t closed_stream_count = 0;
+    for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+      Scenario scenario = generate_scenario(seed);
+      scenario.store_alias = alias;
+      SimulationResult result = run_simulation(scenario, seed);
+      EXPECT_FALSE(result.violation) << "seed=" << seed << ": " << result.violation->message;
+      closed_stream_count += result.statistics["closed_streams"];
+    }
+    EXPECT_GT(closed_stream_count, 0U);
+  }
 }
 
 TEST(Scenario, PeerIsolationCausesNoTakeover) {
