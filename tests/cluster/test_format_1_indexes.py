@@ -6,9 +6,11 @@ from contextlib import contextmanager, suppress
 
 import psycopg
 import pytest
+from support.continuous_writes import write_during_each_read
 from support.format_fixture import restore_fixture, start_candidate
 from support.format_migration import MIGRATION_OPTIONS, run_offline_command, wait_for_migration
 from support.programs import BIN_DIRECTORY
+from support.server import fetch_metrics
 from support.store_emulator import StoreEmulator
 from support.transaction_waits import count_transaction_waits
 from support.waiting import wait_until
@@ -173,6 +175,40 @@ def test_migration_follows_a_change_and_blocks_no_writer(store, tmp_path, table,
             wait_for_migration(store, old_keys)
             check_lookups_against_scan(writer, table, ("code",))
             check_lookups_against_scan(writer, "staging", ("code",))
+
+
+@pytest.mark.uninstrumented("the commit of the migration must end within lock_timeout")
+@pytest.mark.parametrize(
+    ("key", "statement"),
+    [
+        ("*17/*.parquet", "ALTER TABLE events ADD extra integer; ALTER TABLE events DROP extra"),
+        ("*17/0000000c.parquet", "UPDATE events SET code = code + 1 WHERE day = 3"),
+    ],
+    ids=["definitions", "rows"],
+)
+def test_migration_ends_under_continuous_writes_and_blocks_none(store, tmp_path, key, statement):
+    old_keys = store.admin.list_keys()
+    hold = store.admin.add_fault("hold_after", method="GET", key=key)
+    options = (*MIGRATION_OPTIONS, "--lease-period=5s", "--memory-cache=1KiB", "--disk-cache=0")
+    with start_candidate(store, tmp_path / "server", *options) as server:
+
+        def count_migrated_partitions():
+            return fetch_metrics(server.http_url).get("fenceline_migrated_partitions_total")
+
+        server.wait_until_ready()
+        wait_until(lambda: store.admin.get_fault(hold)["held"])
+        earlier_count = count_migrated_partitions()
+        with psycopg.connect(server.dsn, autocommit=True) as writer:
+            write_during_each_read(
+                store.admin,
+                key,
+                hold,
+                writer,
+                statement,
+                lambda: count_migrated_partitions() != earlier_count,
+            )
+            wait_for_migration(store, old_keys)
+            check_lookups_against_scan(writer, "events", ("code",))
 
 
 @contextmanager

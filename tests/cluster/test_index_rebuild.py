@@ -2,6 +2,7 @@
 
 import psycopg
 import pytest
+from support.continuous_writes import write_during_each_read
 from support.server import fetch_metrics
 from support.waiting import wait_until
 
@@ -117,4 +118,20 @@ def test_rebuild_follows_a_change_of_the_definition_without_the_lock(rebuild_clu
     connection.execute("ALTER TABLE codes DROP extra")
     cluster.store.remove_fault(second_hold)
     wait_until(lambda: get_rebuild_count(cluster) == 1)
+    check_lookups(connection)
+
+
+@pytest.mark.uninstrumented("the commit of the rebuild must end within lock_timeout")
+def test_rebuild_ends_under_continuous_writes_and_blocks_none(rebuild_cluster):
+    cluster, connection = rebuild_cluster, rebuild_cluster.connect()
+    create_nearly_degraded_table(connection)
+    cluster.wait_for_collection()
+    _, highest_block, _ = sorted(key for key in cluster.store.list_keys() if ".parquet" in key)
+    hold = cluster.store.add_fault("hold_after", method="GET", key=highest_block)
+    connection.execute("DELETE FROM codes WHERE id <= 67000")
+    wait_until(lambda: cluster.store.get_fault(hold)["held"])
+    change = "ALTER TABLE codes ADD extra integer; ALTER TABLE codes DROP extra"
+    write_during_each_read(
+        cluster.store, highest_block, hold, connection, change, lambda: get_rebuild_count(cluster)
+    )
     check_lookups(connection)

@@ -143,11 +143,11 @@ class Pool:
 
 
 @contextlib.contextmanager
-def start_pool(directory, postgres):
+def start_pool(directory, postgres, *extra_options):
     # Nothing is evicted from this much memory. The last option makes the owners aggregate anyway.
     options = ["--memory-cache=256MiB", "--disk-cache=32MiB", "--slice-reads=always"]
     with (
-        Cluster(directory, *options, replicas=3, zones=3) as cluster,
+        Cluster(directory, *options, *extra_options, replicas=3, zones=3) as cluster,
         cluster.connect() as writer,
         postgres.connect() as reference,
     ):
@@ -269,3 +269,24 @@ def test_counts_each_block_once_while_owners_freeze_and_die(tmp_path, postgres):
         costs = pool.check_statement(pool.make_report())
         assert costs["owners"] == 0
         assert costs["local"] > 100
+
+
+@pytest.mark.emulator
+@pytest.mark.uninstrumented("it fills the budget several times")
+def test_owner_releases_its_reservation_after_a_refused_growth_of_the_result(tmp_path, postgres):
+    with start_pool(tmp_path / "cluster", postgres, "--query-memory=64MiB") as pool:
+        # For some of these sizes the aggregate states fit in the budget, but not their encoding.
+        for value_size in (10_000, 14_000, 20_000, 28_000, 40_000):
+            with (
+                pool.connect_reader(pool.name) as reader,
+                contextlib.suppress(psycopg.errors.OutOfMemory),
+            ):
+                reader.execute(
+                    f"""SELECT count(m) FROM (
+                        SELECT max(CASE WHEN line = 0 THEN rpad(product, {value_size}) END) AS m
+                        FROM lines WHERE account % 13000 < 1000 GROUP BY account) t"""
+                )
+        metric = "fenceline_query_memory_bytes"
+        wait_until(lambda: all(get_metric(pool.cluster, metric, n) < 1 << 20 for n in REPLICAS))
+        for name in REPLICAS:
+            pool.check_statement(pool.make_report(), name)

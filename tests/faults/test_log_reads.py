@@ -188,23 +188,43 @@ def test_replica_on_a_refreshed_copy_does_not_follow_the_original(start_deployme
     assert deployment.count_followers() == 0
 
 
-@pytest.mark.uninstrumented(reason="the primary must write slots faster than the replica reads")
-def test_latest_read_ends_within_ten_round_trips_under_continuous_commits(start_deployment):
-    """The ratio is that of the default timeout to 100 ms; the scale tolerates scheduling delays."""
-    deployment = start_deployment(candidates=1, replicas=1)
+@contextlib.contextmanager
+def connect_slow_replica(deployment, delay_ms):
+    """Yields a writer, and a `latest` reader on a replica whose store requests take `delay_ms`."""
     create_counter(deployment)
     with deployment.connect("candidate-1") as writer, deployment.connect("replica-1") as reader:
         writer.execute("CREATE TABLE settings (id integer)")
         reader.execute("SET fenceline.read_consistency = 'latest'")
+        deployment.store.add_fault("hold_before", access_key="replica-1", delay_ms=delay_ms)
+        yield writer, reader
+
+
+def collect_read_errors(writer, reader):
+    """Returns the errors of three consecutive reads under continuous commits."""
+    errors = []
+    for _ in range(3):
+        query = run_in_background(lambda: reader.execute("TABLE settings"))
+        while not query.done():
+            increment_counter(writer)
+        errors.append(query.exception())
+    return [error for error in errors if error]
+
+
+@pytest.mark.uninstrumented(reason="the primary must write slots faster than the replica reads")
+def test_latest_read_ends_within_ten_round_trips_under_continuous_commits(start_deployment):
+    """The ratio is that of the default timeout to 100 ms; the scale tolerates scheduling delays."""
+    with connect_slow_replica(start_deployment(candidates=1, replicas=1), 500) as (writer, reader):
+        assert reader.execute("SHOW fenceline.replay_timeout").fetchone() == ("1s",)
         reader.execute("SET fenceline.replay_timeout = '5s'")
-        deployment.store.add_fault("hold_before", access_key="replica-1", delay_ms=500)
-        errors = []
-        for _ in range(3):
-            query = run_in_background(lambda: reader.execute("TABLE settings"))
-            while not query.done():
-                increment_counter(writer)
-            errors.append(query.exception())
-    assert not any(errors)
+        assert not collect_read_errors(writer, reader)
+
+
+@pytest.mark.uninstrumented(reason="the primary must write slots faster than the replica reads")
+def test_latest_read_meets_the_default_timeout_under_continuous_commits(start_deployment):
+    """Detects a constant delay, which the scaled timeout of the previous test would tolerate."""
+    with connect_slow_replica(start_deployment(candidates=1, replicas=1), 100) as (writer, reader):
+        # A scheduling delay can fail any single series of reads.
+        wait_until(lambda: not collect_read_errors(writer, reader))
 
 
 def test_replica_and_verify_detect_an_overwritten_fence(start_deployment):

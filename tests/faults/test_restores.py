@@ -4,6 +4,7 @@ import contextlib
 import fnmatch
 import itertools
 import os
+import re
 import subprocess
 import time
 
@@ -20,7 +21,7 @@ from faults.fault_steps import (
     wait_for_truncation,
 )
 from faults.workload import run_in_background
-from support.programs import BIN_DIRECTORY
+from support.programs import BIN_DIRECTORY, ROOT_DIRECTORY
 from support.store_emulator import BUCKET, create_s3_client
 from support.waiting import wait_until
 
@@ -242,6 +243,29 @@ def test_running_servers_exit_when_the_bucket_is_restored(start_database, is_emp
     for server in database.deployment.servers.values():
         wait_for_exit(server)
     database.restore_objects(backup)
+    database.reincarnate()
+    assert database.read_notes(database.start_candidate()) == [1]
+
+
+@pytest.mark.uninstrumented(reason="waits for the listing delay")
+def test_documented_restore_in_place_deletes_the_newest_slots(start_database):
+    page = " ".join((ROOT_DIRECTORY / "docs/operations.md").read_text().split())
+    steps = re.search(r"To restore a backup in place(.*?)delete every key", page)[1]
+    wait_duration_s = sum(map(int, re.findall(r"wait .*?(\d+) s\b", steps)))
+    database = start_database()
+    database.insert_notes([1])
+    database.stop_primary()
+    backup = database.read_objects()
+    database.primary = database.start_candidate()
+    # The protocol assumes a listing delay below 10 s.
+    database.store.set_listing_delay(9900)
+    database.insert_notes([10])
+    database.stop_primary()
+
+    time.sleep(wait_duration_s)
+    listing = database.s3.list_objects_v2(Bucket=BUCKET, Prefix=KEY_PREFIX).get("Contents", [])
+    database.delete_objects(entry["Key"].removeprefix(KEY_PREFIX) for entry in listing)
+    database.write_objects(backup)
     database.reincarnate()
     assert database.read_notes(database.start_candidate()) == [1]
 
