@@ -55,7 +55,8 @@ TEST_P(PausedWriter, ResumesAfterTruncation) {
   // The primary resumes first and writes `key`. That slot is no fence, so truncation deletes it.
   ASSERT_TRUE(pause_before_slot_write(*cluster_.servers[primary_index], 3s));
   ASSERT_TRUE(pause_before_slot_write(standby, 10s));
-  replica.store_isolation_end = replica.receive_isolation_end = Duration::max();
+  standby.receive_isolation_end = replica.receive_isolation_end = Duration::max();
+  replica.store_isolation_end = Duration::max();
   ASSERT_TRUE(wait_until([&] { return environment_.bucket.contains(key); }));
   ASSERT_TRUE(wait_until([&] { return !environment_.bucket.contains(key); }));
   ASSERT_TRUE(wait_until([&] { return environment_.statistics["writes_to_truncated_slots"] > 0; }));
@@ -64,7 +65,7 @@ TEST_P(PausedWriter, ResumesAfterTruncation) {
   replica.store_isolation_end = {};
   const Lsn lsn = checker.get_lsn();
   ASSERT_TRUE(wait_until([&] { return replica.get_snapshot()->lsn > lsn; }));
-  replica.receive_isolation_end = {};
+  standby.receive_isolation_end = replica.receive_isolation_end = {};
   are_clients_running_ = false;
   ASSERT_TRUE(wait_until(has_converged));
   EXPECT_GT(checker.get_acknowledged_lsn(), lsn);
