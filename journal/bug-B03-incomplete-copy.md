@@ -35,3 +35,7 @@ does not conflict with itself; the rate was not tested on Amazon S3. A versioned
 each commit. Under continuous commits the last renewal is closer to a crash, so a standby reads `lease` up to eight
 times as often while the log grows. With store requests of up to 200 ms, about 1% of 1,000 simulated takeovers left a
 gap above 4 s between acknowledgments, at most 4.25 s. The measured takeover times are about unchanged.
+
+Before the fix, 49 of 20,000 simulated takeovers exceeded 4 s too; after it, 35 of 3,000 do. Three experiments did not
+remove them all, and were not kept: polling `lease` without a pause while the log grows (21 of 3,000), a lease period
+of 1.7 s (2 of 3,000), and a fence that does not wait for the search for a gap, which is unsafe (9 of 20,000).

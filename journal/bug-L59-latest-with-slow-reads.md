@@ -1,7 +1,7 @@
 # L59: `latest` timed out on a replica with slow store reads under steady commits
 
 - State: fixed
-- Test: `tests/faults/test_log_reads.py::test_latest_read_ends_within_ten_round_trips_under_continuous_commits`
+- Test: `tests/faults/test_log_reads.py::test_latest_read_ends_within_ten_round_trips_under_continuous_commits`, `tests/faults/test_log_reads.py::test_latest_read_meets_the_default_timeout_under_continuous_commits`
 - Change: Under continuous commits, `latest` reads meet the default timeout on a replica whose store requests take 100 ms.
 
 **Found by** a model-run test of restores and replication.

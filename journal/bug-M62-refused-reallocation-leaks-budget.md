@@ -1,7 +1,7 @@
 # M62: Concurrent reports leaked the memory budget
 
 - State: fixed
-- Test: `tests/cluster/test_memory_release.py::test_refused_growth_of_a_partial_result_releases_the_budget`
+- Test: `tests/cluster/test_memory_release.py::test_refused_growth_of_a_partial_result_releases_the_budget`, `tests/cluster/test_partial_aggregates.py::test_owner_releases_its_reservation_after_a_refused_growth_of_the_result`
 - Change: Reports with `GROUP BY` that run short of memory no longer use up `--query-memory` until a restart.
 
 **Found by** a model-run test of the core.
@@ -14,6 +14,6 @@ server's own counter wrapped, and it refused the reports of every user.
 with that size. The account released more than it held, and its count wrapped.
 
 **Fix.** Each allocation's header holds its size, so no caller's size is trusted, with or without an account.
-The finder's script for the owner passes; the project's test covers only the case with an account.
+The finder's script for the owner passes.
 
 **Cost.** 16 bytes for each allocation of DuckDB's allocator.

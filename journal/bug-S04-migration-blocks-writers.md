@@ -1,7 +1,7 @@
 # S04: A repeated migration step blocked writers
 
 - State: partly fixed
-- Test: `tests/cluster/test_format_1_indexes.py::test_migration_follows_a_change_and_blocks_no_writer`, `tests/cluster/test_index_rebuild.py::test_rebuild_follows_a_change_of_the_definition_without_the_lock`
+- Test: `tests/cluster/test_format_1_indexes.py::test_migration_follows_a_change_and_blocks_no_writer`, `tests/cluster/test_index_rebuild.py::test_rebuild_follows_a_change_of_the_definition_without_the_lock`, `tests/cluster/test_format_1_indexes.py::test_migration_ends_under_continuous_writes_and_blocks_none`
 - Change: A change during the migration, or during the background rebuild of an index, makes the table's writers wait only while the most recently written blocks are indexed.
 - Known issue: Continuous updates that are spread over a large partition of format 1 make the table's writers wait once during its migration: 12 s for 8 million rows. Postpone such updates until it ends.
 
