@@ -75,6 +75,7 @@ struct FieldSummary {
   /// A field that is not loaded may be one.
   bool is_number = true;
   bool has_blank = false;
+  std::string last_text;
   /// One for each of `kSeparators`.
   std::array<double, kSeparators.size()> sums{};
   /// The sums of the absolute values, which bound the rounding errors of `sums`.
@@ -83,12 +84,20 @@ struct FieldSummary {
   void add_field(const CsvField& field, const ImportOptions& options) {
     const bool is_missing = is_missing_value(field.text, options);
     has_blank = has_blank || is_missing;
-    if (!is_number || is_missing) return;
+    if (is_missing) return;
+    last_text = field.text;
+    if (!is_number) return;
     for (auto [sum, magnitude, separator] : std::views::zip(sums, magnitudes, kSeparators)) {
       const double value = parse_summand(field, separator).value_or(0);
       sum += value;
       magnitude += std::abs(value);
     }
+  }
+
+  /// True for `East Total` below `East`.
+  bool has_subtotal_label(const CsvField& field, const ImportOptions& options) const {
+    const CsvField remainder{.text = absl::StrReplaceAll(field.text, {{last_text, ""}})};
+    return find_total_label({&remainder, 1}, options) == TotalLabel::kExact;
   }
 
   bool has_sum(const CsvField& field) const {
@@ -113,6 +122,7 @@ bool is_total(std::span<const CsvField> fields, std::span<const FieldSummary> su
   bool has_first_blank = false;
   bool has_digit = false;
   bool has_other_number = false;
+  bool names_preceding_row = false;
   for (const auto& [field, summary] : std::views::zip(fields, summaries)) {
     const bool is_missing = is_missing_value(field.text, options);
     const bool field_has_digit = std::ranges::any_of(field.text, absl::ascii_isdigit);
@@ -121,6 +131,7 @@ bool is_total(std::span<const CsvField> fields, std::span<const FieldSummary> su
     } else if (!is_missing) {
       ++other_value_count;
       has_other_number = has_other_number || (summary.is_number && field_has_digit);
+      names_preceding_row = names_preceding_row || summary.has_subtotal_label(field, options);
     }
     has_first_blank = has_first_blank || (is_missing && !summary.has_blank);
     has_digit = has_digit || field_has_digit;
@@ -130,7 +141,7 @@ bool is_total(std::span<const CsvField> fields, std::span<const FieldSummary> su
   if (label == TotalLabel::kPartial && lacks_key) return has_digit;
   // Two ordinary rows often share a value, so the sum of one row needs more evidence.
   if (label == TotalLabel::kPartial) {
-    return has_sum && (preceding_row_count > 1 || other_value_count <= 1 ||
+    return has_sum && (preceding_row_count > 1 || other_value_count <= 1 || names_preceding_row ||
                        (has_first_blank && !has_other_number));
   }
   // One other value may be a label in any language.
@@ -197,6 +208,9 @@ std::uint64_t find_total_line(CsvReader& reader, const CsvHeader& header,
     preceding_rows.add_row(record.fields);
     if (!unlabelled_rows.has_label(record.fields)) {
       unlabelled_rows.add_row(record.fields);
+    } else if (unlabelled_rows.has_total(record.fields)) {
+      // An earlier subtotal that passed for a row is part of `preceding_rows`.
+      return record.line;
     } else if (first_labelled.fields.empty()) {
       first_labelled = record;
     } else if (unlabelled_rows.has_total(first_labelled.fields)) {

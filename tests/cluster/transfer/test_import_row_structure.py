@@ -226,6 +226,19 @@ def test_refuses_concatenated_files_of_one_column_or_without_a_header(import_tex
     assert "line 2: starts with a byte order mark" in message
 
 
+@pytest.mark.parametrize(
+    ("rows", "line"),
+    [
+        ("East,USD,10\nEast Total,USD,10\nWest,USD,20\nWest,USD,35\nWest Total,USD,55\n", 3),
+        ("Oslo,USD,10\nEast Total,USD,10\nBonn,USD,20\nRome,USD,35\nGrand Total,USD,65\n", 6),
+    ],
+)
+def test_refuses_totals_without_a_blank_after_a_group_of_one_row(import_text, rows, line):
+    columns = "name text, currency text, amount int"
+    message = import_text("name,currency,amount\n" + rows, columns=columns)
+    assert f"line {line}: may be a total" in message
+
+
 def test_refuses_the_subtotal_of_one_row_that_repeats_a_text(import_text):
     content = "name,currency,amount,memo\nAcme,USD,5,x\nAcme Total,USD,5,\nBP,USD,1,x\n"
     columns = "name text, currency text, amount int, memo text"
