@@ -211,6 +211,9 @@ ChannelHandlers ReplicationNode::accept_follower(const std::shared_ptr<Channel>&
     proto::FollowerReport report;
     if (!report.ParseFromString(bytes)) return channel->close();
     post_event([this, channel, report] {
+      // Only a lease holder sends member lists, but this standby can take over from any server.
+      if (report.is_candidate())
+        node_->get_staleness_tracker().add_candidate(report.peer_address());
       node_->get_term() != nullptr ? publisher_.handle_report(channel, report) : channel->close();
     });
   };

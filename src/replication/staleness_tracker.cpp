@@ -139,11 +139,18 @@ void StalenessTracker::handle_answer(const std::string& address,
                                      const proto::PositionAnswer& answer) {
   const TimePoint send_time{std::chrono::nanoseconds(answer.send_time())};
   if (send_time > get_time()) return;
-  if (const auto candidate = candidates_.find(address); candidate != candidates_.end()) {
-    std::optional<TimePoint>& departure_time = candidate->second.departure_time;
-    departure_time.reset();
-    if (answer.standing() == proto::PositionAnswer::DEPARTING) departure_time = send_time;
-    if (!departure_time) candidate->second.liveness_time = send_time;
+  // An answer of a stopped process can arrive after one of the next process at its address.
+  if (const auto entry = candidates_.find(address);
+      entry != candidates_.end() && entry->second.liveness_time <= send_time) {
+    Candidate& candidate = entry->second;
+    if (answer.standing() == proto::PositionAnswer::DEPARTING) {
+      candidate.departure_time = send_time;
+    } else {
+      candidate.departure_time.reset();
+      candidate.liveness_time = send_time;
+      candidate.has_answered_without_lease =
+          answer.standing() != proto::PositionAnswer::LEASE_HOLDER;
+    }
   }
   if (answer.standing() == proto::PositionAnswer::LEASE_HOLDER)
     return handle_lease_holder(send_time, answer);
@@ -198,8 +205,9 @@ void StalenessTracker::update_member_list(TimePoint send_time,
     const auto& [address, candidate] = entry;
     if (!candidate.omission_time || send_time < *candidate.omission_time + kOmissionTimeout)
       return false;
-    return candidate.departure_time || (address == answer.stopped_predecessor() &&
-                                        candidate.liveness_time < candidate.omission_time);
+    return candidate.departure_time ||
+           (address == answer.stopped_predecessor() && !candidate.has_answered_without_lease &&
+            candidate.liveness_time < candidate.omission_time);
   });
 }
 

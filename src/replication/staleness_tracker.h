@@ -58,7 +58,7 @@ class StalenessTracker {
   /// Call it after each event, which may have advanced the log state.
   void update_confirmation();
 
-  /// `address` was named by the lease.
+  /// `address` was named by the lease, or by a standby that asks for the stream.
   void add_candidate(const std::string& address);
   /// Reports that this server follows a holder that has not recorded this server's store location.
   void record_other_location() { has_followed_other_location_ = true; }
@@ -90,6 +90,8 @@ class StalenessTracker {
     std::optional<TimePoint> departure_time;
     /// When the last probe that it answered without such an announcement was sent.
     std::optional<TimePoint> liveness_time;
+    /// Whether it gave that answer without the lease, as a restarted predecessor does.
+    bool has_answered_without_lease = false;
   };
 
   TimePoint get_time() const { return effects_.get_time() + suspended_duration_; }

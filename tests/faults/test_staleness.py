@@ -244,6 +244,56 @@ def test_store_outage_stops_reads_if_a_former_primary_is_only_paused(start_deplo
         wait_until(lambda: not try_query(connection))
 
 
+def wait_for_probes(server):
+    """Waits for more messages to the peer port of `server` than its TLS handshakes take."""
+    messages = []
+    server.proxy.rewrite_inbound_data = lambda data: messages.append(data) or data
+    wait_until(lambda: len(messages) >= 16)
+
+
+@pytest.mark.uninstrumented(reason="waits until the servers may forget the former primary")
+def test_store_outage_stops_reads_if_a_stopped_primary_has_restarted(start_deployment):
+    deployment = start_deployment(STALENESS_OPTION, replicas=1)
+    (primary, successor), (replica,) = deployment.candidates, deployment.replicas
+    with contextlib.closing(create_cached_table(deployment, replica)) as connection:
+        acquisition_fault = deployment.store.add_fault(
+            "error", method="PUT", key="*/lease", access_key=successor.name
+        )
+        primary.process.terminate()
+        primary.process.wait()
+        # The new process answers probes, but does not follow the successor.
+        deployment.store.add_fault("error", key="*/lease", access_key=primary.name)
+        primary.kill()
+        primary.start()
+        wait_until(lambda: "cannot read the log" in primary.read_log())
+        wait_for_probes(primary)
+        primary.proxy.block_traffic()
+        deployment.store.remove_fault(acquisition_fault)
+        deployment.wait_for_primary(excluded=primary)
+        time.sleep(1.5 * OMISSION_TIMEOUT_S)
+        deployment.emulator.kill()
+        wait_until(lambda: not try_query(connection))
+
+
+@pytest.mark.uninstrumented(reason="waits for --max-staleness")
+def test_candidate_that_reaches_a_primary_without_the_store_is_awaited(start_deployment):
+    deployment = start_deployment(STALENESS_OPTION, candidates=1, replicas=1)
+    (primary,), (replica,) = deployment.candidates, deployment.replicas
+    with contextlib.closing(create_cached_table(deployment, replica)) as connection:
+        for server in (primary, replica):
+            deployment.store.add_fault("error", access_key=server.name)
+        wait_until(lambda: primary.get_role() != "primary")
+        successor = deployment.add_server("candidate")
+        acquisition_fault = deployment.store.add_fault("error", method="PUT", key="*/lease")
+        successor.restart()
+        wait_for_probes(successor)
+        deployment.store.remove_fault(acquisition_fault)
+        wait_until(lambda: successor.get_role() == "primary")
+        with deployment.connect(successor.name) as writer:
+            writer.execute("DROP TABLE secrets")
+        wait_until(lambda: not try_query(connection))
+
+
 def test_zero_is_unlimited(start_workload):
     options = {"candidates": 1, "replicas": 1, "has_adjustable_clocks": True}
     deployment = start_workload("--max-staleness=0", **options).cluster

@@ -113,6 +113,20 @@ TEST_F(StalenessTrackerTest, forgets_a_stopped_predecessor_unless_it_answers_aga
   }
 }
 
+TEST_F(StalenessTrackerTest, keeps_a_predecessor_that_has_restarted_before_its_omission) {
+  stopped_predecessor_ = "former";
+  tracker_.add_candidate("former");
+  const TimePoint stop_time = now_;
+  advance_time(1s);
+  receive_answer("former", PositionAnswer::STANDBY, now_);
+  receive_answer("former", PositionAnswer::DEPARTING, stop_time);
+  for (int count = 0; count < 7; ++count) {
+    advance_time(1s);
+    receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_, {}, {"primary"});
+  }
+  EXPECT_TRUE(tracker_.knows_candidate("former"));
+}
+
 TEST_F(StalenessTrackerTest, removal_of_a_candidate_validates_no_earlier_report) {
   tracker_.add_candidate("former");
   receive_answer("former", PositionAnswer::DEPARTING, now_);
