@@ -276,13 +276,14 @@ void LogReader::load_snapshot(const proto::CheckpointPointer& pointer) {
   effects_.read_object(format_snapshot_key(pointer), [=, this](const EffectResult& result) {
     if (is_absent(result)) {
       // The next checkpoint deletes this snapshot.
-      return read_truncation_bound(
-          effects_, state_.incarnation, pointer.next_slot(), [=, this](const auto& current) {
-            if (!current) return finish_pass(std::unexpected(current.error()));
-            if (current->next_slot() > pointer.next_slot()) return load_snapshot(*current);
-            effects_.stop_protocol("the bucket lacks {}, which `checkpoint` names",
-                                   format_snapshot_key(pointer));
-          });
+      return read_truncation_bound(effects_, state_.incarnation, pointer.next_slot(),
+                                   [=, this](const auto& current) {
+                                     if (!current)
+                                       return finish_pass(std::unexpected(current.error()));
+                                     if (current->next_slot() > pointer.next_slot())
+                                       return load_snapshot(*current);
+                                     handle_missing_snapshot(format_snapshot_key(pointer));
+                                   });
     }
     if (!result) return finish_pass(std::unexpected(result.error()));
     Result<LogState> state = decode_checkpoint({pointer, result->bytes});
@@ -296,6 +297,33 @@ void LogReader::load_snapshot(const proto::CheckpointPointer& pointer) {
     }
     read_next_slot();
   });
+}
+
+void LogReader::handle_missing_snapshot(const std::string& key) {
+  const std::string problem = fmt::format("the bucket lacks {}, which `checkpoint` names", key);
+  if (!snapshot_repair_) return effects_.stop_protocol("{}", problem);
+  const TimePoint send_time = effects_.get_time();
+  effects_.read_object(kLeaseKey, [=, this](const EffectResult& result) {
+    if (!result && !is_absent(result)) return finish_pass(std::unexpected(result.error()));
+    if (!is_repair_expected(result, send_time)) return effects_.stop_protocol("{}", problem);
+    finish_pass(
+        make_error(ErrorCode::kUnavailable, "{}; waiting for the primary to replace it", problem));
+  });
+}
+
+bool LogReader::is_repair_expected(const EffectResult& lease_result, TimePoint send_time) {
+  if (!lease_result) return false;
+  const auto lease = decode_log_object<proto::Lease>(lease_result->bytes);
+  auto& [own_writer_id, entity_tag, deadline] = snapshot_repair_.value();
+  // Release 1 records no incarnation, and repairs no snapshot.
+  if (!lease || lease->is_released() || lease->holder_id() == own_writer_id ||
+      IncarnationId{lease->incarnation()} != state_.incarnation) {
+    return false;
+  }
+  // The second period covers a takeover.
+  if (std::exchange(entity_tag, lease_result->entity_tag) != lease_result->entity_tag)
+    deadline = effects_.get_time() + 2 * std::chrono::milliseconds(lease->period_ms());
+  return send_time < deadline;
 }
 
 void LogReader::finish_pass(const Status& status) {

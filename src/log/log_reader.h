@@ -67,6 +67,11 @@ class LogReader {
   bool lacks_required_slots() const { return state_.next_slot < required_next_slot_; }
   /// Checks the incarnation of a lease that was read from the store, and requires its slots.
   void check_lease(const proto::Lease& lease);
+  /// A missing snapshot then only fails the read, while a process other than `own_writer_id` renews
+  /// the lease. That primary replaces the snapshot.
+  void allow_snapshot_repair(std::uint64_t own_writer_id) {
+    snapshot_repair_.emplace(own_writer_id);
+  }
 
  private:
   /// The state when the read of a slot was sent.
@@ -91,6 +96,14 @@ class LogReader {
     Checksum applied_checksum;
   };
 
+  struct SnapshotRepair {
+    std::uint64_t own_writer_id;
+    /// Of `lease`, when the snapshot was last found missing.
+    EntityTag entity_tag;
+    /// For the next change of `entity_tag`.
+    TimePoint deadline;
+  };
+
   void start_pass();
   void probe_slot(SlotIndex index, const Callback& callback);
   void probe_later_slot();
@@ -106,6 +119,8 @@ class LogReader {
   void handle_checkpoint(SlotIndex index, const Result<proto::CheckpointPointer>& pointer,
                          const std::function<void()>& if_not_truncated);
   void load_snapshot(const proto::CheckpointPointer& pointer);
+  void handle_missing_snapshot(const std::string& key);
+  bool is_repair_expected(const EffectResult& lease_result, TimePoint send_time);
   void finish_pass(const Status& status);
 
   Effects effects_;
@@ -115,6 +130,7 @@ class LogReader {
   RecentSlots recent_slots_;
   SlotIndex required_next_slot_ = 0;
   std::string requirement_evidence_;
+  std::optional<SnapshotRepair> snapshot_repair_;
   /// Shared with its probe, which can outlast it.
   std::shared_ptr<Pass> pass_;
   /// The number of slots that the stream delivered during the last read that it overtook.

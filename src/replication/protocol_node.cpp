@@ -39,6 +39,7 @@ ProtocolNode::ProtocolNode(EffectQueue& queue, ProtocolOptions options, Incarnat
       stream_verifier_(queue, options_, log_),
       staleness_tracker_(queue, options_, log_, observer, [this] { return get_primary_expiry(); }) {
   if (options_.is_candidate) queue.set_listing_delay(options_.listing_delay);
+  log_.allow_snapshot_repair(options_.writer_id);
   poll_store();
 }
 

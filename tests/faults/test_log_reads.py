@@ -6,7 +6,7 @@ import threading
 import psycopg
 import pytest
 from faults.deployment import KEY_PREFIX
-from faults.fault_steps import EAGER_COLLECTION, add_request_counter, wait_for_fault
+from faults.fault_steps import EAGER_COLLECTION, LONG_LEASE, add_request_counter, wait_for_fault
 from faults.workload import run_in_background
 from support.store_emulator import BUCKET, create_s3_client
 from support.waiting import wait_until
@@ -141,6 +141,28 @@ def test_idle_primary_replaces_its_snapshot(start_deployment, is_deleted):
     wait_until(lambda: read_checkpoint() != old_checkpoint)
     primary.restart()
     with deployment.connect(primary.name) as connection:
+        assert connection.execute("TABLE counter").fetchone() == (1,)
+
+
+@pytest.mark.parametrize("role", ["replica", "candidate"])
+def test_starting_server_waits_for_the_replacement_of_a_snapshot(start_deployment, role):
+    deployment = start_deployment(LONG_LEASE, "--checkpoint-interval=4", candidates=1, replicas=0)
+    wait_until(lambda: "checkpoint" in deployment.list_keys())
+    write_fault = deployment.store.add_fault("hold_before", method="PUT", key="*/snapshots/*")
+    create_counter(deployment)
+    with deployment.connect() as connection:
+        connection.execute("UPDATE counter SET value = 1")
+    wait_for_fault(deployment.store, write_fault)
+    client = create_s3_client(deployment.endpoint)
+    for key in deployment.list_keys("snapshots/"):
+        client.delete_object(Bucket=BUCKET, Key=KEY_PREFIX + key)
+    server = deployment.add_server(role)
+    server.start()
+    wait_until(lambda: "which `checkpoint` names" in server.read_log())
+    assert server.get_role() is None
+    deployment.store.remove_fault(write_fault)
+    server.wait_until_ready()
+    with deployment.connect(server.name) as connection:
         assert connection.execute("TABLE counter").fetchone() == (1,)
 
 

@@ -200,6 +200,23 @@ TEST_F(ProtocolNodeTest, standby_stops_only_if_a_lease_that_moved_back_expires) 
   EXPECT_TRUE(queue_.get_stop_reason().value_or("").contains("`lease` moved back"));
 }
 
+TEST_F(ProtocolNodeTest, stops_at_a_missing_snapshot_only_once_the_renewals_end) {
+  options_.is_candidate = false;
+  proto::CheckpointPointer pointer;
+  pointer.set_next_slot(1);
+  expect_ok(run_to_completion(
+      store_.write_object(std::string(kCheckpointKey), encode_log_object(pointer), {}, {})));
+  start_candidate();
+  for (std::uint64_t renewal_count = 1; renewal_count <= 10; ++renewal_count) {
+    write_foreign_lease(renewal_count);
+    run_for(options_.lease_period);
+  }
+  ASSERT_EQ(queue_.get_stop_reason(), std::nullopt);
+  EXPECT_FALSE(node_->is_caught_up());
+  run_for(4 * options_.lease_period);
+  EXPECT_TRUE(queue_.get_stop_reason().value_or("").contains("which `checkpoint` names"));
+}
+
 TEST_F(ProtocolNodeTest, applies_a_slot_from_another_location_only_if_its_own_store_has_it) {
   options_.is_candidate = false;
   options_.store_location_hash = 1;
