@@ -109,6 +109,11 @@ void CommitPipeline::finish_uploads(std::uint64_t sequence, const Status& status
   write_next_slot();
 }
 
+bool CommitPipeline::expire_proposals() {
+  for (Pending& pending : pending_) pending.deadline = effects_.get_time();
+  return !pending_.empty();
+}
+
 void CommitPipeline::record_collection(std::uint64_t batch_count,
                                        std::function<void()> on_durable) {
   FENCELINE_ASSERT(batch_count > 0 && collected_count_ == 0 && !on_collection_durable_);

@@ -73,6 +73,8 @@ class CommitPipeline {
   void propose_commit(CommitProposal proposal);
   /// Lets the proposal proceed to COMMIT, or to ABORT if `status` is an error.
   void finish_uploads(std::uint64_t sequence, const Status& status);
+  /// Ends the commit timeout of each proposal now. Returns whether there is one.
+  bool expire_proposals();
 
   /// Records that the oldest `batch_count` garbage batches are deleted.
   void record_collection(std::uint64_t batch_count, std::function<void()> on_durable);

@@ -101,6 +101,11 @@ void LeaseKeeper::notify_waiters() {
   }
 }
 
+bool LeaseKeeper::expire_waiters() {
+  for (Waiter& waiter : waiters_) waiter.deadline = effects_.get_time();
+  return !waiters_.empty();
+}
+
 /// Each read and each wait between reads counts for at most a tenth of the period, which is the
 /// holder's margin. A jump of this server's clock therefore cannot end a valid lease.
 void LeaseKeeper::update_unchanged_time() {

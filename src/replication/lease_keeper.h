@@ -51,6 +51,8 @@ class LeaseKeeper {
   void confirm_unknown_outcomes(std::function<void(bool)> on_outcome);
   /// Ends the waits of `record_log_end` that are decided. Call it after each event.
   void notify_waiters();
+  /// Moves the deadline of each such wait to now. Returns whether there is one.
+  bool expire_waiters();
   /// Whether this server has released the lease after `stop_acquiring`, or has tried to.
   bool has_departed() const { return own_lease_.is_holder_departing(); }
   /// Whether the store may still show this server as the holder.

@@ -141,6 +141,12 @@ void ProtocolNode::confirm_unknown_outcomes(std::function<void(bool)> on_outcome
   lease_->confirm_unknown_outcomes(std::move(on_outcome));
 }
 
+bool ProtocolNode::expire_commits() {
+  const bool has_proposals = term_ && term_->pipeline.expire_proposals();
+  const bool has_waiters = lease_ && lease_->expire_waiters();
+  return has_proposals || has_waiters;
+}
+
 void ProtocolNode::check_predecessor() {
   const proto::Lease& lease = lease_->get_previous_lease();
   staleness_tracker_.set_stopped_predecessor(lease.is_holder_departing() ? lease.primary_address()

@@ -64,6 +64,8 @@ class ProtocolNode {
 
   /// Finishes the pending commits, and then releases the lease.
   void step_down() { is_stepping_down_ = term_ != nullptr; }
+  /// Ends the commit timeout of each undecided commit now. Returns whether there is one.
+  bool expire_commits();
   /// Begins no further term. The current one continues.
   void withdraw_candidacy() { has_withdrawn_ = true; }
   bool is_stepping_down() const {

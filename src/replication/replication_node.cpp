@@ -384,6 +384,12 @@ Task<> ReplicationNode::wait_for_last_probes() const {
     co_await sleep_for(kDepartureDelay);
 }
 
+Task<bool> ReplicationNode::expire_commits() {
+  const AsyncValue<bool> has_commits;
+  post_event([this, has_commits] { has_commits.set(node_->expire_commits()); });
+  co_return co_await has_commits.wait();
+}
+
 void ReplicationNode::withdraw_candidacy() {
   post_event([this] { node_->withdraw_candidacy(); });
 }

@@ -69,6 +69,8 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   void withdraw_candidacy();
   /// After `withdraw_candidacy` and `step_down`, lets the other servers learn of this one's stop.
   Task<> wait_for_last_probes() const;
+  /// See `ProtocolNode::expire_commits`.
+  Task<bool> expire_commits();
 
   Result<std::shared_ptr<TransactionTicket>> begin_transaction() override;
   void propose_commit(TransactionId id, CommitProposal proposal) override;

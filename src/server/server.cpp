@@ -43,6 +43,8 @@ constexpr Duration kWarningInterval = 5s;
 constexpr Duration kStepDownTimeout = 10s;
 constexpr Duration kDrainTimeout = 5s;
 constexpr Duration kPlanSaveTimeout = 1s;
+/// For the replies to the commits that the release of the lease has decided.
+constexpr Duration kLastReplyTimeout = 100ms;
 /// The share of the store's limit that a server uses before the primary grants it a quota.
 constexpr double kInitialQuotaShare = 0.02;
 /// The threads among which a primary divides its followers.
@@ -132,6 +134,12 @@ class Server {
   void drain() {
     replication_->withdraw_candidacy();
     run_task(sql_listener_->drain(make_deadline(kDrainTimeout)));
+  }
+
+  /// Gives each client that awaits a commit its outcome, or 08007, before the connections close.
+  void send_last_replies() {
+    const bool has_commits = run_task(replication_->expire_commits());
+    run_task(sql_listener_->drain(make_deadline(has_commits ? kDrainTimeout : kLastReplyTimeout)));
   }
 
  private:
@@ -358,6 +366,7 @@ Status run_server(const ServerOptions& options) {
   server.save_plan();
   server.step_down();
   server.wait_for_last_probes();
+  server.send_last_replies();
   exit_process();
 }
 

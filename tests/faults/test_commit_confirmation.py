@@ -51,11 +51,17 @@ def test_retry_waits_until_the_lease_records_the_takeover(deployment):
     assert_retries_wait_for_lease(deployment, hold)
 
 
-@pytest.mark.xfail(
-    reason="L86: each serial commit adds a version of `lease`", raises=AssertionError, strict=True
+@pytest.mark.uninstrumented(reason="waits for the timeouts of a stop")
+@pytest.mark.parametrize(
+    ("key", "expected_sqlstate"), [("*/lease", "08007"), ("*/log/*", "40001")], ids=["lease", "log"]
 )
-def test_commits_do_not_add_versions_of_the_lease(deployment):
-    counter = add_request_counter(deployment.store, **LEASE_WRITES)
+def test_stopping_primary_answers_an_undecided_commit(deployment, key, expected_sqlstate):
+    (primary,) = deployment.candidates
+    deployment.store.add_fault("error", method="PUT", key=key)
+    uploads = add_request_counter(deployment.store, method="PUT", key="*.table")
     with deployment.connect() as connection:
-        connection.execute(INSERT)
-    assert deployment.store.get_fault(counter)["matched"] == 0
+        attempt = run_in_background(connection.execute, INSERT)
+        wait_for_fault(deployment.store, uploads, "matched")
+        primary.process.terminate()
+        assert attempt.exception().sqlstate == expected_sqlstate
+    assert primary.process.wait(60) == 0
