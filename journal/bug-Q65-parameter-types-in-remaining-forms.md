@@ -15,7 +15,6 @@ BY, and assigned subqueries before all assignments. Columns of an IN list decide
 items.
 
 **Fix.** Each follows PostgreSQL's rule. A numeric `RANGE` offset is rounded into the frame. Named arguments
-are still bound in the order of their declaration, which matters only if one parameter has casts to two types
-in one call.
+are the subject of Q92.
 
 **Cost.** None.

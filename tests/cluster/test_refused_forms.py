@@ -1,5 +1,6 @@
 """Forms that release 1 documented, and that fail."""
 
+import psycopg
 import pytest
 
 QUERIES = {
@@ -37,7 +38,6 @@ def test_gives_the_answer_of_postgresql(cluster, postgres, query):
         assert fetch_column(actual, query) == fetch_column(reference, query)
 
 
-@pytest.mark.xfail(reason="Q68: DuckDB loses a column", raises=AssertionError, strict=False)
 def test_plans_row_subquery_in_join_below_inequality_join(cluster):
     with cluster.connect() as connection:
         connection.execute(
@@ -54,3 +54,24 @@ def test_plans_row_subquery_in_join_below_inequality_join(cluster):
                 ORDER BY s LIMIT 10"""
         )
         assert result.ntuples == 10, result.error_message
+
+
+@pytest.mark.parametrize(
+    ("join", "expected_message"),
+    [
+        ("FULL JOIN (SELECT t.n) v ON u.n = v.n", "recursive input of a FULL JOIN"),
+        ("FULL JOIN t v ON u.n = v.n + t.n", "outer query in the condition of a FULL JOIN"),
+        ("RIGHT JOIN t v ON u.n IN (SELECT v.n)", "subquery in the condition of an outer join"),
+        (
+            "JOIN LATERAL (SELECT u.n) v ON v.n = (SELECT u.n)",
+            "subquery in the condition of a LATERAL join",
+        ),
+    ],
+)
+def test_error_names_the_unsupported_join(cluster, join, expected_message):
+    with cluster.connect() as connection:
+        connection.execute("SET fenceline.enable_lookups = off")
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match=expected_message):
+            connection.execute(
+                f"WITH t (n) AS (VALUES (1), (2)) SELECT (SELECT count(*) FROM t u {join}) FROM t"
+            )

@@ -59,6 +59,9 @@ PARAMETERIZED_QUERIES = [
     ("UPDATE accounts SET credit = $1, name = $2 WHERE id = $3", ["1.005", "x", "0"]),
     ("INSERT INTO accounts SELECT $1, $2 WHERE $3", ["99", "x", "false"]),
     ("SELECT $2", ["a", "b"]),
+    ("SELECT make_interval(secs => $1::float8, days => $1::int)", ["1.5"]),
+    ("SELECT make_interval(1, secs => 2 * $1::int, days => $1::float8::int)", ["1"]),
+    ("SELECT $1::int, $1 + 1, $1 FROM lines GROUP BY ROLLUP (1) HAVING count(*) > $1", ["5"]),
     ("SELECT date($1), oid($2)", ["2026-01-31T23:30:00.000-05:00", "7"]),
     ("SELECT id, count(*) OVER (ORDER BY account_id RANGE $1 PRECEDING) FROM lines", ["2"]),
     ("SELECT id, count(*) OVER (ORDER BY discount RANGE $1 PRECEDING) FROM lines", ["0.751"]),
@@ -95,6 +98,19 @@ REFUSED_QUERIES = [
     "SELECT t.* FROM accounts a, LATERAL (SELECT a.id UNION ALL SELECT random()) t",
     "SELECT (SELECT count(DISTINCT id + (SELECT random() + a.id)) FROM lines) FROM accounts a",
     "SELECT (SELECT a) FROM accounts a",
+    "WITH RECURSIVE w (n) AS (SELECT 1 UNION SELECT n FROM w) "
+    "SELECT (SELECT count(*) FROM w FULL JOIN lines ON n = id WHERE n > a.id) FROM accounts a",
+    *(
+        f"SELECT t.* FROM accounts a, LATERAL (SELECT {query}) t"
+        for query in (
+            "count(*) FROM lines GROUP BY ROLLUP (a.id) HAVING a.id IS NULL",
+            "count(*) OVER (PARTITION BY a.id) FROM lines GROUP BY ROLLUP (a.id)",
+            "DISTINCT a.id FROM lines GROUP BY ROLLUP (a.id)",
+            "a.id FROM lines GROUP BY ROLLUP (1) ORDER BY 1 DESC LIMIT 1",
+            "(a.id + 1) * 2 FROM lines GROUP BY ROLLUP (a.id + 1)",
+            "a.id x, a.id y FROM lines GROUP BY ROLLUP (a.id, quantity % 2)",
+        )
+    ),
     "SELECT sum(random()) FROM accounts GROUP BY region ORDER BY -sum(random())",
     "WITH RECURSIVE t (n, r) AS (SELECT 0, 0::float8 "
     "UNION ALL SELECT n + 1, (SELECT random()) FROM t WHERE n < 5) TABLE t",

@@ -38,6 +38,16 @@ constexpr std::array kKnownMessages = std::to_array<KnownMessage>({
      "invalid preceding or following size in window function"},
     {"RANGE FOLLOWING value", ErrorCode::kInvalidWindowFrameOffset,
      "invalid preceding or following size in window function"},
+    {"Unsupported join type for flattening", ErrorCode::kFeatureNotSupported,
+     "in a correlated subquery, a correlated or recursive input of a FULL JOIN, or of an outer "
+     "join with a subquery in its condition, is not supported"},
+    {"Non-inner join on correlated columns", ErrorCode::kFeatureNotSupported,
+     "a column of an outer query in the condition of a FULL JOIN, or beside a subquery in that of "
+     "an outer join, is not supported"},
+    {"non-inner join on subquery", ErrorCode::kFeatureNotSupported,
+     "this subquery in the condition of an outer join is not supported"},
+    {"Subqueries are not supported in LATERAL", ErrorCode::kFeatureNotSupported,
+     "this subquery in the condition of a LATERAL join is not supported"},
 });
 
 ErrorCode get_error_code(duckdb::ExceptionType type) {

@@ -265,9 +265,10 @@ Expression ExpressionCompiler::compile_node(Bound bound) {
     case kCast:
     case kCall:
     case kGenericCall: {
-      Function function = bound->kind == kCast ? compile_cast(arguments[0]->type, bound->type,
-                                                              compile_expression(arguments[0]))
-                                               : compile_call(bound, compile_list(arguments));
+      Function function =
+          bound->kind == kCast && bound->function == nullptr
+              ? compile_cast(arguments[0]->type, bound->type, compile_expression(arguments[0]))
+              : compile_call(bound, compile_list(arguments));
       const Bound month = match_month(bound);
       if (month == nullptr || month->flags.has_subquery) return {std::move(function)};
       return {

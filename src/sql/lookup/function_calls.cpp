@@ -44,6 +44,7 @@ bool is_bounded_function(std::string_view name) {
                                                                "ceil",
                                                                "ceiling",
                                                                "char_length",
+                                                               "comparison_cast",
                                                                "character_length",
                                                                "current_date",
                                                                "current_timestamp",

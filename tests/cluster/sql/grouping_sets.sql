@@ -26,3 +26,16 @@ SELECT (SELECT count(*) FROM lines GROUP BY GROUPING SETS ((), ())) FROM account
 SELECT region, region::varchar, count(*) FROM accounts GROUP BY GROUPING SETS (region, region::varchar);
 SELECT name, name::text, GROUPING(name, name::text), count(name) FROM accounts GROUP BY CUBE (name, name::text);
 SELECT credit, credit::numeric, count(*) FROM accounts GROUP BY ROLLUP (credit::numeric, credit);
+-- A constant key is NULL in its own select item, and in equal sort and window keys.
+SELECT 5, 5 + 1, 5, count(*), sum(5) OVER () FROM lines GROUP BY ROLLUP (1) HAVING count(*) > 5;
+SELECT 5, 5, GROUPING(5), count(*) FROM lines GROUP BY ROLLUP (2);
+SELECT 'all', region, coalesce(region, 'all'), count(*) FROM accounts GROUP BY ROLLUP (1, 2);
+SELECT date '2027-01-01', quantity, count(*) FROM lines GROUP BY ROLLUP (1, 2) HAVING max(billed_on) < date '2027-01-01';
+SELECT 2 + 3, 2 + 3, rank() OVER (ORDER BY 2 + 3), count(*) OVER (PARTITION BY 2 + 3) FROM lines GROUP BY CUBE (2 + 3, quantity);
+SELECT (SELECT 5), (SELECT 5) + 1, 1.5, 1.5 * 2 FROM lines GROUP BY CUBE ((SELECT 5), 3);
+SELECT GROUPING(2 + 3) FROM lines GROUP BY ROLLUP (2 + 3) ORDER BY 2 + 3 DESC;
+SELECT DISTINCT 2 + 3 FROM lines GROUP BY CUBE (2 + 3, quantity);
+-- An outer column can be a key, and is an ordinary value if every set has it.
+SELECT a.id, t.* FROM accounts a, LATERAL (SELECT a.id, coalesce(a.id, 0), quantity, count(*) FROM lines WHERE account_id = a.id + 5 GROUP BY ROLLUP (a.id, quantity)) t;
+SELECT a.id, t.* FROM accounts a, LATERAL (SELECT a.id + 1, count(*) FROM lines GROUP BY ROLLUP (a.id + 1) ORDER BY 1 DESC LIMIT 1) t;
+SELECT a.id, t.* FROM accounts a, LATERAL (SELECT quantity, sum(a.id) OVER () FROM lines GROUP BY a.id, ROLLUP (quantity) HAVING a.id > 3) t;

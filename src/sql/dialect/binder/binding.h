@@ -56,6 +56,11 @@ void check_window_definitions(Scope& scope);
 void bind_group_by(std::span<const GroupingItem> items, Scope& scope,
                    absl::FunctionRef<Bound(const Expression&)> bind_key);
 Bound bind_grouping_call(const Expression& call, Scope& scope);
+/// Returns the kGroupKey that equals `value` if `is_constant_set_key`, and otherwise `value`.
+Bound match_constant_key(Bound value, Scope& scope);
+/// Throws kFeatureNotSupported if `query` reads a key of its grouping sets that has only outer
+/// columns where PostgreSQL's plan decides whether the sets that omit the key see NULL.
+void check_outer_group_keys(const BoundQuery& query);
 
 // from_binding.cpp
 /// Appends the names of `items` to `tables`. `outer` is the scope around the query.

@@ -182,4 +182,11 @@ bool reads_only_outer_columns(const BoundExpression& expression, const BoundQuer
   return reads_outer && !reads_local;
 }
 
+bool is_constant_set_key(const BoundExpression& key, const BoundQuery& query) {
+  if (query.grouping_sets.empty() || key.flags.is_volatile) return false;
+  bool reads_column = false;
+  visit_columns(key, [&](Bound) { reads_column = true; });
+  return !reads_column;
+}
+
 }  // namespace fenceline::dialect

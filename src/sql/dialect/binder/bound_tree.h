@@ -42,7 +42,9 @@ enum class BoundKind : std::uint8_t {
   /// `group_keys[index]` of the query whose `source` this names, in the current group. NULL in a
   /// grouping set that omits the key. Its argument is that key, and is not evaluated.
   kGroupKey,
-  kCast,  ///< One argument; `cast_context` decides whether a long string is truncated or an error
+  /// One argument; `cast_context` decides whether a long string is truncated or an error.
+  /// `function`, unless null, replaces the conversion.
+  kCast,
   kCall,  ///< The function or operator `function`, which has `name`
   /// The construct `name`, which has no fixed signature: concat, concat_ws, format, num_nulls,
   /// num_nonnulls, array_to_string, greatest, least, subscript (an array and one or two indexes),
@@ -338,6 +340,10 @@ void visit_columns(const BoundExpression& expression, absl::FunctionRef<void(Bou
 /// Whether `expression` reads a column of a query around `query`, and none of `query` itself.
 /// `query` may be null.
 bool reads_only_outer_columns(const BoundExpression& expression, const BoundQuery* query);
+
+/// Whether `query` has grouping sets, and `key` reads no column and is not volatile. In the sets
+/// that omit such a key, only its select item and equal sort and window keys are NULL.
+bool is_constant_set_key(const BoundExpression& key, const BoundQuery& query);
 
 /// Returns the terms of a kAnd, or else `condition` itself, or nothing if that is null.
 inline std::span<const Bound> get_conjuncts(const Bound& condition) {

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "sql/dialect/binder/binding.h"
 #include "sql/dialect/functions/function_catalog.h"
@@ -140,6 +141,18 @@ Bound bind_json_call(const Expression& call, Scope& scope) {
   return make_generic_call(scope.binder, name, kJsonType, arguments);
 }
 
+/// Binds named arguments in the order of the text, in which they give parameters their types. The
+/// parser has sorted them by their declaration.
+BoundList bind_call_arguments(const Expression& call, Scope& scope) {
+  if (call.text != "make_interval") return bind_expressions(call.arguments, scope);
+  auto indexes = std::views::iota(0UZ, call.arguments.size()) | std::ranges::to<std::vector>();
+  std::ranges::sort(indexes, {}, [&](std::size_t index) { return call.arguments[index].position; });
+  BoundList arguments(indexes.size());
+  for (const std::size_t index : indexes)
+    arguments[index] = bind_expression(call.arguments[index], scope);
+  return arguments;
+}
+
 }  // namespace
 
 Bound make_unnest(Binder& binder, Bound array) {
@@ -207,7 +220,7 @@ Bound bind_call(const Expression& call, Scope& scope) {
   if (name == "grouping") return bind_grouping_call(call, scope);
   Bound result = bind_json_call(call, scope);
   if (result == nullptr)
-    result = call_function(scope.binder, name, bind_expressions(call.arguments, scope));
+    result = call_function(scope.binder, name, bind_call_arguments(call, scope));
   if (call.clauses != nullptr) {
     throw_error_at(call.position, ErrorCode::kWrongObjectType,
                    "{} is not an aggregate function or a window function", name);

@@ -210,7 +210,8 @@ Bound bind_expression(const Expression& expression, Scope& scope) {
   if (const std::size_t cost = binder.statement.cost - initial_cost; value->node_count > cost)
     binder.add_cost(value->node_count - cost);
   if (scope.clause <= Clause::kWindow && value->flags.is_variable) {
-    if (const Bound key = scope.find_group_key(value)) {
+    const Bound key = scope.find_group_key(value);
+    if (key != nullptr && !is_constant_set_key(*value, *scope.query)) {
       value = key;
       scope.ungrouped_column = ungrouped_column;
     }

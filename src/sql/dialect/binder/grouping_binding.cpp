@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 #include "sql/dialect/binder/binding.h"
 
@@ -75,6 +77,74 @@ bool is_determined(const ScopeTable& table, Scope& scope) {
          });
 }
 
+/// Implements `check_outer_group_keys`. If all keys are columns, PostgreSQL's outputs see the NULL,
+/// but it sorts and moves conditions as if the key were constant. Otherwise, one output sees it.
+class OuterKeyChecker {
+ public:
+  explicit OuterKeyChecker(const BoundQuery& query)
+      : query_(query),
+        set_counts_(query.group_keys.size()),
+        has_only_columns_(std::ranges::all_of(query.group_keys, [](Bound key) {
+          return key->kind == BoundKind::kColumn || key->kind == BoundKind::kGroupKey;
+        })) {
+    for (const std::uint32_t index : query.grouping_sets | std::views::join) ++set_counts_[index];
+  }
+
+  void check_query() const {
+    std::set<std::uint32_t> selected_keys;
+    for (std::size_t index = 0; index < query_.outputs.size(); ++index) {
+      const Bound output = query_.outputs[index].expression;
+      check_node(output, has_only_columns_ ? !is_sort_key(index)
+                                           : is_nullable_key(output) &&
+                                                 selected_keys.insert(output->index).second);
+    }
+    if (query_.having != nullptr) check_condition(query_.having);
+  }
+
+ private:
+  bool is_nullable_key(Bound node) const {
+    return node->kind == BoundKind::kGroupKey && node->source == query_.source &&
+           set_counts_[node->index] < query_.grouping_sets.size();
+  }
+
+  bool is_outer_key(Bound key) const {
+    return reads_only_outer_columns(*key->arguments[0], &query_);
+  }
+
+  bool is_sort_key(std::size_t output_index) const {
+    return (query_.is_distinct && query_.distinct_on.empty()) ||
+           std::ranges::contains(query_.distinct_on, output_index) ||
+           std::ranges::contains(query_.order_by, output_index, &OutputOrder::index);
+  }
+
+  void check_condition(Bound term) const {
+    using enum BoundKind;
+    if (term->kind == kAnd || term->kind == kOr || term->kind == kNot)
+      return visit_operands(*term, [&](Bound operand) { check_condition(operand); });
+    bool follows_grouping = term->flags.has_aggregate;
+    visit_columns(*term, [&](Bound column) {
+      follows_grouping |= is_nullable_key(column) && !is_outer_key(column);
+    });
+    check_node(term, has_only_columns_ && term->kind == kComparison && follows_grouping);
+  }
+
+  void check_node(Bound node, bool allows_outer_key) const {
+    if (!allows_outer_key && is_nullable_key(node) && is_outer_key(node)) {
+      throw_unsupported("this use of a grouping set key that reads only columns of an outer query",
+                        node->position);
+    }
+    if (node->kind == BoundKind::kGroupKey) return;
+    visit_operands(*node, [&](Bound operand) {
+      check_node(operand, allows_outer_key && node->kind != BoundKind::kWindowCall);
+    });
+  }
+
+  const BoundQuery& query_;
+  /// The number of sets that contain each key.
+  std::vector<std::size_t> set_counts_;
+  bool has_only_columns_;
+};
+
 }  // namespace
 
 void bind_group_by(std::span<const GroupingItem> items, Scope& scope,
@@ -117,6 +187,16 @@ Bound bind_grouping_call(const Expression& call, Scope& scope) {
     keys.push_back(key);
   }
   return scope.binder.create_node(BoundKind::kGrouping, kIntegerType, keys);
+}
+
+Bound match_constant_key(Bound value, Scope& scope) {
+  const Bound key =
+      is_constant_set_key(*value, *scope.query) ? scope.find_group_key(value) : nullptr;
+  return key != nullptr ? key : value;
+}
+
+void check_outer_group_keys(const BoundQuery& query) {
+  if (!query.grouping_sets.empty() && query.is_correlated()) OuterKeyChecker(query).check_query();
 }
 
 }  // namespace fenceline::dialect

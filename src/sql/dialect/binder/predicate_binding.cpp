@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "sql/dialect/binder/binding.h"
+#include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/parser/query_cursor.h"
 
 namespace fenceline::dialect {
@@ -25,6 +26,16 @@ DataType choose_comparison_type(std::span<const Bound> values, std::string_view 
   return has_id(*type, TypeId::kReal) && is_mixed ? kDoubleType : *type;
 }
 
+/// As `coerce`, but a date beyond the range of timestamps is no error.
+Bound coerce_for_comparison(Binder& binder, Bound value, const DataType& type) {
+  const Bound result = coerce(binder, value, type);
+  if (!has_id(value->type, TypeId::kDate) || result->kind != BoundKind::kCast) return result;
+  const auto casts = find_builtin_functions("comparison_cast");
+  const auto cast = std::ranges::find(casts, type, &FunctionSignature::result_type);
+  return cast != casts.end() ? binder.copy_with(result, &BoundExpression::function, &*cast)
+                             : result;
+}
+
 /// Makes a node of `kind` that compares the first of `values` with the others.
 Bound compare_values(Binder& binder, BoundKind kind, std::string_view name, Row values) {
   const DataType type = choose_comparison_type(values, name);
@@ -34,8 +45,13 @@ Bound compare_values(Binder& binder, BoundKind kind, std::string_view name, Row 
   // The operators of `character` ignore trailing spaces. Those of text take precedence.
   const bool ignores_padding =
       has_operand(TypeId::kBpchar) && !has_operand(TypeId::kText) && !has_operand(TypeId::kName);
-  for (Bound& value : values)
-    value = ignores_padding ? remove_padding(binder, value) : coerce(binder, value, type);
+  for (Bound& value : values) {
+    // PostgreSQL casts the items of an IN list, unless there is only one.
+    const bool is_list_item = values.size() > 2 && &value != values.data();
+    value = ignores_padding ? remove_padding(binder, value)
+            : is_list_item  ? coerce(binder, value, type)
+                            : coerce_for_comparison(binder, value, type);
+  }
   return binder.create_node(kind, kBooleanType, values, name);
 }
 

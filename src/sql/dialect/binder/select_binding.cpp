@@ -202,6 +202,19 @@ void SelectList::bind_distinct_and_limits(const Query& query) {
   }
 }
 
+/// Replaces the first output that equals a constant key, unless GROUP BY names another.
+void select_constant_keys(Scope& scope) {
+  std::vector<BoundOutput>& outputs = scope.query->outputs;
+  for (BoundOutput& output : outputs) {
+    const Bound key = match_constant_key(output.expression, scope);
+    const auto is_key = [&](Bound other) {
+      return other->kind == key->kind && other->source == key->source && other->index == key->index;
+    };
+    if (key != output.expression && std::ranges::none_of(outputs, is_key, &BoundOutput::expression))
+      output.expression = key;
+  }
+}
+
 }  // namespace
 
 void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_outputs) {
@@ -230,6 +243,7 @@ void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_output
   if (binder.is_inferring_parameters) bind_group_keys();
   list.bind_distinct_and_limits(query);
   check_window_definitions(scope);
+  select_constant_keys(scope);
   if (untyped_outputs == UntypedOutputs::kResolve) {
     for (BoundOutput& output : bound.outputs)
       output.expression = resolve_unknown(binder, output.expression);
@@ -242,6 +256,7 @@ void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_output
         "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
         name);
   }
+  if (!binder.is_inferring_parameters) check_outer_group_keys(bound);
 }
 
 void bind_result_clauses(const Query& query, std::span<const BoundOutput> columns, Scope& outer) {

@@ -94,6 +94,15 @@ T round_fraction(T value, std::int32_t digit_count) {
   return {make_timestamp(count * unit + kOrigin).microseconds};
 }
 
+/// Its midnight is after every finite timestamp and before infinity.
+constexpr std::int64_t kMaxComparableDate = kTimestampLimit / kMicrosecondsPerDay + 1;
+
+/// As `to_timestamp`, but saturates at `kMaxComparableDate` instead of failing.
+Timestamp make_comparable_timestamp(Date date) {
+  if (!date.is_finite()) return to_timestamp(date);
+  return {std::min<std::int64_t>(date.days, kMaxComparableDate) * kMicrosecondsPerDay};
+}
+
 void add_casts(FunctionRegistry& registry) {
   registry.add("cast", to_date);
   registry.add("cast", to_timestamp);
@@ -111,6 +120,13 @@ void add_casts(FunctionRegistry& registry) {
   });
   registry.add("cast", [](Time time) { return Interval{0, 0, time.microseconds}; });
   registry.add("cast", [](Interval interval) { return *get_time_of_day({interval.microseconds}); });
+  registry.add("comparison_cast", make_comparable_timestamp);
+  registry.add("comparison_cast", [](Settings settings, Date date) {
+    const std::int64_t local = make_comparable_timestamp(date).microseconds;
+    return TimestampTz{date.is_finite() && date.days < kMaxComparableDate
+                           ? convert_local_to_utc(local, settings.format_options.time_zone)
+                           : local};
+  });
   registry.add_internal("pg_to_utc_time",
                         [](TimestampTz value) { return Timestamp{value.microseconds}; });
   registry.add_internal("pg_round_fraction", round_fraction<Time>);

@@ -17,6 +17,8 @@ TypedSql print_constant(const BoundExpression& node) {
 
 TypedSql print_cast(const BoundExpression& node, Printer& printer) {
   TypedSql value = print_expression(node.arguments[0], printer);
+  if (node.function != nullptr)
+    return expand_template(node.type, node.function->duckdb_sql, {&value, 1});
   return node.type == kNumericType ? convert_to_numeric(std::move(value))
                                    : convert(std::move(value), node.type, node.cast_context);
 }

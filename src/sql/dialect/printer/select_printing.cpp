@@ -73,11 +73,12 @@ void SelectPrinter::project_grouping_inputs() {
   std::vector<Bound> keys;
   std::set<std::string> printed_keys;
   for (const Bound key : std::span(query_.group_keys).first(query_.listed_key_count)) {
-    // DuckDB does not replace an outer column with NULL in the sets that omit it. Some casts print
-    // as their operand, and DuckDB would merge the two keys.
+    // In the sets that omit a key, DuckDB replaces no outer column with NULL, but every equal
+    // constant. Some casts print as their operand, and DuckDB would merge the two keys.
     if ((key->flags.is_volatile && needs_sort_key(key->type)) ||
-        (has_sets && (reads_only_outer_columns(*key, &query_) ||
-                      !printed_keys.insert(make_sort_key(print_expression(key, printer_))).second)))
+        (has_sets &&
+         (reads_only_outer_columns(*key, &query_) || is_constant_set_key(*key, query_) ||
+          !printed_keys.insert(make_sort_key(print_expression(key, printer_))).second)))
       keys.push_back(key);
   }
   project_expressions(keys, printer_);
