@@ -1,7 +1,7 @@
 # W23: A commit waited for a table whose change it had rolled back
 
 - State: fixed
-- Test: `tests/cluster/test_lock_handover.py::test_commit_does_not_wait_for_a_table_whose_change_it_rolled_back`
+- Test: `tests/cluster/test_lock_handover.py::test_only_reads_of_a_rolled_back_table_wait_for_its_previous_writer`
 
 **Found by** a model-run test of concurrent writers and drains, in the fix of W22.
 
@@ -10,6 +10,7 @@ with 55P03.
 
 **Cause.** It kept the predecessor of every table that it had opened.
 
-**Fix.** It awaits only those of the tables that it changes.
+**Fix.** It does not await the predecessor of a table whose statement failed in its wait. The first fix omitted every
+rolled-back table, which misordered commits: after a successful statement, the wait is necessary (T90).
 
 **Cost.** None.

@@ -15,10 +15,6 @@
 /// Each function appends one message that a server sends, unless it says otherwise.
 namespace fenceline::pgwire {
 
-/// Drivers recognize this error by its text, and prepare the statement again.
-inline constexpr std::string_view kChangedResultTypeMessage =
-    "cached plan must not change result type";
-
 /// Messages without a body. Each value is the type byte.
 enum class EmptyMessage : char {
   kParseComplete = '1',

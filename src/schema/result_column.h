@@ -2,10 +2,15 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "schema/data_type.h"
 
 namespace fenceline {
+
+/// Drivers recognize this error by its text, and prepare the statement again.
+inline constexpr std::string_view kChangedResultTypeMessage =
+    "cached plan must not change result type";
 
 struct ResultColumn {
   std::string name;

@@ -36,6 +36,27 @@ bool ProposedVersions::add_proposal(std::span<const TableChange> changes,
   return true;
 }
 
+void ProposedVersions::add_definition_change(TableChange change, AsyncValue<Result<Lsn>> decision) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(definition_changes_, [](const auto& entry) { return entry.second.is_set(); });
+  definition_changes_.emplace_back(std::move(change), std::move(decision));
+}
+
+std::map<TableId, AsyncValue<Result<Lsn>>> ProposedVersions::list_visible_definition_changes()
+    const {
+  const std::scoped_lock lock(mutex_);
+  const std::shared_ptr<const CatalogSnapshot> snapshot = catalog_.get_snapshot();
+  std::map<TableId, AsyncValue<Result<Lsn>>> decisions;
+  for (const auto& [change, decision] : definition_changes_) {
+    const TableEntry* entry = snapshot->find_table(change.id);
+    const bool is_visible = change.new_entry
+                                ? entry != nullptr && entry->version == change.new_entry->version
+                                : entry == nullptr;
+    if (is_visible && !decision.is_set()) decisions.emplace(change.id, decision);
+  }
+  return decisions;
+}
+
 void ProposedVersions::remove_proposal(std::span<const TableChange> changes, bool is_committed) {
   const std::scoped_lock lock(mutex_);
   absl::erase_if(durable_decisions_, [](const auto& entry) { return entry.second.is_set(); });

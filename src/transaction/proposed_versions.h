@@ -3,10 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "catalog/catalog.h"
 
@@ -41,6 +43,11 @@ class ProposedVersions {
   [[nodiscard]] bool add_proposal(std::span<const TableChange> changes,
                                   std::span<const ProposedVersion> versions);
 
+  /// Records a proposal that adds no versions. `change` is any one of its changes.
+  void add_definition_change(TableChange change, AsyncValue<Result<Lsn>> decision);
+  /// Returns the unset decisions of such proposals whose changes are already in the catalog.
+  std::map<TableId, AsyncValue<Result<Lsn>>> list_visible_definition_changes() const;
+
   /// Removes the versions of `changes` and, after a failure, those that are based on them.
   void remove_proposal(std::span<const TableChange> changes, bool is_committed);
 
@@ -52,6 +59,7 @@ class ProposedVersions {
   /// Each version is based on the one before it. No chain is empty.
   absl::flat_hash_map<TableId, std::deque<ProposedVersion>> chains_;
   absl::flat_hash_map<TableId, AsyncValue<Result<Lsn>>> durable_decisions_;
+  std::vector<std::pair<TableChange, AsyncValue<Result<Lsn>>>> definition_changes_;
 };
 
 }  // namespace fenceline

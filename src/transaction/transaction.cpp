@@ -71,6 +71,12 @@ void Transaction::release_all_locks() {
   release_locks(locked_dependencies_);
 }
 
+void Transaction::confirm_locks() {
+  for (const TableId table : predecessors_ | std::views::keys) {
+    if (tables_.contains(table)) confirmed_tables_.insert(table);
+  }
+}
+
 Status Transaction::check_locks() const {
   return manager_.lock_validator_.check_locks(uploader_->get_transaction_id().epoch, begin_lsn_);
 }
@@ -267,6 +273,13 @@ Task<Status> Transaction::wait_for_used_predecessors(std::vector<TableId> read_t
   co_return check_locks();
 }
 
+Task<Status> Transaction::wait_for_visible_definitions() {
+  auto decisions = manager_.proposed_versions_.list_visible_definition_changes();
+  if (decisions.empty()) co_return Status();
+  predecessors_.merge(decisions);
+  co_return co_await wait_for_predecessors();
+}
+
 Transaction::Savepoint Transaction::create_savepoint() const {
   FENCELINE_ASSERT(insert_buffer_.is_empty());
   return {tables_, names_, uploader_->get_mark(), deferred_change_};
@@ -330,11 +343,12 @@ Task<Result<TableChange>> Transaction::store_table(TableId table, TableWork& wor
 Result<AsyncValue<Result<Lsn>>> Transaction::propose_changes(std::vector<TableChange> changes) {
   // Statements are planned and described without a wait for predecessors, so a change of names or
   // definitions keeps its locks until it is decided.
-  const bool keeps_definitions = std::ranges::all_of(changes, [&](const TableChange& change) {
-    const TableWork& work = tables_.at(change.id);
-    return work.base && work.current &&
-           work.base->entry.definition_version == work.current->entry.definition_version;
-  });
+  const bool keeps_definitions =
+      !keeps_locks_ && std::ranges::all_of(changes, [&](const TableChange& change) {
+        const TableWork& work = tables_.at(change.id);
+        return work.base && work.current &&
+               work.base->entry.definition_version == work.current->entry.definition_version;
+      });
   const AsyncValue<Result<Lsn>> decision;
   std::vector<ProposedVersion> versions;
   if (keeps_definitions) {
@@ -342,6 +356,7 @@ Result<AsyncValue<Result<Lsn>>> Transaction::propose_changes(std::vector<TableCh
       versions.push_back({*tables_.at(change.id).current, decision, upload_report_});
   }
   if (!manager_.proposed_versions_.add_proposal(changes, versions)) return make_failed_base_error();
+  if (!keeps_definitions) manager_.proposed_versions_.add_definition_change(changes[0], decision);
   CommitProposal proposal{.changes = changes};
   uploader_->fill_proposal(proposal);
   // Later proposals stay valid if the outcome of a durable commit is reported as unknown.
@@ -381,11 +396,21 @@ Task<Result<std::optional<Lsn>>> Transaction::commit(std::function<Status()> che
   const auto is_unchanged = [&](const auto& entry) {
     return get_version(entry.second.base) == get_version(entry.second.current);
   };
+  // The log orders this commit only with those of its changed tables.
+  const auto is_rolled_back = [&](TableId table) {
+    return !tables_.contains(table) && predecessors_.contains(table);
+  };
+  if (std::ranges::any_of(confirmed_tables_, is_rolled_back))
+    CO_RETURN_IF_ERROR(co_await wait_for_predecessors());
   if (tables_.empty() || std::ranges::any_of(tables_, is_unchanged)) {
     CO_RETURN_IF_ERROR(co_await wait_for_used_predecessors());
     std::erase_if(tables_, is_unchanged);
   }
-  if (tables_.empty()) co_return std::nullopt;
+  if (tables_.empty()) {
+    // A retry with IF EXISTS or IF NOT EXISTS takes no lock if its earlier attempt is visible.
+    CO_RETURN_IF_ERROR(co_await wait_for_visible_definitions());
+    co_return std::nullopt;
+  }
   // A rollback to a savepoint can have removed a table.
   std::erase_if(predecessor_reports_,
                 [&](const auto& entry) { return !tables_.contains(entry.first); });

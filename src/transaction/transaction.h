@@ -78,6 +78,12 @@ class Transaction {
   /// Zero disables it.
   void set_lock_timeout(Duration timeout) { lock_timeout_ = timeout; }
 
+  /// Call this after a statement has succeeded. The commit then follows the previous writers of the
+  /// locked tables, also after a rollback of their changes.
+  void confirm_locks();
+  /// For a change of rows that statements read without a wait for predecessors, as for definitions.
+  void keep_locks_until_decision() { keeps_locks_ = true; }
+
   /// Lets other transactions proceed before this one is destroyed. No other call may follow.
   void release_all_locks();
 
@@ -158,6 +164,8 @@ class Transaction {
   /// Errors: kSerializationFailure if the rows or the definition differ from the pinned ones.
   Task<Status> check_pinned_version(const TableState& state) const;
   void replace_state(TableId table, std::optional<TableState> state);
+  /// Waits until each change of definitions that is already visible is decided.
+  Task<Status> wait_for_visible_definitions();
   Task<Result<TableChange>> store_table(TableId table, TableWork& work);
   Result<AsyncValue<Result<Lsn>>> propose_changes(std::vector<TableChange> changes);
   Task<Result<Lsn>> wait_for_decision(std::span<const TableChange> changes,
@@ -176,6 +184,9 @@ class Transaction {
   /// The names of the tables in `tables_`, and of their indexes.
   std::map<QualifiedName, TableId> names_;
   std::map<TableId, AsyncValue<Result<Lsn>>> predecessors_;
+  /// The keys of `predecessors_` that `confirm_locks` has covered.
+  std::set<TableId> confirmed_tables_;
+  bool keeps_locks_ = false;
   /// See `ProposedVersion::upload_report`.
   const AsyncValue<Status> upload_report_;
   std::map<TableId, AsyncValue<Status>> predecessor_reports_;

@@ -6,6 +6,7 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 from support.cluster import Cluster
 from support.held_commits import hold_commit
@@ -196,13 +197,71 @@ def test_writers_with_a_lock_timeout_propose_behind_the_previous_commit(cluster,
         assert insert.result().rowcount == 1
 
 
-def test_commit_does_not_wait_for_a_table_whose_change_it_rolled_back(cluster, connect):
+@pytest.mark.parametrize("last_statement", ["", "SHOW missing"])
+def test_commit_follows_the_previous_writer_of_a_rolled_back_table(
+    cluster, connect, executor, last_statement
+):
     first, second = connect(), connect()
-    second.execute("CREATE TABLE unrelated (id int); SET lock_timeout = '50ms'")
+    second.execute("BEGIN; INSERT INTO child VALUES (1); SAVEPOINT s")
+
+    def commit_and_count_rows():
+        second.execute("ROLLBACK TO s; COMMIT")
+        return second.execute("SELECT count(*) FROM parent").fetchone()
+
     with hold_commit(cluster.store, first.execute, "INSERT INTO parent VALUES (6)", count=1):
-        second.execute("BEGIN; INSERT INTO unrelated VALUES (1); SAVEPOINT s")
-        second.execute("INSERT INTO parent VALUES (7); ROLLBACK TO s; COMMIT")
-        assert second.execute("TABLE unrelated").fetchall() == [(1,)]
+        with contextlib.suppress(psycopg.errors.UndefinedObject):
+            second.execute(f"INSERT INTO parent VALUES (7); {last_statement}")
+        row_count = start_until_waiting(cluster, executor, commit_and_count_rows)
+    assert row_count.result() == (2,)
+
+
+CHILD_ROW_COUNT = "SELECT row_count FROM fenceline.tables WHERE table_name = 'child'"
+
+
+@pytest.mark.parametrize(
+    ("script", "query"),
+    [
+        (f"BEGIN; UPDATE parent SET id = 10 + ({CHILD_ROW_COUNT})", "SELECT id - 10 FROM parent"),
+        (
+            """BEGIN; CREATE TABLE unrelated (id int); SAVEPOINT s;
+            INSERT INTO parent VALUES (7); ROLLBACK TO s""",
+            CHILD_ROW_COUNT,
+        ),
+    ],
+    ids=["write", "read_after_rollback"],
+)
+def test_system_view_shows_the_commit_of_the_previous_lock_holder(
+    cluster, connect, executor, script, query
+):
+    first, second = connect(), connect()
+
+    def count_children():
+        second.execute(script)
+        return second.execute(query).fetchone()
+
+    first.execute("BEGIN; UPDATE parent SET memo = 'changed'; INSERT INTO child VALUES (1)")
+    with hold_commit(cluster.store, first.execute, "COMMIT"):
+        row_count = start_until_waiting(cluster, executor, count_children)
+    assert row_count.result() == (1,)
+
+
+@pytest.mark.parametrize("sql", ["DELETE FROM parent", "DROP TABLE parent"])
+@pytest.mark.parametrize(
+    ("revocation", "sqlstate"), [("DROP USER {}", "28000"), ("ALTER USER {} NOSUPERUSER", "42501")]
+)
+def test_next_writer_sees_a_change_of_its_user(
+    cluster, connect, executor, sql, revocation, sqlstate
+):
+    holder, user = connect(), f"revoked_{next(numbers)}"
+    holder.execute(f"CREATE USER {user} SUPERUSER PASSWORD 'p'")
+    with cluster.connect(user=user, password="p") as writer:
+        holder.execute("BEGIN; INSERT INTO parent VALUES (2)")
+        write = start_blocked_statement(cluster, executor, writer, sql)
+        with hold_commit(cluster.store, holder.execute, f"{revocation.format(user)}; COMMIT"):
+            pass
+        with expect_error(sqlstate):
+            write.result()
+    assert holder.execute("SELECT count(*) FROM parent").fetchone() == (2,)
 
 
 def test_read_uses_the_current_lock_timeout(cluster, connect):
@@ -303,6 +362,68 @@ def test_write_does_not_keep_a_parameter_type_of_a_replaced_column(cluster, conn
         insert.result()
     second.execute(*arguments)
     assert first.execute("SELECT paid::text FROM child").fetchall() == [("2026-01-31 14:30:00",)]
+
+
+def test_newly_named_statement_does_not_keep_the_types_of_a_cached_plan(cluster, connect, executor):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE child ADD paid date")
+    arguments = ("INSERT INTO child VALUES (1, %s)", ["2026-01-31 14:30:00"])
+    second.execute(*arguments)
+    second.prepare_threshold = 0
+    first.execute("BEGIN; ALTER TABLE child DROP paid; ALTER TABLE child ADD paid timestamp")
+    insert = start_until_waiting(cluster, executor, second.execute, *arguments)
+    first.execute("COMMIT")
+    with expect_error("40001"):
+        insert.result()
+
+
+@pytest.mark.parametrize("has_timeout", [False, True])
+@pytest.mark.parametrize("first_statement", ["BEGIN", "SELECT 1"])
+def test_named_statement_never_runs_with_a_parameter_type_of_a_replaced_column(
+    cluster, connect, executor, first_statement, has_timeout
+):
+    first, second = connect(), connect()
+
+    def execute_insert():
+        with pytest.raises(psycopg.Error) as raised:
+            second.execute("EXECUTE add_child('2026-01-31 14:30:00')")
+        second.execute("ROLLBACK")
+        return raised.value.sqlstate
+
+    first.execute("ALTER TABLE child ADD paid date")
+    first.execute("BEGIN; ALTER TABLE child DROP paid; ALTER TABLE child ADD paid timestamp")
+    second.execute(f"SET lock_timeout = {50 if has_timeout else 0}")
+    second.execute(first_statement)
+    second.execute("PREPARE add_child AS INSERT INTO child VALUES (1, $1)")
+    insert = start_until_waiting(cluster, executor, execute_insert)
+    if has_timeout:
+        assert insert.result() == "55P03"
+    first.execute("COMMIT")
+    assert (execute_insert() if has_timeout else insert.result()) == "40001"
+    assert execute_insert() == "0A000"
+
+
+@pytest.mark.parametrize("waits_for_lock", [False, True])
+def test_binary_copy_refuses_the_type_of_a_replaced_column(
+    cluster, connect, executor, waits_for_lock
+):
+    first, second = connect(), connect()
+
+    def copy_amount():
+        with second.cursor().copy("COPY child (amount) FROM STDIN (FORMAT binary)") as copy:
+            copy.set_types(["bigint"])
+            copy.write_row([1999])
+
+    first.execute("ALTER TABLE child ADD amount bigint")
+    first.execute("BEGIN; ALTER TABLE child DROP amount, ADD amount numeric(18,2)")
+    if waits_for_lock:
+        finish_copy = start_until_waiting(cluster, executor, copy_amount).result
+    else:
+        second.execute("BEGIN; SELECT amount FROM child LIMIT 1")
+        finish_copy = copy_amount
+    first.execute("COMMIT")
+    with expect_error("40001"):
+        finish_copy()
 
 
 def test_only_reads_of_a_rolled_back_table_wait_for_its_previous_writer(cluster, connect):

@@ -4,6 +4,7 @@ import psycopg
 import pytest
 from faults.fault_steps import add_request_counter, wait_for_fault
 from faults.workload import run_in_background
+from support.waiting import wait_until
 
 RARE_RENEWALS = ("--lease-period=1h", "--max-staleness=0s")
 LEASE_WRITES = {"method": "PUT", "key": "*/lease"}
@@ -36,6 +37,23 @@ def test_retry_waits_until_the_lease_records_the_first_attempt(deployment):
         first_attempt = run_in_background(connection.execute, INSERT)
         assert_retries_wait_for_lease(deployment, hold)
         first_attempt.result()
+
+
+@pytest.mark.parametrize(
+    "statement", ["CREATE TABLE IF NOT EXISTS added (id int)", "DROP TABLE IF EXISTS requests"]
+)
+def test_retry_without_a_lock_waits_until_the_lease_records_the_first_attempt(
+    deployment, statement
+):
+    hold = deployment.store.add_fault("hold_before", **LEASE_WRITES)
+    with deployment.connect() as first, deployment.connect() as second:
+        first_attempt = run_in_background(first.execute, statement)
+        wait_until(lambda: second.execute("TABLE fenceline.tables").rowcount != 1)
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            second.execute(f"SET LOCAL statement_timeout = '300ms'; {statement}")
+        deployment.store.remove_fault(hold)
+        first_attempt.result()
+        second.execute(statement)
 
 
 def test_retry_waits_until_the_lease_records_the_takeover(deployment):

@@ -140,6 +140,8 @@ def test_stopping_server_answers_what_follows_a_commit(start_deployment, stack, 
         assert fetch_value(client, "SELECT fenceline_commit_lsn()") > 0
         for query in COMMIT_LSN_QUERIES:
             assert fetch_value(client, query) > 0
+        # JDBC's `autosave` encloses each query in a savepoint.
+        client.execute("BEGIN; SAVEPOINT s; SELECT fenceline_commit_lsn(); RELEASE s")
     except psycopg.Error as error:
         # On a slow machine, the server steps down and exits first.
         # libpq can report 57P01 without its code, as part of a connection error.

@@ -163,6 +163,13 @@ bool GeneralPlan::is_blind_insert() const {
          relations_.sources.size() == 1;
 }
 
+bool GeneralPlan::reads_catalog() const {
+  return statement_.reads_catalog ||
+         std::ranges::any_of(relations_.sources, [](const auto& source) {
+           return std::holds_alternative<const SystemView*>(source);
+         });
+}
+
 std::vector<DataType> GeneralPlan::get_output_types() const {
   if (kind_ == QueryKind::kExplain) return {kTextType, kTextType};
   std::vector<DataType> types;
@@ -196,11 +203,8 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
   state.read_executor = duckdb_.get_read_executor();
   state.scan_slots = duckdb_.get_scan_slots();
   const bool needs_objects = needs_catalog_objects(statement_, relations_);
-  const bool reads_view = std::ranges::any_of(relations_.sources, [](const auto& source) {
-    return std::holds_alternative<const SystemView*>(source);
-  });
   StatementContext catalog_context = context;
-  if (context.latest_snapshot && (needs_objects || reads_view)) {
+  if (context.latest_snapshot && reads_catalog()) {
     const auto make_context = [&] { return make_catalog_context(context); };
     catalog_context = co_await run_on(duckdb_.get_executor(), make_context);
   }

@@ -38,6 +38,7 @@ class GeneralPlan final : public QueryPlan {
   }
   const TableDependency* get_write_target() const override;
   bool is_blind_insert() const override;
+  bool reads_catalog() const override;
   std::size_t get_memory_size() const override {
     return sizeof(*this) + 2 * statement_.duckdb_sql.size() +
            statement_.required_values.capacity() * sizeof(RequiredValue);

@@ -76,6 +76,8 @@ class QueryPlan {
   virtual const TableDependency* get_write_target() const = 0;
   /// Whether it inserts rows that depend on no stored row.
   virtual bool is_blind_insert() const { return false; }
+  /// Whether a system view or a catalog function can show tables that are not its dependencies.
+  virtual bool reads_catalog() const { return false; }
   /// An estimate, which bounds the plan cache.
   virtual std::size_t get_memory_size() const = 0;
 

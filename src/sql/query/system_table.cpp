@@ -34,6 +34,8 @@ Task<Result<SystemDefinition>> lock_system_definition(Transaction& transaction) 
 
 Task<Status> store_system_definition(Transaction& transaction, const SystemDefinition& definition) {
   CO_ASSIGN_OR_RETURN(auto table, co_await transaction.lock_relation(kSystemTableName));
+  // The next holder of any of its locks must see the new users and privileges.
+  transaction.keep_locks_until_decision();
   const bool has_row = table->version->partitions.get_view(0).content.row_count != 0;
   RowChanges changes(transaction, *std::move(table), has_row);
   if (has_row) CO_RETURN_IF_ERROR(changes.delete_row(0));

@@ -28,6 +28,26 @@ std::string make_source_query(const CopyStatement& copy) {
                      quote_identifier(table.name));
 }
 
+Result<std::vector<DataType>> list_column_types(const CopyStatement& copy,
+                                                const TableDefinition& definition) {
+  ASSIGN_OR_RETURN(const auto indexes, resolve_copy_columns(copy, definition));
+  std::vector<DataType> types;
+  types.reserve(indexes.size());
+  for (const std::size_t index : indexes) types.push_back(definition.columns[index].type);
+  return types;
+}
+
+/// Binary input does not name its types, and the bytes of one type can be valid for another.
+Status check_binary_types(const CopyStatement& copy, const TableDefinition& expected,
+                          const TableDefinition& actual) {
+  ASSIGN_OR_RETURN(const auto types, list_column_types(copy, actual));
+  if (list_column_types(copy, expected).value_or(types) == types) return {};
+  return make_error(ErrorCode::kSerializationFailure,
+                    "a concurrent change of table \"{}\" has changed the column types of a binary "
+                    "COPY; retry the statement",
+                    copy.table);
+}
+
 class CopyPortal final : public SessionPortal, public CopyTransfer {
  public:
   CopyPortal(SessionState& session, std::shared_ptr<const PreparedStatement> statement,
@@ -100,16 +120,34 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
         redact_column_values(context_, copy_.table, std::move(status)));
   }
 
+  /// Returns the definition from which the client can have taken the types of its input, or null.
+  /// Drivers describe a query of the table directly before the COPY.
+  Task<Result<std::shared_ptr<const TableDefinition>>> load_described_definition() const {
+    const TableEntry* entry = find_table(context_, copy_.table);
+    if (entry == nullptr) co_return nullptr;
+    if (const auto plan = session_.transaction.find_parsed_plan()) {
+      for (const TableDependency& table : plan->get_table_dependencies()) {
+        if (resolves_to_table(context_, table.name, entry->id)) co_return table.definition;
+      }
+    }
+    CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context_, *entry));
+    co_return version->definition;
+  }
+
   Task<Status> start_input() {
     constexpr std::string_view kCommand = "COPY FROM";
     CO_RETURN_IF_ERROR(session_.transaction.check_writable(kCommand));
     CO_ASSIGN_OR_RETURN(context_, co_await session_.make_context());
+    CO_ASSIGN_OR_RETURN(const auto described, co_await load_described_definition());
     CO_ASSIGN_OR_RETURN(writer_, session_.transaction.get_writer(kCommand));
     context_.transaction = writer_.get();
     // `confirm_status` needs the privileges as of the end of the wait for the lock.
-    CO_RETURN_IF_ERROR(co_await lock_table(context_, copy_.table, kInsertPrivilege));
+    CO_ASSIGN_OR_RETURN(const TableState table,
+                        co_await lock_table(context_, copy_.table, kInsertPrivilege));
     input_ = std::make_unique<CopyInput>(context_, session_.planner, session_.services.runtime);
-    co_return co_await input_->start(copy_);
+    CO_RETURN_IF_ERROR(co_await input_->start(copy_));
+    if (!described || !is_binary()) co_return Status();
+    co_return check_binary_types(copy_, *described, *table.version->definition);
   }
 
   Task<Status> start_output() {

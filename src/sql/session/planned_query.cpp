@@ -29,6 +29,8 @@ Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementCon
   if (is_reusable) {
     CO_ASSIGN_OR_RETURN(is_reusable, co_await has_same_definitions(context));
     if (!is_reusable) CO_RETURN_IF_ERROR(co_await check_inferred_types(session, context));
+  } else if (type_state_ == TypeState::kOutdated) {
+    CO_RETURN_IF_ERROR(co_await check_inferred_types(session, context));
   }
   if (!is_reusable) CO_RETURN_IF_ERROR(co_await replace_plan(session, context));
 
@@ -59,15 +61,21 @@ Task<Result<bool>> PlannedQuery::has_same_definitions(const StatementContext& co
 }
 
 Task<Status> PlannedQuery::check_inferred_types(SessionState& session,
-                                                const StatementContext& context) const {
+                                                const StatementContext& context) {
   // In PostgreSQL, Parse locks the tables until its transaction ends. Later ones keep the types.
-  if (declared_types_ == parameter_types_ ||
-      !was_parsed_at(session.transaction.get_change_sequence())) {
-    co_return Status();
-  }
+  const bool needs_check = type_state_ == TypeState::kProvisional ||
+                           type_state_ == TypeState::kOutdated ||
+                           was_parsed_at(session.transaction.get_change_sequence());
+  if (!needs_check || declared_types_ == parameter_types_) co_return Status();
   CO_ASSIGN_OR_RETURN(const auto plan,
                       co_await session.planner.plan_query(sql_, declared_types_, context));
   if (plan->get_parameter_types() == parameter_types_) co_return Status();
+  // A driver keeps a named statement for the retry. Only this error makes it prepare a new one.
+  if (std::exchange(type_state_, TypeState::kOutdated) == TypeState::kOutdated) {
+    co_return std::unexpected(
+        Error{ErrorCode::kFeatureNotSupported, std::string(kChangedResultTypeMessage),
+              "A change of a table has changed the parameter types. Prepare the statement again."});
+  }
   co_return make_error(
       ErrorCode::kSerializationFailure,
       "a concurrent change of a table has changed the parameter types; retry the statement");

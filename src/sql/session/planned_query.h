@@ -30,14 +30,27 @@ class PlannedQuery {
   bool is_current(const StatementContext& context) const;
 
   /// Call this when the client has parsed the query. `change_sequence` is that of its transaction.
-  void record_parse(std::uint64_t change_sequence) { parse_sequence_ = change_sequence; }
+  void record_parse(std::uint64_t change_sequence) {
+    parse_sequence_ = change_sequence;
+    if (type_state_ == TypeState::kConfirmed) type_state_ = TypeState::kInferred;
+  }
   bool was_parsed_at(std::uint64_t change_sequence) const {
     return parse_sequence_ == change_sequence;
   }
 
+  /// Precedes a write's wait for its table, which PostgreSQL has in Parse. If the query is newly
+  /// parsed or has not run since its Parse, `update_plan` checks its types until
+  /// `confirm_parameter_types`.
+  void begin_lock_wait(bool is_newly_parsed) {
+    if (is_newly_parsed || type_state_ == TypeState::kInferred)
+      type_state_ = TypeState::kProvisional;
+  }
+  void confirm_parameter_types() { type_state_ = TypeState::kConfirmed; }
+
   /// Makes the plan valid for `context`, and checks the user's privileges.
   /// Errors: kSerializationFailure if REPEATABLE READ would read an outdated definition, or if a
-  /// concurrent change has outdated the parameter types that this transaction has just inferred.
+  /// concurrent change has outdated the parameter types that this transaction has just inferred;
+  /// kFeatureNotSupported for each later use of those types.
   Task<Status> update_plan(SessionState& session, const StatementContext& context);
 
   /// Null before the first `update_plan`.
@@ -48,14 +61,17 @@ class PlannedQuery {
   bool matches_new_statement(const SessionSettings& settings) const;
 
  private:
+  enum class TypeState : std::uint8_t { kInferred, kProvisional, kOutdated, kConfirmed };
+
   Task<Result<bool>> has_same_definitions(const StatementContext& context) const;
-  Task<Status> check_inferred_types(SessionState& session, const StatementContext& context) const;
+  Task<Status> check_inferred_types(SessionState& session, const StatementContext& context);
   Task<Status> replace_plan(SessionState& session, const StatementContext& context);
 
   std::string sql_;
   std::vector<DataType> declared_types_;
   std::vector<DataType> parameter_types_;
   std::optional<std::uint64_t> parse_sequence_;
+  TypeState type_state_ = TypeState::kInferred;
   SnapshotUse snapshot_use_;
   std::shared_ptr<QueryPlan> plan_;
   std::size_t plan_count_ = 0;

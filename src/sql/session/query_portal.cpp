@@ -142,6 +142,7 @@ void QueryPortal::resume_read_of_own_changes() {
 }
 
 Task<Status> QueryPortal::wait_for_read_tables() {
+  if (plan_->reads_catalog()) co_return co_await wait_for_predecessors(context_);
   std::vector<TableId> tables;
   for (const TableDependency& table : plan_->get_table_dependencies()) tables.push_back(table.id);
   CO_RETURN_IF_ERROR(co_await context_.transaction->wait_for_used_predecessors(std::move(tables)));
@@ -153,7 +154,7 @@ Task<Status> QueryPortal::lock_write_target() {
   // A statement that returns no rows and reads no other table can share a log slot with the
   // uncommitted change that it builds on. Two names of one table can diverge during a wait.
   const auto is_target = [&](const TableDependency& table) { return table.name == target.name; };
-  const bool may_share_slot = get_result_columns().empty() &&
+  const bool may_share_slot = get_result_columns().empty() && !plan_->reads_catalog() &&
                               std::ranges::all_of(plan_->get_table_dependencies(), is_target);
   while (true) {
     CO_ASSIGN_OR_RETURN(const TableState table,
@@ -171,12 +172,12 @@ Task<Status> QueryPortal::execute_write() {
   CO_ASSIGN_OR_RETURN(writer_, session_.transaction.get_writer(kind == QueryKind::kSelect
                                                                    ? "SELECT FOR UPDATE"
                                                                    : get_command_name(kind)));
-  // `get_writer` has advanced the sequence, although nothing has changed yet.
-  if (is_newly_parsed) query_->record_parse(session_.transaction.get_change_sequence());
+  query_->begin_lock_wait(is_newly_parsed);
   context_.transaction = writer_.get();
   if (!plan_->is_blind_insert()) CO_RETURN_IF_ERROR(co_await session_.transaction.flush_inserts());
   CO_RETURN_IF_ERROR(co_await lock_write_target());
   CO_RETURN_IF_ERROR(co_await update_plan());
+  query_->confirm_parameter_types();
   {
     const StatementMemory::ActiveScope activity(memory_);
     const auto restart_point = session_.transaction.create_restart_point();

@@ -62,6 +62,12 @@ void SessionTransaction::release_unread_snapshot() {
   is_snapshot_latest_ = false;
 }
 
+void SessionTransaction::record_parse(PlannedQuery& query) {
+  query.record_parse(change_sequence_);
+  parsed_plan_ = query.get_plan();
+  parse_sequence_ = change_sequence_;
+}
+
 Status SessionTransaction::check_writable(std::string_view command) const {
   const SessionSettings& settings = *settings_.get_current();
   if (!services_.transactions || settings.is_hot_standby) {
@@ -270,6 +276,7 @@ void SessionTransaction::end(bool is_commit) {
   pinned_snapshot_.reset();
   has_taken_snapshot_ = has_read_snapshot_ = is_snapshot_latest_ = false;
   start_time_.reset();
+  parsed_plan_.reset();
   status_ = TransactionStatus::kIdle;
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "catalog/catalog_snapshot.h"
+#include "sql/session/planned_query.h"
 #include "sql/session/session.h"
 #include "sql/session/session_portal.h"
 #include "sql/session/settings_state.h"
@@ -60,6 +61,12 @@ class SessionTransaction {
   Transaction* find_writer() const { return writer_.get(); }
   /// Increases with each write, each rollback to a savepoint and each end of a transaction.
   std::uint64_t get_change_sequence() const { return change_sequence_; }
+  /// Call this when the client has parsed `query`, which has a plan.
+  void record_parse(PlannedQuery& query);
+  /// The plan of the last `record_parse`. Null if the change sequence has advanced since.
+  std::shared_ptr<const QueryPlan> find_parsed_plan() const {
+    return parse_sequence_ == change_sequence_ ? parsed_plan_ : nullptr;
+  }
   /// Errors: kReadOnlyTransaction, naming `command`.
   [[nodiscard]] Status check_writable(std::string_view command) const;
   /// Begins the `Transaction` if there is none. A statement calls this once, before it reads or
@@ -128,6 +135,8 @@ class SessionTransaction {
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
   std::shared_ptr<Transaction> writer_;
   std::uint64_t change_sequence_ = 0;
+  std::shared_ptr<const QueryPlan> parsed_plan_;
+  std::uint64_t parse_sequence_ = 0;
   /// The number of tables in the last restart point of `writer_`.
   std::size_t saved_table_count_ = 0;
   std::vector<NamedSavepoint> savepoints_;

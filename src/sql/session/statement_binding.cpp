@@ -83,11 +83,13 @@ PlannedQuery* find_query(StatementBody* body) {
 bool is_sent_after_commit(const StatementBody* body) {
   if (const auto* query = std::get_if<PlannedQuery>(body))
     return query->get_snapshot_use() == SnapshotUse::kCommitLsn;
-  // A driver without autocommit encloses each query in a transaction, and a pool resets the
-  // session.
+  // A driver without autocommit encloses each query in a transaction, and possibly in a savepoint.
+  // A pool resets the session.
   const auto* command = std::get_if<utility::Statement>(body);
   return std::get_if<utility::Deallocate>(command) || std::get_if<utility::Begin>(command) ||
          std::get_if<utility::EndTransaction>(command) ||
+         std::get_if<utility::DefineSavepoint>(command) ||
+         std::get_if<utility::ReleaseSavepoint>(command) ||
          std::get_if<utility::CloseCursor>(command) || std::get_if<utility::ResetAll>(command) ||
          std::get_if<utility::DiscardAll>(command) || std::get_if<utility::NoOperation>(command);
 }
@@ -134,7 +136,7 @@ Task<Status> plan_statement(SessionState& session, PlannedQuery& query,
                             PreparedStatement& statement) {
   CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context(&query));
   CO_RETURN_IF_ERROR(co_await query.update_plan(session, context));
-  query.record_parse(session.transaction.get_change_sequence());
+  session.transaction.record_parse(query);
   statement.parameter_types = query.get_plan()->get_parameter_types();
   const auto* set_config = std::get_if<SetConfigQuery>(statement.body.get());
   statement.result_columns =
@@ -216,7 +218,7 @@ Task<Result<StatementPointer>> prepare_statement(SessionState& session, std::str
     Status status;
     if (!query.is_current(context)) status = co_await query.update_plan(session, context);
     if (status && query.matches_new_statement(*context.settings)) {
-      query.record_parse(session.transaction.get_change_sequence());
+      session.transaction.record_parse(query);
       co_return cached;
     }
   }
