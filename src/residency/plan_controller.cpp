@@ -90,7 +90,8 @@ Task<> PlanController::run_planning() {
       publisher_.close_all();
       recent_inputs_.clear();
     }
-    publisher_.close_silent_followers(Clock::now());
+    const TimePoint listing_time = Clock::now();
+    publisher_.close_silent_followers(listing_time);
     MemberStates members = publisher_.list_members();
     if (!term_ && !members.empty()) co_await start_term();
     if (term_) {
@@ -99,7 +100,7 @@ Task<> PlanController::run_planning() {
     } else {
       publisher_.take_read_counts();
     }
-    publish_state(std::move(members));
+    publish_state(std::move(members), listing_time);
   }
 }
 
@@ -173,9 +174,10 @@ void PlanController::install_plan(std::shared_ptr<const ResidencyPlan> plan) {
   publisher_.publish_plan(std::move(plan));
 }
 
-void PlanController::publish_state(MemberStates members) {
+void PlanController::publish_state(MemberStates members, TimePoint listing_time) {
   auto state =
       std::make_shared<PoolState>(services_.cache.get_pool().get_plan(), std::move(members));
+  state->listing_time = listing_time;
   recent_inputs_.emplace_back(state->plan, layout_tracker_.get_layouts());
   if (recent_inputs_.size() > kReportDelayTickCount + 1) recent_inputs_.pop_front();
   std::tie(state->reported_plan, state->reported_layouts) = recent_inputs_.front();

@@ -77,7 +77,7 @@ class PlanController {
   void update_plan(const MemberStates& members);
   void update_handovers(const MemberStates& members);
   void install_plan(std::shared_ptr<const ResidencyPlan> plan);
-  void publish_state(MemberStates members);
+  void publish_state(MemberStates members, TimePoint listing_time);
   Task<Status> answer_sample_request(KeySampleRequest request);
 
   const Executor executor_;

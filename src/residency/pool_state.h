@@ -51,6 +51,8 @@ struct PoolState {
   /// only incomplete partitions, so whatever was added since then counts as missing.
   std::shared_ptr<const ResidencyPlan> reported_plan = plan;
   std::shared_ptr<const TableLayouts> reported_layouts = std::make_shared<TableLayouts>();
+  /// When `members` was listed.
+  TimePoint listing_time;
 };
 
 /// Returns null unless this server is the primary. Thread-safe.

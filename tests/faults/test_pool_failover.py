@@ -359,6 +359,18 @@ def test_drain_that_loses_the_last_other_replica_is_undone(start_pool):
     assert drain.exception(timeout=120) is None
 
 
+def test_restart_ends_a_drain_before_the_next_call(start_deployment):
+    deployment = start_deployment(LONG_LEASE, candidates=1, replicas=2)
+    query = "SELECT count(*) FROM fenceline.replicas"
+    with deployment.connect() as primary:
+        for replica in deployment.replicas * 3:
+            assert primary.execute(DRAIN.replace("replica-1", replica.name)).rowcount == 1
+            replica.kill()
+            wait_until(lambda: primary.execute(query).fetchone() == (1,))
+            replica.start()
+            wait_until(lambda: primary.execute(query).fetchone() == (2,))
+
+
 def test_former_primary_reports_no_moving_ranges(start_pool):
     pool, _ = start_pool(LONG_LEASE, candidates=2)
     start_paused_join(pool)

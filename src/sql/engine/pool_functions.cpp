@@ -46,11 +46,13 @@ Value drain_replica(const FunctionCall& call) {
   constexpr std::string_view kFunction = "fenceline_drain_replica";
   std::shared_ptr<const PoolState> state = get_pool_state(call, kFunction);
   const std::string& name = call.get_text(0);
+  const TimePoint start_time = Clock::now();
   const Deadline join_deadline = make_deadline(kJoinTimeout);
   bool has_requested_drain = false;
   for (;; wait_for_next_poll(), state = get_pool_state(call, kFunction)) {
     const MemberId id = find_replica(call, name);
-    if (!state->members.contains(id)) continue;
+    // An earlier state can show the drain of a replica that has restarted since.
+    if (state->listing_time < start_time || !state->members.contains(id)) continue;
     if (state->is_drained(id)) return "";
     const auto can_take_over = [&](const auto& entry) {
       return entry.first != id && !entry.second->member.is_draining;

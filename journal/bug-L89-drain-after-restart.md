@@ -1,0 +1,15 @@
+# L89: A drain used the state from before a replica's restart
+
+- State: fixed
+- Test: `tests/faults/test_pool_failover.py::test_restart_ends_a_drain_before_the_next_call`
+
+**Found by** a model-run test of the operator's tools.
+
+**Symptom.** Just after a drained replica restarted, its next drain succeeded without effect, and
+that of the other replica failed with 55000.
+
+**Cause.** The pool's state is published every 500 ms, and still had the previous process's flag.
+
+**Fix.** The call uses only a state whose members were listed after it began.
+
+**Cost.** A drain starts up to 500 ms later.
