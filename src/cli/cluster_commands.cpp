@@ -77,6 +77,19 @@ Status inherit_options(const CLI::App& up, const ClusterLayout& previous, Cluste
   return {};
 }
 
+/// Has an entry for the process ID of the `up` that runs the cluster in the foreground.
+constexpr std::string_view kForegroundDirectoryName = "foreground";
+
+/// Returns false once `marker_path` is absent.
+bool wait_for_signal(const sigset_t& signals, const std::filesystem::path& marker_path) {
+  constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 200'000'000};
+  for (bool has_signal = false; std::filesystem::exists(marker_path);) {
+    if (has_signal) return true;
+    has_signal = sigtimedwait(&signals, nullptr, &kPollInterval) > 0;
+  }
+  return false;
+}
+
 Result<LocalCluster> start_processes(const CLI::App& up, const ClusterArguments& arguments) {
   const ClusterLayout previous = read_cluster_layout(arguments.directory).value_or(ClusterLayout());
   if (LocalCluster(arguments.directory, previous).has_running_process()) {
@@ -84,6 +97,7 @@ Result<LocalCluster> start_processes(const CLI::App& up, const ClusterArguments&
                       "the cluster in {} is running; use `cluster start-node` or `cluster down`",
                       arguments.directory.string());
   }
+  std::filesystem::remove_all(arguments.directory / kForegroundDirectoryName);
   ClusterOptions options = arguments.options;
   RETURN_IF_ERROR(inherit_options(up, previous, options));
   ASSIGN_OR_RETURN(ClusterLayout layout, write_cluster_layout(arguments.directory, options));
@@ -115,12 +129,14 @@ Status start_cluster(const CLI::App& up, const ClusterArguments& arguments) {
   };
   std::filesystem::create_directories(arguments.directory);
   ASSIGN_OR_RETURN(const LocalCluster cluster, run_exclusively(arguments.directory, start));
+  const std::filesystem::path marker_path =
+      arguments.directory / kForegroundDirectoryName / std::to_string(getpid());
+  if (!arguments.is_detached) std::filesystem::create_directories(marker_path);
   print_status(cluster.fetch_status());
   if (arguments.is_detached) return {};
 
   fmt::println(stderr, "\nPress Ctrl-C to stop the cluster.");
-  int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
+  if (!wait_for_signal(stop_signals, marker_path)) return {};
   // `add-replica` may have extended the layout.
   open_cluster(arguments.directory).value_or(cluster).stop_all();
   return {};
@@ -232,8 +248,9 @@ void add_cluster_commands(CLI::App& program) {
                      });
 
   set_cluster_action(add_command("down", "Stop every process; the data stays"),
-                     [](const LocalCluster& cluster) -> Status {
+                     [=](const LocalCluster& cluster) -> Status {
                        cluster.stop_all();
+                       std::filesystem::remove_all(arguments->directory / kForegroundDirectoryName);
                        return {};
                      });
 }

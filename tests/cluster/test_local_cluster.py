@@ -127,6 +127,24 @@ def test_signal_to_up_stops_added_replicas(tmp_path):
         assert [node["pid"] for node in cluster.get_status()["nodes"]] == [None, None]
 
 
+@pytest.mark.parametrize("receives_signal", [False, True])
+def test_down_ends_up_which_spares_the_next_cluster(tmp_path, receives_signal):
+    with Cluster(tmp_path / "cluster", replicas=0) as cluster:
+        cluster.stop()
+        command = [BIN_DIRECTORY / "fenceline", "cluster", "up", "--dir", cluster.directory]
+        command += [argument for argument in cluster.up_arguments if argument != "--detach"]
+        with subprocess.Popen(command, env=ENVIRONMENT, stdout=subprocess.PIPE) as process:
+            try:
+                assert process.stdout.readline()
+                restart_cluster(cluster)
+                if receives_signal:
+                    process.send_signal(signal.SIGINT)
+                assert process.wait(60) == 0
+            finally:
+                process.kill()
+        assert cluster.get_status()["nodes"][0]["pid"]
+
+
 def test_up_ignores_sighup_under_nohup(tmp_path, external_store):
     cluster = Cluster(tmp_path / "cluster", replicas=0)
     cluster.store_arguments = ["--store-endpoint", external_store.endpoint]
