@@ -17,9 +17,9 @@ namespace fenceline::transfer {
 namespace {
 
 constexpr auto kTotalWords = std::to_array<std::string_view>(
-    {"total", "totals", "subtotal", "sum", "summe", "gesamt", "gesamtsumme", "gesamtergebnis",
-     "zwischensumme", "totaal", "totale", "totalt", "totaux", "somme", "suma", "summa", "合计",
-     "合計"});
+    {"total",  "totals",      "subtotal",       "subtotals",     "grandtotal", "sum",    "summe",
+     "gesamt", "gesamtsumme", "gesamtergebnis", "zwischensumme", "totaal",     "totale", "totalt",
+     "totaux", "somme",       "suma",           "summa",         "合计",       "合計"});
 constexpr auto kQualifiers = std::to_array<std::string_view>({"grand", "sub", "sous", "general"});
 constexpr std::array kSeparators = {DecimalSeparator::kPoint, DecimalSeparator::kComma};
 
@@ -48,7 +48,7 @@ TotalLabel find_total_label(std::span<const CsvField> fields, const ImportOption
   bool has_other_word = false;
   const std::string text = absl::StrReplaceAll(label->text, {{"\u00A0", " "}, {"\u202F", " "}});
   for (const std::string_view word :
-       absl::StrSplit(text, absl::ByAnyChar(" :-*"), absl::SkipEmpty())) {
+       absl::StrSplit(text, absl::ByAnyChar(" :-*.,()[]="), absl::SkipEmpty())) {
     const auto is_word = [&](std::string_view known) {
       return word.size() == known.size() && absl::EqualsIgnoreCase(word, known);
     };
@@ -100,13 +100,12 @@ struct FieldSummary {
     return find_total_label({&remainder, 1}, options) == TotalLabel::kExact;
   }
 
-  bool has_sum(const CsvField& field) const {
-    constexpr double kRelativeTolerance = 1e-9;
+  bool has_sum(const CsvField& field, double relative_tolerance = 1e-9) const {
     return std::ranges::any_of(
         std::views::zip(sums, magnitudes, kSeparators), [&](const auto& entry) {
           const auto& [sum, magnitude, separator] = entry;
           const std::optional<double> value = parse_summand(field, separator);
-          return value && std::abs(*value - sum) < kRelativeTolerance * magnitude;
+          return value && std::abs(*value - sum) < relative_tolerance * magnitude;
         });
   }
 };
@@ -117,7 +116,9 @@ bool is_total(std::span<const CsvField> fields, std::span<const FieldSummary> su
   const bool lacks_key =
       is_missing_value(fields.front().text, options) && !summaries.front().has_blank;
   if (preceding_row_count == 0 || (label == TotalLabel::kAbsent && !lacks_key)) return false;
+  constexpr double kRoundingTolerance = 1e-3;
   bool has_sum = false;
+  bool has_rounded_sum = false;
   std::size_t other_value_count = 0;
   bool has_first_blank = false;
   bool has_digit = false;
@@ -134,11 +135,14 @@ bool is_total(std::span<const CsvField> fields, std::span<const FieldSummary> su
       names_preceding_row = names_preceding_row || summary.has_subtotal_label(field, options);
     }
     has_first_blank = has_first_blank || (is_missing && !summary.has_blank);
+    has_rounded_sum = has_rounded_sum || summary.has_sum(field, kRoundingTolerance);
     has_digit = has_digit || field_has_digit;
   }
   // The sum of rounded or filtered rows differs from their total.
   if (label == TotalLabel::kExact) return has_sum || (has_first_blank && has_digit);
   if (label == TotalLabel::kPartial && lacks_key) return has_digit;
+  if (label == TotalLabel::kPartial && has_first_blank && preceding_row_count > 1)
+    return has_rounded_sum;
   // Two ordinary rows often share a value, so the sum of one row needs more evidence.
   if (label == TotalLabel::kPartial) {
     return has_sum && (preceding_row_count > 1 || other_value_count <= 1 || names_preceding_row ||

@@ -193,6 +193,11 @@ def test_refuses_a_total_whose_label_is_a_valid_key(import_text):
         ("Acme Total,,5,,\nAcme,a,2,,\nAcme,b,3,,\nBolt Total,,1,,\nBolt,c,1,,\n", 2),
         ("Acme,a,5,1,6\nBolt,b,3,1,4\n,,8,2,10\n", 4),
         ("Acme,a,8,,\n,,8,,\n", 3),
+        ("Acme,a,5001,,\nBolt,b,3001,,\nTotal due,,8001,,\n", 4),
+        *(
+            (f"Acme,a,5,,\nBolt,b,3,,\n{label},,8,,\n", 4)
+            for label in ("Total(EUR)", "TOTAL.", "Subtotals", "GrandTotal")
+        ),
         ("Acme,a,5,,\nBolt,b,3,,\nTotal\u00a0:,,8,,\n", 4),
     ],
 )
