@@ -266,7 +266,11 @@ void ReplicationNode::send_probe(const std::string& address, const proto::Positi
 proto::PositionAnswer ReplicationNode::answer_probe(const proto::PositionProbe& probe) {
   last_probe_time_ = Clock::now();
   proto::PositionAnswer answer;
-  apply_event([&] { answer = node_->get_staleness_tracker().answer_probe(probe); });
+  apply_event([&] {
+    StalenessTracker& tracker = node_->get_staleness_tracker();
+    if (!probe.candidate_address().empty()) tracker.add_candidate(probe.candidate_address());
+    answer = tracker.answer_probe(probe);
+  });
   return answer;
 }
 

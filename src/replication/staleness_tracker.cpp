@@ -100,6 +100,8 @@ void StalenessTracker::send_probes() {
   proto::PositionProbe probe;
   probe.set_send_time(get_time().time_since_epoch() / 1ns);
   probe.set_next_slot(log_.get_state().next_slot);
+  // A candidate that uses an alias of the bucket has no stream, so no member list names it.
+  if (options_.is_candidate && !is_departing_) probe.set_candidate_address(options_.peer_address);
   if (options_.is_candidate) handle_answer(options_.peer_address, answer_probe(probe));
   for (const std::string& address : candidates_ | std::views::keys) {
     if (!options_.is_candidate || address != options_.peer_address)

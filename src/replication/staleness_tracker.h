@@ -58,7 +58,7 @@ class StalenessTracker {
   /// Call it after each event, which may have advanced the log state.
   void update_confirmation();
 
-  /// `address` was named by the lease, or by a standby that asks for the stream.
+  /// `address` was named by the lease, or by a candidate in its probe or its report.
   void add_candidate(const std::string& address);
   /// Reports that this server follows a holder that has not recorded this server's store location.
   void record_other_location() { has_followed_other_location_ = true; }

@@ -8,8 +8,9 @@ import time
 
 import psycopg
 import pytest
-from faults.deployment import HTTP_PORT, SQL_PORT, send_get_request
+from faults.deployment import HTTP_PORT, KEY_PREFIX, SQL_PORT, send_get_request
 from faults.fault_steps import SHORT_LEASE
+from support.bucket_alias import BUCKET_ALIAS, start_alias_proxy
 from support.waiting import wait_until
 
 MAX_STALENESS = 4
@@ -291,6 +292,23 @@ def test_candidate_that_reaches_a_primary_without_the_store_is_awaited(start_dep
         wait_until(lambda: successor.get_role() == "primary")
         with deployment.connect(successor.name) as writer:
             writer.execute("DROP TABLE secrets")
+        wait_until(lambda: not try_query(connection))
+
+
+@pytest.mark.uninstrumented(reason="waits for --max-staleness")
+def test_standby_with_an_alias_of_the_bucket_is_awaited(start_deployment):
+    deployment = start_deployment(STALENESS_OPTION, candidates=1, replicas=1)
+    (primary,), (replica,) = deployment.candidates, deployment.replicas
+    with (
+        start_alias_proxy(deployment.endpoint) as endpoint,
+        contextlib.closing(create_cached_table(deployment, replica)) as connection,
+    ):
+        standby = deployment.add_server("candidate")
+        standby.restart(f"--endpoint={endpoint}", f"--store=s3://{BUCKET_ALIAS}/{KEY_PREFIX}")
+        wait_for_probes(standby)
+        for server in (primary, replica):
+            deployment.store.add_fault("error", access_key=server.name)
+        wait_until(lambda: standby.get_role() == "primary")
         wait_until(lambda: not try_query(connection))
 
 
