@@ -1,5 +1,6 @@
 #include "maintenance/index_migrator.h"
 
+#include <absl/functional/function_ref.h>
 #include <spdlog/spdlog.h>
 
 #include "common/metrics.h"
@@ -15,6 +16,7 @@ constexpr std::uint64_t kMaxStepByteCount = 256 << 20;
 constexpr std::size_t kMaxConcurrentPartitions = 4;
 /// Each pass reads only the blocks that were written during the previous one.
 constexpr int kMaxUnlockedPassCount = 3;
+constexpr Duration kMaxBackoffDelay = std::chrono::hours(1);
 
 /// The work of one step on one partition.
 struct PartitionBuild {
@@ -26,20 +28,37 @@ struct PartitionBuild {
   std::optional<PartitionContent> rebuilt;
 };
 
-std::vector<PartitionBuild> select_partitions(const TableVersion& table) {
+std::vector<PartitionBuild> select_partitions(
+    const TableVersion& table, std::size_t max_count,
+    absl::FunctionRef<bool(std::string_view)> is_eligible) {
   std::vector<PartitionBuild> builds;
   std::uint64_t byte_count = 0;
-  for (std::size_t index = 0;
-       index < table.partitions.size() && builds.size() < kMaxStepPartitionCount &&
-       byte_count < kMaxStepByteCount;
+  for (std::size_t index = 0; index < table.partitions.size() && builds.size() < max_count &&
+                              byte_count < kMaxStepByteCount;
        ++index) {
     const ContentView content = table.partitions.get_view(index).content;
     const bool is_migration = lacks_indexes(*table.definition, content);
     if (!is_migration && !has_degraded_index(*table.definition, content)) continue;
+    if (!is_eligible(table.partitions.get_view(index).name)) continue;
     builds.push_back({table.partitions[index], index, is_migration});
     byte_count += content.byte_count;
   }
   return builds;
+}
+
+/// A partition whose build has failed comes last and alone, so that it cannot fail the others.
+std::vector<PartitionBuild> plan_step(const TableVersion& table, const BuildBackoffs& backoffs) {
+  std::vector<PartitionBuild> builds =
+      select_partitions(table, kMaxStepPartitionCount,
+                        [&](std::string_view name) { return !backoffs.contains(name); });
+  if (!builds.empty() || backoffs.empty()) return builds;
+  return select_partitions(table, 1, [&](std::string_view name) {
+    return Clock::now() >= backoffs.at(name).retry_time;
+  });
+}
+
+bool needs_any_build(const TableVersion& table) {
+  return !select_partitions(table, 1, [](std::string_view) { return true; }).empty();
 }
 
 /// Whether an index that was built for one definition is valid for the other.
@@ -77,6 +96,17 @@ Task<Status> advance_build(WriterServices services, const TableVersion& table,
         co_await writer.prepare_indexes(table.partitions[*index].content, build.prepared));
   }
   co_return Status();
+}
+
+/// Like `advance_build`. Each failure doubles the partition's delay, beginning with `min_delay`.
+Task<Status> try_build(WriterServices services, const TableVersion& table, PartitionBuild& build,
+                       BuildBackoffs& backoffs, Duration min_delay) {
+  const Status status = co_await advance_build(services, table, build);
+  if (status) co_return status;
+  BuildBackoff& backoff = backoffs[build.base.name];
+  backoff.delay = std::min(std::max(2 * backoff.delay, min_delay), kMaxBackoffDelay);
+  backoff.retry_time = make_deadline(backoff.delay);
+  co_return status;
 }
 
 /// Returns whether the partition still needed the indexes of `build`.
@@ -119,13 +149,17 @@ Task<Result<std::optional<TableState>>> lock_table(Transaction& transaction,
 
 IndexMigrator::IndexMigrator(Catalog& catalog, ObjectCache& cache, TransactionManager& transactions,
                              const ReplicationStatus& replication, Duration interval)
-    : catalog_(catalog), cache_(cache), transactions_(transactions), replication_(replication) {
-  spawn_task(loop_.get_executor(), run_rounds(interval));
+    : catalog_(catalog),
+      cache_(cache),
+      transactions_(transactions),
+      replication_(replication),
+      interval_(interval) {
+  spawn_task(loop_.get_executor(), run_rounds());
 }
 
-Task<> IndexMigrator::run_rounds(Duration interval) {
+Task<> IndexMigrator::run_rounds() {
   while (true) {
-    co_await sleep_for(interval);
+    co_await sleep_for(interval_);
     if (replication_.get_role() != ServerRole::kPrimary) continue;
     std::vector<std::pair<TableId, ObjectId>> changed_versions;
     {
@@ -134,6 +168,9 @@ Task<> IndexMigrator::run_rounds(Duration interval) {
         const TableEntry* entry = snapshot->find_table(version.first);
         return entry == nullptr || entry->version.id != version.second;
       });
+      absl::erase_if(backoffs_, [&](const auto& entry) {
+        return snapshot->find_table(entry.first) == nullptr;
+      });
       for (const TableEntry* entry : snapshot->list_tables()) {
         if (!entry->index_names.empty() && !examined_versions_.contains(entry->id))
           changed_versions.emplace_back(entry->id, entry->version.id);
@@ -141,22 +178,23 @@ Task<> IndexMigrator::run_rounds(Duration interval) {
     }
     for (const auto& version : changed_versions) {
       if (replication_.get_role() != ServerRole::kPrimary) break;
-      const Status status = co_await migrate_table(version.first);
-      if (status) {
-        examined_versions_.insert(version);
-      } else {
+      const Result<StepOutcome> outcome = co_await migrate_table(version.first);
+      if (!outcome) {
         spdlog::warn("cannot migrate the indexes of table_id={}, will retry: {}", version.first,
-                     status.error().message);
+                     outcome.error().message);
+      } else if (*outcome == StepOutcome::kFinished) {
+        examined_versions_.insert(version);
+        backoffs_.erase(version.first);
       }
     }
   }
 }
 
-Task<Status> IndexMigrator::migrate_table(TableId id) {
-  for (StepOutcome outcome = StepOutcome::kCommitted; outcome != StepOutcome::kFinished;) {
-    CO_ASSIGN_OR_RETURN(outcome, co_await migrate_partitions(id));
+Task<Result<IndexMigrator::StepOutcome>> IndexMigrator::migrate_table(TableId id) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const StepOutcome outcome, co_await migrate_partitions(id));
+    if (outcome != StepOutcome::kCommitted) co_return outcome;
   }
-  co_return Status();
 }
 
 Task<Result<IndexMigrator::StepOutcome>> IndexMigrator::migrate_partitions(TableId id) {
@@ -170,7 +208,10 @@ Task<Result<IndexMigrator::StepOutcome>> IndexMigrator::migrate_partitions(Table
   TableState base{*entry};
   CO_ASSIGN_OR_RETURN(
       base.version, co_await load_table_version(cache_, entry->version, RequestClass::kCollection));
-  std::vector<PartitionBuild> builds = select_partitions(*base.version);
+  BuildBackoffs& backoffs = backoffs_[id];
+  std::vector<PartitionBuild> builds = plan_step(*base.version, backoffs);
+  if (builds.empty() && !backoffs.empty() && needs_any_build(*base.version))
+    co_return StepOutcome::kDeferred;
   if (base.version->index_summaries.empty() && builds.empty()) co_return StepOutcome::kFinished;
 
   const Interruption interruption;
@@ -183,7 +224,7 @@ Task<Result<IndexMigrator::StepOutcome>> IndexMigrator::migrate_partitions(Table
   TableState latest = base;
   for (int pass_count = 1;; ++pass_count) {
     const auto start_build = [&](std::size_t position) {
-      return advance_build(services, *latest.version, builds[position]);
+      return try_build(services, *latest.version, builds[position], backoffs, interval_);
     };
     CO_RETURN_IF_ERROR(
         co_await run_concurrently(builds.size(), kMaxConcurrentPartitions, start_build));

@@ -6,7 +6,7 @@ from support.format_fixture import restore_fixture, run_fixture_script, start_ca
 from support.format_migration import MIGRATION_OPTIONS, run_offline_command, wait_for_migration
 from support.programs import BIN_DIRECTORY
 from support.server import fetch_metrics
-from support.store_emulator import StoreEmulator
+from support.store_emulator import BUCKET, StoreEmulator, create_s3_client
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.emulator
@@ -96,6 +96,27 @@ def test_killed_migration_resumes(reference_dsn, format_1_store, tmp_path, metho
         metrics = fetch_metrics(server.http_url)
         migrated_count = metrics.get("fenceline_migrated_partitions_total", 0)
         assert migrated_count == (MIGRATED_PARTITION_COUNT if method == "PUT" else 0)
+
+
+def test_missing_block_stops_only_the_migration_of_its_partition(
+    reference_dsn, format_1_store, tmp_path
+):
+    store, old_keys = format_1_store, format_1_store.admin.list_keys()
+    client = create_s3_client(store.endpoint)
+    # The only block of one partition of `lines`.
+    block = {"Bucket": BUCKET, "Key": "database/objects/00000001/000000000018/00000002.parquet"}
+    content = client.get_object(**block)["Body"].read()
+    client.delete_object(**block)
+    with start_candidate(store, tmp_path / "server", *MIGRATION_OPTIONS) as server:
+        server.wait_until_ready()
+
+        def count_migrated_partitions():
+            return fetch_metrics(server.http_url).get("fenceline_migrated_partitions_total")
+
+        wait_until(lambda: count_migrated_partitions() == MIGRATED_PARTITION_COUNT - 1)
+        client.put_object(**block, Body=content)
+        wait_for_migration(store, old_keys)
+        assert dump_rows(server.dsn) == dump_rows(reference_dsn)
 
 
 def test_migration_keeps_a_change_that_commits_while_it_builds(format_1_store, tmp_path):
