@@ -11,7 +11,7 @@
 
 **Cause.** Release 1 deletes slots at each checkpoint, and records no slot in `lease`.
 
-**Fix.** With an unreleased lease of release 1 that nobody renews, a listed table version of a transaction that
+**Fix.** With a lease of release 1 that nobody renews (since R92, also a released one), a listed table version of a transaction that
 the log does not know counts as a possible loss. A copy whose missing commits all drop tables, or whose listing of
 `objects/` also omits them, has no such evidence; the documented procedure therefore stops the primary.
 

@@ -14,9 +14,12 @@ Status print_verification(const S3Options& options) {
                    run_to_completion(verify_database(*store, *store)));
   for (const std::string& problem : report.problems) fmt::println("damaged: {}", problem);
   for (const std::string& key : report.orphan_keys) fmt::println("orphan: {}", key);
-  fmt::println("lsn={} tables={} objects={} bytes={} damaged={} awaiting_collection={} orphans={}",
-               report.lsn, report.table_count, report.object_count, report.byte_count,
-               report.problems.size(), report.garbage_count, report.orphan_keys.size());
+  fmt::println(
+      "lsn={} tables={} objects={} bytes={} damaged={} uncommitted={} awaiting_collection={} "
+      "orphans={}",
+      report.lsn, report.table_count, report.object_count, report.byte_count,
+      report.problems.size(), report.uncommitted_count, report.garbage_count,
+      report.orphan_keys.size());
   if (report.problems.empty()) return {};
   return make_error(ErrorCode::kCorruptData, "{} objects of the database are missing or damaged",
                     report.problems.size());

@@ -148,8 +148,13 @@ void LogReader::handle_stored_slot(const SlotRead& read, const EffectResult& res
   if (!result) return finish_pass(std::unexpected(result.error()));
   const Result<proto::LogSlot> slot = decode_slot(result->bytes);
   if (!slot) {
-    return finish_pass(make_error(slot.error().code, "cannot decode {}: {}", format_slot_key(index),
-                                  slot.error().message));
+    const auto fail_pass = [=, this, error = slot.error()] {
+      finish_pass(
+          make_error(error.code, "cannot decode {}: {}", format_slot_key(index), error.message));
+    };
+    // A checkpoint that is past a damaged slot makes that slot unnecessary.
+    return slot.error().code == ErrorCode::kCorruptData ? check_truncation(index, fail_pass)
+                                                        : fail_pass();
   }
   if (++pass_->read_count >= kReadCountBeforeProbe) probe_later_slot();
 

@@ -63,10 +63,13 @@ Status check_losses(const VerificationReport& losses, const LogState& state,
     }
     advice += fmt::format(" with --accept-loss-at-lsn={}", loss_id);
   }
-  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                    "the database is incomplete: {} (problem_count={}; `fenceline verify` lists "
-                    "all); restore the missing objects{}",
-                    losses.problems.front(), losses.problems.size(), advice);
+  // `verify` does not search for a snapshot, so it may not find these problems.
+  for (const std::string& problem : losses.problems | std::views::drop(1))
+    spdlog::warn("damaged: {}", problem);
+  return make_error(
+      ErrorCode::kObjectNotInPrerequisiteState,
+      "the database is incomplete: {} (problem_count={}); restore the missing objects{}",
+      losses.problems.front(), losses.problems.size(), advice);
 }
 
 /// Shows the bucket with other contents, or none, in place of some objects.

@@ -56,10 +56,10 @@ bool is_released_at_end(const AuditedLog& log) {
 }
 
 /// Release 1 records no slot in `lease`, and deletes slots as soon as a checkpoint passes them. A
-/// live copy of its bucket can therefore end at any earlier slot.
-bool has_held_lease_of_release_1(const AuditedLog& log) {
+/// copy of its bucket can therefore end at any earlier slot.
+bool has_lease_of_release_1(const AuditedLog& log) {
   const auto lease = decode_log_object<proto::Lease>(log.lease.bytes);
-  return lease && lease->incarnation() == 0 && !lease->is_released();
+  return lease && lease->incarnation() == 0;
 }
 
 /// A transaction uploads its table versions only when it proposes its commit.
@@ -67,11 +67,8 @@ bool is_unlogged_version(const LogState& state, const ListedObject& object) {
   const std::optional<ObjectId> id = parse_object_key(object.key);
   if (!id || id->kind != ObjectKind::kTableVersion) return false;
   const auto [epoch, sequence] = id->transaction;
-  if (epoch != state.get_epoch() || state.epochs.empty()) return epoch > state.get_epoch();
-  const EpochState& epoch_state = state.epochs.at(epoch);
-  return sequence >= epoch_state.lowest_open_sequence &&
-         !epoch_state.committed_sequences.contains(sequence) &&
-         !state.pending_intents.contains(sequence);
+  return epoch > state.get_epoch() ||
+         (may_be_open(state, id->transaction) && !state.pending_intents.contains(sequence));
 }
 
 TimePoint get_listing_deadline(TimePoint start_time) {
@@ -79,6 +76,13 @@ TimePoint get_listing_deadline(TimePoint start_time) {
 }
 
 }  // namespace
+
+bool may_be_open(const LogState& state, TransactionId transaction) {
+  if (state.epochs.empty() || transaction.epoch != state.get_epoch()) return false;
+  const EpochState& epoch_state = state.epochs.at(transaction.epoch);
+  return transaction.sequence >= epoch_state.lowest_open_sequence &&
+         !epoch_state.committed_sequences.contains(transaction.sequence);
+}
 
 Task<Result<std::vector<ListedObject>>> list_after_delay(ObjectWriter& lister, std::string prefix,
                                                          TimePoint start_time) {
@@ -106,11 +110,12 @@ Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lis
   do {
     const RequestOptions options{RequestClass::kLog, make_deadline(kRequestTimeout)};
     const auto lease = co_await reader.read_object(std::string(kLeaseKey), options);
-    if (lease && lease->entity_tag != log.lease.entity_tag) co_return log;
+    log.has_running_primary = lease && lease->entity_tag != log.lease.entity_tag;
+    if (log.has_running_primary) co_return log;
     co_await sleep_for(kLeasePollInterval);
   } while (Clock::now() < get_listing_deadline(log.start_time));
   std::vector<ListedObject> uploads;
-  if (has_held_lease_of_release_1(log)) {
+  if (has_lease_of_release_1(log)) {
     CO_ASSIGN_OR_RETURN(
         uploads, co_await list_after_delay(lister, std::string(kObjectPrefix), log.start_time));
   }

@@ -13,7 +13,12 @@ struct AuditedLog {
   /// As the audit read it. Empty if it is absent.
   ObjectContent lease;
   TimePoint start_time;
+  /// Whether `confirm_log_end` has seen a later write of the lease.
+  bool has_running_primary = false;
 };
+
+/// Whether `transaction` belongs to the last epoch of `state`, and can have been open at its end.
+bool may_be_open(const LogState& state, TransactionId transaction);
 
 /// Repeats `start_task` after kCorruptData, which one response that was damaged in transit causes.
 template <typename StartTask>

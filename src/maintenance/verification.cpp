@@ -89,13 +89,15 @@ class Verifier {
     co_return co_await run_concurrently(roots.size(), kMaxConcurrentReads, start_tree);
   }
 
-  Task<Status> classify_keys() {
+  Task<Status> classify_keys(bool has_running_primary) {
     std::vector<std::string> unknown_keys;
     for (const auto& [key, size] : listing_) {
       const std::optional<ObjectId> id = parse_object_key(key);
       if (id && referenced_.contains(*id)) continue;
       if (id && (garbage_.contains(*id) || abandoned_.contains(id->transaction))) {
         ++report.garbage_count;
+      } else if (id && has_running_primary && may_be_open(state_, id->transaction)) {
+        ++report.uncommitted_count;
       } else if (id || is_probe_key(key)) {
         unknown_keys.push_back(key);
       }
@@ -235,10 +237,12 @@ Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWri
     if (verifier.has_unconfirmed_loss()) continue;
     CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
     CO_RETURN_IF_ERROR(co_await verifier.find_garbage());
-    CO_RETURN_IF_ERROR(co_await verifier.classify_keys());
     CO_ASSIGN_OR_RETURN(const AuditedLog confirmed, co_await confirm_log_end(reader, lister, log));
     if (confirmed.problem && confirmed.problem != log.problem)
       verifier.report.problems.push_back(*confirmed.problem);
+    // The missing part of a log can reference any object.
+    if (!confirmed.problem)
+      CO_RETURN_IF_ERROR(co_await verifier.classify_keys(confirmed.has_running_primary));
     co_return std::move(verifier.report);
   }
   co_return make_error(ErrorCode::kTimeout,

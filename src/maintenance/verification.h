@@ -23,7 +23,9 @@ struct VerificationReport {
   std::set<TableId> lost_tables;
   /// The listed objects that the log has recorded as garbage.
   std::size_t garbage_count = 0;
-  /// The listed objects that are neither referenced nor recorded, such as uploads in progress.
+  /// The listed objects of transactions that a running primary may still commit.
+  std::size_t uncommitted_count = 0;
+  /// The other listed objects that are not referenced. Empty if the log is incomplete.
   std::vector<std::string> orphan_keys;
 };
 

@@ -266,7 +266,7 @@ def wait_for_collection(store, old_keys):
 
     def is_collected():
         output = subprocess.check_output(command, env=ENVIRONMENT, text=True)
-        return "awaiting_collection=0 orphans=0" in output
+        return "uncommitted=0 awaiting_collection=0 orphans=0" in output
 
     wait_until(is_collected, timeout_s=120)
 

@@ -732,6 +732,50 @@ def test_accepted_loss_drops_a_table_without_its_version_and_replaces_a_fence(st
         assert connection.execute("SELECT count(*) FROM fenceline.tables").fetchone() == (1,)
 
 
+def test_damaged_first_fence_prevents_no_start_and_is_replaced(start_database):
+    database = start_database()
+    database.insert_notes([1])
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    database.write_objects({"log/0000000000000000": b"damaged"})
+    replica = database.deployment.add_server("replica")
+    replica.restart()
+    assert database.read_notes(replica) == [1]
+    replica.kill()
+    database.stop_primary()
+    refusal = database.run_reincarnation().stderr
+    assert "the fence of epoch=1" in refusal
+    database.reincarnate(refusal.split()[-1])
+    assert database.deployment.run_verify().returncode == 0
+
+
+@pytest.mark.uninstrumented(reason="waits for the listing delay")
+def test_incomplete_log_gives_no_orphans_and_a_list_of_all_losses(start_database):
+    database = start_database(*EAGER_COLLECTION)
+    with database.deployment.connect() as connection:
+        connection.execute("CREATE TABLE damaged (id integer); INSERT INTO damaged VALUES (1)")
+    block_key = max(fnmatch.filter(database.deployment.list_keys(), "*.parquet"))
+    insert_until_truncation(database)
+    database.stop_primary()
+    database.delete_objects(["checkpoint", block_key])
+    verification = database.deployment.run_verify()
+    assert verification.returncode == 1
+    assert "orphan: " not in verification.stdout
+    refusal = database.run_reincarnation()
+    assert block_key in refusal.stdout + refusal.stderr
+
+
+def test_upload_of_an_open_transaction_is_no_orphan(start_database):
+    database = start_database("--lease-period=10s")
+    hold = database.store.add_fault("hold_after", method="PUT", key="*.parquet")
+    insertion = run_in_background(database.insert_notes, [1])
+    wait_for_fault(database.store, hold)
+    verification = database.deployment.run_verify()
+    database.store.remove_fault(hold)
+    insertion.exception()
+    assert verification.returncode == 0
+    assert "orphan: objects/" not in verification.stdout
+
+
 @pytest.mark.parametrize("first_loss", ["fence", "block"])
 def test_accepted_loss_covers_no_object_that_is_lost_later(start_database, first_loss):
     database = start_database()

@@ -178,7 +178,7 @@ class Cluster:
             result = self.run_offline_command("verify")
             assert result.returncode == 0, result.stdout + result.stderr
             print(result.stdout)
-            return "awaiting_collection=0 orphans=0" in result.stdout
+            return "uncommitted=0 awaiting_collection=0 orphans=0" in result.stdout
 
         wait_until(is_collected)
         # Once the garbage is deleted, an object that was both garbage and reachable is missing.

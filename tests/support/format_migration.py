@@ -21,6 +21,9 @@ def wait_for_migration(store, old_keys):
     assert {key.rpartition(".")[2] for key in old_index_keys} == {"index", "summary"}
     wait_until(lambda: not old_index_keys & set(store.admin.list_keys()))
     wait_until(
-        lambda: "awaiting_collection=0 orphans=0" in run_offline_command(store, "verify").stdout
+        lambda: (
+            "uncommitted=0 awaiting_collection=0 orphans=0"
+            in run_offline_command(store, "verify").stdout
+        )
     )
     run_offline_command(store, "verify")

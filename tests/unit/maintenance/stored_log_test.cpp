@@ -37,12 +37,13 @@ class StoredLogTest : public testing::Test {
   MemoryObjectStore store_;
 };
 
-TEST_F(StoredLogTest, refuses_live_copy_of_release_1_with_an_unlogged_table_version) {
+TEST_F(StoredLogTest, refuses_copy_of_release_1_with_an_unlogged_table_version) {
   upload_object(ObjectKind::kBlock);
   EXPECT_EQ(find_problem(false), std::nullopt);
+  EXPECT_EQ(find_problem(true), std::nullopt);
   upload_object(ObjectKind::kTableVersion);
   EXPECT_TRUE(find_problem(false).value_or("").contains("the log lacks the transaction"));
-  EXPECT_EQ(find_problem(true), std::nullopt);
+  EXPECT_TRUE(find_problem(true).value_or("").contains("the log lacks the transaction"));
 }
 
 }  // namespace
