@@ -75,3 +75,26 @@ def test_error_names_the_unsupported_join(cluster, join, expected_message):
             connection.execute(
                 f"WITH t (n) AS (VALUES (1), (2)) SELECT (SELECT count(*) FROM t u {join}) FROM t"
             )
+
+
+@pytest.mark.parametrize(
+    "suffix",
+    [
+        "OFFSET 0",
+        pytest.param(
+            "",
+            marks=pytest.mark.xfail(
+                reason="Q96: MATERIALIZED has no effect", raises=AssertionError, strict=True
+            ),
+        ),
+    ],
+)
+def test_outer_condition_stays_outside_materialized_query(cluster, suffix):
+    query = f"""WITH w AS MATERIALIZED (
+                  SELECT raw::int n FROM (VALUES ('number', '12'), ('note', 'n/a')) t (kind, raw)
+                  JOIN (VALUES ('number'), ('integer')) k (kind) USING (kind) {suffix})
+                SELECT n FROM w WHERE n > 5"""
+    with cluster.connect() as connection:
+        connection.execute("SET fenceline.enable_lookups = off")
+        result = connection.pgconn.exec_(query.encode())
+        assert result.ntuples == 1, result.error_message

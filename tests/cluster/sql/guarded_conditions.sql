@@ -22,3 +22,18 @@ SELECT id FROM (SELECT id, right(name, 2)::int AS n FROM accounts WHERE name ~ '
 SELECT id FROM (SELECT id, right(name, 2)::int AS n FROM accounts WHERE name ~ '\d\d$') t WHERE n IS NOT NULL;
 WITH t AS (SELECT id, ARRAY[right(name, 2)]::int[] AS a FROM accounts WHERE name ~ '\d\d$') SELECT id FROM t WHERE a && ARRAY[11];
 SELECT l.id FROM lines l JOIN (SELECT id, right(name, 2)::int AS n FROM accounts WHERE name ~ '\d\d$') t ON t.id = l.account_id WHERE n < 11 OR n > 11;
+-- A guard that calls a function keeps its position.
+SELECT id FROM lines WHERE abs(quantity) > 0 AND amount / quantity > discount;
+SELECT id FROM lines WHERE abs(quantity) > 0 AND 100 / quantity > 30 AND 100 / (100 / quantity - 25) = 4;
+SELECT id FROM accounts WHERE trim(right(name, 2), '0123456789') = '' AND right(name, 2)::int > parent_id;
+SELECT l.id FROM lines l JOIN accounts a ON a.id = l.account_id WHERE abs(l.quantity) > 0 AND 100 / l.quantity > l.account_id;
+SELECT quantity FROM lines GROUP BY 1 HAVING sum(quantity::bigint) > 0 AND sum(amount) / sum(quantity::bigint) > max(discount);
+SELECT id FROM (SELECT id, 100 / quantity AS share FROM lines WHERE abs(quantity) > 0) t WHERE share IN (20, 50);
+-- PostgreSQL evaluates a cheap guard first, even if it is written last.
+SELECT id FROM accounts WHERE right(name, 2)::int > 10 AND name ~ '\d\d$';
+SELECT id FROM accounts WHERE right(name, 2)::int > 10 AND name SIMILAR TO '%1[0-9]';
+SELECT id FROM accounts WHERE right(name, 2)::int > 10 AND name ILIKE '%1_';
+SELECT id FROM accounts WHERE right(name, 2)::int > 10 AND name !~* '\D\d$';
+SELECT id FROM accounts WHERE right(name, 2)::int > 10 AND regexp_like(name, '\d\d$');
+SELECT id FROM accounts WHERE right(name, 2)::int + 1 > 10 AND upper(name) IN ('ACME12', 'x');
+SELECT id FROM lines WHERE amount / quantity BETWEEN 1 AND 500 AND abs(quantity) IN (1, 2);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <duckdb/main/config.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
@@ -10,7 +11,11 @@
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
 #include <duckdb/planner/subquery/flatten_dependent_join.hpp>
 #include <mutex>
+#include <ranges>
+#include <set>
 
+#include "sql/dialect/functions/function_catalog.h"
+#include "sql/dialect/functions/scalar_kernel.h"
 #include "sql/engine/expression_search.h"
 
 namespace fenceline::dialect {
@@ -84,13 +89,47 @@ void protect_volatile_expressions(OperatorPointer& plan) {
   }
 }
 
+/// Whether `call` is common in guards and accepts every value of its only variable argument,
+/// except that `abs` rejects the least integer.
+bool is_safe_guard_call(const duckdb::BoundFunctionExpression& call) {
+  static const auto kNames = [] {
+    std::set<std::string> names = {"pg_fold_case", "pg_like"};
+    for (const char* name : {"~", "~*", "!~", "!~*", "regexp_like", "btrim", "ltrim", "rtrim",
+                             "left", "right", "lower", "upper", "abs", "sign"}) {
+      for (const FunctionSignature& signature : find_builtin_functions(name)) {
+        if (signature.kernel != nullptr) names.insert(signature.kernel->duckdb_name);
+      }
+    }
+    return names;
+  }();
+  return kNames.contains(call.function.name) &&
+         std::ranges::all_of(call.children | std::views::drop(1), &duckdb::Expression::IsFoldable);
+}
+
+/// As `CanThrow`, which holds for every call of a kernel, but excludes `is_safe_guard_call`.
+bool needs_guard(const duckdb::Expression& condition) {
+  return contains_expression(condition, [](const duckdb::Expression& node) {
+    if (const auto* call = get_function_call(node)) {
+      return call->function.errors == duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR &&
+             !is_safe_guard_call(*call);
+    }
+    if (node.GetExpressionClass() != duckdb::ExpressionClass::BOUND_CAST) return false;
+    const duckdb::LogicalType& source = node.Cast<duckdb::BoundCastExpression>().child->return_type;
+    return node.CanThrow() &&
+           duckdb::LogicalType::ForceMaxLogicalType(node.return_type, source) != node.return_type;
+  });
+}
+
 void finish_filters(OperatorPointer& plan) {
   for (OperatorPointer& child : plan->children) finish_filters(child);
   if (is_barrier(*plan)) {
     plan = std::move(plan->children[0]);
   } else if (plan->type == LogicalOperatorType::LOGICAL_FILTER) {
-    std::ranges::stable_partition(plan->expressions, [](const ExpressionPointer& condition) {
-      return !condition->CanThrow();
+    const auto fallible_conditions = std::ranges::stable_partition(
+        plan->expressions,
+        [](const ExpressionPointer& condition) { return !condition->CanThrow(); });
+    std::ranges::stable_partition(fallible_conditions, [](const ExpressionPointer& condition) {
+      return !needs_guard(*condition);
     });
   }
 }

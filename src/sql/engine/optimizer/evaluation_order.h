@@ -17,7 +17,8 @@ bool has_volatile_expression(duckdb::LogicalOperator& plan);
 /// - A subquery that calls `pg_for_each_outer_row` runs once for each outer row. DuckDB would run
 ///   it once for each distinct value of its parameters.
 /// - A condition that can fail runs after those that cannot, as in `b > 0 AND a / b > c`. DuckDB
-///   would put the comparisons with constants last.
+///   would put the comparisons with constants last. Pattern matches are among the first, as in
+///   `s::int > 0 AND s ~ '^[0-9]+$'`, which PostgreSQL reorders by cost.
 void restrict_evaluation_order(duckdb::DatabaseInstance& database);
 
 }  // namespace fenceline::dialect
