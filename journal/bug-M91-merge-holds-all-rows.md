@@ -13,7 +13,7 @@
 
 **Fix.** The writer detects the second change in a sparse bitmap of row IDs
 (`test_merge_refuses_a_second_change_of_a_row_after_spilling`). That `MERGE` now reserves under 300 MiB. Its join still holds
-one input in memory, as any join does. `ON CONFLICT` and `UPDATE ... FROM` also hold their rows, as in release 1.
+one input in memory, as any join does.
 
 **Cost.** The join and the write buffer now run at the same time. With `--query-memory=32MiB`, that refused a `MERGE` of 20 MB
 that had run before; from 48 MiB, all tested sizes ran, up to 270 MB.

@@ -6,6 +6,7 @@
 
 #include "common/concurrency.h"
 #include "schema/text_format.h"
+#include "transaction/index_build_limit.h"
 
 namespace fenceline {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 constexpr std::size_t kMaxConcurrentPartitions = 16;
 /// Appending to a partition can rewrite its last block, which must be worth this many new bytes.
 constexpr std::size_t kMinAppendSize = std::size_t{8} << 20;
+/// `IndexWriter` can rebuild the indexes of a partition with this many rows for each changed one.
+constexpr std::size_t kMaxEntriesPerChange = 8;
 /// Less memory holds too few chunks for `PartitionLoader` to be faster.
 constexpr std::size_t kMinLoadMemorySize = 8 * PartitionLoader::kMinChunkSize;
 
@@ -241,6 +244,14 @@ Task<Status> RowChanges::write_partition(std::size_t index, RowBuffer& rows, Row
   };
   const WriterServices services = transaction_.get_writer_services();
   const std::size_t size = rows.get_size() + std::span(deleted_rows).size_bytes();
+  const std::uint64_t row_count =
+      version_.partitions.get_view(index).content.row_count + row_list.size() - deleted_rows.size();
+  const bool may_rebuild =
+      row_count <= kMaxEntriesPerChange * (deleted_rows.size() + row_list.size());
+  const std::uint64_t entry_count = may_rebuild ? row_count : row_list.size();
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await acquire_index_build_permit(
+                                             version_.definition->indexes.size(), entry_count,
+                                             *services.cache.find_interruption()));
   std::vector<ColumnVector> inserted = co_await services.compute(size, prepare);
   const PartitionWriter writer(services, *version_.definition);
   CO_ASSIGN_OR_RETURN(PartitionContent content,

@@ -7,6 +7,7 @@
 #include "common/concurrency.h"
 #include "common/utf8.h"
 #include "transaction/exchange_validation.h"
+#include "transaction/index_build_limit.h"
 
 namespace fenceline {
 namespace {
@@ -192,7 +193,13 @@ Task<Status> TableEditor::rewrite_partitions(ContentRewrite rewrite) {
 Task<Status> TableEditor::rewrite_partition(std::size_t index, ContentRewrite rewrite) {
   if (partitions_.get_view(index).content.is_empty()) co_return Status();
   CO_RETURN_IF_ERROR(transaction_.check_interrupts());
-  const PartitionWriter writer(transaction_.get_writer_services(), definition_);
+  const WriterServices services = transaction_.get_writer_services();
+  const ContentView stored = partitions_.get_view(index).content;
+  const std::size_t built_count = rewrite == &PartitionWriter::build_indexes ? 1 : 0;
+  CO_ASSIGN_OR_RETURN(const auto permit,
+                      co_await acquire_index_build_permit(built_count, stored.row_count,
+                                                          *services.cache.find_interruption()));
+  const PartitionWriter writer(services, definition_);
   Task<Result<PartitionContent>> task = (writer.*rewrite)(partitions_[index].content);
   CO_ASSIGN_OR_RETURN(PartitionContent content, co_await std::move(task));
   partitions_.set_content(index, std::move(content));

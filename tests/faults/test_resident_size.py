@@ -51,3 +51,31 @@ def test_concurrent_reports_stay_within_the_documented_size(start_deployment):
     with ThreadPoolExecutor(24) as executor:
         list(executor.map(run_report, REPORTS * 8))
     assert read_peak_resident_size(replica) - initial_size < CACHE_SIZE + 2.5 * BUDGET
+
+
+@pytest.mark.uninstrumented("it measures resident memory")
+def test_index_build_stays_within_the_documented_size(start_deployment):
+    budget = 96 << 20
+    deployment = start_deployment(
+        LONG_LEASE,
+        f"--query-memory={budget}",
+        f"--memory-cache={CACHE_SIZE}",
+        candidates=1,
+        replicas=0,
+    )
+    (primary,) = deployment.candidates
+    with deployment.connect() as client:
+        client.execute(
+            """CREATE TABLE lines (part int, id text, invoice int, PRIMARY KEY (part, id))
+            PARTITION BY LIST (part); SELECT sum(g) FROM generate_series(1, 3) g"""
+        )
+        initial_size = read_peak_resident_size(primary)
+        for part in range(8):
+            client.execute(
+                f"""ALTER TABLE lines ADD PARTITION p{part} FOR VALUES IN ({part});
+                INSERT INTO lines SELECT {part}, lpad(g::text, 24), g
+                FROM generate_series(1, 800000) g"""
+            )
+        Path(f"/proc/{primary.process.pid}/clear_refs").write_text("5")  # Resets VmHWM.
+        client.execute("CREATE INDEX ON lines (invoice)")
+    assert read_peak_resident_size(primary) - initial_size < CACHE_SIZE + 2.5 * budget

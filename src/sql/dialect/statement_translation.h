@@ -32,7 +32,7 @@ struct TranslatedStatement {
   /// if `has_row_ids`, the `rowid` of each replaced or deleted row, or NULL for a new row;
   /// for INSERT, UPDATE and MERGE, every column of the new row, cast to the column's type;
   /// for MERGE, a BOOLEAN that is false if the row is only deleted;
-  /// then `result_columns`. Only MERGE can repeat a `rowid`, which the caller must refuse.
+  /// then `result_columns`. The join of an UPDATE, DELETE or MERGE can repeat a `rowid`.
   std::string duckdb_sql;
   std::vector<DataType> parameter_types;
   /// The select list, or the RETURNING list. An unconstrained numeric may have become a decimal.

@@ -28,7 +28,7 @@ namespace {
 constexpr std::size_t kMinScanSlotCount = 2;
 /// Up to this many keys of a join prune by their values, and more only by their bounds.
 constexpr std::size_t kMaxJoinFilterSize = 1000;
-/// DuckDB counts 16 bytes for a string of any length, so its default can hold gigabytes.
+/// DuckDB suspends a query once the chunks that await a fetch reach this size.
 constexpr std::size_t kStreamingBufferSize = 128 << 10;
 /// Ends a batch of long values early.
 constexpr std::size_t kTargetBatchSize = 16 << 20;

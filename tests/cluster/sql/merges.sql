@@ -13,6 +13,12 @@ UPDATE balances b SET (total, line_count) = (SELECT coalesce(sum(amount), 0), co
 UPDATE balances b SET (total, line_count) = (SELECT amount, id FROM lines WHERE account_id = a.id ORDER BY id LIMIT 1) FROM accounts a WHERE a.id = b.id AND a.id > 8 RETURNING *
 UPDATE balances b SET (total, line_count) = (SELECT amount, id FROM lines WHERE account_id = b.id) WHERE id = 2
 UPDATE balances SET (total, line_count) = (SELECT 1)
+UPDATE balances SET total = total + 1 FROM generate_series(1, 5000) g WHERE id < 9 RETURNING id, total, old.total
+UPDATE balances b SET (line_count) = (SELECT count(*) FROM lines WHERE account_id = b.id) FROM generate_series(1, 3) g WHERE id < 9
+BEGIN
+DELETE FROM balances USING generate_series(1, 5000) g WHERE id = g % 7 RETURNING id, note
+SELECT * FROM balances
+ROLLBACK
 INSERT INTO balances (id) VALUES (2), (3) ON CONFLICT ON CONSTRAINT balances_pkey DO UPDATE SET total = balances.total + 1 RETURNING old.*, new.*
 INSERT INTO balances (id) VALUES (2) ON CONFLICT ON CONSTRAINT missing DO NOTHING
 INSERT INTO balances (id) VALUES (2), (51) ON CONFLICT ON CONSTRAINT balances_pkey DO NOTHING RETURNING old.id, new.note

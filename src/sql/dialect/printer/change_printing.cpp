@@ -49,9 +49,8 @@ class ChangePrinter {
   const Row& get_stored_row() const { return printer_.sources[change_.target->source].columns; }
 
   PrintedQuery select_columns(Row columns) const {
-    return {
-        fmt::format("SELECT {}{} FROM {}", distinct_sql_, format_select_list(columns), source_sql_),
-        std::move(columns)};
+    return {fmt::format("SELECT {} FROM {}", format_select_list(columns), source_sql_),
+            std::move(columns)};
   }
 
   /// Moves the source into an inner query, which computes each column of `live_rows_` once.
@@ -63,7 +62,6 @@ class ChangePrinter {
     for (Row* row : live_rows_) {
       for (TypedSql& column : *row) column = *nested++;
     }
-    distinct_sql_.clear();
     source_sql_ = source.sql;
   }
 
@@ -104,10 +102,7 @@ class ChangePrinter {
 
   void print_update_or_delete() {
     source_sql_ = print_target();
-    if (!change_.from.empty()) {
-      distinct_sql_ = fmt::format("DISTINCT ON ({}) ", row_id_[0].sql);
-      source_sql_ += ", " + print_from(change_.from, printer_);
-    }
+    if (!change_.from.empty()) source_sql_ += ", " + print_from(change_.from, printer_);
     source_sql_ += print_condition("WHERE", change_.where, printer_);
     for (const BoundFrom* item : change_.assigned_subqueries) print_assigned_subquery(*item);
     new_row_ = print_expressions(change_.actions[0].new_row, printer_);
@@ -245,7 +240,6 @@ class ChangePrinter {
 
   const BoundChange& change_;
   Printer& printer_;
-  std::string distinct_sql_;
   /// From FROM on.
   std::string source_sql_;
   Row new_row_;

@@ -14,20 +14,18 @@ namespace {
 /// The insert buffer looks up each key by itself, which for more rows costs more than a write.
 constexpr std::size_t kMaxBufferedRowCount = 2000;
 
-/// The target rows that a MERGE has changed, as a sparse bitmap. A check in its query would hold
-/// all new rows in memory.
-class MergedRowSet {
+/// The rows that a statement has changed, as a sparse bitmap. Finding repetitions in its query
+/// would hold all new rows in memory.
+class ChangedRowSet {
  public:
-  /// Errors: kCardinalityViolation if `row` is already in the set; kOutOfMemory.
-  Status insert_row(RowId row) {
+  /// Returns false if `row` is already in the set. Errors: kOutOfMemory.
+  Result<bool> insert_row(RowId row) {
     const auto id = static_cast<std::uint64_t>(row);
     auto& word = words_[id / kWordBitCount];
-    if (word.test(id % kWordBitCount)) {
-      return make_error(ErrorCode::kCardinalityViolation,
-                        "MERGE command cannot affect row a second time");
-    }
+    if (word.test(id % kWordBitCount)) return false;
     word.set(id % kWordBitCount);
-    return memory_.resize(words_.capacity() * sizeof(decltype(words_)::value_type));
+    RETURN_IF_ERROR(memory_.resize(words_.capacity() * sizeof(decltype(words_)::value_type)));
+    return true;
   }
 
  private:
@@ -42,16 +40,41 @@ RowBatch select_columns(const RowBatch& batch, std::size_t first, std::size_t co
   return {{columns.begin(), columns.end()}, batch.offset, batch.row_count};
 }
 
+RowBatch copy_rows(const RowBatch& batch, std::span<const std::uint32_t> rows) {
+  std::vector<ColumnVector> columns;
+  for (const auto& column : batch.columns)
+    columns.emplace_back(column->physical_type).append_rows(*column, rows);
+  return make_row_batch(std::move(columns));
+}
+
 /// Copies the rows of `batch` for which `flags` is true.
 RowBatch select_flagged_rows(const RowBatch& batch, const ColumnVector& flags) {
   std::vector<std::uint32_t> rows;
   for (std::uint32_t row = 0; row < batch.row_count; ++row) {
     if (flags.integers[row] != 0) rows.push_back(row);
   }
-  std::vector<ColumnVector> columns;
-  for (const auto& column : batch.columns)
-    columns.emplace_back(column->physical_type).append_rows(*column, rows);
-  return make_row_batch(std::move(columns));
+  return copy_rows(batch, rows);
+}
+
+/// Keeps only the first change of each row ID, which is the first column of `batch`.
+/// Errors: kCardinalityViolation for a repetition in a MERGE; kOutOfMemory.
+Status remove_repeated_changes(QueryKind kind, ChangedRowSet& changed_rows, RowBatch& batch) {
+  const ColumnVector& row_ids = *batch.columns[0];
+  std::vector<std::uint32_t> rows;
+  for (std::uint32_t row = 0; row < batch.row_count; ++row) {
+    if (!row_ids.is_null(row)) {
+      ASSIGN_OR_RETURN(const bool is_first, changed_rows.insert_row(row_ids.integers[row]));
+      if (!is_first) continue;
+    }
+    rows.push_back(row);
+  }
+  if (rows.size() == batch.row_count) return {};
+  if (kind == QueryKind::kMerge) {
+    return make_error(ErrorCode::kCardinalityViolation,
+                      "MERGE command cannot affect row a second time");
+  }
+  batch = copy_rows(batch, rows);
+  return {};
 }
 
 Result<TableState> get_target(const QueryPlan& plan, const StatementContext& context) {
@@ -73,12 +96,14 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan, bool
   const std::size_t first_returned =
       row_id_count + new_column_count + (kind == QueryKind::kMerge ? 1 : 0);
   std::optional<RowChanges> changes;
-  MergedRowSet merged_rows;
+  ChangedRowSet changed_rows;
   auto result = std::make_unique<BufferedStream>();
   std::size_t returned_size = 0;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> batch, co_await source.fetch_batch());
+    CO_ASSIGN_OR_RETURN(std::optional<RowBatch> batch, co_await source.fetch_batch());
     if (!batch) break;
+    if (has_row_ids) CO_RETURN_IF_ERROR(remove_repeated_changes(kind, changed_rows, *batch));
+    if (batch->row_count == 0) continue;
     result->affected_row_count += batch->row_count;
     if (batch->columns.size() > first_returned) {
       result->batches.push_back(
@@ -102,10 +127,7 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan, bool
     }
     for (std::size_t row = 0; has_row_ids && row < batch->row_count; ++row) {
       const ColumnVector& row_ids = *batch->columns[0];
-      if (row_ids.is_null(row)) continue;
-      if (kind == QueryKind::kMerge)
-        CO_RETURN_IF_ERROR(merged_rows.insert_row(row_ids.integers[row]));
-      CO_RETURN_IF_ERROR(changes->delete_row(row_ids.integers[row]));
+      if (!row_ids.is_null(row)) CO_RETURN_IF_ERROR(changes->delete_row(row_ids.integers[row]));
     }
     if (new_column_count > 0 && new_rows.row_count > 0)
       CO_RETURN_IF_ERROR(co_await changes->insert_rows(std::move(new_rows)));
