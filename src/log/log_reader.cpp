@@ -297,6 +297,7 @@ void LogReader::load_snapshot(const proto::CheckpointPointer& pointer) {
                       state_.incarnation);
     if (effects_.is_stopped()) return;
     if (state->next_slot > state_.next_slot) {
+      pass_->first_slot += state->next_slot - state_.next_slot;
       state_ = *std::move(state);
       observer_.handle_reset(state_);
     }

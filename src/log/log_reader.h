@@ -84,6 +84,7 @@ class LogReader {
   /// A pass that is slower than the primary never reads an absent slot. It therefore also probes
   /// slots ahead of the state, and ends once its reads have reached one that was absent.
   struct Pass {
+    /// Advances by the slots that a snapshot skips, which must not add to the distance of a probe.
     SlotIndex first_slot = 0;
     std::size_t read_count = 0;
     SlotIndex probe_distance = 0;

@@ -235,7 +235,7 @@ class Reincarnation {
     // The checkpoint has priority over `identity`, which an interrupted run has not yet replaced.
     const auto start_read = [&] { return read_snapshot_incarnation(*pointer); };
     const auto incarnation = co_await retry_after_corruption(start_read);
-    if (incarnation) co_return co_await audit_log(*incarnation);
+    if (incarnation) co_return co_await read_log_from_checkpoint(*incarnation);
     if (!is_missing_or_damaged(incarnation.error())) co_return std::unexpected(incarnation.error());
     co_return co_await read_log_without_snapshot(*pointer);
   }
@@ -270,16 +270,32 @@ class Reincarnation {
     if (log ? !log->problem : log.error().code != ErrorCode::kObjectNotInPrerequisiteState)
       co_return log;
     // The log may be truncated. Continuing from its first slots would give up every table.
-    CO_ASSIGN_OR_RETURN(const auto newest_pointer, co_await find_newest_snapshot(incarnation));
+    co_return co_await try_newest_snapshot(std::move(log), incarnation, start_time_,
+                                           "is missing or unusable");
+  }
+
+  /// A live copy reads `checkpoint` first, so it can have a later snapshot. It writes that one two
+  /// listing delays before its end.
+  Task<Result<AuditedLog>> read_log_from_checkpoint(IncarnationId incarnation) {
+    CO_ASSIGN_OR_RETURN(AuditedLog log, co_await audit_log(incarnation));
+    if (!log.problem) co_return log;
+    co_return co_await try_newest_snapshot(std::move(log), incarnation, TimePoint(), "is outdated");
+  }
+
+  /// Returns `log`, unless a snapshot is past its end. See `list_after_delay` for `start_time`.
+  Task<Result<AuditedLog>> try_newest_snapshot(Result<AuditedLog> log, IncarnationId incarnation,
+                                               TimePoint start_time,
+                                               std::string_view checkpoint_problem) {
+    CO_ASSIGN_OR_RETURN(const auto newest_pointer,
+                        co_await find_newest_snapshot(incarnation, start_time));
     const SlotIndex end_slot = log ? log->state.next_slot : 0;
     if (!newest_pointer || newest_pointer->next_slot() <= end_slot) co_return log;
     overlay_.replace_object(kCheckpointKey, encode_log_object(*newest_pointer));
     CO_ASSIGN_OR_RETURN(AuditedLog recovered, co_await audit_log(incarnation));
     recovered.problem = fmt::format(
-        "`checkpoint` is missing or unusable, and the log lacks {}; {} and its later slots reach "
-        "lsn={}{}",
-        format_slot_key(end_slot), format_snapshot_key(*newest_pointer), recovered.state.lsn,
-        recovered.problem ? "; " + *recovered.problem : "");
+        "`checkpoint` {}, and the log lacks {}; {} and its later slots reach lsn={}{}",
+        checkpoint_problem, format_slot_key(end_slot), format_snapshot_key(*newest_pointer),
+        recovered.state.lsn, recovered.problem ? "; " + *recovered.problem : "");
     co_return recovered;
   }
 
@@ -296,10 +312,10 @@ class Reincarnation {
   }
 
   Task<Result<std::optional<proto::CheckpointPointer>>> find_newest_snapshot(
-      IncarnationId incarnation) {
+      IncarnationId incarnation, TimePoint start_time) {
     CO_ASSIGN_OR_RETURN(
         const auto snapshots,
-        co_await list_after_delay(writer_, std::string(kSnapshotPrefix), start_time_));
+        co_await list_after_delay(writer_, std::string(kSnapshotPrefix), start_time));
     for (const ListedObject& snapshot : snapshots | std::views::reverse) {
       if (!parse_slot_index(snapshot.key)) continue;
       const auto start_read = [&] { return rebuild_pointer(snapshot.key); };

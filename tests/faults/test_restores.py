@@ -764,6 +764,48 @@ def test_incomplete_log_gives_no_orphans_and_a_list_of_all_losses(start_database
     assert block_key in refusal.stdout + refusal.stderr
 
 
+def test_snapshot_that_is_newer_than_the_checkpoint_replaces_a_lost_slot(start_database):
+    database = start_database()
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    old_checkpoint = database.read_objects(["checkpoint"])
+    database.insert_notes([1])
+    lost_key = max(database.deployment.list_keys("log/"))
+    database.stop_primary()
+    # Each primary writes a checkpoint.
+    database.primary = database.start_candidate()
+    wait_until(
+        lambda: (
+            max(database.deployment.list_keys("snapshots/")).split("/")[1][:16]
+            > lost_key.removeprefix("log/")
+        )
+    )
+    database.insert_notes([2])
+    database.stop_primary()
+    database.write_objects(old_checkpoint)
+    database.delete_objects([lost_key])
+    database.reincarnate(database.run_reincarnation().stderr.split()[-1])
+    assert database.read_notes(database.start_candidate()) == [1, 2]
+
+
+def test_probe_distance_excludes_the_slots_that_a_snapshot_skips(start_database):
+    """A probe of a distant slot would not end a read that is slower than the primary."""
+    database = start_database()
+    database.stop_primary()
+    database.reincarnate()
+    database.store.add_fault("error", method="PUT", key="*/snapshots/*")
+    database.primary = database.start_candidate(*RARE_RENEWALS)
+    database.insert_notes(range(6))
+    database.stop_primary()
+    # The rule excludes the keys near the slots of either incarnation.
+    last_index = int(max(database.deployment.list_keys("log/")).removeprefix("log/"), 16)
+    prefixes = "|".join(f"{(last_index + offset) >> 16:012x}*" for offset in (-1000, 1000))
+    distant_reads = add_request_counter(
+        database.store, method="GET", key=f"{KEY_PREFIX}log/!({0:012x}*|{prefixes})"
+    )
+    assert database.deployment.run_verify().returncode == 0
+    assert database.store.get_fault(distant_reads)["matched"] == 0
+
+
 def test_upload_of_an_open_transaction_is_no_orphan(start_database):
     database = start_database("--lease-period=10s")
     hold = database.store.add_fault("hold_after", method="PUT", key="*.parquet")
