@@ -39,3 +39,8 @@ SELECT DISTINCT 2 + 3 FROM lines GROUP BY CUBE (2 + 3, quantity);
 SELECT a.id, t.* FROM accounts a, LATERAL (SELECT a.id, coalesce(a.id, 0), quantity, count(*) FROM lines WHERE account_id = a.id + 5 GROUP BY ROLLUP (a.id, quantity)) t;
 SELECT a.id, t.* FROM accounts a, LATERAL (SELECT a.id + 1, count(*) FROM lines GROUP BY ROLLUP (a.id + 1) ORDER BY 1 DESC LIMIT 1) t;
 SELECT a.id, t.* FROM accounts a, LATERAL (SELECT quantity, sum(a.id) OVER () FROM lines GROUP BY a.id, ROLLUP (quantity) HAVING a.id > 3) t;
+-- Equivalent forms of CASE are different keys.
+SELECT CASE quantity WHEN 1 THEN 1 ELSE 0 END, CASE WHEN quantity = 1 THEN 1 ELSE 0 END, GROUPING(CASE quantity WHEN 1 THEN 1 ELSE 0 END, CASE WHEN quantity = 1 THEN 1 ELSE 0 END), count(*) FROM lines GROUP BY GROUPING SETS (CASE quantity WHEN 1 THEN 1 ELSE 0 END, CASE WHEN quantity = 1 THEN 1 ELSE 0 END);
+SELECT CASE quantity WHEN 1 THEN 1 ELSE 0 END + 1, CASE WHEN quantity = 1 THEN 1 ELSE 0 END + 1, sum(CASE quantity WHEN 1 THEN 1 ELSE 0 END) FROM lines GROUP BY CUBE (quantity, CASE quantity WHEN 1 THEN 1 ELSE 0 END + 1);
+SELECT nullif(account_id, 1), CASE WHEN account_id = 1 THEN NULL::int ELSE account_id END FROM lines GROUP BY ROLLUP (nullif(account_id, 1), CASE WHEN account_id = 1 THEN NULL::int ELSE account_id END);
+SELECT a.id, t.* FROM accounts a, LATERAL (SELECT CASE WHEN id > a.id THEN discount ELSE 0.1 END, array_agg(id ORDER BY id) FROM lines WHERE account_id = a.id GROUP BY ROLLUP (1)) t;

@@ -32,7 +32,9 @@ Bound make_nullif(Binder& binder, Bound value, Bound other) {
   }
   const Bound result =
       make_case(binder, {is_equal, binder.create_constant(value->type, Null()), value});
-  return binder.copy_with_modifier(result, value->type_modifier);
+  // The name makes it another group key than the equivalent CASE.
+  return binder.copy_with_modifier(binder.copy_with(result, &BoundExpression::name, "nullif"),
+                                   value->type_modifier);
 }
 
 /// Binds COALESCE, NULLIF, GREATEST and LEAST. Returns null for another `name`.

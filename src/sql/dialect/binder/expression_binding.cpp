@@ -143,8 +143,11 @@ Bound bind_case(const Expression& expression, Scope& scope) {
   const std::span<const Expression> arguments = expression.arguments;
   if (expression.kind == kCase) return bind_branches(nullptr, arguments, scope);
   return scope.binder.evaluate_once(
-      resolve_unknown(scope.binder, bind_expression(arguments[0], scope)),
-      [&](Bound operand) { return bind_branches(operand, arguments.subspan(1), scope); });
+      resolve_unknown(scope.binder, bind_expression(arguments[0], scope)), [&](Bound operand) {
+        // The name makes it another group key than the equivalent searched CASE.
+        return scope.binder.copy_with(bind_branches(operand, arguments.subspan(1), scope),
+                                      &BoundExpression::name, "simple");
+      });
 }
 
 Bound bind_by_kind(const Expression& expression, Scope& scope) {
