@@ -10,7 +10,7 @@ the change, and was accepted.
 
 **Cause.** Such a retry takes no lock, so it had no predecessor.
 
-**Fix.** A commit without a slot awaits each change of definitions that is visible but undecided. Awaiting every visible commit
+**Fix.** After DDL, a commit without a slot awaits each change of definitions that is visible but undecided. Awaiting every visible commit
 would instead hold the locks of each `SELECT FOR UPDATE` during the lease writes of unrelated tables.
 
 **Cost.** Such a commit can wait for one write of `lease` after concurrent DDL.

@@ -10,7 +10,7 @@
 
 **Cause.** The driver takes the types from the Describe of a query, which takes no lock here. The bytes were valid for both types.
 
-**Fix.** After its lock wait, the COPY compares its column types with those of the last query that its transaction parsed
-since its last write, or else with those before the wait. asyncpg's retry then stores the amounts.
+**Fix.** After its lock wait, the COPY compares its column types with those of the last query that its transaction parsed,
+or else with those before the wait. asyncpg's retry then stores the amounts.
 
 **Cost.** One pointer copy for each Parse.

@@ -94,6 +94,13 @@ std::shared_ptr<const TableVersion> Transaction::find_version(TableId table) con
   return work == tables_.end() || !work->second.current ? nullptr : work->second.current->version;
 }
 
+bool Transaction::has_changed_definition(TableId table) const {
+  const auto work = tables_.find(table);
+  if (work == tables_.end()) return false;
+  const auto& [base, current] = work->second;
+  return !base || !current || base->entry.definition_version != current->entry.definition_version;
+}
+
 std::vector<const TableEntry*> Transaction::list_tables(const CatalogSnapshot& snapshot) const {
   std::vector<const TableEntry*> entries = snapshot.list_tables();
   std::erase_if(entries, [&](const TableEntry* entry) { return tables_.contains(entry->id); });
@@ -274,9 +281,8 @@ Task<Status> Transaction::wait_for_used_predecessors(std::vector<TableId> read_t
 }
 
 Task<Status> Transaction::wait_for_visible_definitions() {
-  auto decisions = manager_.proposed_versions_.list_visible_definition_changes();
-  if (decisions.empty()) co_return Status();
-  predecessors_.merge(decisions);
+  predecessors_ = manager_.proposed_versions_.list_visible_definition_changes();
+  lock_timeout_ = Duration::zero();
   co_return co_await wait_for_predecessors();
 }
 
@@ -344,10 +350,8 @@ Result<AsyncValue<Result<Lsn>>> Transaction::propose_changes(std::vector<TableCh
   // Statements are planned and described without a wait for predecessors, so a change of names or
   // definitions keeps its locks until it is decided.
   const bool keeps_definitions =
-      !keeps_locks_ && std::ranges::all_of(changes, [&](const TableChange& change) {
-        const TableWork& work = tables_.at(change.id);
-        return work.base && work.current &&
-               work.base->entry.definition_version == work.current->entry.definition_version;
+      !keeps_locks_ && std::ranges::none_of(changes, [&](const TableChange& change) {
+        return has_changed_definition(change.id);
       });
   const AsyncValue<Result<Lsn>> decision;
   std::vector<ProposedVersion> versions;
@@ -406,11 +410,7 @@ Task<Result<std::optional<Lsn>>> Transaction::commit(std::function<Status()> che
     CO_RETURN_IF_ERROR(co_await wait_for_used_predecessors());
     std::erase_if(tables_, is_unchanged);
   }
-  if (tables_.empty()) {
-    // A retry with IF EXISTS or IF NOT EXISTS takes no lock if its earlier attempt is visible.
-    CO_RETURN_IF_ERROR(co_await wait_for_visible_definitions());
-    co_return std::nullopt;
-  }
+  if (tables_.empty()) co_return std::nullopt;
   // A rollback to a savepoint can have removed a table.
   std::erase_if(predecessor_reports_,
                 [&](const auto& entry) { return !tables_.contains(entry.first); });

@@ -95,6 +95,8 @@ class Transaction {
   const TableEntry* find_relation(const CatalogSnapshot& snapshot, const QualifiedName& name) const;
   /// Returns null unless this transaction has locked the table.
   std::shared_ptr<const TableVersion> find_version(TableId table) const;
+  /// Whether this transaction has created, altered or dropped the table.
+  bool has_changed_definition(TableId table) const;
   /// Like `CatalogSnapshot::list_tables`, with this transaction's changes applied.
   std::vector<const TableEntry*> list_tables(const CatalogSnapshot& snapshot) const;
 
@@ -150,6 +152,9 @@ class Transaction {
   /// kLockNotAvailable, but only until its uploads have ended.
   Task<Result<std::optional<Lsn>>> commit(std::function<Status()> check_client);
   Task<Result<std::optional<Lsn>>> commit() { return commit(nullptr); }
+  /// Follows a `commit` that changed nothing. Waits, without the lock timeout, until each visible
+  /// change of definitions is decided. Errors: kSerializationFailure; kQueryCanceled.
+  Task<Status> wait_for_visible_definitions();
 
  private:
   Transaction(TransactionManager& manager, std::shared_ptr<TransactionTicket> ticket,
@@ -164,8 +169,6 @@ class Transaction {
   /// Errors: kSerializationFailure if the rows or the definition differ from the pinned ones.
   Task<Status> check_pinned_version(const TableState& state) const;
   void replace_state(TableId table, std::optional<TableState> state);
-  /// Waits until each change of definitions that is already visible is decided.
-  Task<Status> wait_for_visible_definitions();
   Task<Result<TableChange>> store_table(TableId table, TableWork& work);
   Result<AsyncValue<Result<Lsn>>> propose_changes(std::vector<TableChange> changes);
   Task<Result<Lsn>> wait_for_decision(std::span<const TableChange> changes,

@@ -377,6 +377,25 @@ def test_newly_named_statement_does_not_keep_the_types_of_a_cached_plan(cluster,
         insert.result()
 
 
+@pytest.mark.parametrize("write", ["INSERT INTO parent VALUES (2)", "CREATE TABLE audit (id int)"])
+def test_parameter_types_are_checked_until_the_end_of_the_transaction(connect, write):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE child ADD paid date")
+    second.execute(f"BEGIN; PREPARE add_child AS INSERT INTO child VALUES (1, $1); {write}")
+    first.execute("ALTER TABLE child DROP paid, ADD paid timestamp")
+    with expect_error("40001"):
+        second.execute("EXECUTE add_child('2026-01-31 14:30:00')")
+
+
+def test_statement_keeps_its_parameter_types_after_ddl_of_its_own_transaction(connect):
+    connect().execute(
+        """BEGIN; PREPARE earlier AS INSERT INTO child VALUES ($1); SAVEPOINT s;
+        ALTER TABLE child ADD other int; ALTER TABLE child DROP id, ADD id bigint;
+        ALTER TABLE child DROP other; EXECUTE earlier(1);
+        PREPARE later AS INSERT INTO child (id) VALUES ($1); ROLLBACK TO s; EXECUTE later(1)"""
+    )
+
+
 @pytest.mark.parametrize("has_timeout", [False, True])
 @pytest.mark.parametrize("first_statement", ["BEGIN", "SELECT 1"])
 def test_named_statement_never_runs_with_a_parameter_type_of_a_replaced_column(

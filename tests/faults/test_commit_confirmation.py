@@ -56,6 +56,18 @@ def test_retry_without_a_lock_waits_until_the_lease_records_the_first_attempt(
         second.execute(statement)
 
 
+def test_write_without_effect_does_not_wait_for_ddl_of_another_table(deployment):
+    hold = deployment.store.add_fault("hold_before", **LEASE_WRITES)
+    with deployment.connect() as first, deployment.connect() as second:
+        creation = run_in_background(first.execute, "CREATE TABLE added (id int)")
+        wait_until(lambda: second.execute("TABLE fenceline.tables").rowcount == 2)
+        try:
+            second.execute("SET lock_timeout = '50ms'; DELETE FROM requests")
+        finally:
+            deployment.store.remove_fault(hold)
+        creation.result()
+
+
 def test_retry_waits_until_the_lease_records_the_takeover(deployment):
     (primary,) = deployment.candidates
     with deployment.connect() as connection:

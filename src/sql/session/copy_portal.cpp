@@ -127,7 +127,9 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     if (entry == nullptr) co_return nullptr;
     if (const auto plan = session_.transaction.find_parsed_plan()) {
       for (const TableDependency& table : plan->get_table_dependencies()) {
-        if (resolves_to_table(context_, table.name, entry->id)) co_return table.definition;
+        if (resolves_to_table(context_, table.name, entry->id) &&
+            !has_own_definition_change(context_, table))
+          co_return table.definition;
       }
     }
     CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context_, *entry));

@@ -10,6 +10,13 @@
 
 namespace fenceline {
 
+bool has_own_definition_change(const StatementContext& context, const TableDependency& table) {
+  if (!context.transaction) return false;
+  const TableEntry* entry = find_table(context, table.name);
+  return context.transaction->has_changed_definition(table.id) ||
+         (entry != nullptr && context.transaction->has_changed_definition(entry->id));
+}
+
 bool PlannedQuery::is_current(const StatementContext& context) const {
   return validated_lsn_ == context.snapshot->get_lsn() && !context.transaction &&
          !context.latest_snapshot && search_path_ == context.settings->search_path;
@@ -63,9 +70,13 @@ Task<Result<bool>> PlannedQuery::has_same_definitions(const StatementContext& co
 Task<Status> PlannedQuery::check_inferred_types(SessionState& session,
                                                 const StatementContext& context) {
   // In PostgreSQL, Parse locks the tables until its transaction ends. Later ones keep the types.
+  const auto is_own_change = [&](const TableDependency& table) {
+    return has_own_definition_change(context, table);
+  };
   const bool needs_check = type_state_ == TypeState::kProvisional ||
                            type_state_ == TypeState::kOutdated ||
-                           was_parsed_at(session.transaction.get_change_sequence());
+                           (parse_scope_ == session.transaction.get_parse_scope() &&
+                            std::ranges::none_of(plan_->get_table_dependencies(), is_own_change));
   if (!needs_check || declared_types_ == parameter_types_) co_return Status();
   CO_ASSIGN_OR_RETURN(const auto plan,
                       co_await session.planner.plan_query(sql_, declared_types_, context));

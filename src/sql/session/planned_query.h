@@ -12,6 +12,10 @@ namespace fenceline {
 
 struct SessionState;
 
+/// Whether the transaction of `context` has changed the definition of `table`, or of the table that
+/// now has its name.
+bool has_own_definition_change(const StatementContext& context, const TableDependency& table);
+
 /// A query with its most recent plan, which is replaced when a definition or the search path
 /// changes. As in PostgreSQL, a plan keeps the values of its literals when the time zone changes.
 class PlannedQuery {
@@ -29,21 +33,16 @@ class PlannedQuery {
   /// True if an earlier `update_plan` has done the work for `context`. This is the fast path.
   bool is_current(const StatementContext& context) const;
 
-  /// Call this when the client has parsed the query. `change_sequence` is that of its transaction.
-  void record_parse(std::uint64_t change_sequence) {
-    parse_sequence_ = change_sequence;
+  /// Call this when the client has parsed the query. See `SessionTransaction::get_parse_scope`.
+  void record_parse(std::uint64_t scope) {
+    parse_scope_ = scope;
     if (type_state_ == TypeState::kConfirmed) type_state_ = TypeState::kInferred;
   }
-  bool was_parsed_at(std::uint64_t change_sequence) const {
-    return parse_sequence_ == change_sequence;
-  }
 
-  /// Precedes a write's wait for its table, which PostgreSQL has in Parse. If the query is newly
-  /// parsed or has not run since its Parse, `update_plan` checks its types until
-  /// `confirm_parameter_types`.
-  void begin_lock_wait(bool is_newly_parsed) {
-    if (is_newly_parsed || type_state_ == TypeState::kInferred)
-      type_state_ = TypeState::kProvisional;
+  /// Precedes a write's wait for its table, which PostgreSQL has in Parse. If the query has not run
+  /// since its Parse, `update_plan` checks its types until `confirm_parameter_types`.
+  void begin_lock_wait() {
+    if (type_state_ == TypeState::kInferred) type_state_ = TypeState::kProvisional;
   }
   void confirm_parameter_types() { type_state_ = TypeState::kConfirmed; }
 
@@ -70,7 +69,7 @@ class PlannedQuery {
   std::string sql_;
   std::vector<DataType> declared_types_;
   std::vector<DataType> parameter_types_;
-  std::optional<std::uint64_t> parse_sequence_;
+  std::optional<std::uint64_t> parse_scope_;
   TypeState type_state_ = TypeState::kInferred;
   SnapshotUse snapshot_use_;
   std::shared_ptr<QueryPlan> plan_;

@@ -168,11 +168,10 @@ Task<Status> QueryPortal::lock_write_target() {
 Task<Status> QueryPortal::execute_write() {
   has_started_ = true;
   const QueryKind kind = plan_->get_kind();
-  const bool is_newly_parsed = query_->was_parsed_at(session_.transaction.get_change_sequence());
   CO_ASSIGN_OR_RETURN(writer_, session_.transaction.get_writer(kind == QueryKind::kSelect
                                                                    ? "SELECT FOR UPDATE"
                                                                    : get_command_name(kind)));
-  query_->begin_lock_wait(is_newly_parsed);
+  query_->begin_lock_wait();
   context_.transaction = writer_.get();
   if (!plan_->is_blind_insert()) CO_RETURN_IF_ERROR(co_await session_.transaction.flush_inserts());
   CO_RETURN_IF_ERROR(co_await lock_write_target());

@@ -63,9 +63,13 @@ void SessionTransaction::release_unread_snapshot() {
 }
 
 void SessionTransaction::record_parse(PlannedQuery& query) {
-  query.record_parse(change_sequence_);
+  query.record_parse(parse_scope_);
   parsed_plan_ = query.get_plan();
-  parse_sequence_ = change_sequence_;
+}
+
+void SessionTransaction::end_parse_scope() {
+  ++parse_scope_;
+  parsed_plan_ = nullptr;
 }
 
 Status SessionTransaction::check_writable(std::string_view command) const {
@@ -140,6 +144,8 @@ Task<Result<Lsn>> SessionTransaction::commit_writer() {
   Task<Result<std::optional<Lsn>>> commit = writer_->commit(check_client_);
   CO_ASSIGN_OR_RETURN(const std::optional<Lsn> lsn, co_await std::move(commit));
   if (lsn) co_return *lsn;
+  // A retry with IF EXISTS or IF NOT EXISTS takes no lock if its earlier attempt is visible.
+  if (has_executed_ddl_) CO_RETURN_IF_ERROR(co_await writer_->wait_for_visible_definitions());
   // No slot write has confirmed the locks. Without the lease, only the log shows a takeover.
   if (services_.replication.get_role() != ServerRole::kPrimary) {
     const Deadline deadline = make_deadline(settings_.get_current()->replay_timeout);
@@ -238,6 +244,7 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
   } else {
     discard_writer();
   }
+  if (has_executed_ddl_) end_parse_scope();
   settings_.restore(savepoint->settings);
   savepoints_.erase(savepoint + 1, savepoints_.end());
   status_ = TransactionStatus::kInBlock;
@@ -276,7 +283,8 @@ void SessionTransaction::end(bool is_commit) {
   pinned_snapshot_.reset();
   has_taken_snapshot_ = has_read_snapshot_ = is_snapshot_latest_ = false;
   start_time_.reset();
-  parsed_plan_.reset();
+  end_parse_scope();
+  has_executed_ddl_ = false;
   status_ = TransactionStatus::kIdle;
 }
 

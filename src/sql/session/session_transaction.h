@@ -61,12 +61,13 @@ class SessionTransaction {
   Transaction* find_writer() const { return writer_.get(); }
   /// Increases with each write, each rollback to a savepoint and each end of a transaction.
   std::uint64_t get_change_sequence() const { return change_sequence_; }
+  /// Increases at the end of a transaction, and at a rollback to a savepoint after DDL.
+  std::uint64_t get_parse_scope() const { return parse_scope_; }
+  void record_ddl() { has_executed_ddl_ = true; }
   /// Call this when the client has parsed `query`, which has a plan.
   void record_parse(PlannedQuery& query);
-  /// The plan of the last `record_parse`. Null if the change sequence has advanced since.
-  std::shared_ptr<const QueryPlan> find_parsed_plan() const {
-    return parse_sequence_ == change_sequence_ ? parsed_plan_ : nullptr;
-  }
+  /// The plan of the last `record_parse`. Null if `get_parse_scope` has increased since.
+  std::shared_ptr<const QueryPlan> find_parsed_plan() const { return parsed_plan_; }
   /// Errors: kReadOnlyTransaction, naming `command`.
   [[nodiscard]] Status check_writable(std::string_view command) const;
   /// Begins the `Transaction` if there is none. A statement calls this once, before it reads or
@@ -118,6 +119,7 @@ class SessionTransaction {
   Task<Status> buffer_held_cursors();
   Task<Status> confirm_unknown_outcomes() const;
   void discard_writer();
+  void end_parse_scope();
   /// Called when a statement starts, which then is the only user of the unnamed portal.
   void release_replaced_objects();
   void close_portals_from(std::uint64_t sequence);
@@ -136,7 +138,8 @@ class SessionTransaction {
   std::shared_ptr<Transaction> writer_;
   std::uint64_t change_sequence_ = 0;
   std::shared_ptr<const QueryPlan> parsed_plan_;
-  std::uint64_t parse_sequence_ = 0;
+  std::uint64_t parse_scope_ = 0;
+  bool has_executed_ddl_ = false;
   /// The number of tables in the last restart point of `writer_`.
   std::size_t saved_table_count_ = 0;
   std::vector<NamedSavepoint> savepoints_;

@@ -122,6 +122,7 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
   CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());
   CO_ASSIGN_OR_RETURN(const auto writer, session.transaction.get_writer(tag));
   context.transaction = writer.get();
+  session.transaction.record_ddl();
   // DDL reads only definitions. `writer` refuses a table that changed after a pinned snapshot.
   if (context.latest_snapshot) context.snapshot = std::exchange(context.latest_snapshot, nullptr);
   ddl::Environment environment{std::move(context), session.planner, session.notices};
