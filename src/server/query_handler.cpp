@@ -107,6 +107,28 @@ std::unexpected<Error> locate_error(Error error, std::string_view sql,
   return std::unexpected(std::move(error));
 }
 
+/// Replaces a statement whose inferred parameter types are outdated, since some drivers never do.
+/// Returns `statement` if the client may depend on its parameter types or its result columns.
+Task<Result<std::shared_ptr<const PreparedStatement>>> prepare_outdated_statement(
+    Session& session, const BindMessage& message,
+    std::shared_ptr<const PreparedStatement> statement) {
+  CO_ASSIGN_OR_RETURN(
+      auto replacement,
+      co_await session.prepare(statement->sql, *find_outdated_declaration(*statement)));
+  const std::vector<DataType>& types = replacement->parameter_types;
+  if (replacement->result_columns != statement->result_columns ||
+      message.parameters.size() != types.size())
+    co_return statement;
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    if (message.parameter_formats.is_binary(index) &&
+        types[index] != statement->parameter_types[index])
+      co_return statement;
+  }
+  session.close_statement(message.statement_name);
+  CO_RETURN_IF_ERROR(session.add_statement(message.statement_name, replacement));
+  co_return replacement;
+}
+
 void append_description(std::string& output, const std::vector<ResultColumn>& columns,
                         const FormatCodes& formats) {
   if (columns.empty()) return append_empty_message(output, EmptyMessage::kNoData);
@@ -337,8 +359,12 @@ Task<Status> QueryHandler::parse_statement(std::string_view body) {
 
 Task<Status> QueryHandler::bind_portal(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const BindMessage message, decode_bind(body));
-  CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(message.statement_name));
+  CO_ASSIGN_OR_RETURN(auto statement, session_.find_statement(message.statement_name));
   CO_RETURN_IF_ERROR(check_not_draining(*statement));
+  if (find_outdated_declaration(*statement)) {
+    CO_ASSIGN_OR_RETURN(statement,
+                        co_await prepare_outdated_statement(session_, message, statement));
+  }
   const auto parse = [&] {
     return call_guarded("parameters", nullptr, [&] {
       return parse_parameters(message, *statement, session_.get_format_options());

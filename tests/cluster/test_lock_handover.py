@@ -197,9 +197,9 @@ def test_writers_with_a_lock_timeout_propose_behind_the_previous_commit(cluster,
         assert insert.result().rowcount == 1
 
 
-@pytest.mark.parametrize("last_statement", ["", "SHOW missing"])
+@pytest.mark.parametrize("parameter", [b"8", b"invalid"])
 def test_commit_follows_the_previous_writer_of_a_rolled_back_table(
-    cluster, connect, executor, last_statement
+    cluster, connect, executor, parameter
 ):
     first, second = connect(), connect()
     second.execute("BEGIN; INSERT INTO child VALUES (1); SAVEPOINT s")
@@ -209,8 +209,9 @@ def test_commit_follows_the_previous_writer_of_a_rolled_back_table(
         return second.execute("SELECT count(*) FROM parent").fetchone()
 
     with hold_commit(cluster.store, first.execute, "INSERT INTO parent VALUES (6)", count=1):
-        with contextlib.suppress(psycopg.errors.UndefinedObject):
-            second.execute(f"INSERT INTO parent VALUES (7); {last_statement}")
+        second.pgconn.prepare(b"add_parent", b"INSERT INTO parent VALUES ($1)")
+        for value in (b"7", parameter):
+            second.pgconn.exec_prepared(b"add_parent", [value])
         row_count = start_until_waiting(cluster, executor, commit_and_count_rows)
     assert row_count.result() == (2,)
 
@@ -375,6 +376,31 @@ def test_newly_named_statement_does_not_keep_the_types_of_a_cached_plan(cluster,
     first.execute("COMMIT")
     with expect_error("40001"):
         insert.result()
+    # psycopg binds the same named statement again.
+    second.execute(*arguments)
+    assert first.execute("SELECT max(paid)::text FROM child").fetchone() == ("2026-01-31 14:30:00",)
+
+
+def test_outdated_statement_refuses_a_binary_parameter(connect):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE child ADD amount bigint")
+    second.execute("BEGIN")
+    second.pgconn.prepare(b"add_child", b"INSERT INTO child VALUES (1, $1)")
+    first.execute("ALTER TABLE child DROP amount, ADD amount numeric(18,2)")
+    for expected_sqlstate in (b"40001", b"0A000", b"0A000"):
+        result = second.pgconn.exec_prepared(b"add_child", [(1999).to_bytes(8)], [1])
+        assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == expected_sqlstate
+        second.pgconn.exec_(b"ROLLBACK")
+
+
+def test_binary_copy_ignores_a_table_of_an_earlier_search_path(connect, schema):
+    client = connect()
+    client.execute(f"CREATE TABLE {schema}.child (id bigint)")
+    client.execute("BEGIN; TABLE child; SET search_path = public")
+    with client.cursor().copy("COPY child FROM STDIN (FORMAT binary)") as copy:
+        copy.set_types(["integer"])
+        copy.write_row([7])
+    assert client.execute("TABLE child").fetchall() == [(7,)]
 
 
 @pytest.mark.parametrize("write", ["INSERT INTO parent VALUES (2)", "CREATE TABLE audit (id int)"])

@@ -45,6 +45,8 @@ class PlannedQuery {
     if (type_state_ == TypeState::kInferred) type_state_ = TypeState::kProvisional;
   }
   void confirm_parameter_types() { type_state_ = TypeState::kConfirmed; }
+  bool has_outdated_types() const { return type_state_ == TypeState::kOutdated; }
+  const std::vector<DataType>& get_declared_types() const { return declared_types_; }
 
   /// Makes the plan valid for `context`, and checks the user's privileges.
   /// Errors: kSerializationFailure if REPEATABLE READ would read an outdated definition, or if a

@@ -23,4 +23,8 @@ struct PreparedStatement {
   bool is_allowed_in_shutdown = false;
 };
 
+/// If `statement` has failed because its inferred parameter types are outdated, returns the types
+/// that the client declared for it. Otherwise returns null.
+const std::vector<DataType>* find_outdated_declaration(const PreparedStatement& statement);
+
 }  // namespace fenceline

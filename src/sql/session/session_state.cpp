@@ -40,10 +40,8 @@ void SessionState::start_statement() {
   update_server_values();
   activity.start(settings.get_current()->statement_timeout);
   transaction.record_statement_start(activity.get_start_time());
-  if (Transaction* writer = transaction.find_writer()) {
+  if (Transaction* writer = transaction.find_writer())
     writer->set_lock_timeout(settings.get_current()->lock_timeout);
-    if (transaction.get_status() != TransactionStatus::kFailed) writer->confirm_locks();
-  }
 }
 
 void SessionState::update_server_values() {

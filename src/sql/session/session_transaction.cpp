@@ -65,11 +65,19 @@ void SessionTransaction::release_unread_snapshot() {
 void SessionTransaction::record_parse(PlannedQuery& query) {
   query.record_parse(parse_scope_);
   parsed_plan_ = query.get_plan();
+  parse_settings_ = settings_.get_current();
+}
+
+std::shared_ptr<const QueryPlan> SessionTransaction::find_parsed_plan() const {
+  if (!parsed_plan_ || parse_settings_->search_path != settings_.get_current()->search_path)
+    return nullptr;
+  return parsed_plan_;
 }
 
 void SessionTransaction::end_parse_scope() {
   ++parse_scope_;
   parsed_plan_ = nullptr;
+  parse_settings_ = nullptr;
 }
 
 Status SessionTransaction::check_writable(std::string_view command) const {
@@ -124,6 +132,7 @@ Task<Status> SessionTransaction::flush_inserts() {
 }
 
 Task<Status> SessionTransaction::confirm_status(Status status) {
+  if (status && writer_) writer_->confirm_locks();
   // After a lock timeout, which reveals no rows, a second wait would double the timeout.
   if (!status && writer_ && status.error().code != ErrorCode::kLockNotAvailable)
     CO_RETURN_IF_ERROR(co_await writer_->wait_for_used_predecessors());

@@ -66,8 +66,8 @@ class SessionTransaction {
   void record_ddl() { has_executed_ddl_ = true; }
   /// Call this when the client has parsed `query`, which has a plan.
   void record_parse(PlannedQuery& query);
-  /// The plan of the last `record_parse`. Null if `get_parse_scope` has increased since.
-  std::shared_ptr<const QueryPlan> find_parsed_plan() const { return parsed_plan_; }
+  /// The plan of the last `record_parse`. Null if `get_parse_scope` or search_path has changed.
+  std::shared_ptr<const QueryPlan> find_parsed_plan() const;
   /// Errors: kReadOnlyTransaction, naming `command`.
   [[nodiscard]] Status check_writable(std::string_view command) const;
   /// Begins the `Transaction` if there is none. A statement calls this once, before it reads or
@@ -138,6 +138,7 @@ class SessionTransaction {
   std::shared_ptr<Transaction> writer_;
   std::uint64_t change_sequence_ = 0;
   std::shared_ptr<const QueryPlan> parsed_plan_;
+  SettingsState::Pointer parse_settings_;
   std::uint64_t parse_scope_ = 0;
   bool has_executed_ddl_ = false;
   /// The number of tables in the last restart point of `writer_`.
