@@ -12,4 +12,5 @@
 **Fix.** Bind prepares it again itself, if the result columns are the same and each parameter with a new type is in text format.
 A binary one still gets 0A000 (`test_outdated_statement_refuses_a_binary_parameter`).
 
-**Cost.** One comparison for each Bind.
+**Cost.** One comparison for each Bind. The named statements of one session with equal text can share a plan, and
+then become outdated together: each is prepared again or refused, and none stores a value of the old type.

@@ -97,6 +97,11 @@ void CommitPipeline::propose_commit(CommitProposal proposal) {
                                "commit less often, lower --retention, or look for failed deletions "
                                "in the primary's log",
                                garbage.size(), options_.max_garbage_queue_size));
+  } else if (rejects_proposals_) {
+    reject_proposal(
+        pending_.back(),
+        make_error(ErrorCode::kSerializationFailure,
+                   "the transaction was not committed: the server is shutting down; retry it"));
   }
   write_next_slot();
 }
@@ -110,6 +115,7 @@ void CommitPipeline::finish_uploads(std::uint64_t sequence, const Status& status
 }
 
 bool CommitPipeline::expire_proposals() {
+  rejects_proposals_ = true;
   for (Pending& pending : pending_) pending.deadline = effects_.get_time();
   return !pending_.empty();
 }

@@ -73,7 +73,8 @@ class CommitPipeline {
   void propose_commit(CommitProposal proposal);
   /// Lets the proposal proceed to COMMIT, or to ABORT if `status` is an error.
   void finish_uploads(std::uint64_t sequence, const Status& status);
-  /// Ends the commit timeout of each proposal now. Returns whether there is one.
+  /// Ends the commit timeout of each proposal now, and rejects later proposals. Returns whether one
+  /// is pending.
   bool expire_proposals();
 
   /// Records that the oldest `batch_count` garbage batches are deleted.
@@ -116,6 +117,7 @@ class CommitPipeline {
   SlotPublisher& publisher_;
   Epoch epoch_;
   bool is_fenced_ = false;
+  bool rejects_proposals_ = false;
   std::optional<TimePoint> write_time_;
   std::uint64_t next_sequence_ = 0;
   /// A client that gets an unknown outcome releases its locks, although its commit may still

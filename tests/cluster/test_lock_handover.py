@@ -454,9 +454,9 @@ def test_binary_copy_refuses_the_type_of_a_replaced_column(
 ):
     first, second = connect(), connect()
 
-    def copy_amount():
+    def copy_amount(column_type="bigint"):
         with second.cursor().copy("COPY child (amount) FROM STDIN (FORMAT binary)") as copy:
-            copy.set_types(["bigint"])
+            copy.set_types([column_type])
             copy.write_row([1999])
 
     first.execute("ALTER TABLE child ADD amount bigint")
@@ -469,6 +469,9 @@ def test_binary_copy_refuses_the_type_of_a_replaced_column(
     first.execute("COMMIT")
     with expect_error("40001"):
         finish_copy()
+    second.execute("ROLLBACK; BEGIN")
+    copy_amount(second.execute("SELECT amount FROM child LIMIT 1").description[0].type_code)
+    assert second.execute("SELECT amount::text FROM child").fetchall() == [("1999.00",)]
 
 
 def test_only_reads_of_a_rolled_back_table_wait_for_its_previous_writer(cluster, connect):

@@ -20,6 +20,11 @@ def deployment(start_deployment):
     return deployment
 
 
+def count_waits(deployment, reason):
+    (primary,) = deployment.candidates
+    return primary.get_metric(f'fenceline_transaction_waits_total{{reason="{reason}"}}')
+
+
 def assert_retries_wait_for_lease(deployment, hold):
     wait_for_fault(deployment.store, hold)
     with deployment.connect() as connection:
@@ -49,11 +54,13 @@ def test_retry_without_a_lock_waits_until_the_lease_records_the_first_attempt(
     with deployment.connect() as first, deployment.connect() as second:
         first_attempt = run_in_background(first.execute, statement)
         wait_until(lambda: second.execute("TABLE fenceline.tables").rowcount != 1)
-        with pytest.raises(psycopg.errors.QueryCanceled):
-            second.execute(f"SET LOCAL statement_timeout = '300ms'; {statement}")
+        retry = run_in_background(second.execute, statement)
+        wait_until(lambda: retry.done() or count_waits(deployment, "commit"))
+        is_acknowledged = retry.done()
         deployment.store.remove_fault(hold)
         first_attempt.result()
-        second.execute(statement)
+        retry.result()
+    assert not is_acknowledged
 
 
 def test_write_without_effect_does_not_wait_for_ddl_of_another_table(deployment):
@@ -94,4 +101,19 @@ def test_stopping_primary_answers_an_undecided_commit(deployment, key, expected_
         wait_for_fault(deployment.store, uploads, "matched")
         primary.process.terminate()
         assert attempt.exception().sqlstate == expected_sqlstate
+    assert primary.process.wait(60) == 0
+
+
+@pytest.mark.uninstrumented(reason="waits for the timeouts of a stop")
+def test_stopping_primary_answers_a_commit_that_waited_for_a_lock(deployment):
+    (primary,) = deployment.candidates
+    deployment.store.add_fault("error", method="PUT", key="*/log/*")
+    uploads = add_request_counter(deployment.store, method="PUT", key="*.table")
+    with deployment.connect() as first, deployment.connect() as second:
+        change = run_in_background(first.execute, "ALTER TABLE requests ADD memo text")
+        wait_for_fault(deployment.store, uploads, "matched")
+        insert = run_in_background(second.execute, INSERT)
+        wait_until(lambda: count_waits(deployment, "lock"))
+        primary.process.terminate()
+        assert (change.exception().sqlstate, insert.exception().sqlstate) == ("40001", "40001")
     assert primary.process.wait(60) == 0
