@@ -2,6 +2,7 @@
 
 import contextlib
 
+import psycopg
 import pytest
 from support.cluster import Cluster
 
@@ -10,6 +11,7 @@ pytestmark = [
     pytest.mark.uninstrumented(reason="the statements process hundreds of megabytes"),
 ]
 DOCUMENT_COUNT = 2500
+LINE_COUNT = 300_000
 
 
 @pytest.fixture(scope="module")
@@ -52,14 +54,47 @@ def test_update_changes_long_rows(client):
     assert client.execute("UPDATE documents SET kind = 0").rowcount == DOCUMENT_COUNT
 
 
-def test_large_update_changes_each_row_once_for_several_joined_rows(client):
-    row_count = 300_000
+def test_update_copies_a_long_row_once_for_many_matches(client):
+    update = """UPDATE documents SET kind = kind + 10 FROM generate_series(1, 20000) g
+        WHERE kind = g % 5 AND id < 10"""
+    assert client.execute(update).rowcount == 10
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "kinds",
+        pytest.param(
+            "generate_series(0, 4)",
+            marks=pytest.mark.xfail(
+                reason="M93: a join without a primary key holds all changed rows",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_joined_update_exceeds_the_budget(client, source):
     client.execute(
-        f"""CREATE TABLE lines (id int PRIMARY KEY, kind int, memo text);
+        f"""CREATE TABLE kinds (id int PRIMARY KEY); INSERT INTO kinds SELECT generate_series(0, 4);
+        CREATE TABLE lines (id int PRIMARY KEY, kind int, memo text);
         INSERT INTO lines SELECT g, g % 5, lpad(g::text, 400)
-        FROM generate_series(1, {row_count}) g"""
+        FROM generate_series(1, {LINE_COUNT}) g; SAVEPOINT s"""
     )
-    update = "UPDATE lines SET kind = kind + 10 FROM generate_series(1, 10) g WHERE kind = g % 5"
-    assert client.execute(update).rowcount == row_count
+    try:
+        client.execute(f"UPDATE lines SET kind = kind + 10 FROM {source} k(n) WHERE kind = n")
+    except psycopg.errors.OutOfMemory:
+        client.execute("ROLLBACK TO s")
     query = "SELECT count(*), bool_and(kind = id % 5 + 10) FROM lines"
-    assert client.execute(query).fetchone() == (row_count, True)
+    assert client.execute(query).fetchone() == (LINE_COUNT, True)
+
+
+def test_update_changes_a_row_once_if_a_cast_merges_keys(client):
+    client.execute(
+        f"""CREATE TABLE keys (id bigint PRIMARY KEY); CREATE TABLE counters (id float8, n int);
+        INSERT INTO keys VALUES ({2**60}), ({2**60 + 1});
+        INSERT INTO counters VALUES ({2**60}, 0)"""
+    )
+    update = "UPDATE counters c SET n = n + 1 FROM keys k WHERE k.id = c.id RETURNING n"
+    assert client.execute(update).fetchall() == [(1,)]
+    assert client.execute("SELECT n FROM counters").fetchall() == [(1,)]

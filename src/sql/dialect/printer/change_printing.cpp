@@ -15,6 +15,43 @@ std::string make_first_change_check(std::string_view number) {
   return fmt::format("({} = -1)", make_minimum_check({fmt::format("-{}", number)}, -1, error));
 }
 
+/// Whether `term` equates column `index` of `source` with a value that reads only `known_sources`.
+bool determines_column(Bound term, SourceId source, std::size_t index,
+                       std::span<const SourceId> known_sources) {
+  if (term->kind != BoundKind::kComparison || term->name != "=" || term->flags.has_subquery)
+    return false;
+  for (std::size_t side = 0; side < 2; ++side) {
+    const Bound column = strip_implicit_cast(term->arguments[side]);
+    bool is_determined =
+        column->kind == BoundKind::kColumn && column->source == source && column->index == index;
+    visit_columns(*term->arguments[1 - side], [&](Bound input) {
+      is_determined &= std::ranges::contains(known_sources, input->source);
+    });
+    if (is_determined) return true;
+  }
+  return false;
+}
+
+/// Whether WHERE selects each FROM item by its whole primary key. A cast or a volatile operand can
+/// still match several rows, whose repeated changes the writer skips.
+bool joins_by_primary_keys(const BoundChange& change) {
+  std::vector<SourceId> known_sources{change.target->source};
+  for (const BoundFrom* item : change.from) {
+    if (item->kind != BoundFromKind::kTable) return false;
+    bool has_key = false;
+    for (std::size_t index = 0; index < item->relation->columns.size(); ++index) {
+      if (!item->relation->columns[index].is_in_primary_key) continue;
+      has_key = std::ranges::any_of(get_conjuncts(change.where), [&](Bound term) {
+        return determines_column(term, item->source, index, known_sources);
+      });
+      if (!has_key) break;
+    }
+    if (!has_key) return false;
+    known_sources.push_back(item->source);
+  }
+  return true;
+}
+
 /// Prints a row change as a SELECT of the columns that `TranslatedStatement::duckdb_sql` lists.
 class ChangePrinter {
  public:
@@ -49,8 +86,9 @@ class ChangePrinter {
   const Row& get_stored_row() const { return printer_.sources[change_.target->source].columns; }
 
   PrintedQuery select_columns(Row columns) const {
-    return {fmt::format("SELECT {} FROM {}", format_select_list(columns), source_sql_),
-            std::move(columns)};
+    return {
+        fmt::format("SELECT {}{} FROM {}", distinct_sql_, format_select_list(columns), source_sql_),
+        std::move(columns)};
   }
 
   /// Moves the source into an inner query, which computes each column of `live_rows_` once.
@@ -62,6 +100,7 @@ class ChangePrinter {
     for (Row* row : live_rows_) {
       for (TypedSql& column : *row) column = *nested++;
     }
+    distinct_sql_.clear();
     source_sql_ = source.sql;
   }
 
@@ -102,6 +141,9 @@ class ChangePrinter {
 
   void print_update_or_delete() {
     source_sql_ = print_target();
+    // DISTINCT holds all changed rows, but spares the later steps a copy for each match.
+    if (!joins_by_primary_keys(change_))
+      distinct_sql_ = fmt::format("DISTINCT ON ({}) ", row_id_[0].sql);
     if (!change_.from.empty()) source_sql_ += ", " + print_from(change_.from, printer_);
     source_sql_ += print_condition("WHERE", change_.where, printer_);
     for (const BoundFrom* item : change_.assigned_subqueries) print_assigned_subquery(*item);
@@ -240,6 +282,7 @@ class ChangePrinter {
 
   const BoundChange& change_;
   Printer& printer_;
+  std::string distinct_sql_;
   /// From FROM on.
   std::string source_sql_;
   Row new_row_;
