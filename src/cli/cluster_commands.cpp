@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <fstream>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -77,13 +78,19 @@ Status inherit_options(const CLI::App& up, const ClusterLayout& previous, Cluste
   return {};
 }
 
-/// Has an entry for the process ID of the `up` that runs the cluster in the foreground.
-constexpr std::string_view kForegroundDirectoryName = "foreground";
+/// Holds the process ID of the `up` that runs the cluster in the foreground.
+constexpr std::string_view kForegroundFileName = "cluster.foreground.pid";
 
-/// Returns false once `marker_path` is absent.
+bool has_own_process_id(const std::filesystem::path& path) {
+  pid_t process_id = 0;
+  std::ifstream(path) >> process_id;
+  return process_id == getpid();
+}
+
+/// Returns false once `marker_path` lacks this process's ID.
 bool wait_for_signal(const sigset_t& signals, const std::filesystem::path& marker_path) {
   constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 200'000'000};
-  for (bool has_signal = false; std::filesystem::exists(marker_path);) {
+  for (bool has_signal = false; has_own_process_id(marker_path);) {
     if (has_signal) return true;
     has_signal = sigtimedwait(&signals, nullptr, &kPollInterval) > 0;
   }
@@ -97,7 +104,7 @@ Result<LocalCluster> start_processes(const CLI::App& up, const ClusterArguments&
                       "the cluster in {} is running; use `cluster start-node` or `cluster down`",
                       arguments.directory.string());
   }
-  std::filesystem::remove_all(arguments.directory / kForegroundDirectoryName);
+  std::filesystem::remove(arguments.directory / kForegroundFileName);
   ClusterOptions options = arguments.options;
   RETURN_IF_ERROR(inherit_options(up, previous, options));
   ASSIGN_OR_RETURN(ClusterLayout layout, write_cluster_layout(arguments.directory, options));
@@ -129,9 +136,8 @@ Status start_cluster(const CLI::App& up, const ClusterArguments& arguments) {
   };
   std::filesystem::create_directories(arguments.directory);
   ASSIGN_OR_RETURN(const LocalCluster cluster, run_exclusively(arguments.directory, start));
-  const std::filesystem::path marker_path =
-      arguments.directory / kForegroundDirectoryName / std::to_string(getpid());
-  if (!arguments.is_detached) std::filesystem::create_directories(marker_path);
+  const std::filesystem::path marker_path = arguments.directory / kForegroundFileName;
+  if (!arguments.is_detached) std::ofstream(marker_path) << getpid();
   print_status(cluster.fetch_status());
   if (arguments.is_detached) return {};
 
@@ -250,7 +256,7 @@ void add_cluster_commands(CLI::App& program) {
   set_cluster_action(add_command("down", "Stop every process; the data stays"),
                      [=](const LocalCluster& cluster) -> Status {
                        cluster.stop_all();
-                       std::filesystem::remove_all(arguments->directory / kForegroundDirectoryName);
+                       std::filesystem::remove(arguments->directory / kForegroundFileName);
                        return {};
                      });
 }

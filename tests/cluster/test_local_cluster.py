@@ -145,6 +145,15 @@ def test_down_ends_up_which_spares_the_next_cluster(tmp_path, receives_signal):
         assert cluster.get_status()["nodes"][0]["pid"]
 
 
+def test_down_and_up_keep_other_files(start_cluster):
+    cluster = start_cluster(replicas=0)
+    path = cluster.directory / "foreground" / "notes.txt"
+    path.parent.mkdir()
+    path.write_text("text")
+    restart_cluster(cluster)
+    assert path.exists()
+
+
 def test_up_ignores_sighup_under_nohup(tmp_path, external_store):
     cluster = Cluster(tmp_path / "cluster", replicas=0)
     cluster.store_arguments = ["--store-endpoint", external_store.endpoint]
