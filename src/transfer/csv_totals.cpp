@@ -5,6 +5,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <array>
@@ -47,8 +48,8 @@ TotalLabel find_total_label(std::span<const CsvField> fields, const ImportOption
   bool has_total_word = false;
   bool has_other_word = false;
   const std::string text = absl::StrReplaceAll(label->text, {{"\u00A0", " "}, {"\u202F", " "}});
-  for (const std::string_view word :
-       absl::StrSplit(text, absl::ByAnyChar(" :-*.,()[]="), absl::SkipEmpty())) {
+  for (const std::string_view word : absl::StrSplit(
+           absl::StripSuffix(text, "."), absl::ByAnyChar(" :-*()[]"), absl::SkipEmpty())) {
     const auto is_word = [&](std::string_view known) {
       return word.size() == known.size() && absl::EqualsIgnoreCase(word, known);
     };
@@ -100,12 +101,15 @@ struct FieldSummary {
     return find_total_label({&remainder, 1}, options) == TotalLabel::kExact;
   }
 
-  bool has_sum(const CsvField& field, double relative_tolerance = 1e-9) const {
+  /// `sum_tolerance` is relative to the sum.
+  bool has_sum(const CsvField& field, double sum_tolerance = 0) const {
+    constexpr double kRelativeTolerance = 1e-9;
     return std::ranges::any_of(
         std::views::zip(sums, magnitudes, kSeparators), [&](const auto& entry) {
           const auto& [sum, magnitude, separator] = entry;
           const std::optional<double> value = parse_summand(field, separator);
-          return value && std::abs(*value - sum) < relative_tolerance * magnitude;
+          return value && std::abs(*value - sum) <
+                              kRelativeTolerance * magnitude + sum_tolerance * std::abs(sum);
         });
   }
 };
@@ -168,11 +172,10 @@ class RowSummary {
     ++row_count_;
   }
 
-  bool has_label(std::span<const CsvField> row) const {
-    return std::ranges::any_of(std::array{0UZ, first_loaded_index_}, [&](std::size_t index) {
-      return index < row.size() &&
-             find_total_label(row.subspan(index), options_) != TotalLabel::kAbsent;
-    });
+  TotalLabel find_label(std::span<const CsvField> row) const {
+    return std::max(
+        find_total_label(row, options_),
+        find_total_label(row.subspan(std::min(first_loaded_index_, row.size())), options_));
   }
 
   bool has_total(std::span<const CsvField> row) const {
@@ -203,25 +206,31 @@ bool may_be_total(std::span<const CsvField> fields, std::size_t first_loaded_ind
 std::uint64_t find_total_line(CsvReader& reader, const CsvHeader& header,
                               const ColumnMapping& mapping, const ImportOptions& options) {
   RowSummary preceding_rows(header, mapping, options);
-  // The first labelled row can be the total of rows below it.
-  RowSummary unlabelled_rows(header, mapping, options);
+  // The first labelled row can be the total of rows below it. Later labels may be totals or names.
   CsvRecord first_labelled;
+  RowSummary unlabelled_rows(header, mapping, options);
+  RowSummary other_rows(header, mapping, options);
   for (CsvRecord record; reader.read_record(record).value_or(false);) {
     if (record.line <= header.line || std::ranges::all_of(record.fields, is_blank)) continue;
-    if (preceding_rows.has_total(record.fields)) return record.line;
-    preceding_rows.add_row(record.fields);
-    if (!unlabelled_rows.has_label(record.fields)) {
-      unlabelled_rows.add_row(record.fields);
-    } else if (unlabelled_rows.has_total(record.fields)) {
-      // An earlier subtotal that passed for a row is part of `preceding_rows`.
+    const TotalLabel label = preceding_rows.find_label(record.fields);
+    // An earlier subtotal that passed for a row is part of `preceding_rows`.
+    if (preceding_rows.has_total(record.fields) ||
+        (label == TotalLabel::kExact && unlabelled_rows.has_total(record.fields)))
       return record.line;
+    preceding_rows.add_row(record.fields);
+    if (label == TotalLabel::kAbsent) {
+      unlabelled_rows.add_row(record.fields);
     } else if (first_labelled.fields.empty()) {
       first_labelled = record;
+      continue;
     } else if (unlabelled_rows.has_total(first_labelled.fields)) {
       break;
     }
+    other_rows.add_row(record.fields);
   }
-  return unlabelled_rows.has_total(first_labelled.fields) ? first_labelled.line : 0;
+  const bool is_first_total = unlabelled_rows.has_total(first_labelled.fields) ||
+                              other_rows.has_total(first_labelled.fields);
+  return is_first_total ? first_labelled.line : 0;
 }
 
 }  // namespace fenceline::transfer

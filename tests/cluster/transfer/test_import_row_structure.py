@@ -190,6 +190,7 @@ def test_refuses_a_total_whose_label_is_a_valid_key(import_text):
     [
         ("Acme,a,5,,\nAcme Total,,5,,\nBolt,b,1,,\nBolt,c,2,,\nBolt Total,,3,,\n", 3),
         ("Total,,8,,\nAcme,a,5,,\nBolt,b,3,,\n", 2),
+        ("Total,a,9,,\nAcme,a,5,,\nTotal Gas,a,1,,\nBolt,a,3,,\n", 2),
         ("Acme Total,,5,,\nAcme,a,2,,\nAcme,b,3,,\nBolt Total,,1,,\nBolt,c,1,,\n", 2),
         ("Acme,a,5,1,6\nBolt,b,3,1,4\n,,8,2,10\n", 4),
         ("Acme,a,8,,\n,,8,,\n", 3),
@@ -209,11 +210,19 @@ def test_refuses_the_totals_of_a_spreadsheet(import_text, rows, line):
 
 @pytest.mark.parametrize(
     "rows",
-    ["Total Gas,1,7,a\nBP,1,5,b\nTotal Gas,1,9,c\n", "BP,1,5,a\nTotal Gas,1,8,\nShell,1,9,c\n"],
+    [
+        "Total Gas,1,7,a\nBP,1,5,b\nTotal Gas,1,9,c\n",
+        "BP,1,5,a\nTotal Gas,1,8,\nShell,1,9,c\n",
+        "BP,1,900000,a\nBP,1,-900000,b\nTotal Gas,1,731,\n",
+        "BP,1,5,a\nShell,1,9,b\nsuma.rao@example.com,2,7,c\n",
+        "BP,1,5,a\nShell,1,9,b\nTotal Gas,1,7,c\nTotal Gas,2,8,d\n",
+    ],
 )
 def test_loads_names_that_contain_the_label_of_a_total(import_text, rows):
     content = "name,quantity,amount,memo\n" + rows
-    assert len(import_text(content, columns="name text, quantity int, amount int, memo text")) == 3
+    assert len(
+        import_text(content, columns="name text, quantity int, amount int, memo text")
+    ) == rows.count("\n")
 
 
 def test_keeps_a_row_that_equals_an_unlabelled_total_on_request(import_text):
