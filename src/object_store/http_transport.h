@@ -27,9 +27,6 @@ struct HttpRequest {
 };
 
 struct HttpResponse {
-  /// An object has the version "null" while versioning is suspended.
-  bool has_version() const { return !version_id.empty() && version_id != "null"; }
-
   long status = 0;
   SharedBytes body;
   std::string entity_tag;

@@ -19,7 +19,6 @@
 #include "common/resource_limits.h"
 #include "object_store/store_url.h"
 #include "object_store/upload_queue.h"
-#include "object_store/version_pruner.h"
 
 namespace fenceline {
 namespace {
@@ -29,9 +28,8 @@ using XmlTree = boost::property_tree::ptree;
 constexpr std::size_t kMaxKeysPerDelete = 1000;
 constexpr int kMaxPageAttemptCount = 3;
 
-std::string format_object_url(std::string_view bucket_url, std::string_view path) {
-  return fmt::format("{}/{}", bucket_url,
-                     boost::urls::encode(path, boost::urls::unreserved_chars + "/"));
+std::string encode_path(std::string_view path) {
+  return boost::urls::encode(path, boost::urls::unreserved_chars + "/");
 }
 
 std::string encode_parameter(std::string_view value) {
@@ -156,7 +154,9 @@ class S3Store final : public ObjectStore {
     request.is_idempotent = request.headers.empty();
     std::ranges::copy(encryption_headers_, std::back_inserter(request.headers));
     CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(request, key));
-    if (response.has_version() && !has_reported_versioning_.exchange(true)) {
+    // An object has the version "null" while versioning is suspended.
+    if (!response.version_id.empty() && response.version_id != "null" &&
+        !has_reported_versioning_.exchange(true)) {
       spdlog::warn(
           "the bucket has versioning, so it keeps every deleted object and every renewal of the "
           "lease unless it has the lifecycle rule of deployment.md");
@@ -249,7 +249,7 @@ class S3Store final : public ObjectStore {
   }
 
   std::string get_url(std::string_view key) const {
-    return format_object_url(bucket_url_, prefix_ + std::string(key));
+    return fmt::format("{}/{}", bucket_url_, encode_path(prefix_ + std::string(key)));
   }
 
   /// Returns nothing for a key outside the database's prefix.
@@ -370,10 +370,6 @@ Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
   }
   transport = create_upload_queue(create_retrying_transport(std::move(transport)),
                                   get_file_descriptor_limit());
-  if (!options.pruned_key.empty()) {
-    transport = create_version_pruner(
-        std::move(transport), format_object_url(bucket_url, location.prefix + options.pruned_key));
-  }
   return std::make_unique<S3Store>(std::move(transport), std::move(bucket_url),
                                    std::move(location.prefix), std::move(encryption_headers));
 }

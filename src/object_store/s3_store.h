@@ -23,8 +23,6 @@ struct S3Options {
   /// The x-amz-server-side-encryption-aws-kms-key-id header of each write, or empty.
   std::string kms_key_id;
   HostResolver resolver = resolve_host;
-  /// The key whose replaced versions are deleted, or empty. See `create_version_pruner`.
-  std::string pruned_key;
 };
 
 /// Requires https://, or http:// with `localhost` or a loopback address. Resolves no name, since a

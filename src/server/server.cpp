@@ -176,10 +176,7 @@ class Server {
 
   Status open_store() {
     ASSIGN_OR_RETURN(StoreCredentials credentials, load_store_credentials());
-    S3Options store_options = options_.store;
-    // On Amazon S3 that needs a further permission.
-    if (!store_options.endpoint.empty()) store_options.pruned_key = kLeaseKey;
-    ASSIGN_OR_RETURN(store_, create_s3_store(store_options, std::move(credentials), &admission_));
+    ASSIGN_OR_RETURN(store_, create_s3_store(options_.store, std::move(credentials), &admission_));
     RETURN_IF_ERROR(retry_step("reach the store", [&] { return check_missing_key(*store_); }));
     if (!options_.replication.protocol.is_candidate) return {};
     writer_ = store_.get();

@@ -117,3 +117,13 @@ def test_stopping_primary_answers_a_commit_that_waited_for_a_lock(deployment):
         primary.process.terminate()
         assert (change.exception().sqlstate, insert.exception().sqlstate) == ("40001", "40001")
     assert primary.process.wait(60) == 0
+
+
+@pytest.mark.xfail(
+    reason="L86: each serial commit adds a version of `lease`", raises=AssertionError, strict=True
+)
+def test_commits_do_not_add_versions_of_the_lease(deployment):
+    counter = add_request_counter(deployment.store, **LEASE_WRITES)
+    with deployment.connect() as connection:
+        connection.execute(INSERT)
+    assert deployment.store.get_fault(counter)["matched"] == 0
