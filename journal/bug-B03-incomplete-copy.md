@@ -39,3 +39,19 @@ gap above 4 s between acknowledgments, at most 4.25 s. The measured takeover tim
 Before the fix, 49 of 20,000 simulated takeovers exceeded 4 s too; after it, 35 of 3,000 do. Three experiments did not
 remove them all, and were not kept: polling `lease` without a pause while the log grows (21 of 3,000), a lease period
 of 1.7 s (2 of 3,000), and a fence that does not wait for the search for a gap, which is unsafe (9 of 20,000).
+
+**Effect on the lease.** Two candidates and one writer ran on MinIO behind a proxy that delayed requests, with and
+without this fix at the same time. The table counts the expirations of the primary's lease.
+
+| Delay | Time for each build | Before | After |
+|---|---|---|---|
+| All requests stall for 1 to 2.2 s, every 4 s | 450 s | 66 | 42 |
+| Log-normal, median 41 ms | 450 s | 9 | 5 |
+| One request at a time for each key | 450 s | 17 | 18 |
+| 3% of requests take 1 s | 2,250 s | 5 | 11 |
+| 6% of requests take 1 s | 6,120 s | 63 | 89 |
+
+A stall of the whole store ends the lease less often, because the last renewal is more recent. Independent timeouts end
+it about 1.5 times as often, for 0.2 s on average, as before. There were two takeovers before, and none after. An attempt
+renewed eight times in the period after a commit, so that the lease outlasted two consecutive timeouts. It was not kept,
+because a simulated takeover then left a gap of 4.45 s between commits, above the tested limit of 4 s.

@@ -11,7 +11,13 @@
 **Cause.** Such a server applies a slot only after it has read it from its own store, so it stays behind the
 position that the candidates report.
 
-**Fix.** None attempted. Without the store, the server cannot tell the same bucket from a mirror, and applying the
-slots would bring back the wrong answers of R54. Answering without them would exceed `--max-staleness`.
+**Fix.** None; a prototype failed. Once eight consecutive reads had found the streamed slot in the server's own store,
+it also applied slots whose read failed. Cached reads then continued through the outage. But a mirror that was refreshed
+faster than the server read it gave the same evidence. When that mirror failed, its replica applied a `DROP TABLE` that
+its bucket lacked, which is R54, and exited with status 3 when the mirror returned.
+
+No read can tell the same bucket from a mirror that is fast enough. Only a write through the server's own endpoint could,
+and replicas never write. Answering without the slots would exceed `--max-staleness`, and a primary that awaited each
+server's read would let a replica delay commits.
 
 **Cost.** None.
