@@ -11,8 +11,8 @@ The primary replaced the snapshot seconds later.
 
 **Cause.** A missing snapshot always counted as an incomplete copy. A damaged one was already read again.
 
-**Fix.** The read only fails, and is repeated, while another process of this incarnation holds `lease` and has renewed
-it within two periods. A lease that is absent, released, the server's own or of release 1 stops the server at once.
+**Fix.** The read only fails, and is repeated, while another process of this incarnation has written
+`lease` within two periods, which covers a takeover and a switchover. A lease that is absent, the server's own or of release 1 stops the server at once.
 `verify` and `reincarnate` do not wait.
 
-**Cost.** A server refuses a live copy that lacks its snapshot two lease periods later. It answers no query meanwhile.
+**Cost.** A server refuses a copy that lacks its snapshot two lease periods later. It answers no query meanwhile.

@@ -322,7 +322,7 @@ bool LogReader::is_repair_expected(const EffectResult& lease_result, TimePoint s
   const auto lease = decode_log_object<proto::Lease>(lease_result->bytes);
   auto& [own_writer_id, entity_tag, deadline] = snapshot_repair_.value();
   // Release 1 records no incarnation, and repairs no snapshot.
-  if (!lease || lease->is_released() || lease->holder_id() == own_writer_id ||
+  if (!lease || lease->holder_id() == own_writer_id ||
       IncarnationId{lease->incarnation()} != state_.incarnation) {
     return false;
   }

@@ -111,6 +111,8 @@ class Verifier {
 
   /// Whether a read after that of the log found an object absent, which may have been collected.
   bool has_unconfirmed_loss() const { return has_unconfirmed_loss_; }
+  /// Whether an object that references others is unreadable.
+  bool has_unknown_references() const { return has_unknown_references_; }
 
   VerificationReport report;
 
@@ -189,6 +191,7 @@ class Verifier {
       co_return Status();
     }
     report.problems.push_back(children.error().message);
+    has_unknown_references_ |= !is_data;
     if (children.error().code == ErrorCode::kUnsupportedFormatVersion) co_return Status();
     report.damaged_tables.insert(table);
     if (object.id.kind < ObjectKind::kManifest) report.lost_tables.insert(table);
@@ -215,6 +218,7 @@ class Verifier {
   bool reads_listed_data_;
   ObjectResults& results_;
   bool has_unconfirmed_loss_ = false;
+  bool has_unknown_references_ = false;
   std::vector<std::pair<TableId, ObjectReference>> next_level_;
   absl::flat_hash_set<ObjectId> referenced_;
   absl::flat_hash_set<ObjectId> garbage_;
@@ -240,8 +244,8 @@ Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWri
     CO_ASSIGN_OR_RETURN(const AuditedLog confirmed, co_await confirm_log_end(reader, lister, log));
     if (confirmed.problem && confirmed.problem != log.problem)
       verifier.report.problems.push_back(*confirmed.problem);
-    // The missing part of a log can reference any object.
-    if (!confirmed.problem)
+    // The missing part of a log or a table can reference any object.
+    if (!confirmed.problem && !verifier.has_unknown_references())
       CO_RETURN_IF_ERROR(co_await verifier.classify_keys(confirmed.has_running_primary));
     co_return std::move(verifier.report);
   }

@@ -72,7 +72,10 @@ void ProtocolNode::check_invariants() {
 void ProtocolNode::finish_event() {
   check_invariants();
   staleness_tracker_.update_confirmation();
-  if (!lease_) return;
+  if (!lease_) {
+    if (has_withdrawn_) staleness_tracker_.announce_departure();
+    return;
+  }
   // The write continues, and either lands or meets the successor's TAKEOVER.
   if (lease_->get_epoch() && is_slot_write_overdue()) lease_->release_lease();
   if (term_) {

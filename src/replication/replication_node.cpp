@@ -259,7 +259,15 @@ void ReplicationNode::follow_primary(const std::string& address) {
   primary_address_ = address;
 }
 
+/// A probe or a report makes a candidate known, so it must announce its stop.
+void ReplicationNode::record_contact() {
+  if (!options_.protocol.is_candidate) return;
+  last_probe_time_ = Clock::now();
+  if (first_contact_time_.load() == TimePoint()) first_contact_time_ = Clock::now();
+}
+
 void ReplicationNode::send_probe(const std::string& address, const proto::PositionProbe& probe) {
+  record_contact();
   probe_transport_->send_probe(address, probe);
 }
 
@@ -282,6 +290,7 @@ void ReplicationNode::handle_answer(const std::string& address,
 void ReplicationNode::send_report() {
   const Lsn oldest_pinned_lsn = services_.catalog.get_oldest_pinned_lsn();
   if (!subscriber_->has_stream()) return;
+  record_contact();
   proto::FollowerReport report;
   report.set_name(options_.name);
   report.set_zone(options_.zone);
@@ -384,8 +393,11 @@ Task<> ReplicationNode::step_down(Deadline deadline) {
 }
 
 Task<> ReplicationNode::wait_for_last_probes() const {
-  if (Clock::now() < last_probe_time_.load() + kMaxConfirmationInterval)
-    co_await sleep_for(kDepartureDelay);
+  const TimePoint now = Clock::now();
+  if (now >= last_probe_time_.load() + kMaxConfirmationInterval) co_return;
+  // The others take as long to learn of a new candidate from the primary.
+  const TimePoint discovery_time = first_contact_time_.load() + kDepartureDelay;
+  co_await sleep_for(std::max(now, discovery_time) + kDepartureDelay - now);
 }
 
 Task<bool> ReplicationNode::expire_commits() {

@@ -115,6 +115,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   Task<> run_ticks();
   void publish_state();
   void log_staleness();
+  void record_contact();
   void send_report();
   void lead_followers(ProtocolNode::Term& term);
   ChannelHandlers accept_follower(const std::shared_ptr<Channel>& channel);
@@ -142,6 +143,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   Event caught_up_;
   std::atomic<TimePoint> primary_expiry_;
   std::atomic<TimePoint> last_probe_time_;
+  std::atomic<TimePoint> first_contact_time_;
   SuspensionGuard suspension_guard_;
   StalenessClock staleness_clock_;
   std::atomic<bool> is_takeover_imminent_ = false;

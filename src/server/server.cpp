@@ -66,15 +66,17 @@ sigset_t get_control_signals() {
   std::_Exit(0);
 }
 
-/// Handles signals during start-up, when there is nothing to finish before the process ends.
-void exit_on_signal(const std::stop_token& stop_token) {
+/// Handles signals during start-up, when there is no client to wait for.
+void exit_on_signal(const std::stop_token& stop_token, const std::function<void()>& before_exit) {
   sigset_t signals = get_control_signals();
   // SIGHUP stays pending until the server has started.
   sigdelset(&signals, SIGHUP);
   const timespec timeout = absl::ToTimespec(absl::Milliseconds(10));
   while (!stop_token.stop_requested()) {
     const int signal_number = sigtimedwait(&signals, nullptr, &timeout);
-    if (signal_number == SIGTERM || signal_number == SIGINT) exit_process();
+    if (signal_number != SIGTERM && signal_number != SIGINT) continue;
+    before_exit();
+    exit_process();
   }
 }
 
@@ -92,7 +94,7 @@ class Server {
   explicit Server(const ServerOptions& options) : options_(options) {}
 
   Status start() {
-    std::jthread signal_thread(exit_on_signal);
+    std::jthread signal_thread(exit_on_signal, [this] { announce_early_stop(); });
     RETURN_IF_ERROR(start_listeners());
     RETURN_IF_ERROR(open_store());
     ASSIGN_OR_RETURN(const DatabaseIdentity identity, retry_step("read the database identity", [&] {
@@ -146,6 +148,13 @@ class Server {
   template <typename T>
   T run_task(Task<T> task) {
     return block_on(control_loop_.get_executor(), std::move(task));
+  }
+
+  /// The other servers know a candidate before it has caught up.
+  void announce_early_stop() {
+    if (!has_replication_) return;
+    replication_->withdraw_candidacy();
+    wait_for_last_probes();
   }
 
   /// Repeats a start-up step until it succeeds or fails for good.
@@ -266,6 +275,7 @@ class Server {
       services.on_slot = std::bind_front(&LockValidator::observe_slot, &lock_validator_);
     }
     replication_.emplace(options, identity.incarnation, services);
+    has_replication_ = true;
     residency_.emplace(residency_loop_.get_executor(), options_,
                        PoolMember{own_address, options.zone}, identity.incarnation, services,
                        *replication_, filler_ ? &*filler_ : nullptr);
@@ -330,6 +340,7 @@ class Server {
   std::optional<TableLoader> table_loader_;
   std::atomic<bool> has_members_ = false;
   std::optional<ReplicationNode> replication_;
+  std::atomic<bool> has_replication_ = false;
   std::optional<ResidencyService> residency_;
   const PoolStateSource get_pool_state_ = [this] { return residency_->get_pool_state(); };
   std::optional<StatusMonitor> monitor_;

@@ -806,6 +806,16 @@ def test_probe_distance_excludes_the_slots_that_a_snapshot_skips(start_database)
     assert database.store.get_fault(distant_reads)["matched"] == 0
 
 
+def test_block_of_a_missing_table_version_is_no_orphan(start_database):
+    database = start_database()
+    database.insert_notes([1])
+    database.stop_primary()
+    database.delete_objects(fnmatch.filter(database.deployment.list_keys(), "*.table"))
+    verification = database.deployment.run_verify()
+    assert verification.returncode == 1
+    assert "orphan: " not in verification.stdout
+
+
 def test_upload_of_an_open_transaction_is_no_orphan(start_database):
     database = start_database("--lease-period=10s")
     hold = database.store.add_fault("hold_after", method="PUT", key="*.parquet")

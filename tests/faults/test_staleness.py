@@ -312,6 +312,22 @@ def test_standby_with_an_alias_of_the_bucket_is_awaited(start_deployment):
         wait_until(lambda: not try_query(connection))
 
 
+@pytest.mark.uninstrumented(reason="waits until the servers may forget the standby")
+def test_standby_that_stops_during_its_start_is_not_awaited(start_deployment):
+    deployment = start_deployment(STALENESS_OPTION, candidates=1, replicas=1)
+    with contextlib.closing(create_cached_table(deployment, deployment.replicas[0])) as connection:
+        standby = deployment.add_server("candidate")
+        deployment.store.add_fault("error", key="*/log/*", access_key=standby.name)
+        standby.start()
+        wait_for_probes(standby)
+        assert_answers_for(connection, MAX_STALENESS)
+        standby.process.terminate()
+        assert standby.process.wait(60) == 0
+        assert_answers_for(connection, 2 * OMISSION_TIMEOUT_S)
+        deployment.emulator.kill()
+        assert_answers_for(connection, 2 * MAX_STALENESS)
+
+
 def test_zero_is_unlimited(start_workload):
     options = {"candidates": 1, "replicas": 1, "has_adjustable_clocks": True}
     deployment = start_workload("--max-staleness=0", **options).cluster

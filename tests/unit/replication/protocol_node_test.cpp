@@ -55,8 +55,9 @@ class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
   }
 
   /// Stores the lease of another candidate.
-  void write_foreign_lease(std::uint64_t renewal_count) {
+  void write_foreign_lease(std::uint64_t renewal_count, bool is_released = false) {
     proto::Lease lease;
+    lease.set_is_released(is_released);
     lease.set_incarnation(1);
     lease.set_epoch(1);
     lease.set_holder_id(2);
@@ -208,7 +209,8 @@ TEST_F(ProtocolNodeTest, stops_at_a_missing_snapshot_only_once_the_renewals_end)
       store_.write_object(std::string(kCheckpointKey), encode_log_object(pointer), {}, {})));
   start_candidate();
   for (std::uint64_t renewal_count = 1; renewal_count <= 10; ++renewal_count) {
-    write_foreign_lease(renewal_count);
+    const bool is_switchover = renewal_count == 5;
+    write_foreign_lease(renewal_count, is_switchover);
     run_for(options_.lease_period);
   }
   ASSERT_EQ(queue_.get_stop_reason(), std::nullopt);
