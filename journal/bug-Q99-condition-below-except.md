@@ -1,15 +1,16 @@
 # Q99: A condition on the result of EXCEPT fails for a removed row
 
-- State: fixed
-- Test: `tests/cluster/test_sql_differential.py::test_statements_match_postgres[guarded_conditions]`
-- Change: A condition that can fail no longer runs on the rows that an `EXCEPT` in its input removes.
+- State: open
+- Test: `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row`
+- Known issue: A condition on the result of `EXCEPT` can fail, for example with 22012, for a row that `EXCEPT` removes. End the subquery with `OFFSET 0`.
 
 **Found by** a model-run test of queries.
 
-**Symptom.** 22012 for `SELECT * FROM (SELECT n FROM t EXCEPT SELECT 0) u WHERE 100 / n > 30`.
+**Symptom.** 22012 for `SELECT * FROM (SELECT n FROM t EXCEPT SELECT 0) u WHERE 100 / n > 30`. No wrong rows.
 
-**Cause.** DuckDB pushed every condition into both inputs. PostgreSQL pushes none into `EXCEPT`.
+**Cause.** DuckDB pushes every condition into both inputs. PostgreSQL pushes none into `EXCEPT`.
 
-**Fix.** A patch keeps the fallible conditions above it. The others still reach the scans.
+**Fix.** None. A patch kept the fallible conditions above `EXCEPT`. It made ordinary queries exceed the memory
+budget (Q101), which is worse, and was removed.
 
-**Cost.** `EXCEPT` processes the rows that such a condition would have removed.
+**Cost.** None.

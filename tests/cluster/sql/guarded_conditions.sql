@@ -37,5 +37,3 @@ SELECT id FROM accounts WHERE right(name, 2)::int > 10 AND name !~* '\D\d$';
 SELECT id FROM accounts WHERE right(name, 2)::int > 10 AND regexp_like(name, '\d\d$');
 SELECT id FROM accounts WHERE right(name, 2)::int + 1 > 10 AND upper(name) IN ('ACME12', 'x');
 SELECT id FROM lines WHERE amount / quantity BETWEEN 1 AND 500 AND abs(quantity) IN (1, 2);
--- A condition does not see the rows that EXCEPT removes.
-SELECT * FROM (SELECT quantity FROM lines EXCEPT SELECT 0) t WHERE 100 / quantity > 30 AND quantity < 3;
