@@ -37,3 +37,7 @@ SELECT id FROM accounts WHERE right(name, 2)::int > 10 AND name !~* '\D\d$';
 SELECT id FROM accounts WHERE right(name, 2)::int > 10 AND regexp_like(name, '\d\d$');
 SELECT id FROM accounts WHERE right(name, 2)::int + 1 > 10 AND upper(name) IN ('ACME12', 'x');
 SELECT id FROM lines WHERE amount / quantity BETWEEN 1 AND 500 AND abs(quantity) IN (1, 2);
+-- A guard also runs first on a WITH query that has several readers.
+WITH w AS (SELECT * FROM lines) SELECT (SELECT count(*) FROM w WHERE quantity > 0 AND amount / quantity > account_id), (SELECT count(*) FROM w WHERE quantity = 0);
+WITH w AS (SELECT * FROM lines) SELECT id FROM w WHERE quantity <> 0 AND id / quantity > account_id AND id < 90 UNION ALL SELECT id FROM w WHERE abs(quantity) > 0 AND 100 / quantity > id;
+WITH w AS (SELECT billed_on, coalesce(paid_at::date::text, '') paid FROM lines OFFSET 0) SELECT (SELECT count(*) FROM w WHERE paid <> '' AND paid::date > billed_on), (SELECT count(*) FROM w WHERE paid = '');
