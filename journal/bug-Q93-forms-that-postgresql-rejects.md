@@ -1,6 +1,6 @@
 # Q93: Three forms that PostgreSQL rejects are answered
 
-- State: fixed
+- State: not a bug
 - Test: `tests/cluster/test_accepted_forms.py::test_locking_clause_locks_the_table`
 
 **Found by** a model-run review of earlier fixes.
