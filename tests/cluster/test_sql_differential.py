@@ -82,6 +82,9 @@ PARAMETERIZED_QUERIES = [
     ),
 ]
 REFUSED_QUERIES = [
+    "SELECT region x, region y FROM accounts GROUP BY ROLLUP (x, y)",
+    "SELECT region x, region y FROM accounts GROUP BY ROLLUP (region, y)",
+    "SELECT id + 1, id + 1 FROM accounts GROUP BY ROLLUP (2, id + 1)",
     "SELECT (SELECT count(a)) FROM accounts a",
     "SELECT (SELECT GROUPING(a.region)) FROM accounts a GROUP BY ROLLUP (region)",
     "SELECT t.* FROM accounts a, LATERAL (SELECT count(*) FROM lines WHERE account_id = -a.id "
@@ -289,6 +292,21 @@ def test_long_values_lists_match_postgres(connections, last_code):
         + ", ".join(f"({index}.{index}, '{index}', ARRAY[{index}])" for index in range(40)),
     ]
     assert_same_results(connections, statements, "America/New_York")
+
+
+@pytest.mark.xfail(
+    reason="Q104: implicit casts do not match keys", raises=AssertionError, strict=True
+)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT upper(name) FROM accounts GROUP BY name, ROLLUP (name::text)",
+        "SELECT name FROM accounts GROUP BY id, ROLLUP (name::text)",
+        "SELECT opened_on FROM accounts GROUP BY id, ROLLUP (opened_on::text)",
+    ],
+)
+def test_grouping_sets_distinguish_a_column_from_its_cast(connections, sql):
+    assert_same_results(connections, [sql])
 
 
 @pytest.mark.parametrize("sql", REFUSED_QUERIES)

@@ -44,3 +44,20 @@ SELECT CASE quantity WHEN 1 THEN 1 ELSE 0 END, CASE WHEN quantity = 1 THEN 1 ELS
 SELECT CASE quantity WHEN 1 THEN 1 ELSE 0 END + 1, CASE WHEN quantity = 1 THEN 1 ELSE 0 END + 1, sum(CASE quantity WHEN 1 THEN 1 ELSE 0 END) FROM lines GROUP BY CUBE (quantity, CASE quantity WHEN 1 THEN 1 ELSE 0 END + 1);
 SELECT nullif(account_id, 1), CASE WHEN account_id = 1 THEN NULL::int ELSE account_id END FROM lines GROUP BY ROLLUP (nullif(account_id, 1), CASE WHEN account_id = 1 THEN NULL::int ELSE account_id END);
 SELECT a.id, t.* FROM accounts a, LATERAL (SELECT CASE WHEN id > a.id THEN discount ELSE 0.1 END, array_agg(id ORDER BY id) FROM lines WHERE account_id = a.id GROUP BY ROLLUP (1)) t;
+-- A primary key determines the other columns of its table only if every set contains it.
+SELECT a.id, a.name, a.credit, quantity, count(*) FROM accounts a JOIN lines ON account_id = a.id GROUP BY a.id, ROLLUP (quantity);
+SELECT a.*, quantity, sum(amount) FROM accounts a RIGHT JOIN lines ON account_id = a.id GROUP BY GROUPING SETS ((quantity, a.id), (a.id)) HAVING region IS DISTINCT FROM 'north';
+SELECT name, region, upper(region), parent_id, rank() OVER (PARTITION BY region ORDER BY credit) FROM accounts GROUP BY id, CUBE (upper(region), parent_id);
+SELECT name, (SELECT count(*) FROM lines WHERE account_id = a.parent_id) FROM accounts a GROUP BY id, ROLLUP (region);
+SELECT t.* FROM accounts a, LATERAL (SELECT a.id, note, quantity FROM lines WHERE account_id = a.id GROUP BY lines.id, ROLLUP (a.id, quantity)) t;
+SELECT name FROM accounts GROUP BY ROLLUP (id);
+SELECT name FROM accounts GROUP BY GROUPING SETS (id, region);
+SELECT GROUPING(name) FROM accounts GROUP BY id, ROLLUP (region);
+-- An explicit cast differs from a comparison of two types.
+SELECT billed_on::timestamp > created_at, billed_on > created_at, count(*) FROM lines GROUP BY ROLLUP (billed_on::timestamp > created_at, billed_on > created_at);
+SELECT billed_on::timestamptz > paid_at, billed_on > paid_at, count(*) FROM lines GROUP BY CUBE (1, 2);
+-- An expression denotes the first select item that equals it.
+SELECT account_id x, account_id y FROM lines GROUP BY ROLLUP (account_id, x);
+SELECT account_id x, account_id y FROM lines GROUP BY account_id, y;
+-- An implicit cast of a column that the primary key determines matches a key.
+SELECT upper(name), name::text, region FROM accounts GROUP BY id, ROLLUP (name::text);

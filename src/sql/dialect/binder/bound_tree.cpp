@@ -29,6 +29,7 @@ class TreeComparer {
     if (left.kind == kParameter) return left.index == right.index;
     if (left.kind == kCast && left.type.max_length != 0 && left.cast_context != right.cast_context)
       return false;
+    if (left.kind == kCast && left.function != right.function) return false;
     if (defines_source(left)) paired_sources_[left.source] = right.source;
     return match(left, right, &Node::value, &Node::subquery, &Node::arguments, &Node::call);
   }

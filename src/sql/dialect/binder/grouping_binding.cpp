@@ -69,12 +69,32 @@ struct SetExpander {
   absl::FunctionRef<Bound(const Expression&)> bind_key;
 };
 
+bool is_key_of_every_set(Bound value, Scope& scope) {
+  const Bound key = scope.find_group_key(value);
+  return key != nullptr &&
+         std::ranges::all_of(scope.query->grouping_sets, [&](const GroupingSet& set) {
+           return std::ranges::binary_search(set, key->index);
+         });
+}
+
 /// Grouping by the primary key of a table determines its other columns.
 bool is_determined(const ScopeTable& table, Scope& scope) {
   return std::ranges::any_of(table.columns, &ScopeColumn::is_in_primary_key) &&
          std::ranges::all_of(table.columns, [&](const ScopeColumn& column) {
-           return !column.is_in_primary_key || scope.find_group_key(column.value) != nullptr;
+           return !column.is_in_primary_key || is_key_of_every_set(column.value, scope);
          });
+}
+
+/// Whether a key that is a cast, and that some set omits, reads `column`. PostgreSQL also matches
+/// implicit casts to that key. The binder does not, so they would not be NULL in that set.
+bool is_read_by_omitted_cast(Bound column, Scope& scope) {
+  if (scope.query->grouping_sets.empty()) return false;
+  return std::ranges::any_of(scope.query->group_keys, [&](Bound key) {
+    if (key->kind != BoundKind::kCast) return false;
+    bool reads_column = false;
+    visit_columns(*key, [&](Bound operand) { reads_column |= are_equal(*operand, *column); });
+    return reads_column && !is_key_of_every_set(key, scope);
+  });
 }
 
 /// Implements `check_outer_group_keys`. If all keys are columns, PostgreSQL's outputs see the NULL,
@@ -104,6 +124,7 @@ class OuterKeyChecker {
  private:
   bool is_nullable_key(Bound node) const {
     return node->kind == BoundKind::kGroupKey && node->source == query_.source &&
+           node->index < query_.listed_key_count &&
            set_counts_[node->index] < query_.grouping_sets.size();
   }
 
@@ -155,14 +176,13 @@ void bind_group_by(std::span<const GroupingItem> items, Scope& scope,
   for (const GroupingItem& item : items)
     sets = expander.multiply_sets(sets, expander.expand_item(item));
   scope.query->listed_key_count = scope.query->group_keys.size();
-  if (sets.size() > 1) {
-    scope.query->grouping_sets = std::move(sets);
-    return;
-  }
+  if (sets.size() > 1) scope.query->grouping_sets = std::move(sets);
   for (const ScopeTable* table : scope.tables) {
     if (!is_determined(*table, scope)) continue;
-    for (const ScopeColumn& column : table->columns)
-      scope.dependent_columns.push_back(column.value);
+    for (const ScopeColumn& column : table->columns) {
+      if (!is_read_by_omitted_cast(column.value, scope))
+        scope.dependent_columns.push_back(column.value);
+    }
   }
 }
 

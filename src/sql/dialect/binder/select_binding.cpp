@@ -13,7 +13,7 @@ class SelectList {
   SelectList(std::span<const SelectItem> items, Scope& scope);
 
   /// Binds an expression of GROUP BY, where an input column precedes an item of its name.
-  Bound bind_group_key(const Expression& expression, bool has_grouping_sets);
+  Bound bind_group_key(const Expression& expression);
   std::vector<BoundOutput> bind_items(UntypedOutputs untyped_outputs);
   /// For these two, the items must be the outputs of `scope.query`.
   void bind_order_by(const Query& query);
@@ -32,6 +32,9 @@ class SelectList {
   };
 
   Item* find_item(const Expression& reference, std::string_view clause);
+  /// Refuses an `item` that GROUP BY names, if PostgreSQL has another key with its expression.
+  /// That is another named item, or the first equal item if GROUP BY also repeats the expression.
+  void check_unique_key(const Item& item) const;
   /// Returns the index of the output that `expression` denotes, which it adds if there is none.
   std::size_t bind_sort_key(const Expression& expression, std::string_view clause);
   void bind_distinct_on(std::span<const Expression> keys);
@@ -39,6 +42,8 @@ class SelectList {
 
   Scope& scope_;
   absl::InlinedVector<Item, 16> items_;
+  /// The keys of GROUP BY that name no item.
+  std::vector<Bound> expression_keys_;
 };
 
 SelectList::SelectList(std::span<const SelectItem> items, Scope& scope) : scope_(scope) {
@@ -89,12 +94,12 @@ SelectList::Item* SelectList::find_item(const Expression& reference, std::string
   return found;
 }
 
-Bound SelectList::bind_group_key(const Expression& expression, bool has_grouping_sets) {
+Bound SelectList::bind_group_key(const Expression& expression) {
   const ClauseGuard guard(scope_, Clause::kGroupBy);
   const bool is_input_column =
       expression.kind == ExpressionKind::kColumn && scope_.has_column(expression.text);
   Item* item = is_input_column ? nullptr : find_item(expression, "GROUP BY");
-  if (item == nullptr) return bind_expression(expression, scope_);
+  if (item == nullptr) return expression_keys_.emplace_back(bind_expression(expression, scope_));
   if (!std::exchange(item->is_group_key, true)) {
     item->column.value =
         item->syntax != nullptr
@@ -102,14 +107,17 @@ Bound SelectList::bind_group_key(const Expression& expression, bool has_grouping
             : scope_.use_column(*item->owner, item->column, item->position);
     item->owner = &scope_;
   }
-  const auto is_same_key = [&](const Item& other) {
-    return other.is_group_key && are_equal(*other.column.value, *item->column.value);
-  };
-  if (has_grouping_sets && std::ranges::count_if(items_, is_same_key) > 1) {
-    throw_unsupported("grouping sets over two select items with one expression",
-                      expression.position);
-  }
   return item->column.value;
+}
+
+void SelectList::check_unique_key(const Item& item) const {
+  scope_.binder.add_cost((items_.size() + expression_keys_.size()) / 8);
+  const auto is_equal = [&](Bound value) { return are_equal(*value, *item.column.value); };
+  const bool has_expression_key = std::ranges::any_of(expression_keys_, is_equal);
+  for (const Item& earlier : std::span(items_.data(), &item)) {
+    if ((earlier.is_group_key || has_expression_key) && is_equal(earlier.column.value))
+      throw_unsupported("grouping sets over two select items with one expression", item.position);
+  }
 }
 
 std::vector<BoundOutput> SelectList::bind_items(UntypedOutputs untyped_outputs) {
@@ -124,6 +132,9 @@ std::vector<BoundOutput> SelectList::bind_items(UntypedOutputs untyped_outputs) 
     if (untyped_outputs == UntypedOutputs::kResolve)
       column.value = resolve_unknown(binder, column.value);
     outputs.push_back({binder.arena.copy_text(column.name), column.value});
+  }
+  for (const Item& item : items_) {
+    if (item.is_group_key && !scope_.query->grouping_sets.empty()) check_unique_key(item);
   }
   return outputs;
 }
@@ -223,13 +234,10 @@ void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_output
   bound.from = bind_from(query.from, outer, scope.tables);
   scope.windows = query.windows;
   SelectList list(query.select_list, scope);
-  const bool has_grouping_sets = std::ranges::any_of(query.group_by, [](const GroupingItem& item) {
-    return item.kind != GroupingKind::kExpressions;
-  });
   Binder& binder = scope.binder;
   const auto bind_group_keys = [&] {
     bind_group_by(query.group_by, scope, [&](const Expression& key) {
-      return resolve_key(binder, list.bind_group_key(key, has_grouping_sets));
+      return resolve_key(binder, list.bind_group_key(key));
     });
   };
   // The clauses are bound in PostgreSQL's order, except that the bound tree needs the keys first.

@@ -89,12 +89,13 @@ void SelectPrinter::project_grouping_inputs() {
 std::string SelectPrinter::print_group_key(std::size_t index) {
   const Bound key = query_.group_keys[index];
   const TypedSql value = print_expression(key, printer_);
-  const bool has_sets = !query_.grouping_sets.empty();
+  const bool can_be_omitted = !query_.grouping_sets.empty() && index < query_.listed_key_count;
   std::string key_sql = make_sort_key(value);
   std::string sql = value.sql;
   if (needs_sort_key(value.type) || index >= query_.listed_key_count) {
-    sql = has_sets ? fmt::format("CASE WHEN GROUPING({}) = 0 THEN first({}) END", key_sql, sql)
-                   : fmt::format("first({})", sql);
+    sql = can_be_omitted
+              ? fmt::format("CASE WHEN GROUPING({}) = 0 THEN first({}) END", key_sql, sql)
+              : fmt::format("first({})", sql);
   }
   printer_.sources[query_.source].columns.push_back({std::move(sql), value.type});
   return key_sql;
