@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <ranges>
 
@@ -17,6 +18,7 @@ namespace {
 
 /// Its only table holds the users and schemas.
 constexpr std::string_view kSystemSchemaName = "fenceline";
+constexpr SlotIndex kNoSlotLimit = std::numeric_limits<SlotIndex>::max();
 
 RequestOptions make_options() {
   return {RequestClass::kLog, make_deadline(std::chrono::minutes(1))};
@@ -270,32 +272,42 @@ class Reincarnation {
     if (log ? !log->problem : log.error().code != ErrorCode::kObjectNotInPrerequisiteState)
       co_return log;
     // The log may be truncated. Continuing from its first slots would give up every table.
-    co_return co_await try_newest_snapshot(std::move(log), incarnation, start_time_,
-                                           "is missing or unusable");
+    CO_ASSIGN_OR_RETURN(const auto pointer,
+                        co_await find_newest_snapshot(incarnation, kNoSlotLimit));
+    const SlotIndex end_slot = log ? log->state.next_slot : 0;
+    if (!pointer || pointer->next_slot() <= end_slot) co_return log;
+    co_return co_await read_log_from_snapshot(*pointer, end_slot, "is missing or unusable");
   }
 
-  /// A live copy reads `checkpoint` first, so it can have a later snapshot. It writes that one two
-  /// listing delays before its end.
+  /// A live copy reads `checkpoint` first, so it can have later snapshots. It need not have their
+  /// objects, so one of them replaces an incomplete log only if all its tables are intact.
   Task<Result<AuditedLog>> read_log_from_checkpoint(IncarnationId incarnation) {
     CO_ASSIGN_OR_RETURN(AuditedLog log, co_await audit_log(incarnation));
     if (!log.problem) co_return log;
-    co_return co_await try_newest_snapshot(std::move(log), incarnation, TimePoint(), "is outdated");
+    for (SlotIndex slot_limit = kNoSlotLimit;;) {
+      CO_ASSIGN_OR_RETURN(const auto pointer,
+                          co_await find_newest_snapshot(incarnation, slot_limit));
+      if (!pointer || pointer->next_slot() <= log.state.next_slot) co_return log;
+      CO_ASSIGN_OR_RETURN(AuditedLog recovered, co_await read_log_from_snapshot(
+                                                    *pointer, log.state.next_slot, "is outdated"));
+      CO_ASSIGN_OR_RETURN(const auto losses,
+                          co_await find_missing_objects(reader_, writer_, recovered));
+      if (losses.damaged_tables.empty()) co_return recovered;
+      slot_limit = std::min(slot_limit - 1, pointer->next_slot());
+    }
   }
 
-  /// Returns `log`, unless a snapshot is past its end. See `list_after_delay` for `start_time`.
-  Task<Result<AuditedLog>> try_newest_snapshot(Result<AuditedLog> log, IncarnationId incarnation,
-                                               TimePoint start_time,
-                                               std::string_view checkpoint_problem) {
-    CO_ASSIGN_OR_RETURN(const auto newest_pointer,
-                        co_await find_newest_snapshot(incarnation, start_time));
-    const SlotIndex end_slot = log ? log->state.next_slot : 0;
-    if (!newest_pointer || newest_pointer->next_slot() <= end_slot) co_return log;
-    overlay_.replace_object(kCheckpointKey, encode_log_object(*newest_pointer));
-    CO_ASSIGN_OR_RETURN(AuditedLog recovered, co_await audit_log(incarnation));
-    recovered.problem = fmt::format(
-        "`checkpoint` {}, and the log lacks {}; {} and its later slots reach lsn={}{}",
-        checkpoint_problem, format_slot_key(end_slot), format_snapshot_key(*newest_pointer),
-        recovered.state.lsn, recovered.problem ? "; " + *recovered.problem : "");
+  /// `end_slot` is the first slot that the log lacks without that snapshot.
+  Task<Result<AuditedLog>> read_log_from_snapshot(proto::CheckpointPointer pointer,
+                                                  SlotIndex end_slot,
+                                                  std::string_view checkpoint_problem) {
+    overlay_.replace_object(kCheckpointKey, encode_log_object(pointer));
+    CO_ASSIGN_OR_RETURN(AuditedLog recovered,
+                        co_await audit_log(IncarnationId{pointer.incarnation()}));
+    recovered.problem =
+        fmt::format("`checkpoint` {}, and the log lacks {}; {} and its later slots reach lsn={}{}",
+                    checkpoint_problem, format_slot_key(end_slot), format_snapshot_key(pointer),
+                    recovered.state.lsn, recovered.problem ? "; " + *recovered.problem : "");
     co_return recovered;
   }
 
@@ -312,12 +324,12 @@ class Reincarnation {
   }
 
   Task<Result<std::optional<proto::CheckpointPointer>>> find_newest_snapshot(
-      IncarnationId incarnation, TimePoint start_time) {
+      IncarnationId incarnation, SlotIndex slot_limit) {
     CO_ASSIGN_OR_RETURN(
         const auto snapshots,
-        co_await list_after_delay(writer_, std::string(kSnapshotPrefix), start_time));
+        co_await list_after_delay(writer_, std::string(kSnapshotPrefix), start_time_));
     for (const ListedObject& snapshot : snapshots | std::views::reverse) {
-      if (!parse_slot_index(snapshot.key)) continue;
+      if (parse_slot_index(snapshot.key).value_or(kNoSlotLimit) >= slot_limit) continue;
       const auto start_read = [&] { return rebuild_pointer(snapshot.key); };
       const auto pointer = co_await retry_after_corruption(start_read);
       if (pointer && pointer->incarnation() == incarnation.value) co_return *pointer;

@@ -764,10 +764,13 @@ def test_incomplete_log_gives_no_orphans_and_a_list_of_all_losses(start_database
     assert block_key in refusal.stdout + refusal.stderr
 
 
-def test_snapshot_that_is_newer_than_the_checkpoint_replaces_a_lost_slot(start_database):
+@pytest.mark.uninstrumented(reason="waits twice for the listing delay")
+@pytest.mark.parametrize("has_objects", [True, False], ids=["intact", "without_objects"])
+def test_later_snapshot_replaces_a_lost_slot_only_if_intact(start_database, has_objects):
     database = start_database()
     wait_until(lambda: "checkpoint" in database.deployment.list_keys())
     old_checkpoint = database.read_objects(["checkpoint"])
+    old_keys = database.deployment.list_keys("objects/")
     database.insert_notes([1])
     lost_key = max(database.deployment.list_keys("log/"))
     database.stop_primary()
@@ -782,9 +785,13 @@ def test_snapshot_that_is_newer_than_the_checkpoint_replaces_a_lost_slot(start_d
     database.insert_notes([2])
     database.stop_primary()
     database.write_objects(old_checkpoint)
-    database.delete_objects([lost_key])
+    new_keys = database.deployment.list_keys("objects/") - old_keys
+    if has_objects:
+        restore_with_delayed_listings(database, [lost_key])
+    else:
+        database.delete_objects([lost_key, *new_keys])
     database.reincarnate(database.run_reincarnation().stderr.split()[-1])
-    assert database.read_notes(database.start_candidate()) == [1, 2]
+    assert database.read_notes(database.start_candidate()) == ([1, 2] if has_objects else [])
 
 
 def test_probe_distance_excludes_the_slots_that_a_snapshot_skips(start_database):
@@ -816,6 +823,7 @@ def test_block_of_a_missing_table_version_is_no_orphan(start_database):
     assert "orphan: " not in verification.stdout
 
 
+@pytest.mark.uninstrumented(reason="`verify` must end before the held upload times out")
 def test_upload_of_an_open_transaction_is_no_orphan(start_database):
     database = start_database("--lease-period=10s")
     hold = database.store.add_fault("hold_after", method="PUT", key="*.parquet")
@@ -826,6 +834,7 @@ def test_upload_of_an_open_transaction_is_no_orphan(start_database):
     insertion.exception()
     assert verification.returncode == 0
     assert "orphan: objects/" not in verification.stdout
+    assert re.search(r" uncommitted=[1-9]", verification.stdout)
 
 
 @pytest.mark.parametrize("first_loss", ["fence", "block"])
