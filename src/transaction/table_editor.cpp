@@ -195,7 +195,11 @@ Task<Status> TableEditor::rewrite_partition(std::size_t index, ContentRewrite re
   CO_RETURN_IF_ERROR(transaction_.check_interrupts());
   const WriterServices services = transaction_.get_writer_services();
   const ContentView stored = partitions_.get_view(index).content;
-  const std::size_t built_count = rewrite == &PartitionWriter::build_indexes ? 1 : 0;
+  std::size_t built_count = 0;
+  for (const ColumnId column : definition_.get_indexed_columns()) {
+    if (rewrite == &PartitionWriter::build_indexes && !find_index(stored.indexes, column))
+      ++built_count;
+  }
   CO_ASSIGN_OR_RETURN(const auto permit,
                       co_await acquire_index_build_permit(built_count, stored.row_count,
                                                           *services.cache.find_interruption()));

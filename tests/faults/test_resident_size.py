@@ -53,29 +53,51 @@ def test_concurrent_reports_stay_within_the_documented_size(start_deployment):
     assert read_peak_resident_size(replica) - initial_size < CACHE_SIZE + 2.5 * BUDGET
 
 
-@pytest.mark.uninstrumented("it measures resident memory")
-def test_index_build_stays_within_the_documented_size(start_deployment):
+def check_build_size(start_deployment, setup_statements, build_statement):
     budget = 96 << 20
-    deployment = start_deployment(
-        LONG_LEASE,
-        f"--query-memory={budget}",
-        f"--memory-cache={CACHE_SIZE}",
-        candidates=1,
-        replicas=0,
-    )
+    options = (f"--query-memory={budget}", f"--memory-cache={CACHE_SIZE}")
+    deployment = start_deployment(LONG_LEASE, *options, candidates=1, replicas=0)
     (primary,) = deployment.candidates
     with deployment.connect() as client:
+        client.execute("SELECT sum(g) FROM generate_series(1, 3) g")
+        initial_size = read_peak_resident_size(primary)
         client.execute(
             """CREATE TABLE lines (part int, id text, invoice int, PRIMARY KEY (part, id))
-            PARTITION BY LIST (part); SELECT sum(g) FROM generate_series(1, 3) g"""
+            PARTITION BY LIST (part)"""
         )
-        initial_size = read_peak_resident_size(primary)
-        for part in range(8):
-            client.execute(
-                f"""ALTER TABLE lines ADD PARTITION p{part} FOR VALUES IN ({part});
-                INSERT INTO lines SELECT {part}, lpad(g::text, 24), g
-                FROM generate_series(1, 800000) g"""
-            )
+        for statement in setup_statements:
+            client.execute(statement)
         Path(f"/proc/{primary.process.pid}/clear_refs").write_text("5")  # Resets VmHWM.
-        client.execute("CREATE INDEX ON lines (invoice)")
+        client.execute(build_statement)
     assert read_peak_resident_size(primary) - initial_size < CACHE_SIZE + 2.5 * budget
+
+
+@pytest.mark.uninstrumented("it measures resident memory")
+def test_index_build_stays_within_the_documented_size(start_deployment):
+    loads = [
+        f"""ALTER TABLE lines ADD PARTITION p{part} FOR VALUES IN ({part});
+        INSERT INTO lines SELECT {part}, lpad(g::text, 24), g FROM generate_series(1, 800000) g"""
+        for part in range(8)
+    ]
+    check_build_size(start_deployment, loads, "CREATE INDEX ON lines (invoice)")
+
+
+@pytest.mark.uninstrumented("it measures resident memory")
+@pytest.mark.xfail(
+    reason="M94: one partition builds all its indexes at once", raises=AssertionError, strict=True
+)
+def test_exchange_builds_many_indexes_within_the_documented_size(start_deployment):
+    index_count = 10
+    statements = [
+        *(
+            f"ALTER TABLE lines ADD c{n} int; CREATE INDEX ON lines (c{n})"
+            for n in range(index_count)
+        ),
+        f"""ALTER TABLE lines ADD PARTITION p FOR VALUES IN (1);
+        CREATE TABLE staging (LIKE lines, PRIMARY KEY (part, id));
+        INSERT INTO staging SELECT 1, lpad(g::text, 24), g{", g" * index_count}
+        FROM generate_series(1, 1000000) g""",
+    ]
+    check_build_size(
+        start_deployment, statements, "ALTER TABLE lines EXCHANGE PARTITION p WITH TABLE staging"
+    )
