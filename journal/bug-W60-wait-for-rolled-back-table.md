@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `tests/cluster/test_lock_handover.py::test_only_reads_of_a_rolled_back_table_wait_for_its_previous_writer`
-- Change: After `ROLLBACK TO`, `COMMIT` and statements that read only tables that the transaction still writes or locks no longer wait for the previous writer of a rolled-back table.
+- Change: After `ROLLBACK TO`, statements that read only tables that the transaction still writes or locks no longer wait for the previous writer of a rolled-back table. Nor does `COMMIT`, if the statement on that table timed out.
 
 **Found by** a model-run test of clients, in the fix of W23.
 
