@@ -1,15 +1,17 @@
 """The second copies carry failures, and ranges move between peers, while lookups continue."""
 
 import contextlib
+import json
 import resource
 import signal
 
 import psycopg
 import pytest
+from faults.deployment import HTTP_PORT
 from faults.fault_steps import LONG_LEASE, SHORT_LEASE
 from faults.resident_pool import ResidentPool
 from faults.workload import Workload, run_in_background
-from support.server import fetch_metrics
+from support.server import fetch_metrics, fetch_url
 from support.waiting import wait_until
 
 HEDGE_WINS = "fenceline_cache_hedge_wins_total"
@@ -357,6 +359,17 @@ def test_drain_that_loses_the_last_other_replica_is_undone(start_pool):
     # This fails with 55000 if replica-1 is still draining.
     drain = run_in_background(pool.execute_on_primary, DRAIN.replace("replica-1", other.name))
     assert drain.exception(timeout=120) is None
+
+
+def test_drain_does_not_succeed_without_another_replica(start_deployment):
+    deployment = start_deployment(LONG_LEASE, candidates=1, replicas=2)
+    with deployment.connect() as primary:
+        primary.execute(DRAIN)
+        deployment.replicas[1].kill()
+        url = f"http://{deployment.candidates[0].host}:{HTTP_PORT}/status.json"
+        wait_until(lambda: json.loads(fetch_url(url))["pool"]["replica_count"] == 1)
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            primary.execute(DRAIN)
 
 
 def test_restart_ends_a_drain_before_the_next_call(start_deployment):

@@ -47,13 +47,12 @@ Value drain_replica(const FunctionCall& call) {
   std::shared_ptr<const PoolState> state = get_pool_state(call, kFunction);
   const std::string& name = call.get_text(0);
   const TimePoint start_time = Clock::now();
-  const Deadline join_deadline = make_deadline(kJoinTimeout);
+  Deadline join_deadline = make_deadline(kJoinTimeout);
   bool has_requested_drain = false;
   for (;; wait_for_next_poll(), state = get_pool_state(call, kFunction)) {
     const MemberId id = find_replica(call, name);
     // An earlier state can show the drain of a replica that has restarted since.
     if (state->listing_time < start_time || !state->members.contains(id)) continue;
-    if (state->is_drained(id)) return "";
     const auto can_take_over = [&](const auto& entry) {
       return entry.first != id && !entry.second->member.is_draining;
     };
@@ -70,6 +69,8 @@ Value drain_replica(const FunctionCall& call) {
       throw_error(ErrorCode::kObjectNotInPrerequisiteState,
                   "cannot drain replica \"{}\": no other replica can take its ranges", name);
     }
+    if (state->is_drained(id)) return "";
+    join_deadline = make_deadline(kJoinTimeout);
     if (state->members.at(id)->member.is_draining) continue;
     call.services.pool_commands.request_drain(id);
     has_requested_drain = true;
