@@ -60,14 +60,19 @@ class OmitsLastSlotFromLease final : public ServerBehavior {
   }
 };
 
-/// Whether one of the first seeds breaks `promise`. Without `scenario`, each seed generates one.
-bool is_detected(const ServerBehavior& defect, Promise promise,
-                 const std::optional<Scenario>& scenario = {}) {
-  return std::ranges::any_of(std::views::iota(1U, 500U), [&](std::uint64_t seed) {
+/// The first seed below 500 that breaks `promise`. Without `scenario`, each seed generates one.
+std::optional<std::uint64_t> find_failing_seed(const ServerBehavior& defect, Promise promise,
+                                               const std::optional<Scenario>& scenario = {}) {
+  for (std::uint64_t seed = 1; seed < 500; ++seed) {
     const auto violation =
         run_simulation(scenario.value_or(generate_scenario(seed)), seed, defect).violation;
-    return violation && violation->promise == promise;
-  });
+    if (violation && violation->promise == promise) return seed;
+  }
+  return std::nullopt;
+}
+
+bool is_detected(const ServerBehavior& defect, Promise promise) {
+  return find_failing_seed(defect, promise).has_value();
 }
 
 TEST(PlantedDefect, DetectsVersionAppliedAtIntent) {
@@ -99,7 +104,11 @@ TEST(PlantedDefect, DetectsSlotAppliedBeforeConfirmation) {
 TEST(PlantedDefect, DetectsDeletedFenceSlot) {
   // A pause must outlast a takeover, a checkpoint and the truncation delay.
   const Scenario scenario{.faults = {.slot_pause_rate = 0.02, .max_duration = 10s}};
-  EXPECT_TRUE(is_detected(DeletesFenceSlots(), Promise::kDurability, scenario));
+  const auto failing_seed = find_failing_seed(DeletesFenceSlots(), Promise::kDurability, scenario);
+  ASSERT_TRUE(failing_seed.has_value());
+  // Control: without the defect, the same scenario and seeds cause no violation.
+  for (std::uint64_t seed = 1; seed <= failing_seed; ++seed)
+    EXPECT_FALSE(run_simulation(scenario, seed).violation.has_value()) << "seed=" << seed;
 }
 
 }  // namespace
