@@ -245,8 +245,16 @@ def test_latest_read_ends_within_ten_round_trips_under_continuous_commits(start_
 def test_latest_read_meets_the_default_timeout_under_continuous_commits(start_deployment):
     """Detects a constant delay, which the scaled timeout of the previous test would tolerate."""
     with connect_slow_replica(start_deployment(candidates=1, replicas=1), 100) as (writer, reader):
-        # A scheduling delay can fail any single series of reads.
-        wait_until(lambda: not collect_read_errors(writer, reader))
+
+        def try_read_series():
+            errors = collect_read_errors(writer, reader)
+            for error in errors:
+                assert isinstance(error, psycopg.errors.SerializationFailure)
+                assert "timeout" in str(error)
+            return not errors
+
+        # A scheduling delay can cause a timeout in any single series, but no other error.
+        wait_until(try_read_series)
 
 
 def test_replica_and_verify_detect_an_overwritten_fence(start_deployment):
