@@ -9,8 +9,9 @@ import time
 import psycopg
 import pytest
 from faults.deployment import HTTP_PORT, KEY_PREFIX, SQL_PORT, send_get_request
-from faults.fault_steps import SHORT_LEASE
+from faults.fault_steps import SHORT_LEASE, add_request_counter
 from support.bucket_alias import BUCKET_ALIAS, start_alias_proxy
+from support.store_emulator import BUCKET, create_s3_client
 from support.waiting import wait_until
 
 MAX_STALENESS = 4
@@ -245,10 +246,16 @@ def test_store_outage_stops_reads_if_a_former_primary_is_only_paused(start_deplo
         wait_until(lambda: not try_query(connection))
 
 
-def wait_for_probes(server):
-    """Waits for more messages to the peer port of `server` than its TLS handshakes take."""
+def record_peer_messages(server):
+    """Returns a list that receives each later message to the peer port of `server`."""
     messages = []
     server.proxy.rewrite_inbound_data = lambda data: messages.append(data) or data
+    return messages
+
+
+def wait_for_probes(server):
+    """Waits for more messages to the peer port of `server` than its TLS handshakes take."""
+    messages = record_peer_messages(server)
     wait_until(lambda: len(messages) >= 16)
 
 
@@ -310,6 +317,51 @@ def test_standby_with_an_alias_of_the_bucket_is_awaited(start_deployment):
             deployment.store.add_fault("error", access_key=server.name)
         wait_until(lambda: standby.get_role() == "primary")
         wait_until(lambda: not try_query(connection))
+
+
+def start_store_outage(deployment):
+    """Fails the store requests of the existing servers, once a replica has reached the primary."""
+    wait_for_probes(deployment.candidates[0])
+    for server in (*deployment.candidates, *deployment.replicas):
+        deployment.store.add_fault("error", access_key=server.name)
+
+
+@pytest.mark.uninstrumented(reason="reproduces an open bug")
+@pytest.mark.xfail(
+    reason="R97: the new candidate contacts no server", raises=AssertionError, strict=False
+)
+def test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited(start_deployment):
+    deployment = start_deployment(STALENESS_OPTION, candidates=1, replicas=1)
+    with (
+        start_alias_proxy(deployment.endpoint) as endpoint,
+        contextlib.closing(create_cached_table(deployment, deployment.replicas[0])) as connection,
+    ):
+        start_store_outage(deployment)
+        successor = deployment.add_server("candidate")
+        successor.restart(f"--endpoint={endpoint}", f"--store=s3://{BUCKET_ALIAS}/{KEY_PREFIX}")
+        wait_until(lambda: successor.get_role() == "primary")
+        with deployment.connect(successor.name) as writer:
+            writer.execute("DROP TABLE secrets")
+        time.sleep(MAX_STALENESS)
+        assert not try_query(connection)
+
+
+def test_candidate_on_a_copy_from_a_store_outage_is_not_awaited(start_deployment):
+    deployment = start_deployment(candidates=1, replicas=1)
+    wait_until(lambda: "checkpoint" in deployment.list_keys())
+    start_store_outage(deployment)
+    client = create_s3_client(deployment.endpoint)
+    for key in ["lease", "checkpoint", *deployment.list_keys() - {"lease", "checkpoint"}]:
+        body = client.get_object(Bucket=BUCKET, Key=KEY_PREFIX + key)["Body"].read()
+        client.put_object(Bucket=BUCKET, Key=f"copy/{key}", Body=body)
+    candidate = deployment.add_server("candidate")
+    messages = record_peer_messages(candidate)
+    candidate.restart(f"--store=s3://{BUCKET}/copy")
+    wait_until(lambda: candidate.get_role() == "primary")
+    renewal_counter = add_request_counter(deployment.store, method="PUT", key="copy/lease")
+    wait_until(lambda: deployment.store.get_fault(renewal_counter)["matched"] >= 4)
+    # A server probes each candidate that it awaits.
+    assert not messages
 
 
 @pytest.mark.uninstrumented(reason="waits until the servers may forget the standby")

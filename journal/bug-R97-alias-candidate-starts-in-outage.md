@@ -1,0 +1,30 @@
+# R97: Staleness is unbounded if a candidate with an alias starts after the primary has lost the store
+
+- State: open
+- Test: `tests/faults/test_staleness.py::test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited`
+- Known issue: If all candidates lose the store, and a new candidate that uses an alias of the bucket then takes over, servers without the store answer from their caches beyond `--max-staleness`. Give all servers the same `--store` and `--endpoint`.
+
+**Found by** a model-run test of storage.
+
+**Symptom.** The primary and a replica lost the store. A new candidate with an alias took over and committed. 15 s later
+the replica answered without that commit, with `--max-staleness=4s`.
+
+**Cause.** A candidate probes a holder with another store location only after `lease` has changed in its own store,
+because that store may be a copy. A primary without the store renews nothing, so it never learns of the candidate.
+
+**Fix.** None. In one attempt, the candidate probed that holder with the epoch and renewal count of the lease that it
+had read, and ignored the answers. The holder accepted it as a candidate only if it had lost the store and knew no
+later lease.
+
+| The new candidate's store | Result of the attempt |
+|---|---|
+| An alias | The replica refused reads, as expected |
+| A copy from before the primary's last renewal | The original's replica answered, as expected |
+| A copy from after that renewal, without `reincarnate` | The original's replica refused reads, although nothing committed to its bucket |
+
+In the first and last cases, the candidate reads the same bytes and the original's servers read nothing, so no
+comparison of contents distinguishes them. The attempt was reverted, because a server on a copy must not affect the
+original. `test_candidate_on_a_copy_from_a_store_outage_is_not_awaited` fails with it. Forbidding the takeover instead
+was not tried: it would leave the cluster without a primary although a candidate has the store.
+
+**Cost.** None.
