@@ -74,6 +74,28 @@ Status check_losses(const VerificationReport& losses, const LogState& state,
       losses.problems.front(), losses.problems.size(), advice);
 }
 
+/// The end of a log from which the database can continue.
+struct RecoveryPoint {
+  AuditedLog log;
+  VerificationReport losses;
+};
+
+/// Whether `candidate` lacks the users, or has more damage than `base` in a table that `base` has
+/// under the same ID or name.
+bool adds_damage(const RecoveryPoint& candidate, const RecoveryPoint& base) {
+  for (const TableId table : candidate.losses.damaged_tables) {
+    const QualifiedName& name = candidate.log.state.tables.at(table).name;
+    if (name.schema == kSystemSchemaName) return true;
+    const std::set<TableId>& base_losses = candidate.losses.lost_tables.contains(table)
+                                               ? base.losses.lost_tables
+                                               : base.losses.damaged_tables;
+    for (const auto& [id, entry] : base.log.state.tables) {
+      if ((id == table || entry.name == name) && !base_losses.contains(id)) return true;
+    }
+  }
+  return false;
+}
+
 /// Shows the bucket with other contents, or none, in place of some objects.
 class OverlayReader final : public ObjectReader {
  public:
@@ -216,8 +238,10 @@ class Reincarnation {
                          "a primary is running on this database; stop every server first");
   }
 
-  Task<Result<AuditedLog>> audit_log(IncarnationId incarnation) {
+  /// If `is_repeated`, an earlier audit has succeeded, so the listing delay does not start again.
+  Task<Result<AuditedLog>> audit_log(IncarnationId incarnation, bool is_repeated = false) {
     CO_ASSIGN_OR_RETURN(AuditedLog log, co_await audit_stored_log(overlay_, &writer_, incarnation));
+    if (is_repeated) log.start_time = start_time_;
     co_return co_await confirm_log_end(overlay_, writer_, std::move(log));
   }
 
@@ -280,30 +304,45 @@ class Reincarnation {
   }
 
   /// A live copy reads `checkpoint` first, so it can have later snapshots. It need not have their
-  /// objects, so one of them replaces an incomplete log only if all its tables are intact.
+  /// objects, so the newest one with intact tables replaces an incomplete log. If there is none,
+  /// the one with the fewest damaged tables does, among those that add no damage to that log.
   Task<Result<AuditedLog>> read_log_from_checkpoint(IncarnationId incarnation) {
     CO_ASSIGN_OR_RETURN(AuditedLog log, co_await audit_log(incarnation));
     if (!log.problem) co_return log;
+    const SlotIndex end_slot = log.state.next_slot;
+    std::optional<RecoveryPoint> base;
+    std::optional<RecoveryPoint> fallback;
     for (SlotIndex slot_limit = kNoSlotLimit;;) {
       CO_ASSIGN_OR_RETURN(const auto pointer,
                           co_await find_newest_snapshot(incarnation, slot_limit));
-      if (!pointer || pointer->next_slot() <= log.state.next_slot) co_return log;
-      CO_ASSIGN_OR_RETURN(AuditedLog recovered, co_await read_log_from_snapshot(
-                                                    *pointer, log.state.next_slot, "is outdated"));
+      if (!pointer || pointer->next_slot() <= end_slot) co_return fallback ? fallback->log : log;
+      slot_limit = std::min(slot_limit - 1, pointer->next_slot());
+      CO_ASSIGN_OR_RETURN(
+          AuditedLog recovered,
+          co_await read_log_from_snapshot(*pointer, end_slot, "is outdated", /*is_repeated=*/true));
       CO_ASSIGN_OR_RETURN(const auto losses,
                           co_await find_missing_objects(reader_, writer_, recovered));
       if (losses.damaged_tables.empty()) co_return recovered;
-      slot_limit = std::min(slot_limit - 1, pointer->next_slot());
+      if (fallback && fallback->losses.damaged_tables.size() <= losses.damaged_tables.size())
+        continue;
+      if (!base) {
+        CO_ASSIGN_OR_RETURN(const auto base_losses,
+                            co_await find_missing_objects(reader_, writer_, log));
+        base = RecoveryPoint{log, base_losses};
+      }
+      RecoveryPoint candidate{std::move(recovered), losses};
+      if (!adds_damage(candidate, *base)) fallback = std::move(candidate);
     }
   }
 
   /// `end_slot` is the first slot that the log lacks without that snapshot.
   Task<Result<AuditedLog>> read_log_from_snapshot(proto::CheckpointPointer pointer,
                                                   SlotIndex end_slot,
-                                                  std::string_view checkpoint_problem) {
+                                                  std::string_view checkpoint_problem,
+                                                  bool is_repeated = false) {
     overlay_.replace_object(kCheckpointKey, encode_log_object(pointer));
     CO_ASSIGN_OR_RETURN(AuditedLog recovered,
-                        co_await audit_log(IncarnationId{pointer.incarnation()}));
+                        co_await audit_log(IncarnationId{pointer.incarnation()}, is_repeated));
     recovered.problem =
         fmt::format("`checkpoint` {}, and the log lacks {}; {} and its later slots reach lsn={}{}",
                     checkpoint_problem, format_slot_key(end_slot), format_snapshot_key(pointer),

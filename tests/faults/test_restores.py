@@ -764,15 +764,7 @@ def test_incomplete_log_gives_no_orphans_and_a_list_of_all_losses(start_database
     assert block_key in refusal.stdout + refusal.stderr
 
 
-@pytest.mark.uninstrumented(reason="waits twice for the listing delay")
-@pytest.mark.parametrize("has_objects", [True, False], ids=["intact", "without_objects"])
-def test_later_snapshot_replaces_a_lost_slot_only_if_intact(start_database, has_objects):
-    database = start_database()
-    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
-    old_checkpoint = database.read_objects(["checkpoint"])
-    old_keys = database.deployment.list_keys("objects/")
-    database.insert_notes([1])
-    lost_key = max(database.deployment.list_keys("log/"))
+def write_later_snapshot(database, lost_key):
     database.stop_primary()
     # Each primary writes a checkpoint.
     database.primary = database.start_candidate()
@@ -782,6 +774,42 @@ def test_later_snapshot_replaces_a_lost_slot_only_if_intact(start_database, has_
             > lost_key.removeprefix("log/")
         )
     )
+
+
+@pytest.mark.uninstrumented(reason="waits twice for the listing delay")
+def test_later_snapshot_replaces_a_lost_slot_although_a_new_table_is_damaged(start_database):
+    database = start_database()
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    mutable_objects = database.read_objects(["checkpoint", "lease"])
+    database.insert_notes([1])
+    lost_key = max(database.deployment.list_keys("log/"))
+    write_later_snapshot(database, lost_key)
+    old_keys = database.deployment.list_keys("objects/")
+    with database.deployment.connect() as connection:
+        connection.execute("CREATE TABLE scratch (id int); INSERT INTO scratch VALUES (1)")
+    database.stop_primary()
+    database.write_objects(mutable_objects)
+    new_keys = database.deployment.list_keys("objects/") - old_keys
+    database.delete_objects([lost_key, *fnmatch.filter(new_keys, "*.parquet")])
+    lease_reads = add_request_counter(database.store, method="GET", key="*/lease")
+    refusal = database.run_reincarnation().stderr
+    assert 'lose a part of table "public"."scratch"' in refusal
+    # Another wait for the listing delay would poll `lease` about 200 times.
+    assert database.store.get_fault(lease_reads)["matched"] < 50
+    database.reincarnate(refusal.split()[-1])
+    assert database.read_notes(database.start_candidate()) == [1]
+
+
+@pytest.mark.uninstrumented(reason="waits twice for the listing delay")
+@pytest.mark.parametrize("has_objects", [True, False], ids=["intact", "without_objects"])
+def test_later_snapshot_replaces_a_lost_slot_only_if_intact(start_database, has_objects):
+    database = start_database()
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    old_checkpoint = database.read_objects(["checkpoint"])
+    old_keys = database.deployment.list_keys("objects/")
+    database.insert_notes([1])
+    lost_key = max(database.deployment.list_keys("log/"))
+    write_later_snapshot(database, lost_key)
     database.insert_notes([2])
     database.stop_primary()
     database.write_objects(old_checkpoint)

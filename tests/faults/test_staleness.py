@@ -380,6 +380,29 @@ def test_standby_that_stops_during_its_start_is_not_awaited(start_deployment):
         assert_answers_for(connection, 2 * MAX_STALENESS)
 
 
+@pytest.mark.uninstrumented(reason="waits until the servers may forget the standby")
+@pytest.mark.xfail(
+    reason="R101: only the standby announces its stop", raises=AssertionError, strict=False
+)
+def test_replica_that_starts_during_the_stop_of_a_standby_does_not_await_it(start_deployment):
+    deployment = start_deployment(STALENESS_OPTION, candidates=1, replicas=0)
+    standby = deployment.add_server("candidate")
+    standby.start()
+    wait_for_probes(standby)
+    # As if the standby exited between the primary's member list and the replica's first probe.
+    standby.proxy.block_traffic()
+    replica = deployment.add_server("replica")
+    replica.start()
+    wait_until(replica.get_role)
+    with contextlib.closing(create_cached_table(deployment, replica)) as connection:
+        assert_answers_for(connection, MAX_STALENESS)
+        standby.process.terminate()
+        assert standby.process.wait(60) == 0
+        assert_answers_for(connection, 2 * OMISSION_TIMEOUT_S)
+        deployment.emulator.kill()
+        assert_answers_for(connection, 2 * MAX_STALENESS)
+
+
 def test_zero_is_unlimited(start_workload):
     options = {"candidates": 1, "replicas": 1, "has_adjustable_clocks": True}
     deployment = start_workload("--max-staleness=0", **options).cluster
