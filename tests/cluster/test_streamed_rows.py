@@ -60,6 +60,15 @@ def test_update_copies_a_long_row_once_for_many_matches(client):
     assert client.execute(update).rowcount == 10
 
 
+def create_lines(client):
+    client.execute(
+        f"""CREATE TABLE kinds (id int PRIMARY KEY); INSERT INTO kinds SELECT generate_series(0, 4);
+        CREATE TABLE lines (id int PRIMARY KEY, kind int, memo text);
+        INSERT INTO lines SELECT g, g % 5, lpad(g::text, 400)
+        FROM generate_series(1, {LINE_COUNT}) g"""
+    )
+
+
 @pytest.mark.parametrize(
     "source",
     [
@@ -75,18 +84,20 @@ def test_update_copies_a_long_row_once_for_many_matches(client):
     ],
 )
 def test_joined_update_exceeds_the_budget(client, source):
-    client.execute(
-        f"""CREATE TABLE kinds (id int PRIMARY KEY); INSERT INTO kinds SELECT generate_series(0, 4);
-        CREATE TABLE lines (id int PRIMARY KEY, kind int, memo text);
-        INSERT INTO lines SELECT g, g % 5, lpad(g::text, 400)
-        FROM generate_series(1, {LINE_COUNT}) g; SAVEPOINT s"""
-    )
+    create_lines(client)
+    client.execute("SAVEPOINT s")
     try:
         client.execute(f"UPDATE lines SET kind = kind + 10 FROM {source} k(n) WHERE kind = n")
     except psycopg.errors.OutOfMemory:
         client.execute("ROLLBACK TO s")
     query = "SELECT count(*), bool_and(kind = id % 5 + 10) FROM lines"
     assert client.execute(query).fetchone() == (LINE_COUNT, True)
+
+
+def test_update_joins_by_primary_keys_in_any_order(client):
+    create_lines(client)
+    update = "UPDATE lines SET kind = a.id FROM kinds a, kinds b WHERE b.id = kind AND a.id = b.id"
+    assert client.execute(update).rowcount == LINE_COUNT
 
 
 def test_update_changes_a_row_once_if_a_cast_merges_keys(client):

@@ -32,22 +32,32 @@ bool determines_column(Bound term, SourceId source, std::size_t index,
   return false;
 }
 
+/// Whether `where` selects `item` by its whole primary key, with values of `known_sources`.
+bool determines_primary_key(Bound where, const BoundFrom& item,
+                            std::span<const SourceId> known_sources) {
+  if (item.kind != BoundFromKind::kTable) return false;
+  bool has_key = false;
+  for (std::size_t index = 0; index < item.relation->columns.size(); ++index) {
+    if (!item.relation->columns[index].is_in_primary_key) continue;
+    has_key = std::ranges::any_of(get_conjuncts(where), [&](Bound term) {
+      return determines_column(term, item.source, index, known_sources);
+    });
+    if (!has_key) break;
+  }
+  return has_key;
+}
+
 /// Whether WHERE selects each FROM item by its whole primary key. A cast or a volatile operand can
 /// still match several rows, whose repeated changes the writer skips.
 bool joins_by_primary_keys(const BoundChange& change) {
   std::vector<SourceId> known_sources{change.target->source};
-  for (const BoundFrom* item : change.from) {
-    if (item->kind != BoundFromKind::kTable) return false;
-    bool has_key = false;
-    for (std::size_t index = 0; index < item->relation->columns.size(); ++index) {
-      if (!item->relation->columns[index].is_in_primary_key) continue;
-      has_key = std::ranges::any_of(get_conjuncts(change.where), [&](Bound term) {
-        return determines_column(term, item->source, index, known_sources);
-      });
-      if (!has_key) break;
-    }
-    if (!has_key) return false;
-    known_sources.push_back(item->source);
+  while (known_sources.size() <= change.from.size()) {
+    const auto next_item = std::ranges::find_if(change.from, [&](const BoundFrom* item) {
+      return !std::ranges::contains(known_sources, item->source) &&
+             determines_primary_key(change.where, *item, known_sources);
+    });
+    if (next_item == change.from.end()) return false;
+    known_sources.push_back((*next_item)->source);
   }
   return true;
 }
