@@ -10,7 +10,7 @@ stored midnight.
 
 **Cause.** The check ended at any write, in order to exempt the transaction's own DDL.
 
-**Fix.** It lasts for the transaction, and exempts only the tables whose definitions that transaction has changed. The same
-holds for a binary COPY. A `ROLLBACK TO` after DDL ends it, because it can restore an earlier definition.
+**Fix.** It lasts for the transaction, and exempts only the tables whose definitions that transaction has changed. A binary
+COPY compares only the last query (T103). A `ROLLBACK TO` after DDL ends the check (T101), because it can restore an earlier definition.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 
 **Cause.** These drivers never prepare a name again.
 
-**Fix.** Bind prepares it again itself, if the result columns are the same and each parameter with a new type is in text format.
+**Fix.** Bind prepares it again itself, if each parameter with a new type is in text format.
 A binary one still gets 0A000 (`test_outdated_statement_refuses_a_binary_parameter`).
 
 **Cost.** One comparison for each Bind. The named statements of one session with equal text can share a plan, and

@@ -108,25 +108,26 @@ std::unexpected<Error> locate_error(Error error, std::string_view sql,
 }
 
 /// Replaces a statement whose inferred parameter types are outdated, since some drivers never do.
-/// Returns `statement` if the client may depend on its parameter types or its result columns.
+/// Returns `statement` if the client may depend on its parameter types.
 Task<Result<std::shared_ptr<const PreparedStatement>>> prepare_outdated_statement(
     Session& session, const BindMessage& message,
     std::shared_ptr<const PreparedStatement> statement) {
   CO_ASSIGN_OR_RETURN(
-      auto replacement,
+      const auto replacement,
       co_await session.prepare(statement->sql, *find_outdated_declaration(*statement)));
   const std::vector<DataType>& types = replacement->parameter_types;
-  if (replacement->result_columns != statement->result_columns ||
-      message.parameters.size() != types.size())
-    co_return statement;
+  if (message.parameters.size() != types.size()) co_return statement;
   for (std::size_t index = 0; index < types.size(); ++index) {
     if (message.parameter_formats.is_binary(index) &&
         types[index] != statement->parameter_types[index])
       co_return statement;
   }
+  // `bind_portal` compares each portal with the result columns that the client knows.
+  auto described = std::make_shared<PreparedStatement>(*replacement);
+  described->result_columns = statement->result_columns;
   session.close_statement(message.statement_name);
-  CO_RETURN_IF_ERROR(session.add_statement(message.statement_name, replacement));
-  co_return replacement;
+  CO_RETURN_IF_ERROR(session.add_statement(message.statement_name, described));
+  co_return described;
 }
 
 void append_description(std::string& output, const std::vector<ResultColumn>& columns,

@@ -2,12 +2,16 @@
 
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlencode
 
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 from support.client_schema import create_schema
+from support.cluster import Cluster
+from support.transaction_waits import count_transaction_waits
+from support.waiting import wait_until
 
 DIRECTORY = Path(__file__).parent
 PYTHON = DIRECTORY.parents[1] / ".deps/python-clients/bin/python"
@@ -27,19 +31,44 @@ def run_client(command, **variables):
     return result.stdout.splitlines()
 
 
+def run_jdbc(server, options, file_name, *arguments):
+    query = urlencode({"user": server["user"], "password": server["password"], **options})
+    url = "jdbc:postgresql://{host}:{port}/{dbname}?".format(**server) + query
+    return run_client(["java", "-cp", JDBC_DRIVER, DIRECTORY / file_name, url, *arguments])
+
+
 @pytest.mark.parametrize(
     ("scenario", "options"),
     [("metadata", {}), ("rows", {}), ("rows", {"reWriteBatchedInserts": "true"})],
 )
 def test_jdbc_matches_postgres(servers, scenario, options):
-    def run_jdbc(server):
-        query = urlencode({"user": server["user"], "password": server["password"], **options})
-        url = "jdbc:postgresql://{host}:{port}/{dbname}?".format(**server) + query
-        return run_client(
-            ["java", "-cp", JDBC_DRIVER, DIRECTORY / "JdbcClient.java", url, scenario]
-        )
+    actual, expected = (
+        run_jdbc(server, options, "JdbcClient.java", scenario) for server in servers
+    )
+    assert actual == expected
 
-    assert run_jdbc(servers[0]) == run_jdbc(servers[1])
+
+@pytest.mark.emulator
+@pytest.mark.xfail(
+    reason="T102: the retry declares the old type", raises=AssertionError, strict=True
+)
+def test_jdbc_retry_with_generated_keys_uses_the_migrated_type(tmp_path):
+    with (
+        Cluster(tmp_path, "--lease-period=60s", replicas=0) as cluster,
+        ThreadPoolExecutor() as executor,
+        cluster.connect() as migrator,
+    ):
+        migrator.execute("CREATE TABLE payments (id int, paid date)")
+        migrator.execute("BEGIN; ALTER TABLE payments DROP paid, ADD paid timestamp")
+        server = {**migrator.info.get_parameters(), "password": migrator.info.password}
+        insert = executor.submit(run_jdbc, server, {"prepareThreshold": 1}, "JdbcRetryClient.java")
+        url = cluster.http_urls["candidate-1"]
+        wait_until(lambda: insert.done() or count_transaction_waits(url, "lock") > 0)
+        migrator.execute("COMMIT")
+        insert.result()
+        assert migrator.execute("SELECT paid::text FROM payments").fetchall() == [
+            ("2026-01-31 14:30:00",)
+        ]
 
 
 @pytest.mark.parametrize(

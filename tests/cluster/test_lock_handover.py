@@ -365,10 +365,13 @@ def test_write_does_not_keep_a_parameter_type_of_a_replaced_column(cluster, conn
     assert first.execute("SELECT paid::text FROM child").fetchall() == [("2026-01-31 14:30:00",)]
 
 
-def test_newly_named_statement_does_not_keep_the_types_of_a_cached_plan(cluster, connect, executor):
+@pytest.mark.parametrize("returning", ["", "RETURNING *"])
+def test_newly_named_statement_does_not_keep_the_types_of_a_cached_plan(
+    cluster, connect, executor, returning
+):
     first, second = connect(), connect()
     first.execute("ALTER TABLE child ADD paid date")
-    arguments = ("INSERT INTO child VALUES (1, %s)", ["2026-01-31 14:30:00"])
+    arguments = (f"INSERT INTO child VALUES (1, %s) {returning}", ["2026-01-31 14:30:00"])
     second.execute(*arguments)
     second.prepare_threshold = 0
     first.execute("BEGIN; ALTER TABLE child DROP paid; ALTER TABLE child ADD paid timestamp")
@@ -377,7 +380,8 @@ def test_newly_named_statement_does_not_keep_the_types_of_a_cached_plan(cluster,
     with expect_error("40001"):
         insert.result()
     # psycopg binds the same named statement again.
-    second.execute(*arguments)
+    for _ in range(2):
+        second.execute(*arguments)
     assert first.execute("SELECT max(paid)::text FROM child").fetchone() == ("2026-01-31 14:30:00",)
 
 
@@ -403,14 +407,57 @@ def test_binary_copy_ignores_a_table_of_an_earlier_search_path(connect, schema):
     assert client.execute("TABLE child").fetchall() == [(7,)]
 
 
-@pytest.mark.parametrize("write", ["INSERT INTO parent VALUES (2)", "CREATE TABLE audit (id int)"])
+@pytest.mark.parametrize(
+    "write",
+    [
+        "INSERT INTO parent VALUES (2)",
+        "CREATE TABLE audit (id int)",
+        "SET LOCAL search_path = public",
+        pytest.param(
+            "SAVEPOINT s; CREATE TABLE audit (id int); ROLLBACK TO s",
+            marks=pytest.mark.xfail(
+                reason="T101: ROLLBACK TO after DDL ends the check",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
 def test_parameter_types_are_checked_until_the_end_of_the_transaction(connect, write):
     first, second = connect(), connect()
     first.execute("ALTER TABLE child ADD paid date")
     second.execute(f"BEGIN; PREPARE add_child AS INSERT INTO child VALUES (1, $1); {write}")
     first.execute("ALTER TABLE child DROP paid, ADD paid timestamp")
+    result = second.pgconn.exec_(b"EXECUTE add_child('2026-01-31 14:30:00')")
+    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"40001"
+
+
+def test_parameter_types_are_checked_beside_a_table_of_the_same_transaction(connect):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE child ADD paid date")
+    second.execute("BEGIN; CREATE TABLE staging (id int); INSERT INTO staging VALUES (1)")
+    second.execute("PREPARE add_child AS INSERT INTO child SELECT id, $1 FROM staging")
+    first.execute("ALTER TABLE child DROP paid, ADD paid timestamp")
     with expect_error("40001"):
         second.execute("EXECUTE add_child('2026-01-31 14:30:00')")
+
+
+@pytest.mark.xfail(
+    reason="T103: only the last query is compared", raises=AssertionError, strict=True
+)
+def test_binary_copy_checks_its_types_after_a_query_of_another_table(connect):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE child ADD amount bigint")
+    second.execute("BEGIN; SELECT amount FROM child LIMIT 0; INSERT INTO parent VALUES (2)")
+    first.execute("ALTER TABLE child DROP amount, ADD amount numeric(18,2)")
+    with (
+        contextlib.suppress(psycopg.errors.SerializationFailure),
+        second.cursor().copy("COPY child (amount) FROM STDIN (FORMAT binary)") as copy,
+    ):
+        copy.set_types(["bigint"])
+        copy.write_row([1999])
+    second.execute("COMMIT")
+    assert first.execute("SELECT amount FROM child WHERE amount <> 1999").fetchall() == []
 
 
 def test_statement_keeps_its_parameter_types_after_ddl_of_its_own_transaction(connect):

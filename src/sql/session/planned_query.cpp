@@ -9,6 +9,15 @@
 #include "sql/session/session_state.h"
 
 namespace fenceline {
+namespace {
+
+bool resolves_to_same_tables(const StatementContext& context, const QueryPlan& plan) {
+  return std::ranges::all_of(plan.get_table_dependencies(), [&](const TableDependency& table) {
+    return resolves_to_table(context, table.name, table.id);
+  });
+}
+
+}  // namespace
 
 bool has_own_definition_change(const StatementContext& context, const TableDependency& table) {
   if (!context.transaction) return false;
@@ -38,6 +47,9 @@ Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementCon
     if (!is_reusable) CO_RETURN_IF_ERROR(co_await check_inferred_types(session, context));
   } else if (type_state_ == TypeState::kOutdated) {
     CO_RETURN_IF_ERROR(co_await check_inferred_types(session, context));
+  } else if (plan_ && resolves_to_same_tables(context, *plan_)) {
+    CO_ASSIGN_OR_RETURN(const bool is_unchanged, co_await has_same_definitions(context));
+    if (!is_unchanged) CO_RETURN_IF_ERROR(co_await check_inferred_types(session, context));
   }
   if (!is_reusable) CO_RETURN_IF_ERROR(co_await replace_plan(session, context));
 
@@ -51,8 +63,10 @@ Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementCon
   co_return Status();
 }
 
-Task<Result<bool>> PlannedQuery::has_same_definitions(const StatementContext& context) const {
+Task<Result<bool>> PlannedQuery::has_same_definitions(const StatementContext& context,
+                                                      bool ignores_own_changes) const {
   for (const TableDependency& dependency : plan_->get_table_dependencies()) {
+    if (ignores_own_changes && has_own_definition_change(context, dependency)) continue;
     const TableEntry* entry = find_table(context, dependency.name);
     if (!entry || entry->id != dependency.id) co_return false;
     std::shared_ptr<const TableVersion> table = find_loaded_version(context, *entry);
@@ -69,15 +83,14 @@ Task<Result<bool>> PlannedQuery::has_same_definitions(const StatementContext& co
 
 Task<Status> PlannedQuery::check_inferred_types(SessionState& session,
                                                 const StatementContext& context) {
-  // In PostgreSQL, Parse locks the tables until its transaction ends. Later ones keep the types.
-  const auto is_own_change = [&](const TableDependency& table) {
-    return has_own_definition_change(context, table);
-  };
-  const bool needs_check = type_state_ == TypeState::kProvisional ||
-                           type_state_ == TypeState::kOutdated ||
-                           (parse_scope_ == session.transaction.get_parse_scope() &&
-                            std::ranges::none_of(plan_->get_table_dependencies(), is_own_change));
-  if (!needs_check || declared_types_ == parameter_types_) co_return Status();
+  if (declared_types_ == parameter_types_) co_return Status();
+  if (type_state_ != TypeState::kProvisional && type_state_ != TypeState::kOutdated) {
+    // In PostgreSQL, Parse locks the tables until its transaction ends. Later ones keep the types.
+    if (parse_scope_ != session.transaction.get_parse_scope()) co_return Status();
+    CO_ASSIGN_OR_RETURN(const bool has_only_own_changes,
+                        co_await has_same_definitions(context, /*ignores_own_changes=*/true));
+    if (has_only_own_changes) co_return Status();
+  }
   CO_ASSIGN_OR_RETURN(const auto plan,
                       co_await session.planner.plan_query(sql_, declared_types_, context));
   if (plan->get_parameter_types() == parameter_types_) co_return Status();

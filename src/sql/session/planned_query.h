@@ -64,7 +64,8 @@ class PlannedQuery {
  private:
   enum class TypeState : std::uint8_t { kInferred, kProvisional, kOutdated, kConfirmed };
 
-  Task<Result<bool>> has_same_definitions(const StatementContext& context) const;
+  Task<Result<bool>> has_same_definitions(const StatementContext& context,
+                                          bool ignores_own_changes = false) const;
   Task<Status> check_inferred_types(SessionState& session, const StatementContext& context);
   Task<Status> replace_plan(SessionState& session, const StatementContext& context);
 
