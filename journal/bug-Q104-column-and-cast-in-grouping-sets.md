@@ -1,18 +1,26 @@
-# Q104: Grouping sets confuse a column with its cast
+# Q104: Grouping sets confused a column with its cast
 
-- State: open
+- State: fixed
 - Test: `tests/cluster/test_sql_differential.py::test_grouping_sets_distinguish_a_column_from_its_cast`
-- Known issue: If a query groups by a column or its table's primary key, and by a cast of that column in only some sets, as in `GROUP BY name, ROLLUP (name::text)`, other uses of the column can be NULL in different subtotals than in PostgreSQL, or fail with 42803. Compute the cast in a subquery in `FROM`.
+- Change: Grouping sets over a cast, as in `GROUP BY name, ROLLUP (name::text)`, give NULL in the same subtotals as PostgreSQL.
+- Upgrade: A few uses of a cast that is a key of grouping sets fail with 0A000, such as `ROLLUP (id::text) HAVING id || 'x' = ...`, or the cast of an outer column: compute the cast in a subquery in `FROM`. As in PostgreSQL, `ROLLUP (credit::numeric + 1)` does not match the select item `credit + 1`: write both alike.
 
 **Found by** random queries that checked the fix of Q102. It is older than that fix.
 
-**Symptom.** With those keys, `upper(name)` keeps its value in the subtotal, where PostgreSQL gives NULL. With
-`GROUP BY id, ROLLUP (name::text)`, the `varchar` column `name` is NULL there, where PostgreSQL keeps its value.
+**Symptom.** With `GROUP BY name, ROLLUP (name::text)`, `upper(name)` kept its value in the subtotal, where PostgreSQL
+gives NULL. With `GROUP BY id, ROLLUP (name::text)`, the `varchar` column `name` was NULL there, where PostgreSQL keeps
+its value.
 
-**Cause.** PostgreSQL matches keys after it adds implicit casts. The binder matches them before, and compensates
-only by matching an ungrouped `varchar` column to its cast to `text`.
+**Cause.** PostgreSQL matches keys after it adds implicit casts, and again after its planner simplifies them. The binder
+matched them before. DuckDB then matched whatever printed alike, including casts that PostgreSQL does not add.
 
-**Fix.** None. Treating the column as determined by the primary key made `upper(name)` wrong beside `id` too, so
-the fix of Q102 excludes such columns. Matching keys at every implicit cast was not tried.
+**Fix.** `match_cast_keys` repeats both matches for a query with grouping sets, and refuses the forms whose result
+depends on PostgreSQL's plan. Expression keys are projected below the grouping, so DuckDB matches none itself.
+A first attempt with a single match made `length(name)` wrong beside the key `length(name::varchar)`.
+With grouping sets, a column of `JOIN USING` between two types also reads the input that PostgreSQL chooses.
+Of 63,771 random queries, 3,493 had different rows before, and 13 afterwards: the rounding of a float sum, `1` or `1.00`
+from `DISTINCT`, and two in which PostgreSQL contradicts its own answer for the same grouping in a subquery.
+Of those that had matched, 92 are refused and none is wrong.
+`grouping_sets.sql` has a statement for each class. Q105 remains.
 
-**Cost.** None.
+**Cost.** One more projection for grouping sets over expressions, and the refusals.

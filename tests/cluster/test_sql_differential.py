@@ -82,6 +82,12 @@ PARAMETERIZED_QUERIES = [
     ),
 ]
 REFUSED_QUERIES = [
+    "SELECT id BETWEEN 2 AND 4 FROM accounts GROUP BY id, ROLLUP (id >= 2)",
+    "SELECT id NOT BETWEEN 2 AND 4 FROM accounts GROUP BY id, ROLLUP (id < 2)",
+    "SELECT id IN (parent_id, 2) FROM accounts GROUP BY id, ROLLUP (id = 2)",
+    "SELECT (id, parent_id) = (3, 1) FROM accounts GROUP BY id, ROLLUP (id = 3)",
+    "SELECT 1 FROM accounts GROUP BY id, ROLLUP (id::text) HAVING id || 'x' IS NULL",
+    "SELECT id IN (parent_id, 1.5) FROM accounts GROUP BY id, ROLLUP (id::numeric)",
     "SELECT region x, region y FROM accounts GROUP BY ROLLUP (x, y)",
     "SELECT region x, region y FROM accounts GROUP BY ROLLUP (region, y)",
     "SELECT id + 1, id + 1 FROM accounts GROUP BY ROLLUP (2, id + 1)",
@@ -294,9 +300,6 @@ def test_long_values_lists_match_postgres(connections, last_code):
     assert_same_results(connections, statements, "America/New_York")
 
 
-@pytest.mark.xfail(
-    reason="Q104: implicit casts do not match keys", raises=AssertionError, strict=True
-)
 @pytest.mark.parametrize(
     "sql",
     [
@@ -307,6 +310,13 @@ def test_long_values_lists_match_postgres(connections, last_code):
 )
 def test_grouping_sets_distinguish_a_column_from_its_cast(connections, sql):
     assert_same_results(connections, [sql])
+
+
+@pytest.mark.xfail(
+    reason="Q105: an implicit cast does not group its column", raises=AssertionError, strict=True
+)
+def test_accepts_ungrouped_column_whose_implicit_cast_is_a_key(connections):
+    assert_same_results(connections, ["SELECT id + 1.5 FROM accounts GROUP BY id::numeric"])
 
 
 @pytest.mark.parametrize("sql", REFUSED_QUERIES)

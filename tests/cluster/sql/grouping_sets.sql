@@ -61,3 +61,27 @@ SELECT account_id x, account_id y FROM lines GROUP BY ROLLUP (account_id, x);
 SELECT account_id x, account_id y FROM lines GROUP BY account_id, y;
 -- An implicit cast of a column that the primary key determines matches a key.
 SELECT upper(name), name::text, region FROM accounts GROUP BY id, ROLLUP (name::text);
+-- An implicit cast matches a key only where PostgreSQL adds that cast.
+SELECT name, upper(name), name = 'bolt1', concat(name), CASE name WHEN 'bolt1' THEN 1 END, (SELECT upper(name)), max(upper(name)) FROM accounts GROUP BY CUBE (name, name::text);
+SELECT count(*) OVER (PARTITION BY upper(name)) FROM accounts GROUP BY name, ROLLUP (name::text);
+SELECT count(*) FILTER (WHERE name > 'a') OVER () FROM accounts GROUP BY name, ROLLUP (name::text);
+SELECT name FROM accounts GROUP BY name, ROLLUP (name::text) HAVING upper(name) IS NULL;
+SELECT upper(name), name::text FROM accounts GROUP BY CUBE (name::text, upper(name));
+SELECT id + 1.5, id::numeric(10,2), id + 5000000000, id < 5000000000, coalesce(id, 5000000000) FROM accounts GROUP BY id, CUBE (id::numeric, id::bigint);
+SELECT credit + 1, credit::numeric + 1 FROM accounts GROUP BY credit, CUBE (credit::numeric, credit::numeric + 1);
+SELECT billed_on + quantity, weight * interval '1 day', weight + score FROM lines GROUP BY id, CUBE (quantity::int, weight::float8);
+SELECT rtrim(name), concat(name::text), name IN ('bolt1', 'x') FROM accounts GROUP BY name, CUBE (rtrim(name), concat(name), name::text IN ('bolt1', 'x'));
+-- The casts of inlined functions, and merged casts between text and varchar, also match.
+SELECT opened_on || 'x', date_part('year', opened_on), extract(year FROM opened_on) FROM accounts GROUP BY id, CUBE (opened_on::text, opened_on::timestamp);
+SELECT length(name), upper(region::varchar) FROM accounts GROUP BY id, CUBE (length(name::varchar), region::varchar);
+SELECT (SELECT credit + 1), name IN (SELECT 'bolt1') FROM accounts GROUP BY id, CUBE ((SELECT credit::numeric + 1), name::varchar IN (SELECT 'bolt1'));
+-- An IN list matches a key although its item is an outer column that is also a key.
+SELECT t.* FROM accounts, LATERAL (SELECT region IN (region, 'x') FROM lines GROUP BY region, ROLLUP (region IN (region, 'x'))) t;
+-- A column of JOIN USING that has a cast matches the keys that contain it.
+SELECT name, upper(name), id, id + 1 FROM accounts LEFT JOIN (SELECT note AS name, id FROM lines) l USING (name, id) GROUP BY CUBE (name, upper(name), id, id + 1);
+SELECT name, name::text, (SELECT name) FROM accounts LEFT JOIN (SELECT note AS name FROM lines) l USING (name) GROUP BY id, ROLLUP (name::text);
+SELECT id, a.id, l.id FROM accounts a JOIN lines l USING (id) GROUP BY CUBE (id, a.id, l.id);
+-- The cast that a simple CASE adds does not merge with a cast of its operand.
+SELECT CASE region WHEN 'north' THEN 1 END FROM accounts GROUP BY region, ROLLUP (CASE region::varchar WHEN 'north' THEN 1 END);
+-- The cast of an IN operand changes the type of a list of constants and outer columns.
+SELECT t.* FROM lines l, LATERAL (SELECT name IN (l.note, 'x') FROM accounts GROUP BY name, ROLLUP (name::text IN (l.note, 'x'))) t WHERE l.id < 3;

@@ -62,6 +62,13 @@ Bound match_constant_key(Bound value, Scope& scope);
 /// columns where PostgreSQL's plan decides whether the sets that omit the key see NULL.
 void check_outer_group_keys(const BoundQuery& query);
 
+// cast_key_matching.cpp
+/// Whether the arguments of the equal nodes `left` and `right` have the same casts in PostgreSQL.
+bool have_same_casts(Bound left, Bound right);
+/// In the outputs and HAVING of a query with grouping sets, replaces each implicit cast that equals
+/// a key with that key. Throws kFeatureNotSupported if PostgreSQL's casts have no equivalent node.
+void match_cast_keys(Scope& scope);
+
 // from_binding.cpp
 /// Appends the names of `items` to `tables`. `outer` is the scope around the query.
 std::vector<const BoundFrom*> bind_from(std::span<const FromItem> items, Scope& outer,

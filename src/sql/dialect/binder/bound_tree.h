@@ -57,9 +57,10 @@ enum class BoundKind : std::uint8_t {
   /// pair of fields.
   kRowComparison,
   kIsDistinct,  ///< Two arguments of one type
-  kIn,          ///< The operand and then the list, all of one type
-  kAnd,         ///< Two or more arguments, none of which is a kAnd
-  kOr,          ///< Two or more arguments
+  /// The operand and then the list, all of one type. `index` items read no column of this query.
+  kIn,
+  kAnd,  ///< Two or more arguments, none of which is a kAnd
+  kOr,   ///< Two or more arguments
   kNot,
   /// IS `name`, which is NULL, NOT NULL, TRUE, NOT TRUE, FALSE or NOT FALSE. Only here can an
   /// argument have the type kUnknown: a kParameter, whose type is in `parameter_types`.
@@ -328,7 +329,9 @@ struct BoundStatement {
 
 /// Structural equality. It disregards positions, names that only the client sees, the identity of
 /// the sources that the expressions define, and whether a key is wrapped in kGroupKey.
-bool are_equal(const BoundExpression& left, const BoundExpression& right);
+/// `node_predicate`, unless null, must also hold for each pair of nodes with arguments.
+bool are_equal(const BoundExpression& left, const BoundExpression& right,
+               bool (*node_predicate)(Bound, Bound) = nullptr);
 
 /// Calls `visit` for each direct operand: the arguments, and the expressions of `call`.
 void visit_operands(const BoundExpression& expression, absl::FunctionRef<void(Bound)> visit);

@@ -85,18 +85,6 @@ bool is_determined(const ScopeTable& table, Scope& scope) {
          });
 }
 
-/// Whether a key that is a cast, and that some set omits, reads `column`. PostgreSQL also matches
-/// implicit casts to that key. The binder does not, so they would not be NULL in that set.
-bool is_read_by_omitted_cast(Bound column, Scope& scope) {
-  if (scope.query->grouping_sets.empty()) return false;
-  return std::ranges::any_of(scope.query->group_keys, [&](Bound key) {
-    if (key->kind != BoundKind::kCast) return false;
-    bool reads_column = false;
-    visit_columns(*key, [&](Bound operand) { reads_column |= are_equal(*operand, *column); });
-    return reads_column && !is_key_of_every_set(key, scope);
-  });
-}
-
 /// Implements `check_outer_group_keys`. If all keys are columns, PostgreSQL's outputs see the NULL,
 /// but it sorts and moves conditions as if the key were constant. Otherwise, one output sees it.
 class OuterKeyChecker {
@@ -179,10 +167,8 @@ void bind_group_by(std::span<const GroupingItem> items, Scope& scope,
   if (sets.size() > 1) scope.query->grouping_sets = std::move(sets);
   for (const ScopeTable* table : scope.tables) {
     if (!is_determined(*table, scope)) continue;
-    for (const ScopeColumn& column : table->columns) {
-      if (!is_read_by_omitted_cast(column.value, scope))
-        scope.dependent_columns.push_back(column.value);
-    }
+    for (const ScopeColumn& column : table->columns)
+      scope.dependent_columns.push_back(column.value);
   }
 }
 

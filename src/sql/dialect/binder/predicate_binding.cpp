@@ -134,8 +134,12 @@ Bound bind_between(const Expression& expression, Scope& scope) {
 
 bool reads_local_column(Bound value, const Scope& scope) {
   bool is_found = false;
-  visit_columns(*value, [&](Bound) { is_found = true; });
-  return is_found && !reads_only_outer_columns(*value, scope.query);
+  visit_columns(*value, [&](Bound column) {
+    is_found |= column->kind == BoundKind::kGroupKey
+                    ? reads_local_column(column->arguments[0], scope)
+                    : !reads_only_outer_columns(*column, scope.query);
+  });
+  return is_found;
 }
 
 /// `values` are the operand and then the list. PostgreSQL gives a common type only to the constants
@@ -145,6 +149,12 @@ bool reads_local_column(Bound value, const Scope& scope) {
 Bound compare_with_list(const Scope& scope, Row values) {
   Binder& binder = scope.binder;
   const auto reads_column = [&](Bound item) { return reads_local_column(item, scope); };
+  const auto make_in_list = [&](Row operands) {
+    const auto constant_count =
+        std::ranges::count_if(std::span(operands).subspan(1), std::not_fn(reads_column));
+    return binder.copy_with(compare_values(binder, BoundKind::kIn, "=", std::move(operands)),
+                            &BoundExpression::index, constant_count);
+  };
   const std::optional<DataType> type = find_common_type(get_types(values));
   const bool has_padding = std::ranges::contains(get_types(values), TypeId::kBpchar, &DataType::id);
   const std::span list = std::span(values).subspan(1);
@@ -154,7 +164,7 @@ Bound compare_with_list(const Scope& scope, Row values) {
   if (type && !has_id(*type, TypeId::kReal) && !has_padding &&
       !(has_untyped_value && std::ranges::any_of(list, reads_column)) &&
       !values[0]->flags.is_volatile)
-    return compare_values(binder, BoundKind::kIn, "=", std::move(values));
+    return make_in_list(std::move(values));
   const Bound operand = values[0];
   Row conditions;
   Row constants{operand};
@@ -170,7 +180,7 @@ Bound compare_with_list(const Scope& scope, Row values) {
     if (has_id(*item_type, TypeId::kReal) && operand->type != *item_type &&
         !is_unknown(operand->type))
       constants[0] = coerce(binder, operand, kDoubleType);
-    conditions.push_back(compare_values(binder, BoundKind::kIn, "=", std::move(constants)));
+    conditions.push_back(make_in_list(std::move(constants)));
   } else {
     for (const Bound item : items)
       conditions.push_back(make_comparison(binder, "=", operand, item));

@@ -4,6 +4,8 @@
 #include <array>
 #include <ranges>
 
+#include "sql/dialect/binder/binding.h"
+
 namespace fenceline::dialect {
 namespace {
 
@@ -42,12 +44,25 @@ const ScopeColumn* find_column(Scope& scope, const Expression& reference) {
 
 /// Returns `column` after the grouping of `owner`, or null. The key `column::text` also determines
 /// a varchar column, which operators and functions cast to text implicitly.
-Bound find_grouped_column(Scope& owner, Bound column) {
+Bound find_grouped_column(Scope& owner, Bound column, bool is_outer_reference) {
   Bound key = owner.find_group_key(column);
+  // A column of JOIN USING can be a cast, which PostgreSQL matches to no key within a subquery.
+  if (column->kind == BoundKind::kCast && !owner.query->grouping_sets.empty() &&
+      (key == nullptr || is_outer_reference)) {
+    if (const Bound operand = find_grouped_column(owner, column->arguments[0], is_outer_reference))
+      return coerce(owner.binder, operand, column->type);
+  }
   if (key != nullptr || owner.query->group_keys.empty() || !has_id(column->type, TypeId::kVarchar))
     return key;
   key = owner.find_group_key(coerce(owner.binder, column, kTextType));
-  return key != nullptr ? coerce(owner.binder, key, column->type) : nullptr;
+  if (key == nullptr) return nullptr;
+  if (owner.query->grouping_sets.empty()) return coerce(owner.binder, key, column->type);
+  // The result equals `column`, so that an expression around it can match another key.
+  BoundExpression* result = owner.binder.arena.create_object(*key);
+  result->type = column->type;
+  result->type_modifier = column->type_modifier;
+  result->arguments = owner.binder.arena.copy_range(std::array{column});
+  return result;
 }
 
 Bound make_whole_row(Scope& scope, Scope& owner, const ScopeTable& table, std::uint32_t position) {
@@ -143,7 +158,7 @@ Bound Scope::use_column(Scope& owner, const ScopeColumn& column, std::uint32_t p
   binder.add_cost(column.value->node_count);
   Bound value = column.value;
   if (owner.clause <= Clause::kWindow) {
-    const Bound key = find_grouped_column(owner, value);
+    const Bound key = find_grouped_column(owner, value, owner.query != query);
     if (key == nullptr && !owner.ungrouped_column) owner.ungrouped_column = {column.name, position};
     if (key != nullptr) value = key;
   }
@@ -152,11 +167,15 @@ Bound Scope::use_column(Scope& owner, const ScopeColumn& column, std::uint32_t p
   return value;
 }
 
+bool Scope::is_same_key(Bound left, Bound right) const {
+  return are_equal(*left, *right, has_grouping_set_syntax ? have_same_casts : nullptr);
+}
+
 Bound Scope::find_group_key(Bound value) {
   std::vector<Bound>& keys = query->group_keys;
   if (keys.empty()) return nullptr;
   if (value->kind == BoundKind::kGroupKey && value->source == query->source) return value;
-  const auto is_value = [&](Bound key) { return are_equal(*key, *value); };
+  const auto is_value = [&](Bound key) { return is_same_key(key, value); };
   binder.add_cost((keys.size() + dependent_columns.size()) / kComparisonsPerCostUnit);
   const auto index =
       static_cast<std::uint32_t>(std::ranges::find_if(keys, is_value) - keys.begin());

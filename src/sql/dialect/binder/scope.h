@@ -74,6 +74,8 @@ struct Scope {
   std::pair<std::vector<ScopeColumn>, Scope*> expand_star(const Expression& star);
   /// Reads a column of `owner`, which is this scope or one around it, after its grouping.
   Bound use_column(Scope& owner, const ScopeColumn& column, std::uint32_t position);
+  /// Whether `left` and `right` denote the same group key or sort key of this level.
+  bool is_same_key(Bound left, Bound right) const;
   /// Returns the kGroupKey that equals `value`, or null.
   Bound find_group_key(Bound value);
   /// Records those of `columns` that are outside `query`.
@@ -97,6 +99,8 @@ struct Scope {
   std::optional<std::pair<std::string_view, std::uint32_t>> ungrouped_column;
   /// The columns of the tables whose whole primary key GROUP BY lists.
   std::vector<Bound> dependent_columns;
+  /// Whether GROUP BY has ROLLUP, CUBE or GROUPING SETS. Set before FROM is bound.
+  bool has_grouping_set_syntax = false;
 };
 
 /// Sets the clause of a scope for its lifetime.

@@ -149,7 +149,7 @@ std::size_t SelectList::bind_sort_key(const Expression& expression, std::string_
   const Bound key = resolve_key(scope_.binder, bind_expression(expression, scope_));
   scope_.binder.add_cost(outputs.size() / 8);
   const auto is_key = [&](const BoundOutput& output) {
-    return are_equal(*output.expression, *key);
+    return scope_.is_same_key(output.expression, key);
   };
   const auto index = std::ranges::find_if(outputs, is_key) - outputs.begin();
   if (index == std::ssize(outputs)) outputs.push_back({"", key});
@@ -231,6 +231,10 @@ void select_constant_keys(Scope& scope) {
 void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_outputs) {
   BoundQuery& bound = *outer.query;
   Scope scope = outer.make_child({}, Clause::kSelectList);
+  scope.has_grouping_set_syntax = std::ranges::any_of(query.group_by, [](const GroupingItem& item) {
+    return item.kind != GroupingKind::kExpressions;
+  });
+  outer.has_grouping_set_syntax = scope.has_grouping_set_syntax;
   bound.from = bind_from(query.from, outer, scope.tables);
   scope.windows = query.windows;
   SelectList list(query.select_list, scope);
@@ -264,7 +268,9 @@ void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_output
         "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
         name);
   }
-  if (!binder.is_inferring_parameters) check_outer_group_keys(bound);
+  if (binder.is_inferring_parameters) return;
+  match_cast_keys(scope);
+  check_outer_group_keys(bound);
 }
 
 void bind_result_clauses(const Query& query, std::span<const BoundOutput> columns, Scope& outer) {

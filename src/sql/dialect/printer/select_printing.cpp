@@ -74,11 +74,12 @@ void SelectPrinter::project_grouping_inputs() {
   std::set<std::string> printed_keys;
   for (const Bound key : std::span(query_.group_keys).first(query_.listed_key_count)) {
     // In the sets that omit a key, DuckDB replaces no outer column with NULL, but every equal
-    // constant. It would also merge the forms of CASE, and the casts that print as their operand.
+    // constant. It would also merge expressions that differ only in casts or in the form of CASE.
     if ((key->flags.is_volatile && needs_sort_key(key->type)) ||
         (has_sets &&
          (reads_only_outer_columns(*key, &query_) || is_constant_set_key(*key, query_) ||
           !find_nodes({&key, 1}, BoundKind::kCase).empty() ||
+          (key->kind != BoundKind::kColumn && !key->flags.has_unnest) ||
           !printed_keys.insert(make_sort_key(print_expression(key, printer_))).second)))
       keys.push_back(key);
   }

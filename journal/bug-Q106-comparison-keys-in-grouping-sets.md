@@ -1,0 +1,19 @@
+# Q106: BETWEEN and IN did not match some keys of grouping sets
+
+- State: fixed
+- Test: `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan`
+- Change: `BETWEEN`, `IN` and row equality no longer give wrong subtotals when one of their comparisons is a key of grouping sets.
+- Upgrade: `SELECT id BETWEEN 2 AND 4 ... GROUP BY id, ROLLUP (id >= 2)` fails with 0A000: write `id >= 2 AND id <= 4`.
+
+**Found by** queries that checked the fix of Q104. It is older than that fix.
+
+**Symptom.** That select item kept its value in the subtotal, where PostgreSQL reads NULL for `id >= 2`. An `IN` list
+with an outer column did not match the same list as a key, if that column was a key too.
+
+**Cause.** PostgreSQL expands these predicates to comparisons before it matches keys. The binder treated an outer
+column as local once it was a key, and so built a different tree for the list.
+
+**Fix.** The first form is refused, since the bound tree does not distinguish `x NOT BETWEEN` from `NOT x BETWEEN`,
+which match different keys. The second is answered, and tested in `grouping_sets.sql`.
+
+**Cost.** The refusal.
