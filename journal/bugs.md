@@ -9,12 +9,21 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | L58 | [A cleanly stopped primary of release 1 is never forgotten](bug-L58-release-1-primary-not-forgotten.md) | partly fixed | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_an_unannounced_clean_stop` |
 | L86 | [On a versioned MinIO bucket, each commit makes later commits slower](bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` |
 | L87 | [A replica with another endpoint can refuse cached reads in a store outage](bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` |
+| M93 | [UPDATE ... FROM and DELETE ... USING hold all their rows in memory](bug-M93-update-from-holds-all-rows.md) | partly fixed | `tests/cluster/test_streamed_rows.py::test_joined_update_exceeds_the_budget` |
+| M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | partly fixed | `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size` |
+| Q105 | [An implicit cast of an ungrouped column does not match a key](bug-Q105-implicit-cast-of-ungrouped-column.md) | open | `tests/cluster/test_sql_differential.py::test_accepts_ungrouped_column_whose_implicit_cast_is_a_key` |
 | Q41 | [Some forms that release 1 listed are refused](bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
-| Q68 | [A row IN subquery in a nested join condition can fail with XX000](bug-Q68-row-subquery-in-nested-join.md) | open | `tests/cluster/test_refused_forms.py::test_plans_row_subquery_in_join_below_inequality_join` |
+| Q96 | [A guard that calls a function runs after the condition that it guards](bug-Q96-guard-that-calls-a-function.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_outer_condition_stays_outside_materialized_query` |
+| Q99 | [A condition on the result of EXCEPT fails for a removed row](bug-Q99-condition-below-except.md) | open | `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row` |
+| R101 | [A replica that starts during a standby's stop awaits it in store outages](bug-R101-replica-starts-during-standby-stop.md) | open | `tests/faults/test_staleness.py::test_replica_that_starts_during_the_stop_of_a_standby_does_not_await_it` |
+| R97 | [Staleness is unbounded if a candidate with an alias starts after the primary has lost the store](bug-R97-alias-candidate-starts-in-outage.md) | open | `tests/faults/test_staleness.py::test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited` |
 | S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` (expected failure) |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
-| S04 | [A repeated migration step blocked writers](bug-S04-migration-blocks-writers.md) | partly fixed | `tests/cluster/test_format_1_indexes.py::test_migration_follows_a_change_and_blocks_no_writer`, `tests/cluster/test_index_rebuild.py::test_rebuild_follows_a_change_of_the_definition_without_the_lock` |
+| S04 | [A repeated migration step blocked writers](bug-S04-migration-blocks-writers.md) | partly fixed | `tests/cluster/test_format_1_indexes.py::test_migration_follows_a_change_and_blocks_no_writer`, `tests/cluster/test_index_rebuild.py::test_rebuild_follows_a_change_of_the_definition_without_the_lock`, `tests/cluster/test_format_1_indexes.py::test_migration_ends_under_continuous_writes_and_blocks_none` |
+| T101 | [A staging table, search_path or ROLLBACK TO ends the check of parameter types](bug-T101-type-check-ends-early.md) | partly fixed | `tests/cluster/test_lock_handover.py::test_parameter_types_are_checked_until_the_end_of_the_transaction` |
+| T102 | [JDBC's retry with generated keys uses the type of a replaced column](bug-T102-jdbc-retry-declares-old-type.md) | open | `tests/clients/test_drivers.py::test_jdbc_retry_with_generated_keys_uses_the_migrated_type` |
+| T103 | [Another query ends the check of a binary COPY's types](bug-T103-binary-copy-after-another-query.md) | open | `tests/cluster/test_lock_handover.py::test_binary_copy_checks_its_types_after_a_query_of_another_table` |
 | T65 | [COMMIT does not report the error of a cursor WITH HOLD](bug-T65-held-cursor-error-after-commit.md) | partly fixed | `tests/cluster/test_held_cursors.py::test_error_after_the_buffered_rows_prevents_the_commit` |
 
 ## Fixed: known in release 1
@@ -201,6 +210,10 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | I61 | [Import loaded rounded integers, and discarded a time of day](bug-I61-rounded-identifiers.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_refuses_a_rounded_identifier` |
 | I62 | [Import lost or doubled the rows of concatenated or linked files](bug-I62-concatenated-files.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_refuses_concatenated_parquet_files`, `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_file_that_a_symbolic_link_includes_twice`, `test_refuses_concatenated_files_of_one_column_or_without_a_header` |
 | I63 | [The fixes of I60 to I62 refused ordinary files](bug-I63-refused-ordinary-files.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_loads_the_exact_exponents_of_java_and_r`, `tests/cluster/transfer/test_import_row_structure.py::test_loads_a_single_value_that_resembles_a_column_name`, `test_loads_names_that_contain_the_label_of_a_total` |
+| I90 | [Import loaded all totals after a one-row subtotal without a blank](bug-I90-subtotal-without-a-blank.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_totals_without_a_blank_after_a_group_of_one_row` |
+| I91 | [Import loaded totals with punctuation or a rounding difference](bug-I91-total-labels.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet` |
+| I92 | [The fixes of I90 and I91 misjudged ordinary files](bug-I92-regressions-of-total-rules.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_loads_names_that_contain_the_label_of_a_total`, `test_refuses_the_totals_of_a_spreadsheet` |
+| L100 | [The retry of an undone drain succeeded without another replica](bug-L100-retry-of-undone-drain.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_does_not_succeed_without_another_replica` |
 | L20 | [A full cache disk blocked a drain](bug-L20-drain-with-full-disk.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_ends_although_a_next_owner_cannot_write` |
 | L21 | [A piece that no next owner could load blocked a drain](bug-L21-drain-with-unloadable-piece.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_drain_ends_although_an_object_is_unreadable` |
 | L22 | [A replica restarted with `--warm-cache=false` never evicted its pieces](bug-L22-pieces-without-fill.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_replica_without_a_fill_releases_the_pieces_of_an_earlier_run` |
@@ -212,7 +225,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | L33 | [A drain ended early after a full disk had recovered](bug-L33-drain-ends-early.md) | fixed | `tests/unit/residency/fill_scheduler_test.cpp`, `is_not_full_once_the_unwritten_piece_has_no_demand` |
 | L53 | [The upload queue made commits time out on a store with slow writes](bug-L53-slow-uploads-in-queue.md) | fixed | `tests/unit/object_store/upload_queue_test.cpp::applies_a_higher_limit_to_slow_uploads` |
 | L57 | [No candidate took over while `checkpoint` was damaged](bug-L57-idle-damaged-checkpoint.md) | fixed | `tests/faults/test_log_reads.py::test_standby_takes_over_despite_a_damaged_checkpoint` |
-| L59 | [`latest` timed out on a replica with slow store reads under steady commits](bug-L59-latest-with-slow-reads.md) | fixed | `tests/faults/test_log_reads.py::test_latest_read_ends_within_ten_round_trips_under_continuous_commits` |
+| L59 | [`latest` timed out on a replica with slow store reads under steady commits](bug-L59-latest-with-slow-reads.md) | fixed | `tests/faults/test_log_reads.py::test_latest_read_ends_within_ten_round_trips_under_continuous_commits`, `tests/faults/test_log_reads.py::test_latest_read_meets_the_default_timeout_under_continuous_commits` |
 | L60 | [`cluster up` ignored a long lease period in a configuration file](bug-L60-cluster-up-lease-in-file.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_waits_for_long_lease_after_crash` |
 | L70 | [Slow uploads used every file descriptor](bug-L70-uploads-exhaust-file-descriptors.md) | fixed | `tests/unit/object_store/upload_queue_test.cpp::uses_at_most_half_of_the_file_descriptors` |
 | L71 | [Nothing reported why a drain waited for a block that the store denies](bug-L71-denied-block-is-not-logged.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_denied_block_is_logged_and_the_drain_ends_once_it_is_readable` |
@@ -220,7 +233,14 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | L81 | [A full disk blocked a drain while a table was updated](bug-L81-full-disk-under-updates.md) | fixed | `tests/unit/residency/fill_scheduler_test.cpp`, `is_full_although_the_largest_unwritten_piece_is_replaced` |
 | L82 | [Refused drains took effect, and stopped the planning](bug-L82-concurrent-drains.md) | fixed | `tests/faults/test_pool_failover.py::test_concurrent_drains_leave_one_replica`, `test_former_primary_reports_no_moving_ranges` |
 | L85 | [After a primary of release 1, a damaged `checkpoint` made every takeover time out](bug-L85-takeover-timeout-after-release-1.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::takes_over_with_damaged_checkpoint_and_lease_without_next_slot` |
-| L88 | [A drain stopped the planning after the last other replica died](bug-L88-drain-without-other-replica.md) | fixed | `tests/unit/residency/residency_planner_test.cpp`, `uses_a_draining_member_once_no_other_remains` |
+| L88 | [A drain stopped the planning after the last other replica died](bug-L88-drain-without-other-replica.md) | fixed | `tests/unit/residency/residency_planner_test.cpp`, `uses_a_draining_member_once_no_other_remains`; `tests/faults/test_pool_failover.py::test_drain_that_loses_the_last_other_replica_is_undone` |
+| L89 | [A drain used the state from before a replica's restart](bug-L89-drain-after-restart.md) | fixed | `tests/faults/test_pool_failover.py::test_restart_ends_a_drain_before_the_next_call` |
+| L90 | [A server that started before the repair of a snapshot exited](bug-L90-start-during-snapshot-repair.md) | fixed | `tests/faults/test_log_reads.py::test_starting_server_waits_for_the_replacement_of_a_snapshot` |
+| L91 | [A stopping primary closed the connections of undecided commits without an error](bug-L91-stop-with-undecided-commits.md) | fixed | `tests/faults/test_commit_confirmation.py::test_stopping_primary_answers_an_undecided_commit` |
+| L92 | [A damaged first fence prevented every start, `verify` and `reincarnate`](bug-L92-damaged-first-fence.md) | fixed | `tests/faults/test_restores.py::test_damaged_first_fence_prevents_no_start_and_is_replaced` |
+| L93 | [`verify` listed live objects as orphans](bug-L93-live-objects-as-orphans.md) | fixed | `tests/faults/test_restores.py::test_upload_of_an_open_transaction_is_no_orphan` |
+| L94 | [One missing block stopped a table's migration, which repeated its work for ever](bug-L94-missing-block-stops-migration.md) | fixed | `tests/cluster/test_released_formats.py::test_missing_block_stops_only_the_migration_of_its_partition` |
+| M100 | [An UPDATE with joins by primary keys held its rows, depending on the order of FROM](bug-M100-primary-key-joins-in-another-order.md) | fixed | `tests/cluster/test_streamed_rows.py::test_update_joins_by_primary_keys_in_any_order` |
 | M20 | [A comparison with a long array ignored the timeout](bug-M20-any-ignores-timeout.md) | fixed | `tests/cluster/test_memory_release.py::test_timeout_ends_a_comparison_with_a_long_array` |
 | M21 | [ORDER BY with 100,000 keys ignored the timeout](bug-M21-sort-keys-ignore-timeout.md) | fixed | `tests/cluster/test_limits.py::test_refuses_statement_beyond_limit` |
 | M40 | [max(text) in a restarted or limited GROUP BY used up the budget](bug-M40-restarted-aggregates-leak-budget.md) | fixed | `tests/cluster/test_memory_release.py::test_frees_states_of_groups_that_are_not_read` |
@@ -230,10 +250,22 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | M44 | [Concurrent lookups of long rows failed each other instead of waiting](bug-M44-long-row-lookups-fail-each-other.md) | fixed | `tests/faults/test_long_rows.py::test_concurrent_lookups_of_long_rows_wait_for_memory`, `test_lookup_does_not_wait_for_a_client_that_does_not_read` |
 | M60 | [Large reports made a server exceed its documented memory](bug-M60-resident-size-exceeds-bound.md) | fixed | `tests/faults/test_resident_size.py::test_concurrent_reports_stay_within_the_documented_size` |
 | M61 | [A query in a transaction that had written did not wait for memory](bug-M61-read-after-write-does-not-wait.md) | fixed | `tests/cluster/test_memory_queue.py::test_restarts_read_of_own_changes` |
-| M62 | [Concurrent reports leaked the memory budget](bug-M62-refused-reallocation-leaks-budget.md) | fixed | `tests/cluster/test_memory_release.py::test_refused_growth_of_a_partial_result_releases_the_budget` |
+| M62 | [Concurrent reports leaked the memory budget](bug-M62-refused-reallocation-leaks-budget.md) | fixed | `tests/cluster/test_memory_release.py::test_refused_growth_of_a_partial_result_releases_the_budget`, `tests/cluster/test_partial_aggregates.py::test_owner_releases_its_reservation_after_a_refused_growth_of_the_result` |
 | M63 | [An idle cursor kept the reservation for a long row that it had sent](bug-M63-idle-cursor-keeps-result-reservation.md) | fixed | `tests/faults/test_long_rows.py::test_suspended_portal_releases_the_memory_of_a_sent_row` |
+| M90 | [A cursor that had waited for memory failed with 53200](bug-M90-cursor-rows-outside-grant.md) | fixed | `tests/cluster/test_memory_queue.py::test_restarted_cursor_retains_rows_within_its_grant` |
+| M91 | [MERGE held all its changed rows in memory](bug-M91-merge-holds-all-rows.md) | fixed | `tests/cluster/test_external_sort.py::test_merge_of_rows_that_exceed_the_budget` |
+| M92 | [A scan of scattered or long rows failed with 53200](bug-M92-result-buffer-undercounts.md) | fixed | `tests/cluster/test_streamed_rows.py::test_query_returns_one_row_of_each_chunk` |
 | O11 | [`cluster up` timed out before a long lease expired](bug-O11-cluster-up-long-lease.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_waits_for_long_lease_after_crash` |
 | O12 | [`cluster up` left added replicas running, and `start-node` reported another cluster](bug-O12-cluster-processes.md) | fixed | `tests/cluster/test_local_cluster.py::test_signal_to_up_stops_added_replicas`, `test_copied_directory_has_no_processes` |
+| O90 | [`cluster` saved relative paths of server options](bug-O90-cluster-relative-paths.md) | fixed | `tests/cluster/test_local_cluster.py::test_relative_path_works_in_another_directory` |
+| O91 | [A foreground `cluster up` survived `cluster down`](bug-O91-foreground-up-survives-down.md) | fixed | `tests/cluster/test_local_cluster.py::test_down_ends_up_which_spares_the_next_cluster` |
+| O92 | [The fix of O91 deleted a directory named `foreground`](bug-O92-cluster-deletes-foreground-directory.md) | fixed | `tests/cluster/test_local_cluster.py::test_down_and_up_keep_other_files` |
+| Q100 | [An ordered aggregate over a few thousand small groups fails with 53200](bug-Q100-ordered-aggregate-buffers.md) | fixed | `tests/cluster/test_ordered_aggregates.py::test_small_groups_fit_in_a_small_memory_budget` |
+| Q101 | [A condition with a function call did not reach the inputs of EXCEPT](bug-Q101-function-condition-above-except.md) | fixed | `tests/cluster/test_except_conditions.py::test_condition_with_function_call_reduces_memory_use` |
+| Q102 | [Grouping sets merged two keys, and ignored a primary key](bug-Q102-keys-of-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[grouping_sets]` |
+| Q103 | [A leading guard ran too late on a WITH query with two readers](bug-Q103-guard-on-with-query.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[guarded_conditions]` |
+| Q104 | [Grouping sets confused a column with its cast](bug-Q104-column-and-cast-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_grouping_sets_distinguish_a_column_from_its_cast` |
+| Q106 | [BETWEEN and IN did not match some keys of grouping sets](bug-Q106-comparison-keys-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
 | Q21 | [RANGE with an offset over a subquery gives XX000](bug-Q21-range-frame-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
 | Q22 | [mode() of a constant fails](bug-Q22-mode-of-constant.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[aggregate_arguments]` |
 | Q23 | [Volatile conditions are merged or repeated](bug-Q23-volatile-join-conditions.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[volatile_conditions]` |
@@ -260,11 +292,21 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | Q65 | [date($1) and other forms give an untyped parameter the wrong type](bug-Q65-parameter-types-in-remaining-forms.md) | fixed | `tests/cluster/test_sql_differential.py::test_parameter_types_and_results_match_postgres` |
 | Q66 | [FOR UPDATE is refused before LIMIT, or beside a function or WITH query](bug-Q66-locking-clause-forms.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[merges]` |
 | Q67 | [UNION and nullif keep the padding of a character parameter](bug-Q67-character-padding-in-results.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[parameter_types]` |
+| Q68 | [A row IN subquery in a nested join condition can fail with XX000](bug-Q68-row-subquery-in-nested-join.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[join_projections]` |
 | Q69 | [A day of the year is read as a month](bug-Q69-day-of-year-read-as-month.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_input]` |
 | Q70 | [greatest of a real -0 is 0](bug-Q70-greatest-of-negative-real-zero.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[negative_zeros]` |
 | Q71 | [A LEFT JOIN evaluates volatile calls too often or too rarely](bug-Q71-volatile-input-of-left-join.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[volatile_subqueries]` |
 | Q72 | [An untyped IN item beside an outer column was truncated](bug-Q72-untyped-in-item-with-outer-column.md) | fixed | `tests/cluster/sql/correlated_subqueries.sql` |
 | Q80 | [A shortage of descriptors made time zones unknown until a restart](bug-Q80-time-zones-after-emfile.md) | fixed | `tests/faults/test_degraded_resources.py::test_time_zone_is_found_without_a_free_descriptor` |
+| Q90 | [An outer column as a key of grouping sets gives other rows than in PostgreSQL](bug-Q90-outer-column-as-grouping-set-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
+| Q91 | [A constant key of grouping sets makes every equal constant NULL](bug-Q91-constant-grouping-set-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[grouping_sets]` |
+| Q92 | [Named arguments give a parameter its type in the order of their declaration](bug-Q92-named-argument-order.md) | fixed | `tests/cluster/test_sql_differential.py::test_parameter_types_and_results_match_postgres` |
+| Q93 | [Three forms that PostgreSQL rejects are answered](bug-Q93-forms-that-postgresql-rejects.md) | not a bug | `tests/cluster/test_accepted_forms.py::test_locking_clause_locks_the_table` |
+| Q94 | [Comparing a very late date with a timestamp fails with 22008](bug-Q94-date-beyond-timestamp-range.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_comparisons]` |
+| Q95 | [Unsupported joins fail with DuckDB's internal messages](bug-Q95-messages-of-unsupported-joins.md) | fixed | `tests/cluster/test_refused_forms.py::test_error_names_the_unsupported_join` |
+| Q97 | [A LATERAL subquery over unnest reads the wrong outer column](bug-Q97-outer-column-above-lateral-unnest.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[lateral_joins]` |
+| Q98 | [Equivalent forms of CASE count as one key of grouping sets](bug-Q98-case-forms-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[grouping_sets]` |
+| R100 | [One damaged table made `reincarnate` ignore every later snapshot](bug-R100-damaged-table-excludes-later-snapshots.md) | fixed | `tests/faults/test_restores.py::test_later_snapshot_replaces_a_lost_slot_although_a_new_table_is_damaged` |
 | R20 | [A late lease renewal stopped a standby](bug-R20-late-lease-renewal.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::standby_stops_only_if_a_lease_that_moved_back_expires` |
 | R21 | [A paused primary acknowledged a slot beyond the end of a restored log](bug-R21-late-slot-after-restore.md) | fixed | `tests/faults/test_restores.py::test_commit_that_lands_beyond_the_end_of_a_restored_log_is_not_acknowledged` |
 | R22 | [A late lease renewal stopped its holder at the second read](bug-R22-late-renewal-read-twice.md) | fixed | `tests/unit/replication/protocol_node_test.cpp`, `holder_continues_after_reading_its_late_renewal_twice` |
@@ -282,7 +324,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | R58 | [A `latest` read could include a slot that a restore had just discarded](bug-R58-discarded-slot-during-read.md) | fixed | `tests/unit/log/log_reader_test.cpp::excludes_discarded_slot_that_is_streamed_during_read` |
 | R60 | [`--accept-loss-at-lsn` accepted more loss than the refusal named](bug-R60-accepted-loss-grows.md) | fixed | `tests/faults/test_restores.py::test_accepted_loss_covers_no_object_that_is_lost_later` |
 | R61 | [A live copy of release 1 lacked old commits](bug-R61-live-copy-of-release-1.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp` |
-| R62 | [A restore in place left the newest slots](bug-R62-restore-within-listing-delay.md) | fixed | `tests/faults/test_restores.py::test_running_servers_exit_when_the_bucket_is_restored` |
+| R62 | [A restore in place left the newest slots](bug-R62-restore-within-listing-delay.md) | fixed | `tests/faults/test_restores.py::test_documented_restore_in_place_deletes_the_newest_slots` |
 | R63 | [A damaged slot was not named, and a damaged block was accepted](bug-R63-damaged-objects-not-named.md) | fixed | `tests/faults/test_restores.py::test_object_with_a_flipped_bit_is_refused_by_name` |
 | R64 | [The lost snapshot of a reincarnation had no recovery](bug-R64-lost-snapshot-of-reincarnation.md) | fixed | `tests/faults/test_restores.py::test_previous_incarnation_replaces_the_lost_snapshot_of_a_reincarnation` |
 | R70 | [A replica and `verify` accepted an overwritten fence](bug-R70-overwritten-fence.md) | fixed | `tests/faults/test_log_reads.py::test_replica_and_verify_detect_an_overwritten_fence` |
@@ -294,8 +336,16 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | R82 | [Staleness was unbounded after a takeover through an alias of the bucket](bug-R82-unknown-holder-with-alias.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::knows_holder_with_another_store_path_once_its_lease_changes` |
 | R83 | [Import loaded rounded identifiers whose exponent had no plus sign](bug-R83-rounded-identifier-without-plus-sign.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_refuses_a_rounded_identifier` |
 | R84 | [Import loaded all totals if the first group had one row](bug-R84-subtotal-of-first-row.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_subtotal_of_one_row_that_repeats_a_text` |
+| R90 | [Servers forgot a primary that had restarted, and their staleness had no bound](bug-R90-restarted-predecessor-is-forgotten.md) | fixed | `tests/faults/test_staleness.py::test_store_outage_stops_reads_if_a_stopped_primary_has_restarted` |
+| R91 | [A candidate that joined a primary without the store stayed unknown](bug-R91-unknown-follower.md) | fixed | `tests/faults/test_staleness.py::test_candidate_that_reaches_a_primary_without_the_store_is_awaited` |
+| R92 | [An incomplete copy of a stopped database of release 1 was accepted](bug-R92-incomplete-copy-of-stopped-release-1.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp::refuses_copy_of_release_1_with_an_unlogged_table_version` |
+| R93 | [Staleness was unbounded after a takeover by a standby with an alias of the bucket](bug-R93-unknown-standby-with-alias.md) | fixed | `tests/faults/test_staleness.py::test_standby_with_an_alias_of_the_bucket_is_awaited` |
+| R94 | [A slow read of the log did not end after it had loaded a snapshot](bug-R94-probe-distance-after-snapshot.md) | fixed | `tests/faults/test_restores.py::test_probe_distance_excludes_the_slots_that_a_snapshot_skips` |
+| R95 | [`reincarnate` gave up commits that a newer snapshot contained](bug-R95-ignored-newer-snapshot.md) | fixed | `tests/faults/test_restores.py::test_later_snapshot_replaces_a_lost_slot_only_if_intact` |
+| R96 | [A standby that stopped during or just after its start was awaited in every store outage](bug-R96-unannounced-early-stop.md) | fixed | `tests/faults/test_staleness.py::test_standby_that_stops_during_its_start_is_not_awaited` |
 | S03 | [During an upgrade, each index lookup scanned its table](bug-S03-index-lookups-during-upgrade.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_cold_lookup_reads_one_row_group` |
 | S05 | [The migration repeated one step for ever](bug-S05-migration-loop.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_migration_continues_after_a_partition_shrinks` |
+| T100 | [After a migration, a named INSERT ... RETURNING * failed permanently](bug-T100-outdated-returning-fails-permanently.md) | fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_does_not_keep_the_types_of_a_cached_plan` |
 | T20 | [The documented retries could apply a change twice](bug-T20-unsafe-retry-advice.md) | fixed | `tests/cluster/test_getting_started.py::test_hourly_job_takes_effect_once_if_repeated_during_and_after_its_commit` |
 | T21 | [EXPLAIN ANALYZE of FOR UPDATE took no lock](bug-T21-explain-analyze-lock.md) | fixed | `tests/cluster/test_lock_handover.py::test_next_lock_holder_sees_the_commit_of_the_previous_one` |
 | T22 | [DECLARE failed in a message of several statements](bug-T22-declare-in-implicit-block.md) | fixed | `tests/cluster/test_session_protocol.py::test_message_of_several_statements_can_declare_a_cursor` |
@@ -308,10 +358,23 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | T63 | [The query after a commit got 25006 if the driver sent BEGIN READ WRITE](bug-T63-begin-read-write-after-commit.md) | fixed | `tests/faults/test_open_transactions.py::test_former_primary_reports_a_commit_in_a_read_write_transaction` |
 | T64 | [EXECUTE applied explicit casts to its arguments](bug-T64-execute-explicit-cast.md) | fixed | `tests/cluster/test_session_protocol.py::test_execute_allows_only_assignment_casts` |
 | T66 | [EXECUTE refused implicit casts to regclass and regtype](bug-T66-execute-oid-alias-arguments.md) | fixed | `tests/cluster/test_session_protocol.py::test_execute_casts_arguments_to_oid_alias_types` |
+| T90 | [A commit or a system view missed the previous holder of a lock](bug-T90-commit-overtakes-previous-lock-holder.md) | fixed | `tests/cluster/test_lock_handover.py::test_commit_follows_the_previous_writer_of_a_rolled_back_table` |
+| T91 | [A retry with IF NOT EXISTS confirmed a commit that `lease` did not record yet](bug-T91-conditional-ddl-retry-precedes-lease.md) | fixed | `tests/faults/test_commit_confirmation.py::test_retry_without_a_lock_waits_until_the_lease_records_the_first_attempt` |
+| T92 | [A binary COPY behind a migration decoded its values as another type](bug-T92-binary-copy-after-type-change.md) | fixed | `tests/cluster/test_lock_handover.py::test_binary_copy_refuses_the_type_of_a_replaced_column` |
+| T93 | [A statement prepared during a migration stored a truncated value](bug-T93-named-statement-keeps-outdated-type.md) | fixed | `tests/cluster/test_lock_handover.py::test_named_statement_never_runs_with_a_parameter_type_of_a_replaced_column` |
+| T94 | [A stopping server refused JDBC's savepoint before the query after a commit](bug-T94-savepoint-before-commit-lsn-in-shutdown.md) | fixed | `tests/faults/test_open_transactions.py::test_stopping_server_answers_what_follows_a_commit` |
+| T95 | [Another write of the transaction ended the check of inferred parameter types](bug-T95-other-write-ends-type-check.md) | fixed | `tests/cluster/test_lock_handover.py::test_parameter_types_are_checked_until_the_end_of_the_transaction` |
+| T96 | [After a migration, a named statement of some drivers failed permanently](bug-T96-outdated-statement-fails-permanently.md) | fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_does_not_keep_the_types_of_a_cached_plan` |
+| T97 | [A binary COPY compared its types with a table of another schema](bug-T97-binary-copy-compares-another-table.md) | fixed | `tests/cluster/test_lock_handover.py::test_binary_copy_ignores_a_table_of_an_earlier_search_path` |
+| T98 | [A commit overtook the previous lock holder after an invalid Bind](bug-T98-failed-bind-drops-lock-order.md) | fixed | `tests/cluster/test_lock_handover.py::test_commit_follows_the_previous_writer_of_a_rolled_back_table` |
 | U60 | [A slow load of older users made logins depend on the store](bug-U60-older-users-replace-newer.md) | fixed | `tests/faults/test_logins.py::test_slow_load_of_older_users_does_not_replace_newer_ones` |
 | U61 | [A former superuser could drain replicas and stop the refill](bug-U61-former-superuser-administers-pool.md) | fixed | `tests/cluster/test_privilege_changes.py::test_former_superuser_cannot_execute_a_prepared_pool_function` |
+| U90 | [A waiting write ran after its user was dropped](bug-U90-write-after-removal-of-its-user.md) | fixed | `tests/cluster/test_lock_handover.py::test_next_writer_sees_a_change_of_its_user` |
 | W20 | [The idle timeout ended a reader between two fetches](bug-W20-idle-timeout-ends-reader.md) | fixed | `tests/cluster/test_session_protocol.py::test_idle_timeout_spares_a_reader_before_its_sync` |
 | W21 | [`lock_timeout` missed two waits for the previous commit](bug-W21-lock-timeout-behind-commit.md) | fixed | `tests/cluster/test_lock_handover.py::test_lock_timeout_limits_a_commit_behind_the_previous_one`, `test_read_uses_the_current_lock_timeout` |
 | W22 | [`lock_timeout` made concurrent inserts fail](bug-W22-lock-timeout-ends-group-commit.md) | fixed | `tests/cluster/test_lock_handover.py::test_writers_with_a_lock_timeout_propose_behind_the_previous_commit` |
-| W23 | [A commit waited for a table whose change it had rolled back](bug-W23-commit-waits-for-rolled-back-table.md) | fixed | `tests/cluster/test_lock_handover.py::test_commit_does_not_wait_for_a_table_whose_change_it_rolled_back` |
+| W23 | [A commit waited for a table whose change it had rolled back](bug-W23-commit-waits-for-rolled-back-table.md) | fixed | `tests/cluster/test_lock_handover.py::test_only_reads_of_a_rolled_back_table_wait_for_its_previous_writer` |
 | W60 | [After ROLLBACK TO, statements still waited for the rolled-back table](bug-W60-wait-for-rolled-back-table.md) | fixed | `tests/cluster/test_lock_handover.py::test_only_reads_of_a_rolled_back_table_wait_for_its_previous_writer` |
+| W90 | [DDL made writes without effect on other tables fail with 55P03](bug-W90-write-without-effect-waits-for-ddl.md) | fixed | `tests/faults/test_commit_confirmation.py::test_write_without_effect_does_not_wait_for_ddl_of_another_table` |
+| W91 | [A stopping primary closed the connection of a commit that had waited for a lock](bug-W91-stop-closes-commit-behind-lock.md) | fixed | `tests/faults/test_commit_confirmation.py::test_stopping_primary_answers_a_commit_that_waited_for_a_lock` |
+| X90 | [Fixes weakened five checks](bug-X90-checks-weakened-by-fixes.md) | fixed | `tests/unit/simulator/paused_writer_test.cpp::ResumesAfterTruncation` |
