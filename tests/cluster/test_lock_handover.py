@@ -197,7 +197,7 @@ def test_writers_with_a_lock_timeout_propose_behind_the_previous_commit(cluster,
         assert insert.result().rowcount == 1
 
 
-@pytest.mark.parametrize("parameter", [b"8", b"invalid"])
+@pytest.mark.parametrize("parameter", [b"8", b"invalid", None])
 def test_commit_follows_the_previous_writer_of_a_rolled_back_table(
     cluster, connect, executor, parameter
 ):
@@ -210,8 +210,14 @@ def test_commit_follows_the_previous_writer_of_a_rolled_back_table(
 
     with hold_commit(cluster.store, first.execute, "INSERT INTO parent VALUES (6)", count=1):
         second.pgconn.prepare(b"add_parent", b"INSERT INTO parent VALUES ($1)")
-        for value in (b"7", parameter):
-            second.pgconn.exec_prepared(b"add_parent", [value])
+        if parameter is None:
+            with expect_error("42704"):
+                second.execute("INSERT INTO parent VALUES (7); SHOW missing")
+        else:
+            for value in (b"7", parameter):
+                result = second.pgconn.exec_prepared(b"add_parent", [value])
+                sqlstate = result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+                assert sqlstate == (None if value.isdigit() else b"22P02")
         row_count = start_until_waiting(cluster, executor, commit_and_count_rows)
     assert row_count.result() == (2,)
 
@@ -413,14 +419,8 @@ def test_binary_copy_ignores_a_table_of_an_earlier_search_path(connect, schema):
         "INSERT INTO parent VALUES (2)",
         "CREATE TABLE audit (id int)",
         "SET LOCAL search_path = public",
-        pytest.param(
-            "SAVEPOINT s; CREATE TABLE audit (id int); ROLLBACK TO s",
-            marks=pytest.mark.xfail(
-                reason="T101: ROLLBACK TO after DDL ends the check",
-                raises=AssertionError,
-                strict=True,
-            ),
-        ),
+        "SAVEPOINT s; CREATE TABLE audit (id int); ROLLBACK TO s",
+        "SAVEPOINT s; ALTER TABLE child ADD n int; SAVEPOINT t; ROLLBACK TO t; ROLLBACK TO s",
     ],
 )
 def test_parameter_types_are_checked_until_the_end_of_the_transaction(connect, write):
@@ -442,13 +442,14 @@ def test_parameter_types_are_checked_beside_a_table_of_the_same_transaction(conn
         second.execute("EXECUTE add_child('2026-01-31 14:30:00')")
 
 
-@pytest.mark.xfail(
-    reason="T103: only the last query is compared", raises=AssertionError, strict=True
+@pytest.mark.parametrize(
+    "statement",
+    ["INSERT INTO parent VALUES (2)", "SAVEPOINT s; CREATE TABLE audit (id int); ROLLBACK TO s"],
 )
-def test_binary_copy_checks_its_types_after_a_query_of_another_table(connect):
+def test_binary_copy_checks_its_types_after_a_query_of_another_table(connect, statement):
     first, second = connect(), connect()
     first.execute("ALTER TABLE child ADD amount bigint")
-    second.execute("BEGIN; SELECT amount FROM child LIMIT 0; INSERT INTO parent VALUES (2)")
+    second.execute(f"BEGIN; SELECT amount FROM child LIMIT 0; {statement}")
     first.execute("ALTER TABLE child DROP amount, ADD amount numeric(18,2)")
     with (
         contextlib.suppress(psycopg.errors.SerializationFailure),
@@ -458,6 +459,17 @@ def test_binary_copy_checks_its_types_after_a_query_of_another_table(connect):
         copy.write_row([1999])
     second.execute("COMMIT")
     assert first.execute("SELECT amount FROM child WHERE amount <> 1999").fetchall() == []
+
+
+def test_binary_copy_uses_the_latest_description(connect):
+    first, second = connect(), connect()
+    second.execute("BEGIN; TABLE child")
+    first.execute("ALTER TABLE child ADD amount bigint")
+    second.execute("TABLE public.child; TABLE parent")
+    with second.cursor().copy("COPY child FROM STDIN (FORMAT binary)") as copy:
+        copy.set_types(["integer", "bigint"])
+        copy.write_row([7, 1999])
+    assert second.execute("TABLE child").fetchall() == [(7, 1999)]
 
 
 def test_statement_keeps_its_parameter_types_after_ddl_of_its_own_transaction(connect):

@@ -54,6 +54,18 @@ def test_update_changes_long_rows(client):
     assert client.execute("UPDATE documents SET kind = 0").rowcount == DOCUMENT_COUNT
 
 
+def test_update_changes_each_row_once_for_several_joined_rows(client):
+    row_count = 30_000
+    client.execute(
+        f"""CREATE TABLE lines (id int PRIMARY KEY, kind int);
+        INSERT INTO lines SELECT g, g % 5 FROM generate_series(1, {row_count}) g"""
+    )
+    update = "UPDATE lines SET kind = kind + 10 FROM generate_series(1, 10) g WHERE kind = g % 5"
+    assert client.execute(update).rowcount == row_count
+    query = "SELECT count(*), bool_and(kind = id % 5 + 10) FROM lines"
+    assert client.execute(query).fetchone() == (row_count, True)
+
+
 def test_update_copies_a_long_row_once_for_many_matches(client):
     update = """UPDATE documents SET kind = kind + 10 FROM generate_series(1, 20000) g
         WHERE kind = g % 5 AND id < 10"""

@@ -121,16 +121,15 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   }
 
   /// Returns the definition from which the client can have taken the types of its input, or null.
-  /// Drivers describe a query of the table directly before the COPY.
+  /// Drivers describe a query of the table before the COPY.
   Task<Result<std::shared_ptr<const TableDefinition>>> load_described_definition() const {
     const TableEntry* entry = find_table(context_, copy_.table);
     if (entry == nullptr) co_return nullptr;
-    if (const auto plan = session_.transaction.find_parsed_plan()) {
-      for (const TableDependency& table : plan->get_table_dependencies()) {
-        if (resolves_to_table(context_, table.name, entry->id) &&
-            !has_own_definition_change(context_, table))
-          co_return table.definition;
-      }
+    const ParseHistory& history = session_.transaction.get_parse_history();
+    for (const TableDependency& table : history.list_tables(copy_.table.name, *context_.settings)) {
+      if (resolves_to_table(context_, table.name, entry->id) &&
+          !has_own_definition_change(context_, table))
+        co_return table.definition;
     }
     CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context_, *entry));
     co_return version->definition;

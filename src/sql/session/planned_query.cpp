@@ -86,7 +86,8 @@ Task<Status> PlannedQuery::check_inferred_types(SessionState& session,
   if (declared_types_ == parameter_types_) co_return Status();
   if (type_state_ != TypeState::kProvisional && type_state_ != TypeState::kOutdated) {
     // In PostgreSQL, Parse locks the tables until its transaction ends. Later ones keep the types.
-    if (parse_scope_ != session.transaction.get_parse_scope()) co_return Status();
+    if (!parse_scope_ || !session.transaction.get_parse_history().is_active(*parse_scope_))
+      co_return Status();
     CO_ASSIGN_OR_RETURN(const bool has_only_own_changes,
                         co_await has_same_definitions(context, /*ignores_own_changes=*/true));
     if (has_only_own_changes) co_return Status();

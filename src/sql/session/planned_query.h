@@ -33,7 +33,7 @@ class PlannedQuery {
   /// True if an earlier `update_plan` has done the work for `context`. This is the fast path.
   bool is_current(const StatementContext& context) const;
 
-  /// Call this when the client has parsed the query. See `SessionTransaction::get_parse_scope`.
+  /// Call this when the client has parsed the query. See `ParseHistory`.
   void record_parse(std::uint64_t scope) {
     parse_scope_ = scope;
     if (type_state_ == TypeState::kConfirmed) type_state_ = TypeState::kInferred;

@@ -63,21 +63,8 @@ void SessionTransaction::release_unread_snapshot() {
 }
 
 void SessionTransaction::record_parse(PlannedQuery& query) {
-  query.record_parse(parse_scope_);
-  parsed_plan_ = query.get_plan();
-  parse_settings_ = settings_.get_current();
-}
-
-std::shared_ptr<const QueryPlan> SessionTransaction::find_parsed_plan() const {
-  if (!parsed_plan_ || parse_settings_->search_path != settings_.get_current()->search_path)
-    return nullptr;
-  return parsed_plan_;
-}
-
-void SessionTransaction::end_parse_scope() {
-  ++parse_scope_;
-  parsed_plan_ = nullptr;
-  parse_settings_ = nullptr;
+  query.record_parse(parse_history_.get_scope());
+  parse_history_.record_plan(query.get_plan(), settings_.get_current());
 }
 
 Status SessionTransaction::check_writable(std::string_view command) const {
@@ -232,6 +219,7 @@ Status SessionTransaction::define_savepoint(std::string name) {
       savepoint.total_size += 2 * SettingsState::kMaxTextSize;
   }
   RETURN_IF_ERROR(savepoint_memory_.resize(savepoint.total_size));
+  savepoint.parse_scope = parse_history_.begin_scope();
   savepoints_.push_back(std::move(savepoint));
   return {};
 }
@@ -253,7 +241,7 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
   } else {
     discard_writer();
   }
-  if (has_executed_ddl_) end_parse_scope();
+  if (has_executed_ddl_) parse_history_.end_scopes_from(savepoint->parse_scope);
   settings_.restore(savepoint->settings);
   savepoints_.erase(savepoint + 1, savepoints_.end());
   status_ = TransactionStatus::kInBlock;
@@ -292,7 +280,7 @@ void SessionTransaction::end(bool is_commit) {
   pinned_snapshot_.reset();
   has_taken_snapshot_ = has_read_snapshot_ = is_snapshot_latest_ = false;
   start_time_.reset();
-  end_parse_scope();
+  parse_history_.end_transaction();
   has_executed_ddl_ = false;
   status_ = TransactionStatus::kIdle;
 }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "catalog/catalog_snapshot.h"
+#include "sql/session/parse_history.h"
 #include "sql/session/planned_query.h"
 #include "sql/session/session.h"
 #include "sql/session/session_portal.h"
@@ -61,13 +62,11 @@ class SessionTransaction {
   Transaction* find_writer() const { return writer_.get(); }
   /// Increases with each write, each rollback to a savepoint and each end of a transaction.
   std::uint64_t get_change_sequence() const { return change_sequence_; }
-  /// Increases at the end of a transaction, and at a rollback to a savepoint after DDL.
-  std::uint64_t get_parse_scope() const { return parse_scope_; }
+  /// After DDL, a rollback to a savepoint ends the scopes since that savepoint.
+  const ParseHistory& get_parse_history() const { return parse_history_; }
   void record_ddl() { has_executed_ddl_ = true; }
   /// Call this when the client has parsed `query`, which has a plan.
   void record_parse(PlannedQuery& query);
-  /// The plan of the last `record_parse`. Null if `get_parse_scope` or search_path has changed.
-  std::shared_ptr<const QueryPlan> find_parsed_plan() const;
   /// Errors: kReadOnlyTransaction, naming `command`.
   [[nodiscard]] Status check_writable(std::string_view command) const;
   /// Begins the `Transaction` if there is none. A statement calls this once, before it reads or
@@ -110,6 +109,7 @@ class SessionTransaction {
     std::optional<Transaction::Savepoint> changes;
     /// The estimated memory of this savepoint and the earlier ones.
     std::size_t total_size = 0;
+    std::uint64_t parse_scope = 0;
   };
 
   Result<std::vector<NamedSavepoint>::iterator> find_savepoint(std::string_view name);
@@ -119,7 +119,6 @@ class SessionTransaction {
   Task<Status> buffer_held_cursors();
   Task<Status> confirm_unknown_outcomes() const;
   void discard_writer();
-  void end_parse_scope();
   /// Called when a statement starts, which then is the only user of the unnamed portal.
   void release_replaced_objects();
   void close_portals_from(std::uint64_t sequence);
@@ -137,9 +136,7 @@ class SessionTransaction {
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
   std::shared_ptr<Transaction> writer_;
   std::uint64_t change_sequence_ = 0;
-  std::shared_ptr<const QueryPlan> parsed_plan_;
-  SettingsState::Pointer parse_settings_;
-  std::uint64_t parse_scope_ = 0;
+  ParseHistory parse_history_;
   bool has_executed_ddl_ = false;
   /// The number of tables in the last restart point of `writer_`.
   std::size_t saved_table_count_ = 0;
