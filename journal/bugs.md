@@ -21,9 +21,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` (expected failure) |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
 | S04 | [A repeated migration step blocked writers](bug-S04-migration-blocks-writers.md) | partly fixed | `tests/cluster/test_format_1_indexes.py::test_migration_follows_a_change_and_blocks_no_writer`, `tests/cluster/test_index_rebuild.py::test_rebuild_follows_a_change_of_the_definition_without_the_lock`, `tests/cluster/test_format_1_indexes.py::test_migration_ends_under_continuous_writes_and_blocks_none` |
-| T101 | [A staging table, search_path or ROLLBACK TO ends the check of parameter types](bug-T101-type-check-ends-early.md) | partly fixed | `tests/cluster/test_lock_handover.py::test_parameter_types_are_checked_until_the_end_of_the_transaction` |
 | T102 | [JDBC's retry with generated keys uses the type of a replaced column](bug-T102-jdbc-retry-declares-old-type.md) | open | `tests/clients/test_drivers.py::test_jdbc_retry_with_generated_keys_uses_the_migrated_type` |
-| T103 | [Another query ends the check of a binary COPY's types](bug-T103-binary-copy-after-another-query.md) | open | `tests/cluster/test_lock_handover.py::test_binary_copy_checks_its_types_after_a_query_of_another_table` |
 | T65 | [COMMIT does not report the error of a cursor WITH HOLD](bug-T65-held-cursor-error-after-commit.md) | partly fixed | `tests/cluster/test_held_cursors.py::test_error_after_the_buffered_rows_prevents_the_commit` |
 
 ## Fixed: known in release 1
@@ -346,6 +344,8 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | S03 | [During an upgrade, each index lookup scanned its table](bug-S03-index-lookups-during-upgrade.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_cold_lookup_reads_one_row_group` |
 | S05 | [The migration repeated one step for ever](bug-S05-migration-loop.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_migration_continues_after_a_partition_shrinks` |
 | T100 | [After a migration, a named INSERT ... RETURNING * failed permanently](bug-T100-outdated-returning-fails-permanently.md) | fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_does_not_keep_the_types_of_a_cached_plan` |
+| T101 | [A staging table, search_path or ROLLBACK TO ends the check of parameter types](bug-T101-type-check-ends-early.md) | fixed | `tests/cluster/test_lock_handover.py::test_parameter_types_are_checked_until_the_end_of_the_transaction` |
+| T103 | [Another query ends the check of a binary COPY's types](bug-T103-binary-copy-after-another-query.md) | fixed | `tests/cluster/test_lock_handover.py::test_binary_copy_checks_its_types_after_a_query_of_another_table` |
 | T20 | [The documented retries could apply a change twice](bug-T20-unsafe-retry-advice.md) | fixed | `tests/cluster/test_getting_started.py::test_hourly_job_takes_effect_once_if_repeated_during_and_after_its_commit` |
 | T21 | [EXPLAIN ANALYZE of FOR UPDATE took no lock](bug-T21-explain-analyze-lock.md) | fixed | `tests/cluster/test_lock_handover.py::test_next_lock_holder_sees_the_commit_of_the_previous_one` |
 | T22 | [DECLARE failed in a message of several statements](bug-T22-declare-in-implicit-block.md) | fixed | `tests/cluster/test_session_protocol.py::test_message_of_several_statements_can_declare_a_cursor` |
