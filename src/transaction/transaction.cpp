@@ -101,6 +101,13 @@ bool Transaction::has_changed_definition(TableId table) const {
   return !base || !current || base->entry.definition_version != current->entry.definition_version;
 }
 
+bool Transaction::has_changed_name_or_columns(TableId table) const {
+  if (!has_changed_definition(table)) return false;
+  const auto& [base, current] = tables_.at(table);
+  return !base || !current || base->entry.name != current->entry.name ||
+         base->version->definition->columns != current->version->definition->columns;
+}
+
 std::vector<const TableEntry*> Transaction::list_tables(const CatalogSnapshot& snapshot) const {
   std::vector<const TableEntry*> entries = snapshot.list_tables();
   std::erase_if(entries, [&](const TableEntry* entry) { return tables_.contains(entry->id); });

@@ -97,6 +97,8 @@ class Transaction {
   std::shared_ptr<const TableVersion> find_version(TableId table) const;
   /// Whether this transaction has created, altered or dropped the table.
   bool has_changed_definition(TableId table) const;
+  /// The same, except for changes that keep its name and columns.
+  bool has_changed_name_or_columns(TableId table) const;
   /// Like `CatalogSnapshot::list_tables`, with this transaction's changes applied.
   std::vector<const TableEntry*> list_tables(const CatalogSnapshot& snapshot) const;
 

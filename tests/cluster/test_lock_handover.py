@@ -461,6 +461,17 @@ def test_binary_copy_checks_its_types_after_a_query_of_another_table(connect, st
     assert first.execute("SELECT amount FROM child WHERE amount <> 1999").fetchall() == []
 
 
+@pytest.mark.parametrize("statement", ["TRUNCATE child", "CREATE INDEX ON child (id)"])
+def test_ddl_that_keeps_the_columns_does_not_end_the_check_of_types(connect, statement):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE child ADD paid date")
+    second.execute("BEGIN; PREPARE add_child AS INSERT INTO child VALUES (1, $1)")
+    first.execute("ALTER TABLE child DROP paid, ADD paid timestamp")
+    second.execute(statement)
+    with expect_error("40001"):
+        second.execute("EXECUTE add_child('2026-01-31 14:30:00')")
+
+
 def test_binary_copy_uses_the_latest_description(connect):
     first, second = connect(), connect()
     second.execute("BEGIN; TABLE child")

@@ -22,8 +22,8 @@ bool resolves_to_same_tables(const StatementContext& context, const QueryPlan& p
 bool has_own_definition_change(const StatementContext& context, const TableDependency& table) {
   if (!context.transaction) return false;
   const TableEntry* entry = find_table(context, table.name);
-  return context.transaction->has_changed_definition(table.id) ||
-         (entry != nullptr && context.transaction->has_changed_definition(entry->id));
+  return context.transaction->has_changed_name_or_columns(table.id) ||
+         (entry != nullptr && context.transaction->has_changed_name_or_columns(entry->id));
 }
 
 bool PlannedQuery::is_current(const StatementContext& context) const {
