@@ -80,8 +80,8 @@ struct RecoveryPoint {
   VerificationReport losses;
 };
 
-/// Whether `candidate` lacks the users, or has more damage than `base` in a table that `base` has
-/// under the same ID or name.
+/// Whether `candidate` lacks the users or a table of `base`, or has more damage than `base` in a
+/// table that `base` has under the same ID or name.
 bool adds_damage(const RecoveryPoint& candidate, const RecoveryPoint& base) {
   for (const TableId table : candidate.losses.damaged_tables) {
     const QualifiedName& name = candidate.log.state.tables.at(table).name;
@@ -93,7 +93,10 @@ bool adds_damage(const RecoveryPoint& candidate, const RecoveryPoint& base) {
       if ((id == table || entry.name == name) && !base_losses.contains(id)) return true;
     }
   }
-  return false;
+  return std::ranges::any_of(base.log.state.tables, [&](const auto& entry) {
+    return !base.losses.lost_tables.contains(entry.first) &&
+           !candidate.log.state.tables.contains(entry.first);
+  });
 }
 
 /// Shows the bucket with other contents, or none, in place of some objects.
