@@ -26,9 +26,9 @@ TableFillProgress decode_table_progress(const proto::TableFillProgress& message)
 }
 
 std::shared_ptr<const MemberState> apply_report(MemberState state,
-                                                const proto::ResidencyReport& report) {
-  state.member = {MemberId{report.member_id()}, report.zone(), report.capacity(),
-                  report.is_draining()};
+                                                const proto::ResidencyReport& report,
+                                                bool is_draining) {
+  state.member = {MemberId{report.member_id()}, report.zone(), report.capacity(), is_draining};
   state.can_fill = report.can_fill();
   for (const std::uint64_t id : report.removed_table_ids()) state.tables.erase(TableId{id});
   for (const proto::TableFillProgress& table : report.changed_tables()) {
@@ -44,10 +44,11 @@ void PlanPublisher::handle_report(const std::shared_ptr<Channel>& channel,
                                   const proto::ResidencyReport& report, TimePoint now) {
   const auto [entry, is_new] = followers_.try_emplace(channel);
   Follower& follower = entry->second;
+  const bool is_draining = report.is_draining() && !follower.is_drain_cancelled;
   if (is_new || !report.changed_tables().empty() || !report.removed_table_ids().empty() ||
       report.capacity() != follower.state->member.capacity_bytes ||
-      report.is_draining() != follower.state->member.is_draining) {
-    follower.state = apply_report(is_new ? MemberState() : *follower.state, report);
+      is_draining != follower.state->member.is_draining) {
+    follower.state = apply_report(is_new ? MemberState() : *follower.state, report, is_draining);
   }
   follower.is_replica = report.is_replica();
   follower.report_time = now;
@@ -102,6 +103,7 @@ void PlanPublisher::request_drain(MemberId member) {
   for (auto& [channel, follower] : followers_) {
     if (follower.state->member.id != member) continue;
     follower.is_drain_requested = true;
+    follower.is_drain_cancelled = false;
     channel->send_message(update.SerializeAsString());
   }
 }
@@ -113,6 +115,10 @@ void PlanPublisher::cancel_drain(MemberId member) {
   for (auto& [channel, follower] : followers_) {
     if (follower.state->member.id != member) continue;
     follower.is_drain_requested = false;
+    follower.is_drain_cancelled = true;
+    const auto state = std::make_shared<MemberState>(*follower.state);
+    state->member.is_draining = false;
+    follower.state = state;
     channel->send_message(update.SerializeAsString());
   }
 }

@@ -43,6 +43,8 @@ class PlanPublisher {
     bool is_replica = false;
     TimePoint report_time;
     bool is_drain_requested = false;
+    /// Overrides the reports, which can precede the replica's receipt of the cancellation.
+    bool is_drain_cancelled = false;
   };
 
   void add_reads(const proto::ResidencyReport& report);

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 constexpr TableId kTable{1};
 
 /// Applies each update, as a follower does.
-struct FollowerChannel final : Channel {
+struct FollowerChannel : Channel {
   void send_message(std::string_view header, std::string_view) override {
     EXPECT_TRUE(header.empty());
   }
@@ -65,6 +65,27 @@ class PlanPublisherTest : public testing::Test {
   const std::shared_ptr<FollowerChannel> first_ = std::make_shared<FollowerChannel>();
   const std::shared_ptr<FollowerChannel> second_ = std::make_shared<FollowerChannel>();
 };
+
+TEST_F(PlanPublisherTest, IgnoresReportsOfACancelledDrain) {
+  struct DrainedChannel final : FollowerChannel {
+    void send_message(std::string_view, std::string_view) override {}
+  };
+  const auto channel = std::make_shared<DrainedChannel>();
+  const auto is_draining = [&] {
+    return publisher_.list_members().at(MemberId{1})->member.is_draining;
+  };
+  proto::ResidencyReport report = make_report(1);
+  report.set_is_draining(true);
+  publisher_.handle_report(channel, report, {});
+  publisher_.cancel_drain(MemberId{1});
+  EXPECT_FALSE(is_draining());
+  publisher_.handle_report(channel, report, {});
+  EXPECT_FALSE(is_draining());
+  publisher_.handle_report(second_, make_report(2), {});
+  publisher_.request_drain(MemberId{1});
+  publisher_.handle_report(channel, report, {});
+  EXPECT_TRUE(is_draining());
+}
 
 TEST_F(PlanPublisherTest, EarlyAndLateFollowersReachTheSamePlan) {
   publisher_.handle_report(first_, make_report(1), {});
