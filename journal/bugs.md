@@ -12,11 +12,15 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | M93 | [UPDATE ... FROM and DELETE ... USING hold all their rows in memory](bug-M93-update-from-holds-all-rows.md) | partly fixed | `tests/cluster/test_streamed_rows.py::test_joined_update_exceeds_the_budget` |
 | M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | partly fixed | `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size` |
 | Q105 | [An implicit cast of an ungrouped column does not match a key](bug-Q105-implicit-cast-of-ungrouped-column.md) | open | `tests/cluster/test_sql_differential.py::test_accepts_ungrouped_column_whose_implicit_cast_is_a_key` |
+| Q108 | [Two equal select items are refused as keys of grouping sets](bug-Q108-equal-items-as-keys.md) | open | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
+| Q109 | [JOIN USING of two types reads another input than PostgreSQL](bug-Q109-input-of-join-using.md) | open | `tests/cluster/test_refused_forms.py::test_gives_the_values_of_postgresql` |
+| Q110 | [NOT IN matches the key IN of a grouping set](bug-Q110-not-in-matches-key.md) | open | `tests/cluster/test_refused_forms.py::test_gives_the_values_of_postgresql` |
 | Q41 | [Some forms that release 1 listed are refused](bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q96 | [A guard that calls a function runs after the condition that it guards](bug-Q96-guard-that-calls-a-function.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_outer_condition_stays_outside_materialized_query` |
 | Q99 | [A condition on the result of EXCEPT fails for a removed row](bug-Q99-condition-below-except.md) | open | `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row` |
 | R101 | [A replica that starts during a standby's stop awaits it in store outages](bug-R101-replica-starts-during-standby-stop.md) | open | `tests/faults/test_staleness.py::test_replica_that_starts_during_the_stop_of_a_standby_does_not_await_it` |
+| R103 | [`reincarnate` can choose a snapshot with more lost blocks](bug-R103-damage-compared-by-table.md) | open | `tests/faults/test_restores.py::test_later_snapshot_does_not_cost_readable_rows` |
 | R97 | [Staleness is unbounded if a candidate with an alias starts after the primary has lost the store](bug-R97-alias-candidate-starts-in-outage.md) | open | `tests/faults/test_staleness.py::test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited` |
 | S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` (expected failure) |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
@@ -212,6 +216,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | I91 | [Import loaded totals with punctuation or a rounding difference](bug-I91-total-labels.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet` |
 | I92 | [The fixes of I90 and I91 misjudged ordinary files](bug-I92-regressions-of-total-rules.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_loads_names_that_contain_the_label_of_a_total`, `test_refuses_the_totals_of_a_spreadsheet` |
 | L100 | [The retry of an undone drain succeeded without another replica](bug-L100-retry-of-undone-drain.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_does_not_succeed_without_another_replica` |
+| L101 | [The retry of an undone drain succeeded after a quick restart](bug-L101-report-of-cancelled-drain.md) | fixed | `tests/unit/residency/plan_publisher_test.cpp`, `IgnoresReportsOfACancelledDrain` |
 | L20 | [A full cache disk blocked a drain](bug-L20-drain-with-full-disk.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_ends_although_a_next_owner_cannot_write` |
 | L21 | [A piece that no next owner could load blocked a drain](bug-L21-drain-with-unloadable-piece.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_drain_ends_although_an_object_is_unreadable` |
 | L22 | [A replica restarted with `--warm-cache=false` never evicted its pieces](bug-L22-pieces-without-fill.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_replica_without_a_fill_releases_the_pieces_of_an_earlier_run` |
@@ -264,6 +269,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | Q103 | [A leading guard ran too late on a WITH query with two readers](bug-Q103-guard-on-with-query.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[guarded_conditions]` |
 | Q104 | [Grouping sets confused a column with its cast](bug-Q104-column-and-cast-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_grouping_sets_distinguish_a_column_from_its_cast` |
 | Q106 | [BETWEEN and IN did not match some keys of grouping sets](bug-Q106-comparison-keys-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
+| Q107 | [A whole row lost a field in a subtotal](bug-Q107-whole-row-in-subtotal.md) | fixed | `tests/cluster/test_refused_forms.py::test_refuses_a_whole_row_with_an_omitted_key` |
 | Q21 | [RANGE with an offset over a subquery gives XX000](bug-Q21-range-frame-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
 | Q22 | [mode() of a constant fails](bug-Q22-mode-of-constant.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[aggregate_arguments]` |
 | Q23 | [Volatile conditions are merged or repeated](bug-Q23-volatile-join-conditions.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[volatile_conditions]` |
@@ -305,6 +311,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | Q97 | [A LATERAL subquery over unnest reads the wrong outer column](bug-Q97-outer-column-above-lateral-unnest.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[lateral_joins]` |
 | Q98 | [Equivalent forms of CASE count as one key of grouping sets](bug-Q98-case-forms-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[grouping_sets]` |
 | R100 | [One damaged table made `reincarnate` ignore every later snapshot](bug-R100-damaged-table-excludes-later-snapshots.md) | fixed | `tests/faults/test_restores.py::test_later_snapshot_replaces_a_lost_slot_although_a_new_table_is_damaged` |
+| R102 | [`reincarnate` chose a damaged snapshot that lacked an intact table](bug-R102-snapshot-lacks-intact-table.md) | fixed | `tests/faults/test_restores.py::test_later_snapshot_does_not_cost_readable_rows` |
 | R20 | [A late lease renewal stopped a standby](bug-R20-late-lease-renewal.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::standby_stops_only_if_a_lease_that_moved_back_expires` |
 | R21 | [A paused primary acknowledged a slot beyond the end of a restored log](bug-R21-late-slot-after-restore.md) | fixed | `tests/faults/test_restores.py::test_commit_that_lands_beyond_the_end_of_a_restored_log_is_not_acknowledged` |
 | R22 | [A late lease renewal stopped its holder at the second read](bug-R22-late-renewal-read-twice.md) | fixed | `tests/unit/replication/protocol_node_test.cpp`, `holder_continues_after_reading_its_late_renewal_twice` |
@@ -346,6 +353,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | T100 | [After a migration, a named INSERT ... RETURNING * failed permanently](bug-T100-outdated-returning-fails-permanently.md) | fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_does_not_keep_the_types_of_a_cached_plan` |
 | T101 | [A staging table, search_path or ROLLBACK TO ends the check of parameter types](bug-T101-type-check-ends-early.md) | fixed | `tests/cluster/test_lock_handover.py::test_parameter_types_are_checked_until_the_end_of_the_transaction` |
 | T103 | [Another query ends the check of a binary COPY's types](bug-T103-binary-copy-after-another-query.md) | fixed | `tests/cluster/test_lock_handover.py::test_binary_copy_checks_its_types_after_a_query_of_another_table` |
+| T104 | [A transaction's own TRUNCATE hid a concurrent change of a column](bug-T104-own-ddl-hides-type-change.md) | fixed | `tests/cluster/test_lock_handover.py::test_ddl_that_keeps_the_columns_does_not_end_the_check_of_types` |
 | T20 | [The documented retries could apply a change twice](bug-T20-unsafe-retry-advice.md) | fixed | `tests/cluster/test_getting_started.py::test_hourly_job_takes_effect_once_if_repeated_during_and_after_its_commit` |
 | T21 | [EXPLAIN ANALYZE of FOR UPDATE took no lock](bug-T21-explain-analyze-lock.md) | fixed | `tests/cluster/test_lock_handover.py::test_next_lock_holder_sees_the_commit_of_the_previous_one` |
 | T22 | [DECLARE failed in a message of several statements](bug-T22-declare-in-implicit-block.md) | fixed | `tests/cluster/test_session_protocol.py::test_message_of_several_statements_can_declare_a_cursor` |

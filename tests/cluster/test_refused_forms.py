@@ -13,6 +13,9 @@ QUERIES = {
     "Q46: the general engine binds no outer column here": [
         "SELECT (SELECT count(v.n) FROM t v RIGHT JOIN t u ON u.n = v.n + t.n + (SELECT 0)) FROM t",
     ],
+    "Q108: equal select items are refused as keys": [
+        "SELECT n, n x FROM t GROUP BY n, x, ROLLUP (n + 1)",
+    ],
 }
 
 
@@ -36,6 +39,42 @@ def test_gives_the_answer_of_postgresql(cluster, postgres, query):
     with cluster.connect() as actual, postgres.connect() as reference:
         actual.execute("SET fenceline.enable_lookups = off")
         assert fetch_column(actual, query) == fetch_column(reference, query)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        pytest.param(
+            query, marks=pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+        )
+        for reason, query in [
+            (
+                "Q109: USING reads the left input",
+                "SELECT v FROM (SELECT n::numeric(9,2) v FROM t) a "
+                "JOIN (SELECT sum(n / 2::numeric(9,4)) v FROM t) b USING (v)",
+            ),
+            (
+                "Q110: NOT IN matches the key IN",
+                "SELECT n NOT IN (1, 2) FROM t GROUP BY n, ROLLUP (n IN (1, 2))",
+            ),
+        ]
+    ],
+)
+def test_gives_the_values_of_postgresql(cluster, postgres, query):
+    query = f"SELECT coalesce(v::text, 'NULL') FROM ({query}) q (v)"
+    with cluster.connect() as actual, postgres.connect() as reference:
+        assert fetch_column(actual, query) == fetch_column(reference, query)
+
+
+def test_refuses_a_whole_row_with_an_omitted_key(cluster):
+    with cluster.connect() as connection:
+        connection.execute(
+            "BEGIN; CREATE TABLE w (id int PRIMARY KEY, k int); INSERT INTO w VALUES (1, 3)"
+        )
+        query = "SELECT row_to_json(w)::text FROM w GROUP BY id, ROLLUP ({})"
+        assert connection.execute(query.format("k + 1")).fetchall() == [('{"id":1,"k":3}',)] * 2
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="whole row"):
+            connection.execute(query.format("k"))
 
 
 def test_plans_row_subquery_in_join_below_inequality_join(cluster):

@@ -71,6 +71,14 @@ Bound make_whole_row(Scope& scope, Scope& owner, const ScopeTable& table, std::u
                                         : binder.create_constant(kBooleanType, std::int64_t{1})};
   for (const auto& [index, column] : std::views::enumerate(table.columns)) {
     const Bound value = scope.use_column(owner, column, position);
+    const auto omits_value = [&](const auto& set) {
+      return !std::ranges::binary_search(set, value->index);
+    };
+    if (value->kind == BoundKind::kGroupKey && value->source == owner.query->source &&
+        value->index < owner.query->listed_key_count &&
+        std::ranges::any_of(owner.query->grouping_sets, omits_value)) {
+      throw_unsupported("a whole row with a column that a grouping set omits", position);
+    }
     const auto name = table.relation != nullptr ? table.relation->columns[index].name : column.name;
     arguments.insert(arguments.end(),
                      {binder.create_constant(kTextType, std::string(name)), value});
