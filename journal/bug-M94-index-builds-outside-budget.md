@@ -1,8 +1,9 @@
 # M94: Index builds exceeded the documented memory
 
 - State: partly fixed
-- Test: `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size`
-- Known issue: Building the indexes of one large partition, as an exchange of unindexed rows does, takes about 80 MiB for each index outside `--query-memory`. With several indexes, a small server can exceed its documented memory. Create the staging table's indexes one by one first.
+- Test: `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size`, `test_delete_rebuilds_many_indexes_within_the_documented_size` (expected failure)
+- Change: An exchange of unindexed rows builds only as many indexes at once as fit half of `--query-memory`.
+- Known issue: A write that changes much of a large partition rebuilds all its indexes at once, with up to 80 MiB for each outside `--query-memory`, which can exhaust a small server. Leave that much memory free on candidates.
 
 **Found by** a model-run test of the core.
 
@@ -19,5 +20,10 @@ Two attempts at that failed, and are not included. With 10 indexes and a limit o
 the buffer among the indexes left 731 to 851 MiB, because each block lists its entries for all indexes at once. Also reading only one block at
 a time left about 320 MiB.
 
+An exchange now builds its indexes in passes, each of which fits the limit, and grows by 170 to 210 MiB. A `DELETE` of 40% of
+those rows still grows by about 520 MiB, because it lists each block's entries while it writes the block. The background rebuild
+and the migration also build all indexes at once.
+
 **Cost.** With a budget below 1,280 MiB, `CREATE INDEX` builds fewer than 8 large partitions at once. A write of over about
 50,000 index entries to one partition can wait for the builds of other statements.
+An exchange reads the partition once for each pass; a budget of 160 MiB for each missing index keeps it to one.

@@ -13,4 +13,7 @@ namespace fenceline {
 Task<Result<std::optional<AsyncSemaphore::Permit>>> acquire_index_build_permit(
     std::size_t index_count, std::uint64_t entry_count, const Interruption& interruption);
 
+/// Returns how many indexes of `entry_count` entries each fit that limit together, and at least 1.
+std::size_t get_max_built_index_count(std::uint64_t entry_count);
+
 }  // namespace fenceline

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 #include "common/concurrency.h"
 #include "common/utf8.h"
@@ -195,17 +196,30 @@ Task<Status> TableEditor::rewrite_partition(std::size_t index, ContentRewrite re
   CO_RETURN_IF_ERROR(transaction_.check_interrupts());
   const WriterServices services = transaction_.get_writer_services();
   const ContentView stored = partitions_.get_view(index).content;
-  std::size_t built_count = 0;
+  std::set<ColumnId> unindexed_columns;
   for (const ColumnId column : definition_.get_indexed_columns()) {
     if (rewrite == &PartitionWriter::build_indexes && !find_index(stored.indexes, column))
-      ++built_count;
+      unindexed_columns.insert(column);
   }
+  const std::size_t built_count =
+      std::min(unindexed_columns.size(), get_max_built_index_count(stored.row_count));
   CO_ASSIGN_OR_RETURN(const auto permit,
                       co_await acquire_index_build_permit(built_count, stored.row_count,
                                                           *services.cache.find_interruption()));
-  const PartitionWriter writer(services, definition_);
-  Task<Result<PartitionContent>> task = (writer.*rewrite)(partitions_[index].content);
-  CO_ASSIGN_OR_RETURN(PartitionContent content, co_await std::move(task));
+  PartitionContent content = partitions_[index].content;
+  // Each pass reads the partition, and builds up to `built_count` indexes as CREATE INDEX does.
+  do {
+    CO_RETURN_IF_ERROR(transaction_.check_interrupts());
+    for (std::size_t count = 0; count < built_count && !unindexed_columns.empty(); ++count)
+      unindexed_columns.erase(unindexed_columns.begin());
+    TableDefinition definition = definition_;
+    std::erase_if(definition.indexes, [&](const IndexDefinition& deferred) {
+      return unindexed_columns.contains(deferred.columns.front());
+    });
+    const PartitionWriter writer(services, definition);
+    Task<Result<PartitionContent>> task = (writer.*rewrite)(std::move(content));
+    CO_ASSIGN_OR_RETURN(content, co_await std::move(task));
+  } while (!unindexed_columns.empty());
   partitions_.set_content(index, std::move(content));
   co_return Status();
 }

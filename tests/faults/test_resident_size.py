@@ -70,6 +70,7 @@ def check_build_size(start_deployment, setup_statements, build_statement):
         Path(f"/proc/{primary.process.pid}/clear_refs").write_text("5")  # Resets VmHWM.
         client.execute(build_statement)
     assert read_peak_resident_size(primary) - initial_size < CACHE_SIZE + 2.5 * budget
+    return deployment
 
 
 @pytest.mark.uninstrumented("it measures resident memory")
@@ -82,22 +83,38 @@ def test_index_build_stays_within_the_documented_size(start_deployment):
     check_build_size(start_deployment, loads, "CREATE INDEX ON lines (invoice)")
 
 
+INDEX_COUNT = 10
+INDEX_STATEMENTS = [
+    *(f"ALTER TABLE lines ADD c{n} int; CREATE INDEX ON lines (c{n})" for n in range(INDEX_COUNT)),
+    "ALTER TABLE lines ADD PARTITION p FOR VALUES IN (1)",
+]
+INDEXED_ROWS = f"""SELECT 1, lpad(g::text, 24), g,
+    {", ".join(f"g * 7 % 1000000 + {n}" for n in range(INDEX_COUNT))}
+    FROM generate_series(1, 1000000) g"""
+
+
 @pytest.mark.uninstrumented("it measures resident memory")
-@pytest.mark.xfail(
-    reason="M94: one partition builds all its indexes at once", raises=AssertionError, strict=True
-)
 def test_exchange_builds_many_indexes_within_the_documented_size(start_deployment):
-    index_count = 10
     statements = [
-        *(
-            f"ALTER TABLE lines ADD c{n} int; CREATE INDEX ON lines (c{n})"
-            for n in range(index_count)
-        ),
-        f"""ALTER TABLE lines ADD PARTITION p FOR VALUES IN (1);
-        CREATE TABLE staging (LIKE lines, PRIMARY KEY (part, id));
-        INSERT INTO staging SELECT 1, lpad(g::text, 24), g{", g" * index_count}
-        FROM generate_series(1, 1000000) g""",
+        *INDEX_STATEMENTS,
+        "CREATE TABLE staging (LIKE lines, PRIMARY KEY (part, id))",
+        f"INSERT INTO staging {INDEXED_ROWS}",
     ]
-    check_build_size(
+    deployment = check_build_size(
         start_deployment, statements, "ALTER TABLE lines EXCHANGE PARTITION p WITH TABLE staging"
     )
+    with deployment.connect() as client:
+        for n in range(INDEX_COUNT):
+            for invoice in (1, 456_789, 1_000_000):
+                query = f"SELECT invoice FROM lines WHERE c{n} = {invoice * 7 % 1_000_000 + n}"
+                assert client.execute(query).fetchall() == [(invoice,)]
+    assert deployment.run_verify().returncode == 0
+
+
+@pytest.mark.uninstrumented("it measures resident memory")
+@pytest.mark.xfail(
+    reason="M94: a write buffers the entries of all indexes", raises=AssertionError, strict=True
+)
+def test_delete_rebuilds_many_indexes_within_the_documented_size(start_deployment):
+    statements = [*INDEX_STATEMENTS, f"INSERT INTO lines {INDEXED_ROWS}"]
+    check_build_size(start_deployment, statements, "DELETE FROM lines WHERE invoice % 5 < 2")
