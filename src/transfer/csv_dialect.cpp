@@ -16,6 +16,10 @@ struct EscapeEvidence {
   bool suggests_escapes = false;
   /// Whether there is text that no writer of backslash escapes produces, such as `C:\data`.
   bool excludes_escapes = false;
+  /// Whether there is a sequence such as `\n`, which COPY's text format writes with any delimiter.
+  bool has_control_sequence = false;
+  /// That format quotes no field.
+  bool has_quoted_field = false;
 };
 
 EscapeEvidence find_escape_evidence(std::string_view line, char delimiter) {
@@ -30,11 +34,12 @@ EscapeEvidence find_escape_evidence(std::string_view line, char delimiter) {
       evidence.excludes_escapes |=
           index > 0 && line[index - 1] != delimiter && line[index - 1] != ' ';
     }
+    evidence.has_quoted_field |= line[index] == '"' && (index == 0 || line[index - 1] == delimiter);
     if (line[index] != '\\') continue;
     const bool is_null =
         next == 'N' && index + 2 < line.size() && is_field_boundary(line[index + 2]);
-    // Only the writers of tab-delimited files escape control characters with letters.
     const bool is_control = std::string_view("bfnrtv").contains(next);
+    evidence.has_control_sequence |= is_control;
     if (next == '\\' || next == '0' || is_field_boundary(next) ||
         (is_control && delimiter == '\t')) {
       evidence.suggests_escapes = true;
@@ -82,7 +87,9 @@ Result<bool> has_export_mark(const std::filesystem::path& path, const CsvHeader&
 Result<bool> detect_escapes(const std::filesystem::path& path, const CsvHeader& header,
                             const ImportOptions& options) {
   ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, {header.delimiter}));
-  std::string ambiguity;
+  std::uint64_t ambiguous_line = 0;
+  std::uint64_t control_sequence_line = 0;
+  bool has_quoted_field = options.has_header && header.is_quoted;
   while (true) {
     reader.read_plain_lines();
     const std::uint64_t line_number = reader.get_line();
@@ -91,10 +98,13 @@ Result<bool> detect_escapes(const std::filesystem::path& path, const CsvHeader& 
     if (line_number <= header.line || !(line.contains('\\') || line.contains('"'))) continue;
     const EscapeEvidence evidence = find_escape_evidence(line, header.delimiter);
     if (evidence.excludes_escapes) return false;
-    if (ambiguity.empty() && evidence.suggests_escapes)
-      ambiguity = fmt::format("line {}: a backslash may be an escape or text", line_number);
+    if (ambiguous_line == 0 && evidence.suggests_escapes) ambiguous_line = line_number;
+    if (control_sequence_line == 0 && evidence.has_control_sequence)
+      control_sequence_line = line_number;
+    has_quoted_field |= evidence.has_quoted_field;
   }
-  if (ambiguity.empty()) return false;
+  if (ambiguous_line == 0 && !has_quoted_field) ambiguous_line = control_sequence_line;
+  if (ambiguous_line == 0) return false;
   ASSIGN_OR_RETURN(
       const bool is_well_formed,
       check_all_records(path, header, options, make_csv_syntax(header.delimiter, options),
@@ -102,8 +112,9 @@ Result<bool> detect_escapes(const std::filesystem::path& path, const CsvHeader& 
   // A tab-delimited file may be malformed only because its quotes are ordinary characters.
   if (!is_well_formed && header.delimiter != '\t') return true;
   return make_error(ErrorCode::kBadCopyFileFormat,
-                    "{}; pass --escape backslash for a file of MariaDB or MySQL, or --escape none",
-                    ambiguity);
+                    "line {}: a backslash may be an escape or text; pass --escape backslash for a "
+                    "file of MariaDB, MySQL or COPY's text format, or --escape none",
+                    ambiguous_line);
 }
 
 bool has_escaped_quote(std::string_view text) {

@@ -5,12 +5,12 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <array>
 #include <cmath>
 #include <ranges>
+#include <utility>
 
 #include "transfer/csv_notation.h"
 
@@ -48,8 +48,9 @@ TotalLabel find_total_label(std::span<const CsvField> fields, const ImportOption
   bool has_total_word = false;
   bool has_other_word = false;
   const std::string text = absl::StrReplaceAll(label->text, {{"\u00A0", " "}, {"\u202F", " "}});
-  for (const std::string_view word : absl::StrSplit(
-           absl::StripSuffix(text, "."), absl::ByAnyChar(" :-*()[]"), absl::SkipEmpty())) {
+  for (std::string_view word : absl::StrSplit(text, absl::ByAnyChar(" :-*()[],="))) {
+    while (word.ends_with('.')) word.remove_suffix(1);
+    if (word.empty()) continue;
     const auto is_word = [&](std::string_view known) {
       return word.size() == known.size() && absl::EqualsIgnoreCase(word, known);
     };
@@ -101,14 +102,14 @@ struct FieldSummary {
     return find_total_label({&remainder, 1}, options) == TotalLabel::kExact;
   }
 
-  /// `sum_tolerance` is relative to the sum.
-  bool has_sum(const CsvField& field, double sum_tolerance = 0) const {
+  /// Whether `factor` times `field` is the sum. `sum_tolerance` is relative to the sum.
+  bool has_sum(const CsvField& field, double sum_tolerance = 0, int factor = 1) const {
     constexpr double kRelativeTolerance = 1e-9;
     return std::ranges::any_of(
         std::views::zip(sums, magnitudes, kSeparators), [&](const auto& entry) {
           const auto& [sum, magnitude, separator] = entry;
           const std::optional<double> value = parse_summand(field, separator);
-          return value && std::abs(*value - sum) <
+          return value && std::abs(*value * factor - sum) <
                               kRelativeTolerance * magnitude + sum_tolerance * std::abs(sum);
         });
   }
@@ -185,6 +186,19 @@ class RowSummary {
     });
   }
 
+  /// Whether `row` has numbers, and `factor` times each is the sum of more than `factor` rows.
+  bool has_only_sums(std::span<const CsvField> row, int factor) const {
+    bool has_number = false;
+    for (const auto& [field, summary] :
+         std::views::zip(row, fields_) | std::views::drop(first_loaded_index_)) {
+      if (!summary.is_number || field.text.find_first_of("123456789") == std::string::npos)
+        continue;
+      if (!summary.has_sum(field, /*sum_tolerance=*/0, factor)) return false;
+      has_number = true;
+    }
+    return has_number && std::cmp_greater(row_count_, factor);
+  }
+
  private:
   const ImportOptions& options_;
   std::size_t first_loaded_index_;
@@ -210,6 +224,7 @@ std::uint64_t find_total_line(CsvReader& reader, const CsvHeader& header,
   CsvRecord first_labelled;
   RowSummary unlabelled_rows(header, mapping, options);
   RowSummary other_rows(header, mapping, options);
+  std::uint64_t final_total_line = 0;
   for (CsvRecord record; reader.read_record(record).value_or(false);) {
     if (record.line <= header.line || std::ranges::all_of(record.fields, is_blank)) continue;
     const TotalLabel label = preceding_rows.find_label(record.fields);
@@ -217,6 +232,11 @@ std::uint64_t find_total_line(CsvReader& reader, const CsvHeader& header,
     if (preceding_rows.has_total(record.fields) ||
         (label == TotalLabel::kExact && unlabelled_rows.has_total(record.fields)))
       return record.line;
+    // Subtotals with an unknown label double the sum of `preceding_rows`.
+    const bool is_grand_total =
+        (label != TotalLabel::kAbsent && unlabelled_rows.has_only_sums(record.fields, 1)) ||
+        (label == TotalLabel::kExact && preceding_rows.has_only_sums(record.fields, 2));
+    final_total_line = is_grand_total ? record.line : 0;
     preceding_rows.add_row(record.fields);
     if (label == TotalLabel::kAbsent) {
       unlabelled_rows.add_row(record.fields);
@@ -230,7 +250,7 @@ std::uint64_t find_total_line(CsvReader& reader, const CsvHeader& header,
   }
   const bool is_first_total = unlabelled_rows.has_total(first_labelled.fields) ||
                               other_rows.has_total(first_labelled.fields);
-  return is_first_total ? first_labelled.line : 0;
+  return is_first_total ? first_labelled.line : final_total_line;
 }
 
 }  // namespace fenceline::transfer

@@ -27,6 +27,7 @@ def import_memos(run_import, tmp_path):
         ),
         ("id,memo\n1,\\\\host\\share\n2,C:\\new\n", ["\\\\host\\share", "C:\\new"]),
         ('id,memo\n1,"{""a"":""x\\\\y""}"\n', ['{"a":"x\\\\y"}']),
+        ('id,memo\n1,C:\\temp\n2,"a,b"\n', ["C:\\temp", "a,b"]),
         ('id,memo\n1,NA\n2,"NULL"\n3,"\\N"\n', ["NA", "NULL", "\\N"]),
     ],
 )
@@ -43,6 +44,8 @@ def test_the_file_decides_whether_a_backslash_is_an_escape(import_memos, content
         ("id,memo\n1,a\\,b\n2,\\\\N\n3,\n", "--escape backslash", ["a,b", "\\N", ""]),
         ('id\tmemo\n1\t"a"\\tb\\n\n2\t\\N\n', "--escape backslash", ['"a"\tb\n', None]),
         ("id,memo\n1,\\N\n2,C:\\data\n", "--null '\\N'", [None, "C:\\data"]),
+        ("id|memo\n1|a\\nb\n2|c\\td\n", "--escape backslash", ["a\nb", "c\td"]),
+        ("id,memo\n1,C:\\temp\n", "--escape none", ["C:\\temp"]),
         ("id,memo\n1,NULL\n", "--null 'NULL'", [None]),
         ("id,memo\n1,NULL\n", "--null ''", ["NULL"]),
         ('"id","memo"\n1,NA\n2,"NA"\n', "--null 'NA'", [None, "NA"]),

@@ -199,6 +199,12 @@ def test_refuses_a_total_whose_label_is_a_valid_key(import_text):
             (f"Acme,a,5,,\nBolt,b,3,,\n{label},,8,,\n", 4)
             for label in ("Total(EUR)", "TOTAL.", "Subtotals", "GrandTotal")
         ),
+        *(
+            (f"Acme,a,5,,\nBolt,b,3,,\n{label},,8,,\n", 4)
+            for label in ('"Total, USD"', "Total=", "Total....:")
+        ),
+        ("Acme,a,5,,\nBolt,b,1,,\nBolt,c,2,,\nBolt Total,,3,,\nTotal due,,8,,\n", 6),
+        ("A,a,4,,\nA,b,6,,\nA Result,x,10,,\nB,c,3,,\nB Result,x,3,,\nGrand Total,x,13,,\n", 7),
         ("Acme,a,5,,\nBolt,b,3,,\nTotal\u00a0:,,8,,\n", 4),
     ],
 )
@@ -216,6 +222,9 @@ def test_refuses_the_totals_of_a_spreadsheet(import_text, rows, line):
         "BP,1,900000,a\nBP,1,-900000,b\nTotal Gas,1,731,\n",
         "BP,1,5,a\nShell,1,9,b\nsuma.rao@example.com,2,7,c\n",
         "BP,1,5,a\nShell,1,9,b\nTotal Gas,1,7,c\nTotal Gas,2,8,d\n",
+        "BP,1,5,a\nShell,1,9,b\nTotal Gas,1,8,c\n",
+        'BP,1,5,a\nShell,1,9,b\n"Total, Inc.",1,8,c\n',
+        "BP,1,5,a\nShell,1,5,b\nTotal Gas,1,5,c\n",
     ],
 )
 def test_loads_names_that_contain_the_label_of_a_total(import_text, rows):

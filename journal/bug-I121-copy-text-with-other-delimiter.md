@@ -1,0 +1,15 @@
+# I121: Import stored the escapes of COPY's text format unless the delimiter was a tab
+
+- State: fixed
+- Test: `tests/cluster/transfer/test_import_fidelity.py::test_an_ambiguous_file_needs_the_option_that_the_error_names`
+
+**Found by** a model-run test of clients and import.
+
+**Symptom.** A line feed that `COPY ... (DELIMITER ...)` had written as `\n` was stored as a backslash and a letter.
+
+**Cause.** Detection assumed that only tab-delimited files escape control characters with letters.
+
+**Fix.** Such a sequence makes any file without a quoted field ambiguous, unless other text excludes escapes.
+
+**Cost.** A file without quoted fields whose only backslashes precede one of `bfnrtv`, as in `C:\temp`, needs
+`--escape none`.
