@@ -18,6 +18,8 @@ constexpr Duration kStalledReadDuration = 500ms;
 /// A candidate that announced its stop stays known until member lists have omitted it for this
 /// long, which covers its restart. Any other stays known, because it may only be unreachable.
 constexpr Duration kOmissionTimeout = 5s;
+/// A primary relays a standby's announcement of its stop for this long.
+constexpr Duration kStopRelayDuration = 10min;
 constexpr std::size_t kMaxPendingPositionCount = 1024;
 
 /// A server without a limit still measures its staleness.
@@ -52,7 +54,16 @@ bool StalenessTracker::knows_candidate(const std::string& address) const {
 }
 
 void StalenessTracker::add_candidate(const std::string& address) {
-  candidates_.try_emplace(address);
+  candidates_[address].listing_epoch.reset();
+  stopped_standbys_.erase(address);
+}
+
+void StalenessTracker::record_standby_stop(const std::string& address, std::uint64_t writer_id) {
+  if (!holds_lease()) return;
+  const Candidate& candidate = candidates_[address];
+  // The report can arrive after an answer of the next process at `address`.
+  if (!candidate.liveness_time || candidate.writer_id == writer_id)
+    stopped_standbys_[address] = get_time();
 }
 
 void StalenessTracker::set_standbys(std::vector<std::string> addresses) {
@@ -115,12 +126,15 @@ proto::PositionAnswer StalenessTracker::answer_probe(const proto::PositionProbe&
   answer.set_send_time(probe.send_time());
   answer.set_lsn(log_.get_state().lsn.value);
   answer.set_store_location_hash(options_.store_location_hash);
+  answer.set_writer_id(options_.writer_id);
   if (holds_lease()) {
     answer.set_standing(proto::PositionAnswer::LEASE_HOLDER);
     answer.set_epoch(log_.get_state().get_epoch().value);
     answer.set_stopped_predecessor(stopped_predecessor_);
     answer.add_candidate_addresses(options_.peer_address);
     for (const std::string& address : standbys_) answer.add_candidate_addresses(address);
+    for (const std::string& address : stopped_standbys_ | std::views::keys)
+      answer.add_stopped_standbys(address);
     return answer;
   }
   if (is_departing_) {
@@ -150,6 +164,9 @@ void StalenessTracker::handle_answer(const std::string& address,
     } else {
       candidate.departure_time.reset();
       candidate.liveness_time = send_time;
+      candidate.writer_id = answer.writer_id();
+      candidate.listing_epoch.reset();
+      stopped_standbys_.erase(address);
       candidate.has_answered_without_lease =
           answer.standing() != proto::PositionAnswer::LEASE_HOLDER;
     }
@@ -189,10 +206,21 @@ void StalenessTracker::update_member_list(TimePoint send_time,
   // Only an uninterrupted series of one primary's lists shows that a candidate has left.
   const bool is_continuation = epoch == member_list_epoch_ && member_list_time_ &&
                                send_time < *member_list_time_ + kOmissionTimeout / 2;
+  std::erase_if(stopped_standbys_, [&](const auto& entry) {
+    return epoch != member_list_epoch_ || send_time >= entry.second + kStopRelayDuration;
+  });
   member_list_epoch_ = epoch;
   member_list_time_ = send_time;
-  for (const std::string& address : answer.candidate_addresses()) add_candidate(address);
+  for (const std::string& address : answer.candidate_addresses()) {
+    const auto [entry, is_new] = candidates_.try_emplace(address);
+    std::optional<Epoch>& listing_epoch = entry->second.listing_epoch;
+    if (is_new) listing_epoch = epoch;
+    if (listing_epoch != epoch) listing_epoch.reset();
+  }
   for (auto& [address, candidate] : candidates_) {
+    // A primary retracts only its own lists. Any other evidence may be of a later process.
+    if (candidate.listing_epoch == epoch)
+      candidate.is_stop_relayed = std::ranges::contains(answer.stopped_standbys(), address);
     // An earlier report must not become sufficient through the removal of another candidate.
     if (candidate.report && candidate.report->send_time <= send_time) candidate.report.reset();
     if (std::ranges::contains(answer.candidate_addresses(), address) ||
@@ -207,7 +235,8 @@ void StalenessTracker::update_member_list(TimePoint send_time,
     const auto& [address, candidate] = entry;
     if (!candidate.omission_time || send_time < *candidate.omission_time + kOmissionTimeout)
       return false;
-    return candidate.departure_time ||
+    return candidate.departure_time || stopped_standbys_.contains(address) ||
+           (candidate.listing_epoch && candidate.is_stop_relayed) ||
            (address == answer.stopped_predecessor() && !candidate.has_answered_without_lease &&
             candidate.liveness_time < candidate.omission_time);
   });

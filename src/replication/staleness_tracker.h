@@ -52,6 +52,7 @@ class StalenessTracker {
   /// it receives heartbeats.
   bool is_log_read_due() const;
   bool knows_candidate(const std::string& address) const;
+  bool is_departing() const { return is_departing_; }
 
   /// Like `LogReader::read_to_end`, and takes the outcome as evidence. One call at a time.
   void read_log(LogReader::Callback callback);
@@ -66,6 +67,8 @@ class StalenessTracker {
   void set_standbys(std::vector<std::string> addresses);
   /// The peer address of the process that released the lease to this one and stopped, or empty.
   void set_stopped_predecessor(std::string address) { stopped_predecessor_ = std::move(address); }
+  /// The process `writer_id` at `address` has announced its stop in a report to this server.
+  void record_standby_stop(const std::string& address, std::uint64_t writer_id);
   /// Reports that this process will never again be the primary.
   void announce_departure() { is_departing_ = true; }
   /// Reports that `duration` has passed without advancing the driver's clock.
@@ -92,6 +95,12 @@ class StalenessTracker {
     std::optional<TimePoint> liveness_time;
     /// Whether it gave that answer without the lease, as a restarted predecessor does.
     bool has_answered_without_lease = false;
+    /// The process that gave that answer.
+    std::uint64_t writer_id = 0;
+    /// Set while the member lists of this epoch are the only evidence that it has run.
+    std::optional<Epoch> listing_epoch;
+    /// Whether the last member list of `listing_epoch` had it in `stopped_standbys`.
+    bool is_stop_relayed = false;
   };
 
   TimePoint get_time() const { return effects_.get_time() + suspended_duration_; }
@@ -117,6 +126,8 @@ class StalenessTracker {
   std::map<std::string, Candidate> candidates_;
   std::vector<std::string> standbys_;
   std::string stopped_predecessor_;
+  /// The time of `record_standby_stop` by peer address, until there is evidence of a restart.
+  std::map<std::string, TimePoint> stopped_standbys_;
   bool is_departing_ = false;
   bool has_followed_other_location_ = false;
   /// Of the last member list. 0 until the first, before which the candidates are unknown.

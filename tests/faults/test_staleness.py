@@ -381,9 +381,6 @@ def test_standby_that_stops_during_its_start_is_not_awaited(start_deployment):
 
 
 @pytest.mark.uninstrumented(reason="waits until the servers may forget the standby")
-@pytest.mark.xfail(
-    reason="R101: only the standby announces its stop", raises=AssertionError, strict=False
-)
 def test_replica_that_starts_during_the_stop_of_a_standby_does_not_await_it(start_deployment):
     deployment = start_deployment(STALENESS_OPTION, candidates=1, replicas=0)
     standby = deployment.add_server("candidate")
@@ -401,6 +398,26 @@ def test_replica_that_starts_during_the_stop_of_a_standby_does_not_await_it(star
         assert_answers_for(connection, 2 * OMISSION_TIMEOUT_S)
         deployment.emulator.kill()
         assert_answers_for(connection, 2 * MAX_STALENESS)
+
+
+@pytest.mark.uninstrumented(reason="waits until the servers may forget the standby")
+def test_standby_that_restarts_after_a_relayed_stop_is_awaited(start_deployment):
+    deployment = start_deployment(STALENESS_OPTION, candidates=1, replicas=1)
+    standby = deployment.add_server("candidate")
+    # Each of its processes reaches the primary, but answers no probe.
+    standby.proxy.block_traffic()
+    standby.restart()
+    with contextlib.closing(create_cached_table(deployment, deployment.replicas[0])) as connection:
+        wait_until(lambda: deployment.count_followers() == 2)
+        standby.process.terminate()
+        assert standby.process.wait(60) == 0
+        wait_until(lambda: deployment.count_followers() == 1)
+        standby.restart()
+        wait_until(lambda: deployment.count_followers() == 2)
+        standby.kill()
+        assert_answers_for(connection, 2 * OMISSION_TIMEOUT_S)
+        deployment.emulator.kill()
+        wait_until(lambda: not try_query(connection))
 
 
 def test_zero_is_unlimited(start_workload):

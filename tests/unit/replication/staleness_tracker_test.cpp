@@ -20,7 +20,9 @@ class StalenessTrackerTest : public testing::Test, private LogObserver, private 
     answer.set_send_time(send_time.time_since_epoch() / 1ns);
     answer.set_standing(standing);
     answer.set_lsn(lsn.value);
-    answer.set_epoch(1);
+    answer.set_epoch(epoch_);
+    answer.set_writer_id(answer_writer_id_);
+    answer.mutable_stopped_standbys()->Add(stopped_standbys_.begin(), stopped_standbys_.end());
     answer.set_store_location_hash(answer_location_hash_);
     answer.set_stopped_predecessor(stopped_predecessor_);
     answer.mutable_candidate_addresses()->Add(candidates.begin(), candidates.end());
@@ -28,11 +30,22 @@ class StalenessTrackerTest : public testing::Test, private LogObserver, private 
     tracker_.update_confirmation();
   }
 
+  /// Receives member lists without a standby for longer than the omission timeout.
+  void receive_lists_without_standbys() {
+    for (int count = 0; count < 7; ++count) {
+      advance_time(1s);
+      receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_, {}, {"primary"});
+    }
+  }
+
   PositionAnswer::Standing get_standing() const { return tracker_.answer_probe({}).standing(); }
 
   const ProtocolOptions options_{.peer_address = "own", .is_candidate = true};
   std::uint64_t answer_location_hash_ = 0;
   std::string stopped_predecessor_;
+  std::vector<std::string> stopped_standbys_;
+  std::uint32_t epoch_ = 1;
+  std::uint64_t answer_writer_id_ = 1;
   TimePoint now_;
   TimePoint lease_expiry_;
   EffectQueue queue_;
@@ -125,6 +138,54 @@ TEST_F(StalenessTrackerTest, keeps_a_predecessor_that_has_restarted_before_its_o
     receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_, {}, {"primary"});
   }
   EXPECT_TRUE(tracker_.knows_candidate("former"));
+}
+
+TEST_F(StalenessTrackerTest, accepts_a_relayed_stop_only_without_other_evidence) {
+  stopped_standbys_ = {"listed", "answered", "probing"};
+  receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_, {}, stopped_standbys_);
+  receive_answer("answered", PositionAnswer::STANDBY, now_);
+  tracker_.add_candidate("probing");
+  receive_lists_without_standbys();
+  EXPECT_FALSE(tracker_.knows_candidate("listed"));
+  EXPECT_TRUE(tracker_.knows_candidate("answered"));
+  EXPECT_TRUE(tracker_.knows_candidate("probing"));
+}
+
+TEST_F(StalenessTrackerTest, keeps_a_standby_whose_stop_is_no_longer_relayed) {
+  stopped_standbys_ = {"restarted"};
+  receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_, {}, stopped_standbys_);
+  stopped_standbys_.clear();
+  receive_lists_without_standbys();
+  EXPECT_TRUE(tracker_.knows_candidate("restarted"));
+}
+
+TEST_F(StalenessTrackerTest, keeps_a_stopped_standby_that_the_next_primary_lists) {
+  stopped_standbys_ = {"stopped", "restarted"};
+  receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_, {}, stopped_standbys_);
+  ++epoch_;
+  receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_, {}, {"restarted"});
+  receive_lists_without_standbys();
+  EXPECT_FALSE(tracker_.knows_candidate("stopped"));
+  EXPECT_TRUE(tracker_.knows_candidate("restarted"));
+}
+
+TEST_F(StalenessTrackerTest, relays_a_stop_only_without_evidence_of_a_restart) {
+  lease_expiry_ = now_ + options_.get_lease_validity();
+  const auto count_relayed_stops = [&] {
+    return tracker_.answer_probe({}).stopped_standbys_size();
+  };
+  tracker_.record_standby_stop("standby", 1);
+  EXPECT_EQ(count_relayed_stops(), 1);
+  tracker_.add_candidate("standby");
+  EXPECT_EQ(count_relayed_stops(), 0);
+  tracker_.record_standby_stop("standby", 1);
+  answer_writer_id_ = 2;
+  receive_answer("standby", PositionAnswer::STANDBY, now_);
+  EXPECT_EQ(count_relayed_stops(), 0);
+  tracker_.record_standby_stop("standby", 1);
+  EXPECT_EQ(count_relayed_stops(), 0);
+  tracker_.record_standby_stop("standby", 2);
+  EXPECT_EQ(count_relayed_stops(), 1);
 }
 
 TEST_F(StalenessTrackerTest, removal_of_a_candidate_validates_no_earlier_report) {
