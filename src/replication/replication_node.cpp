@@ -289,6 +289,9 @@ proto::PositionAnswer ReplicationNode::answer_probe(const proto::PositionProbe& 
 
 void ReplicationNode::handle_answer(const std::string& address,
                                     const proto::PositionAnswer& answer) {
+  if (answer.standing() == proto::PositionAnswer::LEASE_HOLDER ||
+      answer.standing() == proto::PositionAnswer::DEPARTING)
+    has_reached_predecessor_ = true;
   apply_event([&] { node_->get_staleness_tracker().handle_answer(address, answer); });
 }
 
@@ -335,6 +338,7 @@ void ReplicationNode::handle_unconfirmed_slot(const proto::UnconfirmedSlot& slot
 }
 
 void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {
+  has_reached_predecessor_ = true;
   // A heartbeat that was queued before the takeover must not restore the members of the pool.
   if (const auto* term = node_->get_term(); term != nullptr && !term->pipeline.is_superseded())
     return;

@@ -87,6 +87,8 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   std::vector<PendingChange> get_pending_changes() const override;
   /// The peer address from which this server last requested the stream. Initially empty.
   std::string get_primary_address() const;
+  /// Whether this process has had a message from another primary, or from a stopping candidate.
+  bool has_reached_predecessor() const { return has_reached_predecessor_; }
 
  private:
   void handle_slot(const LogState& state, std::span<const Commit> commits) override;
@@ -147,6 +149,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   SuspensionGuard suspension_guard_;
   StalenessClock staleness_clock_;
   std::atomic<bool> is_takeover_imminent_ = false;
+  std::atomic<bool> has_reached_predecessor_ = false;
   std::atomic<bool> is_stepping_down_ = false;
 
   mutable std::mutex mutex_;

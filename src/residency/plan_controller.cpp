@@ -107,7 +107,13 @@ Task<> PlanController::run_planning() {
 Task<> PlanController::start_term() {
   // The plan that a standby has received is at least as recent as the saved one.
   std::shared_ptr<const ResidencyPlan> plan = services_.cache.get_pool().get_plan();
-  if (plan->tables.empty()) plan = co_await store_.load_plan();
+  if (plan->tables.empty()) {
+    // The saved plan omits the pause, which ends when all candidates are down.
+    const bool is_refill_paused = publisher_.is_refill_paused();
+    plan = co_await store_.load_plan();
+    if (is_refill_paused && services_.has_reached_predecessor())
+      plan = std::make_shared<const ResidencyPlan>(plan->tables, is_refill_paused);
+  }
   term_.emplace().plan = plan;
   term_->planner = ResidencyPlanner(options_);
   layout_tracker_.require_update();

@@ -19,6 +19,8 @@ struct PlanControllerServices {
   ObjectCache& cache;
   const Catalog& catalog;
   std::function<bool()> is_primary;
+  /// False in the first primary after all candidates were down.
+  std::function<bool()> has_reached_predecessor = [] { return false; };
 };
 
 /// While this candidate is the primary, runs the residency planner on the followers' reports and

@@ -51,6 +51,7 @@ void PlanPublisher::handle_report(const std::shared_ptr<Channel>& channel,
     follower.state = apply_report(is_new ? MemberState() : *follower.state, report, is_draining);
   }
   follower.is_replica = report.is_replica();
+  follower.is_refill_paused = report.is_refill_paused();
   follower.report_time = now;
   add_reads(report);
   if (is_new && plan_) return send_complete_plan(*channel);
@@ -140,6 +141,12 @@ MemberStates PlanPublisher::list_members() const {
   MemberStates members;
   for (const auto& [id, follower] : replicas) members.emplace(id, follower->state);
   return members;
+}
+
+bool PlanPublisher::is_refill_paused() const {
+  return std::ranges::all_of(followers_ | std::views::values, [](const Follower& follower) {
+    return !follower.is_replica || follower.is_refill_paused;
+  });
 }
 
 std::vector<PartitionReadCount> PlanPublisher::take_read_counts() {

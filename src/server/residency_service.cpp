@@ -21,11 +21,14 @@ ResidencyService::ResidencyService(const Executor& executor, const ServerOptions
   const auto is_primary = [&replication] { return replication.get_role() == ServerRole::kPrimary; };
   const bool is_replica = services.writer == nullptr;
   if (!is_replica) {
-    controller_.emplace(executor,
-                        PlanControllerServices{services.reader, *services.writer, services.cache,
-                                               services.catalog, is_primary},
-                        incarnation,
-                        PlannerOptions{.grace_period = options.ownership_grace_period});
+    const auto has_reached_predecessor = [&replication] {
+      return replication.has_reached_predecessor();
+    };
+    controller_.emplace(
+        executor,
+        PlanControllerServices{services.reader, *services.writer, services.cache, services.catalog,
+                               is_primary, has_reached_predecessor},
+        incarnation, PlannerOptions{.grace_period = options.ownership_grace_period});
     services.network.add_service(PeerService::kResidencyPlan,
                                  std::bind_front(&PlanController::accept_follower, &*controller_));
   }

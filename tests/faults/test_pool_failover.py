@@ -384,6 +384,34 @@ def test_restart_ends_a_drain_before_the_next_call(start_deployment):
             wait_until(lambda: primary.execute(query).fetchone() == (2,))
 
 
+def test_paused_refill_survives_a_rolling_restart_until_all_candidates_are_down(start_pool):
+    pool, workload = start_pool(candidates=2)
+    candidates = pool.cluster.candidates
+    joiner = start_paused_join(pool)
+    # Without a replica, the second primary sends no plan to the third.
+    for replica in (*pool.replicas, joiner):
+        replica.pause_process()
+    for candidate in candidates:
+        candidate.process.terminate()
+        assert candidate.process.wait(60) == 0
+        pool.cluster.wait_for_primary(excluded=candidate)
+        candidate.restart()
+        wait_until(pool.cluster.count_followers)
+    for replica in (*pool.replicas, joiner):
+        replica.resume_process()
+    wait_until(lambda: pool.get_primary_metric("fenceline_plan_duration_seconds"))
+    pool.start_lookups(workload, pool.replicas)
+    pool.wait_for_lookups(workload)
+    workload.stop()
+    assert joiner.get_metric(PEER_FILLS) + joiner.get_metric(STORE_FILLS) == 0
+
+    for candidate in candidates:
+        candidate.kill()
+    for candidate in candidates:
+        candidate.start()
+    wait_until(lambda: joiner.get_metric(PEER_FILLS) + joiner.get_metric(STORE_FILLS))
+
+
 def test_former_primary_reports_no_moving_ranges(start_pool):
     pool, _ = start_pool(LONG_LEASE, candidates=2)
     start_paused_join(pool)
