@@ -24,7 +24,20 @@ later lease.
 
 In the first and last cases, the candidate reads the same bytes and the original's servers read nothing, so no
 comparison of contents distinguishes them. The attempt was reverted, because a server on a copy must not affect the
-original. `test_candidate_on_a_copy_from_a_store_outage_is_not_awaited` fails with it. Forbidding the takeover instead
-was not tried: it would leave the cluster without a primary although a candidate has the store.
+original. `test_candidate_on_a_copy_from_a_store_outage_is_not_awaited` fails with it.
+
+No other fix keeps every promise. Until the outage ends, each server receives the same object contents and messages in
+the first and last cases, so any protocol acts alike in both. A marker that the candidate writes does not help, because
+no other server can read the store. That leaves three behaviors:
+
+| In both cases | With an alias | With a copy |
+|---|---|---|
+| The candidate commits, and the others answer (today) | This bug, within the exception of DUR-12 | Correct |
+| The candidate commits, and the others refuse (the attempt) | Correct | Breaks TKO-18: cached reads stop although every candidate of the original answers |
+| The candidate does not take over while the holder answers (not built) | No primary, although a candidate has the store | The copy has no primary until the original's outage ends, which also fails that test |
+
+The store's metadata is no proof either: a copy has the same ETags, and a copy of the store's disks has the same
+modification times too. Only the operator knows which case applies, and states it by giving all servers the same
+`--store` and `--endpoint`.
 
 **Cost.** None.
