@@ -9,7 +9,7 @@
 
 **Cause.** A transaction keeps only the plan of its last parsed query.
 
-**Fix.** `ParseHistory` keeps the latest described definition of each table for the whole transaction. A later query of
-the same table counts as a new description, and a change of `search_path` discards them all.
+**Fix.** `ParseHistory` keeps the described definitions of each table for the whole transaction. T120 covers a later query of
+the same table, and a change of `search_path`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 
 **Cause.** Any own change of the definition exempted the table from the checks of T92 and T93.
 
-**Fix.** Only an own change of its name or columns does. Such a change still hides a concurrent one.
+**Fix.** Only an own change of its name or columns does. T121 covers that case.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 
 **Cause.** The name in the earlier query was resolved in the new `search_path`.
 
-**Fix.** The COPY ignores a query that was parsed with another `search_path`.
+**Fix.** The COPY ignores a query of another table that was parsed with another `search_path`.
 
 **Cost.** One more pointer copy for each Parse.

@@ -107,6 +107,14 @@ std::unexpected<Error> locate_error(Error error, std::string_view sql,
   return std::unexpected(std::move(error));
 }
 
+/// `bind_portal` compares each portal with the result columns that the client knows.
+std::shared_ptr<const PreparedStatement> copy_with_result_columns(
+    const PreparedStatement& statement, const std::vector<ResultColumn>& result_columns) {
+  auto copy = std::make_shared<PreparedStatement>(statement);
+  copy->result_columns = result_columns;
+  return copy;
+}
+
 /// Replaces a statement whose inferred parameter types are outdated, since some drivers never do.
 /// Returns `statement` if the client may depend on its parameter types.
 Task<Result<std::shared_ptr<const PreparedStatement>>> prepare_outdated_statement(
@@ -122,9 +130,7 @@ Task<Result<std::shared_ptr<const PreparedStatement>>> prepare_outdated_statemen
         types[index] != statement->parameter_types[index])
       co_return statement;
   }
-  // `bind_portal` compares each portal with the result columns that the client knows.
-  auto described = std::make_shared<PreparedStatement>(*replacement);
-  described->result_columns = statement->result_columns;
+  const auto described = copy_with_result_columns(*replacement, statement->result_columns);
   session.close_statement(message.statement_name);
   CO_RETURN_IF_ERROR(session.add_statement(message.statement_name, described));
   co_return described;
@@ -362,9 +368,18 @@ Task<Status> QueryHandler::bind_portal(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const BindMessage message, decode_bind(body));
   CO_ASSIGN_OR_RETURN(auto statement, session_.find_statement(message.statement_name));
   CO_RETURN_IF_ERROR(check_not_draining(*statement));
-  if (find_outdated_declaration(*statement)) {
+  const bool is_outdated = find_outdated_declaration(*statement) != nullptr;
+  if (std::exchange(has_described_statement_, false) || is_outdated)
+    outdated_parameters_.record_bind(statement, message);
+  if (is_outdated) {
     CO_ASSIGN_OR_RETURN(statement,
                         co_await prepare_outdated_statement(session_, message, statement));
+  }
+  if (auto types = outdated_parameters_.find_original_declaration(*statement, message)) {
+    // Only for this Bind, since the program can have declared the same types for other values.
+    CO_ASSIGN_OR_RETURN(const auto replacement,
+                        co_await session_.prepare(statement->sql, *std::move(types)));
+    statement = copy_with_result_columns(*replacement, statement->result_columns);
   }
   const auto parse = [&] {
     return call_guarded("parameters", nullptr, [&] {
@@ -411,6 +426,7 @@ Task<Status> QueryHandler::describe_target(std::string_view body) {
     CO_ASSIGN_OR_RETURN(const auto columns, co_await session_.describe_result(statement));
     if (columns != statement->result_columns) co_return make_changed_result_error();
   }
+  has_described_statement_ = true;
   append_parameter_description(output_, statement->parameter_types);
   append_description(output_, statement->result_columns, {});
   co_return Status();
@@ -629,6 +645,7 @@ void QueryHandler::append_ready() {
 }
 
 Task<> QueryHandler::report_error(const Error& error) {
+  outdated_parameters_.retain_outdated_values();
   session_.abort_statement();
   if (error.code == ErrorCode::kSerializationFailure) {
     const Duration delay = retry_backoff_.record_retryable_error(Clock::now());

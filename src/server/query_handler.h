@@ -9,6 +9,7 @@
 #include "pgwire/frontend_messages.h"
 #include "server/client_monitor.h"
 #include "server/client_socket.h"
+#include "server/outdated_parameters.h"
 #include "server/retry_backoff.h"
 #include "sql/session/session.h"
 
@@ -93,6 +94,9 @@ class QueryHandler {
   ClientMonitor monitor_{socket_, session_, is_idle_};
   /// A portal whose columns differ from those that its statement was described with.
   std::weak_ptr<Portal> undescribed_portal_;
+  /// Whether a statement was described since the last Bind.
+  bool has_described_statement_ = false;
+  OutdatedParameters outdated_parameters_;
 };
 
 }  // namespace fenceline

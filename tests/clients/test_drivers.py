@@ -49,10 +49,8 @@ def test_jdbc_matches_postgres(servers, scenario, options):
 
 
 @pytest.mark.emulator
-@pytest.mark.xfail(
-    reason="T102: the retry declares the old type", raises=AssertionError, strict=True
-)
-def test_jdbc_retry_with_generated_keys_uses_the_migrated_type(tmp_path):
+@pytest.mark.parametrize("scenario", ["update", "batch", "invalidation"])
+def test_jdbc_retry_with_generated_keys_uses_the_migrated_type(tmp_path, scenario):
     with (
         Cluster(tmp_path, "--lease-period=60s", replicas=0) as cluster,
         ThreadPoolExecutor() as executor,
@@ -61,7 +59,9 @@ def test_jdbc_retry_with_generated_keys_uses_the_migrated_type(tmp_path):
         migrator.execute("CREATE TABLE payments (id int, paid date)")
         migrator.execute("BEGIN; ALTER TABLE payments DROP paid, ADD paid timestamp")
         server = {**migrator.info.get_parameters(), "password": migrator.info.password}
-        insert = executor.submit(run_jdbc, server, {"prepareThreshold": 1}, "JdbcRetryClient.java")
+        insert = executor.submit(
+            run_jdbc, server, {"prepareThreshold": 1}, "JdbcRetryClient.java", scenario
+        )
         url = cluster.http_urls["candidate-1"]
         wait_until(lambda: insert.done() or count_transaction_waits(url, "lock") > 0)
         migrator.execute("COMMIT")

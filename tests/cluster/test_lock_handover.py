@@ -403,6 +403,27 @@ def test_outdated_statement_refuses_a_binary_parameter(connect):
         second.pgconn.exec_(b"ROLLBACK")
 
 
+def test_declared_type_is_ignored_only_for_the_value_of_an_outdated_statement(connect):
+    first, second = connect(), connect()
+    sql, retried_value = b"INSERT INTO child VALUES (1, $1)", b"2026-01-31 14:30:00"
+    first.execute("ALTER TABLE child ADD paid date")
+    second.execute("BEGIN")
+    second.pgconn.prepare(b"inferred", sql)
+    date_oid = second.pgconn.describe_prepared(b"inferred").param_type(0)
+    first.execute("ALTER TABLE child DROP paid, ADD paid timestamp")
+    result = second.pgconn.exec_prepared(b"inferred", [retried_value])
+    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"40001"
+    second.pgconn.exec_(b"ROLLBACK")
+    second.pgconn.prepare(b"declared", sql, [date_oid])
+    for value, value_format in [(retried_value, 0), (b"2026-02-01 14:30:00", 0), (bytes(4), 1)]:
+        second.pgconn.exec_prepared(b"declared", [value], [value_format])
+    assert first.execute("SELECT paid::text FROM child ORDER BY 1").fetchall() == [
+        ("2000-01-01 00:00:00",),
+        ("2026-01-31 14:30:00",),
+        ("2026-02-01 00:00:00",),
+    ]
+
+
 def test_binary_copy_ignores_a_table_of_an_earlier_search_path(connect, schema):
     client = connect()
     client.execute(f"CREATE TABLE {schema}.child (id bigint)")
@@ -470,6 +491,111 @@ def test_ddl_that_keeps_the_columns_does_not_end_the_check_of_types(connect, sta
     second.execute(statement)
     with expect_error("40001"):
         second.execute("EXECUTE add_child('2026-01-31 14:30:00')")
+
+
+REPLACE_AMOUNT = "ALTER TABLE child DROP amount, ADD amount numeric(18,2)"
+
+
+def copy_binary_row(connection, target, types):
+    """Copies one row that has the value 1999 in each field."""
+    with connection.cursor().copy(f"COPY {target} FROM STDIN (FORMAT binary)") as copy:
+        copy.set_types(types)
+        copy.write_row([1999] * len(types))
+
+
+@pytest.mark.parametrize(
+    ("script", "target"),
+    [
+        ("SAVEPOINT s; CREATE TABLE audit (id int); TABLE child; ROLLBACK TO s; SELECT 1", "child"),
+        ("SELECT count(*) FROM child", "child"),
+        ("DELETE FROM public.child; SELECT 1", "child (id, amount)"),
+        ("SET LOCAL search_path = public; SELECT 1", "child"),
+        ("ALTER TABLE child ADD memo text", "child (id, amount)"),
+        ("ALTER TABLE child ADD other int; TABLE child", "child (other, amount)"),
+        ("ALTER TABLE child ALTER id SET DEFAULT 1", "child"),
+        ("ALTER TABLE child RENAME amount TO total", "child (id, total)"),
+        ("ALTER TABLE child RENAME TO renamed", "renamed"),
+    ],
+)
+def test_own_statements_do_not_hide_a_replaced_column_from_a_binary_copy(connect, script, target):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE child ADD amount bigint")
+    second.execute("BEGIN; TABLE child")
+    first.execute(REPLACE_AMOUNT)
+    second.execute(script)
+    with expect_error("40001"):
+        copy_binary_row(second, target, ["integer", "bigint"])
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        REPLACE_AMOUNT,
+        f"ALTER TABLE child DROP amount, ADD amount text; TABLE child; {REPLACE_AMOUNT}",
+        "DROP TABLE child; CREATE TABLE child (id int, amount numeric(18,2))",
+        "TABLE staging; DROP TABLE child; ALTER TABLE staging RENAME TO child",
+        f"""{REPLACE_AMOUNT}; SAVEPOINT s; ALTER TABLE child DROP amount, ADD amount text;
+        TABLE child; ROLLBACK TO s""",
+    ],
+)
+@pytest.mark.parametrize("isolation_level", ["READ COMMITTED", "REPEATABLE READ"])
+def test_binary_copy_follows_a_migration_of_its_own_transaction(connect, isolation_level, script):
+    client = connect()
+    client.execute("ALTER TABLE child ADD amount bigint")
+    client.execute("CREATE TABLE staging (id int, amount numeric(18,2))")
+    client.execute(f"BEGIN ISOLATION LEVEL {isolation_level}; TABLE child; {script}")
+    for target in ("child", "child (id, amount)"):
+        copy_binary_row(client, target, ["integer", "numeric"])
+    assert client.execute("TABLE child").fetchall() == [(1999, 1999)] * 2
+
+
+def test_binary_copy_can_be_retried_from_a_savepoint_before_its_description(connect):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE child ADD amount bigint")
+    second.execute("BEGIN; SAVEPOINT s; TABLE child")
+    first.execute(REPLACE_AMOUNT)
+    for _ in range(2):
+        with expect_error("40001"):
+            copy_binary_row(second, "child", ["integer", "bigint"])
+        second.execute("ROLLBACK TO s")
+    types = [column.type_code for column in second.execute("TABLE child").description]
+    copy_binary_row(second, "child", types)
+    assert second.execute("TABLE child").fetchall() == [(1999, 1999)]
+
+
+ADD_PAYMENT = "INSERT INTO child (id, paid) VALUES (1, $1)"
+
+
+@pytest.mark.parametrize("action", ["ADD memo text", "ALTER id SET DEFAULT 1"])
+def test_own_change_of_another_column_does_not_end_the_check_of_types(connect, action):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE child ADD paid date")
+    second.execute(f"BEGIN; PREPARE add_child AS {ADD_PAYMENT}")
+    first.execute("ALTER TABLE child DROP paid, ADD paid timestamp")
+    second.execute(f"ALTER TABLE child {action}")
+    with expect_error("40001"):
+        second.execute("EXECUTE add_child('2026-01-31 14:30:00')")
+
+
+def test_rolled_back_parse_of_the_same_text_does_not_end_the_check_of_types(connect):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE child ADD paid date")
+    second.execute(
+        f"""BEGIN; PREPARE earlier AS {ADD_PAYMENT}; SAVEPOINT s; CREATE TABLE audit (id int);
+        PREPARE later AS {ADD_PAYMENT}; ROLLBACK TO s"""
+    )
+    first.execute("ALTER TABLE child DROP paid, ADD paid timestamp")
+    with expect_error("40001"):
+        second.execute("EXECUTE earlier('2026-01-31 14:30:00')")
+
+
+def test_statement_keeps_its_parameter_types_between_own_migrations(connect):
+    connect().execute(
+        """BEGIN; ALTER TABLE child ADD amount int;
+        PREPARE add_child AS INSERT INTO child VALUES (1, $1);
+        ALTER TABLE child DROP amount, ADD amount bigint; EXECUTE add_child(1);
+        ALTER TABLE child DROP amount, ADD amount numeric(18,2); EXECUTE add_child(1)"""
+    )
 
 
 def test_binary_copy_uses_the_latest_description(connect):

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <string>
+#include <optional>
 #include <vector>
 
 #include "sql/query/query_plan.h"
@@ -22,20 +22,28 @@ class ParseHistory {
   void end_scopes_from(std::uint64_t first_scope);
   void end_transaction();
 
-  /// Forgets the earlier plans if `settings` has another search_path.
-  void record_plan(std::shared_ptr<const QueryPlan> plan, SettingsState::Pointer settings);
-  /// Returns the latest use of `name` with each schema qualifier, newest first. Empty if `settings`
-  /// has another search_path than the last plan.
-  std::vector<TableDependency> list_tables(const std::string& name,
-                                           const SessionSettings& settings) const;
+  /// Lets a later description of the same table replace those since `first_scope`.
+  void roll_back_descriptions(std::uint64_t first_scope);
+
+  /// Omits the tables whose name or columns `ddl_writer`, unless null, has changed.
+  void record_plan(std::shared_ptr<const QueryPlan> plan, SettingsState::Pointer settings,
+                   const Transaction* ddl_writer);
+  /// Returns the described definitions of `table`, and of the tables that had its name.
+  /// `committed_context` has no transaction.
+  std::vector<std::shared_ptr<const TableDefinition>> list_definitions(
+      const StatementContext& committed_context, TableId table);
 
  private:
   struct Entry {
     TableDependency table;
-    std::uint64_t scope = 0;
+    /// The scope of the first description that was not rolled back, if there is one.
+    std::optional<std::uint64_t> scope;
+    /// `plan_number` and `settings` are those of the last description.
+    std::uint64_t plan_number = 0;
+    SettingsState::Pointer settings;
   };
 
-  void archive_last_plan();
+  void archive_last_plan(const Transaction* ddl_writer = nullptr);
 
   std::uint64_t scope_ = 0;
   std::uint64_t first_scope_ = 0;
@@ -45,8 +53,9 @@ class ParseHistory {
   std::shared_ptr<const QueryPlan> last_plan_;
   std::uint64_t last_plan_scope_ = 0;
   SettingsState::Pointer settings_;
-  /// By unqualified name, oldest first.
-  std::multimap<std::string, Entry> tables_;
+  std::uint64_t plan_count_ = 0;
+  /// One entry for each name and list of columns with which a table was described.
+  std::multimap<TableId, Entry> tables_;
 };
 
 }  // namespace fenceline

@@ -17,13 +17,30 @@ bool resolves_to_same_tables(const StatementContext& context, const QueryPlan& p
   });
 }
 
-}  // namespace
-
+/// Whether the transaction of `context` has changed the name or columns of `table`, or of the table
+/// that now has its name.
 bool has_own_definition_change(const StatementContext& context, const TableDependency& table) {
   if (!context.transaction) return false;
   const TableEntry* entry = find_table(context, table.name);
   return context.transaction->has_changed_name_or_columns(table.id) ||
          (entry != nullptr && context.transaction->has_changed_name_or_columns(entry->id));
+}
+
+/// Whether `table` matches the committed state, without the changes of the transaction.
+Task<Result<bool>> has_committed_columns(StatementContext context, const TableDependency& table) {
+  context.transaction = nullptr;
+  const TableEntry* entry = find_table(context, table.name);
+  if (entry == nullptr || entry->id != table.id) co_return false;
+  CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
+  co_return version->definition->columns == table.definition->columns;
+}
+
+}  // namespace
+
+void PlannedQuery::record_parse(const ParseHistory& history) {
+  // Statements with equal text share this object, and the earlier scope ends last.
+  if (!parse_scope_ || !history.is_active(*parse_scope_)) parse_scope_ = history.get_scope();
+  if (type_state_ == TypeState::kConfirmed) type_state_ = TypeState::kInferred;
 }
 
 bool PlannedQuery::is_current(const StatementContext& context) const {
@@ -52,6 +69,11 @@ Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementCon
     if (!is_unchanged) CO_RETURN_IF_ERROR(co_await check_inferred_types(session, context));
   }
   if (!is_reusable) CO_RETURN_IF_ERROR(co_await replace_plan(session, context));
+  altered_tables_.clear();
+  for (const TableDependency& table : plan_->get_table_dependencies()) {
+    if (context.transaction && context.transaction->has_changed_name_or_columns(table.id))
+      altered_tables_.push_back(table.id);
+  }
 
   for (const TableDependency& table : plan_->get_table_dependencies()) {
     if (context.latest_snapshot)
@@ -66,7 +88,14 @@ Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementCon
 Task<Result<bool>> PlannedQuery::has_same_definitions(const StatementContext& context,
                                                       bool ignores_own_changes) const {
   for (const TableDependency& dependency : plan_->get_table_dependencies()) {
-    if (ignores_own_changes && has_own_definition_change(context, dependency)) continue;
+    if (ignores_own_changes && has_own_definition_change(context, dependency)) {
+      if (std::ranges::contains(altered_tables_, dependency.id)) continue;
+      // Another transaction can have changed the table before this one locked it.
+      CO_ASSIGN_OR_RETURN(const bool is_unchanged,
+                          co_await has_committed_columns(context, dependency));
+      if (!is_unchanged) co_return false;
+      continue;
+    }
     const TableEntry* entry = find_table(context, dependency.name);
     if (!entry || entry->id != dependency.id) co_return false;
     std::shared_ptr<const TableVersion> table = find_loaded_version(context, *entry);

@@ -10,11 +10,8 @@
 
 namespace fenceline {
 
+class ParseHistory;
 struct SessionState;
-
-/// Whether the transaction of `context` has changed the definition of `table`, or of the table that
-/// now has its name.
-bool has_own_definition_change(const StatementContext& context, const TableDependency& table);
 
 /// A query with its most recent plan, which is replaced when a definition or the search path
 /// changes. As in PostgreSQL, a plan keeps the values of its literals when the time zone changes.
@@ -34,10 +31,7 @@ class PlannedQuery {
   bool is_current(const StatementContext& context) const;
 
   /// Call this when the client has parsed the query. See `ParseHistory`.
-  void record_parse(std::uint64_t scope) {
-    parse_scope_ = scope;
-    if (type_state_ == TypeState::kConfirmed) type_state_ = TypeState::kInferred;
-  }
+  void record_parse(const ParseHistory& history);
 
   /// Precedes a write's wait for its table, which PostgreSQL has in Parse. If the query has not run
   /// since its Parse, `update_plan` checks its types until `confirm_parameter_types`.
@@ -77,6 +71,8 @@ class PlannedQuery {
   SnapshotUse snapshot_use_;
   std::shared_ptr<QueryPlan> plan_;
   std::size_t plan_count_ = 0;
+  /// The tables of `plan_` whose name or columns were uncommitted at the last `update_plan`.
+  std::vector<TableId> altered_tables_;
   /// The settings with which `plan_` was made.
   std::vector<std::string> search_path_;
   FormatOptions format_options_;

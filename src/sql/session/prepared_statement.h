@@ -23,6 +23,9 @@ struct PreparedStatement {
   bool is_allowed_in_shutdown = false;
 };
 
+/// Returns the parameter types that the client declared, or null if `statement` is not a query.
+const std::vector<DataType>* find_declaration(const PreparedStatement& statement);
+
 /// If `statement` has failed because its inferred parameter types are outdated, returns the types
 /// that the client declared for it. Otherwise returns null.
 const std::vector<DataType>* find_outdated_declaration(const PreparedStatement& statement);

@@ -63,8 +63,9 @@ void SessionTransaction::release_unread_snapshot() {
 }
 
 void SessionTransaction::record_parse(PlannedQuery& query) {
-  query.record_parse(parse_history_.get_scope());
-  parse_history_.record_plan(query.get_plan(), settings_.get_current());
+  query.record_parse(parse_history_);
+  parse_history_.record_plan(query.get_plan(), settings_.get_current(),
+                             has_executed_ddl_ ? writer_.get() : nullptr);
 }
 
 Status SessionTransaction::check_writable(std::string_view command) const {
@@ -241,6 +242,7 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
   } else {
     discard_writer();
   }
+  parse_history_.roll_back_descriptions(savepoint->parse_scope);
   if (has_executed_ddl_) parse_history_.end_scopes_from(savepoint->parse_scope);
   settings_.restore(savepoint->settings);
   savepoints_.erase(savepoint + 1, savepoints_.end());

@@ -63,7 +63,7 @@ class SessionTransaction {
   /// Increases with each write, each rollback to a savepoint and each end of a transaction.
   std::uint64_t get_change_sequence() const { return change_sequence_; }
   /// After DDL, a rollback to a savepoint ends the scopes since that savepoint.
-  const ParseHistory& get_parse_history() const { return parse_history_; }
+  ParseHistory& get_parse_history() { return parse_history_; }
   void record_ddl() { has_executed_ddl_ = true; }
   /// Call this when the client has parsed `query`, which has a plan.
   void record_parse(PlannedQuery& query);

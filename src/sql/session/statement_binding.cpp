@@ -281,6 +281,11 @@ Status check_statement_allowed(const SessionState& session, const StatementBody*
   return !body || ends_block ? Status() : session.transaction.check_not_failed();
 }
 
+const std::vector<DataType>* find_declaration(const PreparedStatement& statement) {
+  const PlannedQuery* query = find_query(statement.body.get());
+  return query ? &query->get_declared_types() : nullptr;
+}
+
 const std::vector<DataType>* find_outdated_declaration(const PreparedStatement& statement) {
   const PlannedQuery* query = find_query(statement.body.get());
   return query && query->has_outdated_types() ? &query->get_declared_types() : nullptr;
