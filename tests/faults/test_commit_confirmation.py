@@ -54,8 +54,10 @@ def test_retry_without_a_lock_waits_until_the_lease_records_the_first_attempt(
     with deployment.connect() as first, deployment.connect() as second:
         first_attempt = run_in_background(first.execute, statement)
         wait_until(lambda: second.execute("TABLE fenceline.tables").rowcount != 1)
+        wait_for_fault(deployment.store, hold)
+        wait_count = count_waits(deployment, "commit")
         retry = run_in_background(second.execute, statement)
-        wait_until(lambda: retry.done() or count_waits(deployment, "commit"))
+        wait_until(lambda: retry.done() or count_waits(deployment, "commit") > wait_count)
         is_acknowledged = retry.done()
         deployment.store.remove_fault(hold)
         first_attempt.result()
