@@ -6,13 +6,21 @@
 namespace fenceline {
 
 Result<std::vector<ObjectReference>> list_child_objects(const ObjectReference& object,
-                                                        std::string_view bytes) {
+                                                        std::string_view bytes,
+                                                        const ManifestVisitor& visit_manifest) {
   RETURN_IF_ERROR(verify_extent(object.get_extent(), bytes));
   std::vector<ObjectReference> children;
   const auto add_contents = [&](const PartitionPage& page) -> Status {
     for (const PartitionView& partition : page.list_views()) {
       ASSIGN_OR_RETURN(const auto objects, list_content_objects(partition.content));
       children.insert(children.end(), objects.begin(), objects.end());
+      if (!visit_manifest) continue;
+      for (const ManifestEntry& entry : partition.content.list_manifests()) {
+        if (!entry.is_inline()) continue;
+        ASSIGN_OR_RETURN(const Manifest manifest,
+                         decode_manifest(entry.object, entry.inline_bytes));
+        visit_manifest(manifest);
+      }
     }
     return {};
   };
@@ -26,7 +34,9 @@ Result<std::vector<ObjectReference>> list_child_objects(const ObjectReference& o
   } else if (object.id.kind == ObjectKind::kPartitionMapPage) {
     RETURN_IF_ERROR(decode_partition_page(bytes).and_then(add_contents));
   } else if (object.id.kind == ObjectKind::kManifest) {
-    return decode_manifest(object, bytes).transform(list_block_objects);
+    ASSIGN_OR_RETURN(const Manifest manifest, decode_manifest(object, bytes));
+    if (visit_manifest) visit_manifest(manifest);
+    return list_block_objects(manifest);
   } else if (object.id.kind == ObjectKind::kIndexSummary) {
     return list_summary_objects(bytes);
   }

@@ -80,9 +80,20 @@ struct RecoveryPoint {
   VerificationReport losses;
 };
 
+/// Returns the tables of `candidate` with a damaged object that `base` does not report.
+std::set<TableId> find_tables_with_new_damage(const RecoveryPoint& candidate,
+                                              const RecoveryPoint& base) {
+  std::set<TableId> tables;
+  for (const auto& [object, table] : candidate.losses.damaged_objects) {
+    if (!base.losses.damaged_objects.contains(object)) tables.insert(table);
+  }
+  return tables;
+}
+
 /// Whether `candidate` lacks the users or a table of `base`, or has more damage than `base` in a
 /// table that `base` has under the same ID or name.
 bool adds_damage(const RecoveryPoint& candidate, const RecoveryPoint& base) {
+  const std::set<TableId> newly_damaged_tables = find_tables_with_new_damage(candidate, base);
   for (const TableId table : candidate.losses.damaged_tables) {
     const QualifiedName& name = candidate.log.state.tables.at(table).name;
     if (name.schema == kSystemSchemaName) return true;
@@ -90,7 +101,12 @@ bool adds_damage(const RecoveryPoint& candidate, const RecoveryPoint& base) {
                                                ? base.losses.lost_tables
                                                : base.losses.damaged_tables;
     for (const auto& [id, entry] : base.log.state.tables) {
-      if ((id == table || entry.name == name) && !base_losses.contains(id)) return true;
+      if (id != table && entry.name != name) continue;
+      if (!base_losses.contains(id)) return true;
+      // Without new damage, only a commit can have removed rows.
+      if (newly_damaged_tables.contains(table) && !base.losses.lost_tables.contains(id) &&
+          candidate.losses.intact_row_counts.at(table) < base.losses.intact_row_counts.at(id))
+        return true;
     }
   }
   return std::ranges::any_of(base.log.state.tables, [&](const auto& entry) {

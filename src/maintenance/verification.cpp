@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "block_storage/manifest.h"
 #include "catalog/object_graph.h"
 #include "common/concurrency.h"
 #include "object_store/store_checks.h"
@@ -55,7 +56,10 @@ class Verifier {
 
   /// Visits the object graph level by level.
   Task<Status> verify_tables() {
-    for (const auto& [id, entry] : state_.tables) next_level_.emplace_back(id, entry.version);
+    for (const auto& [id, entry] : state_.tables) {
+      next_level_.emplace_back(id, entry.version);
+      report.intact_row_counts[id] = 0;
+    }
     while (!next_level_.empty()) {
       const auto level = std::exchange(next_level_, {});
       const auto start_check = [&](std::size_t index) {
@@ -161,7 +165,17 @@ class Verifier {
     CO_ASSIGN_OR_RETURN(
         const ObjectContent content,
         co_await reader_.read_object(format_object_key(object.id), make_options(object.size)));
-    co_return list_child_objects(object, content.bytes.get_view());
+    if (reads_listed_data_) co_return list_child_objects(object, content.bytes.get_view());
+    const auto record_row_counts = [this](const Manifest& manifest) {
+      for (const ManifestBlock& stored : manifest.blocks)
+        block_row_counts_[stored.block.object.id] = stored.row_count;
+    };
+    co_return list_child_objects(object, content.bytes.get_view(), record_row_counts);
+  }
+
+  void count_intact_rows(TableId table, ObjectId object) {
+    if (const auto block = block_row_counts_.find(object); block != block_row_counts_.end())
+      report.intact_row_counts[table] += block->second;
   }
 
   Task<Status> verify_object(TableId table, ObjectReference object) {
@@ -176,7 +190,10 @@ class Verifier {
       // A listing can include deleted objects. After any error, the full read decides.
       const ByteRange last_byte{object.size - 1, 1};
       const auto bytes = co_await reader_.read_range(key, last_byte, make_options());
-      if (bytes) co_return Status();
+      if (bytes) {
+        count_intact_rows(table, object.id);
+        co_return Status();
+      }
     }
     if (!results_.contains(object.id)) {
       const auto start_read = [&] { return read_and_decode(object); };
@@ -187,6 +204,7 @@ class Verifier {
     }
     const auto& children = results_.at(object.id);
     if (children) {
+      count_intact_rows(table, object.id);
       for (const ObjectReference& child : *children) next_level_.emplace_back(table, child);
       co_return Status();
     }
@@ -194,6 +212,7 @@ class Verifier {
     has_unknown_references_ |= !is_data;
     if (children.error().code == ErrorCode::kUnsupportedFormatVersion) co_return Status();
     report.damaged_tables.insert(table);
+    report.damaged_objects.emplace(object.id, table);
     if (object.id.kind < ObjectKind::kManifest) report.lost_tables.insert(table);
     co_return Status();
   }
@@ -220,6 +239,7 @@ class Verifier {
   bool has_unconfirmed_loss_ = false;
   bool has_unknown_references_ = false;
   std::vector<std::pair<TableId, ObjectReference>> next_level_;
+  absl::flat_hash_map<ObjectId, std::uint64_t> block_row_counts_;
   absl::flat_hash_set<ObjectId> referenced_;
   absl::flat_hash_set<ObjectId> garbage_;
   absl::flat_hash_set<TransactionId> abandoned_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -21,6 +22,10 @@ struct VerificationReport {
   std::set<TableId> damaged_tables;
   /// Those of them whose version or partition map is affected, which no statement can even drop.
   std::set<TableId> lost_tables;
+  /// Each missing or damaged object, with its table.
+  std::map<ObjectId, TableId> damaged_objects;
+  /// The rows in the intact blocks of each table. Only `find_missing_objects` counts them.
+  std::map<TableId, std::uint64_t> intact_row_counts;
   /// The listed objects that the log has recorded as garbage.
   std::size_t garbage_count = 0;
   /// The listed objects of transactions that a running primary may still commit.

@@ -822,50 +822,59 @@ def test_later_snapshot_replaces_a_lost_slot_only_if_intact(start_database, has_
     assert database.read_notes(database.start_candidate()) == ([1, 2] if has_objects else [])
 
 
+def execute_and_list_blocks(database, statement):
+    """Returns the keys of the blocks that `statement` writes."""
+    old_keys = database.deployment.list_keys("objects/")
+    with database.deployment.connect() as connection:
+        connection.execute(statement)
+    return fnmatch.filter(database.deployment.list_keys("objects/") - old_keys, "*.parquet")
+
+
+def create_lines(database):
+    """Returns the block keys of the partition `low`. The partition `high` has the row 11."""
+    low_blocks = execute_and_list_blocks(
+        database,
+        """CREATE TABLE lines (id int) PARTITION BY RANGE (id);
+        ALTER TABLE lines ADD PARTITION low FOR VALUES FROM (0) TO (10);
+        ALTER TABLE lines ADD PARTITION high FOR VALUES FROM (10) TO (20);
+        INSERT INTO lines VALUES (1)""",
+    )
+    execute_and_list_blocks(database, "INSERT INTO lines VALUES (11)")
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    return low_blocks
+
+
 @pytest.mark.uninstrumented(reason="waits for the listing delay")
 @pytest.mark.parametrize(
-    ("change", "loses_old_block"),
+    ("change", "loses_old_block", "uses_snapshot"),
     [
         (
             "CREATE TABLE successor (id int); INSERT INTO successor TABLE lines; DROP TABLE lines",
             False,
+            False,
         ),
-        pytest.param(
-            "UPDATE lines SET id = id + 1",
-            True,
-            marks=pytest.mark.xfail(
-                reason="R103: damage is compared by table", raises=AssertionError, strict=False
-            ),
-        ),
+        ("UPDATE lines SET id = id + 1", True, False),
+        ("UPDATE lines SET id = id + 1 WHERE id < 10", True, True),
+        ("DELETE FROM lines WHERE id >= 10", True, True),
     ],
+    ids=["moved_rows", "more_lost_rows", "same_lost_rows", "deleted_rows"],
 )
-def test_later_snapshot_does_not_cost_readable_rows(start_database, change, loses_old_block):
+def test_later_snapshot_does_not_cost_readable_rows(
+    start_database, change, loses_old_block, uses_snapshot
+):
     database = start_database("--retention=10m")
-
-    def execute_and_list_blocks(statement):
-        old_keys = database.deployment.list_keys("objects/")
-        with database.deployment.connect() as connection:
-            connection.execute(statement)
-        return fnmatch.filter(database.deployment.list_keys("objects/") - old_keys, "*.parquet")
-
-    old_blocks = execute_and_list_blocks(
-        """CREATE TABLE lines (id int) PARTITION BY RANGE (id);
-        ALTER TABLE lines ADD PARTITION low FOR VALUES FROM (0) TO (10);
-        ALTER TABLE lines ADD PARTITION high FOR VALUES FROM (10) TO (20);
-        INSERT INTO lines VALUES (1), (11)"""
-    )
-    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    old_blocks = create_lines(database)
     mutable_objects = database.read_objects(["checkpoint", "lease"])
     database.insert_notes([1])
     lost_key = max(database.deployment.list_keys("log/"))
-    new_blocks = execute_and_list_blocks(change)
+    new_blocks = execute_and_list_blocks(database, change)
     write_later_snapshot(database, lost_key)
     database.stop_primary()
     database.write_objects(mutable_objects)
     database.delete_objects([lost_key, *new_blocks, *old_blocks[:loses_old_block]])
     refusal = database.run_reincarnation().stderr
     assert "--accept-loss-at-lsn" in refusal
-    assert "is outdated" not in refusal
+    assert ("is outdated" in refusal) == uses_snapshot
 
 
 def test_probe_distance_excludes_the_slots_that_a_snapshot_skips(start_database):
