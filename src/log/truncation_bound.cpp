@@ -44,7 +44,9 @@ struct TruncationBoundRead {
           [](const EffectOutput& output) { return decode_log_object<proto::Lease>(output.bytes); });
       if (!lease) {
         return callback(make_error(ErrorCode::kCorruptData,
-                                   "`checkpoint` is damaged, and `lease` is unreadable: {}",
+                                   "`checkpoint` is damaged, and `lease` is unreadable: {}; "
+                                   "if `lease` stays missing or damaged, stop every server and run "
+                                   "`fenceline reincarnate`",
                                    lease.error().message));
       }
       check_incarnation(*effects, kLeaseKey, IncarnationId{lease->incarnation()}, incarnation);

@@ -42,28 +42,35 @@ std::string format_loss_id(const VerificationReport& losses, Lsn lsn) {
   return fmt::format("{}:{:016x}", lsn, compute_checksum(description).value);
 }
 
+/// Names the damaged tables, and the option that accepts `losses`.
+std::string format_acceptance(const VerificationReport& losses, const LogState& state) {
+  std::string text;
+  for (const TableId table : losses.damaged_tables) {
+    text += fmt::format(" and {} table {}",
+                        losses.lost_tables.contains(table) ? "drop" : "lose a part of",
+                        format_table_name(state, table));
+  }
+  return fmt::format("{} with --accept-loss-at-lsn={}", text, format_loss_id(losses, state.lsn));
+}
+
+bool has_damaged_users(const VerificationReport& losses, const LogState& state) {
+  return std::ranges::any_of(losses.damaged_tables, [&](TableId table) {
+    return state.tables.at(table).name.schema == kSystemSchemaName;
+  });
+}
+
 /// Missing slots and objects can hold acknowledged commits, so only the operator may give them up.
 Status check_losses(const VerificationReport& losses, const LogState& state,
                     std::string_view accepted_loss) {
-  const bool lacks_users = std::ranges::any_of(losses.damaged_tables, [&](TableId table) {
-    return state.tables.at(table).name.schema == kSystemSchemaName;
-  });
   if (losses.problems.empty()) return {};
   std::string advice;
-  if (lacks_users) {
+  if (has_damaged_users(losses, state)) {
     advice = "; they hold the users, without which nobody can log in";
   } else if (state.lsn == Lsn()) {
     advice = "; no commit is readable without them";
   } else {
-    const std::string loss_id = format_loss_id(losses, state.lsn);
-    if (accepted_loss == loss_id) return {};
-    advice = ", or give them up";
-    for (const TableId table : losses.damaged_tables) {
-      advice += fmt::format(" and {} table {}",
-                            losses.lost_tables.contains(table) ? "drop" : "lose a part of",
-                            format_table_name(state, table));
-    }
-    advice += fmt::format(" with --accept-loss-at-lsn={}", loss_id);
+    if (accepted_loss == format_loss_id(losses, state.lsn)) return {};
+    advice = ", or give them up" + format_acceptance(losses, state);
   }
   // `verify` does not search for a snapshot, so it may not find these problems.
   for (const std::string& problem : losses.problems | std::views::drop(1))
@@ -91,12 +98,13 @@ std::set<TableId> find_tables_with_new_damage(const RecoveryPoint& candidate,
 }
 
 /// Whether `candidate` lacks the users or a table of `base`, or has more damage than `base` in a
-/// table that `base` has under the same ID or name.
+/// table that `base` has under the same ID or name. A `base` without users is unusable.
 bool adds_damage(const RecoveryPoint& candidate, const RecoveryPoint& base) {
+  if (has_damaged_users(candidate.losses, candidate.log.state)) return true;
+  if (has_damaged_users(base.losses, base.log.state)) return false;
   const std::set<TableId> newly_damaged_tables = find_tables_with_new_damage(candidate, base);
   for (const TableId table : candidate.losses.damaged_tables) {
     const QualifiedName& name = candidate.log.state.tables.at(table).name;
-    if (name.schema == kSystemSchemaName) return true;
     const std::set<TableId>& base_losses = candidate.losses.lost_tables.contains(table)
                                                ? base.losses.lost_tables
                                                : base.losses.damaged_tables;
@@ -109,10 +117,36 @@ bool adds_damage(const RecoveryPoint& candidate, const RecoveryPoint& base) {
         return true;
     }
   }
+  // The rows of a dropped table can have moved only to objects that `base` does not report.
+  if (newly_damaged_tables.empty()) return false;
   return std::ranges::any_of(base.log.state.tables, [&](const auto& entry) {
     return !base.losses.lost_tables.contains(entry.first) &&
            !candidate.log.state.tables.contains(entry.first);
   });
+}
+
+/// `points` is ordered newest first. Each replaces the best earlier one unless it adds damage to
+/// it. No comparison shows where rows have moved, so `accepted_loss` may select any of them
+/// instead.
+AuditedLog select_log(const std::vector<RecoveryPoint>& points, std::string_view accepted_loss) {
+  const RecoveryPoint* selected = &points.back();
+  for (const RecoveryPoint& point : points | std::views::reverse | std::views::drop(1)) {
+    if (!adds_damage(point, *selected)) selected = &point;
+  }
+  const auto is_accepted = [&](const RecoveryPoint& point) {
+    return accepted_loss == format_loss_id(point.losses, point.log.state.lsn);
+  };
+  if (is_accepted(*selected)) return selected->log;
+  if (const auto accepted = std::ranges::find_if(points, is_accepted); accepted != points.end())
+    return accepted->log;
+  for (const RecoveryPoint& point : points) {
+    const LogState& state = point.log.state;
+    if (&point == selected || state.lsn == Lsn() || has_damaged_users(point.losses, state))
+      continue;
+    spdlog::warn("alternative: continue from lsn={}{}", state.lsn,
+                 format_acceptance(point.losses, state));
+  }
+  return selected->log;
 }
 
 /// Shows the bucket with other contents, or none, in place of some objects.
@@ -166,7 +200,7 @@ class Reincarnation {
                         co_await read_mutable<proto::DatabaseIdentity>(kIdentityKey));
     CO_ASSIGN_OR_RETURN(const auto pointer,
                         co_await read_mutable<proto::CheckpointPointer>(kCheckpointKey));
-    CO_ASSIGN_OR_RETURN(AuditedLog log, co_await read_log(pointer.message));
+    CO_ASSIGN_OR_RETURN(AuditedLog log, co_await read_log(pointer.message, accepted_loss));
     CO_ASSIGN_OR_RETURN(const auto losses, co_await find_missing_objects(reader_, writer_, log));
     CO_RETURN_IF_ERROR(check_losses(losses, log.state, accepted_loss));
     for (const TableId table : losses.lost_tables) {
@@ -272,7 +306,8 @@ class Reincarnation {
     co_return state->incarnation;
   }
 
-  Task<Result<AuditedLog>> read_log(const std::optional<proto::CheckpointPointer>& pointer) {
+  Task<Result<AuditedLog>> read_log(const std::optional<proto::CheckpointPointer>& pointer,
+                                    std::string accepted_loss) {
     if (!pointer) {
       CO_ASSIGN_OR_RETURN(const IncarnationId incarnation, co_await read_incarnation(reader_));
       co_return co_await read_log_without_checkpoint(incarnation);
@@ -280,7 +315,7 @@ class Reincarnation {
     // The checkpoint has priority over `identity`, which an interrupted run has not yet replaced.
     const auto start_read = [&] { return read_snapshot_incarnation(*pointer); };
     const auto incarnation = co_await retry_after_corruption(start_read);
-    if (incarnation) co_return co_await read_log_from_checkpoint(*incarnation);
+    if (incarnation) co_return co_await read_log_from_checkpoint(*incarnation, accepted_loss);
     if (!is_missing_or_damaged(incarnation.error())) co_return std::unexpected(incarnation.error());
     co_return co_await read_log_without_snapshot(*pointer);
   }
@@ -323,35 +358,33 @@ class Reincarnation {
   }
 
   /// A live copy reads `checkpoint` first, so it can have later snapshots. It need not have their
-  /// objects, so the newest one with intact tables replaces an incomplete log. If there is none,
-  /// the one with the fewest damaged tables does, among those that add no damage to that log.
-  Task<Result<AuditedLog>> read_log_from_checkpoint(IncarnationId incarnation) {
+  /// objects, so the selection starts at the newest one with intact tables, or else before the gap.
+  Task<Result<AuditedLog>> read_log_from_checkpoint(IncarnationId incarnation,
+                                                    std::string accepted_loss) {
     CO_ASSIGN_OR_RETURN(AuditedLog log, co_await audit_log(incarnation));
     if (!log.problem) co_return log;
     const SlotIndex end_slot = log.state.next_slot;
-    std::optional<RecoveryPoint> base;
-    std::optional<RecoveryPoint> fallback;
+    std::vector<RecoveryPoint> points;
     for (SlotIndex slot_limit = kNoSlotLimit;;) {
       CO_ASSIGN_OR_RETURN(const auto pointer,
                           co_await find_newest_snapshot(incarnation, slot_limit));
-      if (!pointer || pointer->next_slot() <= end_slot) co_return fallback ? fallback->log : log;
+      if (!pointer || pointer->next_slot() <= end_slot) break;
       slot_limit = std::min(slot_limit - 1, pointer->next_slot());
       CO_ASSIGN_OR_RETURN(
           AuditedLog recovered,
           co_await read_log_from_snapshot(*pointer, end_slot, "is outdated", /*is_repeated=*/true));
+      // Snapshots without a gap between them reach the same slot.
+      if (!points.empty() && points.back().log.state.last_checksum == recovered.state.last_checksum)
+        continue;
       CO_ASSIGN_OR_RETURN(const auto losses,
                           co_await find_missing_objects(reader_, writer_, recovered));
-      if (losses.damaged_tables.empty()) co_return recovered;
-      if (fallback && fallback->losses.damaged_tables.size() <= losses.damaged_tables.size())
-        continue;
-      if (!base) {
-        CO_ASSIGN_OR_RETURN(const auto base_losses,
-                            co_await find_missing_objects(reader_, writer_, log));
-        base = RecoveryPoint{log, base_losses};
-      }
-      RecoveryPoint candidate{std::move(recovered), losses};
-      if (!adds_damage(candidate, *base)) fallback = std::move(candidate);
+      points.emplace_back(std::move(recovered), losses);
+      if (losses.damaged_tables.empty()) co_return select_log(points, accepted_loss);
     }
+    if (points.empty()) co_return log;
+    CO_ASSIGN_OR_RETURN(const auto losses, co_await find_missing_objects(reader_, writer_, log));
+    points.emplace_back(std::move(log), losses);
+    co_return select_log(points, accepted_loss);
   }
 
   /// `end_slot` is the first slot that the log lacks without that snapshot.

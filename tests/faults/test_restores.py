@@ -877,6 +877,111 @@ def test_later_snapshot_does_not_cost_readable_rows(
     assert ("is outdated" in refusal) == uses_snapshot
 
 
+def read_offered_lsn(database):
+    return int(re.search(r"--accept-loss-at-lsn=(\d+)", database.run_reincarnation().stderr)[1])
+
+
+def insert_before_snapshot(database, note_id):
+    """Returns the key of the insertion's COMMIT slot, which a later snapshot covers."""
+    database.insert_notes([note_id])
+    slot_key = max(database.deployment.list_keys("log/"))
+    write_later_snapshot(database, slot_key)
+    return slot_key
+
+
+def read_lsn(database):
+    with database.deployment.connect() as connection:
+        return int(connection.execute("SELECT fenceline_replay_lsn()").fetchone()[0])
+
+
+@pytest.mark.uninstrumented(reason="waits for the listing delay")
+def test_dropped_table_does_not_exclude_a_snapshot_without_new_damage(start_database):
+    database = start_database()
+    old_blocks = create_lines(database)
+    mutable_objects = database.read_objects(["checkpoint", "lease"])
+    lost_key = insert_before_snapshot(database, 1)
+    execute_and_list_blocks(database, "DROP TABLE notes")
+    expected_lsn = read_lsn(database)
+    database.stop_primary()
+    database.write_objects(mutable_objects)
+    database.delete_objects([lost_key, *old_blocks])
+    assert read_offered_lsn(database) == expected_lsn
+
+
+@pytest.mark.uninstrumented(reason="waits for the listing delay")
+def test_damaged_snapshot_replaces_a_log_without_users(start_database):
+    database = start_database()
+    user_blocks = fnmatch.filter(database.deployment.list_keys("objects/"), "*.parquet")
+    assert user_blocks
+    create_lines(database)
+    mutable_objects = database.read_objects(["checkpoint", "lease"])
+    lost_key = insert_before_snapshot(database, 1)
+    new_blocks = execute_and_list_blocks(database, "UPDATE lines SET id = id + 1")
+    execute_and_list_blocks(database, "CREATE USER reader PASSWORD 'reader-password'")
+    database.stop_primary()
+    database.write_objects(mutable_objects)
+    database.delete_objects([lost_key, *user_blocks, *new_blocks])
+    assert 'lose a part of table "public"."lines" with' in database.run_reincarnation().stderr
+
+
+@pytest.mark.uninstrumented(reason="waits for the listing delay")
+@pytest.mark.parametrize("adds_damage", [False, True])
+def test_snapshot_after_a_second_gap_is_compared_with_its_predecessor(start_database, adds_damage):
+    database = start_database()
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    mutable_objects = database.read_objects(["checkpoint", "lease"])
+    lost_keys = [insert_before_snapshot(database, 1)]
+    low_blocks = create_lines(database)
+    middle_lsn = read_lsn(database)
+    lost_keys.append(insert_before_snapshot(database, 2))
+    if adds_damage:
+        lost_keys += low_blocks + execute_and_list_blocks(database, "UPDATE lines SET id = id + 1")
+    else:
+        lost_keys += execute_and_list_blocks(
+            database, "CREATE TABLE scratch (id int); INSERT INTO scratch VALUES (1)"
+        )
+    last_lsn = read_lsn(database)
+    database.stop_primary()
+    database.write_objects(mutable_objects)
+    database.delete_objects(lost_keys)
+    assert read_offered_lsn(database) == (middle_lsn if adds_damage else last_lsn)
+
+
+@pytest.mark.uninstrumented(reason="waits twice for the listing delay")
+@pytest.mark.parametrize("is_earlier", [False, True], ids=["later", "earlier"])
+def test_operator_can_select_the_state_before_or_after_a_gap(start_database, is_earlier):
+    database = start_database()
+    create_lines(database)
+    mutable_objects = database.read_objects(["checkpoint", "lease"])
+    lost_key = insert_before_snapshot(database, 1)
+    new_blocks = execute_and_list_blocks(
+        database, "CREATE TABLE archive (id int); INSERT INTO archive TABLE lines"
+    )
+    execute_and_list_blocks(database, "TRUNCATE lines" if is_earlier else "DROP TABLE lines")
+    database.stop_primary()
+    database.write_objects(mutable_objects)
+    database.delete_objects([lost_key, *new_blocks])
+    alternatives = re.findall("alternative: .*", database.run_reincarnation().stdout)
+    assert len(alternatives) == 1
+    assert ('lose a part of table "public"."archive"' in alternatives[0]) != is_earlier
+    database.reincarnate(alternatives[0].split()[-1])
+    assert database.read_notes(database.start_candidate()) == ([] if is_earlier else [1])
+    if is_earlier:
+        with database.deployment.connect() as connection:
+            assert sorted(connection.execute("TABLE lines")) == [(1,), (11,)]
+
+
+def test_standby_without_checkpoint_and_lease_advises_reincarnation(start_database):
+    database = start_database(candidates=2)
+    standby = database.deployment.candidates[1]
+    database.store.add_fault("error", method="PUT", access_key=standby.name)
+    database.stop_primary()
+    database.write_objects({"checkpoint": b"damaged"})
+    database.delete_objects(["lease"])
+    wait_until(lambda: "`lease` is unreadable" in standby.read_log())
+    assert "stop every server and run `fenceline reincarnate`" in standby.read_log()
+
+
 def test_probe_distance_excludes_the_slots_that_a_snapshot_skips(start_database):
     """A probe of a distant slot would not end a read that is slower than the primary."""
     database = start_database()
