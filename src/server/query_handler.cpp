@@ -96,10 +96,6 @@ struct SimpleQuery {
   bool is_reversible = true;
 };
 
-std::unexpected<Error> make_changed_result_error() {
-  return make_error(ErrorCode::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
-}
-
 /// Makes the position of `error` relative to `sql`, of which `statement_text` is a part.
 std::unexpected<Error> locate_error(Error error, std::string_view sql,
                                     std::string_view statement_text) {
@@ -347,6 +343,19 @@ Task<Status> QueryHandler::run_statements(std::string_view sql,
   co_return Status();
 }
 
+std::unexpected<Error> QueryHandler::make_changed_result_error(std::string_view statement_name,
+                                                               std::string_view portal_name) const {
+  // Only 0A000 makes a driver discard a named statement, or retry by itself outside a block.
+  const bool is_retryable =
+      statement_name.empty() && unnamed_parse_sequence_ == session_.get_definition_sequence() &&
+      (!portal_name.empty() || session_.get_transaction_status() != TransactionStatus::kIdle);
+  if (!is_retryable)
+    return make_error(ErrorCode::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
+  return make_error(
+      ErrorCode::kSerializationFailure,
+      "a concurrent change of a table has changed the result columns; retry the transaction");
+}
+
 Task<Status> QueryHandler::parse_statement(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const ParseMessage message, decode_parse(body));
   std::vector<DataType> types;
@@ -357,7 +366,10 @@ Task<Status> QueryHandler::parse_statement(std::string_view body) {
                            "parameter type oid={} is not supported", oid);
     types.push_back(*type);
   }
-  if (message.statement_name.empty()) session_.close_statement("");
+  if (message.statement_name.empty()) {
+    session_.close_statement("");
+    unnamed_parse_sequence_ = session_.get_definition_sequence();
+  }
   CO_ASSIGN_OR_RETURN(auto statement, co_await session_.prepare(message.sql, std::move(types)));
   CO_RETURN_IF_ERROR(session_.add_statement(message.statement_name, std::move(statement)));
   append_empty_message(output_, EmptyMessage::kParseComplete);
@@ -368,6 +380,8 @@ Task<Status> QueryHandler::bind_portal(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const BindMessage message, decode_bind(body));
   CO_ASSIGN_OR_RETURN(auto statement, session_.find_statement(message.statement_name));
   CO_RETURN_IF_ERROR(check_not_draining(*statement));
+  if (message.statement_name.empty())
+    CO_RETURN_IF_ERROR(unnamed_descriptions_.check_description(*statement));
   const bool is_outdated = find_outdated_declaration(*statement) != nullptr;
   if (std::exchange(has_described_statement_, false) || is_outdated)
     outdated_parameters_.record_bind(statement, message);
@@ -397,9 +411,10 @@ Task<Status> QueryHandler::bind_portal(std::string_view body) {
   if (portal->get_result_columns() != statement->result_columns) {
     // The new shape is safe only for a client that describes the portal before it executes it.
     if (!message.result_formats.covers(column_count) || !message.portal_name.empty()) {
-      co_return make_changed_result_error();
+      co_return make_changed_result_error(message.statement_name, message.portal_name);
     }
     undescribed_portal_ = portal;
+    undescribed_portal_status_ = make_changed_result_error(message.statement_name, "");
   }
   if (column_count > 0 && !message.result_formats.covers(column_count)) {
     co_return make_error(ErrorCode::kProtocolViolation,
@@ -424,9 +439,10 @@ Task<Status> QueryHandler::describe_target(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(target.name));
   if (!statement->result_columns.empty()) {
     CO_ASSIGN_OR_RETURN(const auto columns, co_await session_.describe_result(statement));
-    if (columns != statement->result_columns) co_return make_changed_result_error();
+    if (columns != statement->result_columns) co_return make_changed_result_error(target.name, "");
   }
   has_described_statement_ = true;
+  if (target.name.empty()) unnamed_descriptions_.record_description(*statement);
   append_parameter_description(output_, statement->parameter_types);
   append_description(output_, statement->result_columns, {});
   co_return Status();
@@ -435,7 +451,7 @@ Task<Status> QueryHandler::describe_target(std::string_view body) {
 Task<Status> QueryHandler::execute_portal(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const ExecuteMessage message, decode_execute(body));
   CO_ASSIGN_OR_RETURN(const auto portal, session_.find_portal(message.portal_name));
-  if (undescribed_portal_.lock() == portal) co_return make_changed_result_error();
+  if (undescribed_portal_.lock() == portal) co_return undescribed_portal_status_;
   const std::size_t max_row_count =
       message.max_row_count == 0 ? Portal::kAllRows : message.max_row_count;
   // In a failed block, the portal reports that state instead.

@@ -11,6 +11,7 @@
 #include "server/client_socket.h"
 #include "server/outdated_parameters.h"
 #include "server/retry_backoff.h"
+#include "server/unnamed_descriptions.h"
 #include "sql/session/session.h"
 
 namespace fenceline {
@@ -50,6 +51,8 @@ class QueryHandler {
   Task<Status> describe_target(std::string_view body);
   Task<Status> execute_portal(std::string_view body);
   Status close_target(std::string_view body);
+  std::unexpected<Error> make_changed_result_error(std::string_view statement_name,
+                                                   std::string_view portal_name) const;
 
   /// Sends rows, and returns the command tag, or nothing if `max_row_count` suspended the portal.
   Task<Result<std::optional<std::string>>> run_portal(Portal& portal, std::size_t max_row_count);
@@ -94,9 +97,13 @@ class QueryHandler {
   ClientMonitor monitor_{socket_, session_, is_idle_};
   /// A portal whose columns differ from those that its statement was described with.
   std::weak_ptr<Portal> undescribed_portal_;
+  Status undescribed_portal_status_;
   /// Whether a statement was described since the last Bind.
   bool has_described_statement_ = false;
   OutdatedParameters outdated_parameters_;
+  UnnamedDescriptions unnamed_descriptions_{session_};
+  /// `Session::get_definition_sequence` at the Parse of the unnamed statement.
+  std::uint64_t unnamed_parse_sequence_ = 0;
 };
 
 }  // namespace fenceline

@@ -10,7 +10,17 @@ import psycopg
 import pytest
 from support.cluster import Cluster
 from support.held_commits import hold_commit
-from support.protocol_messages import RawClient, make_query
+from support.protocol_messages import (
+    FLUSH,
+    SYNC,
+    RawClient,
+    make_bind,
+    make_describe,
+    make_execute,
+    make_parse,
+    make_query,
+    make_run,
+)
 from support.server import fetch_metrics
 from support.statements import copy_in, expect_error
 from support.transaction_waits import count_transaction_waits, start_blocked_statement
@@ -422,6 +432,72 @@ def test_declared_type_is_ignored_only_for_the_value_of_an_outdated_statement(co
         ("2026-01-31 14:30:00",),
         ("2026-02-01 00:00:00",),
     ]
+
+
+def describe_statement(client, sql, name=""):
+    client.send_messages([make_parse(sql, name), make_describe(b"S", name), FLUSH])
+    while (kind := client.read_reply()[0]) not in b"Tn":
+        assert kind != b"E"
+
+
+def collect_sqlstates(client, messages):
+    client.send_messages([*messages, SYNC])
+    return [body for kind, body in client.read_until_ready() if kind == b"E"]
+
+
+@pytest.mark.parametrize("other_messages", [[], make_run("SELECT 1")])
+@pytest.mark.parametrize(
+    ("sql", "parameters"), [("INSERT INTO child VALUES ($1)", [b"1"]), ("TABLE child", [])]
+)
+def test_second_parse_does_not_change_the_described_types(connect, sql, parameters, other_messages):
+    """asyncpg sends these messages if statement_cache_size is 0."""
+    execution = [make_parse(sql), make_bind(parameters=parameters), make_execute()]
+    with contextlib.closing(RawClient(connect())) as client:
+        describe_statement(client, sql)
+        connect().execute("ALTER TABLE child ADD amount float8; ALTER TABLE child DROP id")
+        assert collect_sqlstates(client, other_messages + execution) == [b"40001"]
+        describe_statement(client, sql)
+        assert collect_sqlstates(client, execution) == []
+
+
+@pytest.mark.parametrize("statement", ["ALTER TABLE child ADD n int", "SET search_path = public"])
+def test_second_parse_follows_a_change_by_its_own_transaction(connect, schema, statement):
+    connect().execute(f"CREATE TABLE {schema}.child (id bigint)")
+    with contextlib.closing(RawClient(connect())) as client:
+        describe_statement(client, "TABLE child")
+        assert collect_sqlstates(client, make_run(statement) + make_run("TABLE child")) == []
+
+
+@pytest.mark.parametrize(
+    ("first_statement", "name", "portal", "expected_sqlstate"),
+    [
+        ("BEGIN", "", "", b"40001"),
+        ("SELECT 1", "", "cursor", b"40001"),
+        ("SELECT 1", "", "", b"0A000"),
+        ("BEGIN", "named", "", b"0A000"),
+    ],
+)
+def test_sqlstate_of_result_columns_that_change_between_parse_and_bind(
+    connect, first_statement, name, portal, expected_sqlstate
+):
+    with contextlib.closing(RawClient(connect())) as client:
+        collect_sqlstates(client, make_run(first_statement))
+        describe_statement(client, "TABLE child", name)
+        connect().execute("ALTER TABLE child ADD amount bigint")
+        execution = [make_bind(name, portal), make_execute(portal)]
+        assert collect_sqlstates(client, execution) == [expected_sqlstate]
+
+
+@pytest.mark.xfail(reason="T131: the error is 0A000", raises=pytest.fail.Exception, strict=True)
+def test_newly_named_statement_runs_or_is_retryable_after_a_new_column(connect):
+    with contextlib.closing(RawClient(connect())) as client:
+        collect_sqlstates(client, make_run("BEGIN"))
+        describe_statement(client, "TABLE child", "named")
+        connect().execute("ALTER TABLE child ADD amount bigint")
+        sqlstates = collect_sqlstates(client, [make_bind("named"), make_execute()])
+    if sqlstates == [b"0A000"]:
+        pytest.fail("sqlstate=0A000 is not retryable")
+    assert sqlstates in ([], [b"40001"])
 
 
 def test_binary_copy_ignores_a_table_of_an_earlier_search_path(connect, schema):

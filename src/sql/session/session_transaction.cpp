@@ -243,7 +243,10 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
     discard_writer();
   }
   parse_history_.roll_back_descriptions(savepoint->parse_scope);
-  if (has_executed_ddl_) parse_history_.end_scopes_from(savepoint->parse_scope);
+  if (has_executed_ddl_) {
+    parse_history_.end_scopes_from(savepoint->parse_scope);
+    ++definition_sequence_;
+  }
   settings_.restore(savepoint->settings);
   savepoints_.erase(savepoint + 1, savepoints_.end());
   status_ = TransactionStatus::kInBlock;
@@ -284,6 +287,7 @@ void SessionTransaction::end(bool is_commit) {
   start_time_.reset();
   parse_history_.end_transaction();
   has_executed_ddl_ = false;
+  ++definition_sequence_;
   status_ = TransactionStatus::kIdle;
 }
 

@@ -64,7 +64,12 @@ class SessionTransaction {
   std::uint64_t get_change_sequence() const { return change_sequence_; }
   /// After DDL, a rollback to a savepoint ends the scopes since that savepoint.
   ParseHistory& get_parse_history() { return parse_history_; }
-  void record_ddl() { has_executed_ddl_ = true; }
+  void record_ddl() {
+    has_executed_ddl_ = true;
+    ++definition_sequence_;
+  }
+  /// See `Session::get_definition_sequence`.
+  std::uint64_t get_definition_sequence() const { return definition_sequence_; }
   /// Call this when the client has parsed `query`, which has a plan.
   void record_parse(PlannedQuery& query);
   /// Errors: kReadOnlyTransaction, naming `command`.
@@ -138,6 +143,7 @@ class SessionTransaction {
   std::uint64_t change_sequence_ = 0;
   ParseHistory parse_history_;
   bool has_executed_ddl_ = false;
+  std::uint64_t definition_sequence_ = 0;
   /// The number of tables in the last restart point of `writer_`.
   std::size_t saved_table_count_ = 0;
   std::vector<NamedSavepoint> savepoints_;
