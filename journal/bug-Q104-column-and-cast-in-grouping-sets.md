@@ -21,6 +21,6 @@ With grouping sets, a column of `JOIN USING` between two types also reads the in
 Of 63,771 random queries, 3,493 had different rows before, and 13 afterwards: the rounding of a float sum, `1` or `1.00`
 from `DISTINCT`, and two in which PostgreSQL contradicts its own answer for the same grouping in a subquery.
 Of those that had matched, 92 are refused and none is wrong.
-`grouping_sets.sql` has a statement for each class. Q105 remains.
+`grouping_sets.sql` has a statement for each class. See also Q105.
 
 **Cost.** One more projection for grouping sets over expressions, and the refusals.

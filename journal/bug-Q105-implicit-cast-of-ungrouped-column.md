@@ -1,8 +1,8 @@
 # Q105: An implicit cast of an ungrouped column does not match a key
 
-- State: open
+- State: fixed
 - Test: `tests/cluster/test_sql_differential.py::test_accepts_ungrouped_column_whose_implicit_cast_is_a_key`
-- Known issue: If a query groups only by a cast of a column, and an expression casts the column implicitly, as in `SELECT id + 1.5 ... GROUP BY id::numeric`, it fails with 42803, where PostgreSQL answers. Write the cast in the expression too.
+- Change: An implicit cast matches a group key, as in `SELECT id + 1.5 ... GROUP BY id::numeric`.
 
 **Found by** random queries that checked the fix of Q104. It is older than that fix.
 
@@ -11,6 +11,7 @@
 **Cause.** The binder records an ungrouped column before it adds the implicit cast. It compensates only for the cast
 of `varchar` to `text`.
 
-**Fix.** None was tried. The check would have to move after binding, for every grouped query.
+**Fix.** Before it reports 42803, the binder matches the implicit casts to the keys, and looks for ungrouped columns
+again. A query that was accepted before never reaches this step.
 
 **Cost.** None.

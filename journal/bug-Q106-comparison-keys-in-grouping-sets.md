@@ -1,9 +1,8 @@
 # Q106: BETWEEN and IN did not match some keys of grouping sets
 
 - State: fixed
-- Test: `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan`
+- Test: `tests/cluster/test_sql_differential.py::test_condition_matches_the_grouping_set_keys_of_postgres`
 - Change: `BETWEEN`, `IN` and row equality no longer give wrong subtotals when one of their comparisons is a key of grouping sets.
-- Upgrade: `SELECT id BETWEEN 2 AND 4 ... GROUP BY id, ROLLUP (id >= 2)` fails with 0A000: write `id >= 2 AND id <= 4`.
 
 **Found by** queries that checked the fix of Q104. It is older than that fix.
 
@@ -13,7 +12,7 @@ with an outer column did not match the same list as a key, if that column was a 
 **Cause.** PostgreSQL expands these predicates to comparisons before it matches keys. The binder treated an outer
 column as local once it was a key, and so built a different tree for the list.
 
-**Fix.** The first form is refused, since the bound tree does not distinguish `x NOT BETWEEN` from `NOT x BETWEEN`,
+**Fix.** The first form was refused, since the bound tree did not distinguish `x NOT BETWEEN` from `NOT x BETWEEN`,
 which match different keys. The second is answered, and tested in `grouping_sets.sql`.
 
-**Cost.** The refusal.
+**Cost.** None since the fix of Q110, which answers the first form too.

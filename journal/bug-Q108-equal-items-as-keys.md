@@ -1,8 +1,8 @@
 # Q108: Two equal select items are refused as keys of grouping sets
 
-- State: open
+- State: fixed
 - Test: `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql`
-- Known issue: `SELECT k, k x ... GROUP BY k, x, ROLLUP (id)` gives 0A000. Name the key once.
+- Change: Two equal select items can be keys of grouping sets if both are plain keys, or are always listed together.
 
 **Found by** a model-run test of the fixes of queries and prepared statements.
 
@@ -10,6 +10,7 @@
 
 **Cause.** `check_unique_key` ignores the sets.
 
-**Fix.** None attempted.
+**Fix.** `check_unique_keys` accepts two items that are both outside `ROLLUP`, `CUBE` and `GROUPING SETS`, or that
+every list of keys has both or neither of. The other forms keep the refusal of Q102.
 
 **Cost.** None.

@@ -1,8 +1,9 @@
 # Q109: JOIN USING of two types reads another input than PostgreSQL
 
-- State: open
+- State: fixed
 - Test: `tests/cluster/test_refused_forms.py::test_gives_the_values_of_postgresql`
-- Known issue: The column of an inner `JOIN USING` of two types can have other trailing zeros than in PostgreSQL, or give 42803 as a group key. Qualify it.
+- Change: The column of an inner `JOIN USING` of two types reads the same input as in PostgreSQL.
+- Upgrade: As in PostgreSQL, `SELECT id FROM a JOIN b USING (id) GROUP BY a.id` fails with 42803 if only `a.id` needs a cast, as from `integer` to `bigint`: group by `id`.
 
 **Found by** a model-run test of the fixes of queries and prepared statements.
 
@@ -11,6 +12,6 @@
 **Cause.** PostgreSQL prefers the input without a cast. `merge_columns` does so only with grouping
 sets.
 
-**Fix.** None attempted.
+**Fix.** `merge_columns` always prefers that input. A column that is the cast of an input is grouped if the input is.
 
 **Cost.** None.

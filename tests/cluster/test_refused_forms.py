@@ -13,9 +13,6 @@ QUERIES = {
     "Q46: the general engine binds no outer column here": [
         "SELECT (SELECT count(v.n) FROM t v RIGHT JOIN t u ON u.n = v.n + t.n + (SELECT 0)) FROM t",
     ],
-    "Q108: equal select items are refused as keys": [
-        "SELECT n, n x FROM t GROUP BY n, x, ROLLUP (n + 1)",
-    ],
 }
 
 
@@ -44,20 +41,10 @@ def test_gives_the_answer_of_postgresql(cluster, postgres, query):
 @pytest.mark.parametrize(
     "query",
     [
-        pytest.param(
-            query, marks=pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
-        )
-        for reason, query in [
-            (
-                "Q109: USING reads the left input",
-                "SELECT v FROM (SELECT n::numeric(9,2) v FROM t) a "
-                "JOIN (SELECT sum(n / 2::numeric(9,4)) v FROM t) b USING (v)",
-            ),
-            (
-                "Q110: NOT IN matches the key IN",
-                "SELECT n NOT IN (1, 2) FROM t GROUP BY n, ROLLUP (n IN (1, 2))",
-            ),
-        ]
+        "SELECT v FROM (SELECT n::numeric(9,2) v FROM t) a "
+        "JOIN (SELECT sum(n / 2::numeric(9,4)) v FROM t) b USING (v)",
+        "SELECT n NOT IN (1, 2) FROM t GROUP BY n, ROLLUP (n IN (1, 2))",
+        "SELECT n, n x FROM t GROUP BY n, x, ROLLUP (n + 1)",
     ],
 )
 def test_gives_the_values_of_postgresql(cluster, postgres, query):

@@ -82,14 +82,10 @@ PARAMETERIZED_QUERIES = [
     ),
 ]
 REFUSED_QUERIES = [
-    "SELECT id BETWEEN 2 AND 4 FROM accounts GROUP BY id, ROLLUP (id >= 2)",
-    "SELECT id NOT BETWEEN 2 AND 4 FROM accounts GROUP BY id, ROLLUP (id < 2)",
-    "SELECT id IN (parent_id, 2) FROM accounts GROUP BY id, ROLLUP (id = 2)",
-    "SELECT (id, parent_id) = (3, 1) FROM accounts GROUP BY id, ROLLUP (id = 3)",
     "SELECT 1 FROM accounts GROUP BY id, ROLLUP (id::text) HAVING id || 'x' IS NULL",
-    "SELECT id IN (parent_id, 1.5) FROM accounts GROUP BY id, ROLLUP (id::numeric)",
     "SELECT region x, region y FROM accounts GROUP BY ROLLUP (x, y)",
     "SELECT region x, region y FROM accounts GROUP BY ROLLUP (region, y)",
+    "SELECT region x, region y FROM accounts GROUP BY x, ROLLUP ((x, y))",
     "SELECT id + 1, id + 1 FROM accounts GROUP BY ROLLUP (2, id + 1)",
     "SELECT (SELECT count(a)) FROM accounts a",
     "SELECT (SELECT GROUPING(a.region)) FROM accounts a GROUP BY ROLLUP (region)",
@@ -312,11 +308,91 @@ def test_grouping_sets_distinguish_a_column_from_its_cast(connections, sql):
     assert_same_results(connections, [sql])
 
 
-@pytest.mark.xfail(
-    reason="Q105: an implicit cast does not group its column", raises=AssertionError, strict=True
-)
 def test_accepts_ungrouped_column_whose_implicit_cast_is_a_key(connections):
     assert_same_results(connections, ["SELECT id + 1.5 FROM accounts GROUP BY id::numeric"])
+
+
+@pytest.mark.parametrize(
+    ("condition", "key"),
+    [
+        ("id NOT IN (1, 2)", "id IN (1, 2)"),
+        ("NOT id IN (1, 2)", "id IN (1, 2)"),
+        ("NOT id IN (1, 2)", "id NOT IN (1, 2)"),
+        ("NOT id NOT IN (1, 2)", "id IN (1, 2)"),
+        ("(id NOT IN (1, 2)) = false", "id IN (1, 2)"),
+        ("(id < 2 OR id > 4) OR id = 3", "id NOT BETWEEN 2 AND 4"),
+        ("NOT id IN (1, 2)", "id IN (1, 2), (id IN (1, 2)) = false"),
+        ("id = 1", "id IN (1)"),
+        ("id IN (1)", "id = 1, id IN (1)"),
+        ("id NOT BETWEEN 2 AND 4", "id BETWEEN 2 AND 4"),
+        ("id < 2 OR id > 4", "id NOT BETWEEN 2 AND 4"),
+        ("id BETWEEN 2 AND 4", "id >= 2"),
+        ("id NOT BETWEEN 2 AND 4", "id < 2"),
+        ("id IN (parent_id, 2)", "id = 2"),
+        ("id IN (parent_id, 1, 2)", "id IN (1, 2)"),
+        ("id IN (parent_id, 1.5)", "id::numeric"),
+        ("(id, parent_id) = (3, 1)", "id = 3"),
+    ],
+)
+def test_condition_matches_the_grouping_set_keys_of_postgres(connections, condition, key):
+    grouping = f"FROM accounts GROUP BY id, ROLLUP ({key})"
+    statements = [
+        f"SELECT {condition} {grouping}",
+        f"SELECT {condition}, count(*) OVER () {grouping}",
+        f"SELECT id {grouping} HAVING {condition}",
+        f"SELECT id {grouping} HAVING count(*) > 1 OR ({condition})",
+    ]
+    assert_same_results(connections, statements)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT id FROM accounts a JOIN lines l USING (id) GROUP BY l.id",
+        "SELECT id FROM accounts a JOIN lines l USING (id) GROUP BY a.id",
+        "SELECT id FROM accounts a LEFT JOIN lines l USING (id) GROUP BY a.id",
+    ],
+)
+def test_using_column_reads_the_input_of_postgres(connections, sql):
+    assert_same_results(connections, [sql])
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(id) + id * 1.5 FROM accounts GROUP BY id::numeric HAVING id > 2.5",
+        "SELECT id + 1.5, id FROM accounts GROUP BY id::numeric",
+        "SELECT id + 1.5 + (SELECT parent_id) FROM accounts GROUP BY id::numeric",
+        "SELECT 1 FROM accounts GROUP BY id::numeric WINDOW w AS (ORDER BY id)",
+    ],
+)
+def test_implicit_cast_key_groups_only_that_cast(connections, sql):
+    assert_same_results(connections, [sql])
+
+
+@pytest.mark.parametrize("keys", ["x, y", "id IN (1), y", "y, id IN (1)", "id = 1, id IN (1)"])
+def test_grouping_sets_over_two_notations_of_a_condition(connections, keys):
+    sql = f"SELECT id IN (1) x, id = 1 y, id IN (1) IS NULL FROM accounts GROUP BY CUBE ({keys})"
+    assert_same_results(connections, [sql])
+
+
+def test_key_with_varchar_column_matches_beside_its_text_cast(connections):
+    sql = "SELECT concat(name, id) FROM accounts GROUP BY concat(name, id), name::text"
+    assert_same_results(connections, [sql])
+
+
+@pytest.mark.parametrize("items", ["d, t", "d, now()", "t, date '5000000-01-01'"])
+def test_in_list_compares_date_beyond_timestamp_range(connections, items):
+    rows = "(VALUES (date '5000000-01-01', timestamptz '2020-01-01')) v (d, t)"
+    assert_same_results(connections, [f"SELECT t IN ({items}) FROM {rows}"])
+
+
+@pytest.mark.parametrize("key", ["id BETWEEN 2 AND 4", "id = 1 OR id > 5", "(id, id) < (3, 4)"])
+@pytest.mark.parametrize("operator", ["AND", "OR"])
+@pytest.mark.parametrize("grouping", ["1", "GROUPING SETS ((1))"])
+def test_having_repeats_a_compound_group_key(connections, key, operator, grouping):
+    sql = f"SELECT {key} FROM accounts GROUP BY {grouping} HAVING count(*) > 1 {operator} ({key})"
+    assert_same_results(connections, [sql])
 
 
 @pytest.mark.parametrize("sql", REFUSED_QUERIES)

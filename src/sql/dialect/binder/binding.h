@@ -29,6 +29,9 @@ bool is_comparison_operator(std::string_view name);
 Bound make_comparison(Binder& binder, std::string_view name, Bound left, Bound right);
 /// `kind` is kAnd or kOr. `conditions` is not empty.
 Bound join_conditions(Binder& binder, BoundKind kind, std::span<const Bound> conditions);
+/// Moves the negation into AND, OR, comparisons and tests, as PostgreSQL does. A kIn or
+/// kRowComparison gets a kNot named "infix", whose argument matches no group key.
+Bound negate_condition(Binder& binder, Bound condition);
 
 // call_binding.cpp
 Bound bind_call(const Expression& call, Scope& scope);
@@ -67,7 +70,11 @@ void check_outer_group_keys(const BoundQuery& query);
 bool have_same_casts(Bound left, Bound right);
 /// In the outputs and HAVING of a query with grouping sets, replaces each implicit cast that equals
 /// a key with that key. Throws kFeatureNotSupported if PostgreSQL's casts have no equivalent node.
-void match_cast_keys(Scope& scope);
+/// `named_outputs` are the sorted indexes of the outputs that GROUP BY names.
+void match_cast_keys(Scope& scope, std::span<const std::size_t> named_outputs);
+/// For a query with an `ungrouped_column`, replaces each implicit cast that equals a key with that
+/// key. Returns whether the outputs and HAVING then read only keys and aggregates.
+bool match_ungrouped_casts(Scope& scope);
 
 // from_binding.cpp
 /// Appends the names of `items` to `tables`. `outer` is the scope around the query.

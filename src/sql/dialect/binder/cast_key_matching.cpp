@@ -146,6 +146,72 @@ Bound normalize_casts(Binder& binder, Bound node) {
                               normalize_operand);
 }
 
+/// Changes the conditions in `node` as PostgreSQL's planner does: removes NOT and comparisons with
+/// boolean constants, and flattens AND and OR.
+Bound normalize_conditions(Binder& binder, Bound node) {
+  if (node->kind == kGroupKey || node->kind == kAggregate || !node->flags.is_variable) return node;
+  const auto normalize_operand = [&](Bound operand) {
+    return normalize_conditions(binder, operand);
+  };
+  const auto negate_operand = [&](Bound operand) {
+    return binder.copy_with(negate_condition(binder, operand), &BoundExpression::position,
+                            node->position);
+  };
+  BoundList arguments;
+  for (const Bound argument : node->arguments | std::views::transform(normalize_operand)) {
+    if ((node->kind == kAnd || node->kind == kOr) && argument->kind == node->kind) {
+      arguments.insert(arguments.end(), argument->arguments.begin(), argument->arguments.end());
+    } else {
+      arguments.push_back(argument);
+    }
+  }
+  if (node->kind == kNot) return negate_operand(arguments[0]);
+  if (node->kind == kComparison && node->position != 0 && arguments[0]->type == kBooleanType &&
+      (node->name == "=" || node->name == "<>")) {
+    for (const auto [index, argument] : std::views::enumerate(arguments)) {
+      if (argument->kind != kConstant || is_null(*argument->value)) continue;
+      const bool is_true = std::get<std::int64_t>(*argument->value) != 0;
+      const Bound other = arguments[1 - index];
+      return is_true == (node->name == "=") ? other : negate_operand(other);
+    }
+  }
+  return rewrite_call_clauses(binder, replace_arguments(binder, node, arguments),
+                              normalize_operand);
+}
+
+/// Whether `node` reads a key that some grouping set of `query` omits.
+bool reads_nullable_key(Bound node, const BoundQuery& query) {
+  bool is_found = false;
+  visit_columns(*node, [&](Bound column) {
+    is_found =
+        is_found ||
+        (column->kind == kGroupKey && column->source == query.source &&
+         column->index < query.listed_key_count &&
+         std::ranges::any_of(
+             query.grouping_sets,
+             [&](const auto& set) { return !std::ranges::binary_search(set, column->index); }));
+  });
+  return is_found;
+}
+
+/// Whether `node` reads a column of `source` outside group keys and aggregates.
+bool reads_ungrouped_source(Bound node, SourceId source) {
+  if (node->kind == kGroupKey || node->kind == kAggregate) return false;
+  if (node->kind == kColumn) return node->source == source;
+  bool is_found =
+      node->subquery != nullptr &&
+      std::ranges::contains(node->subquery->outer_references, source, &BoundExpression::source);
+  visit_operands(*node, [&](Bound operand) {
+    is_found = is_found || reads_ungrouped_source(operand, source);
+  });
+  return is_found;
+}
+
+bool reads_ungrouped_item(Bound node, const BoundFrom& item) {
+  if (item.kind != BoundFromKind::kJoin) return reads_ungrouped_source(node, item.source);
+  return reads_ungrouped_item(node, *item.left) || reads_ungrouped_item(node, *item.right);
+}
+
 /// Replaces the subexpressions that equal one of `keys` with the group key of the same index.
 /// A null element of `keys` matches nothing.
 class CastKeyMatcher {
@@ -153,10 +219,11 @@ class CastKeyMatcher {
   CastKeyMatcher(Scope& scope, std::vector<Bound> keys)
       : scope_(scope), binder_(scope.binder), keys_(std::move(keys)) {}
 
-  Bound rewrite_expression(Bound node) const {
+  /// `is_term` is set for an operand of kAnd or kOr, such as a comparison of BETWEEN.
+  Bound rewrite_expression(Bound node, bool is_term = false) const {
     if (node->kind == kGroupKey || !node->flags.is_variable) return node;
     // Other nodes without a position, such as the comparison of NULLIF, exist only in this binder.
-    if (node->position != 0 || node->kind == kCast || is_implicit_trim(node)) {
+    if (is_term || node->position != 0 || node->kind == kCast || is_implicit_trim(node)) {
       if (const Bound key = find_key(node)) return key;
     }
     // PostgreSQL casts to the base type first, and then applies the precision or length.
@@ -183,53 +250,19 @@ class CastKeyMatcher {
   Bound rewrite_operands(Bound node, bool is_case_test = false) const {
     if (node->kind == kGroupKey || node->kind == kAggregate) return node;
     if (node->kind == kIn) check_in_list(node);
-    check_implied_comparisons(node);
+    const bool is_junction = node->kind == kAnd || node->kind == kOr;
     BoundList arguments;
     for (const auto [index, argument] : std::views::enumerate(node->arguments)) {
       const bool is_test = is_simple_case_test(node, index);
       const bool skips_match = is_test || (is_case_test && index == 0) ||
                                is_binder_only_cast(node, argument) || is_inlined_cast(argument) ||
-                               is_implicit_trim(node);
+                               is_implicit_trim(node) ||
+                               (node->kind == kNot && node->name == "infix");
       arguments.push_back(skips_match ? rewrite_operands(argument, is_test)
-                                      : rewrite_expression(argument));
+                                      : rewrite_expression(argument, is_junction));
     }
     return rewrite_call_clauses(binder_, replace_arguments(binder_, node, arguments),
                                 [&](Bound operand) { return rewrite_expression(operand); });
-  }
-
-  /// PostgreSQL expands [NOT] BETWEEN, the equality of rows and some [NOT] IN lists to comparisons,
-  /// which can match keys. The bound tree does not distinguish `x NOT IN` from `NOT x IN`.
-  void check_implied_comparisons(Bound node) const {
-    if (node->kind == kAnd || node->kind == kOr) {
-      for (const Bound term : node->arguments) {
-        if (term->kind == kComparison && term->position == 0)
-          refuse_comparison_key(term->name, term->arguments[0], term->arguments[1]);
-      }
-    } else if (node->kind == kIn) {
-      const auto items = node->arguments.subspan(1);
-      const bool has_constant_array = count_constants(items) > 1;
-      for (const Bound item : items) {
-        if (item->flags.is_variable || !has_constant_array)
-          refuse_comparison_key("=", node->arguments[0], item);
-      }
-    }
-  }
-
-  /// Throws kFeatureNotSupported if `left name right` or its negation is a key.
-  void refuse_comparison_key(std::string_view name, Bound left, Bound right) const {
-    const auto remove_negation = [](std::string_view text) -> std::string_view {
-      return text == "<>" ? "=" : text == "<" ? ">=" : text == ">" ? "<=" : text;
-    };
-    binder_.add_cost(keys_.size() / 32);
-    for (const Bound key : keys_) {
-      if (key != nullptr && key->kind == kComparison &&
-          remove_negation(key->name) == remove_negation(name) &&
-          are_equal(*strip_implicit_cast(key->arguments[0]), *strip_implicit_cast(left)) &&
-          are_equal(*strip_implicit_cast(key->arguments[1]), *strip_implicit_cast(right))) {
-        throw_unsupported("BETWEEN, IN or a row comparison that contains a grouping set key",
-                          left->position);
-      }
-    }
   }
 
   /// PostgreSQL chooses a type for each list item that reads a column; kIn has one for all items.
@@ -259,6 +292,65 @@ class CastKeyMatcher {
   std::vector<Bound> keys_;
 };
 
+/// Of the boolean keys that are equal once normalized, PostgreSQL reads the first in the select
+/// list, except in GROUPING and in the output that defines another of them.
+class EqualKeyResolver {
+ public:
+  EqualKeyResolver(Scope& scope, std::span<const Bound> keys,
+                   std::span<const std::size_t> named_outputs)
+      : binder_(scope.binder),
+        query_(*scope.query),
+        output_indexes_(keys.size(), query_.outputs.size()) {
+    const auto define_key = [&](std::size_t index) {
+      const Bound output = query_.outputs[index].expression;
+      if (is_listed_key(output) && output_indexes_[output->index] == query_.outputs.size())
+        output_indexes_[output->index] = index;
+    };
+    std::ranges::for_each(named_outputs, define_key);
+    for (std::size_t index = 0; index < query_.outputs.size(); ++index) define_key(index);
+    for (std::uint32_t index = 0; index < keys.size(); ++index) {
+      std::uint32_t& first = first_equal_keys_.emplace_back(index);
+      if (keys[index] == nullptr || keys[index]->type != kBooleanType) continue;
+      binder_.add_cost(keys.size() / 32);
+      for (std::uint32_t other = 0; other < keys.size(); ++other) {
+        if (std::pair(output_indexes_[other], other) < std::pair(output_indexes_[first], first) &&
+            keys[other] != nullptr && scope.is_same_key(keys[other], keys[index]))
+          first = other;
+      }
+    }
+  }
+
+  bool defines_key(std::size_t output_index) const {
+    return std::ranges::contains(output_indexes_, output_index);
+  }
+
+  Bound rewrite_expression(Bound node) const {
+    if (is_listed_key(node) && first_equal_keys_[node->index] != node->index) {
+      const std::uint32_t index = first_equal_keys_[node->index];
+      return replace_arguments(binder_, binder_.copy_with(node, &BoundExpression::index, index),
+                               {query_.group_keys[index]});
+    }
+    if (node->kind == kGroupKey || node->kind == kAggregate || node->kind == kGrouping) return node;
+    const auto rewrite_operand = [&](Bound operand) { return rewrite_expression(operand); };
+    BoundList arguments;
+    std::ranges::transform(node->arguments, std::back_inserter(arguments), rewrite_operand);
+    return rewrite_call_clauses(binder_, replace_arguments(binder_, node, arguments),
+                                rewrite_operand);
+  }
+
+ private:
+  bool is_listed_key(Bound node) const {
+    return node->kind == kGroupKey && node->source == query_.source &&
+           node->index < query_.listed_key_count;
+  }
+
+  Binder& binder_;
+  const BoundQuery& query_;
+  /// For each key, the index of the output that defines it, or else the number of outputs.
+  std::vector<std::size_t> output_indexes_;
+  std::vector<std::uint32_t> first_equal_keys_;
+};
+
 }  // namespace
 
 bool have_same_casts(Bound left, Bound right) {
@@ -269,16 +361,18 @@ bool have_same_casts(Bound left, Bound right) {
          });
 }
 
-void match_cast_keys(Scope& scope) {
+void match_cast_keys(Scope& scope, std::span<const std::size_t> named_outputs) {
   BoundQuery& query = *scope.query;
-  if (query.grouping_sets.empty()) return;
   Binder& binder = scope.binder;
   std::vector<Bound> keys = query.group_keys;
   keys.resize(query.listed_key_count);
   const CastKeyMatcher parser_matcher(scope, keys);
   // The planner gives each subquery its own plan, so no two are equal.
   for (Bound& key : keys) key = key->flags.has_subquery ? nullptr : normalize_casts(binder, key);
-  const CastKeyMatcher planner_matcher(scope, std::move(keys));
+  const CastKeyMatcher planner_matcher(scope, keys);
+  for (Bound& key : keys) key = key == nullptr ? nullptr : normalize_conditions(binder, key);
+  const EqualKeyResolver resolver(scope, keys, named_outputs);
+  const CastKeyMatcher condition_matcher(scope, std::move(keys));
   // The planner matches only what its grouping node evaluates. It may move HAVING below that node,
   // and the outputs above it if any has a window call, returns a set or is volatile.
   const bool may_defer_outputs = std::ranges::any_of(query.outputs, [](const BoundOutput& output) {
@@ -299,9 +393,60 @@ void match_cast_keys(Scope& scope) {
     }
     return planned;
   };
-  for (BoundOutput& output : query.outputs)
+  const auto normalize_expression = [&](Bound expression) {
+    return normalize_conditions(binder, normalize_casts(binder, expression));
+  };
+  const bool has_window_call = std::ranges::any_of(query.outputs, [](const BoundOutput& output) {
+    return output.expression->flags.has_window_call;
+  });
+  for (std::size_t index = 0; index < query.outputs.size(); ++index) {
+    BoundOutput& output = query.outputs[index];
     output.expression = match_keys(output.expression, may_defer_outputs || has_outer_key);
-  if (query.having != nullptr) query.having = match_keys(query.having, true);
+    if (!resolver.defines_key(index) && !std::ranges::binary_search(named_outputs, index))
+      output.expression = resolver.rewrite_expression(output.expression);
+    // Above the grouping node, a column of every set differs from that column in a nullable key.
+    if (has_window_call && !reads_nullable_key(output.expression, query)) continue;
+    const Bound normalized = normalize_expression(output.expression);
+    const Bound planned = condition_matcher.rewrite_expression(normalized);
+    if (planned != normalized) output.expression = resolver.rewrite_expression(planned);
+  }
+  if (query.having == nullptr) return;
+  query.having = match_keys(query.having, true);
+  const Bound normalized = normalize_expression(query.having);
+  BoundList terms;
+  for (const Bound term : get_conjuncts(normalized)) {
+    // The planner moves the other terms to WHERE.
+    const bool follows_grouping =
+        term->flags.has_aggregate || term->flags.is_volatile || reads_nullable_key(term, query);
+    terms.push_back(follows_grouping ? resolver.rewrite_expression(
+                                           condition_matcher.rewrite_expression(term, true))
+                                     : term);
+  }
+  if (!std::ranges::equal(terms, get_conjuncts(normalized)))
+    query.having = join_conditions(binder, kAnd, terms);
+}
+
+bool match_ungrouped_casts(Scope& scope) {
+  BoundQuery& query = *scope.query;
+  std::vector<Bound> keys = query.group_keys;
+  keys.resize(query.listed_key_count);
+  const CastKeyMatcher matcher(scope, std::move(keys));
+  const auto is_ungrouped = [&](Bound expression) {
+    return std::ranges::any_of(
+        query.from, [&](const BoundFrom* item) { return reads_ungrouped_item(expression, *item); });
+  };
+  std::vector<Bound*> expressions;
+  for (BoundOutput& output : query.outputs) expressions.push_back(&output.expression);
+  if (query.having != nullptr) expressions.push_back(&query.having);
+  // Stays false if the ungrouped column is in an unused window definition.
+  bool has_match = false;
+  for (Bound* expression : expressions) {
+    if (!is_ungrouped(*expression)) continue;
+    *expression = matcher.rewrite_expression(*expression);
+    if (is_ungrouped(*expression)) return false;
+    has_match = true;
+  }
+  return has_match;
 }
 
 }  // namespace fenceline::dialect

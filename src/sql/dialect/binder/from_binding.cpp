@@ -141,7 +141,7 @@ Bound take_using_column(std::vector<ScopeColumn>& columns, std::string_view name
 /// Returns the columns of the join, and appends the equalities of USING or NATURAL to `conditions`.
 std::span<ScopeColumn> merge_columns(Binder& binder, const FromItem& join,
                                      std::vector<ScopeColumn> left, std::vector<ScopeColumn> right,
-                                     BoundList& conditions, bool prefers_uncast_input) {
+                                     BoundList& conditions) {
   std::vector<std::string_view> names(join.using_columns.begin(), join.using_columns.end());
   const std::size_t comparison_count =
       (join.is_natural ? left.size() : names.size()) * (left.size() + right.size());
@@ -157,10 +157,12 @@ std::span<ScopeColumn> merge_columns(Binder& binder, const FromItem& join,
     std::array values = inputs;
     const ResultColumn common = unify_types(binder, values, "JOIN/USING");
     conditions.push_back(make_comparison(binder, "=", inputs[0], inputs[1]));
-    // Both inputs of an inner join are equal, unless a grouping set omits one.
+    const auto needs_cast = [&](std::size_t index) {
+      return values[index] != inputs[index] || inputs[index]->type_modifier != common.type_modifier;
+    };
+    // For an inner join, PostgreSQL prefers the input without a cast.
     const bool uses_right = join.join_kind == JoinKind::kRight ||
-                            (prefers_uncast_input && join.join_kind == JoinKind::kInner &&
-                             values[0] != inputs[0] && values[1] == inputs[1]);
+                            (join.join_kind == JoinKind::kInner && needs_cast(0) && !needs_cast(1));
     const Bound value = join.join_kind == JoinKind::kFull
                             ? call_function(binder, "coalesce", {values[0], values[1]})
                             : values[uses_right ? 1 : 0];
@@ -183,8 +185,7 @@ BoundItem bind_join(const FromItem& join, Scope& outer, ScopeTables preceding) {
     conditions.push_back(bind_condition(join.join_condition, scope, Clause::kFrom, "JOIN/ON"));
   auto* result = binder.scratch.create_object(
       ScopeTable{.columns = merge_columns(binder, join, take_visible_columns(left.tables),
-                                          take_visible_columns(right.tables), conditions,
-                                          outer.has_grouping_set_syntax)});
+                                          take_visible_columns(right.tables), conditions)});
   const bool is_full = join.join_kind == JoinKind::kFull;
   for (ScopeTable* table : left.tables)
     table->is_nullable |= is_full || join.join_kind == JoinKind::kRight;

@@ -47,8 +47,8 @@ const ScopeColumn* find_column(Scope& scope, const Expression& reference) {
 Bound find_grouped_column(Scope& owner, Bound column, bool is_outer_reference) {
   Bound key = owner.find_group_key(column);
   // A column of JOIN USING can be a cast, which PostgreSQL matches to no key within a subquery.
-  if (column->kind == BoundKind::kCast && !owner.query->grouping_sets.empty() &&
-      (key == nullptr || is_outer_reference)) {
+  if (column->kind == BoundKind::kCast &&
+      (key == nullptr || (is_outer_reference && !owner.query->grouping_sets.empty()))) {
     if (const Bound operand = find_grouped_column(owner, column->arguments[0], is_outer_reference))
       return coerce(owner.binder, operand, column->type);
   }
@@ -56,7 +56,6 @@ Bound find_grouped_column(Scope& owner, Bound column, bool is_outer_reference) {
     return key;
   key = owner.find_group_key(coerce(owner.binder, column, kTextType));
   if (key == nullptr) return nullptr;
-  if (owner.query->grouping_sets.empty()) return coerce(owner.binder, key, column->type);
   // The result equals `column`, so that an expression around it can match another key.
   BoundExpression* result = owner.binder.arena.create_object(*key);
   result->type = column->type;

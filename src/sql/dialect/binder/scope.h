@@ -99,7 +99,7 @@ struct Scope {
   std::optional<std::pair<std::string_view, std::uint32_t>> ungrouped_column;
   /// The columns of the tables whose whole primary key GROUP BY lists.
   std::vector<Bound> dependent_columns;
-  /// Whether GROUP BY has ROLLUP, CUBE or GROUPING SETS. Set before FROM is bound.
+  /// Whether GROUP BY has ROLLUP, CUBE or GROUPING SETS.
   bool has_grouping_set_syntax = false;
 };
 

@@ -7,6 +7,26 @@
 namespace fenceline::dialect {
 namespace {
 
+/// Counts the IN lists and infix negations, which grouping sets expand to other conditions.
+std::size_t count_expanded_predicates(const Expression& expression) {
+  const bool is_expanded = expression.kind == ExpressionKind::kIn ||
+                           (expression.kind == ExpressionKind::kNot && expression.text == "infix");
+  std::size_t count = is_expanded ? 1 : 0;
+  for (const Expression& argument : expression.arguments)
+    count += count_expanded_predicates(argument);
+  return count;
+}
+
+[[noreturn]] void throw_duplicate_key(std::uint32_t position) {
+  throw_unsupported("grouping sets over two select items with one expression", position);
+}
+
+/// Ignores subqueries, type names and the clauses of calls.
+bool have_same_syntax(const Expression& left, const Expression& right) {
+  return left.kind == right.kind && left.text == right.text && left.qualifier == right.qualifier &&
+         std::ranges::equal(left.arguments, right.arguments, have_same_syntax);
+}
+
 /// Binds a select list, and the clauses that can refer to its items by name or position.
 class SelectList {
  public:
@@ -15,6 +35,11 @@ class SelectList {
   /// Binds an expression of GROUP BY, where an input column precedes an item of its name.
   Bound bind_group_key(const Expression& expression);
   std::vector<BoundOutput> bind_items(UntypedOutputs untyped_outputs);
+  /// Refuses two bound items with one expression that are separate keys in PostgreSQL, if a
+  /// grouping set may have only one of them. A key that names no item is the first equal item.
+  void check_unique_keys(std::span<const GroupingItem> group_by);
+  /// Returns the sorted indexes of the items that keys of GROUP BY denote.
+  std::vector<std::size_t> get_named_outputs() const;
   /// For these two, the items must be the outputs of `scope.query`.
   void bind_order_by(const Query& query);
   void bind_distinct_and_limits(const Query& query);
@@ -29,12 +54,21 @@ class SelectList {
     /// The scope that defines the column, if that is already bound but not yet grouped.
     Scope* owner = nullptr;
     bool is_group_key = false;
+    /// The index of its group key if an earlier key is equal, and otherwise 0.
+    std::uint32_t duplicate_key_index = 0;
   };
 
+  /// Binds an `item` that GROUP BY names, and returns its value.
+  Bound bind_key_item(Item& item);
+  /// Gives `item` its own key if it equals an earlier key only after expansion, as `k IN (1)`
+  /// equals `k = 1`.
+  void separate_duplicate_key(Item& item);
   Item* find_item(const Expression& reference, std::string_view clause);
-  /// Refuses an `item` that GROUP BY names, if PostgreSQL has another key with its expression.
-  /// That is another named item, or the first equal item if GROUP BY also repeats the expression.
-  void check_unique_key(const Item& item) const;
+  /// Whether every grouping set of `group_by` has both or neither of the keys `left` and `right`.
+  bool are_listed_together(std::span<const GroupingItem> group_by, const Item& left,
+                           const Item& right) const;
+  /// Whether `item` is among the `expressions` of `list`.
+  bool lists_item(const GroupingItem& list, const Item& item) const;
   /// Returns the index of the output that `expression` denotes, which it adds if there is none.
   std::size_t bind_sort_key(const Expression& expression, std::string_view clause);
   void bind_distinct_on(std::span<const Expression> keys);
@@ -43,7 +77,9 @@ class SelectList {
   Scope& scope_;
   absl::InlinedVector<Item, 16> items_;
   /// The keys of GROUP BY that name no item.
-  std::vector<Bound> expression_keys_;
+  std::vector<std::pair<const Expression*, Bound>> expression_keys_;
+  /// The item that each key of GROUP BY denotes.
+  absl::flat_hash_map<const Expression*, const Item*> key_items_;
 };
 
 SelectList::SelectList(std::span<const SelectItem> items, Scope& scope) : scope_(scope) {
@@ -99,24 +135,131 @@ Bound SelectList::bind_group_key(const Expression& expression) {
   const bool is_input_column =
       expression.kind == ExpressionKind::kColumn && scope_.has_column(expression.text);
   Item* item = is_input_column ? nullptr : find_item(expression, "GROUP BY");
-  if (item == nullptr) return expression_keys_.emplace_back(bind_expression(expression, scope_));
-  if (!std::exchange(item->is_group_key, true)) {
-    item->column.value =
-        item->syntax != nullptr
-            ? resolve_unknown(scope_.binder, bind_expression(item->syntax->expression, scope_))
-            : scope_.use_column(*item->owner, item->column, item->position);
-    item->owner = &scope_;
+  if (item != nullptr) {
+    key_items_[&expression] = item;
+    return bind_key_item(*item);
   }
-  return item->column.value;
+  const Bound value = bind_expression(expression, scope_);
+  if (scope_.has_grouping_set_syntax && !scope_.binder.is_inferring_parameters) {
+    scope_.binder.add_cost(items_.size() / 8);
+    // The key denotes the item that repeats it, rather than a later named item in another notation.
+    item = std::ranges::find_if(items_, [&](const Item& other) {
+      return other.syntax != nullptr && have_same_syntax(other.syntax->expression, expression);
+    });
+    const bool has_duplicate = std::ranges::any_of(item, items_.end(), [&](const Item& other) {
+      return other.is_group_key && other.syntax != nullptr &&
+             are_equal(*other.column.value, *value) &&
+             count_expanded_predicates(other.syntax->expression) !=
+                 count_expanded_predicates(expression);
+    });
+    if (has_duplicate) {
+      key_items_[&expression] = item;
+      if (!are_equal(*bind_key_item(*item), *value)) throw_duplicate_key(item->position);
+      return item->column.value;
+    }
+  }
+  expression_keys_.emplace_back(&expression, value);
+  return value;
 }
 
-void SelectList::check_unique_key(const Item& item) const {
+Bound SelectList::bind_key_item(Item& item) {
+  if (!std::exchange(item.is_group_key, true)) {
+    item.column.value =
+        item.syntax != nullptr
+            ? resolve_unknown(scope_.binder, bind_expression(item.syntax->expression, scope_))
+            : scope_.use_column(*item.owner, item.column, item.position);
+    item.owner = &scope_;
+    if (scope_.has_grouping_set_syntax && !scope_.binder.is_inferring_parameters &&
+        item.syntax != nullptr)
+      separate_duplicate_key(item);
+  }
+  return item.column.value;
+}
+
+void SelectList::separate_duplicate_key(Item& item) {
+  const Bound earlier_key = scope_.find_group_key(item.column.value);
+  if (earlier_key == nullptr) return;
+  const auto has_same_notation = [&](const Expression& other) {
+    return count_expanded_predicates(other) == count_expanded_predicates(item.syntax->expression);
+  };
   scope_.binder.add_cost((items_.size() + expression_keys_.size()) / 8);
-  const auto is_equal = [&](Bound value) { return are_equal(*value, *item.column.value); };
-  const bool has_expression_key = std::ranges::any_of(expression_keys_, is_equal);
-  for (const Item& earlier : std::span(items_.data(), &item)) {
-    if ((earlier.is_group_key || has_expression_key) && is_equal(earlier.column.value))
-      throw_unsupported("grouping sets over two select items with one expression", item.position);
+  for (const Item& other : items_) {
+    if (&other == &item || !other.is_group_key || !are_equal(*other.column.value, *earlier_key) ||
+        (other.syntax != nullptr && !has_same_notation(other.syntax->expression)))
+      continue;
+    item.duplicate_key_index = other.duplicate_key_index;
+    if (item.duplicate_key_index != 0) item.column.value = other.column.value;
+    return;
+  }
+  for (const auto& [syntax, value] : expression_keys_) {
+    if (!are_equal(*value, *earlier_key)) continue;
+    scope_.binder.add_cost(items_.size() / 8);
+    const auto repeats_key = [&](const Item& other) {
+      return other.syntax != nullptr && have_same_syntax(other.syntax->expression, *syntax);
+    };
+    if (has_same_notation(*syntax) || std::ranges::none_of(items_.data(), &item, repeats_key))
+      return;
+  }
+  std::vector<Bound>& keys = scope_.query->group_keys;
+  item.duplicate_key_index = static_cast<std::uint32_t>(keys.size());
+  keys.push_back(item.column.value);
+  item.column.value =
+      scope_.binder.copy_with(earlier_key, &BoundExpression::index, item.duplicate_key_index);
+}
+
+std::vector<std::size_t> SelectList::get_named_outputs() const {
+  std::vector<std::size_t> indexes;
+  indexes.reserve(key_items_.size());
+  for (const auto& [syntax, item] : key_items_) indexes.push_back(item - items_.data());
+  std::ranges::sort(indexes);
+  return indexes;
+}
+
+bool SelectList::lists_item(const GroupingItem& list, const Item& item) const {
+  scope_.binder.add_cost(list.expressions.size() / 8);
+  return std::ranges::any_of(list.expressions, [&](const Expression& key) {
+    const auto entry = key_items_.find(&key);
+    return entry != key_items_.end() && entry->second == &item;
+  });
+}
+
+bool SelectList::are_listed_together(std::span<const GroupingItem> group_by, const Item& left,
+                                     const Item& right) const {
+  scope_.binder.add_cost(group_by.size() / 8);
+  return std::ranges::all_of(group_by, [&](const GroupingItem& element) {
+    return lists_item(element, left) == lists_item(element, right) &&
+           are_listed_together(element.items, left, right);
+  });
+}
+
+void SelectList::check_unique_keys(std::span<const GroupingItem> group_by) {
+  const auto is_in_every_set = [&](const Item& item) {
+    return std::ranges::any_of(group_by,
+                               [&](const GroupingItem& list) { return lists_item(list, item); });
+  };
+  for (const Item& item : items_) {
+    if (!item.is_group_key) continue;
+    scope_.binder.add_cost((items_.size() + expression_keys_.size()) / 8);
+    const auto is_equal = [&](const Item& other) {
+      return are_equal(*other.column.value, *item.column.value);
+    };
+    const Item* first = std::ranges::find_if(items_, is_equal);
+    bool has_expression_key = false;
+    for (const auto& [syntax, value] : expression_keys_) {
+      if (!are_equal(*value, *item.column.value)) continue;
+      key_items_[syntax] = first;
+      has_expression_key = true;
+    }
+    if (has_expression_key && first->duplicate_key_index != 0) throw_duplicate_key(item.position);
+    if (!has_expression_key || item.duplicate_key_index != 0) {
+      first = std::ranges::find_if(items_, [&](const Item& other) {
+        return other.is_group_key && other.duplicate_key_index == item.duplicate_key_index &&
+               is_equal(other);
+      });
+    }
+    if (first != &item && !(is_in_every_set(*first) && is_in_every_set(item)) &&
+        !are_listed_together(group_by, *first, item))
+      throw_duplicate_key(item.position);
   }
 }
 
@@ -124,7 +267,7 @@ std::vector<BoundOutput> SelectList::bind_items(UntypedOutputs untyped_outputs) 
   Binder& binder = scope_.binder;
   std::vector<BoundOutput> outputs;
   outputs.reserve(items_.size());
-  for (auto& [syntax, position, column, owner, is_group_key] : items_) {
+  for (auto& [syntax, position, column, owner, is_group_key, duplicate_key_index] : items_) {
     column.value = owner != nullptr ? scope_.use_column(*owner, column, position)
                                     : bind_expression(syntax->expression, scope_);
     if (syntax != nullptr && column.value->flags.has_subquery)
@@ -132,9 +275,6 @@ std::vector<BoundOutput> SelectList::bind_items(UntypedOutputs untyped_outputs) 
     if (untyped_outputs == UntypedOutputs::kResolve)
       column.value = resolve_unknown(binder, column.value);
     outputs.push_back({binder.arena.copy_text(column.name), column.value});
-  }
-  for (const Item& item : items_) {
-    if (item.is_group_key && !scope_.query->grouping_sets.empty()) check_unique_key(item);
   }
   return outputs;
 }
@@ -234,7 +374,6 @@ void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_output
   scope.has_grouping_set_syntax = std::ranges::any_of(query.group_by, [](const GroupingItem& item) {
     return item.kind != GroupingKind::kExpressions;
   });
-  outer.has_grouping_set_syntax = scope.has_grouping_set_syntax;
   bound.from = bind_from(query.from, outer, scope.tables);
   scope.windows = query.windows;
   SelectList list(query.select_list, scope);
@@ -249,6 +388,7 @@ void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_output
   bound.outputs =
       list.bind_items(query.is_distinct && query.distinct_on.empty() ? UntypedOutputs::kResolve
                                                                      : UntypedOutputs::kKeep);
+  if (!bound.grouping_sets.empty()) list.check_unique_keys(query.group_by);
   bound.where = bind_condition(query.where, scope, Clause::kWhere, "WHERE");
   bound.having = bind_condition(query.having, scope, Clause::kHaving, "HAVING");
   list.bind_order_by(query);
@@ -261,7 +401,8 @@ void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_output
       output.expression = resolve_unknown(binder, output.expression);
   }
   bound.is_grouped = !bound.aggregates.empty() || !query.group_by.empty() || query.having;
-  if (bound.is_grouped && scope.ungrouped_column && !binder.is_inferring_parameters) {
+  if (bound.is_grouped && scope.ungrouped_column && !binder.is_inferring_parameters &&
+      !match_ungrouped_casts(scope)) {
     const auto& [name, position] = *scope.ungrouped_column;
     throw_error_at(
         position, ErrorCode::kGroupingError,
@@ -269,7 +410,7 @@ void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_output
         name);
   }
   if (binder.is_inferring_parameters) return;
-  match_cast_keys(scope);
+  if (!bound.grouping_sets.empty()) match_cast_keys(scope, list.get_named_outputs());
   check_outer_group_keys(bound);
 }
 

@@ -55,10 +55,12 @@ Precedence get_infix_precedence(const QueryCursor& cursor) {
   return cursor.matches("collate") ? Precedence::kCollation : Precedence::kNone;
 }
 
-Expression negate_if(QueryCursor& cursor, bool is_negated, Expression operand) {
+/// `notation` is the text of the kNot: "infix" for NOT BETWEEN and NOT IN.
+Expression negate_if(QueryCursor& cursor, bool is_negated, Expression operand,
+                     std::string_view notation = "") {
   if (!is_negated) return operand;
   const std::uint32_t position = operand.position;
-  return {kNot, position, "", make_arguments(cursor, operand)};
+  return {kNot, position, notation, make_arguments(cursor, operand)};
 }
 
 std::string_view parse_operator_name(QueryCursor& cursor) {
@@ -161,10 +163,10 @@ Expression parse_pattern_match(QueryCursor& cursor, Expression operand, std::uin
   if (cursor.accept("overlaps")) return parse_overlaps(cursor, operand, position);
   const bool is_negated = cursor.accept("not");
   if (cursor.accept("between")) {
-    return negate_if(cursor, is_negated, parse_between(cursor, operand, position));
+    return negate_if(cursor, is_negated, parse_between(cursor, operand, position), "infix");
   }
   if (cursor.accept("in")) {
-    return negate_if(cursor, is_negated, parse_in(cursor, operand, position));
+    return negate_if(cursor, is_negated, parse_in(cursor, operand, position), "infix");
   }
   const bool is_similar = cursor.accept("similar", "to");
   const std::string_view name = is_similar ? "!~" : cursor.take_text() == "like" ? "!~~" : "!~~*";

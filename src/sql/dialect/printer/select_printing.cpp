@@ -97,6 +97,10 @@ std::string SelectPrinter::print_group_key(std::size_t index) {
     sql = can_be_omitted
               ? fmt::format("CASE WHEN GROUPING({}) = 0 THEN first({}) END", key_sql, sql)
               : fmt::format("first({})", sql);
+  } else if (key->kind == BoundKind::kAnd || key->kind == BoundKind::kOr ||
+             key->kind == BoundKind::kRowComparison) {
+    // Without the cast, DuckDB merges the key into an enclosing AND or OR, where it matches no key.
+    sql = fmt::format("CAST({} AS BOOLEAN)", sql);
   }
   printer_.sources[query_.source].columns.push_back({std::move(sql), value.type});
   return key_sql;
