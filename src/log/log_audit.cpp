@@ -84,8 +84,12 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
       RETURN_IF_ERROR(result);
       if (key.starts_with(kSnapshotPrefix)) {
         // An interrupted reincarnation leaves a snapshot that no checkpoint names.
-        ASSIGN_OR_RETURN(const auto snapshot, decode_log_object<proto::LogSnapshot>(result->bytes));
-        if (snapshot.incarnation() != log_.get_state().incarnation.value) return {};
+        const auto snapshot = decode_log_object<proto::LogSnapshot>(result->bytes);
+        if (!snapshot) {
+          return make_error(snapshot.error().code, "cannot decode {}: {}", key,
+                            snapshot.error().message);
+        }
+        if (snapshot->incarnation() != log_.get_state().incarnation.value) return {};
       }
       log_.require_slots(count_preceding_slots(key), fmt::format("{} exists", key));
       return {};

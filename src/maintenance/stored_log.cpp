@@ -62,13 +62,16 @@ bool has_lease_of_release_1(const AuditedLog& log) {
   return lease && lease->incarnation() == 0;
 }
 
-/// A transaction uploads its table versions only when it proposes its commit.
-bool is_unlogged_version(const LogState& state, const ListedObject& object) {
+/// A transaction uploads its table versions only when it proposes its commit. After a crash, a
+/// complete log can end with a pending INTENT, so that is evidence only if `is_lease_released`.
+bool is_unlogged_version(const LogState& state, bool is_lease_released,
+                         const ListedObject& object) {
   const std::optional<ObjectId> id = parse_object_key(object.key);
   if (!id || id->kind != ObjectKind::kTableVersion) return false;
   const auto [epoch, sequence] = id->transaction;
   return epoch > state.get_epoch() ||
-         (may_be_open(state, id->transaction) && !state.pending_intents.contains(sequence));
+         (may_be_open(state, id->transaction) &&
+          (is_lease_released || !state.pending_intents.contains(sequence)));
 }
 
 TimePoint get_listing_deadline(TimePoint start_time) {
@@ -120,8 +123,10 @@ Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lis
         uploads, co_await list_after_delay(lister, std::string(kObjectPrefix), log.start_time));
   }
   CO_ASSIGN_OR_RETURN(log, co_await audit_stored_log(reader, &lister, log.state.incarnation));
-  const auto version =
-      std::ranges::find_if(uploads, std::bind_front(is_unlogged_version, std::cref(log.state)));
+  const auto lease = decode_log_object<proto::Lease>(log.lease.bytes);
+  const bool is_lease_released = lease && lease->is_released();
+  const auto version = std::ranges::find_if(
+      uploads, std::bind_front(is_unlogged_version, std::cref(log.state), is_lease_released));
   if (!log.problem && version != uploads.end()) {
     log.problem = fmt::format(
         "the log lacks the transaction of {}, and its primary of release 1 did not record the end "

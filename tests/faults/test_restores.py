@@ -982,6 +982,31 @@ def test_standby_without_checkpoint_and_lease_advises_reincarnation(start_databa
     assert "stop every server and run `fenceline reincarnate`" in standby.read_log()
 
 
+def test_damaged_snapshot_after_a_gap_is_named(start_database):
+    database = start_database()
+    wait_until(lambda: "checkpoint" in database.deployment.list_keys())
+    mutable_objects = database.read_objects(["checkpoint", "lease"])
+    lost_key = insert_before_snapshot(database, 1)
+    database.stop_primary()
+    snapshot_key = max(database.deployment.list_keys("snapshots/"))
+    database.write_objects(mutable_objects | {snapshot_key: b"damaged"})
+    database.delete_objects([lost_key])
+    database.assert_refused(f"cannot decode {snapshot_key}", roles=())
+
+
+@pytest.mark.uninstrumented(reason="waits for the listing delay")
+@pytest.mark.xfail(reason="R127: no recovery is offered", raises=pytest.fail.Exception, strict=True)
+def test_previous_incarnation_replaces_a_lost_checkpoint_and_snapshot(start_database):
+    database = start_database()
+    database.stop_primary()
+    database.reincarnate()
+    database.delete_objects(["checkpoint", max(database.deployment.list_keys("snapshots/"))])
+    refusal = database.run_reincarnation()
+    assert refusal.returncode == 1
+    if "--accept-loss-at-lsn" not in refusal.stderr:
+        pytest.fail(refusal.stderr)
+
+
 def test_probe_distance_excludes_the_slots_that_a_snapshot_skips(start_database):
     """A probe of a distant slot would not end a read that is slower than the primary."""
     database = start_database()

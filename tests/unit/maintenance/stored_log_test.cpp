@@ -46,5 +46,19 @@ TEST_F(StoredLogTest, refuses_copy_of_release_1_with_an_unlogged_table_version) 
   EXPECT_TRUE(find_problem(true).value_or("").contains("the log lacks the transaction"));
 }
 
+TEST_F(StoredLogTest, refuses_copy_of_stopped_release_1_with_a_pending_intent) {
+  LogState state{IncarnationId{1}};
+  const proto::LogSlot fence = state.make_takeover_slot(Epoch{1}, 1, "");
+  expect_ok(state.apply_slot(fence, encode_log_object(fence)));
+  proto::LogSlot slot = state.start_slot(Epoch{1}, 1);
+  proto::LogRecord& intent = *slot.add_records();
+  intent.set_type(proto::LogRecord::INTENT);
+  intent.set_transaction_sequence(1);
+  write_object(format_slot_key(1), encode_log_object(slot));
+  upload_object(ObjectKind::kTableVersion);
+  EXPECT_EQ(find_problem(false), std::nullopt);
+  EXPECT_TRUE(find_problem(true).value_or("").contains("the log lacks the transaction"));
+}
+
 }  // namespace
 }  // namespace fenceline
