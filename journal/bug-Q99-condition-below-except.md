@@ -6,7 +6,7 @@
 
 **Found by** a model-run test of queries.
 
-**Symptom.** 22012 for `SELECT * FROM (SELECT n FROM t EXCEPT SELECT 0) u WHERE 100 / n > 30`. No wrong rows.
+**Symptom.** 22012 for `SELECT * FROM (SELECT n FROM t EXCEPT SELECT 0) u WHERE 100 / n > 30`. The same cause gave a wrong row in Q141.
 
 **Cause.** DuckDB pushes every condition into both inputs. PostgreSQL pushes none into `EXCEPT`.
 

@@ -63,7 +63,7 @@ of the other:
 
 ## Differences that remain
 
-- `WHERE (a, b) IN (SELECT ...)` compares all pairs of rows, and timed out at 60,000 rows each.
+- `(a, b) IN (SELECT ...)` compares all pairs of rows, and timed out at 60,000 rows each. Q140 fixed that for a conjunct of `WHERE`.
 - WITH queries nested 12 deep in each other's definitions take more than 4 s to plan.
 - A guard that can itself fail, such as `length(s) > 0`, may still run after the condition that it
   guards. A correlated subquery may evaluate its select list for rows that match no outer row.

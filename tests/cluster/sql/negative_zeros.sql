@@ -40,3 +40,7 @@ INSERT INTO rates SELECT id + 10, rate, factor FROM rates ORDER BY rate, factor 
 UPDATE rates SET rate = t.rate FROM (SELECT id, rate, rank() OVER (ORDER BY rate) FROM rates) t WHERE rates.id = t.id AND rank > 0 RETURNING rates.*;
 DROP TABLE rates;
 SELECT greatest(f, -1::real), least(f, 2::real, NULL) FROM (VALUES ('-0'::real), (1.1), ('NaN'), ('Infinity'), (NULL)) v (f);
+SELECT v FROM (SELECT round(n / -10::float8) v FROM generate_series(1, 2) n EXCEPT SELECT round(n / 10::float8) FROM generate_series(1, 2) n) q WHERE v::text LIKE '-%';
+SELECT k, v FROM (SELECT n k, round(n / -10::float8) v FROM generate_series(1, 3) n EXCEPT ALL SELECT n, round(n / 10::float8) FROM generate_series(1, 2) n) q WHERE v::text LIKE '-%';
+SELECT m, (SELECT count(*) FROM (SELECT round(n / -10::float8) v FROM generate_series(1, 9) n WHERE n < m EXCEPT SELECT 0) q WHERE v::text LIKE '-%') FROM generate_series(1, 9) m;
+SELECT n, round(n / -10::float8), ARRAY[n::real] FROM generate_series(1, 3) n INTERSECT ALL SELECT n, round(n / -10::float8), ARRAY[n::real] FROM generate_series(1, 2) n;

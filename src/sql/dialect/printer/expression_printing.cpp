@@ -175,6 +175,12 @@ std::vector<Bound> find_nodes(std::span<const Bound> expressions, BoundKind kind
 
 std::string print_condition(std::string_view keyword, Bound condition, Printer& printer) {
   if (condition == nullptr) return "";
+  const auto add_conjuncts = [&](this const auto& self, Bound node) -> void {
+    if (node->kind == BoundKind::kAny) printer.filter_conjuncts.insert(node);
+    if (node->kind == BoundKind::kAnd) std::ranges::for_each(node->arguments, self);
+  };
+  // A condition of HAVING can be a group key, whose SQL it must equal.
+  if (keyword == "WHERE") add_conjuncts(condition);
   return fmt::format(" {} {}", keyword, print_expression(condition, printer).sql);
 }
 

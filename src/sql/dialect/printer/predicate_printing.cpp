@@ -88,6 +88,9 @@ TypedSql compare_with_subquery(const BoundExpression& node, Printer& printer) {
         "INTEGER) * 2 + 1, 2) AS code FROM {})), {})]",
         is_any ? "max" : "min", test, source.sql, is_any ? 1 : 3);
   }
+  // The search for an unknown result has no hash key, and compares all pairs of rows.
+  if (printer.filter_conjuncts.contains(&node))
+    return make_sql(kBooleanType, "(EXISTS (SELECT 1 FROM {} WHERE {}))", source.sql, test);
   // The first row with the deciding result decides; otherwise an unknown result does.
   return make_sql(kBooleanType,
                   "CASE WHEN EXISTS (SELECT 1 FROM {0} WHERE {1}{2}) THEN {3} "

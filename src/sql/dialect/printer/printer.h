@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -91,6 +92,8 @@ struct Printer {
   std::size_t volatile_subquery_count = 0;
   /// Counts VALUES lists and set-returning calls, whose rows have an order.
   std::size_t sequence_count = 0;
+  /// The kAny conditions that only select rows, so that an unknown result equals false.
+  std::set<Bound> filter_conjuncts;
 };
 
 // expression_printing.cpp

@@ -43,7 +43,10 @@ PrintedQuery combine_queries(const BoundQuery& operation, const PrintedQuery& le
   PrintedQuery result = convert_columns(left, types, printer);
   const PrintedQuery second = convert_columns(right, types, printer);
   const bool needs_keys = std::ranges::any_of(types, needs_sort_key);
-  if (needs_keys && operation.form != QueryForm::kUnion)
+  // DuckDB's EXCEPT ALL and INTERSECT ALL return 0 for -0.
+  const bool can_lose_sign =
+      !operation.is_distinct && std::ranges::any_of(types, is_float_type, &DataType::id);
+  if ((needs_keys || can_lose_sign) && operation.form != QueryForm::kUnion)
     return join_on_keys(operation, result, second, printer);
   result.sql = fmt::format("({}) {} {}({})", result.sql, get_keyword(operation.form),
                            operation.is_distinct && !needs_keys ? "" : "ALL ", second.sql);
@@ -55,6 +58,18 @@ PrintedQuery combine_queries(const BoundQuery& operation, const PrintedQuery& le
       fmt::format("SELECT DISTINCT ON ({}) {} FROM {}", fmt::join(make_sort_keys(all), ", "),
                   format_select_list(all.columns), all.sql);
   return result;
+}
+
+/// Keeps conditions on float columns above `difference`. In an input, one that distinguishes -0
+/// from 0 could remove the row that cancels another.
+PrintedQuery block_float_pushdown(const PrintedQuery& difference, Printer& printer) {
+  const auto is_float = [](const TypedSql& column) { return is_float_type(column.type.id); };
+  if (std::ranges::none_of(difference.columns, is_float)) return difference;
+  PrintedSource source = make_source(difference, printer);
+  for (TypedSql& column : source.columns) {
+    if (is_float(column)) column = make_null_unless({"pg_opaque_true()"}, column);
+  }
+  return select_from(source.columns, source.sql);
 }
 
 bool is_unsorted_union_all(const BoundQuery& query) {
@@ -107,7 +122,9 @@ PrintedQuery print_set_operation(const BoundQuery& query, bool is_order_used, Pr
     return hide_order_columns(print_numbered_union(query, input_count, printer), 2, printer);
   }
   const PrintedQuery left = print_query(*query.left, printer);
-  return combine_queries(query, left, print_query(*query.right, printer), printer);
+  const PrintedQuery result =
+      combine_queries(query, left, print_query(*query.right, printer), printer);
+  return query.form == QueryForm::kExcept ? block_float_pushdown(result, printer) : result;
 }
 
 std::vector<DataType> choose_column_types(const BoundQuery& operation, const PrintedQuery& left,
