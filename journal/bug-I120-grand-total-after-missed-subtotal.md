@@ -15,4 +15,7 @@ words at commas and equals signs. Subtotals with an unknown label count as rows.
 or if its label has no other word and each number is half the sum of all rows. One comparison for each file keeps
 the false refusals of I92 away. Commas and equals signs split words again.
 
+A test of that fix found three more forms. A footer without numbers is now skipped, a number may repeat the previous row's, as a year
+does, and `Total Result` is a label without other words.
+
 **Cost.** A last row that matches by chance needs `--keep-totals`.

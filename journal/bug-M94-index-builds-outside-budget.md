@@ -22,7 +22,8 @@ a time left about 320 MiB.
 
 An exchange now builds its indexes in passes, each of which fits the limit, and grows by 170 to 210 MiB. A `DELETE` of 40% of
 those rows still grows by about 520 MiB, because it lists each block's entries while it writes the block. The background rebuild
-and the migration also build all indexes at once.
+and the migration also build all indexes at once. One index of 10,000,000 rows takes about 300 MiB, probably because other
+blocks fill the next buffer while a full one is written; no fix of that was tried.
 
 **Cost.** With a budget below 1,280 MiB, `CREATE INDEX` builds fewer than 8 large partitions at once. A write of over about
 50,000 index entries to one partition can wait for the builds of other statements.

@@ -103,7 +103,8 @@ Result<bool> detect_escapes(const std::filesystem::path& path, const CsvHeader& 
       control_sequence_line = line_number;
     has_quoted_field |= evidence.has_quoted_field;
   }
-  if (ambiguous_line == 0 && !has_quoted_field) ambiguous_line = control_sequence_line;
+  if (ambiguous_line == 0 && !(has_quoted_field && options.has_quoting.value_or(true)))
+    ambiguous_line = control_sequence_line;
   if (ambiguous_line == 0) return false;
   ASSIGN_OR_RETURN(
       const bool is_well_formed,
@@ -212,10 +213,13 @@ bool requires_export_mark(const HeaderMatcher& header_matcher, std::string_view 
   if (record.size() >= CsvSyntax().max_record_size ||
       has_ambiguous_structure(header_matcher, record))
     return true;
-  return record.find_first_not_of(",\" \t\n\v\f\r") == std::string_view::npos ||
-         record.contains("NULL") ||
-         (record.contains('\\') &&
-          (record.contains(kEscapedNull) || find_escape_evidence(record, ',').suggests_escapes));
+  if (record.find_first_not_of(",\" \t\n\v\f\r") == std::string_view::npos ||
+      record.contains("NULL"))
+    return true;
+  if (!record.contains('\\')) return false;
+  const EscapeEvidence evidence = find_escape_evidence(record, ',');
+  return record.contains(kEscapedNull) || evidence.suggests_escapes ||
+         evidence.has_control_sequence;
 }
 
 std::string add_export_mark(std::string header_record) {

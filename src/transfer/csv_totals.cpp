@@ -21,7 +21,8 @@ constexpr auto kTotalWords = std::to_array<std::string_view>(
     {"total",  "totals",      "subtotal",       "subtotals",     "grandtotal", "sum",    "summe",
      "gesamt", "gesamtsumme", "gesamtergebnis", "zwischensumme", "totaal",     "totale", "totalt",
      "totaux", "somme",       "suma",           "summa",         "合计",       "合計"});
-constexpr auto kQualifiers = std::to_array<std::string_view>({"grand", "sub", "sous", "general"});
+constexpr auto kQualifiers =
+    std::to_array<std::string_view>({"grand", "sub", "sous", "general", "result"});
 constexpr std::array kSeparators = {DecimalSeparator::kPoint, DecimalSeparator::kComma};
 
 enum class TotalLabel : std::uint8_t {
@@ -94,6 +95,10 @@ struct FieldSummary {
       sum += value;
       magnitude += std::abs(value);
     }
+  }
+
+  bool is_nonzero_number(const CsvField& field) const {
+    return is_number && field.text.find_first_of("123456789") != std::string::npos;
   }
 
   /// True for `East Total` below `East`.
@@ -186,17 +191,26 @@ class RowSummary {
     });
   }
 
-  /// Whether `row` has numbers, and `factor` times each is the sum of more than `factor` rows.
+  bool has_number(std::span<const CsvField> row) const {
+    return std::ranges::any_of(
+        std::views::zip(row, fields_) | std::views::drop(first_loaded_index_),
+        [](const auto& entry) { return std::get<1>(entry).is_nonzero_number(std::get<0>(entry)); });
+  }
+
+  /// Whether `factor` times a number of `row` is the sum of more than `factor` rows, and each other
+  /// number is such a sum or repeats the previous row's.
   bool has_only_sums(std::span<const CsvField> row, int factor) const {
-    bool has_number = false;
+    bool has_sum = false;
     for (const auto& [field, summary] :
          std::views::zip(row, fields_) | std::views::drop(first_loaded_index_)) {
-      if (!summary.is_number || field.text.find_first_of("123456789") == std::string::npos)
-        continue;
-      if (!summary.has_sum(field, /*sum_tolerance=*/0, factor)) return false;
-      has_number = true;
+      if (!summary.is_nonzero_number(field)) continue;
+      if (summary.has_sum(field, /*sum_tolerance=*/0, factor)) {
+        has_sum = true;
+      } else if (field.text != summary.last_text) {
+        return false;
+      }
     }
-    return has_number && std::cmp_greater(row_count_, factor);
+    return has_sum && std::cmp_greater(row_count_, factor);
   }
 
  private:
@@ -236,7 +250,8 @@ std::uint64_t find_total_line(CsvReader& reader, const CsvHeader& header,
     const bool is_grand_total =
         (label != TotalLabel::kAbsent && unlabelled_rows.has_only_sums(record.fields, 1)) ||
         (label == TotalLabel::kExact && preceding_rows.has_only_sums(record.fields, 2));
-    final_total_line = is_grand_total ? record.line : 0;
+    if (preceding_rows.has_number(record.fields))
+      final_total_line = is_grand_total ? record.line : 0;
     preceding_rows.add_row(record.fields);
     if (label == TotalLabel::kAbsent) {
       unlabelled_rows.add_row(record.fields);

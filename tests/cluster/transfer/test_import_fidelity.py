@@ -59,6 +59,22 @@ def test_an_ambiguous_file_needs_the_option_that_the_error_names(
     assert import_memos(content, *option.replace("'", "").split(" ")) == expected_memos
 
 
+@pytest.mark.parametrize(
+    "options",
+    [
+        ["--quote=none"],
+        pytest.param(
+            [],
+            marks=pytest.mark.xfail(
+                reason="I121: the file is also ordinary CSV", raises=AssertionError, strict=True
+            ),
+        ),
+    ],
+)
+def test_refuses_control_sequences_beside_a_value_in_quotes(import_memos, options):
+    assert "--escape backslash" in import_memos('id|memo\n1|a\\nb\n2|"Acme"\n', *options)
+
+
 def test_refuses_text_after_a_closing_quote(import_memos):
     assert "text follows the closing quote" in import_memos('id,memo\n1,"27" monitor"\n')
 
@@ -78,7 +94,7 @@ def test_refuses_a_fraction_of_a_microsecond(run_import, tmp_path):
 
 
 TEXTS = [None, "", " ", "\n", "\r", "\t", ",", '"', '""', ";", "\\", "\\\\", "\\N", "\\.", '\\"']
-TEXTS += ["a\\\\b,c", "a\\\nb", "NULL", "NA", " x ", "\ufeff", "a,b"]
+TEXTS += ["a\\\\b,c", "a\\\nb", "NULL", "NA", " x ", "\ufeff", "a,b", "C:\\temp"]
 EXPORTED_TABLES = {
     **{f"only_{text!r}": ("a text", [(text,)]) for text in TEXTS},
     "one_column": ("a text", [(text,) for text in TEXTS]),

@@ -205,6 +205,8 @@ def test_refuses_a_total_whose_label_is_a_valid_key(import_text):
         ),
         ("Acme,a,5,,\nBolt,b,1,,\nBolt,c,2,,\nBolt Total,,3,,\nTotal due,,8,,\n", 6),
         ("A,a,4,,\nA,b,6,,\nA Result,x,10,,\nB,c,3,,\nB Result,x,3,,\nGrand Total,x,13,,\n", 7),
+        ("A,a,4,,\nA,b,6,,\nA Result,x,10,,\nTotal Result,x,10,,\nPrinted today,,,,\n", 5),
+        ("A,a,5,19,\nB,b,1,19,\nB,c,2,19,\nB Total,,3,19,\nTotal due,,8,19,\n", 6),
         ("Acme,a,5,,\nBolt,b,3,,\nTotal\u00a0:,,8,,\n", 4),
     ],
 )
