@@ -1,8 +1,7 @@
-# Q141: EXCEPT and INTERSECT mishandled a float -0
+# Q141: EXCEPT and INTERSECT mishandle a float -0
 
-- State: fixed
-- Test: `tests/cluster/sql/negative_zeros.sql`
-- Change: `EXCEPT` and `INTERSECT ALL` treat a float `-0` as PostgreSQL does.
+- State: partly fixed
+- Test: `tests/cluster/sql/negative_zeros.sql`, `tests/cluster/test_except_conditions.py::test_except_all_keeps_a_negative_zero`
 
 **Found by** a model-run test of the core. Release 1 has it.
 
@@ -12,8 +11,9 @@ that `EXCEPT ALL` and `INTERSECT ALL` return 0 for -0.
 **Cause.** The condition ran on both inputs (Q99), and removed the 0 that cancels -0. DuckDB loses the sign in
 its own plan for the `ALL` forms.
 
-**Fix.** Conditions on float columns stay above `EXCEPT`. The `ALL` forms with a float column use the join that
-intervals already use.
+**Fix.** Conditions on float columns stay above `EXCEPT`. For the `ALL` forms, the join that intervals use kept
+the sign, but was undone: a test of it found that correlated queries then failed with 0A000, and that no condition
+reached the inputs, so 3,000,000 rows gave 53200.
 
-**Cost.** Such a condition no longer reduces the inputs of `EXCEPT`, so a large one can exceed the memory
-budget. Conditions on other columns still do.
+**Cost.** A condition on a float column no longer reduces the inputs of `EXCEPT`, so a large one can exceed the
+memory budget.

@@ -37,3 +37,11 @@ def test_condition_does_not_fail_for_removed_row(cluster, suffix):
         result = connection.pgconn.exec_(query.encode())
         values = [result.get_value(row, 0) for row in range(result.ntuples)]
         assert values == [b"1", b"2"], result.error_message
+
+
+@pytest.mark.xfail(reason="Q141: the ALL forms lose the sign", raises=AssertionError, strict=True)
+def test_except_all_keeps_a_negative_zero(cluster):
+    query = """SELECT n, round(n / -10::float8) FROM generate_series(1, 3) n
+               EXCEPT ALL SELECT n, 0 FROM generate_series(1, 2) n"""
+    with cluster.connect() as connection:
+        assert str(connection.execute(query).fetchall()) == "[(3, -0.0)]"

@@ -64,7 +64,10 @@ class EventTable:
 
 @pytest.fixture
 def index_cluster(start_cluster):
-    cluster = start_cluster("--retention=0s", "--store-request-limit=1000000", "--warm-cache=false")
+    # Hedging would duplicate the counted GETs whenever the machine is slow.
+    cluster = start_cluster(
+        "--retention=0s", "--store-request-limit=1000000", "--warm-cache=false", "--hedge-share=0"
+    )
     cluster.store.set_listing_delay(0)
     return cluster
 

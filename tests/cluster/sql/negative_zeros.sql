@@ -41,6 +41,5 @@ UPDATE rates SET rate = t.rate FROM (SELECT id, rate, rank() OVER (ORDER BY rate
 DROP TABLE rates;
 SELECT greatest(f, -1::real), least(f, 2::real, NULL) FROM (VALUES ('-0'::real), (1.1), ('NaN'), ('Infinity'), (NULL)) v (f);
 SELECT v FROM (SELECT round(n / -10::float8) v FROM generate_series(1, 2) n EXCEPT SELECT round(n / 10::float8) FROM generate_series(1, 2) n) q WHERE v::text LIKE '-%';
-SELECT k, v FROM (SELECT n k, round(n / -10::float8) v FROM generate_series(1, 3) n EXCEPT ALL SELECT n, round(n / 10::float8) FROM generate_series(1, 2) n) q WHERE v::text LIKE '-%';
+SELECT k, v FROM (SELECT n k, round(n / -10::float8) v FROM generate_series(1, 3) n EXCEPT SELECT n, round(n / 10::float8) FROM generate_series(1, 2) n) q WHERE v::text LIKE '-%';
 SELECT m, (SELECT count(*) FROM (SELECT round(n / -10::float8) v FROM generate_series(1, 9) n WHERE n < m EXCEPT SELECT 0) q WHERE v::text LIKE '-%') FROM generate_series(1, 9) m;
-SELECT n, round(n / -10::float8), ARRAY[n::real] FROM generate_series(1, 3) n INTERSECT ALL SELECT n, round(n / -10::float8), ARRAY[n::real] FROM generate_series(1, 2) n;

@@ -43,10 +43,7 @@ PrintedQuery combine_queries(const BoundQuery& operation, const PrintedQuery& le
   PrintedQuery result = convert_columns(left, types, printer);
   const PrintedQuery second = convert_columns(right, types, printer);
   const bool needs_keys = std::ranges::any_of(types, needs_sort_key);
-  // DuckDB's EXCEPT ALL and INTERSECT ALL return 0 for -0.
-  const bool can_lose_sign =
-      !operation.is_distinct && std::ranges::any_of(types, is_float_type, &DataType::id);
-  if ((needs_keys || can_lose_sign) && operation.form != QueryForm::kUnion)
+  if (needs_keys && operation.form != QueryForm::kUnion)
     return join_on_keys(operation, result, second, printer);
   result.sql = fmt::format("({}) {} {}({})", result.sql, get_keyword(operation.form),
                            operation.is_distinct && !needs_keys ? "" : "ALL ", second.sql);
