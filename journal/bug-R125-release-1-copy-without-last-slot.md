@@ -1,7 +1,8 @@
 # R125: A copy of a stopped release 1 database lost its last commit silently
 
-- State: fixed
+- State: partly fixed
 - Test: `tests/unit/maintenance/stored_log_test.cpp::refuses_copy_of_stopped_release_1_with_a_pending_intent`
+- Known issue: A copy of a release 1 database that lacks its last slot is accepted without that commit if the primary crashed, or if the copy has no table version of that commit, as after `DROP TABLE`. Stop the primary, wait 10 s, and copy every key.
 
 **Found by** a model-run test of the operator's tools.
 
@@ -13,3 +14,8 @@
 a copy.
 
 **Cost.** A complete copy needs `--accept-loss-at-lsn` if release 1 released its lease with a pending INTENT.
+
+**Limit.** After `SIGKILL`, a copy without its last slot was accepted with 4 of 5 rows; without two slots it was refused.
+Release 1 records a commit only in its COMMIT slot, so that copy equals the complete bucket of a primary that crashed
+just before writing the slot. No check of the copy can distinguish them. Refusing both would report damage after an
+ordinary crash during a commit.

@@ -1,8 +1,7 @@
 # R127: No recovery without `checkpoint` and the snapshot of a reincarnation
 
-- State: open
+- State: fixed
 - Test: `tests/faults/test_restores.py::test_previous_incarnation_replaces_a_lost_checkpoint_and_snapshot`
-- Known issue: If both `checkpoint` and the snapshot that `reincarnate` wrote are lost before the next checkpoint, `reincarnate` refuses the database and offers no recovery. Restore `checkpoint`.
 
 **Found by** a model-run test of the operator's tools.
 
@@ -10,6 +9,7 @@
 
 **Cause.** Only `read_log_without_snapshot` searches for the previous incarnation.
 
-**Fix.** None was tried.
+**Fix.** Without `checkpoint`, `reincarnate` also offers the log of the previous incarnation. It requires
+`--accept-loss-at-lsn`, and states that all commits of the incarnation in `identity` are missing.
 
 **Cost.** None.

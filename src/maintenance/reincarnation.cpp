@@ -308,16 +308,33 @@ class Reincarnation {
 
   Task<Result<AuditedLog>> read_log(const std::optional<proto::CheckpointPointer>& pointer,
                                     std::string accepted_loss) {
-    if (!pointer) {
-      CO_ASSIGN_OR_RETURN(const IncarnationId incarnation, co_await read_incarnation(reader_));
-      co_return co_await read_log_without_checkpoint(incarnation);
-    }
+    if (!pointer) co_return co_await read_log_from_identity();
     // The checkpoint has priority over `identity`, which an interrupted run has not yet replaced.
     const auto start_read = [&] { return read_snapshot_incarnation(*pointer); };
     const auto incarnation = co_await retry_after_corruption(start_read);
     if (incarnation) co_return co_await read_log_from_checkpoint(*incarnation, accepted_loss);
     if (!is_missing_or_damaged(incarnation.error())) co_return std::unexpected(incarnation.error());
     co_return co_await read_log_without_snapshot(*pointer);
+  }
+
+  /// `checkpoint` is missing or damaged, so only `identity` names the incarnation.
+  Task<Result<AuditedLog>> read_log_from_identity() {
+    CO_ASSIGN_OR_RETURN(const IncarnationId incarnation, co_await read_incarnation(reader_));
+    Result<AuditedLog> log = co_await read_log_without_checkpoint(incarnation);
+    if (log || log.error().code != ErrorCode::kObjectNotInPrerequisiteState) co_return log;
+    CO_ASSIGN_OR_RETURN(const auto previous, co_await find_previous_incarnation(incarnation));
+    if (!previous) co_return log;
+    Result<AuditedLog> previous_log = co_await read_log_without_checkpoint(*previous);
+    if (!previous_log) {
+      if (previous_log.error().code == ErrorCode::kObjectNotInPrerequisiteState) co_return log;
+      co_return previous_log;
+    }
+    previous_log->problem = fmt::format(
+        "{}; the incarnation in `identity` has no readable `checkpoint` or snapshot, so all its "
+        "commits are missing; the log of another incarnation reaches lsn={}{}",
+        log.error().message, previous_log->state.lsn,
+        previous_log->problem ? "; " + *previous_log->problem : "");
+    co_return previous_log;
   }
 
   /// The snapshot that `pointer` names is missing or damaged.

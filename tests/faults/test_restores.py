@@ -995,16 +995,33 @@ def test_damaged_snapshot_after_a_gap_is_named(start_database):
 
 
 @pytest.mark.uninstrumented(reason="waits for the listing delay")
-@pytest.mark.xfail(reason="R127: no recovery is offered", raises=pytest.fail.Exception, strict=True)
-def test_previous_incarnation_replaces_a_lost_checkpoint_and_snapshot(start_database):
+@pytest.mark.parametrize("has_later_commit", [False, True], ids=["unused", "used"])
+def test_previous_incarnation_replaces_a_lost_checkpoint_and_snapshot(
+    start_database, has_later_commit
+):
     database = start_database()
+    database.insert_notes([1])
     database.stop_primary()
+    old_snapshots = database.deployment.list_keys("snapshots/")
     database.reincarnate()
-    database.delete_objects(["checkpoint", max(database.deployment.list_keys("snapshots/"))])
+    if has_later_commit:
+        database.primary = database.start_candidate()
+        database.insert_notes([2])
+        database.stop_primary()
+    new_snapshots = database.deployment.list_keys("snapshots/") - old_snapshots
+    database.delete_objects(["checkpoint", *new_snapshots])
+    objects = database.read_database_objects()
     refusal = database.run_reincarnation()
     assert refusal.returncode == 1
-    if "--accept-loss-at-lsn" not in refusal.stderr:
-        pytest.fail(refusal.stderr)
+    assert "--accept-loss-at-lsn" in refusal.stderr
+    assert "all its commits are missing" in refusal.stderr
+    assert database.read_database_objects() == objects
+
+    database.reincarnate(refusal.stderr.split()[-1])
+    primary = database.start_candidate()
+    database.insert_notes([3])
+    assert database.read_notes(primary) == [1, 3]
+    assert database.deployment.run_verify().returncode == 0
 
 
 def test_probe_distance_excludes_the_slots_that_a_snapshot_skips(start_database):
