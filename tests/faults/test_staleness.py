@@ -420,6 +420,25 @@ def test_standby_that_restarts_after_a_relayed_stop_is_awaited(start_deployment)
         wait_until(lambda: not try_query(connection))
 
 
+@pytest.mark.uninstrumented(reason="waits until the servers may forget the standby")
+@pytest.mark.xfail(
+    reason="R130: the replica misses the announcement", raises=AssertionError, strict=False
+)
+def test_replica_that_is_paused_during_the_stop_of_a_standby_does_not_await_it(start_deployment):
+    deployment = start_deployment(STALENESS_OPTION, replicas=1)
+    standby, (replica,) = deployment.candidates[1], deployment.replicas
+    with contextlib.closing(create_cached_table(deployment, replica)) as connection:
+        assert_answers_for(connection, MAX_STALENESS)
+        replica.pause_process()
+        standby.process.terminate()
+        assert standby.process.wait(60) == 0
+        replica.resume_process()
+        wait_until(lambda: try_query(connection))
+        assert_answers_for(connection, 2 * OMISSION_TIMEOUT_S)
+        deployment.emulator.kill()
+        assert_answers_for(connection, 2 * MAX_STALENESS)
+
+
 def test_zero_is_unlimited(start_workload):
     options = {"candidates": 1, "replicas": 1, "has_adjustable_clocks": True}
     deployment = start_workload("--max-staleness=0", **options).cluster
