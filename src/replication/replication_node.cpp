@@ -204,9 +204,9 @@ void ReplicationNode::lead_followers(ProtocolNode::Term& term) {
     node_->get_staleness_tracker().add_candidate(address);
   term.collector.set_oldest_pinned_lsn(oldest_pinned_lsn);
   if (get_role() != ServerRole::kPrimary) return;
-  services_.admission.set_quota(
-      publisher_.send_heartbeats(node_->get_log().get_state().next_slot, request_limit_,
-                                 services_.admission.measure_usage(Clock::now())));
+  services_.admission.set_quota(publisher_.send_heartbeats(
+      node_->get_log().get_state().next_slot, request_limit_,
+      services_.admission.measure_usage(Clock::now()), excludes_refill_pause()));
 }
 
 ChannelHandlers ReplicationNode::accept_follower(const std::shared_ptr<Channel>& channel) {
@@ -284,13 +284,19 @@ proto::PositionAnswer ReplicationNode::answer_probe(const proto::PositionProbe& 
     if (!probe.candidate_address().empty()) tracker.add_candidate(probe.candidate_address());
     answer = tracker.answer_probe(probe);
   });
+  answer.set_excludes_refill_pause(excludes_refill_pause());
   return answer;
+}
+
+bool ReplicationNode::excludes_refill_pause() const {
+  return !has_reached_predecessor_ && !services_.cache.get_pool().get_plan()->is_refill_paused;
 }
 
 void ReplicationNode::handle_answer(const std::string& address,
                                     const proto::PositionAnswer& answer) {
-  if (answer.standing() == proto::PositionAnswer::LEASE_HOLDER ||
-      answer.standing() == proto::PositionAnswer::DEPARTING)
+  if (!answer.excludes_refill_pause() &&
+      (answer.standing() == proto::PositionAnswer::LEASE_HOLDER ||
+       answer.standing() == proto::PositionAnswer::DEPARTING))
     has_reached_predecessor_ = true;
   apply_event([&] { node_->get_staleness_tracker().handle_answer(address, answer); });
 }
@@ -338,7 +344,7 @@ void ReplicationNode::handle_unconfirmed_slot(const proto::UnconfirmedSlot& slot
 }
 
 void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {
-  has_reached_predecessor_ = true;
+  if (!heartbeat.excludes_refill_pause()) has_reached_predecessor_ = true;
   // A heartbeat that was queued before the takeover must not restore the members of the pool.
   if (const auto* term = node_->get_term(); term != nullptr && !term->pipeline.is_superseded())
     return;

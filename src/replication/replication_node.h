@@ -87,10 +87,12 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   std::vector<PendingChange> get_pending_changes() const override;
   /// The peer address from which this server last requested the stream. Initially empty.
   std::string get_primary_address() const;
-  /// Whether this process has had a message from another primary, or from a stopping candidate.
+  /// Whether this process has had a message from another primary, or from a stopping candidate,
+  /// that may have a paused refill to pass on.
   bool has_reached_predecessor() const { return has_reached_predecessor_; }
 
  private:
+  bool excludes_refill_pause() const;
   void handle_slot(const LogState& state, std::span<const Commit> commits) override;
   void handle_reset(const LogState& state) override;
   void publish_objects(const std::vector<StoredObject>& objects,

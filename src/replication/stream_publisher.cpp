@@ -160,7 +160,8 @@ void StreamPublisher::update_membership() {
 }
 
 StoreQuota StreamPublisher::send_heartbeats(SlotIndex next_slot, RequestLimit& request_limit,
-                                            const StoreUsage& own_usage) {
+                                            const StoreUsage& own_usage,
+                                            bool excludes_refill_pause) {
   if (!membership_start_) membership_start_ = make_deadline(next_slot > 1 ? kMembershipDelay : 0s);
   update_membership();
   std::vector<StoreUsage> usages;
@@ -178,6 +179,7 @@ StoreQuota StreamPublisher::send_heartbeats(SlotIndex next_slot, RequestLimit& r
     proto::StreamMessage message;
     proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
     heartbeat.set_next_slot(next_slot);
+    heartbeat.set_excludes_refill_pause(excludes_refill_pause);
     encode_quota(quota, heartbeat);
     heartbeat.set_server_count(static_cast<std::uint32_t>(usages.size()));
     if (Clock::now() >= *membership_start_ && !std::exchange(entry.second.knows_membership, true)) {

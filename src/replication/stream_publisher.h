@@ -45,7 +45,7 @@ class StreamPublisher {
 
   /// Sends each follower a heartbeat with its share of `request_limit`, and returns the primary's.
   StoreQuota send_heartbeats(SlotIndex next_slot, RequestLimit& request_limit,
-                             const StoreUsage& own_usage);
+                             const StoreUsage& own_usage, bool excludes_refill_pause = false);
 
   std::vector<ReplicaStatus> get_replicas() const;
   /// Returns the peer address of each following standby that has not announced its stop.

@@ -28,6 +28,9 @@ constexpr Duration kIdlePlanInterval = 30s;
 constexpr int kPlanningTimeDivisor = 4;
 /// Within this many ticks, a replica has applied a plan or a commit, and has reported the result.
 constexpr std::size_t kReportDelayTickCount = 4;
+/// A primary without a plan waits this many ticks for a replica that has one, if the refill may be
+/// paused.
+constexpr std::size_t kPauseDiscoveryTickCount = 4;
 constexpr std::size_t kMaxConcurrentSampleRequests = 8;
 /// More requests would delay the next update of the layouts. The planner repeats the others.
 constexpr std::size_t kMaxSampleRequestCount = 128;
@@ -83,17 +86,25 @@ void PlanController::set_refill(bool is_enabled) {
 }
 
 Task<> PlanController::run_planning() {
+  std::size_t discovery_tick_count = 0;
   for (;; co_await sleep_for(kTickInterval)) {
     if (!services_.is_primary()) {
       if (term_) record_moving_ranges(0);
       term_.reset();
       publisher_.close_all();
       recent_inputs_.clear();
+      discovery_tick_count = 0;
     }
     const TimePoint listing_time = Clock::now();
     publisher_.close_silent_followers(listing_time);
     MemberStates members = publisher_.list_members();
-    if (!term_ && !members.empty()) co_await start_term();
+    if (!term_ && !members.empty()) {
+      const bool is_pause_known = !services_.has_reached_predecessor() ||
+                                  !services_.cache.get_pool().get_plan()->tables.empty() ||
+                                  publisher_.is_refill_paused().has_value();
+      if (!is_pause_known) ++discovery_tick_count;
+      if (is_pause_known || discovery_tick_count > kPauseDiscoveryTickCount) co_await start_term();
+    }
     if (term_) {
       update_plan(members);
       update_handovers(members);
@@ -109,7 +120,7 @@ Task<> PlanController::start_term() {
   std::shared_ptr<const ResidencyPlan> plan = services_.cache.get_pool().get_plan();
   if (plan->tables.empty()) {
     // The saved plan omits the pause, which ends when all candidates are down.
-    const bool is_refill_paused = publisher_.is_refill_paused();
+    const bool is_refill_paused = publisher_.is_refill_paused().value_or(false);
     plan = co_await store_.load_plan();
     if (is_refill_paused && services_.has_reached_predecessor())
       plan = std::make_shared<const ResidencyPlan>(plan->tables, is_refill_paused);

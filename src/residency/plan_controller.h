@@ -19,7 +19,7 @@ struct PlanControllerServices {
   ObjectCache& cache;
   const Catalog& catalog;
   std::function<bool()> is_primary;
-  /// False in the first primary after all candidates were down.
+  /// False if no predecessor can have passed on a paused refill, as after a cold start.
   std::function<bool()> has_reached_predecessor = [] { return false; };
 };
 

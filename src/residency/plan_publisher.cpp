@@ -51,6 +51,7 @@ void PlanPublisher::handle_report(const std::shared_ptr<Channel>& channel,
     follower.state = apply_report(is_new ? MemberState() : *follower.state, report, is_draining);
   }
   follower.is_replica = report.is_replica();
+  follower.has_plan = report.has_is_refill_paused();
   follower.is_refill_paused = report.is_refill_paused();
   follower.report_time = now;
   add_reads(report);
@@ -143,10 +144,13 @@ MemberStates PlanPublisher::list_members() const {
   return members;
 }
 
-bool PlanPublisher::is_refill_paused() const {
-  return std::ranges::all_of(followers_ | std::views::values, [](const Follower& follower) {
-    return !follower.is_replica || follower.is_refill_paused;
-  });
+std::optional<bool> PlanPublisher::is_refill_paused() const {
+  std::optional<bool> is_paused;
+  for (const Follower& follower : followers_ | std::views::values) {
+    if (follower.is_replica && follower.has_plan)
+      is_paused = is_paused.value_or(true) && follower.is_refill_paused;
+  }
+  return is_paused;
 }
 
 std::vector<PartitionReadCount> PlanPublisher::take_read_counts() {

@@ -33,8 +33,8 @@ class PlanPublisher {
 
   /// Returns the connected replicas.
   MemberStates list_members() const;
-  /// Whether the refill is paused in the plan of every connected replica.
-  bool is_refill_paused() const;
+  /// Whether the refill is paused in every plan of a connected replica. Empty if none has a plan.
+  std::optional<bool> is_refill_paused() const;
   /// Returns the reads since the last call, scaled to about the number of samples that they rest
   /// on, as PopularityModel expects.
   std::vector<PartitionReadCount> take_read_counts();
@@ -43,6 +43,7 @@ class PlanPublisher {
   struct Follower {
     std::shared_ptr<const MemberState> state;
     bool is_replica = false;
+    bool has_plan = false;
     bool is_refill_paused = false;
     TimePoint report_time;
     bool is_drain_requested = false;

@@ -124,7 +124,9 @@ proto::ResidencyReport PlanSubscriber::make_report(const ReadCounts& counts) {
   report.set_member_id(compute_member_id(self_.address).value);
   report.set_is_replica(is_replica_);
   report.set_is_draining(is_draining_);
-  report.set_is_refill_paused(services_.cache.get_pool().get_plan()->is_refill_paused);
+  const std::shared_ptr<const ResidencyPlan> plan = services_.cache.get_pool().get_plan();
+  if (plan->is_refill_paused || !plan->tables.empty())
+    report.set_is_refill_paused(plan->is_refill_paused);
   report.set_zone(self_.zone);
   for (const auto& [table, partitions] : counts) {
     proto::TableReads& reads = *report.add_reads();

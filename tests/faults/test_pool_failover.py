@@ -412,6 +412,26 @@ def test_paused_refill_survives_a_rolling_restart_until_all_candidates_are_down(
     wait_until(lambda: joiner.get_metric(PEER_FILLS) + joiner.get_metric(STORE_FILLS))
 
 
+def test_paused_refill_ends_if_a_takeover_follows_a_cold_start(start_pool):
+    pool, _ = start_pool(candidates=2)
+    joiner = start_paused_join(pool)
+    # Without a replica, the first primary after the cold start publishes no plan.
+    for replica in (*pool.replicas, joiner):
+        replica.pause_process()
+    for candidate in pool.cluster.candidates:
+        candidate.kill()
+    for candidate in pool.cluster.candidates:
+        candidate.start()
+    primary = pool.cluster.wait_for_primary()
+    wait_until(pool.cluster.count_followers)
+    primary.process.terminate()
+    assert primary.process.wait(60) == 0
+    pool.cluster.wait_for_primary(excluded=primary)
+    for replica in (*pool.replicas, joiner):
+        replica.resume_process()
+    wait_until(lambda: joiner.get_metric(PEER_FILLS) + joiner.get_metric(STORE_FILLS))
+
+
 def test_former_primary_reports_no_moving_ranges(start_pool):
     pool, _ = start_pool(LONG_LEASE, candidates=2)
     start_paused_join(pool)

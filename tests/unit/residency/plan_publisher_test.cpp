@@ -66,6 +66,19 @@ class PlanPublisherTest : public testing::Test {
   const std::shared_ptr<FollowerChannel> second_ = std::make_shared<FollowerChannel>();
 };
 
+TEST_F(PlanPublisherTest, IgnoresTheRefillSettingOfAReplicaWithoutAPlan) {
+  publisher_.handle_report(first_, make_report(1), {});
+  EXPECT_EQ(std::optional<bool>(), publisher_.is_refill_paused());
+  proto::ResidencyReport report = make_report(2);
+  report.set_is_refill_paused(true);
+  publisher_.handle_report(second_, report, {});
+  EXPECT_EQ(publisher_.is_refill_paused(), true);
+  report = make_report(1);
+  report.set_is_refill_paused(false);
+  publisher_.handle_report(first_, report, {});
+  EXPECT_EQ(publisher_.is_refill_paused(), false);
+}
+
 TEST_F(PlanPublisherTest, IgnoresReportsOfACancelledDrain) {
   struct DrainedChannel final : FollowerChannel {
     void send_message(std::string_view, std::string_view) override {}
