@@ -2,7 +2,7 @@
 
 - State: partly fixed
 - Test: `tests/unit/maintenance/stored_log_test.cpp::refuses_copy_of_stopped_release_1_with_a_pending_intent`
-- Known issue: A copy of a release 1 database that lacks its last slot is accepted without that commit if the primary crashed, or if the copy has no table version of that commit, as after `DROP TABLE`. Stop the primary, wait 10 s, and copy every key.
+- Known issue: A copy of a release 1 database that lacks its last slot is accepted without that commit if the primary crashed. Stop the primary, wait 10 s, and copy every key.
 
 **Found by** a model-run test of the operator's tools.
 
@@ -11,7 +11,7 @@
 **Cause.** The check of R92 exempted a transaction whose INTENT was in the log.
 
 **Fix.** The exemption applies only to an unreleased lease. After a crash, a complete log has the same contents as such
-a copy.
+a copy. With a released lease, a pending INTENT is evidence even without a table version, as after `DROP TABLE`.
 
 **Cost.** A complete copy needs `--accept-loss-at-lsn` if release 1 released its lease with a pending INTENT.
 

@@ -127,24 +127,26 @@ bool adds_damage(const RecoveryPoint& candidate, const RecoveryPoint& base) {
 
 /// `points` is ordered newest first. Each replaces the best earlier one unless it adds damage to
 /// it. No comparison shows where rows have moved, so `accepted_loss` may select any of them
-/// instead.
-AuditedLog select_log(const std::vector<RecoveryPoint>& points, std::string_view accepted_loss) {
+/// instead, with a suffix that names the default selection. Removes that suffix if it matches.
+AuditedLog select_log(const std::vector<RecoveryPoint>& points, std::string& accepted_loss) {
   const RecoveryPoint* selected = &points.back();
   for (const RecoveryPoint& point : points | std::views::reverse | std::views::drop(1)) {
     if (!adds_damage(point, *selected)) selected = &point;
   }
+  const std::string suffix = "/" + format_loss_id(selected->losses, selected->log.state.lsn);
   const auto is_accepted = [&](const RecoveryPoint& point) {
-    return accepted_loss == format_loss_id(point.losses, point.log.state.lsn);
+    return accepted_loss == format_loss_id(point.losses, point.log.state.lsn) + suffix;
   };
-  if (is_accepted(*selected)) return selected->log;
-  if (const auto accepted = std::ranges::find_if(points, is_accepted); accepted != points.end())
+  if (const auto accepted = std::ranges::find_if(points, is_accepted); accepted != points.end()) {
+    accepted_loss.resize(accepted_loss.size() - suffix.size());
     return accepted->log;
+  }
   for (const RecoveryPoint& point : points) {
     const LogState& state = point.log.state;
     if (&point == selected || state.lsn == Lsn() || has_damaged_users(point.losses, state))
       continue;
-    spdlog::warn("alternative: continue from lsn={}{}", state.lsn,
-                 format_acceptance(point.losses, state));
+    spdlog::warn("alternative: continue from lsn={}{}{}", state.lsn,
+                 format_acceptance(point.losses, state), suffix);
   }
   return selected->log;
 }
@@ -307,7 +309,7 @@ class Reincarnation {
   }
 
   Task<Result<AuditedLog>> read_log(const std::optional<proto::CheckpointPointer>& pointer,
-                                    std::string accepted_loss) {
+                                    std::string& accepted_loss) {
     if (!pointer) co_return co_await read_log_from_identity();
     // The checkpoint has priority over `identity`, which an interrupted run has not yet replaced.
     const auto start_read = [&] { return read_snapshot_incarnation(*pointer); };
@@ -377,7 +379,7 @@ class Reincarnation {
   /// A live copy reads `checkpoint` first, so it can have later snapshots. It need not have their
   /// objects, so the selection starts at the newest one with intact tables, or else before the gap.
   Task<Result<AuditedLog>> read_log_from_checkpoint(IncarnationId incarnation,
-                                                    std::string accepted_loss) {
+                                                    std::string& accepted_loss) {
     CO_ASSIGN_OR_RETURN(AuditedLog log, co_await audit_log(incarnation));
     if (!log.problem) co_return log;
     const SlotIndex end_slot = log.state.next_slot;

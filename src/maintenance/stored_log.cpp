@@ -133,6 +133,12 @@ Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lis
         "of the log, so commits after lsn={} may be missing",
         version->key, log.state.lsn);
   }
+  if (!log.problem && is_lease_released && has_lease_of_release_1(log) &&
+      !log.state.pending_intents.empty()) {
+    log.problem = fmt::format(
+        "the log of release 1 ends with a pending INTENT, so commits after lsn={} may be missing",
+        log.state.lsn);
+  }
   co_return log;
 }
 

@@ -964,6 +964,8 @@ def test_operator_can_select_the_state_before_or_after_a_gap(start_database, is_
     alternatives = re.findall("alternative: .*", database.run_reincarnation().stdout)
     assert len(alternatives) == 1
     assert ('lose a part of table "public"."archive"' in alternatives[0]) != is_earlier
+    # Without its suffix, the value is that of a refusal that offered only this state.
+    assert database.run_reincarnation(alternatives[0].split()[-1].split("/")[0]).returncode == 1
     database.reincarnate(alternatives[0].split()[-1])
     assert database.read_notes(database.start_candidate()) == ([] if is_earlier else [1])
     if is_earlier:

@@ -55,6 +55,7 @@ TEST_F(StoredLogTest, refuses_copy_of_stopped_release_1_with_a_pending_intent) {
   intent.set_type(proto::LogRecord::INTENT);
   intent.set_transaction_sequence(1);
   write_object(format_slot_key(1), encode_log_object(slot));
+  EXPECT_TRUE(find_problem(true).value_or("").contains("ends with a pending INTENT"));
   upload_object(ObjectKind::kTableVersion);
   EXPECT_EQ(find_problem(false), std::nullopt);
   EXPECT_TRUE(find_problem(true).value_or("").contains("the log lacks the transaction"));
