@@ -13,6 +13,9 @@ QUERIES = {
     "Q46: the general engine binds no outer column here": [
         "SELECT (SELECT count(v.n) FROM t v RIGHT JOIN t u ON u.n = v.n + t.n + (SELECT 0)) FROM t",
     ],
+    "Q124: the IN list gives a false error": [
+        "SELECT v IN ('a') FROM (SELECT n::varchar v FROM t) u GROUP BY v = 'a'",
+    ],
 }
 
 

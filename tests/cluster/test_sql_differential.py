@@ -376,6 +376,17 @@ def test_grouping_sets_over_two_notations_of_a_condition(connections, keys):
     assert_same_results(connections, [sql])
 
 
+@pytest.mark.parametrize("condition", ["id NOT IN (1, parent_id)", "id BETWEEN 2 AND 4"])
+@pytest.mark.parametrize("template", ["{} AND id > 2", "(id > 2 AND {}) IS TRUE"])
+def test_group_key_contains_a_conjunction_that_is_a_key(connections, condition, template):
+    key = template.format(condition)
+    statements = [
+        f"SELECT {key}, count(*) FROM accounts GROUP BY {grouping.format(condition, key)}"
+        for grouping in ("id, ROLLUP ({}, {})", "ROLLUP ({}, {})", "{}, {}")
+    ]
+    assert_same_results(connections, statements)
+
+
 def test_key_with_varchar_column_matches_beside_its_text_cast(connections):
     sql = "SELECT concat(name, id) FROM accounts GROUP BY concat(name, id), name::text"
     assert_same_results(connections, [sql])

@@ -16,6 +16,16 @@ bool defines_source(const BoundExpression& expression) {
          (expression.kind == kSubquery && !expression.arguments.empty());
 }
 
+/// Returns the terms of nested kAnd nodes, including those within group keys.
+std::vector<Bound> flatten_conjuncts(const BoundExpression& condition) {
+  if (condition.kind == kGroupKey) return flatten_conjuncts(*condition.arguments[0]);
+  if (condition.kind != kAnd) return {&condition};
+  std::vector<Bound> terms;
+  for (const Bound argument : condition.arguments)
+    std::ranges::copy(flatten_conjuncts(*argument), std::back_inserter(terms));
+  return terms;
+}
+
 /// Compares two trees, and pairs the sources that they define at corresponding nodes.
 class TreeComparer {
  public:
@@ -32,6 +42,7 @@ class TreeComparer {
     if (left.kind == kCast && left.type.max_length != 0 && left.cast_context != right.cast_context)
       return false;
     if (left.kind == kCast && left.function != right.function) return false;
+    if (left.kind == kAnd) return is_equal(flatten_conjuncts(left), flatten_conjuncts(right));
     if (defines_source(left)) paired_sources_[left.source] = right.source;
     return match(left, right, &Node::value, &Node::subquery, &Node::arguments, &Node::call) &&
            (node_predicate_ == nullptr || node_predicate_(&left, &right));
