@@ -1,6 +1,6 @@
 # I120: Import loaded a grand total after a missed subtotal
 
-- State: fixed
+- State: partly fixed
 - Test: `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet`
 
 **Found by** a model-run test of clients and import.
@@ -19,3 +19,6 @@ A test of that fix found three more forms. A footer without numbers is now skipp
 does, and `Total Result` is a label without other words.
 
 **Cost.** A last row that matches by chance needs `--keep-totals`.
+
+**Remaining.** A footer with a number, such as `Page,1,1`, hides such a grand total
+(`test_refuses_a_grand_total_above_a_numeric_footer`). It cannot be told from a row.

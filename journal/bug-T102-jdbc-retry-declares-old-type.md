@@ -1,6 +1,6 @@
 # T102: JDBC's retry with generated keys uses the type of a replaced column
 
-- State: fixed
+- State: partly fixed
 - Test: `tests/clients/test_drivers.py::test_jdbc_retry_with_generated_keys_uses_the_migrated_type`
 - Change: After a 40001 caused by a replaced column, JDBC's retry of a statement with generated keys stores its values with the new type. It could convert a timestamp to midnight.
 
@@ -19,3 +19,6 @@ cannot help if a pooler in transaction mode moves that Parse to another one; thi
 
 **Cost.** The first Bind after the Describe of a statement hashes its SQL and its undeclared text values. After such a 40001, each
 Bind of that connection hashes its SQL and its declared ones.
+
+**Remaining.** Only the retried values are inferred again. A later value keeps the type that the driver declares, as the test of
+declared types shows. Whether JDBC then truncates it was not run, and there is no expected failure.

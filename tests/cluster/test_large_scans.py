@@ -262,6 +262,8 @@ def test_report_reads_resident_ranges_and_the_second_copies_of_a_dead_owner(star
                     size += path.stat().st_size
             return size
 
+        # Two replicas can hold both copies before the third has created its directory.
+        wait_until(lambda: len(list(cluster.directory.glob("replica-*/cache/resident"))) == 3)
         wait_until(has_two_copies)
         wait_until(lambda: min(map(measure_stored_size, THREE_REPLICAS)) < 0.9 * table_size)
         name = min(THREE_REPLICAS, key=measure_stored_size)

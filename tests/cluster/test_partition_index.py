@@ -133,7 +133,9 @@ def test_lookup_cost_does_not_grow_after_an_exchange_or_row_changes(index_cluste
 
 
 def test_load_in_many_writes_leaves_one_segment(start_cluster):
-    cluster = start_cluster("--retention=0s", "--warm-cache=false", "--query-memory=64MiB")
+    cluster = start_cluster(
+        "--hedge-share=0", "--retention=0s", "--warm-cache=false", "--query-memory=64MiB"
+    )
     cluster.store.set_listing_delay(0)
     table = EventTable(cluster, partition_count=1, rows_per_partition=400_000)
     cluster.wait_for_collection()

@@ -236,6 +236,12 @@ def test_loads_names_that_contain_the_label_of_a_total(import_text, rows):
     ) == rows.count("\n")
 
 
+@pytest.mark.xfail(reason="I120: the footer counts as a row", raises=AssertionError, strict=True)
+def test_refuses_a_grand_total_above_a_numeric_footer(import_text):
+    content = "name,amount\nA,4\nA,6\nA Result,10\nTotal Result,10\nPage,1\n"
+    assert "line 5: may be a total" in import_text(content, columns="name text, amount int")
+
+
 def test_keeps_a_row_that_equals_an_unlabelled_total_on_request(import_text):
     content = "coupon,amount\nSAVE,9.99\n,9.99\n,9.99\n"
     columns = "coupon text, amount numeric(10,2)"
