@@ -1,6 +1,7 @@
 # R129: A complete release 1 database is refused after a failed commit
 
 - State: open
+- Test: None
 - Known issue: If a commit of release 1 failed or stalled before `SIGTERM`, `verify` and `reincarnate` can report that the log lacks a transaction, although nothing is missing. If the copy has every key of the original, `--accept-loss-at-lsn` loses nothing.
 
 **Found by** a model-run test of the operator's tools.

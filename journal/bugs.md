@@ -6,20 +6,29 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 
 | ID | Bug | State | Test |
 |---|---|---|---|
+| I120 | [Import loaded a grand total after a missed subtotal](bug-I120-grand-total-after-missed-subtotal.md) | partly fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet` |
+| I121 | [Import stored the escapes of COPY's text format unless the delimiter was a tab](bug-I121-copy-text-with-other-delimiter.md) | partly fixed | `tests/cluster/transfer/test_import_fidelity.py::test_an_ambiguous_file_needs_the_option_that_the_error_names`, `test_refuses_control_sequences_beside_a_value_in_quotes` (expected failure) |
 | L58 | [A cleanly stopped primary of release 1 is never forgotten](bug-L58-release-1-primary-not-forgotten.md) | partly fixed | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_an_unannounced_clean_stop` |
 | L86 | [On a versioned MinIO bucket, each commit makes later commits slower](bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` |
 | L87 | [A replica with another endpoint can refuse cached reads in a store outage](bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` |
 | M93 | [UPDATE ... FROM and DELETE ... USING hold all their rows in memory](bug-M93-update-from-holds-all-rows.md) | partly fixed | `tests/cluster/test_streamed_rows.py::test_joined_update_exceeds_the_budget` |
 | M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | partly fixed | `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size`, `test_delete_rebuilds_many_indexes_within_the_documented_size` (expected failure) |
+| Q109 | [JOIN USING of two types reads another input than PostgreSQL](bug-Q109-input-of-join-using.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_values_of_postgresql` |
+| Q124 | [An IN list of one item does not match an equality key](bug-Q124-false-errors-of-in-lists.md) | open | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
+| Q125 | [A negated array comparison matches another key of grouping sets](bug-Q125-negated-array-comparison-matches-key.md) | open | `tests/cluster/test_rare_differences.py::test_gives_the_values_of_postgresql` |
+| Q141 | [EXCEPT and INTERSECT mishandle a float -0](bug-Q141-negative-zero-in-set-operations.md) | partly fixed | `tests/cluster/sql/negative_zeros.sql`, `tests/cluster/test_except_conditions.py::test_except_all_keeps_a_negative_zero` |
 | Q41 | [Some forms that release 1 listed are refused](bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q96 | [A guard that calls a function runs after the condition that it guards](bug-Q96-guard-that-calls-a-function.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_outer_condition_stays_outside_materialized_query` |
 | Q99 | [A condition on the result of EXCEPT fails for a removed row](bug-Q99-condition-below-except.md) | open | `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row` |
-| R127 | [No recovery without `checkpoint` and the snapshot of a reincarnation](bug-R127-lost-checkpoint-and-first-snapshot.md) | open | `tests/faults/test_restores.py::test_previous_incarnation_replaces_a_lost_checkpoint_and_snapshot` |
+| R125 | [A copy of a stopped release 1 database lost its last commit silently](bug-R125-release-1-copy-without-last-slot.md) | partly fixed | `tests/unit/maintenance/stored_log_test.cpp::refuses_copy_of_stopped_release_1_with_a_pending_intent` |
+| R129 | [A complete release 1 database is refused after a failed commit](bug-R129-complete-release-1-database-is-refused.md) | open | None |
+| R130 | [A replica that is paused during a standby's stop awaits it in store outages](bug-R130-replica-paused-during-standby-stop.md) | open | `tests/faults/test_staleness.py::test_replica_that_is_paused_during_the_stop_of_a_standby_does_not_await_it` |
 | R97 | [Staleness is unbounded if a candidate with an alias starts after the primary has lost the store](bug-R97-alias-candidate-starts-in-outage.md) | open | `tests/faults/test_staleness.py::test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited` |
 | S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` (expected failure) |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
 | S04 | [A repeated migration step blocked writers](bug-S04-migration-blocks-writers.md) | partly fixed | `tests/cluster/test_format_1_indexes.py::test_migration_follows_a_change_and_blocks_no_writer`, `tests/cluster/test_index_rebuild.py::test_rebuild_follows_a_change_of_the_definition_without_the_lock`, `tests/cluster/test_format_1_indexes.py::test_migration_ends_under_continuous_writes_and_blocks_none` |
+| T102 | [JDBC's retry with generated keys uses the type of a replaced column](bug-T102-jdbc-retry-declares-old-type.md) | partly fixed | `tests/clients/test_drivers.py::test_jdbc_retry_with_generated_keys_uses_the_migrated_type` |
 | T131 | [A newly parsed query fails with 0A000 after a concurrent ADD COLUMN](bug-T131-changed-result-is-not-retryable.md) | partly fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_runs_or_is_retryable_after_a_new_column` |
 | T65 | [COMMIT does not report the error of a cursor WITH HOLD](bug-T65-held-cursor-error-after-commit.md) | partly fixed | `tests/cluster/test_held_cursors.py::test_error_after_the_buffered_rows_prevents_the_commit` |
 
@@ -186,8 +195,8 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 |---|---|---|---|
 | C120 | [The retry advice doubled the rows of a JDBC batch in autocommit mode](bug-C120-jdbc-batch-retry-advice.md) | fixed | None: only the documents changed |
 | C121 | [The connection advice named options that asyncpg lacks](bug-C121-connection-advice-names-libpq-options.md) | fixed | None: only the documents changed |
-| I120 | [Import loaded a grand total after a missed subtotal](bug-I120-grand-total-after-missed-subtotal.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet` |
-| I121 | [Import stored the escapes of COPY's text format unless the delimiter was a tab](bug-I121-copy-text-with-other-delimiter.md) | fixed | `tests/cluster/transfer/test_import_fidelity.py::test_an_ambiguous_file_needs_the_option_that_the_error_names` |
+| C122 | [The advice on reading one's own writes failed behind a transaction pooler](bug-C122-commit-lsn-behind-a-pooler.md) | fixed | None: only the documents changed |
+| I122 | [Import refused an exported file with a path](bug-I122-export-without-mark.md) | fixed | `tests/cluster/transfer/test_import_fidelity.py`, the exported table with `C:\temp` |
 | I20 | [A repeated header loads as a row](bug-I20-repeated-header.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_repeated_header` |
 | I21 | [Import skips the empty file of a failed export in a directory](bug-I21-empty-file-in-directory.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_an_empty_data_file_in_a_directory` |
 | I22 | [Import commits the truncated output of a pipe](bug-I22-truncated-pipe.md) | fixed | `tests/cluster/transfer/test_import_inputs.py::test_refuses_a_pipe_that_ends_inside_a_line` |
@@ -260,6 +269,8 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | O11 | [`cluster up` timed out before a long lease expired](bug-O11-cluster-up-long-lease.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_waits_for_long_lease_after_crash` |
 | O12 | [`cluster up` left added replicas running, and `start-node` reported another cluster](bug-O12-cluster-processes.md) | fixed | `tests/cluster/test_local_cluster.py::test_signal_to_up_stops_added_replicas`, `test_copied_directory_has_no_processes` |
 | O120 | [A rolling restart kept or lost `fenceline_set_refill(false)`, depending on its timing](bug-O120-refill-setting-in-rolling-restart.md) | fixed | `tests/faults/test_pool_failover.py::test_paused_refill_survives_a_rolling_restart_until_all_candidates_are_down` |
+| O121 | [A paused refill outlived a cold start that a takeover followed at once](bug-O121-refill-pause-after-cold-start.md) | fixed | `tests/faults/test_pool_failover.py::test_paused_refill_ends_if_a_takeover_follows_a_cold_start` |
+| O122 | [A replica without a plan ended a paused refill in a rolling restart](bug-O122-refill-pause-and-replica-without-plan.md) | fixed | `tests/unit/residency/plan_publisher_test.cpp` (`IgnoresTheRefillSettingOfAReplicaWithoutAPlan`) |
 | O90 | [`cluster` saved relative paths of server options](bug-O90-cluster-relative-paths.md) | fixed | `tests/cluster/test_local_cluster.py::test_relative_path_works_in_another_directory` |
 | O91 | [A foreground `cluster up` survived `cluster down`](bug-O91-foreground-up-survives-down.md) | fixed | `tests/cluster/test_local_cluster.py::test_down_ends_up_which_spares_the_next_cluster` |
 | O92 | [The fix of O91 deleted a directory named `foreground`](bug-O92-cluster-deletes-foreground-directory.md) | fixed | `tests/cluster/test_local_cluster.py::test_down_and_up_keep_other_files` |
@@ -272,13 +283,12 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | Q106 | [BETWEEN and IN did not match some keys of grouping sets](bug-Q106-comparison-keys-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_condition_matches_the_grouping_set_keys_of_postgres` |
 | Q107 | [A whole row lost a field in a subtotal](bug-Q107-whole-row-in-subtotal.md) | fixed | `tests/cluster/test_refused_forms.py::test_refuses_a_whole_row_with_an_omitted_key` |
 | Q108 | [Two equal select items are refused as keys of grouping sets](bug-Q108-equal-items-as-keys.md) | fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
-| Q109 | [JOIN USING of two types reads another input than PostgreSQL](bug-Q109-input-of-join-using.md) | fixed | `tests/cluster/test_refused_forms.py::test_gives_the_values_of_postgresql` |
 | Q110 | [NOT IN matches the key IN of a grouping set](bug-Q110-not-in-matches-key.md) | fixed | `tests/cluster/test_refused_forms.py::test_gives_the_values_of_postgresql` |
 | Q120 | [A key with a varchar column did not match beside its cast](bug-Q120-varchar-column-in-group-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_key_with_varchar_column_matches_beside_its_text_cast` |
 | Q121 | [An IN list failed for a date beyond the range of timestamps](bug-Q121-distant-date-in-list.md) | fixed | `tests/cluster/test_sql_differential.py::test_in_list_compares_date_beyond_timestamp_range` |
 | Q122 | [A key with AND or OR failed inside another AND or OR](bug-Q122-compound-key-in-condition.md) | fixed | `tests/cluster/test_sql_differential.py::test_having_repeats_a_compound_group_key` |
+| Q123 | [A key with AND did not match if it contained another such key](bug-Q123-conjunction-key-inside-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_group_key_contains_a_conjunction_that_is_a_key` |
 | Q140 | [A row IN a subquery compared all pairs of rows](bug-Q140-row-in-subquery-is-quadratic.md) | fixed | `tests/cluster/test_row_membership.py::test_condition_does_not_compare_all_pairs_of_rows` |
-| Q141 | [EXCEPT and INTERSECT mishandled a float -0](bug-Q141-negative-zero-in-set-operations.md) | fixed | `tests/cluster/sql/negative_zeros.sql` |
 | Q21 | [RANGE with an offset over a subquery gives XX000](bug-Q21-range-frame-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
 | Q22 | [mode() of a constant fails](bug-Q22-mode-of-constant.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[aggregate_arguments]` |
 | Q23 | [Volatile conditions are merged or repeated](bug-Q23-volatile-join-conditions.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[volatile_conditions]` |
@@ -328,8 +338,9 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | R122 | [With two gaps, `reincarnate` chose the worse snapshot](bug-R122-two-gaps.md) | fixed | `tests/faults/test_restores.py::test_snapshot_after_a_second_gap_is_compared_with_its_predecessor` |
 | R123 | [`reincarnate` offered only one of several states](bug-R123-excluded-snapshot-not-reported.md) | fixed | `tests/faults/test_restores.py::test_operator_can_select_the_state_before_or_after_a_gap` |
 | R124 | [A standby without `checkpoint` and `lease` named no remedy](bug-R124-no-advice-without-checkpoint-and-lease.md) | fixed | `tests/faults/test_restores.py::test_standby_without_checkpoint_and_lease_advises_reincarnation` |
-| R125 | [A copy of a stopped release 1 database lost its last commit silently](bug-R125-release-1-copy-without-last-slot.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp::refuses_copy_of_stopped_release_1_with_a_pending_intent` |
 | R126 | [A damaged snapshot after a gap was not named](bug-R126-damaged-later-snapshot-not-named.md) | fixed | `tests/faults/test_restores.py::test_damaged_snapshot_after_a_gap_is_named` |
+| R127 | [No recovery without `checkpoint` and the snapshot of a reincarnation](bug-R127-lost-checkpoint-and-first-snapshot.md) | fixed | `tests/faults/test_restores.py::test_previous_incarnation_replaces_a_lost_checkpoint_and_snapshot` |
+| R128 | [An outdated `--accept-loss-at-lsn` selects an earlier state](bug-R128-outdated-acceptance-selects-an-alternative.md) | fixed | `tests/faults/test_restores.py::test_operator_can_select_the_state_before_or_after_a_gap` |
 | R20 | [A late lease renewal stopped a standby](bug-R20-late-lease-renewal.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::standby_stops_only_if_a_lease_that_moved_back_expires` |
 | R21 | [A paused primary acknowledged a slot beyond the end of a restored log](bug-R21-late-slot-after-restore.md) | fixed | `tests/faults/test_restores.py::test_commit_that_lands_beyond_the_end_of_a_restored_log_is_not_acknowledged` |
 | R22 | [A late lease renewal stopped its holder at the second read](bug-R22-late-renewal-read-twice.md) | fixed | `tests/unit/replication/protocol_node_test.cpp`, `holder_continues_after_reading_its_late_renewal_twice` |
@@ -370,7 +381,6 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | S05 | [The migration repeated one step for ever](bug-S05-migration-loop.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_migration_continues_after_a_partition_shrinks` |
 | T100 | [After a migration, a named INSERT ... RETURNING * failed permanently](bug-T100-outdated-returning-fails-permanently.md) | fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_does_not_keep_the_types_of_a_cached_plan` |
 | T101 | [A staging table, search_path or ROLLBACK TO ends the check of parameter types](bug-T101-type-check-ends-early.md) | fixed | `tests/cluster/test_lock_handover.py::test_parameter_types_are_checked_until_the_end_of_the_transaction` |
-| T102 | [JDBC's retry with generated keys uses the type of a replaced column](bug-T102-jdbc-retry-declares-old-type.md) | fixed | `tests/clients/test_drivers.py::test_jdbc_retry_with_generated_keys_uses_the_migrated_type` |
 | T103 | [Another query ends the check of a binary COPY's types](bug-T103-binary-copy-after-another-query.md) | fixed | `tests/cluster/test_lock_handover.py::test_binary_copy_checks_its_types_after_a_query_of_another_table` |
 | T104 | [A transaction's own TRUNCATE hid a concurrent change of a column](bug-T104-own-ddl-hides-type-change.md) | fixed | `tests/cluster/test_lock_handover.py::test_ddl_that_keeps_the_columns_does_not_end_the_check_of_types` |
 | T120 | [A later query of the table hid a type change from a binary COPY](bug-T120-later-query-hides-type-change.md) | fixed | `tests/cluster/test_lock_handover.py::test_own_statements_do_not_hide_a_replaced_column_from_a_binary_copy` |
@@ -407,4 +417,6 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | W60 | [After ROLLBACK TO, statements still waited for the rolled-back table](bug-W60-wait-for-rolled-back-table.md) | fixed | `tests/cluster/test_lock_handover.py::test_only_reads_of_a_rolled_back_table_wait_for_its_previous_writer` |
 | W90 | [DDL made writes without effect on other tables fail with 55P03](bug-W90-write-without-effect-waits-for-ddl.md) | fixed | `tests/faults/test_commit_confirmation.py::test_write_without_effect_does_not_wait_for_ddl_of_another_table` |
 | W91 | [A stopping primary closed the connection of a commit that had waited for a lock](bug-W91-stop-closes-commit-behind-lock.md) | fixed | `tests/faults/test_commit_confirmation.py::test_stopping_primary_answers_a_commit_that_waited_for_a_lock` |
+| X120 | [A test of the index counted hedged requests](bug-X120-hedged-reads-in-a-request-count.md) | fixed | `tests/cluster/test_partition_index.py::test_cold_lookup_takes_one_page_and_one_row_group` |
+| X121 | [A test listed the resident data of a replica that had none yet](bug-X121-resident-directory-not-awaited.md) | fixed | `tests/cluster/test_large_scans.py::test_report_reads_resident_ranges_and_the_second_copies_of_a_dead_owner` |
 | X90 | [Fixes weakened five checks](bug-X90-checks-weakened-by-fixes.md) | fixed | `tests/unit/simulator/paused_writer_test.cpp::ResumesAfterTruncation` |
