@@ -6,6 +6,7 @@
 
 #include "common/metrics.h"
 #include "object_store/http_transport.h"
+#include "object_store/store_failure.h"
 
 namespace fenceline {
 namespace {
@@ -25,9 +26,10 @@ Duration draw_jitter(Duration limit) {
 }
 
 /// An absent key, a failed precondition and a range beyond the object are answers, not refusals.
-bool is_refusal(const HttpResponse& response) {
-  if (response.status == 404) return !response.body.get_view().contains("NoSuchKey");
-  return response.status >= 300 && response.status != 412 && response.status != 416;
+bool is_refusal(const StoreFailure& failure) {
+  using enum ErrorCode;
+  return failure.code != kNotFound && failure.code != kPreconditionFailed &&
+         failure.code != kOutOfRange;
 }
 
 class RetryingTransport final : public HttpTransport {
@@ -45,17 +47,18 @@ class RetryingTransport final : public HttpTransport {
         if (pause > Duration::zero()) co_await sleep_for(pause);
       }
       Result<HttpResponse> response = co_await inner_->send_request(retry ? *retry : request);
-      if (request.options.request_class == RequestClass::kLog && response &&
-          is_throttling_status(response->status)) {
-        upload_resume_time_ = make_deadline(kUploadPause);
-      }
       if (!response && response.error().code == ErrorCode::kThrottled) co_return response;
-      const bool has_failed =
-          !response || response->status >= 500 || is_throttling_status(response->status);
+      const std::optional<StoreFailure> failure =
+          response ? find_failure(request, *response)
+                   : StoreFailure{.is_transient = true, .description = response.error().message};
+      const bool is_throttled = failure && failure->code == ErrorCode::kThrottled;
+      if (request.options.request_class == RequestClass::kLog && is_throttled)
+        upload_resume_time_ = make_deadline(kUploadPause);
+      const bool has_failed = failure && failure->is_transient;
       // Every failure lengthens the back-off of all requests, and every success shortens it.
       const Duration shared = shared_backoff_;
       shared_backoff_ = has_failed ? std::min(shared + kMinBackoff, kMaxBackoff) : shared * 7 / 8;
-      if (has_failed || is_refusal(*response)) failure_count_.Increment();
+      if (failure && is_refusal(*failure)) failure_count_.Increment();
       if (!has_failed) co_return response;
       // Failed reads must not delay a commit or the lease.
       const bool is_reserved = request.options.request_class <= RequestClass::kUpload;
@@ -65,12 +68,10 @@ class RetryingTransport final : public HttpTransport {
       }
       if (Clock::now() >= warning_time) {
         warning_time = TimePoint::max();
-        spdlog::warn(
-            "retrying store request {} {}: {}", request.method, request.url,
-            response ? fmt::format("status={}", response->status) : response.error().message);
+        spdlog::warn("retrying store request {} {}: {}", request.method, request.url,
+                     failure->description);
       }
-      retry.emplace(request).needs_new_connection =
-          !response || !is_throttling_status(response->status);
+      retry.emplace(request).needs_new_connection = !is_throttled;
       co_await sleep_for(delay);
     }
   }

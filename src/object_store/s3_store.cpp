@@ -7,8 +7,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
-#include <boost/property_tree/xml_parser.hpp>
 #include <boost/url/encode.hpp>
 #include <boost/url/parse.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
@@ -17,13 +15,13 @@
 
 #include "common/cryptography.h"
 #include "common/resource_limits.h"
+#include "object_store/store_failure.h"
 #include "object_store/store_url.h"
 #include "object_store/upload_queue.h"
+#include "object_store/xml_document.h"
 
 namespace fenceline {
 namespace {
-
-using XmlTree = boost::property_tree::ptree;
 
 constexpr std::size_t kMaxKeysPerDelete = 1000;
 constexpr int kMaxPageAttemptCount = 3;
@@ -36,81 +34,10 @@ std::string encode_parameter(std::string_view value) {
   return boost::urls::encode(value, boost::urls::unreserved_chars);
 }
 
-Result<XmlTree> parse_xml(const SharedBytes& body, const std::string& root) {
-  try {
-    std::istringstream stream{std::string(body.get_view())};
-    XmlTree tree;
-    read_xml(stream, tree);
-    return tree.get_child(root);
-  } catch (const boost::property_tree::ptree_error& error) {
-    return make_error(ErrorCode::kUnavailable, "store reply lacks <{}>: {}", root, error.what());
-  }
-}
-
 /// Returns `options` with the time that remained at `start_time`, counted from now.
 RequestOptions renew_deadline(RequestOptions options, TimePoint start_time) {
   if (options.deadline != kNoDeadline) options.deadline += Clock::now() - start_time;
   return options;
-}
-
-/// Returns an empty tree unless the body of `response` is an S3 error document.
-XmlTree parse_error_document(const HttpResponse& response) {
-  if (!response.body.get_view().contains("<Error>")) return {};
-  return parse_xml(response.body, "Error").value_or(XmlTree());
-}
-
-/// Gives status 500 or 503 to the transient failures that S3 reports with status 200 or 400.
-class StatusCorrectingTransport final : public HttpTransport {
- public:
-  explicit StatusCorrectingTransport(std::unique_ptr<HttpTransport> inner)
-      : inner_(std::move(inner)) {}
-
-  Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
-    Result<HttpResponse> response = co_await inner_->send_request(request);
-    if (response) response->status = correct_status(request, *response);
-    co_return response;
-  }
-
- private:
-  static long correct_status(const HttpRequest& request, const HttpResponse& response) {
-    static constexpr std::array<std::string_view, 4> kTransmissionErrors = {
-        "RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch"};
-    if (response.status == 400) {
-      const std::string code = parse_error_document(response).get("Code", "");
-      if (code.ends_with("ThrottlingException")) return 503;
-      return std::ranges::contains(kTransmissionErrors, code) ? 500 : 400;
-    }
-    // The body of a GET may be an object with any content.
-    const bool is_error = response.status == 200 && request.method != "GET" &&
-                          !parse_error_document(response).empty();
-    return is_error ? 500 : response.status;
-  }
-
-  std::unique_ptr<HttpTransport> inner_;
-};
-
-ErrorCode classify_failure(long status, std::string_view store_code) {
-  switch (status) {
-    // With an S3 error code, these persist until the credentials, the options or the bucket change.
-    case 301:
-    case 400:
-    case 405:
-    case 501:
-      return store_code.empty() ? ErrorCode::kUnavailable : ErrorCode::kAccessDenied;
-    case 403:
-      return ErrorCode::kAccessDenied;
-    case 404:  // A missing bucket, or a proxy's 404, says nothing about the key.
-      return store_code == "NoSuchKey" ? ErrorCode::kNotFound : ErrorCode::kUnavailable;
-    case 412:
-      return ErrorCode::kPreconditionFailed;
-    case 416:
-      return ErrorCode::kOutOfRange;
-    case 429:
-    case 503:
-      return ErrorCode::kThrottled;
-    default:
-      return ErrorCode::kUnavailable;
-  }
 }
 
 class S3Store final : public ObjectStore {
@@ -280,13 +207,10 @@ class S3Store final : public ObjectStore {
       co_return make_error(response.error().code, "store request {} {} failed: {}", request.method,
                            key, response.error().message);
     }
-    if (response->status / 100 == 2) co_return response;
-    const XmlTree error = parse_error_document(*response);
-    const std::string code = error.get("Code", "");
-    // Only the message names the bucket's region, or says that the clock is wrong.
-    co_return make_error(classify_failure(response->status, code),
-                         "store request {} {} failed: status={} {} {:?}", request.method, key,
-                         response->status, code, error.get("Message", ""));
+    const std::optional<StoreFailure> failure = find_failure(request, *response);
+    if (!failure) co_return response;
+    co_return make_error(failure->code, "store request {} {} failed: {}", request.method, key,
+                         failure->description);
   }
 
   std::unique_ptr<HttpTransport> transport_;
@@ -361,9 +285,8 @@ Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
                       bucket_url);
   }
 
-  std::unique_ptr<HttpTransport> transport =
-      std::make_unique<StatusCorrectingTransport>(create_curl_transport(
-          std::move(credentials), url->host_address(), options.resolver, options.thread_count));
+  std::unique_ptr<HttpTransport> transport = create_curl_transport(
+      std::move(credentials), url->host_address(), options.resolver, options.thread_count);
   if (admission != nullptr) {
     transport = create_hedging_transport(std::move(transport), *admission, options.hedging);
     transport = create_admitting_transport(std::move(transport), *admission);

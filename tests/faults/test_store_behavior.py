@@ -1,5 +1,6 @@
 """Servers on a store that is non-atomic, stalls or lists slowly, and with an ambiguous URL."""
 
+import itertools
 import time
 
 import pytest
@@ -67,6 +68,25 @@ def test_commit_succeeds_once_although_a_write_stalls(start_workload, action, ke
     restart_without_cache(deployment.replicas[0])
     with deployment.connect("replica-1") as connection:
         assert connection.execute("SELECT id FROM events ORDER BY id").fetchall() == [(1,), (2,)]
+
+
+def test_commit_succeeds_once_after_a_transient_refusal(start_workload):
+    deployment = start_workload(LONG_LEASE, candidates=1, replicas=0).cluster
+    refusals = [(409, "OperationAborted"), (409, "ConditionalRequestConflict"), (408, "Timeout")]
+    cases = list(itertools.product(["error", "late_write"], [OBJECT_KEYS, LOG_KEYS], refusals))
+    with deployment.connect() as connection:
+        connection.execute("CREATE TABLE events (id integer)")
+        for index, (action, key, (status, code)) in enumerate(cases):
+            fault = deployment.store.add_fault(
+                action, method="PUT", key=key, status=status, code=code, count=1
+            )
+            connection.execute("INSERT INTO events VALUES (%s)", [index])
+            assert deployment.store.get_fault(fault)["injected"] == 1
+            deployment.store.remove_fault(fault)
+    deployment.add_server("replica").restart()
+    with deployment.connect("replica-1") as connection:
+        rows = connection.execute("SELECT id FROM events ORDER BY id").fetchall()
+    assert rows == [(index,) for index in range(len(cases))]
 
 
 def test_truncation_and_collection_continue_with_slow_listings(start_workload):

@@ -114,6 +114,40 @@ TEST_F(StoreAddressing, resolves_the_host_again_after_a_failure) {
   EXPECT_GT(count_requests("127.0.0.1"), 0);
 }
 
+using TransientFailures = MockedStore;
+
+TEST_F(TransientFailures, repeats_each_request_except_a_conditional_write) {
+  using enum ErrorCode;
+  for (const auto& [status, store_code, expected_code] :
+       {std::tuple{409, "OperationAborted", kUnavailable},
+        {409, "ConditionalRequestConflict", kUnavailable},
+        {408, "", kUnavailable},
+        {400, "RequestTimeout", kUnavailable},
+        {400, "IncompleteBody", kUnavailable},
+        {400, "PriorRequestNotComplete", kUnavailable},
+        {400, "RequestLimitExceeded", kThrottled},
+        {403, "RequestThrottled", kThrottled}}) {
+    SCOPED_TRACE(fmt::format("status={} {}", status, store_code));
+    start_mock(1, [=](MockExchange& exchange) {
+      return exchange.request_index % 2 == 0 ? exchange.send_error(status, store_code)
+                                             : exchange.send_response(200, "<DeleteResult/>");
+    });
+    expect_ok(write_object("key", "value"));
+    expect_ok(read_object("key"));
+    expect_ok(run_task(store_->delete_objects({"key"}, make_options())));
+    // Neither a success nor a failed precondition: the caller must find the outcome.
+    EXPECT_EQ(get_error_code(write_object("slot", "1", {.must_be_absent = true})), expected_code);
+    EXPECT_EQ(mock_->get_requests().size(), 7);
+  }
+}
+
+TEST_F(TransientFailures, does_not_repeat_a_conflict_with_the_state_of_the_bucket) {
+  start_mock(1,
+             [](MockExchange& exchange) { return exchange.send_error(409, "InvalidBucketState"); });
+  EXPECT_FALSE(write_object("key", "value"));
+  EXPECT_EQ(mock_->get_requests().size(), 1);
+}
+
 using StalledTransfers = MockedStore;
 
 TEST_F(StalledTransfers, repeats_an_upload_and_closes_the_stalled_connection) {

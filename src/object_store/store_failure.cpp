@@ -1,0 +1,77 @@
+#include "object_store/store_failure.h"
+
+#include <algorithm>
+#include <array>
+
+#include "object_store/http_transport.h"
+#include "object_store/xml_document.h"
+
+namespace fenceline {
+namespace {
+
+/// Returns an empty tree unless the body of `response` is an S3 error document.
+XmlTree parse_error_document(const HttpResponse& response) {
+  if (!response.body.get_view().contains("<Error>")) return {};
+  return parse_xml(response.body, "Error").value_or(XmlTree());
+}
+
+bool is_throttling(long status, std::string_view store_code) {
+  static constexpr auto kCodes = std::to_array<std::string_view>(
+      {"SlowDown", "RequestLimitExceeded", "BandwidthLimitExceeded", "TooManyRequestsException"});
+  // Such as KMS.ThrottlingException and RequestThrottled, whose status is 400 or 403.
+  return is_throttling_status(status) || store_code.contains("Throttl") ||
+         std::ranges::contains(kCodes, store_code);
+}
+
+bool is_transient(long status, std::string_view store_code) {
+  static constexpr auto kCodes = std::to_array<std::string_view>(
+      {"RequestTimeout", "RequestTimeoutException", "PriorRequestNotComplete", "IncompleteBody",
+       "BadDigest", "XAmzContentSHA256Mismatch"});
+  // A concurrent operation on the key: OperationAborted or ConditionalRequestConflict.
+  if (status == 409) return store_code != "InvalidBucketState";
+  // S3 can fail after it has sent status 200.
+  return status == 200 || status == 408 || (status >= 500 && store_code != "NotImplemented") ||
+         std::ranges::contains(kCodes, store_code);
+}
+
+ErrorCode choose_error_code(long status, std::string_view store_code) {
+  switch (status) {
+    // With an S3 error code, these persist until the credentials, the options or the bucket change.
+    case 301:
+    case 400:
+    case 405:
+    case 501:
+      return store_code.empty() ? ErrorCode::kUnavailable : ErrorCode::kAccessDenied;
+    case 403:
+      return ErrorCode::kAccessDenied;
+    case 404:  // A missing bucket, or a proxy's 404, says nothing about the key.
+      return store_code == "NoSuchKey" ? ErrorCode::kNotFound : ErrorCode::kUnavailable;
+    case 412:
+      return ErrorCode::kPreconditionFailed;
+    case 416:
+      return ErrorCode::kOutOfRange;
+    default:
+      return ErrorCode::kUnavailable;
+  }
+}
+
+}  // namespace
+
+std::optional<StoreFailure> find_failure(const HttpRequest& request, const HttpResponse& response) {
+  const long status = response.status;
+  // The body of a GET may be an object with any content.
+  if (status / 100 == 2 && request.method == "GET") return std::nullopt;
+  const XmlTree document = parse_error_document(response);
+  if (status / 100 == 2 && document.empty()) return std::nullopt;
+
+  const std::string store_code = document.get("Code", "");
+  StoreFailure failure;
+  failure.description =
+      fmt::format("status={} {} {:?}", status, store_code, document.get("Message", ""));
+  if (is_throttling(status, store_code)) failure.code = ErrorCode::kThrottled;
+  failure.is_transient = failure.code == ErrorCode::kThrottled || is_transient(status, store_code);
+  if (!failure.is_transient) failure.code = choose_error_code(status, store_code);
+  return failure;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/error_code.h"
+
+namespace fenceline {
+
+struct HttpRequest;
+struct HttpResponse;
+
+/// What an unsuccessful response of the store means.
+struct StoreFailure {
+  ErrorCode code = ErrorCode::kUnavailable;
+  /// Whether the same request can succeed after a short delay.
+  bool is_transient = false;
+  /// The status, and the code and message of the store's error document.
+  std::string description;
+};
+
+/// Returns nothing if `response` reports the success of `request`.
+std::optional<StoreFailure> find_failure(const HttpRequest& request, const HttpResponse& response);
+
+}  // namespace fenceline
