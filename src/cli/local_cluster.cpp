@@ -115,6 +115,9 @@ ProcessCommand LocalCluster::make_server_command(const NodeLayout& node) const {
         {"AWS_ACCESS_KEY_ID", node.name},
         {"AWS_SECRET_ACCESS_KEY", node.is_candidate ? secrets.candidate : secrets.replica},
         {"AWS_SESSION_TOKEN", ""},
+        // The user's AWS settings describe another store.
+        {"AWS_CONFIG_FILE", "/dev/null"},
+        {"AWS_SHARED_CREDENTIALS_FILE", "/dev/null"},
         {"AWS_EC2_METADATA_DISABLED", "true"}};
   }
   if (!node.zone.empty()) command.arguments.push_back("--zone=" + node.zone);

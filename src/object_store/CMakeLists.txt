@@ -1,2 +1,4 @@
+fenceline_import_library(aws-c-auth)
 fenceline_add_library(object_store PUBLIC fenceline_common
-                      PRIVATE aws-c-common aws-c-sdkutils aws-crt-cpp Boost::url CURL::libcurl)
+                      PRIVATE aws-c-auth aws-c-common aws-c-sdkutils aws-crt-cpp Boost::url
+                              CURL::libcurl)

@@ -1,44 +1,40 @@
 #include "object_store/credentials.h"
 
-#include <aws/common/string.h>
+#include <absl/strings/match.h>
+#include <aws/auth/credentials.h>
 #include <aws/crt/Api.h>
 #include <aws/crt/auth/Credentials.h>
-#include <aws/sdkutils/aws_profile.h>
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <condition_variable>
+#include <array>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <future>
+#include <thread>
+
+#include "common/clock.h"
+#include "object_store/aws_profile.h"
 
 namespace fenceline {
 namespace {
 
 using namespace std::chrono_literals;
 using AwsCredentials = std::shared_ptr<Aws::Crt::Auth::Credentials>;
-using AwsString = std::unique_ptr<aws_string, decltype(&aws_string_destroy)>;
 
 constexpr Duration kSourceTimeout = 30s;
-constexpr Duration kMinRefreshDelay = 1s;
-/// Also the interval at which a changed profile file is noticed.
-constexpr Duration kMaxRefreshDelay = 5min;
-constexpr Duration kMaxRetryDelay = 30s;
-
-std::string read_variable(const char* name, std::string_view fallback = "") {
-  const char* value = std::getenv(name);
-  return std::string(value == nullptr || *value == '\0' ? fallback : value);
-}
 
 struct AwsRuntime {
   Aws::Crt::ApiHandle library;
   Aws::Crt::Io::EventLoopGroup event_loop{1};
   Aws::Crt::Io::DefaultHostResolver resolver{event_loop, 4, 30};
   Aws::Crt::Io::ClientBootstrap bootstrap{event_loop, resolver};
+  Aws::Crt::Io::TlsContextOptions tls_options =
+      Aws::Crt::Io::TlsContextOptions::InitDefaultClient();
+  Aws::Crt::Io::TlsContext tls{tls_options, Aws::Crt::Io::TlsMode::CLIENT};
 };
 
 AwsRuntime& get_aws_runtime() {
@@ -64,119 +60,147 @@ void kill_descendants(pid_t thread_id) {
   }
 }
 
-/// Returns null if no source has credentials. Each call builds a new chain, because a chain caches
-/// short-lived credentials beyond their expiry and reads the profile files only once.
-AwsCredentials query_default_chain() {
-  Aws::Crt::Auth::CredentialsProviderChainDefaultConfig options;
-  options.Bootstrap = &get_aws_runtime().bootstrap;
-  const auto chain =
-      Aws::Crt::Auth::CredentialsProvider::CreateCredentialsProviderChainDefault(options);
-  const auto promise = std::make_shared<std::promise<AwsCredentials>>();
-  std::future<AwsCredentials> result = promise->get_future();
-  const auto on_result = [promise](AwsCredentials credentials, int error_code) {
-    promise->set_value(error_code == 0 ? std::move(credentials) : nullptr);
+Result<CredentialSource> select_source(const AwsProfile& profile) {
+  using enum CredentialSource;
+  static constexpr std::array kProfileKeys = {
+      "aws_access_key_id", "aws_secret_access_key", "credential_process", "source_profile",
+      "credential_source", "sso_session",           "sso_start_url",      "login_session"};
+  const auto has_variable = [](const char* name) { return !read_variable(name).empty(); };
+  const auto has_setting = [&](const char* key) { return !profile.get_setting(key).empty(); };
+  if (has_variable("AWS_ACCESS_KEY_ID") || has_variable("AWS_SECRET_ACCESS_KEY")) return kVariables;
+  if (!profile.is_defined() && profile.get_name() != "default") {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "no store credentials: AWS_PROFILE={:?} is in neither AWS profile file",
+                      profile.get_name());
+  }
+  if (std::ranges::any_of(kProfileKeys, has_setting)) return kProfile;
+  if (has_setting("role_arn") && has_setting("web_identity_token_file")) return kProfile;
+  // This source takes each of its settings from a variable, or else from the profile.
+  if (has_variable("AWS_WEB_IDENTITY_TOKEN_FILE") || has_setting("web_identity_token_file") ||
+      has_setting("role_arn")) {
+    return kWebIdentity;
+  }
+  if (has_variable("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI") ||
+      has_variable("AWS_CONTAINER_CREDENTIALS_FULL_URI")) {
+    return kContainer;
+  }
+  if (absl::EqualsIgnoreCase(read_variable("AWS_EC2_METADATA_DISABLED", "false"), "false"))
+    return kInstanceMetadata;
+  return make_error(ErrorCode::kInvalidParameterValue,
+                    "no store credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or "
+                    "configure the AWS profile {:?} or an IAM role",
+                    profile.get_name());
+}
+
+std::string_view describe_source(CredentialSource source) {
+  using enum CredentialSource;
+  switch (source) {
+    case kVariables:
+      return "the environment";
+    case kProfile:
+      return "the AWS profile";
+    case kWebIdentity:
+      return "the web identity token";
+    case kContainer:
+      return "the container's endpoint";
+    case kInstanceMetadata:
+      return "the instance metadata, which applies without AWS_ACCESS_KEY_ID or an AWS profile";
+  }
+  std::unreachable();
+}
+
+/// Returns null if the configuration of `source` is invalid.
+aws_credentials_provider* create_provider(CredentialSource source) {
+  aws_client_bootstrap* bootstrap = get_aws_runtime().bootstrap.GetUnderlyingHandle();
+  aws_tls_ctx* tls = get_aws_runtime().tls.GetUnderlyingHandle();
+  const auto create = [&]<typename Options>(aws_credentials_provider* (*constructor)(
+                          aws_allocator*, const Options*)) {
+    Options options{.bootstrap = bootstrap};
+    if constexpr (requires { options.tls_ctx; }) options.tls_ctx = tls;
+    return constructor(Aws::Crt::ApiAllocator(), &options);
   };
-  if (!chain) return nullptr;
-  // The chain runs a `credential_process` on the calling thread, without a timeout.
+  using enum CredentialSource;
+  switch (source) {
+    case kVariables:
+      return nullptr;
+    case kProfile:
+      return create(aws_credentials_provider_new_profile);
+    case kWebIdentity:
+      return create(aws_credentials_provider_new_sts_web_identity);
+    case kContainer:
+      return create(aws_credentials_provider_new_ecs_from_environment);
+    case kInstanceMetadata:
+      return create(aws_credentials_provider_new_imds);
+  }
+  std::unreachable();
+}
+
+std::unexpected<Error> make_source_error(CredentialSource source, std::string_view cause) {
+  return make_error(ErrorCode::kInvalidParameterValue, "no store credentials from {}: {}",
+                    describe_source(source), cause);
+}
+
+/// Each call builds a new provider, because a provider reads the profile files only once.
+Result<AwsCredentials> query_source(CredentialSource source) {
+  const auto provider =
+      std::make_shared<Aws::Crt::Auth::CredentialsProvider>(create_provider(source));
+  if (!provider->IsValid()) return make_source_error(source, "its settings are absent or invalid");
+  const auto promise = std::make_shared<std::promise<Result<AwsCredentials>>>();
+  std::future<Result<AwsCredentials>> result = promise->get_future();
+  const auto on_result = [promise, source](const AwsCredentials& credentials, int error_code) {
+    if (error_code == 0 && credentials && *credentials) return promise->set_value(credentials);
+    promise->set_value(make_source_error(source, aws_error_str(error_code)));
+  };
+  // The provider runs a `credential_process` on the calling thread, without a timeout.
   const auto thread_id = std::make_shared<std::atomic<pid_t>>(0);
-  std::thread([chain, on_result, thread_id] {
+  std::thread([provider, on_result, thread_id] {
     *thread_id = static_cast<pid_t>(syscall(SYS_gettid));
     mark_descriptors_close_on_exec();
-    if (!chain->GetCredentials(on_result)) on_result(nullptr, 0);
+    if (!provider->GetCredentials(on_result)) on_result(nullptr, aws_last_error());
     *thread_id = 0;
   }).detach();
   if (result.wait_for(kSourceTimeout) == std::future_status::ready) return result.get();
   if (const pid_t blocked_thread_id = *thread_id) kill_descendants(blocked_thread_id);
-  return nullptr;
+  return make_source_error(source,
+                           fmt::format("no answer after timeout_s={}", kSourceTimeout / 1s));
 }
 
-/// Requires `get_aws_runtime` to have run.
-std::optional<std::string> read_profile_region() {
-  aws_allocator* allocator = Aws::Crt::ApiAllocator();
-  const AwsString path(aws_get_config_file_path(allocator, nullptr), aws_string_destroy);
-  const AwsString name(aws_get_profile_name(allocator, nullptr), aws_string_destroy);
-  const AwsString key(aws_string_new_from_c_str(allocator, "region"), aws_string_destroy);
-  if (!path) return std::nullopt;
-  const std::unique_ptr<aws_profile_collection, decltype(&aws_profile_collection_release)> profiles(
-      aws_profile_collection_new_from_file(allocator, path.get(), AWS_PST_CONFIG),
-      aws_profile_collection_release);
-  if (!profiles) return std::nullopt;
-  const aws_profile* profile = aws_profile_collection_get_profile(profiles.get(), name.get());
-  if (profile == nullptr) return std::nullopt;
-  const aws_profile_property* region = aws_profile_get_property(profile, key.get());
-  if (region == nullptr) return std::nullopt;
-  return aws_string_c_str(aws_profile_property_get_value(region));
-}
+}  // namespace
 
-/// Half of the remaining lifetime, which leaves time to retry.
-Duration compute_refresh_delay(std::uint64_t expiry_seconds) {
-  using Seconds = std::chrono::duration<double>;
-  const Seconds lifetime = Seconds(static_cast<double>(expiry_seconds)) -
-                           std::chrono::system_clock::now().time_since_epoch();
-  return std::chrono::round<Duration>(
-      std::clamp<Seconds>(lifetime / 2, kMinRefreshDelay, kMaxRefreshDelay));
-}
-
-Status fetch_from_default_chain(StoreCredentials& credentials) {
-  const AwsCredentials found = query_default_chain();
-  if (!found || !*found) {
-    return make_error(ErrorCode::kInvalidParameterValue,
-                      "no store credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or "
-                      "configure the AWS profile \"{}\" or an IAM role",
-                      read_variable("AWS_PROFILE", "default"));
+Result<StoreCredentials> reload_store_credentials(StoreCredentials credentials) {
+  // Variables do not need the AWS runtime's threads.
+  if (credentials.source == CredentialSource::kVariables) {
+    credentials.access_key = read_variable("AWS_ACCESS_KEY_ID");
+    credentials.secret_key = read_variable("AWS_SECRET_ACCESS_KEY");
+    credentials.session_token = read_variable("AWS_SESSION_TOKEN");
+    if (!credentials.access_key.empty() && !credentials.secret_key.empty()) return credentials;
+    return make_source_error(credentials.source,
+                             "set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or neither");
   }
+  ASSIGN_OR_RETURN(const AwsCredentials found, query_source(credentials.source));
   const auto copy_text = [](aws_byte_cursor text) {
     return std::string(text.ptr, text.ptr + text.len);
   };
   credentials.access_key = copy_text(found->GetAccessKeyId());
   credentials.secret_key = copy_text(found->GetSecretAccessKey());
   credentials.session_token = copy_text(found->GetSessionToken());
-  credentials.refresh_delay = compute_refresh_delay(found->GetExpirationTimepointInSeconds());
-  if (credentials.region.empty()) credentials.region = read_profile_region().value_or("");
-  return {};
-}
-
-}  // namespace
-
-Result<StoreCredentials> load_store_credentials() {
-  constexpr std::string_view kRedHatBundle = "/etc/pki/tls/certs/ca-bundle.crt";
-  StoreCredentials credentials{
-      read_variable("AWS_ACCESS_KEY_ID"), read_variable("AWS_SECRET_ACCESS_KEY"),
-      read_variable("AWS_SESSION_TOKEN"),
-      read_variable("AWS_REGION", read_variable("AWS_DEFAULT_REGION")),
-      read_variable("AWS_CA_BUNDLE", std::filesystem::exists(kRedHatBundle)
-                                         ? kRedHatBundle
-                                         : "/etc/ssl/certs/ca-certificates.crt")};
-  // Variables cannot change, so they need neither the AWS runtime's threads nor a refresh.
-  if (credentials.access_key.empty() || credentials.secret_key.empty()) {
-    RETURN_IF_ERROR(fetch_from_default_chain(credentials));
-  }
-  if (credentials.region.empty()) credentials.region = "us-east-1";
+  credentials.expiry_seconds = found->GetExpirationTimepointInSeconds();
   return credentials;
 }
 
-CredentialRefresher::CredentialRefresher(StoreCredentials initial_credentials)
-    : credentials_(std::make_shared<const StoreCredentials>(std::move(initial_credentials))) {
-  if (get_credentials()->refresh_delay) {
-    thread_ = std::jthread([this](const std::stop_token& stop) { run_refreshes(stop); });
-  }
-}
-
-void CredentialRefresher::run_refreshes(const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any timer;
-  Duration delay = get_credentials()->refresh_delay.value_or(kMaxRefreshDelay);
-  while (!timer.wait_for(lock, stop, delay, [&] { return stop.stop_requested(); })) {
-    Result<StoreCredentials> loaded = load_store_credentials();
-    if (!loaded) {
-      spdlog::warn("cannot refresh the store credentials: {}", loaded.error().message);
-      delay = std::clamp(delay / 2, kMinRefreshDelay, kMaxRetryDelay);
-      continue;
-    }
-    delay = loaded->refresh_delay.value_or(kMaxRefreshDelay);
-    credentials_ = std::make_shared<const StoreCredentials>(*std::move(loaded));
-  }
+Result<StoreCredentials> load_store_credentials() {
+  constexpr std::string_view kRedHatBundle = "/etc/pki/tls/certs/ca-bundle.crt";
+  ASSIGN_OR_RETURN(const AwsProfile profile, AwsProfile::load_files());
+  StoreCredentials credentials;
+  ASSIGN_OR_RETURN(credentials.source, select_source(profile));
+  credentials.region = read_variable("AWS_REGION", read_variable("AWS_DEFAULT_REGION"));
+  if (credentials.region.empty() && credentials.source != CredentialSource::kVariables)
+    credentials.region = profile.get_setting("region");
+  if (credentials.region.empty()) credentials.region = "us-east-1";
+  credentials.ca_file = read_variable("AWS_CA_BUNDLE", std::filesystem::exists(kRedHatBundle)
+                                                           ? kRedHatBundle
+                                                           : "/etc/ssl/certs/ca-certificates.crt");
+  return reload_store_credentials(std::move(credentials));
 }
 
 }  // namespace fenceline

@@ -1,15 +1,21 @@
 #pragma once
 
-#include <atomic>
-#include <memory>
-#include <optional>
+#include <cstdint>
+#include <limits>
 #include <string>
-#include <thread>
 
 #include "common/result.h"
-#include "common/task.h"
 
 namespace fenceline {
+
+/// The standard AWS sources, in decreasing precedence.
+enum class CredentialSource : std::uint8_t {
+  kVariables,
+  kProfile,
+  kWebIdentity,
+  kContainer,
+  kInstanceMetadata,
+};
 
 struct StoreCredentials {
   std::string access_key;
@@ -18,28 +24,17 @@ struct StoreCredentials {
   std::string region;
   /// The certificate authorities that may sign the store's certificate.
   std::string ca_file;
-  /// How soon to load them again. Absent if they cannot change.
-  std::optional<Duration> refresh_delay;
+  CredentialSource source = CredentialSource::kVariables;
+  /// Since the Unix epoch.
+  std::uint64_t expiry_seconds = std::numeric_limits<std::uint64_t>::max();
 };
 
-/// Asks the standard AWS sources in their usual order: variables, the profile files, a web identity
-/// token, the container endpoint and, unless AWS_EC2_METADATA_DISABLED is true, the instance
-/// metadata service. Blocks. Errors: kInvalidParameterValue if no source has credentials.
+/// Asks the first source that is configured, and no other if it fails: another source is another
+/// principal. Blocks. Errors: kInvalidParameterValue.
 [[nodiscard]] Result<StoreCredentials> load_store_credentials();
 
-/// Replaces credentials in the background before they expire, so that no request waits for their
-/// source. While the source fails, the last credentials stay in use. Thread-safe.
-class CredentialRefresher {
- public:
-  explicit CredentialRefresher(StoreCredentials initial_credentials);
-
-  std::shared_ptr<const StoreCredentials> get_credentials() const { return credentials_; }
-
- private:
-  void run_refreshes(const std::stop_token& stop);
-
-  std::atomic<std::shared_ptr<const StoreCredentials>> credentials_;
-  std::jthread thread_;
-};
+/// Returns `credentials` with the current keys of their source. Blocks.
+/// Errors: kInvalidParameterValue.
+[[nodiscard]] Result<StoreCredentials> reload_store_credentials(StoreCredentials credentials);
 
 }  // namespace fenceline

@@ -5,8 +5,10 @@
 #include "common/cryptography.h"
 #include "common/event.h"
 #include "common/metrics.h"
+#include "object_store/credential_refresher.h"
 #include "object_store/http_transport.h"
 #include "object_store/retry_budget.h"
+#include "object_store/store_failure.h"
 #include "object_store/transfer_loop.h"
 
 namespace fenceline {
@@ -18,6 +20,7 @@ constexpr long kConnectTimeoutSeconds = 3;
 /// Amazon's guidance: send a request again after 2 s, and again after a further 4 s.
 constexpr Duration kMinStallTimeout = 2s;
 constexpr Duration kMaxStallTimeout = 32s;
+constexpr Duration kMaxReloadWait = 5s;
 
 /// The state that the attempts of one request share.
 struct Exchange {
@@ -111,11 +114,17 @@ class CurlTransport final : public HttpTransport {
         loops_(thread_count) {}
 
   Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
-    while (true) {
+    for (bool has_new_credentials = false;;) {
+      const std::shared_ptr<const StoreCredentials> credentials = refresher_.get_credentials();
       const auto exchange = std::make_shared<Exchange>();
       Result<HttpResponse> response = co_await run_exchange(request, exchange);
-      if (response || !exchange->is_unsent || !addresses_.has_available_address())
-        co_return response;
+      if (!response && exchange->is_unsent && addresses_.has_available_address()) continue;
+      if (!response || has_new_credentials) co_return response;
+      const std::optional<StoreFailure> failure = find_failure(request, *response);
+      if (!failure || !failure->rejects_credentials) co_return response;
+      has_new_credentials = co_await refresher_.replace_credentials(
+          *credentials, std::min(request.options.deadline, make_deadline(kMaxReloadWait)));
+      if (!has_new_credentials) co_return response;
     }
   }
 

@@ -50,7 +50,8 @@ class HttpTransport {
 ///
 /// A request that makes no progress for 2 s is duplicated on a new connection to another address,
 /// and again after each doubling of that time. The first response is returned. Only its deadline
-/// ends a request that makes progress.
+/// ends a request that makes progress. A request whose credentials the store rejects is sent once
+/// more if their source has new ones.
 std::unique_ptr<HttpTransport> create_curl_transport(StoreCredentials credentials, std::string host,
                                                      HostResolver resolver,
                                                      std::size_t thread_count);

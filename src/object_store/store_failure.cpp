@@ -34,6 +34,14 @@ bool is_transient(long status, std::string_view store_code) {
          std::ranges::contains(kCodes, store_code);
 }
 
+/// An expired token, or a key that was replaced. InvalidTokenId is MinIO's.
+bool rejects_credentials(std::string_view store_code) {
+  static constexpr auto kCodes = std::to_array<std::string_view>(
+      {"ExpiredToken", "TokenRefreshRequired", "InvalidToken", "InvalidTokenId",
+       "InvalidAccessKeyId", "InvalidSecurity", "SignatureDoesNotMatch"});
+  return std::ranges::contains(kCodes, store_code);
+}
+
 ErrorCode choose_error_code(long status, std::string_view store_code) {
   switch (status) {
     // With an S3 error code, these persist until the credentials, the options or the bucket change.
@@ -71,6 +79,7 @@ std::optional<StoreFailure> find_failure(const HttpRequest& request, const HttpR
   if (is_throttling(status, store_code)) failure.code = ErrorCode::kThrottled;
   failure.is_transient = failure.code == ErrorCode::kThrottled || is_transient(status, store_code);
   if (!failure.is_transient) failure.code = choose_error_code(status, store_code);
+  failure.rejects_credentials = rejects_credentials(store_code);
   return failure;
 }
 

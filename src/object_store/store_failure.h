@@ -15,6 +15,8 @@ struct StoreFailure {
   ErrorCode code = ErrorCode::kUnavailable;
   /// Whether the same request can succeed after a short delay.
   bool is_transient = false;
+  /// Whether it can succeed with newer credentials from the same source.
+  bool rejects_credentials = false;
   /// The status, and the code and message of the store's error document.
   std::string description;
 };
