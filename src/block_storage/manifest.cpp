@@ -12,7 +12,7 @@
 namespace fenceline {
 namespace {
 
-constexpr StoredFormat kManifestFormat{"FLMA", "partition manifest"};
+constexpr StoredFormat kManifestFormat{"FLMA", "partition manifest", kFormatVersion};
 /// The decoded size of a message, relative to its stored size.
 constexpr std::size_t kDecodedSizeFactor = 3;
 constexpr std::size_t kMaxUncompressedRowGroupCount = 16;

@@ -7,8 +7,8 @@
 namespace fenceline {
 namespace {
 
-constexpr StoredFormat kVersionFormat{"FLTV", "table version", 2};
-constexpr StoredFormat kPageFormat{"FLPM", "partition map page", 2};
+constexpr StoredFormat kVersionFormat{"FLTV", "table version", kFormatVersion};
+constexpr StoredFormat kPageFormat{"FLPM", "partition map page", kFormatVersion};
 constexpr std::size_t kMaxConcurrentPageReads = 32;
 
 Result<PartitionPage> decode_referenced_page(const ObjectReference& reference,

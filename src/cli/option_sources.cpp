@@ -20,17 +20,12 @@ std::string format_variable_name(std::string_view option_name) {
   return "FENCELINE_" + absl::AsciiStrToUpper(absl::StrReplaceAll(option_name, {{"-", "_"}}));
 }
 
-/// CLI11 would ignore a variable with an invalid value. A value added here is validated. Each name
-/// of an option has a variable, and the first one that is set applies.
+/// CLI11 would ignore a variable with an invalid value. A value added here is validated.
 void apply_variables(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     if (option->get_envname().empty()) continue;
-    for (const std::string& name : option->get_lnames()) {
-      const char* value = std::getenv(format_variable_name(name).c_str());
-      if (value == nullptr || *value == '\0') continue;
-      option->add_result(value);
-      break;
-    }
+    const char* value = std::getenv(option->get_envname().c_str());
+    if (value != nullptr && *value != '\0') option->add_result(value);
   }
 }
 

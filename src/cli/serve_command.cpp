@@ -110,9 +110,9 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
                   "Memory for the statements, messages and transactions of all sessions")
       ->default_str("a third of what the caches leave");
   serve.add_option("--spill-dir", options.spill_directory, "Directory for sorting large writes");
-  add_duration_option(
-      serve, "--migration-interval,--index-summary-interval", options.migration_interval,
-      "Time between checks for indexes to migrate or rebuild", std::chrono::milliseconds(10));
+  add_duration_option(serve, "--migration-interval", options.migration_interval,
+                      "Time between checks for indexes to migrate or rebuild",
+                      std::chrono::milliseconds(10));
   const CLI::Range thread_range(1, 1024);
   serve.add_option("--io-threads", options.io_thread_count, "Threads for connections and lookups")
       ->check(thread_range);

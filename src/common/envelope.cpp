@@ -36,7 +36,7 @@ Status decode_envelope(const StoredFormat& format, std::string_view bytes,
     return make_error(ErrorCode::kCorruptData, "{} of size={} does not match its checksum",
                       format.name, bytes.size());
   }
-  const auto version = load_big_endian<std::uint16_t>(&bytes[kMagicSize]);
+  const std::uint16_t version = get_format_version(bytes);
   if (version < 1 || version > format.version) {
     return make_error(ErrorCode::kUnsupportedFormatVersion,
                       "{} has format_version={}, but this release reads format_version={}; upgrade "
@@ -48,6 +48,11 @@ Status decode_envelope(const StoredFormat& format, std::string_view bytes,
                       bytes.size());
   }
   return {};
+}
+
+std::uint16_t get_format_version(std::string_view bytes) {
+  FENCELINE_ASSERT(bytes.size() >= kHeaderSize);
+  return load_big_endian<std::uint16_t>(&bytes[kMagicSize]);
 }
 
 }  // namespace fenceline

@@ -12,6 +12,9 @@ class MessageLite;
 
 namespace fenceline {
 
+/// The storage format that this release writes.
+inline constexpr std::uint16_t kFormatVersion = 3;
+
 /// The identity of one stored format.
 struct StoredFormat {
   /// Four characters that begin each object of this format.
@@ -30,5 +33,8 @@ std::string encode_envelope(const StoredFormat& format,
 /// kCorruptData for any other mismatch.
 [[nodiscard]] Status decode_envelope(const StoredFormat& format, std::string_view bytes,
                                      google::protobuf::MessageLite& message);
+
+/// Returns the format version of `bytes`, which `decode_envelope` has accepted.
+std::uint16_t get_format_version(std::string_view bytes);
 
 }  // namespace fenceline

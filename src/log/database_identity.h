@@ -11,6 +11,8 @@ struct DatabaseIdentity {
   IncarnationId incarnation;
   /// The pre-shared key of the connections between servers.
   std::string peer_secret;
+  /// Whether the stored object predates `kFormatVersion`. See format_upgrade.h.
+  bool has_earlier_format = false;
 };
 
 DatabaseIdentity generate_identity();

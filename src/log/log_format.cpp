@@ -9,6 +9,7 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kSlotDigitCount = 16;
+constexpr StoredFormat kLeaseFormat{"FLLE", "lease"};
 
 }  // namespace
 
@@ -43,6 +44,22 @@ std::optional<SlotIndex> parse_slot_index(std::string_view key) {
     return slot;
   }
   return parse_snapshot_key(key).transform([](const auto& pointer) { return pointer.next_slot(); });
+}
+
+template <>
+SharedBytes encode_log_object(const proto::Lease& message) {
+  proto::Lease stored = message;
+  stored.set_format_version(kFormatVersion);
+  stored.set_incarnation(message.incarnation() ^ kFormatVersion);
+  return SharedBytes(encode_envelope(kLeaseFormat, stored));
+}
+
+template <>
+Result<proto::Lease> decode_log_object(const SharedBytes& bytes) {
+  proto::Lease lease;
+  RETURN_IF_ERROR(decode_envelope(kLeaseFormat, bytes.get_view(), lease));
+  lease.set_incarnation(lease.incarnation() ^ lease.format_version());
+  return lease;
 }
 
 bool is_takeover(const proto::LogSlot& slot) {

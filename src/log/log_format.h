@@ -29,13 +29,18 @@ std::optional<proto::CheckpointPointer> parse_snapshot_key(std::string_view key)
 /// or a user can own other keys under their prefixes.
 std::optional<SlotIndex> parse_slot_index(std::string_view key);
 
-constexpr StoredFormat get_format(const proto::LogSlot*) { return {"FLSL", "log slot"}; }
-constexpr StoredFormat get_format(const proto::LogSnapshot*) { return {"FLSN", "log snapshot"}; }
-constexpr StoredFormat get_format(const proto::CheckpointPointer*) {
-  return {"FLCP", "checkpoint"};
+constexpr StoredFormat get_format(const proto::LogSlot*) {
+  return {"FLSL", "log slot", kFormatVersion};
 }
-constexpr StoredFormat get_format(const proto::Lease*) { return {"FLLE", "lease"}; }
-constexpr StoredFormat get_format(const proto::DatabaseIdentity*) { return {"FLID", "identity"}; }
+constexpr StoredFormat get_format(const proto::LogSnapshot*) {
+  return {"FLSN", "log snapshot", kFormatVersion};
+}
+constexpr StoredFormat get_format(const proto::CheckpointPointer*) {
+  return {"FLCP", "checkpoint", kFormatVersion};
+}
+constexpr StoredFormat get_format(const proto::DatabaseIdentity*) {
+  return {"FLID", "identity", kFormatVersion};
+}
 
 template <typename Message>
 SharedBytes encode_log_object(const Message& message) {
@@ -48,6 +53,12 @@ Result<Message> decode_log_object(const SharedBytes& bytes) {
   RETURN_IF_ERROR(decode_envelope(get_format(&message), bytes.get_view(), message));
   return message;
 }
+
+/// Every release must decode `lease`, so its format version is a field, which this function sets.
+template <>
+SharedBytes encode_log_object(const proto::Lease& message);
+template <>
+Result<proto::Lease> decode_log_object(const SharedBytes& bytes);
 
 bool is_takeover(const proto::LogSlot& slot);
 

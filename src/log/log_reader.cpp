@@ -62,6 +62,12 @@ void LogReader::require_slots(SlotIndex next_slot, std::string evidence) {
 }
 
 void LogReader::check_lease(const proto::Lease& lease) {
+  if (lease.format_version() > kFormatVersion) {
+    return effects_.stop_protocol(
+        "`lease` has format_version={}, but this release reads format_version={}; upgrade the "
+        "server",
+        lease.format_version(), kFormatVersion);
+  }
   check_incarnation(effects_, kLeaseKey, IncarnationId{lease.incarnation()}, state_.incarnation);
   require_slots(lease.next_slot(), fmt::format("`lease` has next_slot={:#x}", lease.next_slot()));
 }

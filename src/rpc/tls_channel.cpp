@@ -16,6 +16,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// A client's first byte. Raise it in each release that changes a message. Releases 1 and 2 send a
+/// `PeerService` in its place, so it must stay below 'A'.
+constexpr char kProtocolVersion = 3;
+constexpr Duration kWarningInterval = 10s;
 constexpr std::size_t kMaxQueuedSize = std::size_t{128} << 20;
 constexpr Duration kHandshakeTimeout = 3s;
 /// Ends a connection whose data stays unacknowledged. Otherwise, after a network partition, it
@@ -26,6 +30,17 @@ void configure_socket(TcpSocket& socket) {
   socket.set_option(asio::ip::tcp::no_delay(true));
   setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kDeliveryTimeoutMs,
              sizeof(kDeliveryTimeoutMs));
+}
+
+/// A refused peer reconnects several times a second, so the warnings are rate-limited.
+void log_version_mismatch(const TcpSocket& socket) {
+  static std::atomic<TimePoint> next_warning_time;
+  if (Clock::now() < next_warning_time.load()) return;
+  next_warning_time = make_deadline(kWarningInterval);
+  spdlog::warn(
+      "refusing the peer at host={}, which does not use protocol_version={}; all servers of a "
+      "database must run the same release",
+      socket.remote_endpoint().address().to_string(), int{kProtocolVersion});
 }
 
 }  // namespace
@@ -154,7 +169,7 @@ Task<> TlsChannel::connect(NetworkAddress address, char preamble) {
     if (is_closed_) co_return;
     co_await asio::async_connect(socket_, endpoints);
     co_await run_handshake(0);
-    if (!session_.encrypt_bytes({&preamble, 1})) close();
+    if (!session_.encrypt_bytes(std::string{kProtocolVersion, preamble})) close();
   } catch (const boost::system::system_error& error) {
     spdlog::debug("cannot connect to peer {}: {}", address, error.code().message());
     close();
@@ -165,13 +180,19 @@ Task<std::optional<char>> TlsChannel::accept() {
   try {
     const asio::steady_timer timer = start_handshake_timer();
     co_await run_handshake(1);
+    if (input_.front() == kProtocolVersion) {
+      co_await run_handshake(2);
+    } else {
+      log_version_mismatch(socket_);
+      close();
+    }
   } catch (const boost::system::system_error& error) {
     spdlog::debug("cannot accept a peer: {}", error.code().message());
     close();
   }
   if (is_closed_) co_return std::nullopt;
-  const char preamble = input_.front();
-  input_.erase(0, 1);
+  const char preamble = input_[1];
+  input_.erase(0, 2);
   co_return preamble;
 }
 

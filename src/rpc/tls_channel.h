@@ -24,9 +24,11 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   void close() override;
   Executor get_executor() const override { return executor_; }
 
-  /// Connects and authenticates. `preamble` precedes the messages. Closes the channel on failure.
+  /// Connects and authenticates. The protocol version and `preamble` precede the messages. Closes
+  /// the channel on failure.
   Task<> connect(NetworkAddress address, char preamble);
-  /// Authenticates, and returns the client's preamble. Closes the channel on failure.
+  /// Authenticates, and returns the client's preamble. Closes the channel on failure, and if the
+  /// client has another protocol version.
   Task<std::optional<char>> accept();
   /// Call only between `accept` and `read_messages`, before another thread knows the channel.
   void move_to_executor(const Executor& executor);

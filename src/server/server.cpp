@@ -19,6 +19,7 @@
 #include "common/resident_limit.h"
 #include "common/resource_limits.h"
 #include "log/database_identity.h"
+#include "log/format_upgrade.h"
 #include "maintenance/index_migrator.h"
 #include "object_store/store_checks.h"
 #include "object_store/store_url.h"
@@ -80,6 +81,14 @@ void exit_on_signal(const std::stop_token& stop_token, const std::function<void(
   }
 }
 
+Task<> exit_if_earlier_release_starts(ObjectReader& reader) {
+  const Status status = co_await wait_for_upgraded_lease(reader);
+  if (status) co_return;
+  spdlog::critical("stopping: {}", status.error().message);
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_FAILURE);
+}
+
 bool is_transient(const Error& error) {
   using enum ErrorCode;
   return std::ranges::contains(
@@ -104,6 +113,7 @@ class Server {
     create_services();
     RETURN_IF_ERROR(retry_step(
         "read the log", [&] { return replication_->wait_until_caught_up(make_deadline(1s)); }));
+    if (identity.has_earlier_format) RETURN_IF_ERROR(exclude_earlier_release());
     if (filler_) filler_->start_filling();
     // The members can arrive before the tables.
     if (table_loader_ && has_members_) table_loader_->start_loading_tables();
@@ -192,6 +202,15 @@ class Server {
     RETURN_IF_ERROR(
         retry_step("check the store", [&] { return qualify_store(*store_, *writer_); }));
     spawn_task(control_loop_.get_executor(), delete_abandoned_probes(*writer_));
+    return {};
+  }
+
+  /// A replica serves an earlier format until a candidate of either release acquires the lease.
+  Status exclude_earlier_release() {
+    if (writer_ != nullptr)
+      return retry_step("upgrade the format", [&] { return upgrade_identity(*store_, *writer_); });
+    RETURN_IF_ERROR(run_task(wait_for_upgraded_or_idle_lease(*store_)));
+    spawn_task(control_loop_.get_executor(), exit_if_earlier_release_starts(*store_));
     return {};
   }
 

@@ -2,10 +2,16 @@
 
 import psycopg
 import pytest
-from support.format_fixture import restore_fixture, run_fixture_script, start_candidate
+from support.format_fixture import (
+    get_store_arguments,
+    read_object,
+    restore_fixture,
+    run_fixture_script,
+    start_candidate,
+)
 from support.format_migration import MIGRATION_OPTIONS, run_offline_command, wait_for_migration
 from support.programs import BIN_DIRECTORY
-from support.server import fetch_metrics
+from support.server import REPLICA_KEYS, Server, fetch_metrics
 from support.store_emulator import BUCKET, StoreEmulator, create_s3_client
 from support.waiting import wait_until
 
@@ -22,6 +28,16 @@ FORMAT_2_QUERIES = [
     for table in ("codes", "notes")
     for code in range(0, 1000, 5)
 ]
+RELEASE_2_QUERIES = [
+    "SELECT * FROM readings ORDER BY id",
+    *(f"SELECT * FROM readings WHERE code = {code} ORDER BY id" for code in range(5, 1000, 50)),
+]
+FIXTURE_QUERIES = {
+    "format_1": QUERIES,
+    "format_2": QUERIES + FORMAT_2_QUERIES,
+    "release_2": QUERIES + FORMAT_2_QUERIES + RELEASE_2_QUERIES,
+    "release_2_crashed": QUERIES + FORMAT_2_QUERIES + RELEASE_2_QUERIES,
+}
 
 
 def dump_rows(dsn, queries=QUERIES):
@@ -36,14 +52,14 @@ def dump_rows(dsn, queries=QUERIES):
 
 @pytest.fixture(scope="module")
 def reference_dsn(cluster):
-    """Of a database with the same rows. The script of format 2 extends that of format 1."""
-    run_fixture_script("format_2", cluster.primary_dsn)
+    """Of a database with the same rows. Each script extends the previous one."""
+    run_fixture_script("release_2", cluster.primary_dsn)
     return cluster.primary_dsn
 
 
-@pytest.mark.parametrize("name", ["format_1", "format_2"])
+@pytest.mark.parametrize("name", FIXTURE_QUERIES)
 def test_opens_released_format(reference_dsn, tmp_path, name):
-    queries = [*QUERIES, *(FORMAT_2_QUERIES if name == "format_2" else [])]
+    queries = FIXTURE_QUERIES[name]
     with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
         restore_fixture(name, store)
         for command in ("verify", "reincarnate"):
@@ -61,8 +77,38 @@ def test_opens_released_format(reference_dsn, tmp_path, name):
                     user.execute("SELECT * FROM days")
 
 
+@pytest.mark.parametrize("name", ["format_1", "release_2", "release_2_crashed"])
+def test_first_candidate_upgrades_released_format(reference_dsn, tmp_path, name):
+    queries = FIXTURE_QUERIES[name]
+    with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
+        restore_fixture(name, store)
+        old_keys = store.admin.list_keys()
+        arguments = ("--role=replica", *get_store_arguments(store))
+        with Server(tmp_path / "replica", *arguments, **REPLICA_KEYS) as replica:
+            replica.wait_until_ready()
+            assert dump_rows(replica.dsn, queries) == dump_rows(reference_dsn, queries)
+            with start_candidate(store, tmp_path / "candidate") as primary:
+                primary.wait_until_ready()
+                wait_until(lambda: "role=primary" in primary.read_log())
+                with psycopg.connect(primary.dsn, autocommit=True) as writer:
+                    writer.execute(
+                        """INSERT INTO days VALUES (1);
+                        INSERT INTO all_types (id) SELECT generate_series(4, 100000)"""
+                    )
+                with psycopg.connect(replica.dsn) as reader:
+                    reader.execute("SET fenceline.read_consistency = 'latest'")
+                    assert reader.execute("SELECT count(*) FROM all_types").fetchone() == (100000,)
+                wait_until(lambda: read_object(store, "database/checkpoint")[4:6] == b"\0\3")
+        keys = {"database/identity", *store.admin.list_keys().keys() - old_keys}
+        headers = {read_object(store, key)[:6] for key in keys}
+        for magic in (b"FLID", b"FLSL", b"FLSN", b"FLTV", b"FLPM", b"FLMA"):
+            assert {header[4:] for header in headers if header.startswith(magic)} == {b"\0\3"}
+
+
 #: The partitions of `lines`. The other tables have no secondary index.
 MIGRATED_PARTITION_COUNT = 8
+#: The only block of one partition of `lines`.
+BLOCK_KEY = "database/objects/00000001/000000000018/00000002.parquet"
 
 
 @pytest.fixture
@@ -78,7 +124,9 @@ def wait_for_hold(store, fault_id):
     wait_until(lambda: store.admin.get_fault(fault_id)["held"])
 
 
-@pytest.mark.parametrize(("method", "key"), [("GET", "*.summary"), ("PUT", "*.table")])
+@pytest.mark.parametrize(
+    ("method", "key"), [("GET", BLOCK_KEY), ("PUT", "*.table"), ("GET", "*.summary")]
+)
 def test_killed_migration_resumes(reference_dsn, format_1_store, tmp_path, method, key):
     """The kill precedes the commit, or interrupts the collection of the old objects."""
     store, old_keys = format_1_store, format_1_store.admin.list_keys()
@@ -86,7 +134,9 @@ def test_killed_migration_resumes(reference_dsn, format_1_store, tmp_path, metho
     with start_candidate(store, tmp_path / "first", *MIGRATION_OPTIONS) as server:
         server.wait_until_ready()
         wait_for_hold(store, hold)
-        assert dump_rows(server.dsn) == dump_rows(reference_dsn)
+        # The reads of a statement would be held too.
+        if key != BLOCK_KEY:
+            assert dump_rows(server.dsn) == dump_rows(reference_dsn)
         server.process.kill()
     store.admin.remove_fault(hold, discard=True)
     with start_candidate(store, tmp_path / "second", *MIGRATION_OPTIONS) as server:
@@ -95,7 +145,7 @@ def test_killed_migration_resumes(reference_dsn, format_1_store, tmp_path, metho
         assert dump_rows(server.dsn) == dump_rows(reference_dsn)
         metrics = fetch_metrics(server.http_url)
         migrated_count = metrics.get("fenceline_migrated_partitions_total", 0)
-        assert migrated_count == (MIGRATED_PARTITION_COUNT if method == "PUT" else 0)
+        assert migrated_count == (0 if key == "*.summary" else MIGRATED_PARTITION_COUNT)
 
 
 def test_missing_block_stops_only_the_migration_of_its_partition(
@@ -103,8 +153,7 @@ def test_missing_block_stops_only_the_migration_of_its_partition(
 ):
     store, old_keys = format_1_store, format_1_store.admin.list_keys()
     client = create_s3_client(store.endpoint)
-    # The only block of one partition of `lines`.
-    block = {"Bucket": BUCKET, "Key": "database/objects/00000001/000000000018/00000002.parquet"}
+    block = {"Bucket": BUCKET, "Key": BLOCK_KEY}
     content = client.get_object(**block)["Body"].read()
     client.delete_object(**block)
     with start_candidate(store, tmp_path / "server", *MIGRATION_OPTIONS) as server:

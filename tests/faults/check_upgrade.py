@@ -1,7 +1,7 @@
-"""Upgrades a cluster under load, kills each step of the migration, and checks every row.
+"""Upgrades a cluster of release 2 under load, mixes the releases, and checks every row.
 
-Run it as `PYTHONPATH=tests python -m faults.check_upgrade OLD_BIN_DIRECTORY`. It follows the
-steps of CHANGELOG.md, and fails on a wrong answer, a lost row, or an error that is not retryable.
+Run it as `PYTHONPATH=tests python -m faults.check_upgrade OLD_BIN_DIRECTORY`. It fails on a wrong
+answer, a lost row, an error that is not retryable, or a server that runs beside the other release.
 """
 
 import argparse
@@ -18,9 +18,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
+from faults.fault_steps import add_request_counter
 from psycopg.conninfo import make_conninfo
 from support.cluster import ENVIRONMENT
-from support.format_fixture import get_store_arguments
+from support.format_fixture import get_store_arguments, read_object
 from support.programs import BIN_DIRECTORY, choose_loopback_host
 from support.server import Server
 from support.statements import copy_out
@@ -29,22 +30,14 @@ from support.waiting import wait_until
 
 CANDIDATES = ("candidate-1", "candidate-2", "candidate-3")
 REPLICAS = ("replica-1", "replica-2")
-#: Each release accepts these. The migration of `MONTH_COUNT` partitions takes five commits.
-SERVE_OPTIONS = ("--index-summary-interval=200ms", "--retention=3s")
+SERVE_OPTIONS = ("--retention=3s",)
 MONTH_COUNT = 520
 ROWS_PER_MONTH = 3100
 EXCHANGED_MONTHS = range(0, MONTH_COUNT, 80)
 #: A prime above the row count, so that invoice numbers are distinct and unrelated to the key.
 INVOICE_MODULUS = 1_999_993
-#: The request of the migration that is held when the primary is killed.
-KILL_POINTS = {
-    "reading a block": {"method": "GET", "key": "*.parquet"},
-    "writing an index": {"method": "PUT", "key": "*.index"},
-    "writing the first version": {"method": "PUT", "key": "*.table"},
-    "writing the second version": {"method": "PUT", "key": "*.table", "skip": 1},
-    "collecting a summary": {"method": "GET", "key": "*.summary"},
-}
 PHASE_DURATION_S = 2
+EARLIER_RELEASE_ADVICE = "stop every server of the earlier release"
 
 
 def get_invoice(month, row_id):
@@ -70,18 +63,21 @@ class Deployment:
         #: Counts the stops and the completed starts of each server, so it is odd during a restart.
         self.transition_counts = dict.fromkeys(self.hosts, 1)
 
-    def start_server(self, name, bin_directory):
+    def create_server(self, name, bin_directory):
         role = name.partition("-")[0]
-        self.servers[name] = Server(
+        return Server(
             self.directory / name,
             *(f"--role={role}", *get_store_arguments(self.store), *SERVE_OPTIONS),
             f"--cache-dir={self.directory / name / 'cache'}",
             "--disk-cache=256MiB",
             bin_directory=bin_directory,
-            host=self.hosts[name],
+            host=self.hosts.get(name),
             AWS_ACCESS_KEY_ID=name,
             AWS_SECRET_ACCESS_KEY=f"{role}-secret",
         )
+
+    def start_server(self, name, bin_directory):
+        self.servers[name] = self.create_server(name, bin_directory)
         self.servers[name].wait_until_ready()
         self.transition_counts[name] += 1
 
@@ -90,9 +86,6 @@ class Deployment:
         self.servers[name].process.send_signal(signal_number)
         self.servers[name].process.wait()
         assert "assertion failed" not in self.servers[name].read_log()
-
-    def is_running(self, name):
-        return self.transition_counts[name] % 2 == 0
 
     def kill_servers(self):
         for server in self.servers.values():
@@ -120,8 +113,6 @@ class Workload:
     def __init__(self, deployment):
         self.deployment = deployment
         self.is_stopped = threading.Event()
-        #: Held during the statements on a candidate, so that holding it pauses them.
-        self.candidate_lock = threading.Lock()
         #: The last acknowledged generation and its LSN. Generations go to the months in turn.
         self.acknowledged = (0, 0)
         self.answer_count = 0
@@ -143,7 +134,7 @@ class Workload:
     def try_write(self, generation):
         """Repeating it has no further effect, so an unknown outcome needs no resolution."""
         month = EXCHANGED_MONTHS[generation % len(EXCHANGED_MONTHS)]
-        with self.candidate_lock, self.deployment.connect_to_primary() as client:
+        with self.deployment.connect_to_primary() as client:
             client.execute(
                 f"""CREATE TABLE staging (LIKE lines INCLUDING ALL);
                 {format_insert("staging", month, month, generation)};
@@ -192,10 +183,7 @@ class Workload:
         while not self.is_stopped.wait(0.05):
             transition_count = self.deployment.transition_counts[name]
             try:
-                with (
-                    self.candidate_lock if name in CANDIDATES else contextlib.nullcontext(),
-                    psycopg.connect(self.deployment.servers[name].dsn, autocommit=True) as client,
-                ):
+                with psycopg.connect(self.deployment.servers[name].dsn, autocommit=True) as client:
                     for _ in range(20):
                         self.check_lookup(client)
             except psycopg.Error as error:
@@ -224,44 +212,62 @@ class Workload:
                 assert rows == [(n,) for n in range(1, generation + 1)], name
 
 
-def upgrade_servers(deployment, workload, names):
-    for name in names:
-        deployment.stop_server(name, signal.SIGTERM)
-        deployment.start_server(name, BIN_DIRECTORY)
-        workload.wait_for_progress()
-        print(f"upgraded {name}")
+def check_refused_start(deployment, bin_directory, message):
+    for name in ("candidate-extra", "replica-extra"):
+        with deployment.create_server(name, bin_directory) as server:
+            log = server.wait_for_failure()
+            assert message in log
+            assert "ready:" not in log
 
 
-def kill_primary_at(deployment, stopped_name, description):
-    """Restarts the previous primary `stopped_name`, and returns the name of the killed one."""
+def check_refused_commands(store, old_bin_directory):
+    for name in ("verify", "reincarnate"):
+        command = [old_bin_directory / "fenceline", name, *get_store_arguments(store)]
+        result = subprocess.run(command, env=ENVIRONMENT, capture_output=True, text=True)
+        assert result.returncode == 1
+        assert "format_version=3" in result.stderr
+
+
+def check_paused_servers(deployment, old_bin_directory):
+    """A new candidate cannot distinguish a paused cluster from a crashed one."""
     admin = deployment.store.admin
-    is_old_primary = deployment.is_running(stopped_name)
-    access_key = f"!({stopped_name}|replica*)" if is_old_primary else "candidate-*"
-    hold = admin.add_fault("hold_after", access_key=access_key, **KILL_POINTS[description])
-    if is_old_primary:
-        deployment.stop_server(stopped_name, signal.SIGTERM)
-    deployment.start_server(stopped_name, BIN_DIRECTORY)
-    wait_until(lambda: admin.get_fault(hold)["held"])
-    primary = deployment.wait_for_primary()
-    deployment.stop_server(primary, signal.SIGKILL)
-    admin.remove_fault(hold, discard=True)
-    print(f"killed {primary} while it was {description}")
-    return primary
+    for name in deployment.hosts:
+        deployment.start_server(name, old_bin_directory)
+    deployment.wait_for_primary()
+    with deployment.connect_to_primary() as client:
+        client.execute("CREATE TABLE notes (id integer); INSERT INTO notes VALUES (1)")
+    for server in deployment.servers.values():
+        server.process.send_signal(signal.SIGSTOP)
+    with deployment.create_server("candidate-extra", BIN_DIRECTORY) as primary:
+        primary.wait_until_ready()
+        wait_until(lambda: "role=primary" in primary.read_log())
+        with psycopg.connect(primary.dsn, autocommit=True) as client:
+            assert client.execute("UPDATE notes SET id = 2").rowcount == 1
+        primary.process.terminate()
+        primary.process.wait()
+    writes = add_request_counter(admin, method="@(PUT|DELETE)", key="!(*/lease|*/probes/*)")
+    lease = read_object(deployment.store, "database/lease")
+    for server in deployment.servers.values():
+        server.process.send_signal(signal.SIGCONT)
+    for server in deployment.servers.values():
+        assert "stopping: " in server.wait_for_failure()
+    check_refused_commands(deployment.store, old_bin_directory)
+    assert admin.get_fault(writes)["matched"] == 0
+    assert read_object(deployment.store, "database/lease") == lease
+    print("every paused server has exited without a write")
 
 
-def upgrade_primary_and_kill_migration(deployment, workload):
-    *first_points, last_point = KILL_POINTS
-    name = deployment.wait_for_primary()
-    # Statements on a candidate would make the same requests, except that for a summary.
-    with workload.candidate_lock:
-        for description in first_points:
-            name = kill_primary_at(deployment, name, description)
-    name = kill_primary_at(deployment, name, last_point)
-    deployment.start_server(name, BIN_DIRECTORY)
+def check_early_replica(deployment, old_bin_directory):
+    """A new replica changes nothing, so the old release can start again."""
+    deployment.start_server(CANDIDATES[0], old_bin_directory)
+    deployment.stop_server(CANDIDATES[0], signal.SIGTERM)
+    deployment.start_server(REPLICAS[0], BIN_DIRECTORY)
+    deployment.start_server(CANDIDATES[0], old_bin_directory)
+    assert EARLIER_RELEASE_ADVICE in deployment.servers[REPLICAS[0]].wait_for_failure()
+    print("the new replica has exited")
 
 
-def wait_for_collection(store, old_keys):
-    wait_until(lambda: not old_keys & set(store.admin.list_keys()), timeout_s=120)
+def wait_for_collection(store):
     command = [BIN_DIRECTORY / "fenceline", "verify", *get_store_arguments(store)]
 
     def is_collected():
@@ -271,41 +277,41 @@ def wait_for_collection(store, old_keys):
     wait_until(is_collected, timeout_s=120)
 
 
-def run_upgrade(deployment, old_bin_directory, upgrades_replicas_first):
+def check_upgrade(deployment, old_bin_directory, stop_signal):
     for name in deployment.hosts:
         deployment.start_server(name, old_bin_directory)
-    standbys = set(CANDIDATES) - {deployment.wait_for_primary()}
+    deployment.wait_for_primary()
     workload = Workload(deployment)
     workload.create_tables()
-    admin = deployment.store.admin
-    wait_until(lambda: any(key.endswith(".summary") for key in admin.list_keys()))
     with ThreadPoolExecutor(1 + len(deployment.hosts)) as pool:
         clients = [pool.submit(workload.run_reader, name) for name in deployment.hosts]
         clients.append(pool.submit(workload.run_writer))
         try:
+            check_refused_start(deployment, BIN_DIRECTORY, EARLIER_RELEASE_ADVICE)
+            # The refused servers have left the database to the old release.
+            deployment.stop_server(CANDIDATES[0], signal.SIGTERM)
+            deployment.start_server(CANDIDATES[0], old_bin_directory)
             workload.wait_for_progress()
-            upgrade_servers(deployment, workload, REPLICAS if upgrades_replicas_first else ())
-            upgrade_servers(deployment, workload, standbys)
-            old_keys = {key for key in admin.list_keys() if key.endswith((".index", ".summary"))}
-            upgrade_primary_and_kill_migration(deployment, workload)
+            for name in deployment.hosts:
+                deployment.stop_server(name, stop_signal)
+            for name in deployment.hosts:
+                deployment.start_server(name, BIN_DIRECTORY)
+            check_refused_start(deployment, old_bin_directory, "format_version=3")
             workload.wait_for_progress()
-            upgrade_servers(deployment, workload, () if upgrades_replicas_first else REPLICAS)
         finally:
             workload.is_stopped.set()
         for client in clients:
             client.result()
-    wait_for_collection(deployment.store, old_keys)
+    wait_for_collection(deployment.store)
     workload.check_all_rows()
-    return workload
-
-
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("old_bin_directory", type=Path)
-    parser.add_argument(
-        "--replicas-last", action="store_true", help="shows the refusals of the wrong order"
+    assert all(sqlstate == "40001" for _, sqlstate, _ in workload.refusals), workload.refusals
+    print(
+        f"every row is right after {stop_signal.name}: exchanges={workload.acknowledged[0]} "
+        f"answers={workload.answer_count} refusals={workload.refusals.total()}"
     )
-    options = parser.parse_args()
+
+
+def run_check(check, *arguments):
     with (
         tempfile.TemporaryDirectory() as directory,
         StoreEmulator(BIN_DIRECTORY, Path(directory) / "store") as store,
@@ -313,20 +319,23 @@ def main():
         store.admin.set_listing_delay(0)
         deployment = Deployment(store, Path(directory))
         try:
-            workload = run_upgrade(deployment, options.old_bin_directory, not options.replicas_last)
+            check(deployment, *arguments)
         except BaseException:
             for name, server in deployment.servers.items():
                 print(f"--- {name}\n{server.read_log()[-2000:]}", file=sys.stderr)
             raise
         finally:
             deployment.kill_servers()
-    print(
-        f"every row is right: exchanges={workload.acknowledged[0]} answers={workload.answer_count}"
-        f" refusals={workload.refusals.total()}"
-    )
-    for (name, sqlstate, message), count in workload.refusals.most_common(10):
-        print(f"{count} refusals of {name}: {sqlstate} {message}")
-    sys.exit(0 if all(sqlstate == "40001" for _, sqlstate, _ in workload.refusals) else 1)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("old_bin_directory", type=Path)
+    old_bin_directory = parser.parse_args().old_bin_directory
+    run_check(check_paused_servers, old_bin_directory)
+    run_check(check_early_replica, old_bin_directory)
+    for stop_signal in (signal.SIGTERM, signal.SIGKILL):
+        run_check(check_upgrade, old_bin_directory, stop_signal)
 
 
 if __name__ == "__main__":

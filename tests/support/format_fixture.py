@@ -1,6 +1,7 @@
 """Writes and restores databases of released storage formats.
 
-`PYTHONPATH=tests python -m support.format_fixture format_3` writes the archive of a new format.
+`PYTHONPATH=tests python -m support.format_fixture release_3` runs `release_3.sql`, and writes the
+archives of a stopped and of a crashed primary.
 """
 
 import io
@@ -10,10 +11,12 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+import psycopg
 from support.minio import KEYS
 from support.programs import BIN_DIRECTORY, REFERENCE_BIN_DIRECTORY
 from support.server import Server
 from support.store_emulator import BUCKET, StoreEmulator, create_s3_client
+from support.waiting import wait_until
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
 
@@ -32,6 +35,10 @@ def run_fixture_script(name, dsn):
     subprocess.run([*command, "-f", FIXTURE_DIRECTORY / f"{name}.sql"], check=True)
 
 
+def read_object(store, key):
+    return create_s3_client(store.endpoint).get_object(Bucket=BUCKET, Key=key)["Body"].read()
+
+
 def restore_fixture(name, store):
     client = create_s3_client(store.endpoint)
     with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.gz") as archive:
@@ -40,13 +47,26 @@ def restore_fixture(name, store):
             client.put_object(Bucket=BUCKET, Key=member.name, Body=body)
 
 
+def kill_during_commit(store, server):
+    """Leaves an unreleased lease, and the INTENT and uploads of a deletion without a COMMIT."""
+    hold = store.admin.add_fault("hold_after", method="PUT", key="@(*.table|*/log/*)")
+    with psycopg.connect(server.dsn, autocommit=True) as connection:
+        connection.pgconn.send_query(b"DELETE FROM all_types WHERE id = 1")
+        wait_until(lambda: store.admin.get_fault(hold)["held"] >= 2)
+        server.process.kill()
+        connection.close()
+
+
 def write_fixture(name, directory):
     with StoreEmulator(BIN_DIRECTORY, directory / "store") as store:
         options = ["--checkpoint-interval=16"]
         with start_candidate(store, directory / "server", *options) as server:
             server.wait_until_ready()
-            run_fixture_script(name, server.dsn)
-            server.process.terminate()
+            run_fixture_script(name.removesuffix("_crashed"), server.dsn)
+            if name.endswith("_crashed"):
+                kill_during_commit(store, server)
+            else:
+                server.process.terminate()
             server.process.wait()
         client = create_s3_client(store.endpoint)
         with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.gz", "w:gz") as archive:
@@ -58,5 +78,6 @@ def write_fixture(name, directory):
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        write_fixture(sys.argv[1], Path(temporary_directory))
+    for fixture_name in (sys.argv[1], f"{sys.argv[1]}_crashed"):
+        with tempfile.TemporaryDirectory() as temporary_directory:
+            write_fixture(fixture_name, Path(temporary_directory))

@@ -94,6 +94,13 @@ class LogReaderTest : public testing::Test, private LogObserver {
   std::set<Epoch> applied_epochs_;
 };
 
+TEST_F(LogReaderTest, stops_at_a_lease_of_a_later_format) {
+  proto::Lease lease;
+  lease.set_format_version(kFormatVersion + 1);
+  reader_.check_lease(lease);
+  expect_stop("upgrade the server");
+}
+
 TEST_F(LogReaderTest, loads_checkpoint_instead_of_ending_at_truncated_slot) {
   expect_reader_reaches_end();
 }

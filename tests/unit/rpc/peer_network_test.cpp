@@ -176,6 +176,32 @@ TEST_F(PeerNetworkTest, refuses_unknown_service) {
   EXPECT_EQ(accept_count_, 0);
 }
 
+TEST_F(PeerNetworkTest, refuses_other_protocol_versions) {
+  const TlsContext context(secret_);
+  const auto send_preamble = [&](std::string_view preamble) {
+    TcpSocket socket(client_loop_.get_executor());
+    socket.connect({asio::ip::make_address(address_.host), address_.port});
+    TlsSession session(context, TlsSession::Role::kClient);
+    std::string input(4096, '\0');
+    for (std::string plaintext; !session.is_established();) {
+      asio::write(socket, asio::dynamic_buffer(session.get_output()));
+      const std::size_t size = socket.read_some(asio::buffer(input));
+      ASSERT_TRUE(session.decrypt_bytes({input.data(), size}, plaintext));
+    }
+    ASSERT_TRUE(session.encrypt_bytes(preamble));
+    asio::write(socket, asio::dynamic_buffer(session.get_output()));
+    boost::system::error_code end_of_stream;
+    socket.shutdown(TcpSocket::shutdown_send, end_of_stream);
+    asio::read(socket, asio::dynamic_buffer(input), end_of_stream);
+  };
+  // The preambles of release 2 and of a later release.
+  send_preamble("F");
+  send_preamble("\4F");
+  EXPECT_EQ(accept_count_, 0);
+  send_preamble("\3F");
+  EXPECT_EQ(accept_count_, 1);
+}
+
 TEST_F(PeerNetworkTest, refuses_plain_text_and_keeps_serving) {
   TcpSocket socket(client_loop_.get_executor());
   socket.connect({asio::ip::make_address(address_.host), address_.port});
