@@ -85,7 +85,9 @@ class Attempt final : public TransferObserver {
   void handle_end(CURL* handle, CURLcode code, std::string response_body) override {
     const long status = get_status(handle);
     const bool has_failed = code != CURLE_OK || status >= 500;
-    has_failed ? addresses_.record_failure(address_) : addresses_.record_success(address_);
+    const AddressFailure failure =
+        is_throttling_status(status) ? AddressFailure::kThrottling : AddressFailure::kError;
+    has_failed ? addresses_.record_failure(address_, failure) : addresses_.record_success(address_);
     if (has_failed && number_ < exchange_->attempt_count) return;
     if (code != CURLE_OK) {
       exchange_->is_unsent = code == CURLE_COULDNT_CONNECT && number_ == 1;

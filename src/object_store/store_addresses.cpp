@@ -41,9 +41,9 @@ bool StoreAddresses::has_available_address() const {
   return selector_.has_available_address(Clock::now());
 }
 
-void StoreAddresses::record_failure(const std::string& address) {
+void StoreAddresses::record_failure(const std::string& address, AddressFailure failure) {
   const std::scoped_lock lock(mutex_);
-  selector_.record_failure(address, Clock::now());
+  selector_.record_failure(address, Clock::now(), failure);
   if (!std::exchange(needs_refresh_, true)) condition_.notify_one();
 }
 
@@ -57,7 +57,7 @@ void StoreAddresses::refresh_addresses() {
   const std::scoped_lock lock(mutex_);
   needs_refresh_ = !addresses;
   if (addresses) {
-    selector_.set_addresses(*addresses);
+    selector_.merge_addresses(*addresses, Clock::now());
   } else {
     // The previous addresses stay in use.
     resolution_error_ = addresses.error();

@@ -26,7 +26,7 @@ class StoreAddresses {
   /// Errors: that of the resolver, until it has succeeded once.
   [[nodiscard]] Result<std::string> select_address();
   bool has_available_address() const;
-  void record_failure(const std::string& address);
+  void record_failure(const std::string& address, AddressFailure failure = AddressFailure::kError);
   void record_success(const std::string& address);
 
  private:

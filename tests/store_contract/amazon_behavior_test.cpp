@@ -114,6 +114,23 @@ TEST_F(StoreAddressing, resolves_the_host_again_after_a_failure) {
   EXPECT_GT(count_requests("127.0.0.1"), 0);
 }
 
+TEST_F(StoreAddressing, keeps_its_connections_after_throttling_although_the_dns_answer_changes) {
+  start_mock(4, [](MockExchange& exchange) {
+    return exchange.send_response(exchange.request_index == 0 ? 503 : 200);
+  });
+  S3Options options = mock_->make_options();
+  const auto call_count = std::make_shared<std::atomic<int>>(0);
+  options.resolver = [call_count](const std::string&) {
+    return ++*call_count == 1 ? std::vector<std::string>{"127.0.0.1", "127.0.0.2"}
+                              : std::vector<std::string>{"127.0.0.3", "127.0.0.4"};
+  };
+  store_ = MockStore::create_client(options);
+  expect_ok(read_object("key"));
+  wait_until([&] { return *call_count > 1; });
+  for (int index = 0; index < 20; ++index) expect_ok(read_object("key"));
+  EXPECT_EQ(count_connections(), 2);
+}
+
 using TransientFailures = MockedStore;
 
 TEST_F(TransientFailures, repeats_each_request_except_a_conditional_write) {
