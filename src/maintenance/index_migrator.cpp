@@ -258,7 +258,7 @@ Task<Result<IndexMigrator::StepOutcome>> IndexMigrator::migrate_partitions(Table
     }
   }
   // The commit that leaves no partition without an index releases the table's summaries.
-  transaction->update_indexes(std::move(version), current->entry);
+  transaction->update_table(current->entry, std::move(version), ChangeKind::kStorageLayout);
   CO_RETURN_IF_ERROR(co_await transaction->commit());
   migrated_count.Increment(static_cast<double>(installed_count));
   co_return StepOutcome::kCommitted;

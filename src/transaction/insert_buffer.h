@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "common/memory_budget.h"
-#include "transaction/proposed_versions.h"
+#include "transaction/write_set.h"
 
 namespace fenceline {
 

@@ -10,8 +10,7 @@ std::optional<ProposedVersion> ProposedVersions::find_newest(TableId table) cons
   return chain == chains_.end() ? std::nullopt : std::optional(chain->second.back());
 }
 
-std::optional<AsyncValue<Result<Lsn>>> ProposedVersions::find_durable_decision(
-    TableId table) const {
+std::optional<CommitDecision> ProposedVersions::find_durable_decision(TableId table) const {
   const std::scoped_lock lock(mutex_);
   const auto entry = durable_decisions_.find(table);
   if (entry == durable_decisions_.end() || entry->second.is_set()) return std::nullopt;
@@ -36,23 +35,22 @@ bool ProposedVersions::add_proposal(std::span<const TableChange> changes,
   return true;
 }
 
-void ProposedVersions::add_definition_change(TableChange change, AsyncValue<Result<Lsn>> decision) {
+void ProposedVersions::add_definition_change(TableChange change, CommitDecision decision) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(definition_changes_, [](const auto& entry) { return entry.second.is_set(); });
   definition_changes_.emplace_back(std::move(change), std::move(decision));
 }
 
-std::map<TableId, AsyncValue<Result<Lsn>>> ProposedVersions::list_visible_definition_changes()
-    const {
+std::vector<CommitDecision> ProposedVersions::list_visible_definition_changes() const {
   const std::scoped_lock lock(mutex_);
   const std::shared_ptr<const CatalogSnapshot> snapshot = catalog_.get_snapshot();
-  std::map<TableId, AsyncValue<Result<Lsn>>> decisions;
+  std::vector<CommitDecision> decisions;
   for (const auto& [change, decision] : definition_changes_) {
     const TableEntry* entry = snapshot->find_table(change.id);
     const bool is_visible = change.new_entry
                                 ? entry != nullptr && entry->version == change.new_entry->version
                                 : entry == nullptr;
-    if (is_visible && !decision.is_set()) decisions.emplace(change.id, decision);
+    if (is_visible && !decision.is_set()) decisions.push_back(decision);
   }
   return decisions;
 }

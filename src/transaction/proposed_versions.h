@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -11,19 +10,16 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "transaction/write_set.h"
 
 namespace fenceline {
 
-/// A table as one transaction sees it.
-struct TableState {
-  /// `entry.version` names the version that the transaction started from.
-  TableEntry entry;
-  std::shared_ptr<const TableVersion> version;
-};
+/// Set when the outcome of a proposed commit may be told to its client.
+using CommitDecision = AsyncValue<Result<Lsn>>;
 
 struct ProposedVersion {
   TableState state;
-  AsyncValue<Result<Lsn>> decision;
+  CommitDecision decision;
   /// Set once the end of its uploads is reported to the log, or it is withdrawn.
   AsyncValue<Status> upload_report;
 };
@@ -36,7 +32,7 @@ class ProposedVersions {
 
   std::optional<ProposedVersion> find_newest(TableId table) const;
   /// Returns the decision of the last durable version of `table`, unless it is already set.
-  std::optional<AsyncValue<Result<Lsn>>> find_durable_decision(TableId table) const;
+  std::optional<CommitDecision> find_durable_decision(TableId table) const;
 
   /// Adds `versions`, which result from `changes`. Returns false, and adds nothing, if a base
   /// version has failed: a successor would build on this proposal and fail too, without end.
@@ -44,9 +40,9 @@ class ProposedVersions {
                                   std::span<const ProposedVersion> versions);
 
   /// Records a proposal that adds no versions. `change` is any one of its changes.
-  void add_definition_change(TableChange change, AsyncValue<Result<Lsn>> decision);
+  void add_definition_change(TableChange change, CommitDecision decision);
   /// Returns the unset decisions of such proposals whose changes are already in the catalog.
-  std::map<TableId, AsyncValue<Result<Lsn>>> list_visible_definition_changes() const;
+  std::vector<CommitDecision> list_visible_definition_changes() const;
 
   /// Removes the versions of `changes` and, after a failure, those that are based on them.
   void remove_proposal(std::span<const TableChange> changes, bool is_committed);
@@ -58,8 +54,8 @@ class ProposedVersions {
   mutable std::mutex mutex_;
   /// Each version is based on the one before it. No chain is empty.
   absl::flat_hash_map<TableId, std::deque<ProposedVersion>> chains_;
-  absl::flat_hash_map<TableId, AsyncValue<Result<Lsn>>> durable_decisions_;
-  std::vector<std::pair<TableChange, AsyncValue<Result<Lsn>>>> definition_changes_;
+  absl::flat_hash_map<TableId, CommitDecision> durable_decisions_;
+  std::vector<std::pair<TableChange, CommitDecision>> definition_changes_;
 };
 
 }  // namespace fenceline

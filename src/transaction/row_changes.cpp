@@ -285,7 +285,7 @@ Task<Status> RowChanges::finish() {
   CO_RETURN_IF_ERROR(
       co_await run_concurrently(indexes.size(), kMaxConcurrentPartitions, start_deletion));
   CO_RETURN_IF_ERROR(co_await compact_loaded_indexes());
-  if (!inserted_row_counts_.empty()) transaction_.update_table(entry_, version_, false);
+  if (!inserted_row_counts_.empty()) transaction_.update_table(entry_, version_, ChangeKind::kRows);
   co_return Status();
 }
 

@@ -7,7 +7,8 @@
 
 #include "common/concurrency.h"
 #include "common/utf8.h"
-#include "transaction/exchange_validation.h"
+#include "transaction/content_disposal.h"
+#include "transaction/content_validation.h"
 #include "transaction/index_build_limit.h"
 
 namespace fenceline {
@@ -122,7 +123,7 @@ Status TableEditor::rename_column(std::string_view name, std::string new_name) {
   return {};
 }
 
-Task<Result<std::string>> TableEditor::claim_name(std::string name, std::string suffix) {
+Task<Result<std::string>> TableEditor::reserve_name(std::string name, std::string suffix) {
   for (int attempt = 0;; ++attempt) {
     QualifiedName candidate{entry_.name.schema, name};
     if (name.empty()) {
@@ -144,7 +145,7 @@ Task<Result<std::string>> TableEditor::claim_name(std::string name, std::string 
 }
 
 Task<Status> TableEditor::rename_table(std::string new_name) {
-  CO_ASSIGN_OR_RETURN(entry_.name.name, co_await claim_name(std::move(new_name), ""));
+  CO_ASSIGN_OR_RETURN(entry_.name.name, co_await reserve_name(std::move(new_name), ""));
   co_return Status();
 }
 
@@ -155,7 +156,7 @@ Task<Status> TableEditor::set_primary_key(std::string name, std::vector<std::str
                          entry_.name.name);
   }
   CO_ASSIGN_OR_RETURN(definition_.primary_key, find_columns(column_names));
-  CO_ASSIGN_OR_RETURN(definition_.primary_key_name, co_await claim_name(std::move(name), "pkey"));
+  CO_ASSIGN_OR_RETURN(definition_.primary_key_name, co_await reserve_name(std::move(name), "pkey"));
   for (const ColumnId id : definition_.primary_key) {
     definition_.columns[definition_.get_column_index(id)].is_nullable = false;
   }
@@ -181,7 +182,7 @@ Task<Status> TableEditor::add_index(std::string name, std::vector<std::string> c
   IndexDefinition index;
   CO_ASSIGN_OR_RETURN(index.columns, find_columns(column_names));
   const std::string suffix = fmt::format("{}_idx", fmt::join(column_names, "_"));
-  CO_ASSIGN_OR_RETURN(index.name, co_await claim_name(std::move(name), suffix));
+  CO_ASSIGN_OR_RETURN(index.name, co_await reserve_name(std::move(name), suffix));
   definition_.indexes.push_back(std::move(index));
   co_return co_await rewrite_partitions(&PartitionWriter::build_indexes);
 }
@@ -267,15 +268,38 @@ Status TableEditor::add_partition(const Partition& partition) {
 }
 
 void TableEditor::drop_partition(std::size_t index) {
-  transaction_.discard_content(partitions_.get_view(index).content);
+  discard_content(transaction_.get_writer_services().sink, partitions_.get_view(index).content);
   directory_.remove_partition(partitions_[index]);
   partitions_.remove_partition(index);
 }
 
 void TableEditor::truncate_partition(std::size_t index) {
   if (partitions_.get_view(index).content.is_empty()) return;
-  transaction_.discard_content(partitions_.get_view(index).content);
+  discard_content(transaction_.get_writer_services().sink, partitions_.get_view(index).content);
   partitions_.set_content(index, {});
+}
+
+Task<Result<PartitionContent>> TableEditor::install_partition_content(std::size_t index,
+                                                                      PartitionContent content,
+                                                                      const TableDefinition& source,
+                                                                      std::string_view operation) {
+  // This proves the types and NOT NULL. The primary key includes the partition column, so within
+  // the bounds no key can collide with one of another partition.
+  CO_RETURN_IF_ERROR(check_same_columns(definition_, source, operation));
+  const WriterServices services = transaction_.get_writer_services();
+  Partition partition = partitions_[index];
+  if (definition_.partition_method != PartitionMethod::kNone) {
+    const ColumnId column =
+        source.columns[definition_.get_column_index(definition_.partition_column)].id;
+    CO_RETURN_IF_ERROR(
+        co_await check_partition_bounds(services.cache, source, content, column, partition));
+  }
+  const PartitionWriter writer(services, definition_);
+  CO_ASSIGN_OR_RETURN(PartitionContent adopted,
+                      co_await writer.adopt_content(std::move(content), source));
+  partitions_.set_content(index, std::move(adopted));
+  CO_RETURN_IF_ERROR(co_await complete_indexes(index, source));
+  co_return std::move(partition.content);
 }
 
 Task<Status> TableEditor::exchange_partition(std::size_t index, TableEditor& other) {
@@ -284,24 +308,14 @@ Task<Status> TableEditor::exchange_partition(std::size_t index, TableEditor& oth
                          "cannot exchange with \"{}\", which is partitioned",
                          other.entry_.name.name);
   }
-  CO_RETURN_IF_ERROR(check_same_columns(definition_, other.definition_));
-  const WriterServices services = transaction_.get_writer_services();
-  const ColumnId column =
-      other.definition_.columns[definition_.get_column_index(definition_.partition_column)].id;
-  const Partition partition = partitions_[index];
-  const PartitionContent staged = other.partitions_[0].content;
-  CO_RETURN_IF_ERROR(co_await check_partition_bounds(services.cache, other.definition_, staged,
-                                                     column, partition));
-  const PartitionWriter writer(services, definition_);
-  const PartitionWriter other_writer(services, other.definition_);
-  CO_ASSIGN_OR_RETURN(PartitionContent incoming,
-                      co_await writer.adopt_content(staged, other.definition_));
-  CO_ASSIGN_OR_RETURN(PartitionContent outgoing,
-                      co_await other_writer.adopt_content(partition.content, definition_));
-  partitions_.set_content(index, std::move(incoming));
-  other.partitions_.set_content(0, std::move(outgoing));
-  CO_RETURN_IF_ERROR(co_await complete_indexes(index, other.definition_));
-  co_return co_await other.complete_indexes(0, definition_);
+  constexpr std::string_view kOperation = "exchange";
+  const PartitionContent incoming = other.partitions_[0].content;
+  CO_ASSIGN_OR_RETURN(
+      PartitionContent outgoing,
+      co_await install_partition_content(index, incoming, other.definition_, kOperation));
+  CO_RETURN_IF_ERROR(
+      co_await other.install_partition_content(0, std::move(outgoing), definition_, kOperation));
+  co_return Status();
 }
 
 Task<Status> TableEditor::complete_indexes(std::size_t index, const TableDefinition& source) {
@@ -323,7 +337,7 @@ void TableEditor::set_privileges(UserId grantee, std::uint8_t privileges, bool i
 void TableEditor::finish() {
   TableVersion version{std::make_shared<TableDefinition>(definition_), partitions_};
   if (entry_.id == TableId()) return transaction_.create_table(entry_.name, std::move(version));
-  transaction_.update_table(entry_, std::move(version), true);
+  transaction_.update_table(entry_, std::move(version), ChangeKind::kStructure);
 }
 
 }  // namespace fenceline

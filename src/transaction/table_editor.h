@@ -52,6 +52,15 @@ class TableEditor {
   [[nodiscard]] Status add_partition(const Partition& partition);
   void drop_partition(std::size_t index);
   void truncate_partition(std::size_t index);
+  /// The only way into a partition for rows that no statement on this table has checked, so it must
+  /// enforce each constraint that `RowChanges` does. `content` satisfies the constraints of
+  /// `source`, and has unique primary keys. Builds the indexes that it lacks, and copies no block.
+  /// Returns the former content, which the caller must install elsewhere or discard.
+  /// Errors: kDatatypeMismatch, naming the verb `operation`; kCheckViolation.
+  Task<Result<PartitionContent>> install_partition_content(std::size_t index,
+                                                           PartitionContent content,
+                                                           const TableDefinition& source,
+                                                           std::string_view operation);
   /// Swaps the rows of a partition with those of the unpartitioned table `other`. Copies no block.
   Task<Status> exchange_partition(std::size_t index, TableEditor& other);
 
@@ -63,7 +72,7 @@ class TableEditor {
  private:
   Result<std::vector<ColumnId>> find_columns(const std::vector<std::string>& names);
   /// Locks a free name for a table or an index. An empty `name` is derived from `suffix`.
-  Task<Result<std::string>> claim_name(std::string name, std::string suffix);
+  Task<Result<std::string>> reserve_name(std::string name, std::string suffix);
   using ContentRewrite =
       Task<Result<PartitionContent>> (PartitionWriter::*)(PartitionContent) const;
   Task<Status> rewrite_partition(std::size_t index, ContentRewrite rewrite);

@@ -28,7 +28,7 @@ Task<Result<SystemDefinition>> lock_as_superuser(Environment& environment,
   if (environment.context.authorization->is_superuser) {
     CO_ASSIGN_OR_RETURN(SystemDefinition system,
                         co_await lock_system_definition(environment.get_transaction()));
-    CO_RETURN_IF_ERROR(co_await wait_for_predecessors(environment.context));
+    CO_RETURN_IF_ERROR(co_await wait_before_read(environment.context, reply::kRowsOfAnyTable));
     // The attribute may have been revoked during the wait.
     if (environment.context.authorization->is_superuser) co_return system;
   }
@@ -127,7 +127,8 @@ Task<Status> compute_attributes(Environment& environment, const DefineUser& stat
 /// Gives the user `name` with the ID of `changed` the verifier of `changed`.
 Task<Status> store_password(std::string name, UserDefinition changed, Transaction& transaction) {
   CO_ASSIGN_OR_RETURN(SystemDefinition system, co_await lock_system_definition(transaction));
-  CO_RETURN_IF_ERROR(co_await transaction.wait_for_predecessors());
+  CO_RETURN_IF_ERROR(
+      co_await transaction.get_dependencies().wait_before_reply(reply::kRowsOfAnyTable));
   const auto user = system.users.find(name);
   if (user == system.users.end() || user->second.id != changed.id)
     co_return make_error(ErrorCode::kInvalidAuthorization, "role \"{}\" does not exist", name);

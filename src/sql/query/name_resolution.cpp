@@ -14,8 +14,9 @@ const TableEntry* find_in_schema(const StatementContext& context, const std::str
                                  const std::string& name) {
   if (is_system_schema(schema)) return nullptr;
   const QualifiedName full_name{schema, name};
-  return context.transaction ? context.transaction->find_relation(*context.snapshot, full_name)
-                             : context.snapshot->find_relation(full_name);
+  return context.transaction
+             ? context.transaction->get_write_set().find_relation(*context.snapshot, full_name)
+             : context.snapshot->find_relation(full_name);
 }
 
 }  // namespace
@@ -62,9 +63,9 @@ std::unexpected<Error> make_undefined_table_error(const TableName& name) {
 }
 
 std::vector<const TableEntry*> list_tables(const StatementContext& context) {
-  std::vector<const TableEntry*> entries = context.transaction
-                                               ? context.transaction->list_tables(*context.snapshot)
-                                               : context.snapshot->list_tables();
+  std::vector<const TableEntry*> entries =
+      context.transaction ? context.transaction->get_write_set().list_tables(*context.snapshot)
+                          : context.snapshot->list_tables();
   std::erase_if(entries,
                 [](const TableEntry* entry) { return is_system_schema(entry->name.schema); });
   return entries;
@@ -73,7 +74,7 @@ std::vector<const TableEntry*> list_tables(const StatementContext& context) {
 std::shared_ptr<const TableVersion> find_loaded_version(const StatementContext& context,
                                                         const TableEntry& entry) {
   if (context.transaction) {
-    if (auto version = context.transaction->find_version(entry.id)) return version;
+    if (auto version = context.transaction->get_write_set().find_version(entry.id)) return version;
   }
   return context.catalog->find_loaded_table(entry);
 }

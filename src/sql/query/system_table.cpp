@@ -48,11 +48,12 @@ Task<Status> store_system_definition(Transaction& transaction, const SystemDefin
 Task<Result<std::shared_ptr<const SystemDefinition>>> SystemDefinitionCache::load_definition(
     const Catalog& catalog, const CatalogSnapshot& snapshot, const Transaction* transaction,
     const Interruption* interruption) {
-  const TableEntry* entry = transaction ? transaction->find_relation(snapshot, kSystemTableName)
-                                        : snapshot.find_relation(kSystemTableName);
+  const TableEntry* entry =
+      transaction ? transaction->get_write_set().find_relation(snapshot, kSystemTableName)
+                  : snapshot.find_relation(kSystemTableName);
   if (!entry) co_return std::make_shared<const SystemDefinition>();
   std::shared_ptr<const TableVersion> table =
-      transaction ? transaction->find_version(entry->id) : nullptr;
+      transaction ? transaction->get_write_set().find_version(entry->id) : nullptr;
   const bool is_committed = table == nullptr;
   if (is_committed) {
     if (const std::scoped_lock lock(mutex_); version_ == entry->version) co_return definition_;

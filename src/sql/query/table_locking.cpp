@@ -14,19 +14,20 @@ Task<Result<T>> wait_and_renew(StatementContext& context, Task<Result<T>> waitin
   co_return result;
 }
 
-Task<Status> lock_dependency(StatementContext& context, QualifiedName name, LockMode mode) {
-  co_return co_await wait_and_renew(context, context.transaction->lock_dependency(name, mode));
+Task<Status> lock_object(StatementContext& context, LockKind kind, std::string name,
+                         LockMode mode) {
+  LockSet& locks = context.transaction->get_locks();
+  return wait_and_renew(context, locks.acquire_lock({kind, {"", std::move(name)}}, mode));
 }
 
 }  // namespace
 
-// No relation can be in a schema whose name begins with "pg_".
 Task<Status> lock_schema(StatementContext& context, std::string name, LockMode mode) {
-  return lock_dependency(context, {"pg_namespace", std::move(name)}, mode);
+  return lock_object(context, LockKind::kSchema, std::move(name), mode);
 }
 
 Task<Status> lock_user(StatementContext& context, std::string name, LockMode mode) {
-  return lock_dependency(context, {"pg_authid", std::move(name)}, mode);
+  return lock_object(context, LockKind::kUser, std::move(name), mode);
 }
 
 Task<Result<bool>> lock_unused_name(StatementContext& context, QualifiedName name) {
@@ -74,8 +75,8 @@ Task<Result<TableState>> lock_table(StatementContext& context, TableName name,
   co_return *std::move(table);
 }
 
-Task<Status> wait_for_predecessors(StatementContext& context) {
-  return wait_and_renew(context, context.transaction->wait_for_predecessors());
+Task<Status> wait_before_read(StatementContext& context, const reply::Rows& rows) {
+  return wait_and_renew(context, context.transaction->get_dependencies().wait_before_reply(rows));
 }
 
 }  // namespace fenceline

@@ -11,7 +11,7 @@
 /// for a lock fails with kLockNotAvailable after lock_timeout.
 namespace fenceline {
 
-/// See `Transaction::lock_dependency`. The schema or the user need not exist.
+/// See `LockKind`. The schema or the user need not exist.
 Task<Status> lock_schema(StatementContext& context, std::string name, LockMode mode);
 Task<Status> lock_user(StatementContext& context, std::string name, LockMode mode);
 
@@ -28,7 +28,7 @@ Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context,
 Task<Result<TableState>> lock_table(StatementContext& context, TableName name,
                                     std::uint8_t privileges);
 
-/// See `Transaction::wait_for_predecessors`.
-Task<Status> wait_for_predecessors(StatementContext& context);
+/// Precedes a read whose result reaches the client. See `CommitDependencies::wait_before_reply`.
+Task<Status> wait_before_read(StatementContext& context, const reply::Rows& rows);
 
 }  // namespace fenceline

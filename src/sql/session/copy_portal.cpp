@@ -85,14 +85,14 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
       CO_RETURN_IF_ERROR(co_await memory_.wait_for_grant(kInputGrantSize, *context_.interruption));
     Status status = co_await run_with_account(memory_.get_account(), input_->write_data(data));
     if (status) co_return status;
-    co_return co_await confirm_status(std::move(status));
+    co_return co_await finish_write(std::move(status));
   }
 
   Task<Status> finish_input() override {
     const StatementMemory::ActiveScope activity(memory_);
     Status status = co_await run_with_account(memory_.get_account(), input_->finish());
     memory_.release_grant();
-    CO_RETURN_IF_ERROR(co_await confirm_status(std::move(status)));
+    CO_RETURN_IF_ERROR(co_await finish_write(std::move(status)));
     input_row_count_ = input_->get_row_count();
     input_.reset();
     writer_.reset();
@@ -111,8 +111,8 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     return input_ ? input_->get_format() : output_->get_format();
   }
 
-  Task<Status> confirm_status(Status status) {
-    return session_.transaction.confirm_status(
+  Task<Status> finish_write(Status status) {
+    return session_.transaction.finish_write(
         redact_column_values(context_, copy_.table, std::move(status)));
   }
 
@@ -171,7 +171,7 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     CO_ASSIGN_OR_RETURN(const auto initial_definition, co_await load_definition());
     CO_ASSIGN_OR_RETURN(writer_, session_.transaction.get_writer(kCommand));
     context_.transaction = writer_.get();
-    // `confirm_status` needs the privileges as of the end of the wait for the lock.
+    // `finish_write` needs the privileges as of the end of the wait for the lock.
     CO_ASSIGN_OR_RETURN(const TableState table,
                         co_await lock_table(context_, copy_.table, kInsertPrivilege));
     input_ = std::make_unique<CopyInput>(context_, session_.planner, session_.services.runtime);
@@ -182,7 +182,8 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
 
   Task<Status> start_output() {
     CO_ASSIGN_OR_RETURN(context_, co_await session_.make_context());
-    if (context_.transaction) CO_RETURN_IF_ERROR(co_await wait_for_predecessors(context_));
+    if (context_.transaction)
+      CO_RETURN_IF_ERROR(co_await wait_before_read(context_, reply::kRowsOfAnyTable));
     const TableEntry* entry = copy_.query.empty() ? find_table(context_, copy_.table) : nullptr;
     Task<Status> start = entry ? start_table_output(*entry) : start_query_output();
     co_return co_await std::move(start);

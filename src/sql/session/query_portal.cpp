@@ -59,7 +59,11 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
   if (!has_started_ && !is_read()) {
     Status status = co_await execute_write();
     status = redact_column_values(context_, plan_->get_write_target()->name, std::move(status));
-    CO_RETURN_IF_ERROR(co_await session_.transaction.confirm_status(std::move(status)));
+    // In a block, the client receives the row count before any commit has validated it.
+    Reply success = reply::ProvisionalSuccess();
+    if (!plan_->is_blind_insert() && session_.transaction.get_status() != TransactionStatus::kIdle)
+      success = reply::RowCount();
+    CO_RETURN_IF_ERROR(co_await session_.transaction.finish_write(std::move(status), success));
   } else if (!std::exchange(has_started_, true)) {
     const StatementMemory::ActiveScope activity(memory_);
     memory_.allow_restart();
@@ -142,11 +146,13 @@ void QueryPortal::resume_read_of_own_changes() {
 }
 
 Task<Status> QueryPortal::wait_for_read_tables() {
-  if (plan_->reads_catalog()) co_return co_await wait_for_predecessors(context_);
-  std::vector<TableId> tables;
-  for (const TableDependency& table : plan_->get_table_dependencies()) tables.push_back(table.id);
-  CO_RETURN_IF_ERROR(co_await context_.transaction->wait_for_used_predecessors(std::move(tables)));
-  co_return co_await renew_context(context_);
+  reply::Rows rows;
+  if (!plan_->reads_catalog()) {
+    rows.tables.emplace();
+    for (const TableDependency& table : plan_->get_table_dependencies())
+      rows.tables->push_back(table.id);
+  }
+  return wait_before_read(context_, rows);
 }
 
 Task<Status> QueryPortal::lock_write_target() {
@@ -188,10 +194,6 @@ Task<Status> QueryPortal::execute_write() {
     CO_RETURN_IF_ERROR(std::move(status));
   }
   affected_row_count_ = stream_->get_affected_row_count();
-  // In a block, the client receives the row count before any commit has validated it.
-  if (!plan_->is_blind_insert() && session_.transaction.get_status() != TransactionStatus::kIdle) {
-    co_return co_await writer_->wait_for_used_predecessors();
-  }
   co_return Status();
 }
 

@@ -39,7 +39,7 @@ class QueryPortal final : public SessionPortal {
   Task<Status> start_read_of_own_changes();
   /// Precedes the first fetch after `start_read_of_own_changes`.
   void resume_read_of_own_changes();
-  /// Like `wait_for_predecessors`, for the tables that the transaction uses or the plan reads.
+  /// Calls `wait_before_read` for the tables of the plan.
   Task<Status> wait_for_read_tables();
   /// Afterwards, the target's name resolves to a locked table in the snapshot of `context_`.
   Task<Status> lock_write_target();

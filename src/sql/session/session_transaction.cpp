@@ -4,8 +4,6 @@
 #include <ranges>
 
 #include "catalog/catalog.h"
-#include "common/interruptible_wait.h"
-#include "replication/replication_status.h"
 
 namespace fenceline {
 namespace {
@@ -94,7 +92,7 @@ Result<std::shared_ptr<Transaction>> SessionTransaction::get_writer(std::string_
 
 void SessionTransaction::discard_writer() {
   // A portal that is older than a savepoint survives a rollback to it, and can share the writer.
-  if (writer_) writer_->release_all_locks();
+  if (writer_) writer_->get_locks().release_all_locks();
   writer_.reset();
   ++change_sequence_;
   saved_table_count_ = 0;
@@ -105,7 +103,7 @@ std::optional<Transaction::Savepoint> SessionTransaction::create_restart_point()
   if (!writer_->get_insert_buffer().is_empty() || saved_table_count_ > kMaxSavedTableCount)
     return std::nullopt;
   Transaction::Savepoint savepoint = writer_->create_savepoint();
-  saved_table_count_ = savepoint.tables.size();
+  saved_table_count_ = savepoint.write_set.get_tables().size();
   return savepoint;
 }
 
@@ -119,49 +117,24 @@ Task<Status> SessionTransaction::flush_inserts() {
   co_return co_await writer_->get_insert_buffer().flush_rows();
 }
 
-Task<Status> SessionTransaction::confirm_status(Status status) {
-  if (status && writer_) writer_->confirm_locks();
-  // After a lock timeout, which reveals no rows, a second wait would double the timeout.
-  if (!status && writer_ && status.error().code != ErrorCode::kLockNotAvailable)
-    CO_RETURN_IF_ERROR(co_await writer_->wait_for_used_predecessors());
+Task<Status> SessionTransaction::finish_write(Status status, Reply success) {
+  Reply reply = status ? std::move(success) : reply::Failure{status.error().code};
+  if (writer_)
+    CO_RETURN_IF_ERROR(co_await writer_->get_dependencies().wait_before_reply(std::move(reply)));
   // A retry takes a duplicate key as the commit of its earlier attempt.
-  if (!status && status.error().code == ErrorCode::kUniqueViolation) {
-    if (writer_) CO_RETURN_IF_ERROR(co_await confirm_unknown_outcomes());
+  if (!status && status.error().code == ErrorCode::kUniqueViolation)
     last_commit_lsn_ = services_.catalog.get_snapshot()->get_lsn();
-  }
   co_return status;
-}
-
-Task<Status> SessionTransaction::confirm_unknown_outcomes() const {
-  return run_interruptibly(services_.replication.confirm_unknown_outcomes(), interruption_);
 }
 
 Task<Result<Lsn>> SessionTransaction::commit_writer() {
   release_replaced_objects();
-  Task<Result<std::optional<Lsn>>> commit = writer_->commit(check_client_);
-  CO_ASSIGN_OR_RETURN(const std::optional<Lsn> lsn, co_await std::move(commit));
-  if (lsn) co_return *lsn;
-  // A retry with IF EXISTS or IF NOT EXISTS takes no lock if its earlier attempt is visible.
-  if (has_executed_ddl_) CO_RETURN_IF_ERROR(co_await writer_->wait_for_visible_definitions());
-  // No slot write has confirmed the locks. Without the lease, only the log shows a takeover.
-  if (services_.replication.get_role() != ServerRole::kPrimary) {
-    const Deadline deadline = make_deadline(settings_.get_current()->replay_timeout);
-    CO_RETURN_IF_ERROR(co_await fetch_latest_lsn(deadline));
-  }
-  CO_RETURN_IF_ERROR(writer_->check_locks());
-  // A retry with ON CONFLICT DO NOTHING writes no slot if its earlier attempt has committed.
-  CO_RETURN_IF_ERROR(co_await confirm_unknown_outcomes());
-  co_return services_.catalog.get_snapshot()->get_lsn();
+  return writer_->commit(
+      {check_client_, {has_executed_ddl_, settings_.get_current()->replay_timeout}});
 }
 
 Task<Result<Lsn>> SessionTransaction::fetch_latest_lsn(Deadline deadline) const {
-  const Result<Lsn> lsn =
-      co_await run_interruptibly(services_.replication.fetch_latest_lsn(deadline), interruption_);
-  if (lsn) co_return lsn;
-  CO_RETURN_IF_ERROR(interruption_.check());
-  co_return make_error(ErrorCode::kSerializationFailure,
-                       "cannot obtain the latest position: {}; retry the query",
-                       lsn.error().message);
+  return fenceline::fetch_latest_lsn(services_.replication, deadline, interruption_);
 }
 
 Task<Status> SessionTransaction::buffer_held_cursors() {
@@ -211,7 +184,7 @@ Status SessionTransaction::define_savepoint(std::string name) {
   savepoint.total_size = sizeof(savepoint);
   if (writer_) {
     savepoint.changes = writer_->create_savepoint();
-    savepoint.total_size += savepoint.changes->tables.size() * kSavedTableSize;
+    savepoint.total_size += savepoint.changes->write_set.get_tables().size() * kSavedTableSize;
   }
   if (!savepoints_.empty()) {
     const NamedSavepoint& previous = savepoints_.back();

@@ -84,8 +84,12 @@ class SessionTransaction {
 
   /// See `InsertBuffer`.
   Task<Status> flush_inserts();
-  /// Returns `status` of a write once the changes that it may depend on are committed.
-  Task<Status> confirm_status(Status status);
+  /// Ends each statement that has called `get_writer`. Returns its `status` once that may reach the
+  /// client. `success` is the reply unless `status` is an error.
+  Task<Status> finish_write(Status status, Reply success);
+  Task<Status> finish_write(Status status) {
+    return finish_write(std::move(status), reply::ProvisionalSuccess());
+  }
 
   /// See `Session::set_client_check`.
   void set_client_check(std::function<Status()> check) { check_client_ = std::move(check); }
@@ -118,11 +122,9 @@ class SessionTransaction {
   };
 
   Result<std::vector<NamedSavepoint>::iterator> find_savepoint(std::string_view name);
-  /// Returns a position that includes the changes of `writer_`, and all that it has read.
   Task<Result<Lsn>> commit_writer();
   /// Precedes the commit, so that an error in the query of a cursor WITH HOLD prevents it.
   Task<Status> buffer_held_cursors();
-  Task<Status> confirm_unknown_outcomes() const;
   void discard_writer();
   /// Called when a statement starts, which then is the only user of the unnamed portal.
   void release_replaced_objects();

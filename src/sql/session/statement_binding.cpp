@@ -127,7 +127,7 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
   if (context.latest_snapshot) context.snapshot = std::exchange(context.latest_snapshot, nullptr);
   ddl::Environment environment{std::move(context), session.planner, session.notices};
   Status status = co_await ddl::execute_statement(environment, statement);
-  CO_RETURN_IF_ERROR(co_await session.transaction.confirm_status(std::move(status)));
+  CO_RETURN_IF_ERROR(co_await session.transaction.finish_write(std::move(status)));
   co_return CommandResult{std::string(tag)};
 }
 

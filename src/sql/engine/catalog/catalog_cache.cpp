@@ -38,7 +38,8 @@ Task<Status> load_summary(const StatementContext& context, const TableEntry& ent
 std::shared_ptr<const TableSummary> find_summary(const StatementContext& context,
                                                  const Summaries& summaries,
                                                  const TableEntry& entry) {
-  if (context.transaction && context.transaction->find_version(entry.id)) return nullptr;
+  if (context.transaction && context.transaction->get_write_set().find_version(entry.id))
+    return nullptr;
   const auto found = std::ranges::lower_bound(
       summaries, entry.id, {}, [](const auto& summary) { return summary->entry.id; });
   return found != summaries.end() && (*found)->entry == entry ? *found : nullptr;

@@ -79,7 +79,7 @@ Status remove_repeated_changes(QueryKind kind, ChangedRowSet& changed_rows, RowB
 
 Result<TableState> get_target(const QueryPlan& plan, const StatementContext& context) {
   ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, plan.get_write_target()->name));
-  return TableState{*entry, context.transaction->find_version(entry->id)};
+  return TableState{*entry, context.transaction->get_write_set().find_version(entry->id)};
 }
 
 }  // namespace

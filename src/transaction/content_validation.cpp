@@ -1,4 +1,4 @@
-#include "transaction/exchange_validation.h"
+#include "transaction/content_validation.h"
 
 #include <algorithm>
 #include <ranges>
@@ -40,27 +40,27 @@ Task<Status> check_row_group(const BlockReader& reader, const Block& block,
 
 }  // namespace
 
-Status check_same_columns(const TableDefinition& target, const TableDefinition& source) {
+Status check_same_columns(const TableDefinition& target, const TableDefinition& source,
+                          std::string_view operation) {
   const auto describe = [](const ColumnDefinition& column) {
     return fmt::format("\"{}\" {}{}", column.name, column.type,
                        column.is_nullable ? "" : " NOT NULL");
   };
   if (target.columns.size() != source.columns.size()) {
-    return make_error(ErrorCode::kDatatypeMismatch,
-                      "cannot exchange: the tables have {} and {} columns", target.columns.size(),
-                      source.columns.size());
+    return make_error(ErrorCode::kDatatypeMismatch, "cannot {}: the tables have {} and {} columns",
+                      operation, target.columns.size(), source.columns.size());
   }
   for (const auto& [expected, actual] : std::views::zip(target.columns, source.columns)) {
     if (describe(expected) != describe(actual)) {
-      return make_error(ErrorCode::kDatatypeMismatch,
-                        "cannot exchange: column {} does not match {}", describe(actual),
-                        describe(expected));
+      return make_error(ErrorCode::kDatatypeMismatch, "cannot {}: column {} does not match {}",
+                        operation, describe(actual), describe(expected));
     }
   }
   if (!std::ranges::equal(target.primary_key, source.primary_key, {},
                           std::bind_front(&TableDefinition::get_column_index, &target),
                           std::bind_front(&TableDefinition::get_column_index, &source))) {
-    return make_error(ErrorCode::kDatatypeMismatch, "cannot exchange: the primary keys differ");
+    return make_error(ErrorCode::kDatatypeMismatch, "cannot {}: the primary keys differ",
+                      operation);
   }
   return {};
 }

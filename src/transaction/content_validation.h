@@ -5,9 +5,9 @@
 namespace fenceline {
 
 /// Checks that the rows of `source` can become a partition of `target`, and the reverse: the
-/// columns and the primary key match by position. Errors: kDatatypeMismatch.
+/// columns and the primary key match by position. Errors: kDatatypeMismatch, naming `operation`.
 [[nodiscard]] Status check_same_columns(const TableDefinition& target,
-                                        const TableDefinition& source);
+                                        const TableDefinition& source, std::string_view operation);
 
 /// Checks that each value of `column` in `content` lies in `partition`. Reads only the blocks whose
 /// summaries do not prove that. Errors: kCheckViolation.

@@ -1,0 +1,76 @@
+#include "transaction/prepared_commit.h"
+
+#include <algorithm>
+
+#include "catalog/index_summary.h"
+
+namespace fenceline {
+namespace {
+
+/// Returns `table.current` with the reference of its new version object.
+Task<Result<TableState>> store_version(const OpenTable& table, Uploader& uploader,
+                                       ObjectCache& cache) {
+  const TableVersion& version = *table.current->version;
+  std::vector<std::shared_ptr<const PartitionPage>> pages;
+  for (const auto& page : version.partitions.get_pages()) {
+    pages.push_back(page);
+    if (page->reference || version.partitions.get_pages().size() == 1) continue;
+    PartitionPage stored = *page;
+    CO_ASSIGN_OR_RETURN(
+        stored.reference,
+        co_await uploader.add_object(ObjectKind::kPartitionMapPage, encode_partition_page(stored)));
+    const Extent extent = stored.reference->get_extent();
+    pages.back() = cache.get_memory().insert_decoded(extent, std::move(stored));
+  }
+  TableVersion stored{
+      version.definition, PartitionMap(pages), {}, version.table_id, version.origin};
+  if (table.base) stored.index_summaries = select_required_summaries(*table.base->version, stored);
+  TableState state{table.current->entry};
+  CO_ASSIGN_OR_RETURN(
+      state.entry.version,
+      co_await uploader.add_object(ObjectKind::kTableVersion, encode_table_version(stored)));
+  state.version =
+      cache.get_memory().insert_decoded(state.entry.version.get_extent(), std::move(stored));
+  co_return state;
+}
+
+/// `successor` is null for a dropped table.
+void discard_replaced_metadata(const TableState& base, const TableVersion* successor,
+                               Uploader& uploader) {
+  uploader.discard_object({base.entry.version});
+  for (const auto& page : base.version->partitions.get_pages()) {
+    if (!page->reference) continue;
+    if (successor == nullptr || !std::ranges::contains(successor->partitions.get_pages(), page))
+      uploader.discard_object({*page->reference});
+  }
+  for (const auto& [column, summary] : base.version->index_summaries) {
+    if (successor == nullptr || !successor->index_summaries.contains(column))
+      uploader.discard_object({summary, true});
+  }
+}
+
+}  // namespace
+
+Task<Result<PreparedCommit>> prepare_commit(const WriteSet& write_set, Uploader& uploader,
+                                            ObjectCache& cache) {
+  PreparedCommit commit;
+  for (const auto& [id, table] : write_set.get_tables()) {
+    if (!table.is_changed()) continue;
+    TableChange change{id};
+    const TableVersion* successor = nullptr;
+    if (table.current) {
+      CO_ASSIGN_OR_RETURN(TableState state, co_await store_version(table, uploader, cache));
+      change.new_entry = state.entry;
+      successor = commit.new_states.emplace_back(std::move(state)).version.get();
+    }
+    if (table.base) {
+      change.base_version = table.base->entry.version;
+      discard_replaced_metadata(*table.base, successor, uploader);
+    }
+    commit.changes.push_back(std::move(change));
+    commit.changes_definitions |= write_set.has_changed_definition(id);
+  }
+  co_return commit;
+}
+
+}  // namespace fenceline

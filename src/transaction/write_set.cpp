@@ -1,0 +1,73 @@
+#include "transaction/write_set.h"
+
+#include <ranges>
+
+#include "common/assertion.h"
+
+namespace fenceline {
+namespace {
+
+std::vector<std::string> list_index_names(const TableDefinition& definition) {
+  std::vector<std::string> names;
+  if (!definition.primary_key.empty()) names.push_back(definition.primary_key_name);
+  for (const IndexDefinition& index : definition.indexes) names.push_back(index.name);
+  return names;
+}
+
+}  // namespace
+
+const TableEntry* WriteSet::find_relation(const CatalogSnapshot& snapshot,
+                                          const QualifiedName& name) const {
+  if (const auto own = names_.find(name); own != names_.end())
+    return &tables_.at(own->second).current->entry;
+  const TableEntry* entry = snapshot.find_relation(name);
+  return entry == nullptr || is_open(entry->id) ? nullptr : entry;
+}
+
+std::vector<const TableEntry*> WriteSet::list_tables(const CatalogSnapshot& snapshot) const {
+  std::vector<const TableEntry*> entries = snapshot.list_tables();
+  std::erase_if(entries, [&](const TableEntry* entry) { return is_open(entry->id); });
+  for (const OpenTable& table : tables_ | std::views::values) {
+    if (table.current) entries.push_back(&table.current->entry);
+  }
+  return entries;
+}
+
+std::shared_ptr<const TableVersion> WriteSet::find_version(TableId table) const {
+  const auto open = tables_.find(table);
+  return open == tables_.end() || !open->second.current ? nullptr : open->second.current->version;
+}
+
+bool WriteSet::has_changed_definition(TableId table) const {
+  if (!is_open(table)) return false;
+  const auto& [base, current] = tables_.at(table);
+  return !base || !current || base->entry.definition_version != current->entry.definition_version;
+}
+
+bool WriteSet::has_changed_name_or_columns(TableId table) const {
+  if (!has_changed_definition(table)) return false;
+  const auto& [base, current] = tables_.at(table);
+  return !base || !current || base->entry.name != current->entry.name ||
+         base->version->definition->columns != current->version->definition->columns;
+}
+
+void WriteSet::open_table(TableState base) {
+  const TableId id = base.entry.id;
+  FENCELINE_ASSERT(!is_open(id));
+  tables_[id].base = base;
+  set_state(id, std::move(base));
+}
+
+void WriteSet::set_state(TableId table, std::optional<TableState> state) {
+  FENCELINE_ASSERT(state ? state->entry.id == table : is_open(table));
+  std::optional<TableState>& current = tables_[table].current;
+  if (current) {
+    for (const QualifiedName& name : list_relation_names(current->entry)) names_.erase(name);
+  }
+  current = std::move(state);
+  if (!current) return;
+  current->entry.index_names = list_index_names(*current->version->definition);
+  for (const QualifiedName& name : list_relation_names(current->entry)) names_[name] = table;
+}
+
+}  // namespace fenceline
