@@ -106,6 +106,9 @@ void add_import_command(CLI::App& program) {
           },
           "Time zone of timestamptz values without a UTC offset")
       ->default_str("UTC");
+  add_choice_option(command, "--calendar", request->options.calendar,
+                    {{"gregorian", Calendar::kGregorian}, {"hybrid", Calendar::kHybrid}},
+                    "Calendar of Spark's or Hive's Parquet files that record none");
   add_csv_options(command, request->options);
   set_action(command, [request] {
     return import_files(*request).transform([&](const ImportSummary& summary) {

@@ -9,6 +9,7 @@
 
 namespace fenceline::transfer {
 
+enum class Calendar : std::uint8_t { kGregorian, kHybrid };
 enum class DateOrder : std::uint8_t { kDayFirst, kMonthFirst };
 enum class DecimalSeparator : char { kPoint = '.', kComma = ',' };
 enum class EmptyRowAction : std::uint8_t { kSkip, kLoadNulls };
@@ -18,6 +19,8 @@ enum class EscapeStyle : std::uint8_t { kNone, kBackslash };
 struct ImportOptions {
   std::vector<std::string> ignored_columns;
   FormatOptions value_options;
+  /// Of a Parquet file whose writer may have used either calendar.
+  std::optional<Calendar> calendar;
   // CSV only.
   std::string encoding = "UTF-8";
   bool has_header = true;

@@ -11,6 +11,7 @@
 
 #include "transfer/arrow_status.h"
 #include "transfer/system_error.h"
+#include "transfer/table_formats.h"
 
 namespace fenceline::transfer {
 namespace {
@@ -34,40 +35,24 @@ bool is_empty_placeholder(const fs::directory_entry& file) {
          (!file.path().has_extension() || file.path().filename().string().starts_with("part-"));
 }
 
-Status list_data_files(const fs::path& directory, std::vector<fs::path>& paths) {
+void list_data_files(const fs::path& directory, std::vector<fs::path>& paths) {
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    const std::string name = entry.path().filename();
-    if (name == "_delta_log" || name == ".hoodie" || name == "_spark_metadata") {
-      return make_error(ErrorCode::kFeatureNotSupported,
-                        "{} is a transaction log, so some files may hold deleted rows; export the "
-                        "table to plain Parquet or CSV first",
-                        entry.path().string());
-    }
     if (is_auxiliary_entry(entry)) continue;
     if (entry.is_directory()) {
-      RETURN_IF_ERROR(list_data_files(entry.path(), paths));
+      list_data_files(entry.path(), paths);
     } else if (!is_empty_placeholder(entry)) {
       paths.push_back(entry.path());
     }
   }
-  return {};
 }
 
 Result<std::vector<fs::path>> expand_directory(const fs::path& path) {
   if (!fs::is_directory(path)) return std::vector{path};
   std::vector<fs::path> paths;
-  RETURN_IF_ERROR(list_data_files(path, paths));
+  list_data_files(path, paths);
   if (paths.empty())
     return make_error(ErrorCode::kIoError, "{}: the directory has no data files", path.string());
   std::ranges::sort(paths);
-  std::map<fs::path, fs::path> names_by_target;
-  for (const fs::path& name : paths) {
-    const auto [entry, is_new] = names_by_target.emplace(fs::weakly_canonical(name), name);
-    if (is_new) continue;
-    return make_error(ErrorCode::kIoError,
-                      "{} and {} are the same file; remove the symbolic link, or list the files",
-                      entry->second.string(), name.string());
-  }
   return paths;
 }
 
@@ -85,11 +70,36 @@ Status copy_bytes(auto read_bytes, arrow::io::OutputStream& output) {
 
 fs::path get_descriptor_path(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
 
+fs::path get_source_path(const fs::path& name) {
+  return name == "-" ? get_descriptor_path(STDIN_FILENO) : name;
+}
+
+/// Fails if the files `names` may hold deleted rows, or the same rows twice.
+Status check_file_set(std::span<const fs::path> names) {
+  TableFormatDetector detector;
+  std::map<fs::path, fs::path> names_by_target;
+  for (const fs::path& name : names) {
+    const fs::path path = get_source_path(name);
+    if (!fs::is_regular_file(path)) continue;
+    if (const Status status = detector.check_file(path); !status)
+      return make_error(status.error().code, "{}: {}", name.string(), status.error().message);
+    // An open file that is unlinked, such as a shell's here-document, has no target.
+    std::error_code error;
+    const auto [entry, is_new] = names_by_target.emplace(fs::canonical(path, error), name);
+    if (is_new || error) continue;
+    return make_error(
+        ErrorCode::kIoError,
+        "{} and {} are the same file; remove the symbolic link, or list each file once",
+        entry->second.string(), name.string());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<InputFile> InputFile::open(const fs::path& name) {
   InputFile source(name);
-  if (name == "-") source.content_path_ = get_descriptor_path(STDIN_FILENO);
+  source.content_path_ = get_source_path(name);
   const bool is_regular_file = fs::is_regular_file(source.content_path_);
   if (is_regular_file) source.version_ = source.read_version();
   // Standard input is read from its current offset.
@@ -191,13 +201,16 @@ bool InputFile::has_bytes(std::string_view expected, std::streamoff offset) cons
 }
 
 Result<std::vector<InputFile>> open_input_files(std::span<const fs::path> paths) {
-  std::vector<InputFile> files;
+  std::vector<fs::path> names;
   for (const fs::path& path : paths) {
-    ASSIGN_OR_RETURN(const std::vector<fs::path> names, expand_directory(path));
-    for (const fs::path& name : names) {
-      ASSIGN_OR_RETURN(InputFile file, InputFile::open(name));
-      files.push_back(std::move(file));
-    }
+    ASSIGN_OR_RETURN(const std::vector<fs::path> expanded_names, expand_directory(path));
+    names.insert(names.end(), expanded_names.begin(), expanded_names.end());
+  }
+  RETURN_IF_ERROR(check_file_set(names));
+  std::vector<InputFile> files;
+  for (const fs::path& name : names) {
+    ASSIGN_OR_RETURN(InputFile file, InputFile::open(name));
+    files.push_back(std::move(file));
   }
   return files;
 }

@@ -12,6 +12,7 @@
 #include <nlohmann/json.hpp>
 
 #include "transfer/arrow_status.h"
+#include "transfer/table_formats.h"
 
 namespace fenceline::transfer {
 namespace {
@@ -76,14 +77,30 @@ void add_pandas_metadata(const json& pandas, WriterMetadata& metadata) {
 
 }  // namespace
 
-Result<WriterMetadata> read_writer_metadata(const parquet::FileMetaData& file) {
-  WriterMetadata metadata;
+std::optional<std::string> find_metadata_value(const parquet::FileMetaData& file,
+                                               std::string_view key) {
   const auto& entries = file.key_value_metadata();
-  if (!entries) return metadata;
-  if (const auto schema = entries->Get("ARROW:schema"); schema.ok())
+  if (!entries || !entries->Contains(key)) return std::nullopt;
+  return *entries->Get(key);
+}
+
+bool has_utc_offset(std::string_view time_zone) {
+  constexpr std::array<std::string_view, 7> kZonesWithoutOffset = {
+      "", "UTC", "Etc/UTC", "GMT", "Etc/GMT", "Z", "+00:00"};
+  return !std::ranges::contains(kZonesWithoutOffset, time_zone);
+}
+
+Result<WriterMetadata> read_writer_metadata(const parquet::FileMetaData& file) {
+  // The log may be in another location, or the file a copy.
+  for (const auto& [format_name, key] :
+       {std::pair{"Iceberg", "iceberg.schema"}, std::pair{"Hudi", "hoodie_min_record_key"}}) {
+    if (find_metadata_value(file, key)) return make_table_format_error(format_name, key);
+  }
+  WriterMetadata metadata;
+  if (const auto schema = find_metadata_value(file, "ARROW:schema"))
     RETURN_IF_ERROR(add_arrow_schema(*schema, metadata));
   try {
-    add_pandas_metadata(json::parse(entries->Get("pandas").ValueOr("{}")), metadata);
+    add_pandas_metadata(json::parse(find_metadata_value(file, "pandas").value_or("{}")), metadata);
   } catch (const json::exception& error) {
     return make_error(ErrorCode::kBadCopyFileFormat, "the metadata of pandas is malformed: {}",
                       error.what());

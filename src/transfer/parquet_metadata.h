@@ -33,7 +33,16 @@ struct WriterMetadata {
   std::vector<RangeIndex> range_indexes;
 };
 
-/// Errors: the metadata is malformed.
+/// The time zone from which Hive converted its INT96 timestamps to UTC.
+inline constexpr std::string_view kHiveTimeZoneKey = "writer.time.zone";
+
+std::optional<std::string> find_metadata_value(const parquet::FileMetaData& file,
+                                               std::string_view key);
+
+/// Whether `time_zone` is neither empty nor a name of UTC.
+bool has_utc_offset(std::string_view time_zone);
+
+/// Errors: the metadata is malformed, or marks a data file of a table with a transaction log.
 Result<WriterMetadata> read_writer_metadata(const parquet::FileMetaData& file);
 
 }  // namespace fenceline::transfer

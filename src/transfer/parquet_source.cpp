@@ -14,6 +14,7 @@
 #include "transfer/arrow_conversion.h"
 #include "transfer/arrow_status.h"
 #include "transfer/column_mapping.h"
+#include "transfer/parquet_calendar.h"
 #include "transfer/parquet_metadata.h"
 #include "transfer/row_source.h"
 #include "transfer/value_conversion.h"
@@ -92,12 +93,6 @@ std::int64_t choose_batch_row_count(const parquet::FileMetaData& metadata) {
   return std::clamp<std::int64_t>(kBatchSize / row_size, 1, kBatchRowCount);
 }
 
-bool has_utc_offset(std::string_view time_zone) {
-  constexpr std::array<std::string_view, 7> kZonesWithoutOffset = {
-      "", "UTC", "Etc/UTC", "GMT", "Etc/GMT", "Z", "+00:00"};
-  return !std::ranges::contains(kZonesWithoutOffset, time_zone);
-}
-
 /// Arrow's reader truncates INT96 timestamps to microseconds without an error.
 Status check_int96_precision(parquet::ParquetFileReader& file, int leaf_index) {
   std::vector<parquet::Int96> values(kBatchRowCount);
@@ -121,10 +116,16 @@ Status check_int96_precision(parquet::ParquetFileReader& file, int leaf_index) {
   return {};
 }
 
+struct FieldType {
+  DataType type;
+  WriterCalendar writer;
+};
+
 /// Returns the type of the values of `field`. Errors: `column` would get other values than the
 /// writer had. Their messages continue a sentence about the field.
-Result<DataType> resolve_field_type(parquet::ParquetFileReader& file, const arrow::Field& field,
-                                    const OriginalType& original, const TableColumn& column) {
+Result<FieldType> resolve_field_type(parquet::ParquetFileReader& file, const arrow::Field& field,
+                                     const OriginalType& original, const TableColumn& column,
+                                     const ImportOptions& options) {
   const auto refuse_type = [](std::string_view name) {
     return make_error(ErrorCode::kFeatureNotSupported, "has the unsupported type {}", name);
   };
@@ -136,23 +137,36 @@ Result<DataType> resolve_field_type(parquet::ParquetFileReader& file, const arro
   const parquet::ColumnDescriptor& leaf = *schema.Column(leaf_index);
   if (leaf.logical_type()->is_interval()) return refuse_type("INTERVAL");
   if (column.type.id == TypeId::kBytea) {
-    if (type->id == TypeId::kBytea) return *type;
+    if (type->id == TypeId::kBytea) return FieldType{*type};
     if (type->id != TypeId::kText)
       return make_error(ErrorCode::kDatatypeMismatch, "has the type {}, not bytea", *type);
   }
   if (!original.encoded_type_name.empty()) return refuse_type(original.encoded_type_name);
-  if (leaf.physical_type() == parquet::Type::INT96) {
+  const bool is_int96 = leaf.physical_type() == parquet::Type::INT96;
+  std::optional<std::string> time_zone = original.time_zone;
+  if (is_int96) {
     RETURN_IF_ERROR(check_int96_precision(file, leaf_index));
+    if (!time_zone) time_zone = find_metadata_value(*file.metadata(), kHiveTimeZoneKey);
     // INT96 is an instant, unless the writer recorded that it had no time zone.
-    type = DataType{original.time_zone == "" ? TypeId::kTimestamp : TypeId::kTimestampTz};
+    type = DataType{time_zone == "" ? TypeId::kTimestamp : TypeId::kTimestampTz};
   }
-  if (has_utc_offset(original.time_zone.value_or("")) &&
+  if (time_zone && has_utc_offset(*time_zone) &&
       (column.type.id == TypeId::kTimestamp || column.type.id == TypeId::kDate)) {
     return make_error(ErrorCode::kInvalidDatetimeFormat,
                       "has the time zone {:?}, and type {} would discard its UTC offset",
-                      original.time_zone.value_or(""), column.type);
+                      *time_zone, column.type);
   }
-  return *type;
+  WriterCalendar writer = find_writer_calendar(*file.metadata(), type->id, is_int96);
+  if (!writer.calendar) writer.calendar = options.calendar;
+  return FieldType{*type, writer};
+}
+
+/// Returns the value that the writer had.
+Result<Value> read_value(const arrow::Array& array, std::int64_t row, const FieldType& field) {
+  Result<Value> value = get_arrow_value(array, row);
+  if (field.writer.calendar != Calendar::kGregorian && value && !is_null(*value))
+    value = convert_to_gregorian(field.type.id, std::get<std::int64_t>(*value), field.writer);
+  return value;
 }
 
 class ParquetSource final : public RowSource {
@@ -187,8 +201,8 @@ class ParquetSource final : public RowSource {
     ASSIGN_OR_RETURN(WriterMetadata metadata, read_writer_metadata(*file.metadata()));
     for (const auto& [column, index] : std::views::zip(mapping_.columns, mapping_.field_indexes)) {
       const arrow::Field& field = *schema.fields()[index];
-      const Result<DataType> type =
-          resolve_field_type(file, field, metadata.types_by_column[field.name()], column);
+      const Result<FieldType> type =
+          resolve_field_type(file, field, metadata.types_by_column[field.name()], column, options_);
       if (!type) {
         return make_error(type.error().code, "column {} ({:?}) {}", index + 1, field.name(),
                           type.error().message);
@@ -236,10 +250,11 @@ class ParquetSource final : public RowSource {
   Status append_row(std::span<ColumnVector> rows, const arrow::ArrayVector& arrays) const {
     for (std::size_t index = 0; index < file_types_.size(); ++index) {
       const std::size_t field_index = mapping_.field_indexes[index];
-      const Status status =
-          get_arrow_value(*arrays[field_index], batch_row_).and_then([&](const Value& value) {
-            return append_value(rows[index], mapping_.columns[index], file_types_[index], value);
-          });
+      const Status status = read_value(*arrays[field_index], batch_row_, file_types_[index])
+                                .and_then([&](const Value& value) {
+                                  return append_value(rows[index], mapping_.columns[index],
+                                                      file_types_[index].type, value);
+                                });
       if (!status) {
         return make_error(status.error().code, "row {}, column {} ({:?}): {:.300}", row_count_ + 1,
                           field_index + 1, mapping_.columns[index].name, status.error().message);
@@ -283,7 +298,7 @@ class ParquetSource final : public RowSource {
   std::int64_t batch_row_ = 0;
   ColumnMapping mapping_;
   /// One for each of `mapping_.field_indexes`.
-  std::vector<DataType> file_types_;
+  std::vector<FieldType> file_types_;
   /// The values of the remaining columns of `mapping_`.
   std::vector<RangeIndex> range_indexes_;
   std::int64_t row_count_ = 0;

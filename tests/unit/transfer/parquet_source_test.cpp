@@ -1,4 +1,4 @@
-// Files that only Arrow's writer produces: INT96, extension types and the metadata of pandas.
+// Files that only Arrow's writer produces: INT96, extension types and other writers' metadata.
 
 #include <arrow/array.h>
 #include <arrow/builder.h>
@@ -11,9 +11,13 @@
 #include <gmock/gmock.h>
 #include <parquet/arrow/writer.h>
 
+#include <random>
+
+#include "schema/datetime_text.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
 #include "transfer/arrow_status.h"
+#include "transfer/parquet_calendar.h"
 #include "transfer/row_source.h"
 
 namespace fenceline::transfer {
@@ -25,6 +29,13 @@ using testing::HasSubstr;
 
 /// 2026-02-01 00:00 UTC.
 constexpr std::int64_t kNanoseconds = 1'769'904'000'000'000'000;
+
+/// The Julian 0001-01-01, and the Gregorian 1899-12-31.
+constexpr int kFirstJulianDay = -719'164;
+constexpr int kLastDayOf1899 = -25'568;
+constexpr const char* kSparkVersion = "org.apache.spark.version";
+
+using Metadata = std::unordered_map<std::string, std::string>;
 
 class ParquetSource : public testing::Test {
  protected:
@@ -74,6 +85,22 @@ class ParquetSource : public testing::Test {
 
   void set_pandas_metadata(const std::string& json) {
     schema_metadata_ = arrow::key_value_metadata({"pandas"}, {json});
+  }
+
+  /// Returns the result of `read_last_row` for a file with the date `day_number`.
+  std::string read_date(const Metadata& metadata, int day_number) {
+    schema_metadata_ = arrow::key_value_metadata(metadata);
+    write_array(expect_ok(from_arrow(
+        arrow::json::ArrayFromJSONString(arrow::date32(), fmt::format("[null, {}]", day_number)))));
+    return read_last_row(kDate);
+  }
+
+  /// The same for the instant 01:00 UTC of that day.
+  std::string read_instant(const Metadata& metadata, int day_number) {
+    schema_metadata_ = arrow::key_value_metadata(metadata);
+    write_value(arrow::timestamp(TimeUnit::MICRO, "UTC"),
+                day_number * kMicrosecondsPerDay + kMicrosecondsPerHour);
+    return read_last_row(kTimestampTz);
   }
 
   TemporaryDirectory directory_;
@@ -183,6 +210,91 @@ TEST_F(ParquetSource, computes_a_named_range_index_of_pandas) {
   set_pandas_metadata(R"({"index_columns": [{"kind": "range", "name": "id"}]})");
   write_value(arrow::int64(), 7);
   EXPECT_THAT(read_last_row(kBigint), HasSubstr("the metadata of pandas is malformed"));
+}
+
+TEST_F(ParquetSource, converts_dates_from_the_calendar_that_the_writer_recorded) {
+  for (const Metadata& metadata :
+       {Metadata{{kSparkVersion, "2.4.8"}}, Metadata{{"writer.date.proleptic", "false"}},
+        Metadata{{kSparkVersion, "3.5.1"}, {"org.apache.spark.legacyDateTime", ""}}}) {
+    EXPECT_EQ(read_date(metadata, kFirstJulianDay), "0001-01-01");
+    EXPECT_EQ(read_date(metadata, -141'428), "1582-10-04");
+    EXPECT_EQ(read_date(metadata, -141'427), "1582-10-15");
+    EXPECT_THAT(read_date(metadata, -171'596), HasSubstr("1500-02-29 does not exist"));
+    EXPECT_THAT(read_date(metadata, -2'000'000'000), HasSubstr("out of range"));
+  }
+  options_.calendar = Calendar::kHybrid;
+  for (const Metadata& metadata :
+       {Metadata(), Metadata{{kSparkVersion, "3.0.0"}}, Metadata{{kSparkVersion, "10.0.0"}},
+        Metadata{{"writer.date.proleptic", "true"}}})
+    EXPECT_EQ(read_date(metadata, kFirstJulianDay + 2), "0001-01-01");
+}
+
+TEST_F(ParquetSource, requires_the_calendar_option_for_an_early_date_of_an_old_writer) {
+  const Metadata metadata = {{"org.apache.spark.sql.parquet.row.metadata", "{}"}};
+  EXPECT_EQ(read_date(metadata, kLastDayOf1899), "1899-12-31");
+  EXPECT_THAT(read_date(metadata, kFirstJulianDay), HasSubstr("pass --calendar"));
+  options_.calendar = Calendar::kHybrid;
+  EXPECT_EQ(read_date(metadata, kFirstJulianDay), "0001-01-01");
+  options_.calendar = Calendar::kGregorian;
+  EXPECT_EQ(read_date(metadata, kFirstJulianDay), "0001-12-30 BC");
+}
+
+TEST_F(ParquetSource, converts_an_early_hybrid_timestamp_only_if_the_writer_used_utc) {
+  for (const std::string suffix : {"DateTime", "INT96"}) {
+    if (suffix == "INT96") writer_properties_.enable_deprecated_int96_timestamps();
+    Metadata metadata = {{kSparkVersion, "3.5.1"}};
+    EXPECT_EQ(read_instant(metadata, kFirstJulianDay + 2), "0001-01-01 01:00:00+00");
+    metadata["org.apache.spark.legacy" + suffix] = "";
+    EXPECT_THAT(read_instant(metadata, kLastDayOf1899), HasSubstr("timestamp before 1900"));
+    metadata["org.apache.spark.timeZone"] = "Europe/Berlin";
+    EXPECT_THAT(read_instant(metadata, kLastDayOf1899), HasSubstr("timestamp before 1900"));
+    EXPECT_EQ(read_instant(metadata, kLastDayOf1899 + 1), "1900-01-01 01:00:00+00");
+    metadata["org.apache.spark.timeZone"] = "UTC";
+    EXPECT_EQ(read_instant(metadata, kLastDayOf1899), "1899-12-31 01:00:00+00");
+    EXPECT_EQ(read_instant(metadata, kFirstJulianDay), "0001-01-01 01:00:00+00");
+  }
+  EXPECT_THAT(read_instant({{kSparkVersion, "3.0.3"}}, kFirstJulianDay),
+              HasSubstr("timestamp before 1900"));
+  EXPECT_THAT(read_instant({{"writer.date.proleptic", "true"}}, kFirstJulianDay),
+              HasSubstr("pass --calendar"));
+}
+
+TEST_F(ParquetSource, refuses_to_discard_the_time_zone_of_hive) {
+  const auto array = expect_ok(
+      from_arrow(arrow::json::ArrayFromJSONString(arrow::timestamp(TimeUnit::NANO), "[0]")));
+  const auto table = arrow::Table::Make(arrow::schema({{"value", array->type()}}), {array});
+  // Without the Arrow schema, which has a time zone of its own.
+  const auto writer = expect_ok(from_arrow(parquet::arrow::FileWriter::Open(
+      *table->schema(), arrow::default_memory_pool(),
+      expect_ok(from_arrow(arrow::io::FileOutputStream::Open(path_))),
+      parquet::default_writer_properties(),
+      parquet::ArrowWriterProperties::Builder().enable_deprecated_int96_timestamps()->build())));
+  expect_ok(from_arrow(writer->WriteTable(*table)));
+  expect_ok(from_arrow(writer->AddKeyValueMetadata(
+      arrow::key_value_metadata({"writer.time.zone"}, {"Europe/Berlin"}))));
+  expect_ok(from_arrow(writer->Close()));
+  options_.value_options.time_zone = absl::UTCTimeZone();
+  EXPECT_THAT(read_last_row(kTimestamp), HasSubstr("would discard its UTC offset"));
+  EXPECT_EQ(read_last_row(kTimestampTz), "1970-01-01 00:00:00+00");
+}
+
+TEST(ParquetCalendar, keeps_the_year_month_day_and_time_of_random_julian_timestamps) {
+  constexpr std::array kDaysBeforeMonth = {0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334};
+  std::mt19937_64 random(1);
+  const auto draw_index = [&](std::int64_t count) {
+    return static_cast<std::int64_t>(random() % count);
+  };
+  for (int iteration = 0; iteration < 10'000; ++iteration) {
+    const absl::CivilDay date{1 + draw_index(1581), 1 + draw_index(12), 1 + draw_index(28)};
+    const std::int64_t leap_day_count = (date.year() - (date.month() > 2 ? 0 : 1)) / 4;
+    const std::int64_t day_number = kFirstJulianDay + (date.year() - 1) * 365 + leap_day_count +
+                                    kDaysBeforeMonth[date.month() - 1] + date.day() - 1;
+    const std::int64_t time = draw_index(kMicrosecondsPerDay);
+    ASSERT_EQ(expect_ok(convert_to_gregorian(kTimestampTz, day_number * kMicrosecondsPerDay + time,
+                                             {Calendar::kHybrid, /*is_utc=*/true})),
+              (date - absl::CivilDay(1970)) * kMicrosecondsPerDay + time)
+        << "day_number=" << day_number;
+  }
 }
 
 }  // namespace
