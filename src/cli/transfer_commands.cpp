@@ -93,6 +93,10 @@ void add_import_command(CLI::App& program) {
   command.add_option("--partition", request->partition, "Replace the rows of this partition")
       ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
   command
+      .add_flag("--allow-shrink", request->may_shrink,
+                "Let --partition replace a partition by fewer than half as many rows")
+      ->needs("--partition");
+  command
       .add_option("--ignore-column", request->options.ignored_columns,
                   "Skip this column of the files")
       ->allow_extra_args(false);

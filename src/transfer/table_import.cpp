@@ -107,6 +107,33 @@ Result<std::string> make_staging_table_name(SqlClient& client, const std::string
   return fmt::format("{}.import_{:08x}{:08x}", quote_identifier(schema), random(), random());
 }
 
+/// Exchanges the partition with `staging_table`, which has `row_count` rows, and drops that table.
+/// Returns the number of rows that the partition had.
+Result<std::uint64_t> replace_partition(SqlClient& client, const ImportRequest& request,
+                                        const std::string& staging_table, std::uint64_t row_count) {
+  if (row_count == 0) {
+    return make_error(
+        ErrorCode::kDataException,
+        "the files have no rows; to empty partition {:?}, use ALTER TABLE ... TRUNCATE PARTITION",
+        request.partition);
+  }
+  RETURN_IF_ERROR(client.execute(fmt::format("ALTER TABLE {} EXCHANGE PARTITION {} WITH TABLE {}",
+                                             quote_table_name(request.table),
+                                             quote_identifier(request.partition), staging_table)));
+  // A count before the exchange, which takes the table's lock, would miss a concurrent writer's
+  // rows.
+  ASSIGN_OR_RETURN(const std::uint64_t replaced_row_count,
+                   client.fetch_integer("SELECT count(*) FROM " + staging_table));
+  if (2 * row_count < replaced_row_count && !request.may_shrink) {
+    return make_error(ErrorCode::kDataException,
+                      "the files have {} rows, fewer than half of the {} rows of partition {:?}; "
+                      "check that they are complete, and pass --allow-shrink",
+                      row_count, replaced_row_count, request.partition);
+  }
+  RETURN_IF_ERROR(client.execute("DROP TABLE " + staging_table));
+  return replaced_row_count;
+}
+
 }  // namespace
 
 Result<ImportSummary> import_files(const ImportRequest& request) {
@@ -133,18 +160,8 @@ Result<ImportSummary> import_files(const ImportRequest& request) {
                       "the columns of {} changed during the import; retry it", table);
   }
   if (replaces_partition) {
-    if (summary.row_count == 0) {
-      return make_error(
-          ErrorCode::kDataException,
-          "the files have no rows; to empty partition {:?}, use ALTER TABLE ... TRUNCATE PARTITION",
-          request.partition);
-    }
-    RETURN_IF_ERROR(
-        client.execute(fmt::format("ALTER TABLE {0} EXCHANGE PARTITION {1} WITH TABLE {2}", table,
-                                   quote_identifier(request.partition), target)));
     ASSIGN_OR_RETURN(summary.replaced_row_count,
-                     client.fetch_integer("SELECT count(*) FROM " + target));
-    RETURN_IF_ERROR(client.execute("DROP TABLE " + target));
+                     replace_partition(client, request, target, summary.row_count));
   }
   RETURN_IF_ERROR(client.commit());
   return summary;

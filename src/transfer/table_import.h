@@ -13,6 +13,8 @@ struct ImportRequest {
   std::string table;
   /// If not empty, the rows replace the content of this partition.
   std::string partition;
+  /// Whether the files may have fewer than half as many rows as `partition`.
+  bool may_shrink = false;
   /// Files, pipes, directories, or `-`. Their content, after decompression, is Parquet if it has
   /// Parquet's magic numbers, and otherwise CSV.
   std::vector<std::filesystem::path> paths;

@@ -182,7 +182,7 @@ def test_reports_the_row_counts_of_a_replaced_partition(cluster, database, tmp_p
         INSERT INTO target SELECT generate_series(1, 40)"""
     )
     (tmp_path / "rows").write_bytes(CONTENT)
-    command = ["import", "--table=target", "--partition=low", "rows"]
+    command = ["import", "--table=target", "--partition=low", "--allow-shrink", "rows"]
     result = run_transfer_command(cluster.primary_dsn, tmp_path, *command)
     assert "partition low had 40 rows and now has 2\n" in result.stdout, result.stderr
 

@@ -50,10 +50,10 @@ def count_rows(database):
 
 
 @contextlib.contextmanager
-def block_import(cluster, database, start_transfer, *paths, **options):
-    """Yields an import that waits for the table's lock in its first file."""
+def block_import(cluster, database, start_transfer, *paths, commits=False, **options):
+    """Yields an import that waits for the table's lock, in its first file or its exchange."""
     http_url = cluster.http_urls["candidate-1"]
-    with database.transaction(force_rollback=True):
+    with database.transaction(force_rollback=not commits):
         database.execute("INSERT INTO target VALUES (0)")
         wait_count = count_transaction_waits(http_url, "lock")
         process = start_transfer("import", *paths, **options)
@@ -122,6 +122,29 @@ def test_advises_a_commit_before_the_query_after_a_lost_connection(cluster, star
     with start_rewriting_proxy(cluster.dsns["candidate-1"], disconnect_at_commit) as dsn:
         message = wait_for_exit(start_transfer("import", "input.csv", dsn=dsn))[1]
     assert "commit a change to the table, then query it" in message
+
+
+@pytest.mark.parametrize(
+    ("row_count", "options", "expected_row_count"),
+    [(4, [], 2), (5, [], 5), (5, ["--allow-shrink"], 2)],
+)
+def test_shrinks_a_partition_by_more_than_half_only_on_request(
+    database, start_transfer, row_count, options, expected_row_count
+):
+    database.execute(f"INSERT INTO target SELECT generate_series(1, {row_count})")
+    process = start_transfer("import", "--partition=low", *options, "input.csv")
+    exit_status, message = wait_for_exit(process)
+    is_refused = expected_row_count == row_count
+    assert (exit_status, "--allow-shrink" in message) == (int(is_refused), is_refused)
+    assert count_rows(database) == expected_row_count
+
+
+def test_counts_a_concurrent_writers_rows_before_shrinking(cluster, database, start_transfer):
+    arguments = ["--partition=low", "input.csv"]
+    with block_import(cluster, database, start_transfer, *arguments, commits=True) as process:
+        database.execute("INSERT INTO target SELECT generate_series(1, 9)")
+    assert "have 2 rows, fewer than half of the 10 rows" in wait_for_exit(process)[1]
+    assert count_rows(database) == 10
 
 
 def test_refuses_an_empty_partition_name(database, start_transfer):
