@@ -12,9 +12,7 @@
 - **Let the file decide.** Chosen. At the first ambiguous value, a second reader looks for any value
   with one reading. Every other value must then agree. A file in ISO notation is read once.
 
-One assumption remains: in a comma-delimited file, `1.234` for a column with at least three decimals
-has a decimal point unless the file shows otherwise. Without it, the output of `fenceline export` would
-be refused.
+Releases 1 and 2 made an exception for `1.234` in a comma-delimited file. [It was deleted](import-caveats.md).
 
 ## Parsing
 

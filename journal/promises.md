@@ -188,6 +188,10 @@ In each table, release 1's promises (`2fe5d90`) come first, with that release's 
 | CPY-20 | Import refuses fractions of a microsecond, Parquet intervals, periods and unknown extension types, and a zone other than UTC for `timestamp` or `date`; `INT96` is an instant; a named `RangeIndex` is a column. Extends CPY-11. | import-export.md: Import, Parquet |
 | CPY-21 | An exported file imports as exactly the same rows without options; `--spreadsheet` instead keeps text from being evaluated as a formula. | import-export.md: Export |
 | CPY-22 | `import --partition` prints the partition's row counts before and after. | import-export.md: Import |
+| CPY-23 | `import --partition` refuses fewer than half of the partition's rows without `--allow-shrink`. | import-export.md: Import |
+| CPY-24 | Import refuses any file of a table with a transaction log, and a file that is included twice. Extends CPY-15. | import-export.md: Import |
+| CPY-25 | Early Parquet dates and timestamps in the hybrid calendar of Spark and Hive are converted or refused. | import-export.md: Parquet |
+| CPY-26 | `1.234` is ambiguous with any delimiter, except in an exported file. Changes CPY-9. | import-export.md: CSV |
 
 ## Clients and catalogs
 

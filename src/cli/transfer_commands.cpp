@@ -58,6 +58,11 @@ void add_csv_options(CLI::App& command, ImportOptions& options) {
         }
       },
       "The files have no header, and have these columns, separated by commas");
+  command
+      .add_option("--header-line", options.header_line,
+                  "Line number of the header; the lines above it are skipped")
+      ->check(CLI::PositiveNumber)
+      ->excludes("--no-header", "--columns");
   add_choice_option(command, "--quote", options.has_quoting, {{"double", true}, {"none", false}},
                     "Whether double quotes enclose fields");
   add_choice_option(command, "--escape", options.escape_style,
@@ -76,7 +81,7 @@ void add_csv_options(CLI::App& command, ImportOptions& options) {
                     {{"skip", EmptyRowAction::kSkip}, {"null", EmptyRowAction::kLoadNulls}},
                     "Reading of rows whose fields are all empty");
   command.add_flag("--keep-totals", options.keeps_totals,
-                   "Load rows that look like the total of the rows above them");
+                   "Load rows that look like totals of other rows");
 }
 
 void add_import_command(CLI::App& program) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "transfer/csv_boundaries.h"
+#include "transfer/csv_notation.h"
 #include "transfer/csv_totals.h"
 
 namespace fenceline::transfer {
@@ -14,12 +15,10 @@ constexpr std::size_t kMaxExportedRecordSize = 256 << 20;
 struct EscapeEvidence {
   /// Whether a backslash and the next character may be an escape sequence other than `\N`.
   bool suggests_escapes = false;
-  /// Whether there is text that no writer of backslash escapes produces, such as `C:\data`.
+  /// Whether there is a backslash that no writer of escapes produces, as in `C:\data`.
   bool excludes_escapes = false;
-  /// Whether there is a sequence such as `\n`, which COPY's text format writes with any delimiter.
-  bool has_control_sequence = false;
-  /// That format quotes no field.
-  bool has_quoted_field = false;
+  /// Other than an empty field. Inside a quoted field, no writer of escapes produces it.
+  bool has_doubled_quote = false;
 };
 
 EscapeEvidence find_escape_evidence(std::string_view line, char delimiter) {
@@ -29,21 +28,14 @@ EscapeEvidence find_escape_evidence(std::string_view line, char delimiter) {
   EscapeEvidence evidence;
   for (std::size_t index = 0; index + 1 < line.size(); ++index) {
     const char next = line[index + 1];
-    if (line[index] == '"' && next == '"' && delimiter != '\t') {
-      // A doubled quote, unless it is an empty field.
-      evidence.excludes_escapes |=
-          index > 0 && line[index - 1] != delimiter && line[index - 1] != ' ';
-    }
-    evidence.has_quoted_field |= line[index] == '"' && (index == 0 || line[index - 1] == delimiter);
+    evidence.has_doubled_quote |= line[index] == '"' && next == '"' && index > 0 &&
+                                  line[index - 1] != delimiter && line[index - 1] != ' ';
     if (line[index] != '\\') continue;
     const bool is_null =
         next == 'N' && index + 2 < line.size() && is_field_boundary(line[index + 2]);
-    const bool is_control = std::string_view("bfnrtv").contains(next);
-    evidence.has_control_sequence |= is_control;
-    if (next == '\\' || next == '0' || is_field_boundary(next) ||
-        (is_control && delimiter == '\t')) {
+    if (std::string_view("\\0bfnrtv").contains(next) || is_field_boundary(next)) {
       evidence.suggests_escapes = true;
-    } else if (!is_null && !is_control) {
+    } else if (!is_null) {
       evidence.excludes_escapes = true;
     }
     ++index;
@@ -84,12 +76,28 @@ Result<bool> has_export_mark(const std::filesystem::path& path, const CsvHeader&
   });
 }
 
+/// Whether the quotes of the file may be ordinary characters, as in COPY's text format.
+Result<bool> may_have_literal_quotes(const std::filesystem::path& path, const CsvHeader& header,
+                                     const ImportOptions& options) {
+  if (options.has_quoting) return !*options.has_quoting;
+  if (options.has_header && header.is_quoted) return false;
+  const std::size_t field_count = header.names.size();
+  // One column does not show its writer's delimiter.
+  if (field_count == 1) return true;
+  const CsvSyntax syntax{header.delimiter, /*has_quoting=*/false, /*has_escapes=*/true};
+  return check_all_records(path, header, options, syntax, [&](const CsvRecord& record) {
+    // An empty line, or a row with any number of trailing delimiters.
+    const std::span fields(record.fields);
+    return std::ranges::all_of(fields.subspan(fields.size() < field_count ? 0 : field_count),
+                               is_blank);
+  });
+}
+
 Result<bool> detect_escapes(const std::filesystem::path& path, const CsvHeader& header,
                             const ImportOptions& options) {
   ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, {header.delimiter}));
   std::uint64_t ambiguous_line = 0;
-  std::uint64_t control_sequence_line = 0;
-  bool has_quoted_field = options.has_header && header.is_quoted;
+  bool has_doubled_quote = false;
   while (true) {
     reader.read_plain_lines();
     const std::uint64_t line_number = reader.get_line();
@@ -99,19 +107,19 @@ Result<bool> detect_escapes(const std::filesystem::path& path, const CsvHeader& 
     const EscapeEvidence evidence = find_escape_evidence(line, header.delimiter);
     if (evidence.excludes_escapes) return false;
     if (ambiguous_line == 0 && evidence.suggests_escapes) ambiguous_line = line_number;
-    if (control_sequence_line == 0 && evidence.has_control_sequence)
-      control_sequence_line = line_number;
-    has_quoted_field |= evidence.has_quoted_field;
+    has_doubled_quote |= evidence.has_doubled_quote;
   }
-  if (ambiguous_line == 0 && !(has_quoted_field && options.has_quoting.value_or(true)))
-    ambiguous_line = control_sequence_line;
   if (ambiguous_line == 0) return false;
+  if (has_doubled_quote) {
+    ASSIGN_OR_RETURN(const bool may_be_literal, may_have_literal_quotes(path, header, options));
+    if (!may_be_literal) return false;
+  }
   ASSIGN_OR_RETURN(
       const bool is_well_formed,
       check_all_records(path, header, options, make_csv_syntax(header.delimiter, options),
                         [](const CsvRecord&) { return true; }));
   // A tab-delimited file may be malformed only because its quotes are ordinary characters.
-  if (!is_well_formed && header.delimiter != '\t') return true;
+  if (!is_well_formed && !has_doubled_quote && header.delimiter != '\t') return true;
   return make_error(ErrorCode::kBadCopyFileFormat,
                     "line {}: a backslash may be an escape or text; pass --escape backslash for a "
                     "file of MariaDB, MySQL or COPY's text format, or --escape none",
@@ -179,6 +187,23 @@ bool has_ambiguous_structure(const HeaderMatcher& header_matcher, std::string_vi
           has_lines_of_width(record, ',', fields.size()));
 }
 
+/// Whether `record` has a field such as `1.234`, whose point may also separate thousands.
+bool has_ambiguous_number(std::string_view record) {
+  constexpr std::size_t kGroupSize = 3;
+  constexpr std::size_t kMaxSize = std::string_view("-123.456").size();
+  for (std::size_t point = record.find('.'); point != std::string_view::npos;
+       point = record.find('.', point + 1)) {
+    const std::size_t end = point + 1 + kGroupSize;
+    if (end >= record.size() || (record[end] != ',' && record[end] != '\n')) continue;
+    std::string_view field = record.substr(0, end).substr(end - std::min(end, kMaxSize + 1));
+    field.remove_prefix(field.rfind(',') + 1);
+    if (field.size() <= kMaxSize && field.contains('.') &&
+        normalize_number(field, DecimalSeparator::kComma))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<CsvDialect> detect_csv_dialect(const std::filesystem::path& path, const CsvHeader& header,
@@ -211,15 +236,13 @@ HeaderMatcher make_header_matcher(std::string_view header_record) {
 
 bool requires_export_mark(const HeaderMatcher& header_matcher, std::string_view record) {
   if (record.size() >= CsvSyntax().max_record_size ||
-      has_ambiguous_structure(header_matcher, record))
+      has_ambiguous_structure(header_matcher, record) || has_ambiguous_number(record))
     return true;
   if (record.find_first_not_of(",\" \t\n\v\f\r") == std::string_view::npos ||
       record.contains("NULL"))
     return true;
   if (!record.contains('\\')) return false;
-  const EscapeEvidence evidence = find_escape_evidence(record, ',');
-  return record.contains(kEscapedNull) || evidence.suggests_escapes ||
-         evidence.has_control_sequence;
+  return record.contains(kEscapedNull) || find_escape_evidence(record, ',').suggests_escapes;
 }
 
 std::string add_export_mark(std::string header_record) {

@@ -4,16 +4,16 @@
 
 /// Determines how a file writes backslashes and NULL.
 ///
-/// The text `a\\b`, the field `\N`, a row of empty fields, a row that resembles a total or the
-/// header, and a value whose lines resemble rows each have two readings. If `fenceline export`
-/// writes one of them, it marks the file: it quotes the first column name, and no other field that
-/// needs no quotes. Other CSV readers see the same values with or without the mark.
+/// The text `a\\b`, the fields `\N` and `1.234`, a row of empty fields, a row that resembles a
+/// total or the header, and a value whose lines resemble rows each have two readings. If `fenceline
+/// export` writes one of them, it marks the file: it quotes the first column name, and no other
+/// field that needs no quotes. Other CSV readers see the same values with or without the mark.
 namespace fenceline::transfer {
 
 struct CsvDialect {
   CsvSyntax syntax;
-  /// Whether the file has the mark. Then each record is a row, and only an unquoted empty field is
-  /// NULL.
+  /// Whether the file has the mark. Then each record is a row, a point is a decimal point, and only
+  /// an unquoted empty field is NULL.
   bool is_marked_export = false;
 };
 

@@ -34,11 +34,13 @@ bool has_padding(const CsvRecord& record, std::span<const TableColumn> table) {
 /// Replaces `best` with any better header that `reader` finds. Lowers `first_header_line` to the
 /// first line that consists mostly of column names.
 Status scan_for_header(CsvReader& reader, char delimiter, std::span<const TableColumn> table,
-                       Candidate& best, std::uint64_t& first_header_line) {
-  for (CsvRecord record; record.line < kMaxHeaderLine;) {
+                       const ImportOptions& options, Candidate& best,
+                       std::uint64_t& first_header_line) {
+  for (CsvRecord record; record.line < options.header_line.value_or(kMaxHeaderLine);) {
     if (best.match_count >= table.size() && reader.get_line() >= best.header.line) break;
     ASSIGN_OR_RETURN(const bool has_record, reader.read_record(record));
     if (!has_record) break;
+    if (options.header_line && record.line != *options.header_line) continue;
     Candidate candidate{{delimiter, record.line}};
     candidate.header.has_padding = has_padding(record, table);
     candidate.header.is_quoted = std::ranges::all_of(record.fields, &CsvField::is_quoted);
@@ -170,11 +172,17 @@ Result<CsvHeader> find_csv_header(const std::filesystem::path& path,
   for (const char delimiter : list_delimiters(options)) {
     const CsvSyntax syntax = make_csv_syntax(delimiter, options);
     ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
-    const Status status = scan_for_header(reader, delimiter, table, best, first_header_line);
+    const Status status =
+        scan_for_header(reader, delimiter, table, options, best, first_header_line);
     if (first_status) first_status = status;
   }
   if (best.match_count == 0) {
     RETURN_IF_ERROR(first_status);
+    if (options.header_line) {
+      return make_error(ErrorCode::kBadCopyFileFormat,
+                        "--header-line {} names none of the table's columns ({})",
+                        *options.header_line, format_column_names(table));
+    }
     return make_error(ErrorCode::kBadCopyFileFormat,
                       "none of the first {} lines is a header that names the table's columns ({}); "
                       "if the file has no header, pass --no-header",

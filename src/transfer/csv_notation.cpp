@@ -63,7 +63,11 @@ std::optional<std::string> normalize_number(std::string_view text, DecimalSepara
   if (std::ranges::all_of(text, absl::ascii_isalpha)) return output.append(text);
 
   const bool has_point = separator == DecimalSeparator::kPoint;
-  if (!consume_grouped_digits(text, has_point ? ", '" : ". '", output)) return std::nullopt;
+  // A mantissa has no digit grouping, so `1.234e+20` has one reading.
+  const bool has_exponent = text.contains('e') || text.contains('E');
+  const std::string_view group_separators = has_point ? ", '" : ". '";
+  if (!consume_grouped_digits(text, has_exponent ? "" : group_separators, output))
+    return std::nullopt;
   if (consume_any_of(text, has_point ? "." : ",")) output.append(".").append(consume_digits(text));
   if (consume_any_of(text, "eE")) {
     output += consume_sign(text) ? "e-" : "e";

@@ -154,8 +154,8 @@ class RecordConverter {
     ASSIGN_OR_RETURN(const std::uint64_t total_line, total_line_.get());
     if (record_.line != total_line) return {};
     return make_error(ErrorCode::kBadCopyFileFormat,
-                      "line {}: may be a total of other rows; remove it, or pass "
-                      "--keep-totals to load it",
+                      "line {}: may be a total of other rows; remove all totals and subtotals, or "
+                      "pass --keep-totals to load them",
                       record_.line);
   }
 
@@ -286,12 +286,10 @@ class RecordConverter {
     if (is_ambiguous) return make_ambiguous_null_error(field.text);
     if (type.id == TypeId::kBytea) return append_bytea(output, field.text);
     if (is_number_type(type.id) && !std::ranges::all_of(field.text, absl::ascii_isdigit)) {
-      // A file with commas between its fields has decimal points, unless a value shows otherwise.
-      const bool may_have_three_decimals =
-          type.id == TypeId::kNumeric ? type.scale >= 3 : !is_integer_type(type.id);
-      const bool has_decimal_point =
-          header_.delimiter == ',' && may_have_three_decimals && field.text.contains('.');
-      ASSIGN_OR_RETURN(std::string text, normalize_value(numbers_, field.text, has_decimal_point));
+      ASSIGN_OR_RETURN(
+          std::string text,
+          normalize_value(numbers_, field.text,
+                          /*has_default=*/dialect_.is_marked_export && field.text.contains('.')));
       if (is_integer_type(type.id) || (type.id == TypeId::kNumeric && type.scale == 0)) {
         ASSIGN_OR_RETURN(text, expand_exponent(std::move(text), field.text));
       }

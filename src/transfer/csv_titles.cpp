@@ -8,11 +8,6 @@
 namespace fenceline::transfer {
 namespace {
 
-/// The number of rows with which a line of one text is compared.
-constexpr std::size_t kSampleRowCount = 1000;
-/// More lines of one text than this are not taken for titles.
-constexpr std::size_t kMaxSingleTextCount = 5;
-
 enum class FieldKind : std::uint8_t {
   /// Words in a column whose type has none, such as `Total` or `Q1:`.
   kLabel,
@@ -23,9 +18,7 @@ enum class FieldKind : std::uint8_t {
 
 enum class LineKind : std::uint8_t {
   kTitle,
-  /// As wide as the header, with one text. Spreadsheets pad a title like that.
-  kSingleText,
-  /// May be a row or a key and its value, such as `Account:,12345,` or `Account,12345`.
+  /// May be a row, or a title such as `Customers,,`, `Account:,12345,` or `Account,12345`.
   kCaption,
   kRow,
 };
@@ -39,6 +32,15 @@ FieldKind classify_field(std::string_view text, const TableColumn* column) {
 
 std::size_t count_values(const CsvRecord& record) {
   return record.fields.size() - std::ranges::count_if(record.fields, is_blank);
+}
+
+/// Whether a NOT NULL column that has no empty value is blank in `record`.
+bool lacks_required_value(const CsvRecord& record, std::span<const TableColumn* const> columns) {
+  return std::ranges::any_of(std::views::zip(record.fields, columns), [](const auto& entry) {
+    const auto& [field, column] = entry;
+    return column != nullptr && !column->is_nullable && !is_string_type(column->type.id) &&
+           is_blank(field);
+  });
 }
 
 /// `columns` has the column, or null, for each name of `header` up to the last known one.
@@ -58,39 +60,28 @@ LineKind classify_line(const CsvRecord& record, const CsvHeader& header,
   if (record.fields.size() < columns.size()) {
     // A space follows a comma of a sentence, as in `January 31, 2026`.
     const bool is_sentence = !header.has_padding && record.fields.back().text.starts_with(' ');
-    if (!has_typed_value || has_label || has_colon || is_sentence || record.fields.size() == 1)
-      return LineKind::kTitle;
-    return record.fields.size() == 2 && kinds.front() == FieldKind::kOther ? LineKind::kCaption
-                                                                           : LineKind::kRow;
+    const bool is_one_text = record.fields.size() == 1 || (kinds.size() == 1 && !has_typed_value);
+    if (has_label || has_colon || is_sentence || is_one_text) return LineKind::kTitle;
+    const bool is_key_and_value = record.fields.size() == 2 && kinds.front() == FieldKind::kOther;
+    return is_key_and_value || !has_typed_value ? LineKind::kCaption : LineKind::kRow;
   }
   if (has_typed_value && !has_colon) return LineKind::kRow;
   if (has_label) return LineKind::kTitle;
-  if (kinds.size() == 1) return LineKind::kSingleText;
+  if (kinds.size() == 1)
+    return lacks_required_value(record, columns) ? LineKind::kTitle : LineKind::kCaption;
   return has_colon ? LineKind::kCaption : LineKind::kRow;
-}
-
-/// Whether `reader` has rows, and each of the first ones has several values.
-bool has_only_rows_with_several_values(CsvReader& reader) {
-  std::size_t row_count = 0;
-  for (CsvRecord record;
-       row_count < kSampleRowCount && reader.read_record(record).value_or(false);) {
-    const std::size_t value_count = count_values(record);
-    if (value_count == 1) return false;
-    if (value_count > 1) ++row_count;
-  }
-  return row_count > 0;
 }
 
 }  // namespace
 
 Status check_titles(const std::filesystem::path& path, const CsvHeader& header,
                     std::span<const TableColumn> table, const ImportOptions& options) {
-  if (header.line == 1) return {};
+  if (header.line == 1 || options.header_line) return {};
   const auto make_row_error = [&](std::uint64_t line) {
-    return make_error(
-        ErrorCode::kBadCopyFileFormat,
-        "line {}: may be a row, but precedes the header on line {}; remove it or move the header",
-        line, header.line);
+    return make_error(ErrorCode::kBadCopyFileFormat,
+                      "line {0}: may be a row, but precedes the header on line {1}; move the "
+                      "header, or pass --header-line {1} to skip the lines above it",
+                      line, header.line);
   };
   std::vector<const TableColumn*> columns;
   columns.reserve(header.names.size());
@@ -99,7 +90,6 @@ Status check_titles(const std::filesystem::path& path, const CsvHeader& header,
 
   ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding,
                                                      make_csv_syntax(header.delimiter, options)));
-  std::vector<std::uint64_t> single_text_lines;
   // The column that the previous line names, if that line may be the header of a one-column part.
   const TableColumn* named_column = nullptr;
   // The first caption that no empty line follows, or 0.
@@ -117,7 +107,6 @@ Status check_titles(const std::filesystem::path& path, const CsvHeader& header,
                                    classify_field(first_text, named_column) != FieldKind::kLabel)) {
       return make_row_error(record.line);
     }
-    if (kind == LineKind::kSingleText) single_text_lines.push_back(record.line);
     if (kind == LineKind::kCaption && caption_line == 0) caption_line = record.line;
     named_column = record.fields.size() == 1 ? find_column(table, first_text) : nullptr;
     // Any title is a valid text, so only the spelling distinguishes `Invoice` from a header.
@@ -126,11 +115,7 @@ Status check_titles(const std::filesystem::path& path, const CsvHeader& header,
       named_column = nullptr;
   }
   if (caption_line != 0) return make_row_error(caption_line);
-  if (single_text_lines.empty() || (single_text_lines.size() <= kMaxSingleTextCount &&
-                                    has_only_rows_with_several_values(reader))) {
-    return {};
-  }
-  return make_row_error(single_text_lines.front());
+  return {};
 }
 
 }  // namespace fenceline::transfer

@@ -18,11 +18,11 @@ namespace fenceline::transfer {
 namespace {
 
 constexpr auto kTotalWords = std::to_array<std::string_view>(
-    {"total",  "totals",      "subtotal",       "subtotals",     "grandtotal", "sum",    "summe",
-     "gesamt", "gesamtsumme", "gesamtergebnis", "zwischensumme", "totaal",     "totale", "totalt",
-     "totaux", "somme",       "suma",           "summa",         "合计",       "合計"});
-constexpr auto kQualifiers =
-    std::to_array<std::string_view>({"grand", "sub", "sous", "general", "result"});
+    {"total",  "totals", "subtotal",    "subtotals",      "grandtotal",    "sum",
+     "summe",  "gesamt", "gesamtsumme", "gesamtergebnis", "zwischensumme", "totaal",
+     "totale", "totalt", "totaux",      "somme",          "suma",          "summa",
+     "合计",   "合計",   "result",      "ergebnis"});
+constexpr auto kQualifiers = std::to_array<std::string_view>({"grand", "sub", "sous", "general"});
 constexpr std::array kSeparators = {DecimalSeparator::kPoint, DecimalSeparator::kComma};
 
 enum class TotalLabel : std::uint8_t {
@@ -120,36 +120,38 @@ struct FieldSummary {
   }
 };
 
+bool contains_digit(const CsvField& field) {
+  return std::ranges::any_of(field.text, absl::ascii_isdigit);
+}
+
 bool is_total(std::span<const CsvField> fields, std::span<const FieldSummary> summaries,
               std::uint64_t preceding_row_count, const ImportOptions& options) {
   const TotalLabel label = find_total_label(fields, options);
   const bool lacks_key =
       is_missing_value(fields.front().text, options) && !summaries.front().has_blank;
+  const bool has_digit = std::ranges::any_of(fields, contains_digit);
+  // No sum excludes a total: the other rows may be rounded, filtered, or subtotals themselves.
+  if (label == TotalLabel::kExact) return has_digit;
   if (preceding_row_count == 0 || (label == TotalLabel::kAbsent && !lacks_key)) return false;
   constexpr double kRoundingTolerance = 1e-3;
   bool has_sum = false;
   bool has_rounded_sum = false;
   std::size_t other_value_count = 0;
   bool has_first_blank = false;
-  bool has_digit = false;
   bool has_other_number = false;
   bool names_preceding_row = false;
   for (const auto& [field, summary] : std::views::zip(fields, summaries)) {
     const bool is_missing = is_missing_value(field.text, options);
-    const bool field_has_digit = std::ranges::any_of(field.text, absl::ascii_isdigit);
     if (summary.has_sum(field)) {
       has_sum = true;
     } else if (!is_missing) {
       ++other_value_count;
-      has_other_number = has_other_number || (summary.is_number && field_has_digit);
+      has_other_number = has_other_number || (summary.is_number && contains_digit(field));
       names_preceding_row = names_preceding_row || summary.has_subtotal_label(field, options);
     }
     has_first_blank = has_first_blank || (is_missing && !summary.has_blank);
     has_rounded_sum = has_rounded_sum || summary.has_sum(field, kRoundingTolerance);
-    has_digit = has_digit || field_has_digit;
   }
-  // The sum of rounded or filtered rows differs from their total.
-  if (label == TotalLabel::kExact) return has_sum || (has_first_blank && has_digit);
   if (label == TotalLabel::kPartial && lacks_key) return has_digit;
   if (label == TotalLabel::kPartial && has_first_blank && preceding_row_count > 1)
     return has_rounded_sum;
@@ -189,12 +191,6 @@ class RowSummary {
       return index < row.size() &&
              is_total(row.subspan(index), std::span(fields_).subspan(index), row_count_, options_);
     });
-  }
-
-  bool has_number(std::span<const CsvField> row) const {
-    return std::ranges::any_of(
-        std::views::zip(row, fields_) | std::views::drop(first_loaded_index_),
-        [](const auto& entry) { return std::get<1>(entry).is_nonzero_number(std::get<0>(entry)); });
   }
 
   /// Whether `factor` times a number of `row` is the sum of more than `factor` rows, and each other
@@ -238,20 +234,14 @@ std::uint64_t find_total_line(CsvReader& reader, const CsvHeader& header,
   CsvRecord first_labelled;
   RowSummary unlabelled_rows(header, mapping, options);
   RowSummary other_rows(header, mapping, options);
-  std::uint64_t final_total_line = 0;
   for (CsvRecord record; reader.read_record(record).value_or(false);) {
     if (record.line <= header.line || std::ranges::all_of(record.fields, is_blank)) continue;
     const TotalLabel label = preceding_rows.find_label(record.fields);
-    // An earlier subtotal that passed for a row is part of `preceding_rows`.
-    if (preceding_rows.has_total(record.fields) ||
-        (label == TotalLabel::kExact && unlabelled_rows.has_total(record.fields)))
+    if (preceding_rows.has_total(record.fields)) return record.line;
+    // Subtotals that passed for rows have a label, or else double the sum of `preceding_rows`.
+    if (label != TotalLabel::kAbsent && (unlabelled_rows.has_only_sums(record.fields, 1) ||
+                                         preceding_rows.has_only_sums(record.fields, 2)))
       return record.line;
-    // Subtotals with an unknown label double the sum of `preceding_rows`.
-    const bool is_grand_total =
-        (label != TotalLabel::kAbsent && unlabelled_rows.has_only_sums(record.fields, 1)) ||
-        (label == TotalLabel::kExact && preceding_rows.has_only_sums(record.fields, 2));
-    if (preceding_rows.has_number(record.fields))
-      final_total_line = is_grand_total ? record.line : 0;
     preceding_rows.add_row(record.fields);
     if (label == TotalLabel::kAbsent) {
       unlabelled_rows.add_row(record.fields);
@@ -265,7 +255,7 @@ std::uint64_t find_total_line(CsvReader& reader, const CsvHeader& header,
   }
   const bool is_first_total = unlabelled_rows.has_total(first_labelled.fields) ||
                               other_rows.has_total(first_labelled.fields);
-  return is_first_total ? first_labelled.line : final_total_line;
+  return is_first_total ? first_labelled.line : 0;
 }
 
 }  // namespace fenceline::transfer

@@ -24,6 +24,8 @@ struct ImportOptions {
   // CSV only.
   std::string encoding = "UTF-8";
   bool has_header = true;
+  /// The lines above it are skipped, whatever they hold.
+  std::optional<std::uint64_t> header_line;
   /// The columns of a file without a header. If empty, those of the table, in their order.
   std::vector<std::string> column_names;
   std::optional<char> delimiter;

@@ -101,6 +101,7 @@ REFUSED_FILES = {
         "2026-01-02", "2026-01-31", "1.234", "7"
     ),
     'column 3 ("amount"): "1,234" is ambiguous': HEADER + '1,2026-01-02,"1,234",\n',
+    '"-12.500" is ambiguous': HEADER + "1,2026-01-02,-12.500,\n2,2026-01-02,750,\n",
     '"01/31/2026" contradicts the notation of line 2': make_csv("13/01/2026", "01/31/2026"),
     '"0.25" contradicts the notation of line 2': make_csv(
         "2026-01-02", "2026-01-31", "1,5", "0.25"

@@ -26,8 +26,8 @@ def import_memos(run_import, tmp_path):
             ['27" monitor', None, "a\\b"],
         ),
         ("id,memo\n1,\\\\host\\share\n2,C:\\new\n", ["\\\\host\\share", "C:\\new"]),
-        ('id,memo\n1,"{""a"":""x\\\\y""}"\n', ['{"a":"x\\\\y"}']),
-        ('id,memo\n1,C:\\temp\n2,"a,b"\n', ["C:\\temp", "a,b"]),
+        ('id,memo\n1,"[""a"",""x\\\\y\\n""]"\n', ['["a","x\\\\y\\n"]']),
+        ('"id","memo"\n1,"{""a"":""x\\\\y""}"\n', ['{"a":"x\\\\y"}']),
         ('id,memo\n1,NA\n2,"NULL"\n3,"\\N"\n', ["NA", "NULL", "\\N"]),
     ],
 )
@@ -46,6 +46,9 @@ def test_the_file_decides_whether_a_backslash_is_an_escape(import_memos, content
         ("id,memo\n1,\\N\n2,C:\\data\n", "--null '\\N'", [None, "C:\\data"]),
         ("id|memo\n1|a\\nb\n2|c\\td\n", "--escape backslash", ["a\nb", "c\td"]),
         ("id,memo\n1,C:\\temp\n", "--escape none", ["C:\\temp"]),
+        ('id,memo\n1,C:\\temp\n2,"a,b"\n', "--escape none", ["C:\\temp", "a,b"]),
+        ('id,memo\n1,"{""a"":""x\\\\y""}"\n', "--escape none", ['{"a":"x\\\\y"}']),
+        ('"id","memo"\n1,"a\\nb"\n', "--escape backslash", ["a\nb"]),
         ("id,memo\n1,NULL\n", "--null 'NULL'", [None]),
         ("id,memo\n1,NULL\n", "--null ''", ["NULL"]),
         ('"id","memo"\n1,NA\n2,"NA"\n', "--null 'NA'", [None, "NA"]),
@@ -59,20 +62,13 @@ def test_an_ambiguous_file_needs_the_option_that_the_error_names(
     assert import_memos(content, *option.replace("'", "").split(" ")) == expected_memos
 
 
-@pytest.mark.parametrize(
-    "options",
-    [
-        ["--quote=none"],
-        pytest.param(
-            [],
-            marks=pytest.mark.xfail(
-                reason="I121: the file is also ordinary CSV", raises=AssertionError, strict=True
-            ),
-        ),
-    ],
-)
-def test_refuses_control_sequences_beside_a_value_in_quotes(import_memos, options):
-    assert "--escape backslash" in import_memos('id|memo\n1|a\\nb\n2|"Acme"\n', *options)
+@pytest.mark.parametrize("options", [["--quote=none"], []])
+@pytest.mark.parametrize("delimiter", ",|\t")
+@pytest.mark.parametrize("memo", ['"Acme"', 'size ""5""', '"a""b"'])
+def test_refuses_control_sequences_beside_a_value_in_quotes(import_memos, options, delimiter, memo):
+    content = f"id|memo\n1|a\\nb\n2|{memo}\n".replace("|", delimiter)
+    assert "--escape backslash" in import_memos(content, *options)
+    assert import_memos(content, "--escape=backslash", "--quote=none") == ["a\nb", memo]
 
 
 def test_refuses_text_after_a_closing_quote(import_memos):
@@ -101,6 +97,9 @@ EXPORTED_TABLES = {
     "two_columns": ("a text, b text", list(itertools.product(TEXTS, repeat=2))),
     "blank_key": ("a text PRIMARY KEY, b text", [("x", "y"), ("", ""), (" ", None)]),
     "null_numbers": ("a integer", [(None,), (1,), (None,)]),
+    "three_decimals": ("a float8", [(-123.456,), (7,)]),
+    "three_decimals_in_a_later_field": ("a text, b float8, c int", [("x", 1.125, 1)]),
+    "three_decimals_in_a_mantissa": ("a float8", [(1.234e20,)]),
     "empty_bytes": ("a bytea, b date", [(b"", None), (None, None)]),
     "spaces_in_names": ('"a,1" text, " b" text', [(" x", " y"), (None, None)]),
     "backslash_in_names": ('"a\nb" text, "c\\" text', [("x", "y")]),

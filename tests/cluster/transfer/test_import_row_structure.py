@@ -56,7 +56,8 @@ def test_skips_titles(import_text, title):
 
 
 @pytest.mark.parametrize(
-    "title", ["Account,12345\n", "Account:,12345", "Account:,12345,\n,,", "Invoice\nAcme Ltd"]
+    "title",
+    ["Account,12345\n", "Account:,12345", "Account:,12345,\n,,", "Invoice\nAcme Ltd", "sep=,"],
 )
 def test_skips_titles_above_a_text_column(import_text, title):
     assert import_text(f"{title}\n{INVOICES}", columns=INVOICE_COLUMNS) == [("x", 1, "a")]
@@ -67,10 +68,24 @@ def test_refuses_rows_that_resemble_titles(import_text, lines):
     assert "precedes the header" in import_text(f"{lines}\n{INVOICES}", columns=INVOICE_COLUMNS)
 
 
-def test_a_padded_text_is_a_title_unless_a_row_has_that_shape(import_text):
-    content = "Customers,,\nname,city,note\nAda,London,\n"
-    assert import_text(content, columns=TEXT_COLUMNS) == [("Ada", "London", None)]
-    assert "line 1: may be a row" in import_text(content + "Bob,,\n", columns=TEXT_COLUMNS)
+@pytest.mark.parametrize("line", ["Bob,,", "Bob,Rome"])
+def test_a_valid_row_is_a_title_only_above_an_empty_line_or_on_request(import_text, line):
+    content, expected = "name,city,note\nAda,London,\n", [("Ada", "London", None)]
+    assert "--header-line 2" in import_text(f"{line}\n{content}", columns=TEXT_COLUMNS)
+    assert import_text(f"{line}\n{content}", "--header-line=2", columns=TEXT_COLUMNS) == expected
+    assert import_text(f"{line}\n,,\n{content}", columns=TEXT_COLUMNS) == expected
+
+
+def test_skips_a_padded_title_that_lacks_a_required_value(import_text):
+    columns = "invoice text, amount integer NOT NULL, memo text"
+    assert import_text(f"Invoices,,\n{INVOICES}", columns=columns) == [("x", 1, "a")]
+
+
+def test_header_line_must_be_the_header(import_text):
+    content = ROWS * 60 + HEADER + ROWS
+    assert len(import_text(content, "--header-line=121")) == 2
+    for line in (120, 122, 999):
+        assert f"--header-line {line} names none" in import_text(content, f"--header-line={line}")
 
 
 def test_refuses_a_repeated_header(import_text):
@@ -204,8 +219,8 @@ def test_refuses_a_total_whose_label_is_a_valid_key(import_text):
             for label in ('"Total, USD"', "Total=", "Total....:")
         ),
         ("Acme,a,5,,\nBolt,b,1,,\nBolt,c,2,,\nBolt Total,,3,,\nTotal due,,8,,\n", 6),
-        ("A,a,4,,\nA,b,6,,\nA Result,x,10,,\nB,c,3,,\nB Result,x,3,,\nGrand Total,x,13,,\n", 7),
-        ("A,a,4,,\nA,b,6,,\nA Result,x,10,,\nTotal Result,x,10,,\nPrinted today,,,,\n", 5),
+        ("A,a,4,,\nA,b,6,,\nA Result,x,10,,\nB,c,3,,\nB Result,x,3,,\nGrand Total,x,13,,\n", 4),
+        ("A,a,4,,\nA,b,6,,\nA Result,x,10,,\nTotal Result,x,10,,\nPrinted today,,,,\n", 4),
         ("A,a,5,19,\nB,b,1,19,\nB,c,2,19,\nB Total,,3,19,\nTotal due,,8,19,\n", 6),
         ("Acme,a,5,,\nBolt,b,3,,\nTotal\u00a0:,,8,,\n", 4),
     ],
@@ -236,10 +251,20 @@ def test_loads_names_that_contain_the_label_of_a_total(import_text, rows):
     ) == rows.count("\n")
 
 
-@pytest.mark.xfail(reason="I120: the footer counts as a row", raises=AssertionError, strict=True)
-def test_refuses_a_grand_total_above_a_numeric_footer(import_text):
-    content = "name,amount\nA,4\nA,6\nA Result,10\nTotal Result,10\nPage,1\n"
-    assert "line 5: may be a total" in import_text(content, columns="name text, amount int")
+@pytest.mark.parametrize(
+    ("totals", "line"),
+    [
+        ("A Result,10\nTotal Result,10", 4),
+        ("A Result,10\nB,3", 4),
+        ("A Razem,10\nTotal,10", 5),
+        ("A Razem,10\nTotal due,10", 5),
+        ("Total,11", 4),
+    ],
+)
+def test_refuses_a_grand_total_above_a_numeric_footer(import_text, totals, line):
+    content, columns = f"name,amount\nA,4\nA,6\n{totals}\nPage,1\n", "name text, amount int"
+    assert f"line {line}: may be a total" in import_text(content, columns=columns)
+    assert len(import_text(content, "--keep-totals", columns=columns)) == content.count("\n") - 1
 
 
 def test_keeps_a_row_that_equals_an_unlabelled_total_on_request(import_text):
@@ -286,14 +311,13 @@ def test_refuses_a_file_that_a_symbolic_link_includes_twice(run_import, tmp_path
     (tmp_path / "archive/latest").symlink_to("january")
     assert len(run_import(COLUMNS, "archive/latest")) == 2
     assert "are the same file" in run_import(COLUMNS, "archive")
+    assert "are the same file" in run_import(COLUMNS, *tmp_path.glob("archive/*"))
 
 
 def test_loads_rows_that_are_not_totals(import_text):
     rows = import_text(HEADER + ROWS + "3,Total,11.00,\n,tax,4.00,\n")
     assert [row[0] for row in rows] == [1, 2, 3, None]
     assert len(import_text(HEADER + ROWS + ",tax,11.00,2.00\n")) == 3
-    rows = import_text("name,amount\nBP,5\nShell,6\nTotal,7\n", columns="name text, amount int")
-    assert rows == [("BP", 5), ("Shell", 6), ("Total", 7)]
 
 
 def test_refuses_an_empty_data_file_in_a_directory(run_import, tmp_path):
