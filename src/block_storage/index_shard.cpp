@@ -146,15 +146,30 @@ Extent ShardDirectory::get_extent(std::size_t index) const {
 
 std::optional<Extent> ShardDirectory::locate_filter(std::uint64_t hash) const {
   if (layout_.count_filters() == 0) return std::nullopt;
-  return get_extent(layout_.get_shard_page_count() + get_page_index(hash) / kPagesPerFilter);
+  return get_extent(get_filter_index(hash));
 }
 
 std::vector<Extent> ShardDirectory::locate_pages(std::uint64_t first_hash,
                                                  std::uint64_t last_hash) const {
-  std::vector<Extent> pages;
-  for (std::size_t index = get_page_index(first_hash); index <= get_page_index(last_hash); ++index)
-    pages.push_back(get_extent(index));
-  return pages;
+  return list_extents(get_page_index(first_hash), get_page_index(last_hash));
+}
+
+std::vector<Extent> ShardDirectory::locate_filters(std::uint64_t first_hash,
+                                                   std::uint64_t last_hash) const {
+  if (layout_.count_filters() == 0) return {};
+  return list_extents(get_filter_index(first_hash), get_filter_index(last_hash));
+}
+
+std::size_t ShardDirectory::get_filter_index(std::uint64_t hash) const {
+  return layout_.get_shard_page_count() + get_page_index(hash) / kPagesPerFilter;
+}
+
+std::vector<Extent> ShardDirectory::list_extents(std::size_t first_index,
+                                                 std::size_t last_index) const {
+  std::vector<Extent> extents;
+  for (std::size_t index = first_index; index <= last_index; ++index)
+    extents.push_back(get_extent(index));
+  return extents;
 }
 
 Status ShardDirectory::decode_page(std::string_view page, std::uint64_t page_number,

@@ -80,6 +80,8 @@ class ShardDirectory {
   Extent locate_page(std::uint64_t hash) const { return get_extent(get_page_index(hash)); }
   /// Returns the adjacent pages that hold the hashes from `first_hash` to `last_hash`.
   std::vector<Extent> locate_pages(std::uint64_t first_hash, std::uint64_t last_hash) const;
+  /// Returns the adjacent filters of those pages, or nothing if the filter is inline.
+  std::vector<Extent> locate_filters(std::uint64_t first_hash, std::uint64_t last_hash) const;
 
   /// Visits the entries of `page`, which is that of `hash`, that may have `hash`.
   /// Errors: kCorruptData.
@@ -92,8 +94,10 @@ class ShardDirectory {
 
  private:
   std::size_t get_page_index(std::uint64_t hash) const;
+  std::size_t get_filter_index(std::uint64_t hash) const;
   /// The pages have the first indexes, and the filters follow.
   Extent get_extent(std::size_t index) const;
+  std::vector<Extent> list_extents(std::size_t first_index, std::size_t last_index) const;
   Status decode_page(std::string_view page, std::uint64_t page_number,
                      std::optional<std::uint64_t> selected_hash, const EntryVisitor& visit) const;
   std::unexpected<Error> make_malformed_error() const;

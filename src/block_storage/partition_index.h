@@ -89,7 +89,7 @@ std::vector<ObjectReference> list_index_objects(const ContentView& content,
 struct IndexPart {
   /// The whole object, or its directory if other intervals share the object.
   Extent extent;
-  /// With a directory, the hashes of the pages that the owner holds too.
+  /// With a directory, the hashes of the pages and filters that the owner holds too.
   std::optional<HashInterval> page_hashes;
 };
 

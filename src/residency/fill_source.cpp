@@ -127,8 +127,10 @@ std::vector<BlockPiece> list_block_pieces(const FillSource& source, std::string_
     pieces.emplace_back(id, std::move(extents));
   };
   if (const auto& hashes = source.page_hashes) {
-    if (const auto directory = ShardDirectory::parse_directory(source.extent.object, metadata))
+    if (const auto directory = ShardDirectory::parse_directory(source.extent.object, metadata)) {
       add_piece(directory->locate_pages(hashes->first, hashes->last), source.extent.checksum);
+      add_piece(directory->locate_filters(hashes->first, hashes->last), source.extent.checksum);
+    }
     return pieces;
   }
   const Result<Manifest> section = decode_manifest_section(source.extent.object, metadata);

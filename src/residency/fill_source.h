@@ -49,7 +49,7 @@ struct FillSource {
   /// Set if `extent` is the directory of an index object. See IndexPart.
   std::optional<HashInterval> page_hashes;
   /// Whether the replica also holds the row groups that the manifest has in the range, or the pages
-  /// of `page_hashes`.
+  /// and filters of `page_hashes`.
   bool holds_blocks = false;
   /// Whether a plan or a restart made the replica need it, rather than a commit.
   bool is_refill = false;
@@ -61,7 +61,7 @@ struct FillSource {
 std::vector<FillSource> list_fill_sources(const PartitionView& partition, const TablePlan& plan,
                                           const AssignedRanges& ranges);
 
-/// The row groups of one block, or the pages of one index object, that overlap a range.
+/// The row groups of one block, or the pages or filters of one index object, in a range.
 struct BlockPiece {
   PieceId id;
   std::vector<Extent> extents;

@@ -202,7 +202,7 @@ class FillerTest : public testing::Test {
   std::optional<Replica> first_;
 };
 
-TEST_F(FillerTest, loads_only_the_index_pages_of_the_owned_hashes) {
+TEST_F(FillerTest, loads_only_the_index_pages_and_filters_of_the_owned_hashes) {
   auto definition = std::make_shared<TableDefinition>(*table_.definition);
   definition->indexes.push_back({"second", {ColumnId{2}}});
   table_.definition = definition;
@@ -220,9 +220,13 @@ TEST_F(FillerTest, loads_only_the_index_pages_of_the_owned_hashes) {
   wait_until([&] { return (bytes = store.read_extent(parts[0].extent)).has_value(); });
   const ShardDirectory directory =
       expect_ok(ShardDirectory::parse_directory(parts[0].extent.object, bytes.value().get_view()));
-  for (const std::uint64_t hash : {std::uint64_t{0}, kUpperHash - 1})
-    wait_until([&] { return store.read_extent(directory.locate_page(hash)).has_value(); });
+  for (const std::uint64_t hash : {std::uint64_t{0}, kUpperHash - 1}) {
+    for (const Extent& extent :
+         {directory.locate_page(hash), directory.locate_filter(hash).value()})
+      wait_until([&] { return store.read_extent(extent).has_value(); });
+  }
   EXPECT_FALSE(store.read_extent(directory.locate_page(kUpperHash)));
+  EXPECT_FALSE(store.read_extent(directory.locate_filter(kUpperHash).value()));
 }
 
 TEST_F(FillerTest, loads_the_owned_range_with_one_request_and_keeps_it_across_a_restart) {
