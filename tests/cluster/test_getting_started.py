@@ -80,6 +80,19 @@ def test_hourly_job_refuses_a_file_without_rows(start_cluster, tmp_path):
         assert job.count_rows() == 2
 
 
+def test_hourly_job_refuses_a_file_with_fewer_than_half_of_the_rows(start_cluster, tmp_path):
+    job = HourlyJob(start_cluster, tmp_path)
+    with job.cluster.connect() as connection:
+        connection.execute(
+            "INSERT INTO lines SELECT 9, '2026-01-05', 1, n, 1 FROM generate_series(1, 6) n"
+        )
+        assert re.search("ERROR: +23502", job.run_attempt().stderr)
+        assert job.count_rows() == 8
+        connection.execute("DELETE FROM lines WHERE line_no = 6")
+    assert job.run_attempt().stderr == ""
+    assert job.count_rows() == 3
+
+
 @pytest.mark.emulator
 def test_hourly_job_takes_effect_once_if_repeated_during_and_after_its_commit(
     start_cluster, tmp_path
