@@ -1,8 +1,7 @@
 # R129: A complete release 1 database is refused after a failed commit
 
-- State: open
-- Test: None
-- Known issue: If a commit of release 1 failed or stalled before `SIGTERM`, `verify` and `reincarnate` can report that the log lacks a transaction, although nothing is missing. If the copy has every key of the original, `--accept-loss-at-lsn` loses nothing.
+- State: fixed
+- Test: `tests/unit/maintenance/stored_log_test.cpp::reports_no_damage_after_a_failed_commit_of_stopped_release_1`
 
 **Found by** a model-run test of the operator's tools.
 
@@ -11,4 +10,5 @@
 **Cause.** The checks of R92 and R125 count the table version of that commit as evidence of a missing slot. By reading,
 an older open transaction keeps `may_be_open` true for an aborted one.
 
-**Fix.** None was tried.
+**Fix.** Those checks are deleted, and `verify` passes. `reincarnate` claims no missing transaction, but asks for the
+acceptance of [R125](bug-R125-release-1-copy-without-last-slot.md).

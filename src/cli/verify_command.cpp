@@ -13,6 +13,7 @@ Status print_verification(const S3Options& options) {
   ASSIGN_OR_RETURN(const VerificationReport report,
                    run_to_completion(verify_database(*store, *store)));
   for (const std::string& problem : report.problems) fmt::println("damaged: {}", problem);
+  if (report.unrecorded_end) fmt::println("unconfirmed: {}", *report.unrecorded_end);
   for (const std::string& key : report.orphan_keys) fmt::println("orphan: {}", key);
   fmt::println(
       "lsn={} tables={} objects={} bytes={} damaged={} uncommitted={} awaiting_collection={} "

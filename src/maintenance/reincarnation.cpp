@@ -81,6 +81,19 @@ Status check_losses(const VerificationReport& losses, const LogState& state,
       losses.problems.front(), losses.problems.size(), advice);
 }
 
+/// Like `check_losses`. `uncertainty` says why the log may not end where that of the backup did.
+Status check_acceptance(VerificationReport losses, const std::optional<std::string>& uncertainty,
+                        const LogState& state, std::string_view accepted_loss) {
+  if (uncertainty && losses.problems.empty() &&
+      accepted_loss != format_loss_id(losses, state.lsn)) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "{}; to continue nevertheless, run the command{}", *uncertainty,
+                      format_acceptance(losses, state));
+  }
+  if (uncertainty) losses.problems.push_back(*uncertainty);
+  return check_losses(losses, state, accepted_loss);
+}
+
 /// The end of a log from which the database can continue.
 struct RecoveryPoint {
   AuditedLog log;
@@ -204,7 +217,8 @@ class Reincarnation {
                         co_await read_mutable<proto::CheckpointPointer>(kCheckpointKey));
     CO_ASSIGN_OR_RETURN(AuditedLog log, co_await read_log(pointer.message, accepted_loss));
     CO_ASSIGN_OR_RETURN(const auto losses, co_await find_missing_objects(reader_, writer_, log));
-    CO_RETURN_IF_ERROR(check_losses(losses, log.state, accepted_loss));
+    CO_RETURN_IF_ERROR(
+        check_acceptance(losses, describe_unrecorded_end(log), log.state, accepted_loss));
     for (const TableId table : losses.lost_tables) {
       spdlog::warn("dropping table {}", format_table_name(log.state, table));
       log.state.tables.erase(table);

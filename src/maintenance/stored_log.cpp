@@ -55,25 +55,6 @@ bool is_released_at_end(const AuditedLog& log) {
          lease->next_slot() == log.state.next_slot;
 }
 
-/// Release 1 records no slot in `lease`, and deletes slots as soon as a checkpoint passes them. A
-/// copy of its bucket can therefore end at any earlier slot.
-bool has_lease_of_release_1(const AuditedLog& log) {
-  const auto lease = decode_log_object<proto::Lease>(log.lease.bytes);
-  return lease && lease->incarnation() == 0;
-}
-
-/// A transaction uploads its table versions only when it proposes its commit. After a crash, a
-/// complete log can end with a pending INTENT, so that is evidence only if `is_lease_released`.
-bool is_unlogged_version(const LogState& state, bool is_lease_released,
-                         const ListedObject& object) {
-  const std::optional<ObjectId> id = parse_object_key(object.key);
-  if (!id || id->kind != ObjectKind::kTableVersion) return false;
-  const auto [epoch, sequence] = id->transaction;
-  return epoch > state.get_epoch() ||
-         (may_be_open(state, id->transaction) &&
-          (is_lease_released || !state.pending_intents.contains(sequence)));
-}
-
 TimePoint get_listing_deadline(TimePoint start_time) {
   return start_time + ProtocolOptions().listing_delay;
 }
@@ -117,29 +98,20 @@ Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lis
     if (log.has_running_primary) co_return log;
     co_await sleep_for(kLeasePollInterval);
   } while (Clock::now() < get_listing_deadline(log.start_time));
-  std::vector<ListedObject> uploads;
-  if (has_lease_of_release_1(log)) {
-    CO_ASSIGN_OR_RETURN(
-        uploads, co_await list_after_delay(lister, std::string(kObjectPrefix), log.start_time));
-  }
-  CO_ASSIGN_OR_RETURN(log, co_await audit_stored_log(reader, &lister, log.state.incarnation));
+  co_return co_await audit_stored_log(reader, &lister, log.state.incarnation);
+}
+
+std::optional<std::string> describe_unrecorded_end(const AuditedLog& log) {
   const auto lease = decode_log_object<proto::Lease>(log.lease.bytes);
-  const bool is_lease_released = lease && lease->is_released();
-  const auto version = std::ranges::find_if(
-      uploads, std::bind_front(is_unlogged_version, std::cref(log.state), is_lease_released));
-  if (!log.problem && version != uploads.end()) {
-    log.problem = fmt::format(
-        "the log lacks the transaction of {}, and its primary of release 1 did not record the end "
-        "of the log, so commits after lsn={} may be missing",
-        version->key, log.state.lsn);
-  }
-  if (!log.problem && is_lease_released && has_lease_of_release_1(log) &&
-      !log.state.pending_intents.empty()) {
-    log.problem = fmt::format(
-        "the log of release 1 ends with a pending INTENT, so commits after lsn={} may be missing",
-        log.state.lsn);
-  }
-  co_return log;
+  if (log.problem || !lease || lease->incarnation() != 0) return std::nullopt;
+  return fmt::format(
+      "release 1 did not record the end of this log, so a copy can lack commits after lsn={}",
+      log.state.lsn);
+}
+
+bool has_crashed_primary(const AuditedLog& log) {
+  const auto lease = decode_log_object<proto::Lease>(log.lease.bytes);
+  return lease && !lease->is_released() && !log.has_running_primary;
 }
 
 Task<Result<LogState>> read_stored_log(ObjectReader& reader) {

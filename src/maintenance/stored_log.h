@@ -51,6 +51,13 @@ Task<Result<std::vector<ListedObject>>> list_after_delay(ObjectWriter& lister, s
 Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lister,
                                          AuditedLog log);
 
+/// Returns a message if `log` has no problem, but release 1 wrote its lease. Such a lease records
+/// no slot, so a copy without its last commits equals a complete database that never had them.
+std::optional<std::string> describe_unrecorded_end(const AuditedLog& log);
+
+/// `log` is a result of `confirm_log_end`.
+bool has_crashed_primary(const AuditedLog& log);
+
 /// Returns the end of the log of the incarnation that `identity` names.
 /// Errors: kObjectNotInPrerequisiteState if the log is incomplete.
 Task<Result<LogState>> read_stored_log(ObjectReader& reader);

@@ -264,6 +264,12 @@ Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWri
     CO_ASSIGN_OR_RETURN(const AuditedLog confirmed, co_await confirm_log_end(reader, lister, log));
     if (confirmed.problem && confirmed.problem != log.problem)
       verifier.report.problems.push_back(*confirmed.problem);
+    if (const auto message = describe_unrecorded_end(confirmed);
+        message && has_crashed_primary(confirmed)) {
+      verifier.report.problems.push_back(*message);
+    } else {
+      verifier.report.unrecorded_end = message;
+    }
     // The missing part of a log or a table can reference any object.
     if (!confirmed.problem && !verifier.has_unknown_references())
       CO_RETURN_IF_ERROR(co_await verifier.classify_keys(confirmed.has_running_primary));

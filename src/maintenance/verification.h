@@ -17,6 +17,8 @@ struct VerificationReport {
   /// One for each referenced object that is missing or does not match its checksum, for each
   /// missing fence, and for a log that lacks slots.
   std::vector<std::string> problems;
+  /// See `describe_unrecorded_end`. After a crash, it is one of `problems` instead.
+  std::optional<std::string> unrecorded_end;
   std::set<Epoch> epochs_without_fence;
   /// The tables with a missing or damaged object.
   std::set<TableId> damaged_tables;

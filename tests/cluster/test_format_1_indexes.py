@@ -8,7 +8,7 @@ import psycopg
 import pytest
 from support.continuous_writes import write_during_each_read
 from support.format_fixture import restore_fixture, start_candidate
-from support.format_migration import MIGRATION_OPTIONS, run_offline_command, wait_for_migration
+from support.format_migration import MIGRATION_OPTIONS, reincarnate_release_1, wait_for_migration
 from support.programs import BIN_DIRECTORY
 from support.server import fetch_metrics
 from support.store_emulator import StoreEmulator
@@ -28,7 +28,7 @@ def store(tmp_path):
     with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as emulator:
         restore_fixture("format_1_indexes", emulator)
         emulator.admin.set_listing_delay(0)
-        run_offline_command(emulator, "reincarnate")
+        reincarnate_release_1(emulator)
         yield emulator
 
 

@@ -9,7 +9,12 @@ from support.format_fixture import (
     run_fixture_script,
     start_candidate,
 )
-from support.format_migration import MIGRATION_OPTIONS, run_offline_command, wait_for_migration
+from support.format_migration import (
+    MIGRATION_OPTIONS,
+    reincarnate_release_1,
+    run_offline_command,
+    wait_for_migration,
+)
 from support.programs import BIN_DIRECTORY
 from support.server import REPLICA_KEYS, Server, fetch_metrics
 from support.store_emulator import BUCKET, StoreEmulator, create_s3_client
@@ -62,8 +67,11 @@ def test_opens_released_format(reference_dsn, tmp_path, name):
     queries = FIXTURE_QUERIES[name]
     with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
         restore_fixture(name, store)
-        for command in ("verify", "reincarnate"):
-            run_offline_command(store, command)
+        run_offline_command(store, "verify")
+        if name == "format_1":
+            reincarnate_release_1(store)
+        else:
+            run_offline_command(store, "reincarnate")
         with start_candidate(store, tmp_path / "server") as server:
             server.wait_until_ready()
             assert dump_rows(server.dsn, queries) == dump_rows(reference_dsn, queries)
@@ -105,6 +113,24 @@ def test_first_candidate_upgrades_released_format(reference_dsn, tmp_path, name)
             assert {header[4:] for header in headers if header.startswith(magic)} == {b"\0\3"}
 
 
+@pytest.mark.parametrize("missing_slot_count", [1, 2])
+def test_copy_of_release_1_without_its_last_commit_is_refused(tmp_path, missing_slot_count):
+    """A delayed listing also omits that commit's uploads, and the snapshot after it."""
+    with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
+        restore_fixture("format_1", store)
+        slot_keys = sorted(store.admin.list_keys("database/log/"))[-missing_slot_count:]
+        transaction_prefix = max(store.admin.list_keys("database/objects/")).rpartition("/")[0]
+        client = create_s3_client(store.endpoint)
+        snapshot_key = max(store.admin.list_keys("database/snapshots/"))
+        for key in (*slot_keys, snapshot_key, *store.admin.list_keys(transaction_prefix)):
+            client.delete_object(Bucket=BUCKET, Key=key)
+        keys = store.admin.list_keys()
+        refusal = run_offline_command(store, "reincarnate", exit_status=1)
+        assert "a copy can lack commits" in refusal.stderr
+        assert store.admin.list_keys() == keys
+        assert "unconfirmed: release 1" in run_offline_command(store, "verify").stdout
+
+
 #: The partitions of `lines`. The other tables have no secondary index.
 MIGRATED_PARTITION_COUNT = 8
 #: The only block of one partition of `lines`.
@@ -116,7 +142,7 @@ def format_1_store(tmp_path):
     with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
         restore_fixture("format_1", store)
         store.admin.set_listing_delay(0)
-        run_offline_command(store, "reincarnate")
+        reincarnate_release_1(store)
         yield store
 
 

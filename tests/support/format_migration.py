@@ -10,9 +10,18 @@ from support.waiting import wait_until
 MIGRATION_OPTIONS = ("--migration-interval=50ms", "--retention=0s", "--lease-period=1s")
 
 
-def run_offline_command(store, command):
-    arguments = [BIN_DIRECTORY / "fenceline", command, *get_store_arguments(store)]
-    return subprocess.run(arguments, env=ENVIRONMENT, check=True, stdout=subprocess.PIPE, text=True)
+def run_offline_command(store, command, *options, exit_status=0):
+    arguments = [BIN_DIRECTORY / "fenceline", command, *get_store_arguments(store), *options]
+    result = subprocess.run(arguments, env=ENVIRONMENT, capture_output=True, text=True)
+    assert result.returncode == exit_status, result.stdout + result.stderr
+    return result
+
+
+def reincarnate_release_1(store):
+    """Accepts the possible loss that the first run must report."""
+    refusal = run_offline_command(store, "reincarnate", exit_status=1).stderr
+    assert "a copy can lack commits" in refusal
+    run_offline_command(store, "reincarnate", refusal.split()[-1])
 
 
 def wait_for_migration(store, old_keys):
