@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/store_options.h"
+#include "cli/unit_options.h"
 #include "common/concurrency.h"
 #include "maintenance/reincarnation.h"
 
@@ -10,15 +11,22 @@ namespace {
 
 struct ReincarnateOptions {
   S3Options store;
-  std::string accepted_loss;
+  ReincarnationOptions reincarnation;
 };
 
 Status run_reincarnation(const ReincarnateOptions& options) {
   ASSIGN_OR_RETURN(const auto store, open_store(options.store));
   ASSIGN_OR_RETURN(const ReincarnationReport report,
-                   run_to_completion(reincarnate_database(*store, *store, options.accepted_loss)));
+                   run_to_completion(reincarnate_database(*store, *store, options.reincarnation)));
   fmt::println("incarnation={:016x} lsn={} tables={}", report.incarnation, report.lsn,
                report.table_count);
+  if (report.unverified_count > 0) {
+    fmt::println(stderr,
+                 "the database exceeds --max-verified-size, so object_count={} objects were "
+                 "checked only by size; "
+                 "keep the backup until `fenceline verify` has passed",
+                 report.unverified_count);
+  }
   return {};
 }
 
@@ -30,9 +38,11 @@ void add_reincarnate_command(CLI::App& program) {
   const auto options = std::make_shared<ReincarnateOptions>();
   add_store_options(reincarnate, options->store);
   reincarnate
-      .add_option("--accept-loss-at-lsn", options->accepted_loss,
+      .add_option("--accept-loss-at-lsn", options->reincarnation.accepted_loss,
                   "Continue an incomplete database with the loss that the refusal names")
       ->type_name("LSN[:CHECKSUM]");
+  add_size_option(reincarnate, "--max-verified-size", options->reincarnation.max_verified_size,
+                  "In a larger database, objects above 1 MiB are checked only by size");
   set_action(reincarnate, [options] { return run_reincarnation(*options); });
 }
 

@@ -1,11 +1,10 @@
-#include <absl/time/time.h>
-
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
 #include "cli/json_log.h"
 #include "cli/option_sources.h"
 #include "cli/store_options.h"
+#include "cli/unit_options.h"
 #include "schema/time_zone.h"
 #include "server/server.h"
 
@@ -24,32 +23,6 @@ CLI::Option* add_address_option(CLI::App& command, const std::string& name, Netw
   return command.add_option_function<std::string>(name, assign, description)
       ->type_name("HOST:PORT")
       ->default_str(format_as(address));
-}
-
-CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,
-                                 const std::string& description, Duration minimum = {}) {
-  const auto assign = [&duration, name, minimum](const std::string& text) {
-    absl::Duration parsed;
-    if (!absl::ParseDuration(text, &parsed) || parsed < absl::FromChrono(minimum) ||
-        parsed > absl::Hours(24 * 365)) {
-      throw CLI::ValidationError(
-          name, fmt::format("\"{}\" is not a duration, such as 50ms or 10m, of at least {}", text,
-                            absl::FormatDuration(absl::FromChrono(minimum))));
-    }
-    duration = absl::ToChronoNanoseconds(parsed);
-  };
-  return command.add_option_function<std::string>(name, assign, description)
-      ->type_name("DURATION")
-      ->default_str(absl::FormatDuration(absl::FromChrono(duration)));
-}
-
-template <typename T>
-CLI::Option* add_size_option(CLI::App& command, const std::string& name, T& size,
-                             const std::string& description) {
-  return command.add_option(name, size, description)
-      ->transform(CLI::AsSizeValue(true).description(""))
-      ->type_name("SIZE")
-      ->default_str(fmt::format("{}MiB", size >> 20));
 }
 
 template <typename T>

@@ -81,6 +81,24 @@ Status check_losses(const VerificationReport& losses, const LogState& state,
       losses.problems.front(), losses.problems.size(), advice);
 }
 
+/// The fence of an interrupted reincarnation begins an epoch without any.
+bool has_transactions(const EpochState& epoch) {
+  return epoch.lowest_open_sequence > 0 || !epoch.committed_sequences.empty();
+}
+
+/// Returns a message if `log` has transactions after `backup_epoch`, the last epoch that `lease` or
+/// `checkpoint` names. A restore in place that left slots behind would be undone by their replay.
+std::optional<std::string> describe_later_epoch(const AuditedLog& log, Epoch backup_epoch) {
+  const auto& epochs = log.state.epochs;
+  const std::ranges::subrange later_epochs(epochs.upper_bound(backup_epoch), epochs.end());
+  if (log.problem || std::ranges::none_of(later_epochs | std::views::values, has_transactions))
+    return std::nullopt;
+  return fmt::format(
+      "{} and the later slots are of a primary after epoch={} of `lease` and `checkpoint`; if the "
+      "backup lacks them, restore it into an empty prefix",
+      format_slot_key(later_epochs.front().second.takeover_slot), backup_epoch);
+}
+
 /// Like `check_losses`. `uncertainty` says why the log may not end where that of the backup did.
 Status check_acceptance(VerificationReport losses, const std::optional<std::string>& uncertainty,
                         const LogState& state, std::string_view accepted_loss) {
@@ -201,12 +219,13 @@ struct MutableObject {
 
 class Reincarnation {
  public:
-  Reincarnation(ObjectReader& reader, ObjectWriter& writer)
-      : reader_(reader), writer_(writer), overlay_(reader) {}
+  Reincarnation(ObjectReader& reader, ObjectWriter& writer, ReincarnationOptions options)
+      : reader_(reader), writer_(writer), options_(std::move(options)), overlay_(reader) {}
 
   /// Every write to a fixed key is conditional, so that one of an interrupted run cannot take
   /// effect after the next run.
-  Task<Result<ReincarnationReport>> run(std::string accepted_loss) {
+  Task<Result<ReincarnationReport>> run() {
+    std::string accepted_loss = options_.accepted_loss;
     CO_ASSIGN_OR_RETURN(const auto old_lease, co_await read_mutable<proto::Lease>(kLeaseKey));
     const proto::Lease last_lease = old_lease.message.value_or(proto::Lease());
     co_await sleep_for(std::chrono::milliseconds(last_lease.period_ms()));
@@ -216,9 +235,13 @@ class Reincarnation {
     CO_ASSIGN_OR_RETURN(const auto pointer,
                         co_await read_mutable<proto::CheckpointPointer>(kCheckpointKey));
     CO_ASSIGN_OR_RETURN(AuditedLog log, co_await read_log(pointer.message, accepted_loss));
-    CO_ASSIGN_OR_RETURN(const auto losses, co_await find_missing_objects(reader_, writer_, log));
-    CO_RETURN_IF_ERROR(
-        check_acceptance(losses, describe_unrecorded_end(log), log.state, accepted_loss));
+    CO_ASSIGN_OR_RETURN(const auto losses, co_await find_losses(log));
+    const Epoch backup_epoch{
+        std::max(last_lease.epoch(), pointer.message ? pointer.message->epoch() : 0)};
+    const auto uncertainty = describe_later_epoch(log, backup_epoch).or_else([&] {
+      return describe_unrecorded_end(log);
+    });
+    CO_RETURN_IF_ERROR(check_acceptance(losses, uncertainty, log.state, accepted_loss));
     for (const TableId table : losses.lost_tables) {
       spdlog::warn("dropping table {}", format_table_name(log.state, table));
       log.state.tables.erase(table);
@@ -251,10 +274,15 @@ class Reincarnation {
         co_await swap_object(kLeaseKey, encode_log_object(lease), old_lease.entity_tag));
     CO_RETURN_IF_ERROR(
         co_await swap_object(kIdentityKey, encode_identity(identity), old_identity.entity_tag));
-    co_return ReincarnationReport{identity.incarnation, log.state.lsn, log.state.tables.size()};
+    co_return ReincarnationReport{identity.incarnation, log.state.lsn, log.state.tables.size(),
+                                  losses.unverified_count};
   }
 
  private:
+  Task<Result<VerificationReport>> find_losses(const AuditedLog& log) {
+    return find_missing_objects(reader_, writer_, log, options_.max_verified_size);
+  }
+
   /// An absent object gives an empty entity tag.
   Task<Result<ObjectContent>> read_if_present(std::string_view key) {
     auto content = co_await reader_.read_object(std::string(key), make_options());
@@ -409,13 +437,12 @@ class Reincarnation {
       // Snapshots without a gap between them reach the same slot.
       if (!points.empty() && points.back().log.state.last_checksum == recovered.state.last_checksum)
         continue;
-      CO_ASSIGN_OR_RETURN(const auto losses,
-                          co_await find_missing_objects(reader_, writer_, recovered));
+      CO_ASSIGN_OR_RETURN(const auto losses, co_await find_losses(recovered));
       points.emplace_back(std::move(recovered), losses);
       if (losses.damaged_tables.empty()) co_return select_log(points, accepted_loss);
     }
     if (points.empty()) co_return log;
-    CO_ASSIGN_OR_RETURN(const auto losses, co_await find_missing_objects(reader_, writer_, log));
+    CO_ASSIGN_OR_RETURN(const auto losses, co_await find_losses(log));
     points.emplace_back(std::move(log), losses);
     co_return select_log(points, accepted_loss);
   }
@@ -478,11 +505,10 @@ class Reincarnation {
   }
 
   Task<Result<std::set<Epoch>>> find_unlogged_epochs(const LogState& state) {
-    // The fence of an interrupted run has no transaction, and follows the unlogged epochs.
+    // The fence of an interrupted run follows the unlogged epochs.
     Epoch last_used_epoch;
     for (const auto& [epoch, epoch_state] : state.epochs) {
-      if (epoch_state.lowest_open_sequence > 0 || !epoch_state.committed_sequences.empty())
-        last_used_epoch = epoch;
+      if (has_transactions(epoch_state)) last_used_epoch = epoch;
     }
     const std::string first_unlogged_key = format_key_prefix(last_used_epoch.get_next());
     CO_ASSIGN_OR_RETURN(const auto uploads,
@@ -505,6 +531,7 @@ class Reincarnation {
 
   ObjectReader& reader_;
   ObjectWriter& writer_;
+  const ReincarnationOptions options_;
   OverlayReader overlay_;
   TimePoint start_time_ = Clock::now();
 };
@@ -512,9 +539,9 @@ class Reincarnation {
 }  // namespace
 
 Task<Result<ReincarnationReport>> reincarnate_database(ObjectReader& reader, ObjectWriter& writer,
-                                                       std::string accepted_loss) {
-  Reincarnation reincarnation(reader, writer);
-  co_return co_await reincarnation.run(std::move(accepted_loss));
+                                                       ReincarnationOptions options) {
+  Reincarnation reincarnation(reader, writer, std::move(options));
+  co_return co_await reincarnation.run();
 }
 
 }  // namespace fenceline

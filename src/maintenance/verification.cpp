@@ -118,6 +118,8 @@ class Verifier {
   /// Whether an object that references others is unreadable.
   bool has_unknown_references() const { return has_unknown_references_; }
 
+  /// Whether `verify_tables` fills `report.intact_row_counts`.
+  bool counts_rows = false;
   VerificationReport report;
 
  private:
@@ -165,7 +167,7 @@ class Verifier {
     CO_ASSIGN_OR_RETURN(
         const ObjectContent content,
         co_await reader_.read_object(format_object_key(object.id), make_options(object.size)));
-    if (reads_listed_data_) co_return list_child_objects(object, content.bytes.get_view());
+    if (!counts_rows) co_return list_child_objects(object, content.bytes.get_view());
     const auto record_row_counts = [this](const Manifest& manifest) {
       for (const ManifestBlock& stored : manifest.blocks)
         block_row_counts_[stored.block.object.id] = stored.row_count;
@@ -191,6 +193,7 @@ class Verifier {
       const ByteRange last_byte{object.size - 1, 1};
       const auto bytes = co_await reader_.read_range(key, last_byte, make_options());
       if (bytes) {
+        ++report.unverified_count;
         count_intact_rows(table, object.id);
         co_return Status();
       }
@@ -282,10 +285,14 @@ Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWri
 }
 
 Task<Result<VerificationReport>> find_missing_objects(ObjectReader& reader, ObjectWriter& lister,
-                                                      const AuditedLog& log) {
+                                                      const AuditedLog& log,
+                                                      std::uint64_t max_verified_size) {
   CO_ASSIGN_OR_RETURN(const auto objects, co_await list_database(lister));
   ObjectResults results;
-  Verifier verifier(reader, log, objects, false, results);
+  std::uint64_t listed_size = 0;
+  for (const auto& [key, size] : objects) listed_size += parse_object_key(key) ? size : 0;
+  Verifier verifier(reader, log, objects, listed_size <= max_verified_size, results);
+  verifier.counts_rows = true;
   CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
   CO_RETURN_IF_ERROR(co_await verifier.verify_tables());
   co_return std::move(verifier.report);

@@ -28,6 +28,8 @@ struct VerificationReport {
   std::map<ObjectId, TableId> damaged_objects;
   /// The rows in the intact blocks of each table. Only `find_missing_objects` counts them.
   std::map<TableId, std::uint64_t> intact_row_counts;
+  /// The objects of which `find_missing_objects` checked only the size.
+  std::size_t unverified_count = 0;
   /// The listed objects that the log has recorded as garbage.
   std::size_t garbage_count = 0;
   /// The listed objects of transactions that a running primary may still commit.
@@ -39,9 +41,11 @@ struct VerificationReport {
 /// Reads every object that the end of the log references. Uses `lister` only to list.
 Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister);
 
-/// Like `verify_database` for `log`, but looks for neither garbage nor orphans, and reads only
-/// the last byte of the blocks and indexes above 1 MiB that are listed with their expected size.
+/// Like `verify_database` for `log`, but looks for neither garbage nor orphans. If the listed
+/// objects exceed `max_verified_size` bytes, it checks only the size of blocks and indexes above 1
+/// MiB.
 Task<Result<VerificationReport>> find_missing_objects(ObjectReader& reader, ObjectWriter& lister,
-                                                      const AuditedLog& log);
+                                                      const AuditedLog& log,
+                                                      std::uint64_t max_verified_size);
 
 }  // namespace fenceline

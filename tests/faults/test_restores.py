@@ -270,6 +270,26 @@ def test_documented_restore_in_place_deletes_the_newest_slots(start_database):
     assert database.read_notes(database.start_candidate()) == [1]
 
 
+def test_slots_that_a_restore_in_place_leaves_behind_are_refused(start_database):
+    database = start_database()
+    database.insert_notes([1])
+    database.stop_primary()
+    backup = database.read_objects()
+    database.primary = database.start_candidate()
+    database.insert_notes([10])
+    database.stop_primary()
+    database.delete_objects(["checkpoint", *database.deployment.list_keys("snapshots/")])
+    database.write_objects(backup)
+    objects = database.read_database_objects()
+    refusal = database.run_reincarnation()
+    assert refusal.returncode == 1
+    assert min(database.deployment.list_keys("log/") - backup.keys()) in refusal.stderr
+    assert database.read_database_objects() == objects
+    # A live copy that spans a takeover has the same keys.
+    database.reincarnate(refusal.stderr.split()[-1])
+    assert database.read_notes(database.start_candidate()) == [1, 10]
+
+
 def test_own_lease_write_that_lands_after_its_successor_is_no_restore(start_database):
     """The store checks the precondition, and writes only after the request has timed out."""
     database = start_database()
@@ -545,6 +565,24 @@ def test_object_with_a_flipped_bit_is_refused_by_name(start_database, pattern):
     content[len(content) // 2] ^= 1
     database.write_objects({key: bytes(content)})
     database.assert_refused(key, roles=[])
+
+
+def test_large_block_with_a_flipped_bit_is_refused(start_database):
+    database = start_database()
+    keys = execute_and_list_blocks(
+        database,
+        """CREATE TABLE hashes (hash text);
+        INSERT INTO hashes SELECT md5(n::text) FROM generate_series(1, 100000) AS numbers(n)""",
+    )
+    database.stop_primary()
+    key, content = max(database.read_objects(keys).items(), key=lambda item: len(item[1]))
+    assert len(content) > 1 << 20
+    database.write_objects({key: content[:1000] + bytes([content[1000] ^ 1]) + content[1001:]})
+    database.assert_refused(key, roles=[])
+    result = database.run_reincarnation("--max-verified-size=1MiB")
+    assert result.returncode == 0
+    assert "object_count=1 objects were checked only by size" in result.stderr
+    assert key in database.deployment.run_verify().stdout
 
 
 def test_deleted_block_that_listings_still_show_is_refused(start_database):
