@@ -37,6 +37,7 @@ void add_reincarnate_command(CLI::App& program) {
       "reincarnate", "Give a restored or copied database a new identity, while no server runs");
   const auto options = std::make_shared<ReincarnateOptions>();
   add_store_options(reincarnate, options->store);
+  add_listing_delay_option(reincarnate, options->reincarnation.listing_delay);
   reincarnate
       .add_option("--accept-loss-at-lsn", options->reincarnation.accepted_loss,
                   "Continue an incomplete database with the loss that the refusal names")

@@ -2,6 +2,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/unit_options.h"
+
 namespace fenceline {
 
 void add_store_options(CLI::App& command, S3Options& options) {
@@ -21,6 +23,12 @@ void add_store_options(CLI::App& command, S3Options& options) {
       ->envname("FENCELINE_STORE_ENCRYPTION");
   command.add_option("--store-kms-key", options.kms_key_id, "The KMS key for --store-encryption")
       ->envname("FENCELINE_STORE_KMS_KEY");
+}
+
+void add_listing_delay_option(CLI::App& command, Duration& listing_delay) {
+  add_duration_option(command, "--listing-delay", listing_delay,
+                      "The longest time for which the store's listings omit a new object")
+      ->envname("FENCELINE_LISTING_DELAY");
 }
 
 Result<std::unique_ptr<ObjectStore>> open_store(const S3Options& options) {

@@ -9,6 +9,9 @@ namespace fenceline {
 /// Adds --store, and the options that say how to reach it.
 void add_store_options(CLI::App& command, S3Options& options);
 
+/// Adds --listing-delay, for an offline command that relies on complete listings.
+void add_listing_delay_option(CLI::App& command, Duration& listing_delay);
+
 /// Opens the store with credentials from the AWS sources, for an offline command.
 [[nodiscard]] Result<std::unique_ptr<ObjectStore>> open_store(const S3Options& options);
 

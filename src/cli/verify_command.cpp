@@ -8,10 +8,15 @@
 namespace fenceline {
 namespace {
 
-Status print_verification(const S3Options& options) {
-  ASSIGN_OR_RETURN(const auto store, open_store(options));
+struct VerifyOptions {
+  S3Options store;
+  Duration listing_delay = kDefaultListingDelay;
+};
+
+Status print_verification(const VerifyOptions& options) {
+  ASSIGN_OR_RETURN(const auto store, open_store(options.store));
   ASSIGN_OR_RETURN(const VerificationReport report,
-                   run_to_completion(verify_database(*store, *store)));
+                   run_to_completion(verify_database(*store, *store, options.listing_delay)));
   for (const std::string& problem : report.problems) fmt::println("damaged: {}", problem);
   if (report.unrecorded_end) fmt::println("unconfirmed: {}", *report.unrecorded_end);
   for (const std::string& key : report.orphan_keys) fmt::println("orphan: {}", key);
@@ -31,8 +36,9 @@ Status print_verification(const S3Options& options) {
 void add_verify_command(CLI::App& program) {
   CLI::App& verify =
       *program.add_subcommand("verify", "Check every referenced object, and list orphans");
-  const auto options = std::make_shared<S3Options>();
-  add_store_options(verify, *options);
+  const auto options = std::make_shared<VerifyOptions>();
+  add_store_options(verify, options->store);
+  add_listing_delay_option(verify, options->listing_delay);
   set_action(verify, [options] { return print_verification(*options); });
 }
 

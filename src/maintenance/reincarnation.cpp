@@ -339,7 +339,7 @@ class Reincarnation {
   Task<Result<AuditedLog>> audit_log(IncarnationId incarnation, bool is_repeated = false) {
     CO_ASSIGN_OR_RETURN(AuditedLog log, co_await audit_stored_log(overlay_, &writer_, incarnation));
     if (is_repeated) log.start_time = start_time_;
-    co_return co_await confirm_log_end(overlay_, writer_, std::move(log));
+    co_return co_await confirm_log_end(overlay_, writer_, std::move(log), options_.listing_delay);
   }
 
   Task<Result<IncarnationId>> read_snapshot_incarnation(proto::CheckpointPointer pointer) {
@@ -478,7 +478,7 @@ class Reincarnation {
       IncarnationId incarnation, SlotIndex slot_limit) {
     CO_ASSIGN_OR_RETURN(
         const auto snapshots,
-        co_await list_after_delay(writer_, std::string(kSnapshotPrefix), start_time_));
+        co_await list_after_delay(writer_, std::string(kSnapshotPrefix), listing_time_));
     for (const ListedObject& snapshot : snapshots | std::views::reverse) {
       if (parse_slot_index(snapshot.key).value_or(kNoSlotLimit) >= slot_limit) continue;
       const auto start_read = [&] { return rebuild_pointer(snapshot.key); };
@@ -492,8 +492,8 @@ class Reincarnation {
 
   /// Returns the incarnation of the last readable slot that does not belong to `incarnation`.
   Task<Result<std::optional<IncarnationId>>> find_previous_incarnation(IncarnationId incarnation) {
-    CO_ASSIGN_OR_RETURN(const auto slots,
-                        co_await list_after_delay(writer_, std::string(kSlotPrefix), start_time_));
+    CO_ASSIGN_OR_RETURN(const auto slots, co_await list_after_delay(
+                                              writer_, std::string(kSlotPrefix), listing_time_));
     for (const ListedObject& listed : slots | std::views::reverse) {
       if (!parse_slot_index(listed.key)) continue;
       CO_ASSIGN_OR_RETURN(const ObjectContent content, co_await read_if_present(listed.key));
@@ -534,6 +534,8 @@ class Reincarnation {
   const ReincarnationOptions options_;
   OverlayReader overlay_;
   TimePoint start_time_ = Clock::now();
+  /// From then on, listings show every write that preceded `start_time_`.
+  TimePoint listing_time_ = start_time_ + options_.listing_delay;
 };
 
 }  // namespace

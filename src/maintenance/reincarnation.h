@@ -2,13 +2,13 @@
 
 #include <string>
 
-#include "common/identifiers.h"
-#include "object_store/object_store.h"
+#include "maintenance/stored_log.h"
 
 namespace fenceline {
 
 struct ReincarnationOptions {
   std::string accepted_loss;
+  Duration listing_delay = kDefaultListingDelay;
   /// Bounds the downtime. See `find_missing_objects`.
   std::uint64_t max_verified_size = std::uint64_t{8} << 30;
 };

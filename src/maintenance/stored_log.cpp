@@ -5,7 +5,6 @@
 #include "log/database_identity.h"
 #include "log/log_audit.h"
 #include "replication/effect_executor.h"
-#include "replication/protocol_options.h"
 
 namespace fenceline {
 namespace {
@@ -55,8 +54,11 @@ bool is_released_at_end(const AuditedLog& log) {
          lease->next_slot() == log.state.next_slot;
 }
 
-TimePoint get_listing_deadline(TimePoint start_time) {
-  return start_time + ProtocolOptions().listing_delay;
+/// Returns how long to wait for a renewal of the lease in `log`, if listings need no longer wait.
+Duration get_renewal_timeout(const AuditedLog& log) {
+  const auto lease = decode_log_object<proto::Lease>(log.lease.bytes);
+  if (!lease || lease->is_released()) return {};
+  return std::min<Duration>(std::chrono::milliseconds(lease->period_ms()), kDefaultListingDelay);
 }
 
 }  // namespace
@@ -69,9 +71,8 @@ bool may_be_open(const LogState& state, TransactionId transaction) {
 }
 
 Task<Result<std::vector<ListedObject>>> list_after_delay(ObjectWriter& lister, std::string prefix,
-                                                         TimePoint start_time) {
-  co_await sleep_for(
-      std::max<Duration>(get_listing_deadline(start_time) - Clock::now(), Duration()));
+                                                         TimePoint listing_time) {
+  co_await sleep_for(std::max<Duration>(listing_time - Clock::now(), Duration()));
   const RequestOptions options{RequestClass::kLog, make_deadline(std::chrono::minutes(1))};
   co_return co_await lister.list_objects(std::move(prefix), "", options);
 }
@@ -87,17 +88,18 @@ Task<Result<AuditedLog>> audit_stored_log(ObjectReader& reader, ObjectWriter* li
   return retry_after_corruption([=, &reader] { return run_audit(reader, lister, incarnation); });
 }
 
-Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lister,
-                                         AuditedLog log) {
+Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lister, AuditedLog log,
+                                         Duration listing_delay) {
   const bool has_lease = !log.lease.entity_tag.empty();
   if (has_lease && (log.problem || is_released_at_end(log))) co_return log;
+  const Deadline deadline = log.start_time + std::max(listing_delay, get_renewal_timeout(log));
   do {
     const RequestOptions options{RequestClass::kLog, make_deadline(kRequestTimeout)};
     const auto lease = co_await reader.read_object(std::string(kLeaseKey), options);
     log.has_running_primary = lease && lease->entity_tag != log.lease.entity_tag;
     if (log.has_running_primary) co_return log;
     co_await sleep_for(kLeasePollInterval);
-  } while (Clock::now() < get_listing_deadline(log.start_time));
+  } while (Clock::now() < deadline);
   co_return co_await audit_stored_log(reader, &lister, log.state.incarnation);
 }
 

@@ -2,8 +2,11 @@
 
 #include "log/log_state.h"
 #include "object_store/object_store.h"
+#include "replication/protocol_options.h"
 
 namespace fenceline {
+
+inline constexpr Duration kDefaultListingDelay = ProtocolOptions().listing_delay;
 
 struct AuditedLog {
   /// As far as the log can be read.
@@ -41,15 +44,15 @@ Task<Result<IncarnationId>> read_incarnation(ObjectReader& reader);
 Task<Result<AuditedLog>> audit_stored_log(ObjectReader& reader, ObjectWriter* lister,
                                           IncarnationId incarnation);
 
-/// Waits until listings show every write that preceded `start_time`, and then lists `prefix`.
+/// Waits until `listing_time`, and then lists `prefix`.
 Task<Result<std::vector<ListedObject>>> list_after_delay(ObjectWriter& lister, std::string prefix,
-                                                         TimePoint start_time);
+                                                         TimePoint listing_time);
 
-/// The listings of the audit `log` can have omitted slots after a gap. Repeats that audit after the
-/// listing delay, unless a primary writes the lease, or the lease exists and the end of `log` is
+/// The listings of the audit `log` can have omitted slots after a gap. Repeats that audit after
+/// `listing_delay`, unless a primary writes the lease, or the lease exists and the end of `log` is
 /// certain: the lease was released there, or the next slot is known to be lost.
-Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lister,
-                                         AuditedLog log);
+Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lister, AuditedLog log,
+                                         Duration listing_delay);
 
 /// Returns a message if `log` has no problem, but release 1 wrote its lease. Such a lease records
 /// no slot, so a copy without its last commits equals a complete database that never had them.

@@ -250,7 +250,8 @@ class Verifier {
 
 }  // namespace
 
-Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister) {
+Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister,
+                                                 Duration listing_delay) {
   CO_ASSIGN_OR_RETURN(const IncarnationId incarnation, co_await read_incarnation(reader));
   // Precedes the read of the log, so that the objects of later commits do not count as orphans.
   CO_ASSIGN_OR_RETURN(const auto objects, co_await list_database(lister));
@@ -264,7 +265,8 @@ Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWri
     if (verifier.has_unconfirmed_loss()) continue;
     CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
     CO_RETURN_IF_ERROR(co_await verifier.find_garbage());
-    CO_ASSIGN_OR_RETURN(const AuditedLog confirmed, co_await confirm_log_end(reader, lister, log));
+    CO_ASSIGN_OR_RETURN(const AuditedLog confirmed,
+                        co_await confirm_log_end(reader, lister, log, listing_delay));
     if (confirmed.problem && confirmed.problem != log.problem)
       verifier.report.problems.push_back(*confirmed.problem);
     if (const auto message = describe_unrecorded_end(confirmed);

@@ -39,7 +39,8 @@ struct VerificationReport {
 };
 
 /// Reads every object that the end of the log references. Uses `lister` only to list.
-Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister);
+Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister,
+                                                 Duration listing_delay);
 
 /// Like `verify_database` for `log`, but looks for neither garbage nor orphans. If the listed
 /// objects exceed `max_verified_size` bytes, it checks only the size of blocks and indexes above 1

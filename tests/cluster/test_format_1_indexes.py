@@ -27,7 +27,6 @@ EXCHANGE = "ALTER TABLE events EXCHANGE PARTITION p2 WITH TABLE staging"
 def store(tmp_path):
     with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as emulator:
         restore_fixture("format_1_indexes", emulator)
-        emulator.admin.set_listing_delay(0)
         reincarnate_release_1(emulator)
         yield emulator
 

@@ -141,7 +141,6 @@ BLOCK_KEY = "database/objects/00000001/000000000018/00000002.parquet"
 def format_1_store(tmp_path):
     with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
         restore_fixture("format_1", store)
-        store.admin.set_listing_delay(0)
         reincarnate_release_1(store)
         yield store
 

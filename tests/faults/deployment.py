@@ -224,7 +224,7 @@ class Deployment:
         """Runs `fenceline verify`, and returns the completed process."""
         return subprocess.run(
             [BIN_DIRECTORY / "fenceline", "verify", *self.store_options],
-            env={**os.environ, **make_credentials("candidate")},
+            env={**os.environ, **make_credentials("candidate"), **self.store.listing_variables},
             capture_output=True,
             text=True,
         )

@@ -94,7 +94,7 @@ class Database:
     def run_reincarnation(self, *options):
         return subprocess.run(
             [BIN_DIRECTORY / "fenceline", "reincarnate", *self.deployment.store_options, *options],
-            env={**os.environ, **make_credentials("candidate")},
+            env={**os.environ, **make_credentials("candidate"), **self.store.listing_variables},
             capture_output=True,
             text=True,
         )
@@ -529,7 +529,6 @@ def test_slots_replace_a_lost_snapshot(start_database, content):
     assert database.read_notes(database.start_candidate()) == [1]
 
 
-@pytest.mark.uninstrumented(reason="waits for the listing delay")
 def test_loss_of_every_commit_cannot_be_accepted(start_database):
     database = start_database()
     wait_until(lambda: "checkpoint" in database.deployment.list_keys())
@@ -540,7 +539,6 @@ def test_loss_of_every_commit_cannot_be_accepted(start_database):
     assert "no commit is readable" in result.stderr
 
 
-@pytest.mark.uninstrumented(reason="waits for the listing delay")
 def test_previous_incarnation_replaces_the_lost_snapshot_of_a_reincarnation(start_database):
     database = start_database()
     database.insert_notes([1])
@@ -602,7 +600,6 @@ def test_deleted_block_that_listings_still_show_is_refused(start_database):
     assert 'lose a part of table "public"."notes"' in refusal
 
 
-@pytest.mark.uninstrumented(reason="waits for the listing delay")
 def test_reincarnation_without_a_lease_fences_a_running_primary(start_deployment):
     database = Database(start_deployment(*RARE_RENEWALS, candidates=1, replicas=0))
     with database.deployment.connect() as connection:
@@ -786,7 +783,6 @@ def test_damaged_first_fence_prevents_no_start_and_is_replaced(start_database):
     assert database.deployment.run_verify().returncode == 0
 
 
-@pytest.mark.uninstrumented(reason="waits for the listing delay")
 def test_incomplete_log_gives_no_orphans_and_a_list_of_all_losses(start_database):
     database = start_database(*EAGER_COLLECTION)
     with database.deployment.connect() as connection:
@@ -814,7 +810,6 @@ def write_later_snapshot(database, lost_key):
     )
 
 
-@pytest.mark.uninstrumented(reason="waits twice for the listing delay")
 def test_later_snapshot_replaces_a_lost_slot_although_a_new_table_is_damaged(start_database):
     database = start_database()
     wait_until(lambda: "checkpoint" in database.deployment.list_keys())
@@ -882,7 +877,6 @@ def create_lines(database):
     return low_blocks
 
 
-@pytest.mark.uninstrumented(reason="waits for the listing delay")
 @pytest.mark.parametrize(
     ("change", "loses_old_block", "uses_snapshot"),
     [
@@ -932,7 +926,6 @@ def read_lsn(database):
         return int(connection.execute("SELECT fenceline_replay_lsn()").fetchone()[0])
 
 
-@pytest.mark.uninstrumented(reason="waits for the listing delay")
 def test_dropped_table_does_not_exclude_a_snapshot_without_new_damage(start_database):
     database = start_database()
     old_blocks = create_lines(database)
@@ -946,7 +939,6 @@ def test_dropped_table_does_not_exclude_a_snapshot_without_new_damage(start_data
     assert read_offered_lsn(database) == expected_lsn
 
 
-@pytest.mark.uninstrumented(reason="waits for the listing delay")
 def test_damaged_snapshot_replaces_a_log_without_users(start_database):
     database = start_database()
     user_blocks = fnmatch.filter(database.deployment.list_keys("objects/"), "*.parquet")
@@ -962,7 +954,6 @@ def test_damaged_snapshot_replaces_a_log_without_users(start_database):
     assert 'lose a part of table "public"."lines" with' in database.run_reincarnation().stderr
 
 
-@pytest.mark.uninstrumented(reason="waits for the listing delay")
 @pytest.mark.parametrize("adds_damage", [False, True])
 def test_snapshot_after_a_second_gap_is_compared_with_its_predecessor(start_database, adds_damage):
     database = start_database()
@@ -985,7 +976,6 @@ def test_snapshot_after_a_second_gap_is_compared_with_its_predecessor(start_data
     assert read_offered_lsn(database) == (middle_lsn if adds_damage else last_lsn)
 
 
-@pytest.mark.uninstrumented(reason="waits twice for the listing delay")
 @pytest.mark.parametrize("is_earlier", [False, True], ids=["later", "earlier"])
 def test_operator_can_select_the_state_before_or_after_a_gap(start_database, is_earlier):
     database = start_database()
@@ -1034,7 +1024,6 @@ def test_damaged_snapshot_after_a_gap_is_named(start_database):
     database.assert_refused(f"cannot decode {snapshot_key}", roles=())
 
 
-@pytest.mark.uninstrumented(reason="waits for the listing delay")
 @pytest.mark.parametrize("has_later_commit", [False, True], ids=["unused", "used"])
 def test_previous_incarnation_replaces_a_lost_checkpoint_and_snapshot(
     start_database, has_later_commit

@@ -166,7 +166,7 @@ class Cluster:
         """Runs `fenceline NAME` on this cluster's bucket, and returns the completed process."""
         return subprocess.run(
             [BIN_DIRECTORY / "fenceline", name, *get_store_arguments(self), *arguments],
-            env=ENVIRONMENT,
+            env=ENVIRONMENT | (self.store.listing_variables if self.store else {}),
             capture_output=True,
             text=True,
         )

@@ -40,6 +40,7 @@ def read_object(store, key):
 
 
 def restore_fixture(name, store):
+    store.admin.set_listing_delay(0)
     client = create_s3_client(store.endpoint)
     with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.gz") as archive:
         for member in archive:

@@ -12,7 +12,8 @@ MIGRATION_OPTIONS = ("--migration-interval=50ms", "--retention=0s", "--lease-per
 
 def run_offline_command(store, command, *options, exit_status=0):
     arguments = [BIN_DIRECTORY / "fenceline", command, *get_store_arguments(store), *options]
-    result = subprocess.run(arguments, env=ENVIRONMENT, capture_output=True, text=True)
+    environment = ENVIRONMENT | store.admin.listing_variables
+    result = subprocess.run(arguments, env=environment, capture_output=True, text=True)
     assert result.returncode == exit_status, result.stdout + result.stderr
     return result
 

@@ -9,6 +9,8 @@ class StoreAdmin:
 
     def __init__(self, admin_url):
         self.admin_url = admin_url
+        #: Lets `verify` and `reincarnate` skip their wait while listings are not delayed.
+        self.listing_variables = {}
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
     def send_request(self, method, path, body=""):
@@ -29,6 +31,7 @@ class StoreAdmin:
 
     def set_listing_delay(self, delay_ms):
         self.send_request("PUT", "listing-delay", str(delay_ms))
+        self.listing_variables = {} if delay_ms else {"FENCELINE_LISTING_DELAY": "0s"}
 
     def list_keys(self, prefix=""):
         """Returns the size of each object by key, without the listing delay."""

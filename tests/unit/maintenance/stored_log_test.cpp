@@ -32,7 +32,7 @@ class StoredLogTest : public testing::Test {
   }
 
   VerificationReport run_verification() {
-    return expect_ok(run_to_completion(verify_database(store_, store_)));
+    return expect_ok(run_to_completion(verify_database(store_, store_, Duration())));
   }
 
   MemoryObjectStore store_;
@@ -43,7 +43,8 @@ TEST_F(StoredLogTest, refuses_copy_of_crashed_release_1) {
   const std::vector<std::string> problems = run_verification().problems;
   ASSERT_EQ(problems.size(), 1);
   EXPECT_TRUE(problems[0].contains("a copy can lack commits"));
-  const auto report = run_to_completion(reincarnate_database(store_, store_, {}));
+  const auto report =
+      run_to_completion(reincarnate_database(store_, store_, {.listing_delay = {}}));
   ASSERT_FALSE(report);
   EXPECT_TRUE(report.error().message.starts_with(problems[0]));
 }
