@@ -69,6 +69,14 @@ def get_ids(connection, table):
         ("0A000", "DELETE FROM ONLY lines", None),
         ("0A000", "INSERT INTO staging SELECT * FROM ONLY lines", None),
         ("42809", "TRUNCATE ONLY staging, ONLY lines", None),
+        ("0A000", "UPDATE ONLY lines SET amount = 0", None),
+        ("0A000", "MERGE INTO ONLY lines USING staging ON true WHEN MATCHED THEN DELETE", None),
+        ("0A000", "TABLE ONLY lines", None),
+        ("0A000", "CREATE INDEX ON ONLY lines (amount)", None),
+        ("42P16", "ALTER TABLE ONLY lines DROP amount", None),
+        ("42P16", "ALTER TABLE ONLY lines ADD memo text", None),
+        ("42P16", "ALTER TABLE ONLY lines RENAME amount TO total", None),
+        ("0A000", "ALTER TABLE ONLY lines ALTER amount DROP NOT NULL", None),
     ],
 )
 def test_refused_change_has_its_sqlstate_and_changes_nothing(connection, sqlstate, sql, copy_data):
@@ -113,3 +121,16 @@ def test_list_partitions_with_interleaved_values_hold_their_own_rows(connection)
         connection.execute("INSERT INTO regions VALUES (4, 'b')")
     connection.execute("ALTER TABLE regions DROP PARTITION outer_codes")
     assert get_ids(connection, "regions") == [2]
+
+
+def test_only_is_accepted_where_no_partition_would_differ(connection):
+    connection.execute(
+        """ALTER TABLE ONLY lines ALTER amount SET DEFAULT 7, OWNER TO CURRENT_USER,
+          DROP IF EXISTS missing, ADD IF NOT EXISTS amount int;
+        ALTER TABLE ONLY staging DROP amount; CREATE INDEX ON ONLY staging (id)"""
+    )
+    insert = "INSERT INTO lines VALUES (9, '2026-01-02') RETURNING amount"
+    assert connection.execute(insert).fetchone() == (7,)
+    connection.execute("ALTER TABLE lines DROP PARTITION january, DROP PARTITION february")
+    connection.execute("ALTER TABLE ONLY lines DROP amount")
+    assert len(connection.execute("TABLE lines").description) == 2

@@ -191,6 +191,22 @@ std::vector<const AlterAction*> sort_actions(std::span<const AlterAction> action
   return sorted;
 }
 
+/// Checks that `action` of ALTER TABLE ONLY has left the table with the columns of its partitions.
+/// Rows enter only through the table, so the default of a partition would never apply.
+Status check_partition_columns(const AlterAction& action, const TableEditor& editor,
+                               std::span<const ColumnDefinition> partition_columns) {
+  const auto is_same = [](const ColumnDefinition& left, const ColumnDefinition& right) {
+    return left.name == right.name && left.is_nullable == right.is_nullable;
+  };
+  if (std::ranges::equal(editor.get_definition().columns, partition_columns, is_same)) return {};
+  // PostgreSQL accepts DROP NOT NULL, and its partitions keep the constraint.
+  return make_error(std::holds_alternative<DropNotNull>(action)
+                        ? ErrorCode::kFeatureNotSupported
+                        : ErrorCode::kInvalidTableDefinition,
+                    "cannot change a column of table \"{}\" without its partitions; omit ONLY",
+                    editor.get_name().name);
+}
+
 }  // namespace
 
 Task<Status> execute(Environment& environment, const AlterTable& statement) {
@@ -203,7 +219,15 @@ Task<Status> execute(Environment& environment, const AlterTable& statement) {
   };
   for (const AlterAction* action : sort_actions(statement.actions)) {
     CO_RETURN_IF_ERROR(environment.context.check_interrupts());
+    std::optional<std::vector<ColumnDefinition>> partition_columns;
+    if (statement.has_only_keyword &&
+        editor.get_definition().partition_method != PartitionMethod::kNone &&
+        editor.get_partitions().size() > 0) {
+      partition_columns = editor.get_definition().columns;
+    }
     CO_RETURN_IF_ERROR(co_await std::visit(start_action, *action));
+    if (partition_columns)
+      CO_RETURN_IF_ERROR(check_partition_columns(*action, editor, *partition_columns));
   }
   editor.finish();
   co_return Status();

@@ -68,8 +68,8 @@ constexpr auto unsupported_action = unsupported(
     "ALTER TABLE ... {}");
 
 constexpr auto alter_table = build<AlterTable>(
-    "alter table"_k >> flag("if exists"_k, &AlterTable::if_exists) >> -"only"_k >>
-    table_name[store(&AlterTable::name)] >>
+    "alter table"_k >> flag("if exists"_k, &AlterTable::if_exists) >>
+    flag("only"_k, &AlterTable::has_only_keyword) >> table_name[store(&AlterTable::name)] >>
     comma_separated(alter_action[append(&AlterTable::actions)] | unsupported_action));
 
 }  // namespace

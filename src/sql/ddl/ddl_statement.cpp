@@ -36,7 +36,8 @@ constexpr auto create_index = build<CreateIndex>(
     "create index"_k >> -"concurrently"_k >>
     -(flag("if not exists"_k, &CreateIndex::if_not_exists) >>
       identifier[store(&CreateIndex::name)]) >>
-    "on"_k >> table_name[store(&CreateIndex::table)] >>
+    "on"_k >> flag("only"_k, &CreateIndex::has_only_keyword) >>
+    table_name[store(&CreateIndex::table)] >>
     -("using"_k >> ("btree"_k | unsupported("hash|gin|gist|spgist|brin", "the index method {}"))) >>
     parenthesized(comma_separated(index_column)) >>
     -unsupported("include|nulls|with|tablespace|where", "CREATE INDEX ... {}"));

@@ -65,6 +65,7 @@ struct CreateIndex {
   /// Empty for a generated name.
   std::string name;
   bool if_not_exists = false;
+  bool has_only_keyword = false;
   TableName table;
   std::vector<std::string> columns;
 };
@@ -136,6 +137,7 @@ using AlterAction =
 struct AlterTable {
   TableName name;
   bool if_exists = false;
+  bool has_only_keyword = false;
   std::vector<AlterAction> actions;
 };
 

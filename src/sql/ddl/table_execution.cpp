@@ -155,6 +155,12 @@ Task<Status> execute(Environment& environment, const TruncateTable& statement) {
 
 Task<Status> execute(Environment& environment, const CreateIndex& statement) {
   CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_table(statement.table));
+  if (statement.has_only_keyword &&
+      table->version->definition->partition_method != PartitionMethod::kNone) {
+    co_return make_error(ErrorCode::kFeatureNotSupported,
+                         "CREATE INDEX ON ONLY is not supported for the partitioned table \"{}\"",
+                         statement.table);
+  }
   if (!statement.name.empty()) {
     const QualifiedName name{table->entry.name.schema, statement.name};
     CO_ASSIGN_OR_RETURN(const bool is_unused, co_await lock_unused_name(environment.context, name));
