@@ -6,6 +6,7 @@
 #include "cache/rendezvous_hashing.h"
 #include "common/assertion.h"
 #include "common/checksum.h"
+#include "common/exceptions.h"
 #include "common/metrics.h"
 
 namespace fenceline {
@@ -41,7 +42,12 @@ class CachePool::Race {
 
  private:
   static Task<> run_attempt(std::shared_ptr<Race> race, Task<PeerReply> attempt, bool is_hedge) {
-    PeerReply reply = co_await std::move(attempt);
+    PeerReply reply;
+    try {
+      reply = co_await std::move(attempt);
+    } catch (...) {
+      reply.emplace(translate_current_exception());
+    }
     if (has_result(reply) || --race->running_count_ == 0)
       race->outcome.set({std::move(reply), is_hedge});
   }

@@ -4,6 +4,7 @@
 
 #include "common/byte_order.h"
 #include "common/checksum.h"
+#include "common/exceptions.h"
 
 namespace fenceline {
 namespace {
@@ -20,7 +21,7 @@ std::string make_reply_header(const CachePool& pool, std::uint64_t request_id,
 Task<> answer_request(const CachePool& pool, std::shared_ptr<Channel> channel,
                       std::uint64_t request_id, RequestClass request_class,
                       Task<Result<SharedBytes>> computation) {
-  const Result<SharedBytes> result = co_await std::move(computation);
+  const Result<SharedBytes> result = co_await await_without_exceptions(std::move(computation));
   if (!result) {
     const bool is_throttled = result.error().code == ErrorCode::kThrottled;
     const PeerOutcome outcome = is_throttled ? PeerOutcome::kThrottled : PeerOutcome::kFailed;

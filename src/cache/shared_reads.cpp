@@ -1,6 +1,7 @@
 #include "cache/shared_reads.h"
 
 #include "common/assertion.h"
+#include "common/exceptions.h"
 
 namespace fenceline {
 
@@ -20,7 +21,7 @@ Task<Result<SharedBytes>> SharedReads::join_read(Extent extent, RequestOptions o
 }
 
 Task<> SharedReads::run_read(ReadKey key, Task<Result<SharedBytes>> read) {
-  Result<SharedBytes> bytes = co_await std::move(read);
+  Result<SharedBytes> bytes = co_await await_without_exceptions(std::move(read));
   FENCELINE_ASSERT(!bytes || bytes->size() == key.first.size);
   std::unique_lock lock(mutex_);
   const auto entry = reads_.extract(key);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/event.h"
+#include "common/exceptions.h"
 #include "common/interruption.h"
 
 /// Waits that end with kQueryCanceled when their statement is interrupted: at its deadline, or
@@ -40,7 +41,7 @@ Task<Result<T>> run_interruptibly(Task<Result<T>> task, const Interruption& inte
   CO_RETURN_IF_ERROR(interruption.check());
   const AsyncValue<Result<T>> value;
   const Executor executor = co_await asio::this_coro::executor;
-  spawn_task(executor, detail::publish_result(std::move(task), value));
+  spawn_task(executor, detail::publish_result(await_without_exceptions(std::move(task)), value));
   CO_ASSIGN_OR_RETURN(Result<T> result, co_await wait_interruptibly(value, interruption));
   co_return result;
 }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/event.h"
+#include "common/exceptions.h"
 #include "common/metrics.h"
 #include "object_store/hedging_policy.h"
 
@@ -70,7 +71,8 @@ class HedgingTransport final : public HttpTransport {
   }
 
   Task<> run_attempt(std::shared_ptr<HedgedRead> read, std::size_t attempt_index) {
-    Result<HttpResponse> response = co_await inner_->send_request(read->request);
+    Result<HttpResponse> response =
+        co_await await_without_exceptions(inner_->send_request(read->request));
     std::unique_lock lock(mutex_);
     const Duration latency =
         is_success(response) ? Clock::now() - read->start_time : Duration::max();

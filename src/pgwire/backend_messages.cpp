@@ -1,6 +1,7 @@
 #include "pgwire/backend_messages.h"
 
 #include <algorithm>
+#include <exception>
 #include <utility>
 
 #include "common/allocation_guard.h"
@@ -26,7 +27,8 @@ Status check_message_size(std::size_t size) {
                     "a result row of {} bytes exceeds the maximum message size of 2 GiB", size);
 }
 
-/// Appends the header of a message, and fills in its length when destroyed.
+/// Appends the header of a message, and fills in its length when destroyed. An exception removes
+/// the message, so that an error can follow.
 class MessageWriter {
  public:
   MessageWriter(std::string& output, char type) : output_(output), start_(output.size() + 1) {
@@ -35,6 +37,7 @@ class MessageWriter {
   }
   ~MessageWriter() {
     store_big_endian(&output_[start_], static_cast<std::int32_t>(output_.size() - start_));
+    if (std::uncaught_exceptions() > 0) output_.resize(start_ - 1);
   }
 
   void write_int16(std::integral auto value) {
@@ -53,12 +56,16 @@ class MessageWriter {
   std::size_t start_;
 };
 
-/// Appends to a string through a pointer, without the cost of one call for each field.
+/// Appends to a string through a pointer, without the cost of one call for each field. An exception
+/// removes all that it has appended.
 class OutputCursor {
  public:
   explicit OutputCursor(std::string& output)
-      : output_(output), position_(output.data() + output.size()), end_(position_) {}
-  ~OutputCursor() { output_.resize(get_offset()); }
+      : output_(output),
+        start_(output.size()),
+        position_(output.data() + output.size()),
+        end_(position_) {}
+  ~OutputCursor() { output_.resize(std::uncaught_exceptions() > 0 ? start_ : get_offset()); }
 
   /// Returns the position, at which `size` bytes can be written.
   char* reserve_bytes(std::size_t size) {
@@ -110,6 +117,7 @@ class OutputCursor {
   }
 
   std::string& output_;
+  std::size_t start_;
   char* position_;
   char* end_;
 };

@@ -3,6 +3,7 @@
 #include "common/allocation_guard.h"
 #include "common/byte_order.h"
 #include "common/concurrency.h"
+#include "common/exceptions.h"
 #include "common/metrics.h"
 #include "common/statement_memory.h"
 #include "common/time_slice.h"
@@ -174,7 +175,11 @@ Task<Status> QueryHandler::run() {
                            int{frame.type});
     }
     Status status = frame_status_;
-    if (status) status = co_await handle_message(frame);
+    try {
+      if (status) status = co_await handle_message(frame);
+    } catch (...) {
+      status = translate_current_exception();
+    }
     if (!status && (status.error().code == ErrorCode::kConnectionFailure ||
                     status.error().code == ErrorCode::kAdminShutdown)) {
       co_return status;

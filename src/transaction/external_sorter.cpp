@@ -6,6 +6,7 @@
 
 #include "block_storage/block_builder.h"
 #include "common/concurrency.h"
+#include "common/exceptions.h"
 
 namespace fenceline {
 namespace {
@@ -81,7 +82,9 @@ Task<Status> ExternalSorter::add_run(RowBuffer rows) {
   pending_size_ += pending.size;
   asio::post(executor_, [file = file_, definition = definition_, rows = std::move(rows),
                          first_row_number, chunk_size = chunk_size_, run = pending.run]() mutable {
-    run.set(write_run(file.get(), *definition, std::move(rows), first_row_number, chunk_size));
+    run.set(call_without_exceptions([&] {
+      return write_run(file.get(), *definition, std::move(rows), first_row_number, chunk_size);
+    }));
   });
   while (pending_runs_.size() > max_pending_count ||
          pending_size_ > kMaxPendingRunCount * get_run_size()) {

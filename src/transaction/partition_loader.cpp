@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "block_storage/manifest_writer.h"
+#include "common/exceptions.h"
 
 namespace fenceline {
 namespace {
@@ -59,7 +60,8 @@ Task<Status> PartitionLoader::add_chunk(RowBuffer rows) {
   asio::post(services_.runtime.get_compute_executor(),
              [definition = definition_, rows = std::move(rows),
               result = pending_chunks_.emplace_back()]() mutable {
-               result.set(encode_chunk(*definition, std::move(rows)));
+               result.set(call_without_exceptions(
+                   [&] { return encode_chunk(*definition, std::move(rows)); }));
              });
   const std::size_t max_pending_count =
       std::min(kMaxPendingChunkCount, services_.runtime.get_compute_thread_count());

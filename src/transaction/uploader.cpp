@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/assertion.h"
+#include "common/exceptions.h"
 #include "common/interruptible_wait.h"
 #include "object_store/transfer_time.h"
 
@@ -108,8 +109,8 @@ Task<> Uploader::upload_object(std::shared_ptr<Uploader> self, CachePin object) 
   const RequestOptions options{RequestClass::kUpload,
                                make_transfer_deadline(kUploadTimeout, object->bytes.size())};
   const WriteCondition unconditional;
-  const Result<EntityTag> result = co_await self->writer_.write_object(
-      format_object_key(object->reference.id), object->bytes, unconditional, options);
+  const Result<EntityTag> result = co_await await_without_exceptions(self->writer_.write_object(
+      format_object_key(object->reference.id), object->bytes, unconditional, options));
   if (!result && self->status_) {
     self->status_ = make_error(ErrorCode::kSerializationFailure, "{}", result.error().message);
   }

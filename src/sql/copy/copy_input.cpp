@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
+#include "common/exceptions.h"
 #include "sql/query/table_locking.h"
 #include "transaction/row_changes.h"
 
@@ -112,7 +113,9 @@ Task<Status> CopyInput::start_parsing(std::string chunk) {
   asio::post(runtime_.get_compute_executor(),
              [format = format_, chunk = std::move(chunk),
               is_first = std::exchange(is_first_chunk_, false), result = pending.rows] {
-               result.set(std::make_shared<ParsedChunk>(parse_chunk(*format, chunk, is_first)));
+               result.set(call_without_exceptions([&]() -> Result<std::shared_ptr<ParsedChunk>> {
+                 return std::make_shared<ParsedChunk>(parse_chunk(*format, chunk, is_first));
+               }));
              });
   pending_chunks_.push_back(std::move(pending));
   co_return Status();
@@ -120,7 +123,7 @@ Task<Status> CopyInput::start_parsing(std::string chunk) {
 
 Task<Status> CopyInput::insert_oldest_chunk() {
   CO_RETURN_IF_ERROR(context_.check_interrupts());
-  const std::shared_ptr<ParsedChunk> chunk = co_await pending_chunks_.front().rows.wait();
+  CO_ASSIGN_OR_RETURN(const auto chunk, co_await pending_chunks_.front().rows.wait());
   pending_chunks_.pop_front();
   if (has_end_marker_) {
     // PostgreSQL ignores text after the end marker, and refuses binary data after it.

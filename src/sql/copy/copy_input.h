@@ -46,7 +46,7 @@ class CopyInput {
 
   struct PendingChunk {
     MemoryReservation memory;
-    AsyncValue<std::shared_ptr<ParsedChunk>> rows;
+    AsyncValue<Result<std::shared_ptr<ParsedChunk>>> rows;
   };
 
   Result<std::vector<ResultColumn>> select_columns(const CopyStatement& statement);

@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 
 #include "common/allocation_guard.h"
+#include "common/exceptions.h"
 #include "sql/copy/row_encoder.h"
 
 namespace fenceline {
@@ -78,9 +79,10 @@ auto CopyOutput::start_encoding(PendingChunk& chunk) const -> AsyncValue<Result<
                                            kExpectedChunkSize));
     return encoded;
   };
-  asio::post(
-      runtime_.get_compute_executor(),
-      [encode = std::move(encode), result = chunk.result.emplace()] { result.set(encode()); });
+  asio::post(runtime_.get_compute_executor(),
+             [encode = std::move(encode), result = chunk.result.emplace()] {
+               result.set(call_without_exceptions(std::cref(encode)));
+             });
   return *chunk.result;
 }
 

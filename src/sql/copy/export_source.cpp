@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "catalog/table_scan.h"
+#include "common/exceptions.h"
 #include "common/interruptible_wait.h"
 #include "common/memory_budget.h"
 
@@ -41,7 +42,8 @@ class QuerySource final : public ExportSource {
 Task<> read_block(ObjectCache& cache, ObjectReference object,
                   AsyncValue<Result<SharedBytes>> bytes) {
   const RequestOptions options{RequestClass::kScan};
-  Result<SharedBytes> result = co_await CacheReader(cache).read_uncached(object, options);
+  Result<SharedBytes> result =
+      co_await await_without_exceptions(CacheReader(cache).read_uncached(object, options));
   bytes.set(std::move(result));
 }
 

@@ -152,7 +152,7 @@ Task<Status> Session::finish_implicit_transaction() {
   Status status;
   if (is_implicit && (transaction.find_writer() || transaction.get_portals().has_named_objects())) {
     state_->resume_statement();
-    status = co_await transaction.commit();
+    status = co_await state_->commit_transaction();
   } else if (is_implicit) {
     transaction.commit_read_only();
   }

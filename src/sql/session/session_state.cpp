@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/catalog.h"
+#include "common/exceptions.h"
 #include "common/interruptible_wait.h"
 #include "replication/replication_status.h"
 #include "sql/query/authorization.h"
@@ -48,6 +49,20 @@ void SessionState::update_server_values() {
   const bool is_primary = services.replication.get_role() == ServerRole::kPrimary;
   was_primary_ |= is_primary;
   settings.set_server_values(!is_primary, authorization_ ? authorization_->is_superuser : false);
+}
+
+Task<Status> SessionState::commit_transaction() {
+  const bool has_writer = transaction.find_writer() != nullptr;
+  try {
+    co_return co_await transaction.commit();
+  } catch (...) {
+    const std::unexpected<Error> failure = translate_current_exception();
+    transaction.roll_back();
+    if (!has_writer) co_return failure;
+    // The changes may have been proposed to the log.
+    co_return make_error(ErrorCode::kCommitOutcomeUnknown,
+                         "the outcome of the commit is unknown: {}", failure.error().message);
+  }
 }
 
 bool SessionState::needs_latest_lsn() const {

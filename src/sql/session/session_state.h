@@ -29,6 +29,9 @@ struct SessionState {
   /// does not catch up in time, or else kReadOnlyTransaction if it would refuse `query` anyway.
   Task<Result<StatementContext>> make_context(const PlannedQuery* query = nullptr);
 
+  /// Calls `transaction.commit`, and ends the transaction after an exception too.
+  Task<Status> commit_transaction();
+
   /// Precedes each execution step of a portal, which an earlier exchange may have bound.
   void resume_statement() {
     if (!activity.is_active()) start_statement();

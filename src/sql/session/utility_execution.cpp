@@ -110,7 +110,7 @@ Execution execute(SessionState& session, const utility::EndTransaction& end) {
   const SettingsState::Pointer settings = session.settings.get_current();
   const bool is_commit = end.is_commit && transaction.get_status() != TransactionStatus::kFailed;
   if (is_commit) {
-    CO_RETURN_IF_ERROR(co_await transaction.commit());
+    CO_RETURN_IF_ERROR(co_await session.commit_transaction());
   } else {
     transaction.roll_back();
   }

@@ -113,6 +113,13 @@ TEST_F(ObjectCacheTest, reads_again_after_one_corrupt_response) {
   EXPECT_EQ(expect_ok(read_extent(extent_)), object_.bytes);
 }
 
+TEST_F(ObjectCacheTest, exception_fails_only_its_read) {
+  store_.before_read = []() -> Task<Status> { throw std::out_of_range("injected"); };
+  EXPECT_EQ(get_error_code(read_extent(extent_)), ErrorCode::kInternal);
+  store_.before_read = nullptr;
+  EXPECT_EQ(expect_ok(read_extent(extent_)), object_.bytes);
+}
+
 TEST_F(ObjectCacheTest, inserts_only_verified_objects) {
   cache_->get_memory().insert_object({object_.reference, make_test_object(2).bytes});
   EXPECT_EQ(expect_ok(read_extent(extent_)), object_.bytes);

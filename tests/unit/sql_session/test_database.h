@@ -23,6 +23,7 @@ class WholeTablePlanner final : public QueryPlanner {
   Task<Result<std::shared_ptr<QueryPlan>>> prepare(std::string_view sql, std::span<const DataType>,
                                                    const StatementContext& context) override {
     ++plan_count;
+    if (before_plan) CO_RETURN_IF_ERROR(co_await before_plan());
     const TableName name{"", std::string(sql.substr(sql.rfind(' ') + 1))};
     CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, name));
     CO_ASSIGN_OR_RETURN(const auto table, co_await load_version(context, *entry));
@@ -30,6 +31,8 @@ class WholeTablePlanner final : public QueryPlanner {
   }
 
   std::size_t plan_count = 0;
+  /// Optional.
+  std::function<Task<Status>()> before_plan;
 
  private:
   struct Stream final : RowStream {
@@ -91,6 +94,7 @@ class ImmediateLog final : public CommitLog, public ReplicationStatus {
     return std::make_shared<TransactionTicket>(TransactionId{Epoch{1}, ++transaction_count_});
   }
   void propose_commit(TransactionId id, CommitProposal proposal) override {
+    if (before_proposal) before_proposal();
     proposals_[id] = std::move(proposal);
   }
   void finish_uploads(TransactionId id, Status) override {
@@ -117,6 +121,8 @@ class ImmediateLog final : public CommitLog, public ReplicationStatus {
 
   ServerRole role = ServerRole::kPrimary;
   bool refuses_commits = false;
+  /// Optional.
+  std::function<void()> before_proposal;
   /// Optional. Gives the result of `fetch_latest_lsn`.
   std::function<Result<Lsn>()> read_log;
 

@@ -10,6 +10,7 @@
 #include "common/byte_order.h"
 #include "common/concurrency.h"
 #include "common/cryptography.h"
+#include "common/exceptions.h"
 #include "common/metrics.h"
 #include "schema/table_definition.pb.h"
 #include "sql/dialect/sql_exception.h"
@@ -69,14 +70,14 @@ void PartialScan::cancel_reads() {
 }
 
 Task<> PartialScan::run_scan(std::shared_ptr<PartialScan> scan) {
-  Status status = co_await scan->start_all_work();
+  Status status = co_await await_without_exceptions(scan->start_all_work());
   scan->registration_.reset();
   scan->finish_task(std::move(status), nullptr);
 }
 
 Task<> PartialScan::run_work(std::shared_ptr<PartialScan> scan, std::unique_ptr<PartialWork> work,
                              Task<Status> preparation) {
-  Status status = co_await std::move(preparation);
+  Status status = co_await await_without_exceptions(std::move(preparation));
   scan->finish_task(std::move(status), std::move(work));
 }
 

@@ -5,6 +5,7 @@
 
 #include "block_storage/row_group_slice.h"
 #include "common/allocation_guard.h"
+#include "common/exceptions.h"
 
 namespace fenceline {
 namespace {
@@ -51,14 +52,16 @@ BlockFetch::BlockFetch(const TableScan& scan, std::vector<RowGroupLocation> loca
 }
 
 Task<> BlockFetch::fetch_chunks(std::shared_ptr<BlockFetch> previous) {
+  Status status = co_await await_without_exceptions(read_chunks(std::move(previous)));
+  has_asked_owners_.set();
+  completion_.set(std::move(status));
+}
+
+Task<Status> BlockFetch::read_chunks(std::shared_ptr<BlockFetch> previous) {
   ObjectCache& cache = scan_.get_cache();
   std::uint64_t size = 0;
   for (const ChunkRead& read : reads_) size += read.result ? 0 : read.get_chunks_size();
-  if (Status status = memory_.resize(size); !status) {
-    has_asked_owners_.set();
-    completion_.set(std::move(status));
-    co_return;
-  }
+  CO_RETURN_IF_ERROR(memory_.resize(size));
   for (auto&& [location, read] : std::views::zip(locations_, reads_)) {
     if (read.result) continue;
     if (const auto bytes = find_in_written_block(cache, *location.block, read.extent))
@@ -79,7 +82,7 @@ Task<> BlockFetch::fetch_chunks(std::shared_ptr<BlockFetch> previous) {
   Status status = co_await read_stored_chunks(cache.get_local_reader(), reads_);
   if (!status && status.error().code != ErrorCode::kOutOfMemory)
     status = std::unexpected(make_retryable_error(status.error()));
-  completion_.set(std::move(status));
+  co_return status;
 }
 
 void BlockFetch::choose_owners() {

@@ -44,6 +44,8 @@ class BlockFetch {
   void skip_row_group(std::size_t index) { reads_[index].result.emplace(); }
 
  private:
+  Task<Status> read_chunks(std::shared_ptr<BlockFetch> previous);
+
   const TableScan& scan_;
   const std::vector<RowGroupLocation> locations_;
   /// Both have an element for each location. A cached batch has only the columns that its block

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/asio/strand.hpp>
 
+#include "common/exceptions.h"
+
 namespace fenceline {
 namespace {
 
@@ -32,7 +34,7 @@ Task<Status> ScanRegistration::begin_fetch(const std::atomic<bool>& is_canceled)
 
 auto FetchPipeline::take_share(std::size_t max_count, std::shared_ptr<const void> owner)
     -> Task<Result<Share>> {
-  if (status_) status_ = co_await fill_pipeline(owner);
+  if (status_) status_ = co_await await_without_exceptions(fill_pipeline(owner));
   if (!status_) registration_.reset();
   CO_RETURN_IF_ERROR(Status(status_));
   if (fetches_.empty()) co_return Share();

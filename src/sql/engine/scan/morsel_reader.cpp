@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/exceptions.h"
 #include "sql/engine/scan/eager_task.h"
 
 namespace fenceline {
@@ -96,7 +97,7 @@ Task<> MorselReader::run_read(std::shared_ptr<MorselReader> reader, Read read) {
   const std::size_t max_count =
       std::clamp<std::size_t>(get_memory_budget() / kBudgetPerRowGroup, 1, kRowGroupsPerMorsel);
   if (!reader->table_row_count_) {
-    if (Status status = co_await reader->queue_.prepare_next(); !status) {
+    if (Status status = co_await await_without_exceptions(reader->queue_.prepare_next()); !status) {
       reader->release_claim(read);
       co_return read.morsel->complete_read(std::unexpected(std::move(status).error()));
     }
@@ -105,7 +106,8 @@ Task<> MorselReader::run_read(std::shared_ptr<MorselReader> reader, Read read) {
   Task<Result<Morsel::Batches>> task = reader->table_row_count_
                                            ? reader->read_from_pipeline(read, max_count)
                                            : reader->read_separately(read, max_count);
-  Result<Morsel::Batches> batches = co_await std::move(task);
+  Result<Morsel::Batches> batches = co_await await_without_exceptions(std::move(task));
+  if (!read.claim->is_set()) reader->release_claim(read);
   read.morsel->complete_read(std::move(batches));
 }
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/allocation_guard.h"
+#include "common/exceptions.h"
 #include "sql/dialect/sql_exception.h"
 #include "sql/engine/scan/eager_task.h"
 #include "sql/engine/scan/scan_binding.h"
@@ -43,7 +44,7 @@ Task<> compute_estimate(TableScan scan, std::uint64_t max_count,
                         std::shared_ptr<RowEstimate> estimate,
                         std::shared_ptr<ProgressSignal> signal) {
   const Deadline deadline = make_deadline(kMaxIgnoredFailureTime);
-  const Result<std::uint64_t> row_count = co_await sample_row_count(scan);
+  const Result<std::uint64_t> row_count = co_await await_without_exceptions(sample_row_count(scan));
   if (!row_count && Clock::now() > deadline) {
     estimate->status =
         make_error(row_count.error().code, "cannot plan the join: {}", row_count.error().message);
