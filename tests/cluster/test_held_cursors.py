@@ -67,3 +67,20 @@ def test_error_after_the_buffered_rows_prevents_the_commit(client):
     with contextlib.suppress(psycopg.errors.DivisionByZero):
         client.execute(f"INSERT INTO held VALUES (1); {declaration}")
     assert client.execute("TABLE held").fetchall() == []
+
+
+@pytest.mark.parametrize("server_name", ["cluster", "postgres"])
+def test_revocation_applies_to_the_next_declaration(request, server_name):
+    server = request.getfixturevalue(server_name)
+    with server.connect() as owner:
+        owner.execute(
+            """CREATE TABLE revoked (id int); INSERT INTO revoked VALUES (1);
+            CREATE USER cursor_reader PASSWORD 'p'; GRANT SELECT ON revoked TO cursor_reader"""
+        )
+        with contextlib.closing(server.connect(user="cursor_reader", password="p")) as reader:
+            reader.execute("BEGIN; DECLARE c CURSOR FOR TABLE revoked")
+            owner.execute("REVOKE ALL ON revoked FROM cursor_reader; UPDATE revoked SET id = 2")
+            assert reader.execute("FETCH ALL c").fetchall() == [(1,)]
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                reader.execute("COMMIT; DECLARE d CURSOR WITH HOLD FOR TABLE revoked")
+        owner.execute("DROP TABLE revoked; DROP USER cursor_reader")

@@ -1,6 +1,7 @@
 """A prepared statement keeps its literals, and evaluates the rest in the current time zone."""
 
 import pytest
+from support.statements import copy_in, expect_error
 
 SCHEMA = """
     DROP TABLE IF EXISTS events;
@@ -63,3 +64,23 @@ def test_default_keeps_a_literal_that_continues_on_the_next_line(cluster):
         connection.execute(f"CREATE TABLE stamps (id integer, at timestamp DEFAULT {literal})")
         row = connection.execute("INSERT INTO stamps VALUES (1) RETURNING at::text").fetchone()
     assert row == ("2026-01-01 10:00:00.12",)
+
+
+def test_default_whose_literal_depends_on_the_time_zone_is_refused(cluster):
+    # A literal that is read as two types is stored as written, like each literal of release 1.
+    default = "('{}' BETWEEN date '2000-01-01' AND now())"
+    with cluster.connect() as client:
+        client.execute(
+            f"CREATE TABLE zoned (id int NOT NULL, due bool DEFAULT {default.format('2020-01-01')})"
+        )
+        for sql in ("INSERT INTO zoned VALUES (1)", "UPDATE zoned SET due = DEFAULT"):
+            with expect_error("55000"):
+                client.execute(sql)
+        with expect_error("55000"):
+            copy_in(client, "COPY zoned (id) FROM STDIN", "1\n")
+        copy_in(client, "COPY zoned FROM STDIN", "1\tf\n")
+        client.execute(
+            f"ALTER TABLE zoned ALTER due SET DEFAULT {default.format('2020-01-01 00:00+01')}"
+        )
+        copy_in(client, "COPY zoned (id) FROM STDIN", "2\n")
+        assert client.execute("TABLE zoned ORDER BY id").fetchall() == [(1, False), (2, True)]

@@ -1,9 +1,13 @@
 #include "sql/copy/copy_input.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <boost/asio/post.hpp>
+#include <ranges>
 
 #include "common/exceptions.h"
+#include "sql/query/lexer.h"
 #include "sql/query/table_locking.h"
 #include "transaction/row_changes.h"
 
@@ -42,6 +46,7 @@ Task<Status> CopyInput::start(const CopyStatement& statement) {
   }
   format_ = std::make_shared<const CopyFormat>(std::move(format));
   splitter_.emplace(*format_, kChunkSize);
+  CO_RETURN_IF_ERROR(co_await check_defaults(table.entry.name));
   CO_RETURN_IF_ERROR(co_await evaluate_defaults());
   changes_ = std::make_unique<RowChanges>(*context_.transaction, std::move(table), false);
   co_return Status();
@@ -57,6 +62,20 @@ Result<std::vector<ResultColumn>> CopyInput::select_columns(const CopyStatement&
     columns.push_back({definition_->columns[index].name, definition_->columns[index].type});
   }
   return columns;
+}
+
+Task<Status> CopyInput::check_defaults(const QualifiedName& table) const {
+  std::vector<std::string_view> values;
+  for (const auto& [column, source] : std::views::zip(definition_->columns, sources_)) {
+    const bool has_literal = column.default_expression.find_first_of("'$") != std::string::npos;
+    values.emplace_back(has_literal && !source.field_index ? "DEFAULT" : "NULL");
+  }
+  if (!std::ranges::contains(values, "DEFAULT")) co_return Status();
+  const std::string sql =
+      fmt::format("INSERT INTO {}.{} VALUES ({})", quote_identifier(table.schema),
+                  quote_identifier(table.name), fmt::join(values, ", "));
+  CO_RETURN_IF_ERROR(co_await planner_.plan_query(sql, {}, context_));
+  co_return Status();
 }
 
 Task<Status> CopyInput::evaluate_defaults() {

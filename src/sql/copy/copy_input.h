@@ -17,6 +17,7 @@
 namespace fenceline {
 
 class RowChanges;
+struct QualifiedName;
 
 /// COPY FROM: parses a bounded number of chunks at a time on the compute pool, and inserts their
 /// rows in input order. After an error the transaction must be rolled back.
@@ -50,6 +51,8 @@ class CopyInput {
   };
 
   Result<std::vector<ResultColumn>> select_columns(const CopyStatement& statement);
+  /// Fails if INSERT would refuse a literal in the default of an omitted column.
+  Task<Status> check_defaults(const QualifiedName& table) const;
   Task<Status> evaluate_defaults();
   Task<Status> start_parsing(std::string chunk);
   Task<Status> insert_oldest_chunk();

@@ -8,6 +8,33 @@
 namespace fenceline::dialect {
 namespace {
 
+/// Refuses a default with a literal whose value depends on TimeZone. Release 1 stored such text,
+/// and the zone of the defining session is unknown. `literals` are the date and time constants of
+/// `expression`.
+void check_default_literals(const RelationColumn& column, const Expression& expression,
+                            std::span<const Bound> literals) {
+  check_statement_limits();
+  for (const Expression& argument : expression.arguments)
+    check_default_literals(column, argument, literals);
+  if (expression.kind != ExpressionKind::kString) return;
+  static const FormatOptions kOtherZone{absl::FixedTimeZone(3600)};
+  for (const Bound literal : literals) {
+    if (literal->position != expression.position || literal->type.id != TypeId::kTimestampTz)
+      continue;
+    const auto has_same_value = [&](const FormatOptions& options) {
+      const Result<Value> value = parse_text(literal->type, expression.text, options);
+      // An array holds the text of its elements in the zone that read it.
+      return value && format_text(literal->type, *value, {}) ==
+                          format_text(literal->type, *literal->value, {});
+    };
+    if (has_same_value({}) && has_same_value(kOtherZone)) continue;
+    throw_error(ErrorCode::kObjectNotInPrerequisiteState,
+                "the literal '{}' in the default of column \"{}\" depends on the session's time "
+                "zone; run ALTER TABLE ... SET DEFAULT with a numeric offset",
+                expression.text, column.name);
+  }
+}
+
 const Relation& resolve_target(const Statement& statement, Binder& binder) {
   if (statement.kind != RelationUse::kMerge)
     return *resolve_relation(binder, statement.target, statement.kind);
@@ -105,7 +132,10 @@ class ChangeBinder {
       Scope scope{binder_};
       const Expression expression =
           parse_stored_expression(column.default_expression, binder_.scratch);
+      const std::vector<Bound>& literals = binder_.statement.datetime_literals;
+      const std::size_t earlier_count = literals.size();
       value = coerce_to_column(bind_expression(expression, scope), index);
+      check_default_literals(column, expression, std::span(literals).subspan(earlier_count));
     }
     binder_.add_cost(value->node_count);
     if (value->flags.is_volatile) ++binder_.volatile_call_count;
