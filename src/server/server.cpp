@@ -316,7 +316,7 @@ class Server {
     has_engine_.set();
     lookup_planner_.emplace(*cache_, *engine_);
     services_.emplace(*catalog_, *cache_, transactions_ ? &*transactions_ : nullptr, *replication_,
-                      &*lookup_planner_, runtime_);
+                      &*lookup_planner_, runtime_, options_.spill_directory);
   }
 
   /// The first commit of a database creates its first user.

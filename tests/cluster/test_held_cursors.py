@@ -1,9 +1,11 @@
-"""COMMIT evaluates the first remaining rows of each new cursor WITH HOLD."""
+"""COMMIT evaluates the remaining rows of each new cursor WITH HOLD."""
 
 import contextlib
 
 import psycopg
 import pytest
+from support.cluster import Cluster
+from support.statements import expect_error
 
 LARGE_ROW_COUNT = 1_000_000
 
@@ -58,11 +60,8 @@ def test_large_cursor_survives_the_timeout_of_another_statement(client):
     assert client.execute("MOVE ALL c").statusmessage == f"MOVE {LARGE_ROW_COUNT}"
 
 
-@pytest.mark.xfail(
-    reason="T65: COMMIT evaluates only 1 MiB of rows", raises=AssertionError, strict=True
-)
 def test_error_after_the_buffered_rows_prevents_the_commit(client):
-    row_count = 100 * LARGE_ROW_COUNT
+    row_count = 3 * LARGE_ROW_COUNT
     declaration = format_declaration(f"1 / (g - {row_count})", row_count)
     with contextlib.suppress(psycopg.errors.DivisionByZero):
         client.execute(f"INSERT INTO held VALUES (1); {declaration}")
@@ -84,3 +83,22 @@ def test_revocation_applies_to_the_next_declaration(request, server_name):
             with pytest.raises(psycopg.errors.InsufficientPrivilege):
                 reader.execute("COMMIT; DECLARE d CURSOR WITH HOLD FOR TABLE revoked")
         owner.execute("DROP TABLE revoked; DROP USER cursor_reader")
+
+
+def test_rows_beyond_the_memory_budget_need_the_spill_directory(tmp_path):
+    spill_directory = tmp_path / "spill"
+    spill_directory.mkdir()
+    options = ("--query-memory=64MiB", f"--spill-dir={spill_directory}")
+    row_count = 200_000
+    declaration = format_declaration("lpad(g::text, 500), nullif(g % 2, 0)", row_count)
+    with Cluster(tmp_path / "cluster", *options, replicas=1) as cluster:
+        with cluster.connect("replica-1") as reader:
+            reader.execute(declaration)
+            reader.execute(f"MOVE {row_count - 1} c")
+            assert reader.execute("FETCH ALL c").fetchall() == [(str(row_count).rjust(500), None)]
+        spill_directory.rmdir()
+        with cluster.connect() as writer:
+            with expect_error("58030"):
+                writer.execute(f"CREATE TABLE held (id int); {declaration}")
+            with expect_error("42P01"):
+                writer.execute("TABLE held")

@@ -14,7 +14,8 @@ class SessionPortal : public Portal {
  public:
   /// True if executing it only returns rows, which a cursor requires.
   virtual bool is_read() const { return false; }
-  /// Evaluates the remaining rows, up to a size limit, and keeps them for `fetch_batch`.
+  /// Evaluates rows ahead of `fetch_batch`. A cursor WITH HOLD evaluates all. A query evaluates a
+  /// limited size, during which it can restart with more memory.
   virtual Task<Status> buffer_rows() { co_return Status(); }
 
   /// Increases with each named portal, which tells a rollback which ones to close.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 
 #include "sql/query/system_table.h"
@@ -22,6 +23,7 @@ struct SessionServices {
   ReplicationStatus& replication;
   QueryPlanner* planner;
   Runtime& runtime;
+  std::filesystem::path spill_directory;
   std::shared_ptr<SystemDefinitionCache> system_cache = std::make_shared<SystemDefinitionCache>();
 };
 

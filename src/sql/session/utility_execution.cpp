@@ -8,6 +8,7 @@
 #include "sql/query/setting_values.h"
 #include "sql/session/command_portal.h"
 #include "sql/session/fetch_portal.h"
+#include "sql/session/held_cursor.h"
 #include "sql/session/session_state.h"
 #include "sql/session/statement_binding.h"
 
@@ -191,7 +192,7 @@ Execution declare_cursor(SessionState& session, const utility::DeclareCursor& de
     co_return make_error(ErrorCode::kFeatureNotSupported,
                          "DECLARE CURSOR must not contain a row change or a row locking clause");
   }
-  cursor->is_holdable = declare.is_holdable;
+  if (declare.is_holdable) cursor = make_held_cursor(session, std::move(cursor));
   CO_RETURN_IF_ERROR(session.transaction.add_portal(declare.name, std::move(cursor)));
   co_return CommandResult{"DECLARE CURSOR"};
 }

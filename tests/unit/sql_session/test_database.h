@@ -149,7 +149,8 @@ struct TestDatabase {
   TransactionManager transactions{catalog,           cache, store, log, lock_validator, runtime,
                                   testing::TempDir()};
   WholeTablePlanner planner{cache};
-  SessionServices services{catalog, cache, &transactions, log, {&planner}, runtime};
+  SessionServices services{catalog,    cache,   &transactions,     log,
+                           {&planner}, runtime, testing::TempDir()};
 };
 
 /// Drives a session as the simple query protocol does.
