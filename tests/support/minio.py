@@ -36,7 +36,8 @@ def run_minio(directory, uses_tls=False):
     }
     command = [shutil.which("minio"), "server", directory / "minio", "--address", address]
     command += ["--certs-dir", directory / "certs"]
-    with subprocess.Popen(command, env=environment) as process:
+    # Linux divides the CPU among sessions. Like the emulator, MinIO gets a share of its own.
+    with subprocess.Popen(command, env=environment, start_new_session=True) as process:
         try:
             wait_until(lambda: create_bucket(endpoint, certificate))
             yield endpoint
