@@ -24,3 +24,4 @@ Refusing the keyword altogether was rejected: `pg_dump` writes it for defaults a
 **Other clauses without effect**, from a reading of the grammars of DDL, utility statements and COPY, and of the settings:
 `CASCADE`, `RESTRICT` and `RESTART IDENTITY` have no object to act on. `CONCURRENTLY`, the order of an index column,
 the other `LIKE` options and the arguments of `VACUUM` change no row. `VACUUM FULL` is N19, and `CONCURRENTLY` N18.
+`REVOKE ALL ON SCHEMA` left `USAGE`, and so the access to its tables. It now fails with 0A000, like `REVOKE USAGE`.

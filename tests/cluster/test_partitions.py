@@ -72,6 +72,7 @@ def get_ids(connection, table):
         ("0A000", "UPDATE ONLY lines SET amount = 0", None),
         ("0A000", "MERGE INTO ONLY lines USING staging ON true WHEN MATCHED THEN DELETE", None),
         ("0A000", "TABLE ONLY lines", None),
+        ("0A000", "REVOKE ALL ON SCHEMA public FROM PUBLIC", None),
         ("0A000", "CREATE INDEX ON ONLY lines (amount)", None),
         ("42P16", "ALTER TABLE ONLY lines DROP amount", None),
         ("42P16", "ALTER TABLE ONLY lines ADD memo text", None),

@@ -164,9 +164,12 @@ Status add_user(SystemDefinition& system, const std::string& name) {
 
 Task<Status> change_schema_privileges(Environment& environment, const ChangePrivileges& statement,
                                       const std::vector<UserId>& grantees) {
-  if (!statement.is_grant && (statement.privileges & kUsagePrivilege) != 0) {
-    co_return make_error(ErrorCode::kFeatureNotSupported,
-                         "REVOKE USAGE is not supported: every user may use every schema");
+  const bool has_usage = statement.privileges == 0 || (statement.privileges & kUsagePrivilege) != 0;
+  if (!statement.is_grant && has_usage) {
+    co_return make_error(
+        ErrorCode::kFeatureNotSupported,
+        "REVOKE USAGE or ALL on a schema is not supported: every user may use every schema; "
+        "revoke CREATE, or the privileges on its tables");
   }
   CO_ASSIGN_OR_RETURN(SystemDefinition system,
                       co_await lock_as_superuser(environment, "change schema privileges"));
