@@ -12,3 +12,5 @@
 **Fix.** The replacement keeps the old description, so the existing check applies: the client must describe the portal.
 
 **Cost.** None.
+
+**Superseded** by the rule of [T102](bug-T102-jdbc-retry-declares-old-type.md).

@@ -16,3 +16,5 @@ the same tables. `ROLLBACK TO` ends it only for statements that were parsed afte
 PostgreSQL releases too.
 
 **Cost.** None.
+
+**Superseded** by the rule of [T102](bug-T102-jdbc-retry-declares-old-type.md).

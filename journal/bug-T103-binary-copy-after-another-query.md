@@ -13,3 +13,5 @@
 the same table, and a change of `search_path`.
 
 **Cost.** None.
+
+**Superseded** by the rule of [T102](bug-T102-jdbc-retry-declares-old-type.md).

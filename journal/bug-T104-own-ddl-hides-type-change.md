@@ -12,3 +12,5 @@
 **Fix.** Only an own change of its name or columns does. T121 covers that case.
 
 **Cost.** None.
+
+**Superseded** by the rule of [T102](bug-T102-jdbc-retry-declares-old-type.md).

@@ -15,3 +15,5 @@ that was rolled back yields to a later one, so a retry from a savepoint before i
 text likewise ended the check of a prepared statement (`test_rolled_back_parse_of_the_same_text_does_not_end_the_check_of_types`).
 
 **Cost.** A loader that read the table before the migration must retry its transaction, even if it took its types afterwards.
+
+**Superseded** by the rule of [T102](bug-T102-jdbc-retry-declares-old-type.md).

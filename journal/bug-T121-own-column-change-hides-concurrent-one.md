@@ -14,3 +14,5 @@ statement or binary COPY ran with the old types. In PostgreSQL the migration wai
 constant. The test of T120 covers the COPY, and `test_binary_copy_follows_a_migration_of_its_own_transaction` what stays allowed.
 
 **Cost.** A prepared statement also gets 40001 if its own transaction changed a parameter type, and a concurrent one any column of that table.
+
+**Superseded** by the rule of [T102](bug-T102-jdbc-retry-declares-old-type.md).

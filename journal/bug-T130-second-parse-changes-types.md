@@ -14,3 +14,5 @@
 `search_path`. The transaction's own DDL discards the descriptions, as does reaching 1,024 of them.
 
 **Cost.** A transaction that describes an unnamed statement hashes the text at that Describe and at each unnamed Bind.
+
+**Superseded** by the rule of [T102](bug-T102-jdbc-retry-declares-old-type.md).

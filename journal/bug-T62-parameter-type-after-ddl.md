@@ -16,3 +16,5 @@ are inferred again, and a difference gives 40001. That includes reads, and a cha
 A statement that was prepared earlier keeps its types, as in PostgreSQL.
 
 **Cost.** Such a statement is planned once more.
+
+**Superseded** by the rule of [T102](bug-T102-jdbc-retry-declares-old-type.md).

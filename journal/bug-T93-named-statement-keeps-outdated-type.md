@@ -16,3 +16,5 @@ After one 40001, a statement with binary values fails with the 0A000 that makes 
 runs in a later transaction, after the migration's commit, keeps its types, like one that PostgreSQL prepared before the migration.
 
 **Cost.** Inside a transaction, asyncpg reports that 0A000 to the program once.
+
+**Superseded** by the rule of [T102](bug-T102-jdbc-retry-declares-old-type.md).

@@ -14,3 +14,5 @@ stored midnight.
 COPY compares only the last query (T103). A `ROLLBACK TO` after DDL ends the check (T101), because it can restore an earlier definition.
 
 **Cost.** None.
+
+**Superseded** by the rule of [T102](bug-T102-jdbc-retry-declares-old-type.md).

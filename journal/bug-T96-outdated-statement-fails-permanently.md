@@ -14,3 +14,5 @@ A binary one still gets 0A000 (`test_outdated_statement_refuses_a_binary_paramet
 
 **Cost.** One comparison for each Bind. The named statements of one session with equal text can share a plan, and
 then become outdated together: each is prepared again or refused, and none stores a value of the old type.
+
+**Superseded** by the rule of [T102](bug-T102-jdbc-retry-declares-old-type.md).

@@ -9,7 +9,7 @@
 #include "common/time_slice.h"
 #include "pgwire/backend_messages.h"
 #include "pgwire/sqlstate.h"
-#include "schema/binary_format.h"
+#include "server/parameter_binding.h"
 #include "server/statement_latency.h"
 #include "sql/query/lexer.h"
 #include "sql/session/row_size.h"
@@ -42,28 +42,6 @@ Deadline add_grace_period(Deadline deadline) {
 
 FormatCodes get_result_formats(const Portal& portal) {
   return {{portal.result_formats.begin(), portal.result_formats.end()}};
-}
-
-Result<std::vector<Value>> parse_parameters(const BindMessage& message,
-                                            const PreparedStatement& statement,
-                                            const FormatOptions& options) {
-  if (message.parameters.size() != statement.parameter_types.size()) {
-    return make_error(
-        ErrorCode::kProtocolViolation,
-        "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
-        message.parameters.size(), message.statement_name, statement.parameter_types.size());
-  }
-  std::vector<Value> values(message.parameters.size());
-  for (std::size_t index = 0; index < values.size(); ++index) {
-    const std::optional<std::string_view>& bytes = message.parameters[index];
-    if (!bytes) continue;
-    const DataType& type = statement.parameter_types[index];
-    ASSIGN_OR_RETURN(values[index], message.parameter_formats.is_binary(index)
-                                        ? parse_binary(type, *bytes)
-                                        : parse_text(type, *bytes, options));
-    RETURN_IF_ERROR(check_allocation());
-  }
-  return values;
 }
 
 /// Whether a statement other than the last has an effect that a rollback does not undo.
@@ -104,33 +82,10 @@ std::unexpected<Error> locate_error(Error error, std::string_view sql,
   return std::unexpected(std::move(error));
 }
 
-/// `bind_portal` compares each portal with the result columns that the client knows.
-std::shared_ptr<const PreparedStatement> copy_with_result_columns(
-    const PreparedStatement& statement, const std::vector<ResultColumn>& result_columns) {
-  auto copy = std::make_shared<PreparedStatement>(statement);
-  copy->result_columns = result_columns;
-  return copy;
-}
-
-/// Replaces a statement whose inferred parameter types are outdated, since some drivers never do.
-/// Returns `statement` if the client may depend on its parameter types.
-Task<Result<std::shared_ptr<const PreparedStatement>>> prepare_outdated_statement(
-    Session& session, const BindMessage& message,
-    std::shared_ptr<const PreparedStatement> statement) {
-  CO_ASSIGN_OR_RETURN(
-      const auto replacement,
-      co_await session.prepare(statement->sql, *find_outdated_declaration(*statement)));
-  const std::vector<DataType>& types = replacement->parameter_types;
-  if (message.parameters.size() != types.size()) co_return statement;
-  for (std::size_t index = 0; index < types.size(); ++index) {
-    if (message.parameter_formats.is_binary(index) &&
-        types[index] != statement->parameter_types[index])
-      co_return statement;
-  }
-  const auto described = copy_with_result_columns(*replacement, statement->result_columns);
-  session.close_statement(message.statement_name);
-  CO_RETURN_IF_ERROR(session.add_statement(message.statement_name, described));
-  co_return described;
+std::unexpected<Error> make_outdated_description_error() {
+  return make_error(ErrorCode::kSerializationFailure,
+                    "a change of a table has changed the described parameter types or result "
+                    "columns; retry the transaction");
 }
 
 void append_description(std::string& output, const std::vector<ResultColumn>& columns,
@@ -352,13 +307,10 @@ std::unexpected<Error> QueryHandler::make_changed_result_error(std::string_view 
                                                                std::string_view portal_name) const {
   // Only 0A000 makes a driver discard a named statement, or retry by itself outside a block.
   const bool is_retryable =
-      statement_name.empty() && unnamed_parse_sequence_ == session_.get_definition_sequence() &&
+      statement_name.empty() &&
       (!portal_name.empty() || session_.get_transaction_status() != TransactionStatus::kIdle);
-  if (!is_retryable)
-    return make_error(ErrorCode::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
-  return make_error(
-      ErrorCode::kSerializationFailure,
-      "a concurrent change of a table has changed the result columns; retry the transaction");
+  if (is_retryable) return make_outdated_description_error();
+  return make_error(ErrorCode::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
 }
 
 Task<Status> QueryHandler::parse_statement(std::string_view body) {
@@ -371,10 +323,7 @@ Task<Status> QueryHandler::parse_statement(std::string_view body) {
                            "parameter type oid={} is not supported", oid);
     types.push_back(*type);
   }
-  if (message.statement_name.empty()) {
-    session_.close_statement("");
-    unnamed_parse_sequence_ = session_.get_definition_sequence();
-  }
+  if (message.statement_name.empty()) session_.close_statement("");
   CO_ASSIGN_OR_RETURN(auto statement, co_await session_.prepare(message.sql, std::move(types)));
   CO_RETURN_IF_ERROR(session_.add_statement(message.statement_name, std::move(statement)));
   append_empty_message(output_, EmptyMessage::kParseComplete);
@@ -383,71 +332,98 @@ Task<Status> QueryHandler::parse_statement(std::string_view body) {
 
 Task<Status> QueryHandler::bind_portal(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const BindMessage message, decode_bind(body));
-  CO_ASSIGN_OR_RETURN(auto statement, session_.find_statement(message.statement_name));
+  CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(message.statement_name));
   CO_RETURN_IF_ERROR(check_not_draining(*statement));
-  if (message.statement_name.empty())
-    CO_RETURN_IF_ERROR(unnamed_descriptions_.check_description(*statement));
-  const bool is_outdated = find_outdated_declaration(*statement) != nullptr;
-  if (std::exchange(has_described_statement_, false) || is_outdated)
-    outdated_parameters_.record_bind(statement, message);
-  if (is_outdated) {
-    CO_ASSIGN_OR_RETURN(statement,
-                        co_await prepare_outdated_statement(session_, message, statement));
+  if (message.parameters.size() != statement->parameter_types.size()) {
+    co_return make_error(
+        ErrorCode::kProtocolViolation,
+        "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+        message.parameters.size(), message.statement_name, statement->parameter_types.size());
   }
-  if (auto types = outdated_parameters_.find_original_declaration(*statement, message)) {
-    // Only for this Bind, since the program can have declared the same types for other values.
-    CO_ASSIGN_OR_RETURN(const auto replacement,
-                        co_await session_.prepare(statement->sql, *std::move(types)));
-    statement = copy_with_result_columns(*replacement, statement->result_columns);
-  }
-  const auto parse = [&] {
-    return call_guarded("parameters", nullptr, [&] {
-      return parse_parameters(message, *statement, session_.get_format_options());
-    });
-  };
-  std::vector<Value> parameters;
-  if (body.size() > kMaxInlineMessageSize) {
-    CO_ASSIGN_OR_RETURN(parameters, co_await run_on(runtime_.get_compute_executor(), parse));
-  } else {
-    CO_ASSIGN_OR_RETURN(parameters, parse());
-  }
-  CO_ASSIGN_OR_RETURN(const auto portal, co_await session_.bind(statement, std::move(parameters)));
-  const std::size_t column_count = portal->get_result_columns().size();
-  if (portal->get_result_columns() != statement->result_columns) {
-    // The new shape is safe only for a client that describes the portal before it executes it.
-    if (!message.result_formats.covers(column_count) || !message.portal_name.empty()) {
-      co_return make_changed_result_error(message.statement_name, message.portal_name);
+  const StatementDescription* description = descriptions_.find_description(statement->sql);
+  // A driver parses an unnamed statement for each execution, but describes it only once.
+  const bool inherits_description =
+      description != nullptr && message.statement_name.empty() &&
+      description->last_inference.declared_types == statement->declared_types;
+  const std::vector<DataType>& client_types = inherits_description
+                                                  ? description->last_inference.parameter_types
+                                                  : statement->parameter_types;
+
+  // See parameter_binding.h. If a statement turns out to be outdated, a second iteration follows.
+  bool infers_types = needs_type_inference(*statement) ||
+                      (description != nullptr && repeats_inferred_type(*statement, *description));
+  for (;; infers_types = true) {
+    std::shared_ptr<const PreparedStatement> current = statement;
+    if (infers_types) {
+      CO_ASSIGN_OR_RETURN(current,
+                          co_await prepare_with_current_types(session_, *statement, description));
     }
-    undescribed_portal_ = portal;
-    undescribed_portal_status_ = make_changed_result_error(message.statement_name, "");
+    CO_RETURN_IF_ERROR(check_binary_parameters(message, statement->declared_types, client_types,
+                                               current->parameter_types));
+    const auto parse = [&] {
+      return call_guarded("parameters", nullptr, [&] {
+        return parse_parameters(message, current->parameter_types, session_.get_format_options());
+      });
+    };
+    Result<std::vector<Value>> parameters;
+    if (body.size() > kMaxInlineMessageSize) {
+      parameters = co_await run_on(runtime_.get_compute_executor(), parse);
+    } else {
+      parameters = parse();
+    }
+    // The values may be valid for the current types.
+    if (!parameters && !infers_types) continue;
+    if (!parameters) co_return std::unexpected(std::move(parameters).error());
+    auto portal = co_await session_.bind(std::move(current), *std::move(parameters));
+    if (portal)
+      co_return add_portal(message, *statement, inherits_description ? description : nullptr,
+                           *portal);
+    if (infers_types || !needs_type_inference(*statement))
+      co_return std::unexpected(std::move(portal).error());
   }
-  if (column_count > 0 && !message.result_formats.covers(column_count)) {
-    co_return make_error(ErrorCode::kProtocolViolation,
-                         "bind message has {} result formats but query has {} columns",
-                         message.result_formats.entries.size(), column_count);
+}
+
+Status QueryHandler::add_portal(const BindMessage& message, const PreparedStatement& statement,
+                                const StatementDescription* description,
+                                const std::shared_ptr<Portal>& portal) {
+  const std::vector<ResultColumn>& columns = portal->get_result_columns();
+  // New columns are safe only for a client that describes the portal before it executes it.
+  if (columns != statement.result_columns) {
+    portal->description_status =
+        make_changed_result_error(message.statement_name, message.portal_name);
+    if (!message.result_formats.covers(columns.size()) || !message.portal_name.empty())
+      return portal->description_status;
+  } else if (description != nullptr && !description->has_result_columns(columns)) {
+    portal->description_status = make_outdated_description_error();
+  }
+  if (!columns.empty() && !message.result_formats.covers(columns.size())) {
+    RETURN_IF_ERROR(portal->description_status);
+    return make_error(ErrorCode::kProtocolViolation,
+                      "bind message has {} result formats but query has {} columns",
+                      message.result_formats.entries.size(), columns.size());
   }
   portal->result_formats.assign(message.result_formats.entries.begin(),
                                 message.result_formats.entries.end());
-  CO_RETURN_IF_ERROR(session_.add_portal(message.portal_name, portal));
+  RETURN_IF_ERROR(session_.add_portal(message.portal_name, portal));
   append_empty_message(output_, EmptyMessage::kBindComplete);
-  co_return Status();
+  return {};
 }
 
 Task<Status> QueryHandler::describe_target(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const TargetMessage target, decode_target(body));
   if (target.is_portal) {
     CO_ASSIGN_OR_RETURN(const auto portal, session_.find_portal(target.name));
-    if (undescribed_portal_.lock() == portal) undescribed_portal_.reset();
+    portal->description_status = {};
     append_description(output_, portal->get_result_columns(), get_result_formats(*portal));
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(target.name));
   if (!statement->result_columns.empty()) {
-    CO_ASSIGN_OR_RETURN(const auto columns, co_await session_.describe_result(statement));
+    const auto columns = co_await session_.describe_result(statement);
+    if (!columns && !needs_type_inference(*statement)) co_return std::unexpected(columns.error());
     if (columns != statement->result_columns) co_return make_changed_result_error(target.name, "");
   }
-  has_described_statement_ = true;
-  if (target.name.empty()) unnamed_descriptions_.record_description(*statement);
+  CO_RETURN_IF_ERROR(descriptions_.record_description(*statement));
   append_parameter_description(output_, statement->parameter_types);
   append_description(output_, statement->result_columns, {});
   co_return Status();
@@ -456,7 +432,7 @@ Task<Status> QueryHandler::describe_target(std::string_view body) {
 Task<Status> QueryHandler::execute_portal(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const ExecuteMessage message, decode_execute(body));
   CO_ASSIGN_OR_RETURN(const auto portal, session_.find_portal(message.portal_name));
-  if (undescribed_portal_.lock() == portal) co_return undescribed_portal_status_;
+  CO_RETURN_IF_ERROR(portal->description_status);
   const std::size_t max_row_count =
       message.max_row_count == 0 ? Portal::kAllRows : message.max_row_count;
   // In a failed block, the portal reports that state instead.
@@ -666,7 +642,6 @@ void QueryHandler::append_ready() {
 }
 
 Task<> QueryHandler::report_error(const Error& error) {
-  outdated_parameters_.retain_outdated_values();
   session_.abort_statement();
   if (error.code == ErrorCode::kSerializationFailure) {
     const Duration delay = retry_backoff_.record_retryable_error(Clock::now());

@@ -9,9 +9,8 @@
 #include "pgwire/frontend_messages.h"
 #include "server/client_monitor.h"
 #include "server/client_socket.h"
-#include "server/outdated_parameters.h"
 #include "server/retry_backoff.h"
-#include "server/unnamed_descriptions.h"
+#include "server/statement_descriptions.h"
 #include "sql/session/session.h"
 
 namespace fenceline {
@@ -48,6 +47,9 @@ class QueryHandler {
   Task<Status> run_statements(std::string_view sql, std::span<const std::string_view> statements);
   Task<Status> parse_statement(std::string_view body);
   Task<Status> bind_portal(std::string_view body);
+  /// Adds `portal` to the session. `description` is null unless it applies to `statement`.
+  Status add_portal(const pgwire::BindMessage& message, const PreparedStatement& statement,
+                    const StatementDescription* description, const std::shared_ptr<Portal>& portal);
   Task<Status> describe_target(std::string_view body);
   Task<Status> execute_portal(std::string_view body);
   Status close_target(std::string_view body);
@@ -95,15 +97,7 @@ class QueryHandler {
   RetryBackoff retry_backoff_;
   std::atomic<bool> is_idle_ = false;
   ClientMonitor monitor_{socket_, session_, is_idle_};
-  /// A portal whose columns differ from those that its statement was described with.
-  std::weak_ptr<Portal> undescribed_portal_;
-  Status undescribed_portal_status_;
-  /// Whether a statement was described since the last Bind.
-  bool has_described_statement_ = false;
-  OutdatedParameters outdated_parameters_;
-  UnnamedDescriptions unnamed_descriptions_{session_};
-  /// `Session::get_definition_sequence` at the Parse of the unnamed statement.
-  std::uint64_t unnamed_parse_sequence_ = 0;
+  StatementDescriptions descriptions_{session_.get_memory_account()};
 };
 
 }  // namespace fenceline

@@ -16,6 +16,7 @@ from support.waiting import wait_until
 DIRECTORY = Path(__file__).parent
 PYTHON = DIRECTORY.parents[1] / ".deps/python-clients/bin/python"
 JDBC_DRIVER = os.environ.get("JDBC_DRIVER", "/usr/share/java/postgresql.jar")
+MIGRATED_VALUES = {"2026-01-31 14:30:00", "2026-02-01 14:30:00"}
 
 
 @pytest.fixture(scope="module")
@@ -29,6 +30,11 @@ def run_client(command, **variables):
     result = subprocess.run(command, env=environment, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
     return result.stdout.splitlines()
+
+
+def run_driver(server, command):
+    variables = {f"PG{key.upper()}": server[key] for key in ("host", "port", "user", "password")}
+    return run_client(command, PGDATABASE=server["dbname"], **variables)
 
 
 def run_jdbc(server, options, file_name, *arguments):
@@ -81,10 +87,23 @@ def test_jdbc_retry_with_generated_keys_uses_the_migrated_type(tmp_path, scenari
     ids=["node-postgres", "asyncpg", "psycopg2"],
 )
 def test_driver_matches_postgres(servers, command):
-    def run_driver(server):
-        variables = {
-            f"PG{key.upper()}": server[key] for key in ("host", "port", "user", "password")
-        }
-        return run_client(command, PGDATABASE=server["dbname"], **variables)
+    assert run_driver(servers[0], command) == run_driver(servers[1], command)
 
-    assert run_driver(servers[0]) == run_driver(servers[1])
+
+@pytest.mark.parametrize(
+    "options", [{}, {"reWriteBatchedInserts": "true"}, {"prepareThreshold": 0}]
+)
+def test_jdbc_stores_no_value_in_the_type_before_a_migration(servers, options):
+    assert set(run_jdbc(servers[0], options, "JdbcMigrationClient.java")) == MIGRATED_VALUES
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        ["node", DIRECTORY / "node_migration_client.mjs"],
+        [PYTHON, DIRECTORY / "asyncpg_migration_client.py"],
+    ],
+    ids=["node-postgres", "asyncpg"],
+)
+def test_driver_stores_no_value_in_the_type_before_a_migration(servers, command):
+    assert set(run_driver(servers[0], command)) == MIGRATED_VALUES

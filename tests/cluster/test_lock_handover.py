@@ -407,31 +407,12 @@ def test_outdated_statement_refuses_a_binary_parameter(connect):
     second.execute("BEGIN")
     second.pgconn.prepare(b"add_child", b"INSERT INTO child VALUES (1, $1)")
     first.execute("ALTER TABLE child DROP amount, ADD amount numeric(18,2)")
-    for expected_sqlstate in (b"40001", b"0A000", b"0A000"):
-        result = second.pgconn.exec_prepared(b"add_child", [(1999).to_bytes(8)], [1])
+    amount = (1999).to_bytes(8)
+    # The execution with NULL does not tell the client the new type.
+    for value, expected_sqlstate in [(amount, b"0A000"), (None, None), (amount, b"0A000")]:
+        result = second.pgconn.exec_prepared(b"add_child", [value], [1])
         assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == expected_sqlstate
         second.pgconn.exec_(b"ROLLBACK")
-
-
-def test_declared_type_is_ignored_only_for_the_value_of_an_outdated_statement(connect):
-    first, second = connect(), connect()
-    sql, retried_value = b"INSERT INTO child VALUES (1, $1)", b"2026-01-31 14:30:00"
-    first.execute("ALTER TABLE child ADD paid date")
-    second.execute("BEGIN")
-    second.pgconn.prepare(b"inferred", sql)
-    date_oid = second.pgconn.describe_prepared(b"inferred").param_type(0)
-    first.execute("ALTER TABLE child DROP paid, ADD paid timestamp")
-    result = second.pgconn.exec_prepared(b"inferred", [retried_value])
-    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"40001"
-    second.pgconn.exec_(b"ROLLBACK")
-    second.pgconn.prepare(b"declared", sql, [date_oid])
-    for value, value_format in [(retried_value, 0), (b"2026-02-01 14:30:00", 0), (bytes(4), 1)]:
-        second.pgconn.exec_prepared(b"declared", [value], [value_format])
-    assert first.execute("SELECT paid::text FROM child ORDER BY 1").fetchall() == [
-        ("2000-01-01 00:00:00",),
-        ("2026-01-31 14:30:00",),
-        ("2026-02-01 00:00:00",),
-    ]
 
 
 def describe_statement(client, sql, name=""):
@@ -447,11 +428,12 @@ def collect_sqlstates(client, messages):
 
 @pytest.mark.parametrize("other_messages", [[], make_run("SELECT 1")])
 @pytest.mark.parametrize(
-    ("sql", "parameters"), [("INSERT INTO child VALUES ($1)", [b"1"]), ("TABLE child", [])]
+    ("sql", "parameters"), [("INSERT INTO child VALUES ($1)", [bytes(8)]), ("TABLE child", [])]
 )
 def test_second_parse_does_not_change_the_described_types(connect, sql, parameters, other_messages):
     """asyncpg sends these messages if statement_cache_size is 0."""
-    execution = [make_parse(sql), make_bind(parameters=parameters), make_execute()]
+    execution = [make_parse(sql), make_bind(parameters=parameters, is_binary=True), make_execute()]
+    connect().execute("DROP TABLE child; CREATE TABLE child (id bigint)")
     with contextlib.closing(RawClient(connect())) as client:
         describe_statement(client, sql)
         connect().execute("ALTER TABLE child ADD amount float8; ALTER TABLE child DROP id")
@@ -461,11 +443,15 @@ def test_second_parse_does_not_change_the_described_types(connect, sql, paramete
 
 
 @pytest.mark.parametrize("statement", ["ALTER TABLE child ADD n int", "SET search_path = public"])
-def test_second_parse_follows_a_change_by_its_own_transaction(connect, schema, statement):
+def test_second_parse_needs_a_new_description_after_an_own_change(connect, schema, statement):
     connect().execute(f"CREATE TABLE {schema}.child (id bigint)")
     with contextlib.closing(RawClient(connect())) as client:
         describe_statement(client, "TABLE child")
-        assert collect_sqlstates(client, make_run(statement) + make_run("TABLE child")) == []
+        assert collect_sqlstates(client, make_run(statement) + make_run("TABLE child")) == [
+            b"40001"
+        ]
+        execution = [make_parse("TABLE child"), make_bind(), make_describe(b"P"), make_execute()]
+        assert collect_sqlstates(client, make_run(statement) + execution) == []
 
 
 @pytest.mark.parametrize(
@@ -500,6 +486,12 @@ def test_newly_named_statement_runs_or_is_retryable_after_a_new_column(connect):
     assert sqlstates in ([], [b"40001"])
 
 
+def check_execution_keeps_time(connection, statement_name):
+    connection.execute(f"EXECUTE {statement_name}('2026-01-31 14:30:00')")
+    rows = connection.execute("SELECT paid::text FROM child").fetchall()
+    assert rows == [("2026-01-31 14:30:00",)]
+
+
 def test_binary_copy_ignores_a_table_of_an_earlier_search_path(connect, schema):
     client = connect()
     client.execute(f"CREATE TABLE {schema}.child (id bigint)")
@@ -525,8 +517,7 @@ def test_parameter_types_are_checked_until_the_end_of_the_transaction(connect, w
     first.execute("ALTER TABLE child ADD paid date")
     second.execute(f"BEGIN; PREPARE add_child AS INSERT INTO child VALUES (1, $1); {write}")
     first.execute("ALTER TABLE child DROP paid, ADD paid timestamp")
-    result = second.pgconn.exec_(b"EXECUTE add_child('2026-01-31 14:30:00')")
-    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"40001"
+    check_execution_keeps_time(second, "add_child")
 
 
 def test_parameter_types_are_checked_beside_a_table_of_the_same_transaction(connect):
@@ -535,8 +526,7 @@ def test_parameter_types_are_checked_beside_a_table_of_the_same_transaction(conn
     second.execute("BEGIN; CREATE TABLE staging (id int); INSERT INTO staging VALUES (1)")
     second.execute("PREPARE add_child AS INSERT INTO child SELECT id, $1 FROM staging")
     first.execute("ALTER TABLE child DROP paid, ADD paid timestamp")
-    with expect_error("40001"):
-        second.execute("EXECUTE add_child('2026-01-31 14:30:00')")
+    check_execution_keeps_time(second, "add_child")
 
 
 @pytest.mark.parametrize(
@@ -565,8 +555,7 @@ def test_ddl_that_keeps_the_columns_does_not_end_the_check_of_types(connect, sta
     second.execute("BEGIN; PREPARE add_child AS INSERT INTO child VALUES (1, $1)")
     first.execute("ALTER TABLE child DROP paid, ADD paid timestamp")
     second.execute(statement)
-    with expect_error("40001"):
-        second.execute("EXECUTE add_child('2026-01-31 14:30:00')")
+    check_execution_keeps_time(second, "add_child")
 
 
 REPLACE_AMOUNT = "ALTER TABLE child DROP amount, ADD amount numeric(18,2)"
@@ -649,8 +638,7 @@ def test_own_change_of_another_column_does_not_end_the_check_of_types(connect, a
     second.execute(f"BEGIN; PREPARE add_child AS {ADD_PAYMENT}")
     first.execute("ALTER TABLE child DROP paid, ADD paid timestamp")
     second.execute(f"ALTER TABLE child {action}")
-    with expect_error("40001"):
-        second.execute("EXECUTE add_child('2026-01-31 14:30:00')")
+    check_execution_keeps_time(second, "add_child")
 
 
 def test_rolled_back_parse_of_the_same_text_does_not_end_the_check_of_types(connect):
@@ -661,8 +649,7 @@ def test_rolled_back_parse_of_the_same_text_does_not_end_the_check_of_types(conn
         PREPARE later AS {ADD_PAYMENT}; ROLLBACK TO s"""
     )
     first.execute("ALTER TABLE child DROP paid, ADD paid timestamp")
-    with expect_error("40001"):
-        second.execute("EXECUTE earlier('2026-01-31 14:30:00')")
+    check_execution_keeps_time(second, "earlier")
 
 
 def test_statement_keeps_its_parameter_types_between_own_migrations(connect):
@@ -716,8 +703,8 @@ def test_named_statement_never_runs_with_a_parameter_type_of_a_replaced_column(
     if has_timeout:
         assert insert.result() == "55P03"
     first.execute("COMMIT")
-    assert (execute_insert() if has_timeout else insert.result()) == "40001"
-    assert execute_insert() == "0A000"
+    assert insert.result() == ("55P03" if has_timeout else "40001")
+    check_execution_keeps_time(second, "add_child")
 
 
 @pytest.mark.parametrize("waits_for_lock", [False, True])

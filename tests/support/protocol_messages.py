@@ -19,8 +19,9 @@ def make_parse(sql, statement=""):
     return b"P", encode_strings(statement, sql) + b"\0\0"
 
 
-def make_bind(statement="", portal="", parameters=(), result_formats=()):
-    body = encode_strings(portal, statement) + struct.pack(">HH", 0, len(parameters))
+def make_bind(statement="", portal="", parameters=(), result_formats=(), is_binary=False):
+    formats = struct.pack(">HH", 1, 1) if is_binary else struct.pack(">H", 0)
+    body = encode_strings(portal, statement) + formats + struct.pack(">H", len(parameters))
     body += b"".join(struct.pack(">I", len(value)) + value for value in parameters)
     return b"B", body + struct.pack(
         f">H{len(result_formats)}H", len(result_formats), *result_formats

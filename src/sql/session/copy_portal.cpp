@@ -1,7 +1,5 @@
 #include "sql/session/copy_portal.h"
 
-#include <algorithm>
-
 #include "common/statement_memory.h"
 #include "sql/copy/copy_input.h"
 #include "sql/copy/copy_output.h"
@@ -28,20 +26,6 @@ std::string make_source_query(const CopyStatement& copy) {
                      copy.columns.empty() ? "*" : format_name_list(copy.columns),
                      table.schema.empty() ? "" : quote_identifier(table.schema) + ".",
                      quote_identifier(table.name));
-}
-
-/// Whether `described` has another type than `committed` for the field of `copy` that fills
-/// `column`. False for a column that `committed` lacks.
-bool has_changed_type(const CopyStatement& copy, const TableDefinition& described,
-                      const TableDefinition& committed, ColumnId column) {
-  const auto actual = std::ranges::find(committed.columns, column, &ColumnDefinition::id);
-  if (actual == committed.columns.end()) return false;
-  const bool is_positional =
-      copy.columns.empty() && described.columns.size() == committed.columns.size();
-  const std::optional<std::size_t> index = is_positional
-                                               ? committed.get_column_index(column)
-                                               : described.find_column_index(actual->name);
-  return index && described.columns[*index].type != actual->type;
 }
 
 class CopyPortal final : public SessionPortal, public CopyTransfer {
@@ -124,46 +108,6 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     co_return version->definition;
   }
 
-  /// Binary input does not name its types, and the bytes of one type can be valid for another.
-  /// The client can have taken them from any query of its transaction, or else from
-  /// `initial_definition`, which precedes the wait for the lock of `table` and may be null.
-  Task<Status> check_binary_types(const TableState& table,
-                                  std::shared_ptr<const TableDefinition> initial_definition) {
-    StatementContext committed_context = context_;
-    committed_context.transaction = nullptr;
-    auto descriptions = session_.transaction.get_parse_history().list_definitions(committed_context,
-                                                                                  table.entry.id);
-    std::shared_ptr<const TableVersion> committed_version = table.version;
-    const bool is_altered = writer_->has_changed_name_or_columns(table.entry.id);
-    if (is_altered) {
-      const TableEntry* entry = context_.snapshot->find_table(table.entry.id);
-      if (entry == nullptr || descriptions.empty()) co_return Status();
-      CO_ASSIGN_OR_RETURN(committed_version, co_await load_version(committed_context, *entry));
-    } else if (descriptions.empty()) {
-      if (!initial_definition) co_return Status();
-      descriptions.push_back(std::move(initial_definition));
-    }
-    const TableDefinition& committed = *committed_version->definition;
-    const TableDefinition& current = *table.version->definition;
-    CO_ASSIGN_OR_RETURN(const auto indexes, resolve_copy_columns(copy_, current));
-    // Rows with another number of fields fail in any case, but with an error that no client
-    // retries.
-    bool has_known_field_count = is_altered || !copy_.columns.empty();
-    bool has_same_types = true;
-    for (const auto& described : descriptions) {
-      has_known_field_count |= described->columns.size() == committed.columns.size();
-      if (described->columns == committed.columns) continue;
-      has_same_types &= std::ranges::none_of(indexes, [&](std::size_t index) {
-        return has_changed_type(copy_, *described, committed, current.columns[index].id);
-      });
-    }
-    if (has_known_field_count && has_same_types) co_return Status();
-    co_return make_error(ErrorCode::kSerializationFailure,
-                         "a concurrent change of table \"{}\" has changed the column types of a "
-                         "binary COPY; retry the transaction",
-                         copy_.table);
-  }
-
   Task<Status> start_input() {
     constexpr std::string_view kCommand = "COPY FROM";
     CO_RETURN_IF_ERROR(session_.transaction.check_writable(kCommand));
@@ -177,7 +121,8 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     input_ = std::make_unique<CopyInput>(context_, session_.planner, session_.services.runtime);
     CO_RETURN_IF_ERROR(co_await input_->start(copy_));
     if (!is_binary()) co_return Status();
-    co_return co_await check_binary_types(table, initial_definition);
+    co_return co_await session_.transaction.get_described_tables().check_binary_copy(
+        context_, copy_, table, initial_definition);
   }
 
   Task<Status> start_output() {
@@ -212,7 +157,9 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   /// Also serves a name that is no stored table, such as that of a system view.
   Task<Status> start_query_output() {
     const std::string sql = make_source_query(copy_);
-    CO_ASSIGN_OR_RETURN(const auto portal, co_await bind_nested_query(session_, sql, {}, {}));
+    const PreparedStatement without_parameters;
+    CO_ASSIGN_OR_RETURN(const auto portal,
+                        co_await bind_nested_query(session_, sql, without_parameters, {}));
     if (portal->get_result_columns().empty()) {
       co_return make_error(ErrorCode::kFeatureNotSupported,
                            "COPY query must have a RETURNING clause");

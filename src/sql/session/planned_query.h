@@ -10,18 +10,19 @@
 
 namespace fenceline {
 
-class ParseHistory;
 struct SessionState;
+
+/// For values that were converted to parameter types which a statement no longer has.
+std::unexpected<Error> make_outdated_types_error();
 
 /// A query with its most recent plan, which is replaced when a definition or the search path
 /// changes. As in PostgreSQL, a plan keeps the values of its literals when the time zone changes.
 class PlannedQuery {
  public:
-  /// Parameter types that are kUnknown or missing are inferred by the first plan.
+  /// Parameter types that are kUnknown or missing are inferred.
   PlannedQuery(std::string sql, std::vector<DataType> parameter_types, SnapshotUse snapshot_use)
       : sql_(std::move(sql)),
-        declared_types_(parameter_types),
-        parameter_types_(std::move(parameter_types)),
+        declared_types_(std::move(parameter_types)),
         snapshot_use_(snapshot_use) {}
 
   const std::string& get_sql() const { return sql_; }
@@ -30,22 +31,12 @@ class PlannedQuery {
   /// True if an earlier `update_plan` has done the work for `context`. This is the fast path.
   bool is_current(const StatementContext& context) const;
 
-  /// Call this when the client has parsed the query. See `ParseHistory`.
-  void record_parse(const ParseHistory& history);
-
-  /// Precedes a write's wait for its table, which PostgreSQL has in Parse. If the query has not run
-  /// since its Parse, `update_plan` checks its types until `confirm_parameter_types`.
-  void begin_lock_wait() {
-    if (type_state_ == TypeState::kInferred) type_state_ = TypeState::kProvisional;
-  }
-  void confirm_parameter_types() { type_state_ = TypeState::kConfirmed; }
-  bool has_outdated_types() const { return type_state_ == TypeState::kOutdated; }
-  const std::vector<DataType>& get_declared_types() const { return declared_types_; }
+  /// Whether the last `update_plan` failed because it inferred other parameter types.
+  bool has_outdated_types() const { return has_outdated_types_; }
 
   /// Makes the plan valid for `context`, and checks the user's privileges.
-  /// Errors: kSerializationFailure if REPEATABLE READ would read an outdated definition, or if a
-  /// concurrent change has outdated the parameter types that this transaction has just inferred;
-  /// kFeatureNotSupported for each later use of those types.
+  /// Errors: kSerializationFailure if REPEATABLE READ would read an outdated definition, or if the
+  /// inferred parameter types differ from those of the first plan, to which values were converted.
   Task<Status> update_plan(SessionState& session, const StatementContext& context);
 
   /// Null before the first `update_plan`.
@@ -56,23 +47,15 @@ class PlannedQuery {
   bool matches_new_statement(const SessionSettings& settings) const;
 
  private:
-  enum class TypeState : std::uint8_t { kInferred, kProvisional, kOutdated, kConfirmed };
-
-  Task<Result<bool>> has_same_definitions(const StatementContext& context,
-                                          bool ignores_own_changes = false) const;
-  Task<Status> check_inferred_types(SessionState& session, const StatementContext& context);
+  Task<Result<bool>> has_same_definitions(const StatementContext& context) const;
   Task<Status> replace_plan(SessionState& session, const StatementContext& context);
 
   std::string sql_;
   std::vector<DataType> declared_types_;
-  std::vector<DataType> parameter_types_;
-  std::optional<std::uint64_t> parse_scope_;
-  TypeState type_state_ = TypeState::kInferred;
+  bool has_outdated_types_ = false;
   SnapshotUse snapshot_use_;
   std::shared_ptr<QueryPlan> plan_;
   std::size_t plan_count_ = 0;
-  /// The tables of `plan_` whose name or columns were uncommitted at the last `update_plan`.
-  std::vector<TableId> altered_tables_;
   /// The settings with which `plan_` was made.
   std::vector<std::string> search_path_;
   FormatOptions format_options_;

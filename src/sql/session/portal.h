@@ -76,6 +76,9 @@ class Portal {
 
   /// The format codes of the Bind message. The session does not read them.
   std::vector<std::int16_t> result_formats;
+  /// The error of Execute while the client knows other result columns. The session does not read
+  /// it.
+  Status description_status;
 
  private:
   bool is_runnable_ = true;

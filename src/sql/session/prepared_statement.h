@@ -11,9 +11,12 @@ namespace fenceline {
 struct StatementBody;
 
 /// A statement as it was described when it was prepared. It survives DDL: each execution plans it
-/// again if necessary, and a portal's columns may then differ from `result_columns`.
+/// again if necessary, and a portal's columns may then differ from `result_columns`. It runs only
+/// while inference gives `parameter_types`; otherwise the caller prepares `sql` again.
 struct PreparedStatement {
   std::string sql;
+  /// The types that the client named. Those that are kUnknown or missing are inferred.
+  std::vector<DataType> declared_types;
   std::vector<DataType> parameter_types;
   /// Empty if the statement returns no rows.
   std::vector<ResultColumn> result_columns;
@@ -23,11 +26,8 @@ struct PreparedStatement {
   bool is_allowed_in_shutdown = false;
 };
 
-/// Returns the parameter types that the client declared, or null if `statement` is not a query.
-const std::vector<DataType>* find_declaration(const PreparedStatement& statement);
-
-/// If `statement` has failed because its inferred parameter types are outdated, returns the types
-/// that the client declared for it. Otherwise returns null.
-const std::vector<DataType>* find_outdated_declaration(const PreparedStatement& statement);
+/// Whether to prepare `statement` again before converting values for it: its last use inferred
+/// other parameter types, or it keeps no plan that would show them.
+bool needs_type_inference(const PreparedStatement& statement);
 
 }  // namespace fenceline

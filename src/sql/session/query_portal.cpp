@@ -177,12 +177,10 @@ Task<Status> QueryPortal::execute_write() {
   CO_ASSIGN_OR_RETURN(writer_, session_.transaction.get_writer(kind == QueryKind::kSelect
                                                                    ? "SELECT FOR UPDATE"
                                                                    : get_command_name(kind)));
-  query_->begin_lock_wait();
   context_.transaction = writer_.get();
   if (!plan_->is_blind_insert()) CO_RETURN_IF_ERROR(co_await session_.transaction.flush_inserts());
   CO_RETURN_IF_ERROR(co_await lock_write_target());
   CO_RETURN_IF_ERROR(co_await update_plan());
-  query_->confirm_parameter_types();
   {
     const StatementMemory::ActiveScope activity(memory_);
     const auto restart_point = session_.transaction.create_restart_point();

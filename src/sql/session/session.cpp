@@ -59,14 +59,6 @@ TransactionStatus Session::get_transaction_status() const {
   return state_->transaction.get_status();
 }
 
-std::uint64_t Session::get_definition_sequence() const {
-  return state_->transaction.get_definition_sequence();
-}
-
-const std::vector<std::string>& Session::get_search_path() const {
-  return state_->settings.get_current()->search_path;
-}
-
 Deadline Session::get_idle_deadline() const {
   const auto timeout = state_->settings.get_current()->idle_in_transaction_timeout;
   if (timeout.count() == 0 || !state_->transaction.is_open()) return kNoDeadline;

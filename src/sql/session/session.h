@@ -53,10 +53,6 @@ class Session {
   /// Valid until the next statement.
   const FormatOptions& get_format_options() const;
   TransactionStatus get_transaction_status() const;
-  /// Increases with this session's DDL, its rollback, and each end of a transaction. In between,
-  /// PostgreSQL's locks keep the definitions of the tables of parsed statements constant.
-  std::uint64_t get_definition_sequence() const;
-  const std::vector<std::string>& get_search_path() const;
   /// When to end a connection that stays idle from now on (idle_in_transaction_session_timeout).
   Deadline get_idle_deadline() const;
   bool may_hold_locks() const;

@@ -60,12 +60,6 @@ void SessionTransaction::release_unread_snapshot() {
   is_snapshot_latest_ = false;
 }
 
-void SessionTransaction::record_parse(PlannedQuery& query) {
-  query.record_parse(parse_history_);
-  parse_history_.record_plan(query.get_plan(), settings_.get_current(),
-                             has_executed_ddl_ ? writer_.get() : nullptr);
-}
-
 Status SessionTransaction::check_writable(std::string_view command) const {
   const SessionSettings& settings = *settings_.get_current();
   if (!services_.transactions || settings.is_hot_standby) {
@@ -193,7 +187,6 @@ Status SessionTransaction::define_savepoint(std::string name) {
       savepoint.total_size += 2 * SettingsState::kMaxTextSize;
   }
   RETURN_IF_ERROR(savepoint_memory_.resize(savepoint.total_size));
-  savepoint.parse_scope = parse_history_.begin_scope();
   savepoints_.push_back(std::move(savepoint));
   return {};
 }
@@ -214,11 +207,6 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
     ++change_sequence_;
   } else {
     discard_writer();
-  }
-  parse_history_.roll_back_descriptions(savepoint->parse_scope);
-  if (has_executed_ddl_) {
-    parse_history_.end_scopes_from(savepoint->parse_scope);
-    ++definition_sequence_;
   }
   settings_.restore(savepoint->settings);
   savepoints_.erase(savepoint + 1, savepoints_.end());
@@ -258,9 +246,7 @@ void SessionTransaction::end(bool is_commit) {
   pinned_snapshot_.reset();
   has_taken_snapshot_ = has_read_snapshot_ = is_snapshot_latest_ = false;
   start_time_.reset();
-  parse_history_.end_transaction();
-  has_executed_ddl_ = false;
-  ++definition_sequence_;
+  described_tables_.end_transaction(std::exchange(has_executed_ddl_, false) && is_commit);
   status_ = TransactionStatus::kIdle;
 }
 

@@ -11,8 +11,7 @@
 #include <vector>
 
 #include "catalog/catalog_snapshot.h"
-#include "sql/session/parse_history.h"
-#include "sql/session/planned_query.h"
+#include "sql/session/described_tables.h"
 #include "sql/session/session.h"
 #include "sql/session/session_portal.h"
 #include "sql/session/settings_state.h"
@@ -62,16 +61,8 @@ class SessionTransaction {
   Transaction* find_writer() const { return writer_.get(); }
   /// Increases with each write, each rollback to a savepoint and each end of a transaction.
   std::uint64_t get_change_sequence() const { return change_sequence_; }
-  /// After DDL, a rollback to a savepoint ends the scopes since that savepoint.
-  ParseHistory& get_parse_history() { return parse_history_; }
-  void record_ddl() {
-    has_executed_ddl_ = true;
-    ++definition_sequence_;
-  }
-  /// See `Session::get_definition_sequence`.
-  std::uint64_t get_definition_sequence() const { return definition_sequence_; }
-  /// Call this when the client has parsed `query`, which has a plan.
-  void record_parse(PlannedQuery& query);
+  DescribedTables& get_described_tables() { return described_tables_; }
+  void record_ddl() { has_executed_ddl_ = true; }
   /// Errors: kReadOnlyTransaction, naming `command`.
   [[nodiscard]] Status check_writable(std::string_view command) const;
   /// Begins the `Transaction` if there is none. A statement calls this once, before it reads or
@@ -118,7 +109,6 @@ class SessionTransaction {
     std::optional<Transaction::Savepoint> changes;
     /// The estimated memory of this savepoint and the earlier ones.
     std::size_t total_size = 0;
-    std::uint64_t parse_scope = 0;
   };
 
   Result<std::vector<NamedSavepoint>::iterator> find_savepoint(std::string_view name);
@@ -143,9 +133,8 @@ class SessionTransaction {
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
   std::shared_ptr<Transaction> writer_;
   std::uint64_t change_sequence_ = 0;
-  ParseHistory parse_history_;
+  DescribedTables described_tables_;
   bool has_executed_ddl_ = false;
-  std::uint64_t definition_sequence_ = 0;
   /// The number of tables in the last restart point of `writer_`.
   std::size_t saved_table_count_ = 0;
   std::vector<NamedSavepoint> savepoints_;

@@ -133,11 +133,18 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
 
 Task<Result<CommandResult>> execute_empty_statement() { co_return CommandResult(); }
 
+void record_tables(SessionState& session, const PlannedQuery& query,
+                   const StatementContext& context) {
+  // A replica runs no COPY FROM.
+  if (session.services.transactions)
+    session.transaction.get_described_tables().record_plan(*query.get_plan(), context);
+}
+
 Task<Status> plan_statement(SessionState& session, PlannedQuery& query,
                             PreparedStatement& statement) {
   CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context(&query));
   CO_RETURN_IF_ERROR(co_await query.update_plan(session, context));
-  session.transaction.record_parse(query);
+  record_tables(session, query, context);
   statement.parameter_types = query.get_plan()->get_parameter_types();
   const auto* set_config = std::get_if<SetConfigQuery>(statement.body.get());
   statement.result_columns =
@@ -152,6 +159,7 @@ Task<Result<StatementPointer>> prepare_new_statement(SessionState& session, std:
   CO_RETURN_IF_ERROR(check_statement_allowed(session, body.get()));
   auto statement = std::make_shared<PreparedStatement>();
   statement->sql = sql;
+  statement->declared_types = parameter_types;
   statement->parameter_types = parameter_types;
   statement->body = body;
   statement->is_allowed_in_shutdown = is_sent_after_commit(body.get());
@@ -219,7 +227,7 @@ Task<Result<StatementPointer>> prepare_statement(SessionState& session, std::str
     Status status;
     if (!query.is_current(context)) status = co_await query.update_plan(session, context);
     if (status && query.matches_new_statement(*context.settings)) {
-      session.transaction.record_parse(query);
+      record_tables(session, query, context);
       co_return cached;
     }
   }
@@ -262,14 +270,15 @@ Task<Result<StatementPointer>> prepare_nested_query(SessionState& session, std::
 }
 
 Task<Result<PortalPointer>> bind_nested_query(SessionState& session, std::string_view sql,
-                                              std::vector<DataType> parameter_types,
+                                              const PreparedStatement& outer,
                                               std::vector<Value> parameters) {
   CO_ASSIGN_OR_RETURN(StatementPointer statement,
-                      co_await prepare_nested_query(session, sql, std::move(parameter_types)));
+                      co_await prepare_nested_query(session, sql, outer.declared_types));
   if (statement->parameter_types.size() != parameters.size()) {
     co_return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}",
                          statement->parameter_types.size());
   }
+  if (statement->parameter_types != outer.parameter_types) co_return make_outdated_types_error();
   co_return co_await bind_statement(session, std::move(statement), std::move(parameters));
 }
 
@@ -281,14 +290,10 @@ Status check_statement_allowed(const SessionState& session, const StatementBody*
   return !body || ends_block ? Status() : session.transaction.check_not_failed();
 }
 
-const std::vector<DataType>* find_declaration(const PreparedStatement& statement) {
+bool needs_type_inference(const PreparedStatement& statement) {
   const PlannedQuery* query = find_query(statement.body.get());
-  return query ? &query->get_declared_types() : nullptr;
-}
-
-const std::vector<DataType>* find_outdated_declaration(const PreparedStatement& statement) {
-  const PlannedQuery* query = find_query(statement.body.get());
-  return query && query->has_outdated_types() ? &query->get_declared_types() : nullptr;
+  return query ? query->has_outdated_types()
+               : statement.declared_types != statement.parameter_types;
 }
 
 std::size_t get_memory_size(const PreparedStatement& statement) {

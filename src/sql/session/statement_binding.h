@@ -46,9 +46,10 @@ Task<Result<std::shared_ptr<SessionPortal>>> bind_statement(
 /// Prepare, or prepare and bind, the query within a statement such as PREPARE or COPY.
 Task<Result<std::shared_ptr<const PreparedStatement>>> prepare_nested_query(
     SessionState& session, std::string_view sql, std::vector<DataType> parameter_types);
-Task<Result<std::shared_ptr<SessionPortal>>> bind_nested_query(
-    SessionState& session, std::string_view sql, std::vector<DataType> parameter_types,
-    std::vector<Value> parameters);
+Task<Result<std::shared_ptr<SessionPortal>>> bind_nested_query(SessionState& session,
+                                                               std::string_view sql,
+                                                               const PreparedStatement& outer,
+                                                               std::vector<Value> parameters);
 
 /// Errors: kInFailedTransaction in a failed transaction block, unless `body` ends that state.
 [[nodiscard]] Status check_statement_allowed(const SessionState& session,

@@ -182,12 +182,12 @@ Execution execute(SessionState&, const utility::NoOperation& operation) {
 }
 
 Execution declare_cursor(SessionState& session, const utility::DeclareCursor& declare,
-                         std::vector<DataType> parameter_types, std::vector<Value> parameters) {
+                         const PreparedStatement& statement, std::vector<Value> parameters) {
   if (!declare.is_holdable && !session.is_implicit_block)
     CO_RETURN_IF_ERROR(session.transaction.check_in_block("DECLARE CURSOR"));
-  CO_ASSIGN_OR_RETURN(PortalPointer cursor,
-                      co_await bind_nested_query(session, declare.query, std::move(parameter_types),
-                                                 std::move(parameters)));
+  CO_ASSIGN_OR_RETURN(
+      PortalPointer cursor,
+      co_await bind_nested_query(session, declare.query, statement, std::move(parameters)));
   if (!cursor->is_read()) {
     co_return make_error(ErrorCode::kFeatureNotSupported,
                          "DECLARE CURSOR must not contain a row change or a row locking clause");
@@ -208,20 +208,28 @@ Result<PortalPointer> bind_fetch(SessionState& session, const utility::Fetch& fe
 
 Task<Result<PortalPointer>> bind_execute(SessionState& session, const utility::Execute& command) {
   CO_ASSIGN_OR_RETURN(auto statement, session.statements.find(command.name));
-  const std::vector<DataType>& types = statement->parameter_types;
-  if (command.arguments.size() != types.size()) {
+  if (command.arguments.size() != statement->parameter_types.size()) {
     co_return make_error(
         ErrorCode::kSyntaxError,
         "wrong number of parameters for prepared statement \"{}\": expected {}, got {}",
-        command.name, types.size(), command.arguments.size());
+        command.name, statement->parameter_types.size(), command.arguments.size());
   }
   // A protocol-level statement can itself be an EXECUTE, which could recurse without end.
   if (std::get_if<utility::Statement>(statement->body.get())) {
     co_return make_error(ErrorCode::kFeatureNotSupported,
                          "EXECUTE of a utility statement is not supported");
   }
-  const auto* query = std::get_if<PlannedQuery>(statement->body.get());
+  auto* query = std::get_if<PlannedQuery>(statement->body.get());
   CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context(query));
+  if (query && !query->is_current(context)) {
+    const Status status = co_await query->update_plan(session, context);
+    if (!query->has_outdated_types()) CO_RETURN_IF_ERROR(status);
+  }
+  if (needs_type_inference(*statement)) {
+    CO_ASSIGN_OR_RETURN(
+        statement, co_await prepare_statement(session, statement->sql, statement->declared_types));
+  }
+  const std::vector<DataType>& types = statement->parameter_types;
   std::vector<Value> parameters(types.size());
   for (std::size_t index = 0; index < types.size(); ++index) {
     // An argument needs an assignment cast, like a default. The evaluation reports other errors.
@@ -274,8 +282,8 @@ Task<Result<PortalPointer>> bind_utility(SessionState& session,
       absl::Overload{[&](const utility::Execute&) -> PortalPointer { std::unreachable(); },
                      [&](const utility::Fetch& fetch) { return bind_fetch(session, fetch); },
                      [&](const utility::DeclareCursor& declare) {
-                       return make_portal(declare_cursor(
-                           session, declare, statement->parameter_types, std::move(parameters)));
+                       return make_portal(
+                           declare_cursor(session, declare, *statement, std::move(parameters)));
                      },
                      [&](const auto& other) { return make_portal(execute(session, other)); }},
       command);

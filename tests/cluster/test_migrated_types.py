@@ -1,0 +1,128 @@
+"""After a migration, no value is converted to the type that its column had before."""
+
+import contextlib
+
+import pytest
+from psycopg.pq import DiagnosticField
+from support.statements import expect_error
+from support.transaction_waits import count_transaction_waits
+from support.waiting import wait_until
+
+INT4_OID, INT8_OID, DATE_OID = 23, 20, 1082
+INSERT = b"INSERT INTO payments (paid) VALUES ($1)"
+TIME = b"2026-01-31 14:30:00"
+MIGRATION = "ALTER TABLE payments DROP paid, DROP amount, ADD paid timestamp, ADD amount float8"
+
+
+@pytest.fixture
+def migrator(cluster):
+    with contextlib.closing(cluster.connect()) as connection:
+        connection.execute("DROP TABLE IF EXISTS payments")
+        connection.execute("CREATE TABLE payments (id int, paid date, amount bigint)")
+        yield connection
+
+
+@pytest.fixture
+def client(cluster, migrator):
+    with contextlib.closing(cluster.connect()) as connection:
+        yield connection
+
+
+def get_sqlstate(result):
+    return result.error_field(DiagnosticField.SQLSTATE)
+
+
+def describe_statement(client, sql, types=None):
+    client.pgconn.prepare(b"", sql, types)
+    return client.pgconn.describe_prepared(b"")
+
+
+def fetch_column(connection, name):
+    return [row[0] for row in connection.execute(f"SELECT {name}::text FROM payments ORDER BY 1")]
+
+
+def test_text_that_only_the_new_type_accepts_is_stored(client, migrator):
+    for amount in ("19", "19.5"):
+        client.execute("INSERT INTO payments (amount) VALUES (%s)", [amount], prepare=True)
+        assert fetch_column(migrator, "amount") == [amount]
+        migrator.execute(f"TRUNCATE payments; {MIGRATION}")
+
+
+def test_declared_type_that_repeats_a_description_is_inferred_again(client, migrator):
+    assert describe_statement(client, INSERT).param_type(0) == DATE_OID
+    migrator.execute(MIGRATION)
+    describe_statement(client, INSERT)
+    times = ["2026-01-31 14:30:00", "2026-02-01 14:30:00"]
+    for time in times:
+        client.pgconn.exec_params(INSERT, [time.encode()], [DATE_OID])
+    result = client.pgconn.exec_params(INSERT, [bytes(4)], [DATE_OID], [1])
+    assert b"reconnect and retry" in result.error_message + client.pgconn.error_message
+    assert client.closed
+    assert fetch_column(migrator, "paid") == times
+
+
+def test_repeated_type_is_checked_after_the_lock_wait(cluster, client, migrator):
+    describe_statement(client, INSERT)
+    migrator.execute(f"BEGIN; {MIGRATION}")
+    url = cluster.http_urls["candidate-1"]
+    wait_count = count_transaction_waits(url, "lock")
+    client.pgconn.send_query_params(INSERT, [TIME], [DATE_OID])
+    wait_until(lambda: count_transaction_waits(url, "lock") > wait_count)
+    migrator.execute("COMMIT")
+    assert get_sqlstate(client.pgconn.get_result()) == b"40001"
+
+
+def test_type_that_the_program_declares_is_kept(client, migrator):
+    migrator.execute(MIGRATION)
+    client.pgconn.exec_params(INSERT, [TIME], [DATE_OID])
+    assert fetch_column(migrator, "paid") == ["2026-01-31 00:00:00"]
+    sql = b"SELECT $1 + $2"
+    assert describe_statement(client, sql, [0, INT4_OID]).param_type(0) == INT4_OID
+    values = [(1).to_bytes(4), (2).to_bytes(8)]
+    result = client.pgconn.exec_params(sql, values, [INT4_OID, INT8_OID], [1, 1])
+    assert result.get_value(0, 0) == b"3"
+
+
+def test_description_in_use_outlasts_many_others(client, migrator):
+    describe_statement(client, INSERT)
+    placeholders = ", ".join(f"${number}" for number in range(1, 2001))
+    for index in range(200):
+        describe_statement(client, f"SELECT {index} IN ({placeholders})".encode())
+        # Each of these descriptions takes 48 KB of the 1 MiB.
+        if index % 15 == 0:
+            client.pgconn.exec_params(INSERT, [TIME], [DATE_OID])
+    migrator.execute(f"TRUNCATE payments; {MIGRATION}")
+    client.pgconn.exec_params(INSERT, [TIME], [DATE_OID])
+    assert fetch_column(migrator, "paid") == [TIME.decode()]
+
+
+def test_prepared_cursor_compares_in_the_new_type(client, migrator):
+    sql = b"DECLARE c CURSOR WITH HOLD FOR SELECT id FROM payments WHERE paid = $1"
+    client.pgconn.prepare(b"declaration", sql)
+    migrator.execute(f"{MIGRATION}; INSERT INTO payments VALUES (1, '{TIME.decode()}')")
+    assert get_sqlstate(client.pgconn.exec_prepared(b"declaration", [bytes(4)], [1])) == b"0A000"
+    client.pgconn.exec_prepared(b"declaration", [TIME])
+    assert client.execute("FETCH ALL c").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "script",
+    ["SELECT 1", "BEGIN; SELECT count(*) FROM payments", "BEGIN; ALTER TABLE payments DROP id"],
+)
+def test_binary_copy_refuses_the_types_of_an_earlier_transaction(client, migrator, script):
+    def copy_amount(type_oid):
+        with client.cursor().copy("COPY payments (amount) FROM STDIN (FORMAT binary)") as copy:
+            copy.set_types([type_oid])
+            copy.write_row([1999])
+
+    def fetch_type_oid():
+        return client.execute("SELECT amount FROM payments").description[0].type_code
+
+    type_oid = fetch_type_oid()
+    migrator.execute(MIGRATION)
+    client.execute(script)
+    with expect_error("40001"):
+        copy_amount(type_oid)
+    client.execute("ROLLBACK")
+    copy_amount(fetch_type_oid())
+    assert fetch_column(migrator, "amount") == ["1999"]
