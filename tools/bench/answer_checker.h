@@ -4,28 +4,24 @@
 
 #include <atomic>
 #include <deque>
-#include <limits>
+#include <memory>
 #include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "bench/correction_log.h"
 #include "bench/job_plan.h"
 #include "bench/query.h"
 #include "common/clock.h"
 
 namespace fenceline::bench {
 
-/// Inclusive bounds of a commit's LSN. They are equal unless the acknowledgement was lost.
-struct LsnBounds {
-  std::uint64_t lowest = 0;
-  std::uint64_t highest = std::numeric_limits<std::uint64_t>::max();
-};
-
 /// One execution of a query that returned rows.
 struct Execution {
   Query query;
+  /// The index after that of the last replica stands for the primary.
   std::uint32_t replica = 0;
   TimePoint send_time;
   TimePoint receive_time;
@@ -36,11 +32,16 @@ struct Execution {
 ///
 /// `check_answer` finds the versions that give exactly the answer's rows. Whether one of those was
 /// recent enough depends on LSNs that may be unknown at that time, so `check_order` decides that
-/// after the run.
+/// after the run. Corrections commit concurrently, so their order is unknown until then too: an
+/// answer that one may have changed is kept, and compared with the states that their LSNs allow.
 class AnswerChecker {
  public:
   AnswerChecker(const Dataset& dataset, const DatabaseState& initial_state,
-                std::span<const ChangeSequence> sequences, std::size_t replica_count);
+                std::span<const ChangeSequence> sequences, std::size_t replica_count,
+                std::vector<Correction> corrections = {});
+
+  /// No correction may be in a partition that one of `sequences` changes.
+  CorrectionLog& get_correction_log() { return corrections_; }
 
   /// Call before the next change of `table` is first sent to the primary.
   void record_submission(std::uint32_t table);
@@ -66,9 +67,18 @@ class AnswerChecker {
 
   struct TableHistory {
     std::vector<PartitionContent> changes;
+    /// The index after that of the newest partition of any version.
+    std::uint32_t end_partition = 0;
     std::atomic<std::uint32_t> submitted_count = 0;
     /// Guarded by `mutex_`.
     std::vector<LsnBounds> commits;
+  };
+
+  struct DeferredAnswer {
+    std::string rows;
+    // What had been submitted when the answer arrived.
+    std::uint32_t newest_version = 0;
+    std::vector<std::uint32_t> correction_indexes;
   };
 
   struct Observation {
@@ -77,24 +87,38 @@ class AnswerChecker {
     Versions versions;
     /// The answer of a kPosition query.
     std::uint64_t position = 0;
+    /// If set, it replaces `versions`.
+    std::unique_ptr<DeferredAnswer> deferred_answer;
   };
 
-  std::string compute_version_answer(const Query& query, std::uint32_t version) const;
+  std::string compute_version_answer(Query query, std::uint32_t version,
+                                     Corrections corrections = {}) const;
   Versions find_matching_versions(const Query& query, std::uint32_t newest_version,
-                                  std::string_view rows) const;
-  /// Returns the lowest position from `lower_bound` on at which a replica gives that answer.
+                                  std::string_view rows, Corrections corrections = {}) const;
+  // These return the lowest position from `lower_bound` on at which a replica gives that answer.
   std::optional<std::uint64_t> find_position(const Observation& observation,
                                              std::uint64_t lower_bound) const;
+  std::optional<std::uint64_t> find_version_position(std::uint32_t table, const Versions& versions,
+                                                     std::uint64_t lower_bound) const;
+  std::optional<std::uint64_t> find_deferred_position(const Query& query,
+                                                      const DeferredAnswer& answer,
+                                                      std::uint64_t lower_bound) const;
+  std::string describe_wrong_rows(const Query& query, std::uint32_t version, std::string_view rows,
+                                  Corrections corrections = {}) const;
+  /// Explains why `find_position` found none.
+  std::string describe_missing_position(const Observation& observation,
+                                        std::uint64_t lower_bound) const;
   void check_replica_order(std::deque<Observation>& observations);
   void record_violation(const Execution& execution, std::string_view reason);
 
   const Dataset& dataset_;
   const DatabaseState& initial_state_;
   std::vector<TableHistory> tables_;
+  CorrectionLog corrections_;
   std::atomic<std::uint64_t> violation_count_ = 0;
 
   mutable std::mutex mutex_;
-  /// By replica.
+  /// By `Execution::replica`.
   std::vector<std::deque<Observation>> observations_;
   std::vector<std::string> violations_;
 };

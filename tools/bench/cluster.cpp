@@ -81,10 +81,15 @@ Result<ClusterAddresses> discover_cluster(const std::filesystem::path& directory
   ASSIGN_OR_RETURN(const std::string output, run_cluster_command(directory, "status", "--json"));
   const json status = json::parse(output);
   ClusterAddresses cluster{.primary_dsn = status.at("primary_dsn"),
-                           .admin_url = status.at("store").at("admin_url")};
+                           .admin_url = status.at("store").at("admin_url"),
+                           .directory = directory};
   for (const json& node : status.at("nodes")) {
+    if (node.at("role") == "down") continue;
+    cluster.local_servers.push_back(
+        {node.at("name"), node.at("zone"), node.at("dsn"), node.at("pid")});
     if (node.at("role") != "replica") continue;
     cluster.replica_dsns.push_back(node.at("dsn"));
+    cluster.local_servers.back().replica_number = cluster.replica_dsns.size();
     cluster.metrics_urls.push_back(node.at("http_url").get<std::string>() + "/metrics");
   }
   return cluster;
@@ -95,17 +100,28 @@ Status set_store_profile(const ClusterAddresses& cluster, const std::string& pro
   return {};
 }
 
+Status set_store_request_limit(const ClusterAddresses& cluster, std::uint32_t limit) {
+  if (!cluster.admin_url.empty())
+    RETURN_IF_ERROR(call_admin_api(cluster, "request-limit", fmt::to_string(limit)));
+  return {};
+}
+
 Result<StoreCounters> fetch_store_counters(const ClusterAddresses& cluster) {
   if (cluster.admin_url.empty()) return StoreCounters();
   ASSIGN_OR_RETURN(const json statistics, call_admin_api(cluster, "stats"));
   const json& requests = statistics.at("requests_by_class");
   const json& candidate_requests = requests.at("candidate");
+  std::int64_t read_request_count = 0;
+  for (const json& methods : statistics.at("requests")) {
+    read_request_count += sum_counts(methods.at("GET")) + sum_counts(methods.at("HEAD"));
+  }
   return StoreCounters{
       .request_count = sum_counts(requests),
       .change_request_count =
           sum_counts(candidate_requests) - sum_counts(candidate_requests.at("lease")),
       .replica_definition_request_count = sum_counts(requests.at("replica").at("table")),
-      .throttled_count = statistics.at("throttled")};
+      .throttled_count = statistics.at("throttled"),
+      .read_request_count = read_request_count};
 }
 
 Result<std::uint64_t> fetch_stored_byte_count(const ClusterAddresses& cluster) {

@@ -12,6 +12,16 @@
 
 namespace fenceline::bench {
 
+/// A running server of `fenceline cluster up`.
+struct LocalServer {
+  std::string name;
+  std::string zone;
+  std::string dsn;
+  int process_id = 0;
+  /// Its position in `ClusterAddresses::replica_dsns`, from 1; 0 for a candidate.
+  std::uint32_t replica_number = 0;
+};
+
 struct ClusterAddresses {
   std::string primary_dsn;
   std::vector<std::string> replica_dsns;
@@ -21,6 +31,9 @@ struct ClusterAddresses {
   std::vector<std::string> metrics_urls;
   /// The certificate authority of `metrics_urls`, if not one of the system's.
   std::filesystem::path metrics_ca_path;
+  /// These are empty unless `discover_cluster` found the addresses.
+  std::filesystem::path directory;
+  std::vector<LocalServer> local_servers;
 };
 
 struct HttpCall {
@@ -51,6 +64,8 @@ struct StoreCounters {
   /// The parts of `request_count` that `ReplicaCounters` attributes to hedges and to fill.
   std::int64_t hedge_request_count = 0;
   std::int64_t fill_request_count = 0;
+  /// The GET and HEAD requests among `request_count`.
+  std::int64_t read_request_count = 0;
 };
 
 /// Adds up the numbers in a part of the emulator's statistics.
@@ -62,6 +77,8 @@ std::int64_t sum_counts(const nlohmann::json& counts);
                                                     std::string_view path,
                                                     const std::string& request_body = {});
 [[nodiscard]] Status set_store_profile(const ClusterAddresses& cluster, const std::string& profile);
+/// A `limit` of 0 restores that of the profile.
+[[nodiscard]] Status set_store_request_limit(const ClusterAddresses& cluster, std::uint32_t limit);
 [[nodiscard]] Result<StoreCounters> fetch_store_counters(const ClusterAddresses& cluster);
 [[nodiscard]] Result<std::uint64_t> fetch_stored_byte_count(const ClusterAddresses& cluster);
 

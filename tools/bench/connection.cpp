@@ -21,6 +21,7 @@ Error convert_error(const PGresult* result) {
   const std::string_view sqlstate = field != nullptr ? field : "08006";
   ErrorCode code = ErrorCode::kInternal;
   if (sqlstate.starts_with("40")) code = ErrorCode::kSerializationFailure;
+  if (sqlstate == "23505") code = ErrorCode::kUniqueViolation;
   // After 25006 the next connection finds the new primary.
   if ((sqlstate.starts_with("08") && sqlstate != "08P01") || sqlstate.starts_with("57P") ||
       sqlstate == "25006") {
@@ -138,7 +139,7 @@ Task<Result<std::string>> Connection::receive_results(Deadline deadline,
       continue;
     }
     const ExecStatusType status = PQresultStatus(result.get());
-    if (status == PGRES_PIPELINE_SYNC || status == PGRES_COPY_IN) break;
+    if (status == PGRES_PIPELINE_SYNC || status == PGRES_COPY_IN || status == PGRES_COPY_OUT) break;
     if (!outcome) continue;
     if (status == PGRES_FATAL_ERROR) {
       outcome = std::unexpected(convert_error(result.get()));
@@ -202,6 +203,30 @@ Task<Status> Connection::copy_rows(const std::string& table,
   }
   if (PQputCopyEnd(connection_.get(), nullptr) != 1) co_return fail_connection();
   CO_RETURN_IF_ERROR(co_await receive_results(deadline));
+  co_return Status();
+}
+
+Task<Status> Connection::export_rows(const std::string& script,
+                                     std::function<void(std::string_view)> consume_row,
+                                     Duration silence_timeout, Deadline deadline) {
+  const auto make_wait_deadline = [&] {
+    return std::min(deadline, make_deadline(silence_timeout));
+  };
+  CO_RETURN_IF_ERROR(co_await execute_script(script, make_wait_deadline()));
+  while (true) {
+    char* row = nullptr;
+    const int size = PQgetCopyData(connection_.get(), &row, /*async=*/1);
+    if (size == -1) break;
+    if (size < 0) co_return fail_connection();
+    if (size > 0) {
+      consume_row(std::string_view(row, size));
+      PQfreemem(row);
+      continue;
+    }
+    CO_RETURN_IF_ERROR(co_await wait_for_socket(WaitType::wait_read, make_wait_deadline()));
+    if (PQconsumeInput(connection_.get()) == 0) co_return fail_connection();
+  }
+  CO_RETURN_IF_ERROR(co_await receive_results(make_wait_deadline()));
   co_return Status();
 }
 

@@ -29,7 +29,7 @@ struct Statement {
 /// An operation returns the rows of its last result in the format of `Dataset`.
 /// Errors: kSerializationFailure if the server asks for a retry; kConnectionFailure, which closes
 /// the connection, if that is lost, `deadline` expires or the outcome is otherwise unknown;
-/// kInternal for any other SQLSTATE.
+/// kUniqueViolation; kInternal for any other SQLSTATE.
 class Connection {
  public:
   Connection(const Executor& executor, std::string dsn);
@@ -46,6 +46,14 @@ class Connection {
   /// Sends what `append_rows` appends to its argument, until it returns false.
   Task<Status> copy_rows(const std::string& table, std::function<bool(std::string&)> append_rows,
                          Deadline deadline);
+  /// Executes a COPY TO STDOUT, and passes each row to `consume_row`. Also fails if the server is
+  /// silent for `silence_timeout`.
+  Task<Status> export_rows(const std::string& script,
+                           std::function<void(std::string_view)> consume_row,
+                           Duration silence_timeout, Deadline deadline);
+
+  /// Returns the server's port. The connection must be open.
+  std::string get_port() const { return PQport(connection_.get()); }
 
  private:
   using WaitType = asio::posix::stream_descriptor::wait_type;

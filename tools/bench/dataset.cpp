@@ -1,14 +1,18 @@
 #include "bench/dataset.h"
 
+#include <absl/hash/hash.h>
+#include <absl/strings/str_split.h>
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cmath>
 #include <limits>
 #include <map>
 #include <mutex>
+#include <ranges>
 #include <string_view>
 #include <tuple>
 
@@ -44,10 +48,10 @@ constexpr auto kProducts = std::to_array<Product>({{"API", "API requests"},
                                                    {"VOICE", "Voice minutes"}});
 
 struct Line {
-  explicit Line(std::uint64_t line_hash)
+  explicit Line(std::uint64_t line_hash, std::uint64_t added_quantity = 0)
       : hash(line_hash),
         product(hash % kProducts.size()),
-        quantity(1 + (hash >> 8) % 1000),
+        quantity(1 + (hash >> 8) % kCorrectionQuantity + added_quantity),
         unit_price(kLowestUnitPrice + (hash >> 32) % kHighestUnitPrice),
         amount(quantity * unit_price) {}
 
@@ -59,10 +63,11 @@ struct Line {
 };
 
 struct ProductTotal {
-  void add_line(const Line& line) {
-    ++line_count;
-    quantity += line.quantity;
-    amount += line.amount;
+  /// A `multiplicity` of -1 removes the line.
+  void add_line(const Line& line, int multiplicity = 1) {
+    line_count += multiplicity;
+    quantity += multiplicity * line.quantity;
+    amount += multiplicity * line.amount;
   }
 
   std::uint64_t line_count = 0;
@@ -102,7 +107,81 @@ std::uint64_t permute_index(std::uint64_t index, std::uint64_t count, std::uint6
   return index;
 }
 
+/// Opens as many accounts in each month as the growth needs, after the expected closures.
+std::vector<double> compute_opened_account_ratios(const DatasetParameters& parameters,
+                                                  double closure_probability) {
+  // The growth ends this long after the initial load.
+  constexpr std::uint32_t kAddedMonthCount = 120;
+  const std::uint32_t month_count = parameters.month_count;
+  const auto get_size = [&](double month) {
+    return std::pow(1 + parameters.yearly_growth, month / 12);
+  };
+  double total_size = 0;
+  for (std::uint32_t month = 0; month < month_count; ++month) total_size += get_size(month);
+  std::vector<double> ratios;
+  double closed_ratio = 0;
+  double closures_per_month = 0;
+  for (std::uint32_t month = 0; month < month_count + kAddedMonthCount; ++month) {
+    const double previous_ratio = month > 0 ? ratios.back() : 0;
+    ratios.push_back(get_size(month) * month_count / total_size + closed_ratio);
+    if (month + 1 >= month_count) continue;
+    closures_per_month +=
+        closure_probability * (ratios.back() - previous_ratio) / (month_count - 1 - month);
+    closed_ratio += closures_per_month;
+  }
+  return ratios;
+}
+
+/// The accounts of the newest month cannot have closed, so the others close slightly more often.
+double compute_closure_probability(const DatasetParameters& parameters) {
+  const double fraction = parameters.closed_account_fraction;
+  const std::vector<double> ratios = compute_opened_account_ratios(parameters, fraction);
+  return fraction * ratios[parameters.month_count - 1] / ratios[parameters.month_count - 2];
+}
+
+bool has_correction(Corrections corrections, const PartitionContent& content, std::uint32_t account,
+                    std::uint32_t invoice) {
+  return std::ranges::contains(corrections,
+                               Correction{content.table, content.partition, account, invoice});
+}
+
+auto select_corrections(Corrections corrections, const PartitionContent& content) {
+  return corrections | std::views::filter([content](const Correction& correction) {
+           return correction.table == content.table && correction.partition == content.partition;
+         });
+}
+
+/// Entries are never changed or removed. Thread-safe.
+template <typename Value>
+class ContentCache {
+ public:
+  const Value& get_value(const PartitionContent& content, const auto& compute_value) {
+    const std::tuple key(content.table, content.partition, content.generation);
+    std::unique_lock lock(mutex_);
+    if (const auto entry = values_.find(key); entry != values_.end()) return entry->second;
+    lock.unlock();
+    Value value = compute_value();
+    lock.lock();
+    return values_.try_emplace(key, std::move(value)).first->second;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::tuple<std::uint32_t, std::uint32_t, Generation>, Value> values_;
+};
+
 }  // namespace
+
+void RowDigest::add_rows(std::string_view rows, int multiplicity) {
+  for (const std::string_view row : absl::StrSplit(rows, '\n', absl::SkipEmpty())) {
+    row_count += multiplicity;
+    hash_sum += multiplicity * combine_hash(absl::HashOf(row), 0);
+  }
+}
+
+std::string RowDigest::format_row() const {
+  return fmt::format("row_count={} hash_sum={:016x}\n", row_count, hash_sum);
+}
 
 struct Dataset::ProductSummary {
   /// Of the lines that are within any `PriceMargins`.
@@ -112,9 +191,8 @@ struct Dataset::ProductSummary {
 };
 
 struct Dataset::SummaryCache {
-  std::mutex mutex;
-  /// By table, partition and generation. Entries are never changed or removed.
-  std::map<std::tuple<std::uint32_t, std::uint32_t, Generation>, ProductSummary> summaries;
+  ContentCache<ProductSummary> product_summaries;
+  ContentCache<RowDigest> digests;
 };
 
 std::uint64_t combine_hash(std::uint64_t hash, std::uint64_t value) {
@@ -126,23 +204,51 @@ std::uint64_t combine_hash(std::uint64_t hash, std::uint64_t value) {
 }
 
 Dataset::Dataset(const DatasetParameters& parameters)
-    : parameters_(parameters), summary_cache_(std::make_shared<SummaryCache>()) {
+    : parameters_(parameters),
+      closure_probability_(compute_closure_probability(parameters)),
+      opened_account_ratios_(compute_opened_account_ratios(parameters, closure_probability_)),
+      summary_cache_(std::make_shared<SummaryCache>()) {
   double harmonic_sum = 0;
   for (std::uint32_t rank = 1; rank <= parameters.table_count; ++rank) harmonic_sum += 1.0 / rank;
   const double largest_account_count = static_cast<double>(parameters.row_count) /
                                        parameters.month_count / kMeanLinesPerAccount / harmonic_sum;
   for (std::uint32_t rank = 1; rank <= parameters.table_count; ++rank) {
-    account_counts_.push_back(std::max(1L, std::lround(largest_account_count / rank)));
+    mean_account_counts_.push_back(std::max(1L, std::lround(largest_account_count / rank)));
   }
-  account_counts_.push_back(parameters.daily_account_count);
+  mean_account_counts_.push_back(parameters.daily_account_count);
 }
 
 std::uint32_t Dataset::get_partition_count(std::uint32_t table) const {
   return table == get_daily_table() ? parameters_.day_count : parameters_.month_count;
 }
 
+std::uint32_t Dataset::get_account_count(std::uint32_t table, std::uint32_t partition) const {
+  if (table == get_daily_table()) return mean_account_counts_[table];
+  const std::size_t month = std::min<std::size_t>(partition, opened_account_ratios_.size() - 1);
+  return std::max(1L, std::lround(mean_account_counts_[table] * opened_account_ratios_[month]));
+}
+
+std::uint32_t Dataset::get_account_count(std::uint32_t table) const {
+  return get_account_count(table, parameters_.month_count - 1);
+}
+
+bool Dataset::has_rows(std::uint32_t table, std::uint32_t partition, std::uint32_t account) const {
+  const auto is_before_opening = [&](std::uint32_t month) {
+    return account >= get_account_count(table, month);
+  };
+  if (is_before_opening(partition)) return false;
+  if (account == 0 || table == get_daily_table()) return true;
+  const std::uint64_t hash = combine_hash(combine_hash(~parameters_.seed, table), account);
+  if (static_cast<double>(hash >> 32) >= closure_probability_ * 0x1p32) return true;
+  const auto months = std::views::iota(0U, parameters_.month_count - 1);
+  const auto first_month = std::ranges::partition_point(months, is_before_opening);
+  if (first_month == months.end()) return true;
+  return partition <=
+         *first_month + static_cast<std::uint32_t>(hash) % (months.end() - first_month);
+}
+
 std::uint64_t Dataset::estimate_partition_row_count(std::uint32_t table) const {
-  return std::uint64_t{get_account_count(table)} * kMeanLinesPerAccount;
+  return std::uint64_t{mean_account_counts_[table]} * kMeanLinesPerAccount;
 }
 
 std::string Dataset::get_table_name(std::uint32_t table) const {
@@ -186,6 +292,18 @@ std::string Dataset::format_key(std::uint64_t id) const {
                      id & 0xffff, suffix & 0xffff, suffix >> 16);
 }
 
+std::string Dataset::format_invoice_number(std::uint32_t table, std::uint32_t partition,
+                                           std::uint32_t account, std::uint32_t invoice) const {
+  if (!parameters_.has_text_invoice_numbers) {
+    return format_key(get_invoice_id(table, partition, account, invoice));
+  }
+  // `combine_hash` permutes its second argument, so the numbers of a table are distinct.
+  const std::uint64_t index =
+      (std::uint64_t{partition} << 32 | account) * kInvoicesPerAccount + invoice;
+  return fmt::format(FMT_COMPILE("INV-{:016X}"),
+                     combine_hash(combine_hash(parameters_.seed, table), index));
+}
+
 std::pair<std::string, std::string> Dataset::format_price_bounds(PriceMargins margins) {
   return {format_money(kLowestUnitPrice + margins.low),
           format_money(kHighestUnitPrice - margins.high)};
@@ -193,11 +311,11 @@ std::pair<std::string, std::string> Dataset::format_price_bounds(PriceMargins ma
 
 std::string Dataset::format_columns() const {
   return fmt::format(
-      "account_id {0}, billed_on date, invoice_id {0}, line_no integer, "
+      "account_id {0}, billed_on date, invoice_id {1}, line_no integer, "
       "product_code text NOT NULL, description text NOT NULL, quantity integer NOT NULL, "
       "unit_price numeric(18,4) NOT NULL, amount numeric(18,4) NOT NULL, "
       "rated_at timestamp NOT NULL, generation integer NOT NULL",
-      parameters_.key_type);
+      parameters_.key_type, parameters_.has_text_invoice_numbers ? "text" : parameters_.key_type);
 }
 
 std::string Dataset::format_create_dimensions() const {
@@ -210,8 +328,10 @@ std::string Dataset::format_create_dimensions() const {
     script +=
         fmt::format("INSERT INTO bench_products VALUES ('{0}', 'Product {0}');", product.code);
   constexpr std::uint32_t kRowsPerStatement = 10'000;
-  for (std::uint32_t account = 0, end = std::ranges::max(account_counts_); account < end;
-       ++account) {
+  for (std::uint32_t account = 0,
+                     end = std::max(get_account_count(0, std::numeric_limits<std::uint32_t>::max()),
+                                    parameters_.daily_account_count);
+       account < end; ++account) {
     script +=
         fmt::format("{0}('{1}', 'Account {1}')",
                     account % kRowsPerStatement == 0 ? ";INSERT INTO bench_accounts VALUES " : ",",
@@ -241,16 +361,19 @@ std::uint64_t Dataset::hash_invoice(const PartitionContent& content, std::uint32
 }
 
 template <typename Visitor>
-void Dataset::visit_lines(std::uint32_t account, std::uint64_t invoice_hash, Visitor visit) const {
+void Dataset::visit_lines(std::uint32_t account, std::uint64_t invoice_hash, bool is_corrected,
+                          Visitor visit) const {
   auto line_count = kMeanLinesPerInvoice / 2 + invoice_hash % (kMeanLinesPerInvoice + 1);
   if ((account + 1) % kAccountsPerLargeAccount == 0) line_count *= parameters_.large_account_factor;
-  for (std::uint32_t line_number = 1; line_number <= line_count; ++line_number) {
-    visit(line_number, Line(combine_hash(invoice_hash, line_number)));
+  for (std::uint32_t line_number = is_corrected ? 0 : 1; line_number <= line_count; ++line_number) {
+    visit(line_number, Line(combine_hash(invoice_hash, line_number),
+                            is_corrected && line_number == 1 ? kCorrectionQuantity : 0));
   }
 }
 
 void Dataset::append_invoice_lines(const PartitionContent& content, std::uint32_t account,
-                                   std::uint32_t invoice, std::string& output) const {
+                                   std::uint32_t invoice, std::string& output,
+                                   Corrections corrections) const {
   const std::uint64_t invoice_hash = hash_invoice(content, account, invoice);
   std::chrono::sys_days billed_on = get_start_date(content.table, content.partition);
   if (content.table != get_daily_table()) {
@@ -259,41 +382,46 @@ void Dataset::append_invoice_lines(const PartitionContent& content, std::uint32_
   const std::string date = format_date(billed_on);
   const std::string key_prefix =
       fmt::format(FMT_COMPILE("{}\t{}\t{}"), format_key(get_account_id(account)), date,
-                  format_key(get_invoice_id(content.table, content.partition, account, invoice)));
-  visit_lines(account, invoice_hash, [&](std::uint32_t line_number, const Line& line) {
-    const Product& product = kProducts[line.product];
-    const std::uint64_t reference = combine_hash(line.hash, 0);
-    std::array<char, 256> row;
-    const char* end = fmt::format_to(
-        row.data(), FMT_COMPILE("{}\t{}\t{}\t{} {:016x}\t{}\t{}\t{}\t{} {:02}:{:02}:{:02}\t{}\n"),
-        key_prefix, line_number, product.code, product.description, reference, line.quantity,
-        format_money(line.unit_price), format_money(line.amount), date, reference % 24,
-        (reference >> 16) % 60, (reference >> 32) % 60, content.generation);
-    output.append(row.data(), end - row.data());
-  });
+                  format_invoice_number(content.table, content.partition, account, invoice));
+  const bool is_corrected = has_correction(corrections, content, account, invoice);
+  visit_lines(
+      account, invoice_hash, is_corrected, [&](std::uint32_t line_number, const Line& line) {
+        const Product& product = kProducts[line.product];
+        const std::uint64_t reference = combine_hash(line.hash, 0);
+        std::array<char, 320> row;
+        char* end = fmt::format_to(
+            row.data(), FMT_COMPILE("{}\t{}\t{}\t{} {:016x}\t{}\t{}\t{}\t{} {:02}:{:02}:{:02}"),
+            key_prefix, line_number, product.code, product.description, reference, line.quantity,
+            format_money(line.unit_price), format_money(line.amount), date, reference % 24,
+            (reference >> 16) % 60, (reference >> 32) % 60);
+        const std::uint64_t microseconds = combine_hash(line.hash, 1) % 1'000'000;
+        if (parameters_.has_microseconds && microseconds > 0) {
+          end = fmt::format_to(end, FMT_COMPILE(".{:06}"), microseconds);
+          while (end[-1] == '0') --end;
+        }
+        end = fmt::format_to(end, FMT_COMPILE("\t{}\n"), content.generation);
+        output.append(row.data(), end - row.data());
+      });
 }
 
 void Dataset::append_account_lines(const PartitionContent& content, std::uint32_t account,
-                                   std::string& output) const {
+                                   std::string& output, Corrections corrections) const {
   for (std::uint32_t invoice = 0; invoice < kInvoicesPerAccount; ++invoice) {
-    append_invoice_lines(content, account, invoice, output);
+    append_invoice_lines(content, account, invoice, output, corrections);
   }
 }
 
 void Dataset::append_account_total(const PartitionContent& content, std::uint32_t account,
-                                   std::string& output) const {
-  std::uint64_t line_count = 0;
-  std::uint64_t amount = 0;
+                                   std::string& output, Corrections corrections) const {
+  ProductTotal total;
   for (std::uint32_t invoice = 0; invoice < kInvoicesPerAccount; ++invoice) {
     visit_lines(account, hash_invoice(content, account, invoice),
-                [&](std::uint32_t, const Line& line) {
-                  ++line_count;
-                  amount += line.amount;
-                });
+                has_correction(corrections, content, account, invoice),
+                [&](std::uint32_t, const Line& line) { total.add_line(line); });
   }
   output += fmt::format(FMT_COMPILE("{} 00:00:00+00\t{}\t{}\n"),
-                        format_start_date(content.table, content.partition), line_count,
-                        format_money(amount));
+                        format_start_date(content.table, content.partition), total.line_count,
+                        format_money(total.amount));
 }
 
 Dataset::ProductSummary Dataset::compute_product_summary(const PartitionContent& content) const {
@@ -306,32 +434,61 @@ Dataset::ProductSummary Dataset::compute_product_summary(const PartitionContent&
       summary.marginal_line_hashes.push_back(line.hash);
     }
   };
-  for (std::uint32_t account = 0; account < get_account_count(content.table); ++account) {
+  for (std::uint32_t account = 0; account < get_account_count(content.table, content.partition);
+       ++account) {
+    if (!has_rows(content.table, content.partition, account)) continue;
     for (std::uint32_t invoice = 0; invoice < kInvoicesPerAccount; ++invoice) {
-      visit_lines(account, hash_invoice(content, account, invoice), add_line);
+      visit_lines(account, hash_invoice(content, account, invoice), /*is_corrected=*/false,
+                  add_line);
     }
   }
   return summary;
 }
 
-const Dataset::ProductSummary& Dataset::get_product_summary(const PartitionContent& content) const {
-  const std::tuple key(content.table, content.partition, content.generation);
-  auto& summaries = summary_cache_->summaries;
-  std::unique_lock lock(summary_cache_->mutex);
-  if (const auto entry = summaries.find(key); entry != summaries.end()) return entry->second;
-  lock.unlock();
-  ProductSummary summary = compute_product_summary(content);
-  lock.lock();
-  return summaries.try_emplace(key, std::move(summary)).first->second;
+RowDigest Dataset::compute_digest(const PartitionContent& content) const {
+  RowDigest digest;
+  std::string rows;
+  for (std::uint32_t account = 0; account < get_account_count(content.table, content.partition);
+       ++account) {
+    if (!has_rows(content.table, content.partition, account)) continue;
+    rows.clear();
+    append_account_lines(content, account, rows);
+    digest.add_rows(rows);
+  }
+  return digest;
+}
+
+void Dataset::append_digest(const PartitionContent& content, std::string& output,
+                            Corrections corrections) const {
+  RowDigest digest =
+      summary_cache_->digests.get_value(content, [&] { return compute_digest(content); });
+  std::string old_rows;
+  std::string new_rows;
+  for (const Correction& correction : select_corrections(corrections, content)) {
+    append_invoice_lines(content, correction.account, correction.invoice, old_rows);
+    append_invoice_lines(content, correction.account, correction.invoice, new_rows,
+                         {&correction, 1});
+  }
+  digest.add_rows(old_rows, -1);
+  digest.add_rows(new_rows);
+  output += digest.format_row();
 }
 
 void Dataset::append_product_totals(const PartitionContent& content, PriceMargins margins,
-                                    std::string& output) const {
-  const ProductSummary& summary = get_product_summary(content);
+                                    std::string& output, Corrections corrections) const {
+  const ProductSummary& summary = summary_cache_->product_summaries.get_value(
+      content, [&] { return compute_product_summary(content); });
   auto totals = summary.totals;
-  for (const std::uint64_t hash : summary.marginal_line_hashes) {
-    const Line line(hash);
-    if (is_within_margins(line, margins)) totals[line.product].add_line(line);
+  const auto add_line = [&](const Line& line, int multiplicity) {
+    if (is_within_margins(line, margins)) totals[line.product].add_line(line, multiplicity);
+  };
+  for (const std::uint64_t hash : summary.marginal_line_hashes) add_line(Line(hash), 1);
+  for (const Correction& correction : select_corrections(corrections, content)) {
+    for (const bool is_corrected : {false, true}) {
+      visit_lines(correction.account, hash_invoice(content, correction.account, correction.invoice),
+                  is_corrected,
+                  [&](std::uint32_t, const Line& line) { add_line(line, is_corrected ? 1 : -1); });
+    }
   }
   for (std::size_t product = 0; product < totals.size(); ++product) {
     const ProductTotal& total = totals[product];

@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace fenceline::bench {
@@ -29,12 +31,21 @@ struct DatasetParameters {
   std::uint32_t large_account_factor = 1;
   /// If true, each lookup of lines joins them with `bench_accounts` and `bench_products`.
   bool has_joined_lookups = false;
+  /// By this fraction, new accounts increase the rows of a month in each year.
+  double yearly_growth = 0;
+  /// These accounts have no rows after a random month from their first to the last but one.
+  double closed_account_fraction = 0;
+  bool has_microseconds = false;
+  /// If true, invoice numbers are random text, whatever `key_type` is.
+  bool has_text_invoice_numbers = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetParameters, seed, table_count, month_count,
                                                 row_count, day_count, daily_account_count,
                                                 has_random_invoice_numbers,
                                                 has_shuffled_invoice_numbers, key_type,
-                                                large_account_factor, has_joined_lookups)
+                                                large_account_factor, has_joined_lookups,
+                                                yearly_growth, closed_account_fraction,
+                                                has_microseconds, has_text_invoice_numbers)
 
 /// Identifies the rows of a partition. The initial load has generation 0.
 using Generation = std::int32_t;
@@ -56,6 +67,30 @@ struct PriceMargins {
   std::uint16_t high = 0;
 };
 
+/// An invoice whose line 1 has `kCorrectionQuantity` more units, and which has a further line 0.
+struct Correction {
+  std::uint32_t table = 0;
+  std::uint32_t partition = 0;
+  std::uint32_t account = 0;
+  std::uint32_t invoice = 0;
+
+  auto operator<=>(const Correction&) const = default;
+};
+using Corrections = std::span<const Correction>;
+
+/// Also the highest quantity of a line without a correction.
+inline constexpr std::uint64_t kCorrectionQuantity = 1000;
+
+/// Identifies a multiset of rows, within one process.
+struct RowDigest {
+  /// Each of `rows` ends with a newline. A `multiplicity` of -1 removes them.
+  void add_rows(std::string_view rows, int multiplicity = 1);
+  std::string format_row() const;
+
+  std::uint64_t row_count = 0;
+  std::uint64_t hash_sum = 0;
+};
+
 /// Computes every row from (seed, table, partition, generation). Tables, partitions and accounts
 /// are zero-based indexes. Rows are appended in primary key order, in PostgreSQL's text format,
 /// with a tab between values and a newline after each row. Thread-safe.
@@ -68,7 +103,13 @@ class Dataset {
   std::uint32_t get_daily_table() const { return parameters_.table_count; }
   std::uint32_t get_table_count() const { return parameters_.table_count + 1; }
   std::uint32_t get_partition_count(std::uint32_t table) const;
-  std::uint32_t get_account_count(std::uint32_t table) const { return account_counts_[table]; }
+  /// Returns the number of accounts that were opened up to `partition`, the closed ones included.
+  std::uint32_t get_account_count(std::uint32_t table, std::uint32_t partition) const;
+  /// The same, up to the newest partition of the initial load.
+  std::uint32_t get_account_count(std::uint32_t table) const;
+  /// Account 0 has rows in every partition.
+  bool has_rows(std::uint32_t table, std::uint32_t partition, std::uint32_t account) const;
+  /// Returns the mean over the partitions of the initial load.
   std::uint64_t estimate_partition_row_count(std::uint32_t table) const;
 
   std::string get_table_name(std::uint32_t table) const;
@@ -81,6 +122,8 @@ class Dataset {
 
   /// Returns an account's or an invoice's ID as a value of `key_type`, preserving their order.
   std::string format_key(std::uint64_t id) const;
+  std::string format_invoice_number(std::uint32_t table, std::uint32_t partition,
+                                    std::uint32_t account, std::uint32_t invoice) const;
 
   /// Returns the lowest and the highest unit price that `margins` allows.
   static std::pair<std::string, std::string> format_price_bounds(PriceMargins margins);
@@ -94,34 +137,45 @@ class Dataset {
   /// Returns the clause of ALTER TABLE that adds `partition`.
   std::string format_add_partition(std::uint32_t table, std::uint32_t partition) const;
 
+  // These apply those of `corrections` that concern their rows. An `account` must have rows.
   void append_invoice_lines(const PartitionContent& content, std::uint32_t account,
-                            std::uint32_t invoice, std::string& output) const;
+                            std::uint32_t invoice, std::string& output,
+                            Corrections corrections = {}) const;
   void append_account_lines(const PartitionContent& content, std::uint32_t account,
-                            std::string& output) const;
+                            std::string& output, Corrections corrections = {}) const;
   /// Appends one row: the month, the account's line count and its total amount.
   void append_account_total(const PartitionContent& content, std::uint32_t account,
-                            std::string& output) const;
+                            std::string& output, Corrections corrections) const;
   /// Appends one row for each product: its code, line count, total quantity and total amount.
   /// Only the first call for `content` visits all of its lines.
   void append_product_totals(const PartitionContent& content, PriceMargins margins,
-                             std::string& output) const;
+                             std::string& output, Corrections corrections) const;
+  /// Appends the `RowDigest` of all lines. Only the first call for `content` visits them.
+  void append_digest(const PartitionContent& content, std::string& output,
+                     Corrections corrections) const;
 
  private:
   struct ProductSummary;
   struct SummaryCache;
 
   ProductSummary compute_product_summary(const PartitionContent& content) const;
-  const ProductSummary& get_product_summary(const PartitionContent& content) const;
+  RowDigest compute_digest(const PartitionContent& content) const;
   std::chrono::sys_days get_start_date(std::uint32_t table, std::uint32_t partition) const;
   std::uint64_t hash_invoice(const PartitionContent& content, std::uint32_t account,
                              std::uint32_t invoice) const;
 
   /// Calls `visit(line_number, line)` for each line of an invoice.
   template <typename Visitor>
-  void visit_lines(std::uint32_t account, std::uint64_t invoice_hash, Visitor visit) const;
+  void visit_lines(std::uint32_t account, std::uint64_t invoice_hash, bool is_corrected,
+                   Visitor visit) const;
 
   DatasetParameters parameters_;
-  std::vector<std::uint32_t> account_counts_;
+  /// By table: the accounts with rows in a mean partition.
+  std::vector<std::uint32_t> mean_account_counts_;
+  /// For an account that was opened before the newest month of the initial load.
+  double closure_probability_;
+  /// By month: the accounts opened so far, as a multiple of the table's mean account count.
+  std::vector<double> opened_account_ratios_;
   std::shared_ptr<SummaryCache> summary_cache_;
 };
 

@@ -17,7 +17,6 @@ constexpr std::uint32_t kMinimumChangeCountForDailyTable = 9;
 constexpr std::uint32_t kPopularExchangeInterval = 10;
 /// The fraction of drops that are followed by an add under the same name.
 constexpr double kRecreateFraction = 0.25;
-constexpr std::uint32_t kRecentPartitionCount = 3;
 
 }  // namespace
 
@@ -90,6 +89,20 @@ std::vector<ChangeSequence> JobPlanner::plan_job(std::uint32_t change_count) {
   std::erase_if(sequences, [](const ChangeSequence& sequence) { return sequence.empty(); });
   std::ranges::stable_sort(sequences, std::greater(), &ChangeSequence::size);
   return sequences;
+}
+
+ChangeSequence JobPlanner::plan_month_end_job() {
+  std::vector<std::uint32_t> tables(dataset_.get_parameters().table_count - 1);
+  std::iota(tables.begin(), tables.end(), 1);
+  std::ranges::shuffle(tables, random_);
+  ChangeSequence sequence;
+  append_new_rows(0, state_.get_end_partition(0) - 1, sequence);
+  append_new_rows(tables[0], draw_recent_partition(tables[0]), sequence);
+  for (const std::size_t index : {1, 3}) {
+    append_change(tables[index], state_.find_oldest_partition(tables[index]), kAbsent, sequence);
+    append_new_rows(tables[index + 1], state_.get_end_partition(tables[index + 1]), sequence);
+  }
+  return sequence;
 }
 
 std::string get_staging_table_name(const PartitionContent& content) {

@@ -15,8 +15,13 @@ struct Change {
   Generation previous_generation = 0;
 };
 
-/// Changes of one table, which commit in this order. The last one is not a drop.
+/// Changes that commit in this order. The last one is not a drop. No two sequences of a job change
+/// the same table.
 using ChangeSequence = std::vector<Change>;
+
+/// A recent partition is one of this many newest ones of its table.
+inline constexpr std::uint32_t kRecentPartitionCount = 3;
+inline constexpr std::uint32_t kMonthEndChangeCount = 6;
 
 /// Plans changes, each of which is valid after those planned before it on its table.
 class JobPlanner {
@@ -25,6 +30,10 @@ class JobPlanner {
 
   /// Plans `change_count / 3` each of drops, adds and exchanges. Longer sequences come first.
   std::vector<ChangeSequence> plan_job(std::uint32_t change_count);
+
+  /// Plans the exchange of the largest table's newest month, and then one change on each of five
+  /// other tables: the exchange of a recent month, and twice a drop of the oldest and an add.
+  ChangeSequence plan_month_end_job();
 
   /// Plans `group_count` times a drop, an add and an exchange.
   ChangeSequence plan_table_changes(std::uint32_t table, std::uint32_t group_count);

@@ -57,8 +57,10 @@ Task<Status> execute_copy(Connection& connection, const Dataset& dataset, const 
   PartitionContent content = copy.first_content;
   std::uint32_t account = 0;
   const auto append_rows = [&](std::string& output) {
-    dataset.append_account_lines(content, account, output);
-    if (++account < dataset.get_account_count(content.table)) return true;
+    if (dataset.has_rows(content.table, content.partition, account)) {
+      dataset.append_account_lines(content, account, output);
+    }
+    if (++account < dataset.get_account_count(content.table, content.partition)) return true;
     account = 0;
     return ++content.partition < copy.first_content.partition + copy.partition_count;
   };

@@ -21,6 +21,7 @@ struct Arguments {
   BenchmarkOptions options;
   std::optional<std::uint64_t> seed;
   std::optional<std::uint64_t> data_seed;
+  double scale = 1;
   bool is_archive = false;
   bool prints_json = false;
   std::filesystem::path output_path;
@@ -149,9 +150,14 @@ void add_phase_options(CLI::App& group, BenchmarkOptions& options) {
       ->check(store_profiles);
   group.add_option("--warm-up-store-profile", options.warm_up_store_profile, "During the warm-up")
       ->check(store_profiles);
-  group.add_option("--warm-up", options.warm_up_seconds, "Seconds of warming the caches")
+  group
+      .add_option("--warm-up", options.warm_up_seconds,
+                  "Seconds of warming the caches; in month-end, at most")
       ->check(kSeconds);
-  group.add_option("--steady", options.steady_seconds, "Seconds before the job")->check(kSeconds);
+  group
+      .add_option("--steady", options.steady_seconds,
+                  "Seconds before the job; in month-end, of base load")
+      ->check(kSeconds);
   group.add_option("--after-job", options.after_job_seconds, "Seconds after each job")
       ->check(kSeconds);
   group.add_option("--jobs", options.job_count, "Partition jobs")->check(CLI::Range(1, 1000));
@@ -161,8 +167,6 @@ void add_phase_options(CLI::App& group, BenchmarkOptions& options) {
       ->check(kConnectionCount);
   group.add_flag("--single-transaction", options.is_single_transaction,
                  "Commit the job as one transaction");
-  group.add_option("--fault-command", options.fault_command,
-                   "Shell command to run after a third of the first job");
   group
       .add_option(
           "--isolated-changes", options.isolated_change_count,
@@ -172,6 +176,42 @@ void add_phase_options(CLI::App& group, BenchmarkOptions& options) {
       ->delimiter(',')
       ->check(kRate);
   group.add_option("--step", options.step_seconds, "Seconds at each further rate")->check(kSeconds);
+}
+
+void add_fault_options(CLI::App& group, BenchmarkOptions& options) {
+  CLI::Option* command = group.add_option("--fault-command", options.fault_command,
+                                          "Shell command to run after a third of a job");
+  group
+      .add_option("--zone-fault", options.zone_fault.kind,
+                  "Instead, fail the primary's zone; needs --cluster-dir")
+      ->check(CLI::IsMember({"kill", "freeze"}))
+      ->excludes(command);
+  group
+      .add_option("--outage", options.zone_fault.outage_seconds,
+                  "Seconds until that zone returns, with empty disks")
+      ->check(kSeconds);
+  group.add_option("--fault-job", options.fault_job, "Number of the job with the fault")
+      ->check(CLI::Range(1, 1000));
+}
+
+void add_month_end_options(CLI::App& group, MonthEndOptions& options) {
+  group.add_option("--warm-up-queries", options.warm_up_query_count, "Queries of the warm-up")
+      ->check(CLI::Range(0.0, 1e9));
+  group.add_option("--peak-rate", options.peak_rate, "Queries per second in addition to --rate")
+      ->check(CLI::Range(0.0, 1e7));
+  group.add_option("--peak", options.peak_seconds, "Seconds of the peak, with its ramp")
+      ->check(kSeconds);
+  group
+      .add_option("--ramp", options.ramp_seconds, "Seconds until the peak's full rate and its job")
+      ->check(kSeconds);
+  group
+      .add_option("--overtime", options.overtime_seconds,
+                  "Further seconds of peak, at most, for a late job, export or zone")
+      ->check(kSeconds);
+  group.add_option("--correction-rate", options.correction_rate, "Corrections per second")
+      ->check(CLI::Range(0.0, 1e3));
+  group.add_option("--report-rate", options.report_rate, "Reports per second")
+      ->check(CLI::Range(0.0, 1e3));
 }
 
 void add_options(CLI::App& program, Arguments& arguments) {
@@ -184,9 +224,14 @@ void add_options(CLI::App& program, Arguments& arguments) {
   };
   program
       .add_option_function<std::string>("--profile", set_profile, "Sets the defaults; shown: small")
-      ->check(CLI::IsMember({"small", "pinebrook", "large-partitions", "scale-out", "archive"}));
+      ->check(CLI::IsMember(
+          {"small", "pinebrook", "large-partitions", "month-end", "scale-out", "archive"}));
   program.add_option("--seed", arguments.seed, "Of the traffic and the job; default: random");
   program.add_option("--data-seed", arguments.data_seed, "Of the rows; default: --seed");
+  program
+      .add_option("--scale", arguments.scale,
+                  "Factor on every rate and on the store emulator's request limit")
+      ->check(CLI::Range(0.001, 100.0));
   program.add_flag("--json", arguments.prints_json, "Print JSON instead of the summary");
   program.add_option("--output", arguments.output_path, "Also write the JSON to this file");
   add_cluster_options(program, arguments);
@@ -194,6 +239,8 @@ void add_options(CLI::App& program, Arguments& arguments) {
   add_archive_options(*program.add_option_group("Archive"), arguments.options.archive);
   add_traffic_options(*program.add_option_group("Traffic"), arguments.options);
   add_phase_options(*program.add_option_group("Phases"), arguments.options);
+  add_fault_options(*program.add_option_group("Faults"), arguments.options);
+  add_month_end_options(*program.add_option_group("Month end"), arguments.options.month_end);
   program.add_option("--clients", arguments.options.client_count, "Processes that share --rate")
       ->check(CLI::Range(1, 1000))
       ->needs("--seed")
@@ -202,14 +249,37 @@ void add_options(CLI::App& program, Arguments& arguments) {
                      "Of this process; 0 also runs the job");
 }
 
+Status check_month_end_options(const BenchmarkOptions& options) {
+  const BenchmarkOptions profile = make_profile_options("month-end");
+  if (options.job_count != profile.job_count || options.change_count != profile.change_count ||
+      options.is_single_transaction || options.isolated_change_count > 0 ||
+      !options.step_rates.empty() || options.client_count > 1 ||
+      options.traffic.daily_fraction > 0) {
+    return make_error(
+        ErrorCode::kInvalidParameterValue,
+        "--profile month-end does not support --jobs, --changes, --single-transaction, "
+        "--isolated-changes, --step-rates, --clients or --daily-fraction");
+  }
+  if (options.month_end.ramp_seconds > options.month_end.peak_seconds) {
+    return make_error(ErrorCode::kInvalidParameterValue, "--ramp={} must not exceed --peak={}",
+                      options.month_end.ramp_seconds, options.month_end.peak_seconds);
+  }
+  return {};
+}
+
 Status check_job_options(const BenchmarkOptions& options) {
+  if (options.is_month_end) RETURN_IF_ERROR(check_month_end_options(options));
+  if (options.fault_job > options.job_count) {
+    return make_error(ErrorCode::kInvalidParameterValue, "--fault-job={} must not exceed --jobs={}",
+                      options.fault_job, options.job_count);
+  }
   if (options.change_count % 3 != 0) {
     return make_error(ErrorCode::kInvalidParameterValue, "--changes={} must be a multiple of 3",
                       options.change_count);
   }
-  if (options.change_count == 0 && !options.fault_command.empty()) {
+  if (options.change_count == 0 && options.has_fault()) {
     return make_error(ErrorCode::kInvalidParameterValue,
-                      "--fault-command runs during the job, so it requires --changes above 0");
+                      "the fault occurs during the job, so it requires --changes above 0");
   }
   return {};
 }
@@ -219,6 +289,7 @@ Result<bool> execute_command(Arguments arguments) {
   BenchmarkOptions& options = arguments.options;
   ClusterAddresses& cluster = arguments.cluster;
   RETURN_IF_ERROR(check_job_options(options));
+  if (arguments.scale != 1) scale_load(arguments.scale, options);
   options.seed = arguments.seed.value_or(std::random_device()());
   options.dataset.seed = arguments.data_seed.value_or(options.seed);
   if (!arguments.cluster_directory.empty()) {
@@ -250,7 +321,9 @@ Result<bool> execute_command(Arguments arguments) {
     RETURN_IF_ERROR(report.and_then(write_report));
     return true;
   }
-  Json report = {{"seed", options.seed}, {"replicas", cluster.replica_dsns.size()}};
+  Json report = {{"seed", options.seed},
+                 {"replicas", cluster.replica_dsns.size()},
+                 {"scale", arguments.scale}};
   if (arguments.command == "run") {
     ASSIGN_OR_RETURN(options.dataset, fetch_dataset_parameters(cluster.primary_dsn));
   } else {
@@ -260,7 +333,8 @@ Result<bool> execute_command(Arguments arguments) {
   report["dataset"] = nlohmann::json(options.dataset);
   if (arguments.command != "load") {
     ASSIGN_OR_RETURN(RunRecord record, run_benchmark(cluster, options));
-    report.update(build_report(std::move(record)));
+    report.update(options.is_month_end ? build_month_end_report(std::move(record))
+                                       : build_report(std::move(record)));
     if (!arguments.prints_json) print_run_summary(report);
   }
   RETURN_IF_ERROR(write_report(report));

@@ -6,13 +6,32 @@
 
 #include "bench/archive/archive_layout.h"
 #include "bench/read_load.h"
+#include "bench/traffic.h"
+#include "bench/zone_fault.h"
 
 namespace fenceline::bench {
+
+/// Rates are per second. `BenchmarkOptions` has the base load's `rate` and `steady_seconds`.
+struct MonthEndOptions {
+  /// The warm-up ends earlier if it reaches `BenchmarkOptions::warm_up_seconds`.
+  std::int64_t warm_up_query_count = 10'000'000;
+  /// In addition to the base load.
+  double peak_rate = 36'000;
+  /// With the ramp.
+  double peak_seconds = 120;
+  double ramp_seconds = 60;
+  /// The peak continues for at most this long while a job, an export or an outage is in progress.
+  double overtime_seconds = 60;
+  double correction_rate = 20;
+  double report_rate = 1;
+};
 
 /// The defaults are the profile `small`.
 struct BenchmarkOptions {
   DatasetParameters dataset;
   ArchiveParameters archive;
+  bool is_month_end = false;
+  MonthEndOptions month_end;
   TrafficOptions traffic;
   ReadOptions reads;
   /// Of the traffic and the job.
@@ -26,6 +45,8 @@ struct BenchmarkOptions {
   std::vector<double> step_rates;
   std::string store_profile = "s3";
   std::string warm_up_store_profile = "fast";
+  /// Of the store emulator after the warm-up, in requests per second. 0 keeps that of its profile.
+  std::uint32_t store_request_limit = 0;
 
   double warm_up_seconds = 10;
   double steady_seconds = 10;
@@ -41,11 +62,19 @@ struct BenchmarkOptions {
   bool is_single_transaction = false;
   /// Changes made one at a time, on the daily table and again on a monthly one.
   std::uint32_t isolated_change_count = 9;
-  /// A shell command that runs once a third of the first job's transactions have committed.
+  /// The fault starts once a third of the transactions of this job, from 1, have committed.
+  std::uint32_t fault_job = 1;
+  /// The fault is this shell command, or `zone_fault`.
   std::string fault_command;
+  ZoneFaultOptions zone_fault;
+
+  bool has_fault() const { return !fault_command.empty() || !zone_fault.kind.empty(); }
 };
 
-/// `name` is small, pinebrook, large-partitions, scale-out or archive.
+/// `name` is small, pinebrook, large-partitions, month-end, scale-out or archive.
 BenchmarkOptions make_profile_options(std::string_view name);
+
+/// Multiplies every rate, and the store's request limit, by `scale`.
+void scale_load(double scale, BenchmarkOptions& options);
 
 }  // namespace fenceline::bench

@@ -5,16 +5,17 @@
 namespace fenceline::bench {
 
 PartitionJob::PartitionJob(const Dataset& dataset, AnswerChecker& checker,
-                           std::uint64_t initial_lsn,
+                           std::uint64_t initial_lsn, Duration attempt_timeout,
                            std::function<void(const CommitRecord&)> on_commit)
     : dataset_(dataset),
       checker_(checker),
       known_lsn_(initial_lsn),
+      attempt_timeout_(attempt_timeout),
       on_commit_(std::move(on_commit)) {}
 
 Task<Status> PartitionJob::attempt_commit(Connection& connection, const std::string& script,
                                           CommitRecord& record) {
-  const Result<std::uint64_t> lsn = co_await fetch_lsn(connection, script);
+  const Result<std::uint64_t> lsn = co_await fetch_lsn(connection, script, attempt_timeout_);
   ++record.attempt_count;
   if (lsn) {
     record.lsn = *lsn;
@@ -25,6 +26,7 @@ Task<Status> PartitionJob::attempt_commit(Connection& connection, const std::str
 
   // The script fails like this if an earlier attempt, whose outcome was unknown, has committed.
   connection.close();
+  CO_RETURN_IF_ERROR(co_await connection.open(make_deadline(attempt_timeout_)));
   const PartitionContent& content = record.changes.back().content;
   CO_ASSIGN_OR_RETURN(
       const Generation generation,
@@ -52,6 +54,7 @@ Task<Status> PartitionJob::commit_together(Connection& connection,
                          format_change(dataset_, changes.back()), status.error().message);
   }
   record.end_time = Clock::now();
+  record.primary_port = connection.get_port();
   const LsnBounds bounds{record.was_resolved_by_query ? earlier_lsn + 1 : record.lsn, record.lsn};
   known_lsn_ = record.lsn;
   for (const Change& change : changes) checker_.record_commit(change.content.table, bounds);

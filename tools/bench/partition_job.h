@@ -20,6 +20,8 @@ struct CommitRecord {
   std::uint32_t attempt_count = 0;
   /// True if the acknowledgement was lost, and a query showed that the transaction had committed.
   bool was_resolved_by_query = false;
+  /// The SQL port of the primary.
+  std::string primary_port;
 };
 
 /// Commits changes exactly once each, across crashes of the primary, and reports them to the
@@ -27,8 +29,9 @@ struct CommitRecord {
 class PartitionJob {
  public:
   /// `initial_lsn` is the primary's position. `on_commit` is called on the committing thread.
+  /// A transaction without a reply after `attempt_timeout` is repeated on a new connection.
   PartitionJob(const Dataset& dataset, AnswerChecker& checker, std::uint64_t initial_lsn,
-               std::function<void(const CommitRecord&)> on_commit);
+               Duration attempt_timeout, std::function<void(const CommitRecord&)> on_commit);
 
   /// Commits each change in a transaction of its own.
   Task<Status> commit_separately(Connection& connection, std::span<const Change> changes);
@@ -44,6 +47,7 @@ class PartitionJob {
   AnswerChecker& checker_;
   /// The LSN of some acknowledged commit, usually the newest.
   std::atomic<std::uint64_t> known_lsn_;
+  Duration attempt_timeout_;
   std::function<void(const CommitRecord&)> on_commit_;
 };
 

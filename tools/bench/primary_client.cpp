@@ -81,14 +81,15 @@ Result<std::uint64_t> fetch_primary_lsn(const std::string& dsn) {
   return execute_script(dsn, kReplayLsnQuery).and_then(parse_integer<std::uint64_t>);
 }
 
-Task<Result<std::uint64_t>> fetch_lsn(Connection& connection, std::string script) {
-  std::string rows;
-  CO_RETURN_IF_ERROR(co_await store_rows(connection, script, rows));
+Task<Result<std::uint64_t>> fetch_lsn(Connection& connection, std::string script,
+                                      Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const std::string rows,
+                      co_await connection.execute_script(script, make_deadline(timeout)));
   co_return parse_integer<std::uint64_t>(rows);
 }
 
-Task<Result<std::uint64_t>> fetch_replay_lsn(Connection& connection) {
-  return fetch_lsn(connection, kReplayLsnQuery);
+Task<Result<std::uint64_t>> fetch_replay_lsn(Connection& connection, Duration timeout) {
+  return fetch_lsn(connection, kReplayLsnQuery, timeout);
 }
 
 Task<Result<Generation>> fetch_generation(Connection& connection, const Dataset& dataset,

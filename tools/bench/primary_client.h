@@ -30,8 +30,10 @@ Result<std::string> execute_script(const std::string& dsn, const std::string& sc
 Result<std::uint64_t> fetch_primary_lsn(const std::string& dsn);
 
 /// Executes a `script` whose last statement returns an LSN.
-Task<Result<std::uint64_t>> fetch_lsn(Connection& connection, std::string script);
-Task<Result<std::uint64_t>> fetch_replay_lsn(Connection& connection);
+Task<Result<std::uint64_t>> fetch_lsn(Connection& connection, std::string script,
+                                      Duration timeout = kPrimaryTimeout);
+Task<Result<std::uint64_t>> fetch_replay_lsn(Connection& connection,
+                                             Duration timeout = kPrimaryTimeout);
 
 /// Reads the generation that a partition has in the database.
 Task<Result<Generation>> fetch_generation(Connection& connection, const Dataset& dataset,

@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 
 #include <array>
+#include <ranges>
 #include <utility>
 
 namespace fenceline::bench {
@@ -12,9 +13,17 @@ namespace {
 
 /// Maps the kinds that share a statement to one of them.
 QueryKind get_statement_kind(const Query& query) {
-  const bool is_variant =
-      query.kind == QueryKind::kUniformAccountLines || query.kind == QueryKind::kChangedPartition;
-  return is_variant ? QueryKind::kAccountLines : query.kind;
+  switch (query.kind) {
+    case QueryKind::kUniformAccountLines:
+    case QueryKind::kPeakAccountLines:
+    case QueryKind::kCorrectedLines:
+    case QueryKind::kChangedPartition:
+      return QueryKind::kAccountLines;
+    case QueryKind::kHistoryTotals:
+      return QueryKind::kMonthlyTotals;
+    default:
+      return query.kind;
+  }
 }
 
 /// Returns the SELECT and FROM clauses of a lookup of lines.
@@ -38,12 +47,64 @@ std::string add_joined_columns(std::string_view lines) {
   return rows;
 }
 
+std::string compute_latest_lines(const Dataset& dataset, const Query& query,
+                                 absl::FunctionRef<Generation(std::uint32_t)> get_generation,
+                                 Corrections corrections) {
+  std::string rows;
+  std::size_t row_count = 0;
+  for (auto partition = query.end_partition; partition-- > query.first_partition;) {
+    const PartitionContent content{query.table, partition, get_generation(partition)};
+    if (content.generation == kAbsent || !dataset.has_rows(query.table, partition, query.account))
+      continue;
+    std::string month_rows;
+    dataset.append_account_lines(content, query.account, month_rows, corrections);
+    const std::vector<std::string_view> lines = absl::StrSplit(month_rows, '\n', absl::SkipEmpty());
+    for (const std::string_view line : std::views::reverse(lines)) {
+      rows.append(line).push_back('\n');
+      if (++row_count == kLatestLineCount) return rows;
+    }
+  }
+  return rows;
+}
+
+/// Returns the rows that each partition contributes, in the order of the partitions.
+std::string concatenate_partition_rows(const Dataset& dataset, const Query& query,
+                                       absl::FunctionRef<Generation(std::uint32_t)> get_generation,
+                                       Corrections corrections) {
+  std::string rows;
+  for (auto partition = query.first_partition; partition < query.end_partition; ++partition) {
+    const PartitionContent content{query.table, partition, get_generation(partition)};
+    if (content.generation == kAbsent) continue;
+    if (!query.reads_all_accounts() && !dataset.has_rows(query.table, partition, query.account))
+      continue;
+    switch (get_statement_kind(query)) {
+      case QueryKind::kInvoice:
+        dataset.append_invoice_lines(content, query.account, query.invoice, rows, corrections);
+        break;
+      case QueryKind::kMonthlyTotals:
+        dataset.append_account_total(content, query.account, rows, corrections);
+        break;
+      case QueryKind::kReport:
+        dataset.append_product_totals(content, query.price_margins.value_or(PriceMargins()), rows,
+                                      corrections);
+        break;
+      case QueryKind::kExport:
+        dataset.append_digest(content, rows, corrections);
+        break;
+      default:
+        dataset.append_account_lines(content, query.account, rows, corrections);
+    }
+  }
+  return rows;
+}
+
 }  // namespace
 
 std::string_view get_kind_name(QueryKind kind) {
   static constexpr std::array kNames = {
-      "account_lines", "invoice",           "monthly_totals", "uniform_account_lines",
-      "report",        "changed_partition", "position"};
+      "account_lines",   "invoice",      "monthly_totals",    "uniform_account_lines",
+      "report",          "latest_lines", "history_totals",    "peak_account_lines",
+      "corrected_lines", "export",       "changed_partition", "position"};
   return kNames[std::to_underlying(kind)];
 }
 
@@ -69,6 +130,16 @@ std::string format_statement(const Dataset& dataset, const Query& query) {
           "SELECT product_code, count(*), sum(quantity), sum(amount) FROM {} "
           "WHERE billed_on >= $1 AND billed_on < $2{} GROUP BY product_code ORDER BY product_code",
           table, query.price_margins ? " AND unit_price BETWEEN $3 AND $4" : "");
+    case QueryKind::kLatestLines:
+      return fmt::format(
+          "{} WHERE account_id = $1 ORDER BY billed_on DESC, invoice_id DESC, line_no DESC LIMIT "
+          "{}",
+          format_line_source(dataset, table), kLatestLineCount);
+    case QueryKind::kExport:
+      return fmt::format(
+          "COPY (SELECT * FROM {} WHERE billed_on >= '{}' AND billed_on < '{}') TO STDOUT", table,
+          dataset.format_start_date(query.table, query.first_partition),
+          dataset.format_start_date(query.table, query.end_partition));
     case QueryKind::kPosition:
       return "SELECT fenceline_replay_lsn()";
     default:
@@ -80,11 +151,13 @@ std::string format_statement(const Dataset& dataset, const Query& query) {
 }
 
 std::vector<std::string> format_parameters(const Dataset& dataset, const Query& query) {
-  if (query.kind == QueryKind::kPosition) return {};
+  if (query.kind == QueryKind::kPosition || query.kind == QueryKind::kExport) return {};
   if (query.kind == QueryKind::kInvoice) {
-    return {dataset.format_key(
-        dataset.get_invoice_id(query.table, query.first_partition, query.account, query.invoice))};
+    return {dataset.format_invoice_number(query.table, query.first_partition, query.account,
+                                          query.invoice)};
   }
+  std::string account = dataset.format_key(Dataset::get_account_id(query.account));
+  if (query.kind == QueryKind::kLatestLines) return {std::move(account)};
   std::string start_date = dataset.format_start_date(query.table, query.first_partition);
   std::string end_date = dataset.format_start_date(query.table, query.end_partition);
   if (query.price_margins) {
@@ -93,8 +166,7 @@ std::vector<std::string> format_parameters(const Dataset& dataset, const Query& 
             std::move(highest_price)};
   }
   if (query.kind == QueryKind::kReport) return {std::move(start_date), std::move(end_date)};
-  return {dataset.format_key(Dataset::get_account_id(query.account)), std::move(start_date),
-          std::move(end_date)};
+  return {std::move(account), std::move(start_date), std::move(end_date)};
 }
 
 std::string describe_query(const Dataset& dataset, const Query& query) {
@@ -103,28 +175,15 @@ std::string describe_query(const Dataset& dataset, const Query& query) {
 }
 
 std::string compute_answer(const Dataset& dataset, const Query& query,
-                           absl::FunctionRef<Generation(std::uint32_t)> get_generation) {
-  std::string rows;
-  for (auto partition = query.first_partition; partition < query.end_partition; ++partition) {
-    const PartitionContent content{query.table, partition, get_generation(partition)};
-    if (content.generation == kAbsent) continue;
-    switch (query.kind) {
-      case QueryKind::kInvoice:
-        dataset.append_invoice_lines(content, query.account, query.invoice, rows);
-        break;
-      case QueryKind::kMonthlyTotals:
-        dataset.append_account_total(content, query.account, rows);
-        break;
-      case QueryKind::kReport:
-        dataset.append_product_totals(content, query.price_margins.value_or(PriceMargins()), rows);
-        break;
-      default:
-        dataset.append_account_lines(content, query.account, rows);
-    }
-  }
+                           absl::FunctionRef<Generation(std::uint32_t)> get_generation,
+                           Corrections corrections) {
+  std::string rows = query.kind == QueryKind::kLatestLines
+                         ? compute_latest_lines(dataset, query, get_generation, corrections)
+                         : concatenate_partition_rows(dataset, query, get_generation, corrections);
   const bool has_lines =
-      query.kind != QueryKind::kMonthlyTotals && query.kind != QueryKind::kReport;
-  return has_lines && dataset.get_parameters().has_joined_lookups ? add_joined_columns(rows) : rows;
+      get_statement_kind(query) != QueryKind::kMonthlyTotals && !query.reads_all_accounts();
+  if (has_lines && dataset.get_parameters().has_joined_lookups) return add_joined_columns(rows);
+  return rows;
 }
 
 }  // namespace fenceline::bench

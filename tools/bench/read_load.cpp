@@ -3,6 +3,7 @@
 #include <absl/random/distributions.h>
 
 #include <boost/asio/post.hpp>
+#include <cmath>
 #include <future>
 
 #include "bench/replica_client.h"
@@ -24,6 +25,17 @@ Duration compute_retry_delay(std::uint16_t retry_count) {
 
 }  // namespace
 
+/// Shared by a query and its duplicate, on one thread.
+struct ReadLoad::ResendState {
+  Query query;
+  Sample sample;
+  /// Of the query's latest attempt.
+  std::uint32_t replica = 0;
+  bool has_outcome = false;
+  /// Exists once the duplicate is sent.
+  std::optional<Event> duplicate_end;
+};
+
 /// The state of one I/O thread.
 struct ReadLoad::Worker {
   /// Prefers an available replica for which `is_eligible` holds.
@@ -43,24 +55,15 @@ struct ReadLoad::Worker {
   }
 
   Executor executor;
-  std::mt19937_64 arrival_random;
   std::mt19937_64 routing_random;
   std::deque<ReplicaClient> replicas;
+  /// The lookups that may need a duplicate, in the order of their starts. They share one timer.
+  std::deque<std::shared_ptr<ResendState>> recent_lookups;
 };
 
-/// Shared by a query and its duplicate, on one thread.
-struct ReadLoad::ResendState {
-  /// Of the query's latest attempt.
-  std::uint32_t replica = 0;
-  bool has_outcome = false;
-  /// Set when the duplicate is sent. Its value is `Sample::resent_wait_ms`.
-  std::optional<AsyncValue<float>> resent_wait_ms;
-};
-
-ReadLoad::ReadLoad(const Dataset& dataset, const Traffic& traffic, const ReadOptions& options,
-                   AnswerChecker& checker, SampleLog& samples)
+ReadLoad::ReadLoad(const Dataset& dataset, const ReadOptions& options, AnswerChecker& checker,
+                   SampleLog& samples)
     : dataset_(dataset),
-      traffic_(traffic),
       options_(options),
       checker_(checker),
       samples_(samples),
@@ -68,19 +71,18 @@ ReadLoad::ReadLoad(const Dataset& dataset, const Traffic& traffic, const ReadOpt
 
 ReadLoad::~ReadLoad() {
   stop_arrivals();
+  wait_for_outcomes();
   runtime_.stop();
 }
 
-Status ReadLoad::start_arrivals(std::span<const std::string> replica_dsns, std::uint64_t lsn,
-                                double rate, std::uint64_t seed) {
+Status ReadLoad::open_connections(std::span<const std::string> replica_dsns, std::uint64_t lsn,
+                                  std::uint64_t seed) {
   newest_lsn_ = lsn;
-  rate_ = rate;
   const std::size_t thread_count = options_.thread_count;
   std::vector<std::future<Status>> openings;
   for (std::size_t index = 0; index < thread_count; ++index) {
     Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(
-        runtime_.get_io_executor(index), std::mt19937_64(combine_hash(seed, index)),
-        std::mt19937_64(combine_hash(~seed, index))));
+        runtime_.get_io_executor(index), std::mt19937_64(combine_hash(~seed, index))));
     for (const std::string& dsn : replica_dsns) {
       worker.replicas.emplace_back(worker.executor, dsn,
                                    (options_.connection_count + thread_count - 1) / thread_count,
@@ -91,30 +93,66 @@ Status ReadLoad::start_arrivals(std::span<const std::string> replica_dsns, std::
   }
   for (const std::future<Status>& opening : openings) opening.wait();
   for (std::future<Status>& opening : openings) RETURN_IF_ERROR(opening.get());
-  task_count_ += thread_count;
-  for (const auto& worker : workers_) spawn_task(worker->executor, generate_arrivals(*worker));
+  if (options_.resend_delay_seconds > 0) {
+    for (const auto& worker : workers_)
+      spawn_task(worker->executor, resend_silent_lookups(*worker));
+  }
   return {};
 }
 
-void ReadLoad::stop_arrivals() {
-  is_stopping_ = true;
+void ReadLoad::start_arrivals(const QuerySource& source, double rate, std::uint64_t seed) {
+  if (rate == 0) return;
+  task_count_ += workers_.size();
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    Worker& worker = *workers_[index];
+    spawn_task(worker.executor,
+               generate_arrivals(worker, source, rate / static_cast<double>(workers_.size()),
+                                 combine_hash(seed, index), arrival_epoch_));
+  }
+}
+
+void ReadLoad::wait_for_outcomes() const {
   while (task_count_ > 0) std::this_thread::sleep_for(1ms);
 }
 
-Task<> ReadLoad::generate_arrivals(Worker& worker) {
-  const TimePoint start_time = Clock::now();
-  TimePoint arrival_time = start_time;
-  while (!is_stopping_) {
+Task<> ReadLoad::generate_arrivals(Worker& worker, QuerySource source, double rate,
+                                   std::uint64_t seed, std::uint64_t epoch) {
+  constexpr Duration kStopCheckInterval = 100ms;
+  std::mt19937_64 random(seed);
+  const auto draw_interval = [&] { return convert_from_seconds(absl::Exponential(random, rate)); };
+  TimePoint arrival_time = Clock::now() + draw_interval();
+  while (arrival_epoch_ == epoch) {
     // All arrivals that are due start together, so that a busy thread does not slow them down.
-    for (const TimePoint now = Clock::now(); arrival_time <= now;) {
-      start_query(
-          worker,
-          traffic_.draw_query(worker.arrival_random, arrival_time - start_time, newest_lsn_),
-          arrival_time);
-      arrival_time += convert_from_seconds(
-          absl::Exponential(worker.arrival_random, rate_ / static_cast<double>(workers_.size())));
+    for (const TimePoint now = Clock::now(); arrival_time <= now; arrival_time += draw_interval()) {
+      if (const auto query = source(random, arrival_time, newest_lsn_))
+        start_query(worker, *query, arrival_time);
     }
-    co_await sleep_for(arrival_time - Clock::now());
+    co_await sleep_for(std::min(arrival_time - Clock::now(), kStopCheckInterval));
+  }
+  --task_count_;
+}
+
+void ReadLoad::run_closed_loop(const QuerySource& source, std::int64_t query_count,
+                               std::size_t concurrency, Deadline deadline, std::uint64_t seed) {
+  std::atomic<std::int64_t> remaining_count = query_count;
+  task_count_ += concurrency;
+  for (std::size_t index = 0; index < concurrency; ++index) {
+    Worker& worker = *workers_[index % workers_.size()];
+    spawn_task(worker.executor, execute_in_sequence(worker, source, remaining_count, deadline,
+                                                    combine_hash(seed, index)));
+  }
+  wait_for_outcomes();
+}
+
+Task<> ReadLoad::execute_in_sequence(Worker& worker, const QuerySource& source,
+                                     std::atomic<std::int64_t>& remaining_count, Deadline deadline,
+                                     std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  for (TimePoint now = Clock::now(); now < deadline && remaining_count-- > 0; now = Clock::now()) {
+    if (const auto query = source(random, now, newest_lsn_)) {
+      ++task_count_;
+      co_await execute_query(worker, *query, now, /*may_resend=*/false);
+    }
   }
   --task_count_;
 }
@@ -126,29 +164,33 @@ void ReadLoad::announce_lsn(std::uint64_t lsn) {
 }
 
 void ReadLoad::announce_change(const PartitionContent& content, std::uint64_t lsn) {
-  const TimePoint now = Clock::now();
   announce_lsn(lsn);
-  const std::uint64_t hash = combine_hash(lsn, content.table);
-  Worker& worker = *workers_[hash % workers_.size()];
-  const auto account = static_cast<std::uint32_t>(hash % dataset_.get_account_count(content.table));
-  start_query(worker, {.kind = QueryKind::kPosition, .min_lsn = lsn}, now);
-  start_query(worker,
-              {.kind = QueryKind::kChangedPartition,
-               .table = content.table,
-               .first_partition = content.partition,
-               .end_partition = content.partition + 1,
-               .account = account,
-               .min_lsn = lsn},
-              now);
+  auto account =
+      static_cast<std::uint32_t>(combine_hash(lsn, content.table) %
+                                 dataset_.get_account_count(content.table, content.partition));
+  while (!dataset_.has_rows(content.table, content.partition, account)) --account;
+  submit_query({.kind = QueryKind::kPosition, .min_lsn = lsn});
+  submit_query({.kind = QueryKind::kChangedPartition,
+                .table = content.table,
+                .first_partition = content.partition,
+                .end_partition = content.partition + 1,
+                .account = account,
+                .min_lsn = lsn});
+}
+
+void ReadLoad::submit_query(const Query& query) {
+  start_query(*workers_[submitted_count_++ % workers_.size()], query, Clock::now());
 }
 
 void ReadLoad::start_query(Worker& worker, const Query& query, TimePoint arrival_time) {
-  if (task_count_ >= kMaximumTaskCount) {
+  // The reads of acknowledged writes are few, and are always sent.
+  if (task_count_ >= kMaximumTaskCount && query.kind < QueryKind::kCorrectedLines) {
     const auto wait_ms = static_cast<float>(options_.query_timeout_seconds * 1000);
     return samples_.add_sample({arrival_time, wait_ms, query.kind, Outcome::kRefused});
   }
   ++task_count_;
-  spawn_task(worker.executor, execute_query(worker, query, arrival_time));
+  spawn_task(worker.executor,
+             execute_query(worker, query, arrival_time, options_.resend_delay_seconds > 0));
 }
 
 Statement ReadLoad::make_statement(const Query& query) const {
@@ -160,37 +202,40 @@ Statement ReadLoad::make_statement(const Query& query) const {
           query.min_lsn > 0 ? fmt::format("SET fenceline.min_lsn = {}", query.min_lsn) : ""};
 }
 
-Task<> ReadLoad::execute_query(Worker& worker, Query query, TimePoint arrival_time) {
+Task<> ReadLoad::execute_query(Worker& worker, Query query, TimePoint arrival_time,
+                               bool may_resend) {
   const Statement statement = make_statement(query);
   const Deadline retry_deadline =
       arrival_time + convert_from_seconds(options_.query_timeout_seconds);
-  Sample sample{.arrival_time = arrival_time, .kind = query.kind};
+  const auto state = std::make_shared<ResendState>(
+      query, Sample{.arrival_time = arrival_time, .kind = query.kind});
+  Sample& sample = state->sample;
+  sample.start_delay_ms = convert_to_milliseconds(Clock::now() - arrival_time);
+  if (may_resend && sample.is_lookup()) worker.recent_lookups.push_back(state);
   Execution execution{query};
   Result<std::string> rows;
-  const auto resend = std::make_shared<ResendState>();
-  if (options_.resend_delay_seconds > 0 && sample.is_lookup()) {
-    ++task_count_;
-    spawn_task(worker.executor, resend_query(worker, query, arrival_time, resend));
-  }
   while (true) {
-    resend->replica = execution.replica = worker.draw_replica([](std::uint32_t) { return true; });
-    if (sample.retry_count == 0)
-      sample.has_faulty_replica =
-          std::ranges::contains(options_.faulty_replicas, execution.replica + 1);
+    state->replica = execution.replica = worker.draw_replica([](std::uint32_t) { return true; });
+    if (sample.retry_count == 0) sample.first_replica = execution.replica;
     const Deadline deadline = make_deadline(convert_from_seconds(options_.attempt_timeout_seconds));
     rows = co_await worker.replicas[execution.replica].execute_statement(statement, deadline,
                                                                          execution);
-    if (rows || !is_retryable(rows.error()) || execution.receive_time > retry_deadline) break;
-    co_await sleep_for(compute_retry_delay(sample.retry_count++));
+    if (rows) break;
+    if (!is_retryable(rows.error()) || execution.receive_time > retry_deadline) {
+      sample.outcome = is_retryable(rows.error()) ? Outcome::kRefused : Outcome::kFailed;
+      record_error(sample.outcome, query, rows.error());
+      break;
+    }
+    const Duration retry_delay = compute_retry_delay(sample.retry_count++);
+    // A refusal is retried in any case, because the healthy replicas' figure ignores duplicates.
+    if (rows.error().code == ErrorCode::kConnectionFailure && std::isfinite(sample.resent_wait_ms))
+      break;
+    co_await sleep_for(retry_delay);
   }
   sample.wait_ms = convert_to_milliseconds(execution.receive_time - arrival_time);
-  if (!rows) {
-    sample.outcome = is_retryable(rows.error()) ? Outcome::kRefused : Outcome::kFailed;
-    samples_.add_error(sample.outcome, fmt::format("{}: {}", describe_query(dataset_, query),
-                                                   rows.error().message));
-  }
-  resend->has_outcome = true;
-  if (resend->resent_wait_ms) sample.resent_wait_ms = co_await resend->resent_wait_ms->wait();
+  state->has_outcome = true;
+  if (rows && query.kind != QueryKind::kReport) checker_.check_answer(execution, *rows);
+  if (state->duplicate_end) co_await state->duplicate_end->wait();
   samples_.add_sample(sample);
   if (rows && query.kind == QueryKind::kReport) {
     // Computing a report's answer takes milliseconds, which would delay this thread's lookups.
@@ -200,29 +245,59 @@ Task<> ReadLoad::execute_query(Worker& worker, Query query, TimePoint arrival_ti
     });
     co_return;
   }
-  if (rows) checker_.check_answer(execution, *rows);
   --task_count_;
 }
 
-Task<> ReadLoad::resend_query(Worker& worker, Query query, TimePoint arrival_time,
-                              std::shared_ptr<ResendState> state) {
-  co_await sleep_for(arrival_time + convert_from_seconds(options_.resend_delay_seconds) -
-                     Clock::now());
-  if (!state->has_outcome) {
-    const AsyncValue<float> wait_ms = state->resent_wait_ms.emplace();
-    Execution execution{query, worker.draw_replica([&](std::uint32_t replica) {
-                          return replica % options_.zone_count !=
-                                 state->replica % options_.zone_count;
-                        })};
-    const Statement statement = make_statement(query);
+Task<> ReadLoad::resend_silent_lookups(Worker& worker) {
+  const Duration delay = convert_from_seconds(options_.resend_delay_seconds);
+  auto& lookups = worker.recent_lookups;
+  while (true) {
+    const TimePoint now = Clock::now();
+    for (; !lookups.empty(); lookups.pop_front()) {
+      ResendState& state = *lookups.front();
+      if (state.has_outcome) continue;
+      if (state.sample.arrival_time + delay > now) break;
+      state.duplicate_end.emplace();
+      spawn_task(worker.executor, execute_duplicate(worker, lookups.front()));
+    }
+    const TimePoint oldest_time = lookups.empty() ? now : lookups.front()->sample.arrival_time;
+    co_await sleep_for(oldest_time + delay - now);
+  }
+}
+
+Task<> ReadLoad::execute_duplicate(Worker& worker, std::shared_ptr<ResendState> state) {
+  const auto is_in_other_zone = [&](std::uint32_t replica) {
+    return replica % options_.zone_count != state->replica % options_.zone_count;
+  };
+  const Statement statement = make_statement(state->query);
+  Sample& sample = state->sample;
+  // The duplicate is retried only while the same attempt of the original stays silent.
+  const std::uint16_t original_retry_count = sample.retry_count;
+  for (std::uint16_t retry_count = 0;
+       !state->has_outcome && sample.retry_count == original_retry_count; ++retry_count) {
+    Execution execution{state->query, worker.draw_replica(is_in_other_zone)};
     const Deadline deadline = make_deadline(convert_from_seconds(options_.attempt_timeout_seconds));
     const Result<std::string> rows = co_await worker.replicas[execution.replica].execute_statement(
         statement, deadline, execution);
-    if (rows) checker_.check_answer(execution, *rows);
-    wait_ms.set(rows ? convert_to_milliseconds(execution.receive_time - arrival_time)
-                     : Sample().resent_wait_ms);
+    if (rows) {
+      sample.resent_wait_ms = convert_to_milliseconds(execution.receive_time - sample.arrival_time);
+      checker_.check_answer(execution, *rows);
+      break;
+    }
+    if (!is_retryable(rows.error())) {
+      sample.outcome = Outcome::kFailed;
+      record_error(sample.outcome, state->query, rows.error());
+      break;
+    }
+    sample.has_refused_duplicate = true;
+    co_await sleep_for(compute_retry_delay(retry_count));
   }
-  --task_count_;
+  state->duplicate_end->set();
+}
+
+void ReadLoad::record_error(Outcome outcome, const Query& query, const Error& error) {
+  samples_.add_error(outcome,
+                     fmt::format("{}: {}", describe_query(dataset_, query), error.message));
 }
 
 }  // namespace fenceline::bench

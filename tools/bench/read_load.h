@@ -1,7 +1,10 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
+#include <optional>
+#include <random>
 #include <span>
 #include <string>
 #include <vector>
@@ -9,7 +12,6 @@
 #include "bench/answer_checker.h"
 #include "bench/connection.h"
 #include "bench/samples.h"
-#include "bench/traffic.h"
 #include "common/result.h"
 #include "common/runtime.h"
 
@@ -29,7 +31,7 @@ struct ReadOptions {
   double attempt_timeout_seconds = 10;
   /// After this time since its arrival, a query is not retried and counts as refused.
   double query_timeout_seconds = 30;
-  /// Unless 0, a lookup without an answer after this time is also sent to another zone, once.
+  /// Unless 0, a lookup without an answer after this time is also sent to another zone.
   double resend_delay_seconds = 0;
   /// Replica `n` is in the zone `n` modulo this, as `fenceline cluster up` assigns them.
   std::uint32_t zone_count = 3;
@@ -37,21 +39,36 @@ struct ReadOptions {
   std::vector<std::uint32_t> faulty_replicas;
 };
 
-/// Sends queries with Poisson arrivals to random replicas, whether or not earlier ones have been
-/// answered, and passes each answer to the checker. Thread-safe.
+/// Returns the query of an arrival, or nothing to omit that arrival. `newest_lsn` is the value for
+/// `min_lsn`. Called on several threads.
+using QuerySource = std::function<std::optional<Query>(
+    std::mt19937_64& random, TimePoint arrival_time, std::uint64_t newest_lsn)>;
+
+/// Sends queries to random replicas, and passes each answer to the checker. Thread-safe.
 class ReadLoad {
  public:
-  ReadLoad(const Dataset& dataset, const Traffic& traffic, const ReadOptions& options,
-           AnswerChecker& checker, SampleLog& samples);
+  ReadLoad(const Dataset& dataset, const ReadOptions& options, AnswerChecker& checker,
+           SampleLog& samples);
   ~ReadLoad();
 
-  /// Connects, waits until every replica has replayed `lsn`, and starts the arrivals. Blocks.
-  [[nodiscard]] Status start_arrivals(std::span<const std::string> replica_dsns, std::uint64_t lsn,
-                                      double rate, std::uint64_t seed);
-  /// `rate` is in queries per second, and positive.
-  void set_rate(double rate) { rate_ = rate; }
-  /// Blocks until every query has its outcome.
-  void stop_arrivals();
+  /// Connects, and waits until every replica has replayed `lsn`. Call it first. Blocks.
+  [[nodiscard]] Status open_connections(std::span<const std::string> replica_dsns,
+                                        std::uint64_t lsn, std::uint64_t seed);
+
+  /// Adds Poisson arrivals, which do not depend on the answers. `rate` is in queries per second.
+  void start_arrivals(const QuerySource& source, double rate, std::uint64_t seed);
+  /// Ends all arrivals that were started. Their queries continue.
+  void stop_arrivals() { ++arrival_epoch_; }
+  /// Blocks until every query has its outcome. The arrivals must be stopped.
+  void wait_for_outcomes() const;
+
+  /// Keeps `concurrency` queries in progress, until `query_count` have been sent or `deadline`
+  /// expires. Sends no duplicates. Blocks like `wait_for_outcomes`.
+  void run_closed_loop(const QuerySource& source, std::int64_t query_count, std::size_t concurrency,
+                       Deadline deadline, std::uint64_t seed);
+
+  /// Starts one query, which arrives now.
+  void submit_query(const Query& query);
 
   /// Makes `lsn` the newest acknowledged position, unless a later one is known.
   void announce_lsn(std::uint64_t lsn);
@@ -63,23 +80,28 @@ class ReadLoad {
   struct Worker;
   struct ResendState;
 
-  Task<> generate_arrivals(Worker& worker);
+  Task<> generate_arrivals(Worker& worker, QuerySource source, double rate, std::uint64_t seed,
+                           std::uint64_t epoch);
+  Task<> execute_in_sequence(Worker& worker, const QuerySource& source,
+                             std::atomic<std::int64_t>& remaining_count, Deadline deadline,
+                             std::uint64_t seed);
   void start_query(Worker& worker, const Query& query, TimePoint arrival_time);
-  Task<> execute_query(Worker& worker, Query query, TimePoint arrival_time);
-  /// Sends the duplicate of a query that `state` still shows as unanswered after the delay.
-  Task<> resend_query(Worker& worker, Query query, TimePoint arrival_time,
-                      std::shared_ptr<ResendState> state);
+  /// The caller has counted it in `task_count_`.
+  Task<> execute_query(Worker& worker, Query query, TimePoint arrival_time, bool may_resend);
+  /// Starts the duplicate of each lookup that has no outcome after the delay. Never ends.
+  Task<> resend_silent_lookups(Worker& worker);
+  Task<> execute_duplicate(Worker& worker, std::shared_ptr<ResendState> state);
+  void record_error(Outcome outcome, const Query& query, const Error& error);
   Statement make_statement(const Query& query) const;
 
   const Dataset& dataset_;
-  const Traffic& traffic_;
   ReadOptions options_;
   AnswerChecker& checker_;
   SampleLog& samples_;
-  std::atomic<double> rate_ = 0;
   std::atomic<std::uint64_t> newest_lsn_ = 0;
-  std::atomic<bool> is_stopping_ = false;
-  /// Queries without an outcome, and workers that still generate arrivals.
+  std::atomic<std::uint64_t> arrival_epoch_ = 0;
+  std::atomic<std::size_t> submitted_count_ = 0;
+  /// Queries without an outcome, and tasks that still generate queries.
   std::atomic<std::size_t> task_count_ = 0;
   Runtime runtime_;
   std::vector<std::unique_ptr<Worker>> workers_;

@@ -60,6 +60,10 @@ std::vector<Phase> list_job_windows(const RunRecord& record) {
   return windows;
 }
 
+double compute_elapsed_seconds(const RunRecord& record, TimePoint time) {
+  return convert_to_seconds(time - record.phases.front().start.time);
+}
+
 double sum_seconds(std::span<const Phase> phases) {
   Duration duration{};
   for (const Phase& phase : phases) duration += phase.end.time - phase.start.time;
@@ -80,11 +84,10 @@ Json summarize_phases(const RunRecord& record, std::span<const Phase> phases) {
     samples.insert(samples.end(), arrivals.begin(), arrivals.end());
   }
   const Phase& first = phases.front();
-  Json summary = {
-      {"name", first.name},
-      {"start_seconds", convert_to_seconds(first.start.time - record.phases.front().start.time)},
-      {"seconds", sum_seconds(phases)},
-      {"rate", first.rate}};
+  Json summary = {{"name", first.name},
+                  {"start_seconds", compute_elapsed_seconds(record, first.start.time)},
+                  {"seconds", sum_seconds(phases)},
+                  {"rate", first.rate}};
   summary.update(count_outcomes(samples));
   const auto request_count = sum_increases(phases, &StoreCounters::request_count);
   const auto hedge_count = sum_increases(phases, &StoreCounters::hedge_request_count);
@@ -94,13 +97,23 @@ Json summarize_phases(const RunRecord& record, std::span<const Phase> phases) {
   summary["store_requests_per_query"] = compute_ratio(request_count, query_count);
   summary["demand_requests_per_query"] =
       compute_ratio(request_count - hedge_count - fill_count, query_count);
+  const auto answered_count = std::ranges::count(samples, Outcome::kAnswered, &Sample::outcome);
+  summary["demand_reads_per_answer"] = compute_ratio(
+      sum_increases(phases, &StoreCounters::read_request_count) - hedge_count - fill_count,
+      answered_count * record.client_count);
   summary["hedge_requests_per_query"] = compute_ratio(hedge_count, query_count);
   summary["fill_requests_per_query"] = compute_ratio(fill_count, query_count);
   summary["throttled"] = sum_increases(phases, &StoreCounters::throttled_count);
   summary["lookups"] = summarize_lookups(samples);
-  for (const auto kind_index : std::views::iota(0UZ, kMixKindCount)) {
-    const auto kind = static_cast<QueryKind>(kind_index);
-    summary["kinds"][get_kind_name(kind)] = summarize_kind(samples, kind);
+  double client_cpu_seconds = 0;
+  for (const Phase& phase : phases)
+    client_cpu_seconds += phase.end.client_cpu_seconds - phase.start.client_cpu_seconds;
+  summary["client_cpu_us_per_query"] = compute_ratio(client_cpu_seconds * 1e6, samples.size());
+  summary["client_start_delay"] = summarize_range(samples, &Sample::start_delay_ms);
+  for (std::size_t index = 0; index <= std::to_underlying(QueryKind::kPeakAccountLines); ++index) {
+    const auto kind = static_cast<QueryKind>(index);
+    const Json waits = summarize_kind(samples, kind);
+    if (index < kMixKindCount || waits["count"] > 0) summary["kinds"][get_kind_name(kind)] = waits;
   }
   return summary;
 }
@@ -185,7 +198,39 @@ bool has_few_refusals(const Json& outcomes) {
 }
 
 bool is_unread_change(const Sample& sample) {
-  return sample.kind == QueryKind::kChangedPartition && sample.outcome != Outcome::kAnswered;
+  return (sample.kind == QueryKind::kChangedPartition ||
+          sample.kind == QueryKind::kCorrectedLines) &&
+         sample.outcome != Outcome::kAnswered;
+}
+
+Json summarize_answers(const RunRecord& record) {
+  const TimePoint warm_up_end_time = record.phases.front().end.time;
+  const Samples measured_samples =
+      select_arrivals(record.samples, warm_up_end_time, TimePoint::max());
+  Json answers = count_outcomes(record.samples);
+  answers["wrong"] = record.violation_count;
+  answers["passed"] = record.violation_count == 0 && answers["failed"] == 0 &&
+                      record.errors.empty() && has_few_refusals(count_outcomes(measured_samples)) &&
+                      std::ranges::none_of(record.samples, is_unread_change);
+  answers["messages"] = record.messages;
+  for (const std::string& error : record.errors) answers["messages"].push_back(error);
+  return answers;
+}
+
+Json summarize_fault(const RunRecord& record) {
+  const TimePoint time = *record.fault_time;
+  Json fault = {
+      {"start_seconds", compute_elapsed_seconds(record, time)},
+      {"lookups", summarize_lookups(select_arrivals(record.samples, time, time + kFaultWindow))}};
+  if (const std::optional<ZoneOutage>& outage = record.zone_outage) {
+    fault.update(
+        {{"kind", outage->kind},
+         {"zone", outage->zone},
+         {"replicas", outage->replica_numbers},
+         {"outage_seconds", convert_to_seconds(outage->restart_time - time)},
+         {"restart_seconds", convert_to_seconds(outage->ready_time - outage->restart_time)}});
+  }
+  return fault;
 }
 
 }  // namespace
@@ -200,15 +245,8 @@ Json build_report(RunRecord record) {
       summarize_phases(record, select_phases(record, kSteadyPhase))["lookups"]["p99_ms"]);
 
   const Phase steady = select_phases(record, kSteadyPhase).front();
-  const Samples measured_samples =
-      select_arrivals(record.samples, steady.start.time, TimePoint::max());
-  Json answers = count_outcomes(record.samples);
-  answers["wrong"] = record.violation_count;
-  answers["passed"] = record.violation_count == 0 && answers["failed"] == 0 &&
-                      has_few_refusals(headline) &&
-                      has_few_refusals(count_outcomes(measured_samples)) &&
-                      std::ranges::none_of(record.samples, is_unread_change);
-  answers["messages"] = record.messages;
+  Json answers = summarize_answers(record);
+  if (!has_few_refusals(headline)) answers["passed"] = false;
 
   Json report = {{"answers", answers},
                  {"job_and_after", headline},
@@ -220,15 +258,45 @@ Json build_report(RunRecord record) {
     report["isolated_changes"] = {{"daily", summarize_isolated_changes(record, true)},
                                   {"monthly", summarize_isolated_changes(record, false)}};
   }
-  if (const std::optional<TimePoint> time = record.fault_time) {
-    report["fault"] = {
-        {"start_seconds", convert_to_seconds(*time - record.phases.front().start.time)},
-        {"lookups",
-         summarize_lookups(select_arrivals(record.samples, *time, *time + kFaultWindow))}};
-  }
-  report["availability"] = summarize_availability(record.samples, steady.start.time,
-                                                  steady.end.time, job_windows.back().end.time);
+  if (record.fault_time) report["fault"] = summarize_fault(record);
+  report["availability"] =
+      summarize_availability(record.samples, record.faulty_replicas, steady.start.time,
+                             steady.end.time, job_windows.back().end.time);
   report["phases"] = std::move(phases);
+  report["latency_series"] = build_latency_series(record);
+  return report;
+}
+
+Json build_month_end_report(RunRecord record) {
+  std::ranges::sort(record.samples, {}, &Sample::arrival_time);
+  Json report = {{"answers", summarize_answers(record)},
+                 {"added_partitions", record.added_partition_count},
+                 {"jobs", Json::array()},
+                 {"exports", Json::array()}};
+  for (const ConcurrentJob& job : record.concurrent_jobs) {
+    report["jobs"].push_back(
+        {{"start_seconds", compute_elapsed_seconds(record, job.start_time)},
+         {"staging_seconds", convert_to_seconds(job.staged_time - job.start_time)},
+         {"seconds", convert_to_seconds(job.end_time - job.staged_time)}});
+  }
+  for (const ExportRecord& month_export : record.exports) {
+    report["exports"].push_back(
+        {{"start_seconds", compute_elapsed_seconds(record, month_export.start_time)},
+         {"seconds", convert_to_seconds(month_export.end_time - month_export.start_time)},
+         {"rows", month_export.row_count},
+         {"retries", month_export.retry_count},
+         {"complete", month_export.status.has_value()}});
+  }
+  report["corrections"] = {{"scheduled", record.corrections.scheduled_count},
+                           {"committed", summarize_waits(record.corrections.waits_ms)},
+                           {"retries", record.corrections.retry_count},
+                           {"reads", summarize_kind(record.samples, QueryKind::kCorrectedLines)}};
+  if (record.fault_time) report["fault"] = summarize_fault(record);
+  const TimePoint start_time = record.phases.front().end.time;
+  report["availability"] =
+      summarize_availability(record.samples, record.faulty_replicas, start_time, start_time,
+                             record.phases.back().end.time);
+  report["phases"] = summarize_each_phase(record, record.phases);
   report["latency_series"] = build_latency_series(record);
   return report;
 }

@@ -13,7 +13,8 @@ Duration get_wall_clock_offset() {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreCounters, request_count, change_request_count,
                                                 replica_definition_request_count, throttled_count,
-                                                hedge_request_count, fill_request_count)
+                                                hedge_request_count, fill_request_count,
+                                                read_request_count)
 
 // nlohmann::json finds these two by their names.
 static void to_json(nlohmann::json& document, const Mark& mark) {

@@ -7,6 +7,7 @@
 #include "bench/cluster.h"
 #include "bench/partition_job.h"
 #include "bench/samples.h"
+#include "bench/zone_fault.h"
 
 namespace fenceline::bench {
 
@@ -19,11 +20,18 @@ inline constexpr const char* kJobPhase = "job";
 inline constexpr const char* kAfterJobPhase = "after_job";
 inline constexpr const char* kIsolatedChangesPhase = "isolated_changes";
 inline constexpr const char* kRateStepPhase = "rate_step";
+// In `month-end`, these follow the warm-up. The last one occurs only if a job, an export or an
+// outage outlasts the peak.
+inline constexpr const char* kBasePhase = "base";
+inline constexpr const char* kPeakPhase = "peak";
+inline constexpr const char* kOvertimePhase = "overtime";
 
 /// A moment of the run.
 struct Mark {
   TimePoint time;
   StoreCounters store;
+  /// The CPU time of this process; 0 for the clients after the first.
+  double client_cpu_seconds = 0;
 };
 
 struct Phase {
@@ -40,6 +48,29 @@ struct IsolatedChange {
   std::int64_t store_request_count = 0;
 };
 
+/// A job that ran beside the phases.
+struct ConcurrentJob {
+  TimePoint start_time;
+  TimePoint staged_time;
+  TimePoint end_time;
+};
+
+struct CorrectionRecord {
+  std::uint64_t scheduled_count = 0;
+  std::uint64_t retry_count = 0;
+  /// For each committed correction, from its scheduled time to its acknowledgement.
+  std::vector<float> waits_ms;
+};
+
+struct ExportRecord {
+  TimePoint start_time;
+  TimePoint end_time;
+  /// Of the tables that were exported completely.
+  std::uint64_t row_count = 0;
+  std::uint32_t retry_count = 0;
+  Status status;
+};
+
 /// The raw measurements of one run.
 struct RunRecord {
   /// The samples are those of one of this many clients, which sent equal shares of the traffic.
@@ -52,11 +83,20 @@ struct RunRecord {
   std::vector<CommitRecord> commits;
   std::vector<IsolatedChange> isolated_changes;
   std::optional<TimePoint> fault_time;
+  std::optional<ZoneOutage> zone_outage;
+  /// Their numbers, from 1.
+  std::vector<std::uint32_t> faulty_replicas;
+  // Only `month-end` has these.
+  std::vector<ConcurrentJob> concurrent_jobs;
+  CorrectionRecord corrections;
+  std::vector<ExportRecord> exports;
   /// The new partitions to which this client moved its traffic.
   std::uint32_t added_partition_count = 0;
   std::uint64_t violation_count = 0;
   /// Examples of wrong answers, and of errors of failed and of refused queries.
   std::vector<std::string> messages;
+  /// Each names a part of the workload or of the fault that was not completed.
+  std::vector<std::string> errors;
 };
 
 }  // namespace fenceline::bench

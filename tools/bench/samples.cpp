@@ -34,10 +34,13 @@ std::span<const Sample> select_arrivals(std::span<const Sample> samples, TimePoi
 }
 
 Json summarize_waits(std::vector<float> waits_ms) {
+  // The quantiles are requested in ascending order, so each search starts at the previous result.
+  auto previous_wait = waits_ms.begin();
   const auto find_quantile = [&](std::size_t permille) {
     if (waits_ms.empty()) return 0.0;
     const auto wait = waits_ms.begin() + (waits_ms.size() * permille - 1) / 1000;
-    std::ranges::nth_element(waits_ms, wait);
+    std::nth_element(previous_wait, wait, waits_ms.end());
+    previous_wait = wait;
     return std::round(*wait * 1000.0) / 1000;
   };
   return {{"count", waits_ms.size()},

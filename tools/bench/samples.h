@@ -25,6 +25,8 @@ enum class Outcome : std::uint8_t {
   kFailed,
 };
 
+inline constexpr std::uint16_t kNoReplica = std::numeric_limits<std::uint16_t>::max();
+
 struct Sample {
   TimePoint arrival_time;
   /// From the scheduled arrival to the outcome.
@@ -32,12 +34,17 @@ struct Sample {
   QueryKind kind = QueryKind::kAccountLines;
   Outcome outcome = Outcome::kAnswered;
   std::uint16_t retry_count = 0;
-  /// Whether the first attempt went to one of `ReadOptions::faulty_replicas`.
-  bool has_faulty_replica = false;
+  /// The index of the replica that got the first attempt; kNoReplica if there was no attempt.
+  std::uint16_t first_replica = kNoReplica;
+  bool has_refused_duplicate = false;
   /// Until the answer to the duplicate in another zone, if there was one.
   float resent_wait_ms = std::numeric_limits<float>::infinity();
+  /// The part of the wait before the client's thread started the query.
+  float start_delay_ms = 0;
 
-  bool is_lookup() const { return kind < QueryKind::kReport; }
+  bool is_lookup() const {
+    return kind <= QueryKind::kPeakAccountLines && kind != QueryKind::kReport;
+  }
 };
 
 /// Keeps every sample, so that percentiles are exact. Thread-safe.

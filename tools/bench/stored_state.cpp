@@ -37,8 +37,9 @@ Task<Status> update_generation(Connection& connection, const Dataset& dataset,
 }  // namespace
 
 Status delete_dataset_parameters(const std::string& dsn) {
-  RETURN_IF_ERROR(execute_script(
-      dsn, "DROP TABLE IF EXISTS bench_dataset, bench_changed_partitions, bench_outcome"));
+  RETURN_IF_ERROR(execute_script(dsn,
+                                 "DROP TABLE IF EXISTS bench_dataset, bench_changed_partitions, "
+                                 "bench_outcome, bench_corrected"));
   return {};
 }
 
@@ -93,6 +94,19 @@ Result<DatabaseState> fetch_database_state(const std::string& dsn, const Dataset
   DatabaseState state(dataset);
   for (const PartitionContent& content : contents) state.set_generation(content);
   return state;
+}
+
+Status store_correction_flag(const std::string& dsn, bool has_corrections) {
+  RETURN_IF_ERROR(execute_script(
+      dsn, has_corrections ? "CREATE TABLE IF NOT EXISTS bench_corrected (id integer PRIMARY KEY)"
+                           : "DROP TABLE IF EXISTS bench_corrected"));
+  return {};
+}
+
+Result<bool> fetch_correction_flag(const std::string& dsn) {
+  ASSIGN_OR_RETURN(const std::string rows,
+                   execute_script(dsn, "SELECT to_regclass('bench_corrected') IS NOT NULL"));
+  return rows == "t\n";
 }
 
 }  // namespace fenceline::bench

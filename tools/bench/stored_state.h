@@ -25,4 +25,8 @@ namespace fenceline::bench {
 [[nodiscard]] Result<DatabaseState> fetch_database_state(const std::string& dsn,
                                                          const Dataset& dataset);
 
+/// The flag says whether the tables may hold corrections of a run.
+[[nodiscard]] Status store_correction_flag(const std::string& dsn, bool has_corrections);
+[[nodiscard]] Result<bool> fetch_correction_flag(const std::string& dsn);
+
 }  // namespace fenceline::bench

@@ -20,7 +20,8 @@ void print_phases(const Json& phases) {
   for (const Json& phase : phases) {
     const auto get = [&](const char* pointer) { return get_number(phase, pointer); };
     fmt::println("{:<17}{:8.1f}{:10.0f}{:9.2f}{:9.1f}{:10.1f}{:12.1f}{:9.0f}{:9.0f}{:16.3f}",
-                 phase["name"].get<std::string>(), get("/seconds"), get("/rate"),
+                 phase["name"].get<std::string>(), get("/seconds"),
+                 get("/rate") > 0 ? get("/rate") : get("/queries") / get("/seconds"),
                  get("/lookups/p50_ms"), get("/lookups/p99_ms"), get("/lookups/p999_ms"),
                  get("/kinds/report/p50_ms"), get("/retries"), get("/refused"),
                  get("/store_requests_per_query"));
@@ -51,10 +52,54 @@ void print_job_figures(const Json& report) {
     print_figure("After the fault",
                  "lookup p99 {:.1f} ms for 10 s; at most {:.1f} s between commits",
                  get("/fault/lookups/p99_ms"), get("/job/longest_gap_seconds"));
-    print_figure("Worst second", "lookup p99 {:.1f} ms on the healthy replicas, {:.1f} ms on all",
-                 get("/availability/healthy_replicas/worst_second_p99_ms"),
-                 get("/availability/all_replicas/worst_second_p99_ms"));
   }
+}
+
+void print_steady_load_figures(const Json& report) {
+  const auto get = [&](const char* pointer) { return get_number(report, pointer); };
+  print_figure("Lookup p99, job and after", "{:.1f} ms, {:.2f} x the p99 without the job",
+               get("/job_and_after/lookups/p99_ms"), get("/job_and_after/p99_ratio_to_steady"));
+  print_figure("Store requests per query", "{:.3f}: {:.3f} on demand, {:.3f} hedges, {:.3f} fill",
+               get("/job_and_after/store_requests_per_query"),
+               get("/job_and_after/demand_requests_per_query"),
+               get("/job_and_after/hedge_requests_per_query"),
+               get("/job_and_after/fill_requests_per_query"));
+  const auto is_rate_step = [](const Json& phase) { return phase["name"] == kRateStepPhase; };
+  if (std::ranges::any_of(report["phases"], is_rate_step)) {
+    print_figure("Highest rate with p99 <= 100 ms", "{:.0f}/s of those tried",
+                 get("/highest_sustained_rate"));
+  }
+  if (report.contains("job")) print_job_figures(report);
+}
+
+void print_month_end_figures(const Json& report) {
+  const auto get = [&](const char* pointer) { return get_number(report, pointer); };
+  print_figure("Warm-up", "{:.0f} queries", get("/phases/0/queries"));
+  print_figure("Reads on demand, base phase", "{:.3f} for each answer",
+               get("/phases/1/demand_reads_per_answer"));
+  for (const Json& job : report["jobs"]) {
+    print_figure("Partition job", "{:.1f} s of staging, {:.1f} s of changes",
+                 get_number(job, "/staging_seconds"), get_number(job, "/seconds"));
+  }
+  for (const Json& month_export : report["exports"]) {
+    print_figure(month_export["complete"] ? "Export" : "Incomplete export",
+                 "{:.0f} rows in {:.1f} s", get_number(month_export, "/rows"),
+                 get_number(month_export, "/seconds"));
+  }
+  print_figure("Corrections",
+               "{:.0f} of {:.0f} committed, p99 {:.0f} ms; their reads: p99 {:.0f} ms",
+               get("/corrections/committed/count"), get("/corrections/scheduled"),
+               get("/corrections/committed/p99_ms"), get("/corrections/reads/p99_ms"));
+  print_figure(
+      "This client in the peak", "{:.0f} us of CPU time for each query; start delay p99 {:.1f} ms",
+      get("/phases/2/client_cpu_us_per_query"), get("/phases/2/client_start_delay/p99_ms"));
+}
+
+void print_availability(std::string_view label, const Json& lookups) {
+  const auto get = [&](const char* pointer) { return get_number(lookups, pointer); };
+  print_figure(label, "{:.1f} ms in a second, {:.1f} in 10 s, {:.1f} in a minute; {:.0f} retried",
+               get("/worst_second_p99_ms"), get("/worst_10s_p99_ms"), get("/worst_minute_p99_ms"),
+               get("/retried"));
 }
 
 }  // namespace
@@ -70,19 +115,13 @@ void print_run_summary(const Json& report) {
   const auto get = [&](const std::string& pointer) { return get_number(report, pointer.c_str()); };
   print_phases(report["phases"]);
   fmt::println("");
-  print_figure("Lookup p99, job and after", "{:.1f} ms, {:.2f} x the p99 without the job",
-               get("/job_and_after/lookups/p99_ms"), get("/job_and_after/p99_ratio_to_steady"));
-  print_figure("Store requests per query", "{:.3f}: {:.3f} on demand, {:.3f} hedges, {:.3f} fill",
-               get("/job_and_after/store_requests_per_query"),
-               get("/job_and_after/demand_requests_per_query"),
-               get("/job_and_after/hedge_requests_per_query"),
-               get("/job_and_after/fill_requests_per_query"));
-  const auto is_rate_step = [](const Json& phase) { return phase["name"] == kRateStepPhase; };
-  if (std::ranges::any_of(report["phases"], is_rate_step)) {
-    print_figure("Highest rate with p99 <= 100 ms", "{:.0f}/s of those tried",
-                 get("/highest_sustained_rate"));
+  if (report.contains("job_and_after")) {
+    print_steady_load_figures(report);
+  } else {
+    print_month_end_figures(report);
   }
-  if (report.contains("job")) print_job_figures(report);
+  print_availability("All clients' worst p99", report["availability"]["all_replicas"]);
+  print_availability("Healthy replicas' worst p99", report["availability"]["healthy_replicas"]);
   fmt::println("\n{}: {:.0f} queries, {:.0f} wrong, {:.0f} failed, {:.0f} refused (seed {})",
                report["answers"]["passed"] ? "PASSED" : "FAILED", get("/answers/queries"),
                get("/answers/wrong"), get("/answers/failed"), get("/answers/refused"),

@@ -27,15 +27,25 @@ std::uint32_t draw_index(std::mt19937_64& random, const std::vector<double>& sum
   return std::upper_bound(sums.begin(), sums.begin() + count - 1, point) - sums.begin();
 }
 
+bool is_uniform(QueryKind kind) {
+  return kind == QueryKind::kUniformAccountLines || kind == QueryKind::kPeakAccountLines;
+}
+
 }  // namespace
 
 Traffic::Traffic(const Dataset& dataset, const DatabaseState& state, const TrafficOptions& options)
-    : dataset_(dataset), options_(options), end_partitions_(dataset.get_table_count()) {
+    : dataset_(dataset),
+      options_(options),
+      end_partitions_(dataset.get_table_count()),
+      first_partitions_(dataset.get_table_count()) {
   for (std::uint32_t table = 0; table < dataset.get_table_count(); ++table) {
     end_partitions_[table] = state.get_end_partition(table);
+    first_partitions_[table] = state.find_oldest_partition(table);
   }
   const DatasetParameters& parameters = dataset.get_parameters();
-  kind_weights_ = accumulate_weights(kMixKindCount, [&](auto kind) { return options.mix[kind]; });
+  std::vector<double> mix(options.mix.begin(), options.mix.end());
+  mix.insert(mix.end(), {options.latest_lines_weight, options.history_totals_weight});
+  kind_weights_ = accumulate_weights(mix.size(), [&](auto kind) { return mix[kind]; });
   rank_weights_ =
       accumulate_power_law(std::max({parameters.table_count, dataset.get_account_count(0),
                                      parameters.daily_account_count}),
@@ -48,6 +58,9 @@ Traffic::Traffic(const Dataset& dataset, const DatabaseState& state, const Traff
 }
 
 void Traffic::announce_partition(const PartitionContent& content) {
+  if (std::uint32_t oldest = content.partition; content.generation == kAbsent) {
+    first_partitions_[content.table].compare_exchange_strong(oldest, oldest + 1);
+  }
   std::atomic<std::uint32_t>& end_partition = end_partitions_[content.table];
   for (std::uint32_t known_end = end_partition; known_end <= content.partition;) {
     if (end_partition.compare_exchange_weak(known_end, content.partition + 1)) {
@@ -57,8 +70,12 @@ void Traffic::announce_partition(const PartitionContent& content) {
   }
 }
 
-std::uint32_t Traffic::draw_account(std::mt19937_64& random, std::uint32_t table,
+std::uint32_t Traffic::draw_account(std::mt19937_64& random, const Query& query,
                                     Duration elapsed) const {
+  const std::uint32_t table = query.table;
+  if (is_uniform(query.kind)) {
+    return absl::Uniform(random, 0U, dataset_.get_account_count(table, query.first_partition));
+  }
   const std::uint32_t account_count = dataset_.get_account_count(table);
   const double period = options_.popularity_period_seconds;
   const auto period_index = static_cast<std::uint64_t>(
@@ -70,28 +87,58 @@ std::uint32_t Traffic::draw_account(std::mt19937_64& random, std::uint32_t table
   return (offset + kPrime * draw_index(random, rank_weights_, account_count)) % account_count;
 }
 
+bool Traffic::is_eligible_account(const Query& query) const {
+  if (query.end_partition - query.first_partition > 1) return true;
+  return dataset_.has_rows(query.table, query.first_partition, query.account) &&
+         (query.kind != QueryKind::kPeakAccountLines ||
+          dataset_.has_rows(query.table, end_partitions_[query.table] - 1, query.account));
+}
+
+void Traffic::draw_partitions(std::mt19937_64& random, Query& query) const {
+  const bool is_daily =
+      query.kind == QueryKind::kAccountLines && absl::Bernoulli(random, options_.daily_fraction);
+  query.table =
+      is_daily ? dataset_.get_daily_table()
+               : draw_index(random, is_uniform(query.kind) ? table_size_weights_ : rank_weights_,
+                            dataset_.get_parameters().table_count);
+  const std::uint32_t first_partition = first_partitions_[query.table];
+  const std::uint32_t end_partition = end_partitions_[query.table];
+  const std::uint32_t age_count =
+      std::min(end_partition - first_partition, dataset_.get_partition_count(query.table));
+  const auto set_range = [&](std::uint32_t age, std::uint32_t partition_count) {
+    query.end_partition = end_partition - age;
+    query.first_partition = query.end_partition - std::min(partition_count, query.end_partition);
+  };
+  switch (query.kind) {
+    case QueryKind::kLatestLines:
+      query.end_partition = kNoEndPartition;
+      return;
+    case QueryKind::kMonthlyTotals:
+      return set_range(0, kMonthsPerTotal);
+    case QueryKind::kHistoryTotals:
+      return set_range(0, kMonthsPerHistory);
+    case QueryKind::kUniformAccountLines:
+      return set_range(absl::Uniform(random, 0U, age_count), 1);
+    case QueryKind::kPeakAccountLines:
+      return set_range(absl::Uniform(random, 0U, 2U), 1);
+    default:
+      return set_range(draw_index(random, age_weights_, age_count), 1);
+  }
+}
+
 Query Traffic::draw_query(std::mt19937_64& random, Duration elapsed,
                           std::uint64_t newest_lsn) const {
-  const std::uint32_t table_count = dataset_.get_parameters().table_count;
-  Query query{.kind = static_cast<QueryKind>(draw_index(random, kind_weights_, kMixKindCount))};
-  std::uint32_t age = 0;
-  if (query.kind == QueryKind::kUniformAccountLines) {
-    query.table = draw_index(random, table_size_weights_, table_count);
-    query.account = absl::Uniform(random, 0U, dataset_.get_account_count(query.table));
-    age = absl::Uniform(random, 0U, dataset_.get_partition_count(query.table));
-  } else {
-    const bool is_daily =
-        query.kind == QueryKind::kAccountLines && absl::Bernoulli(random, options_.daily_fraction);
-    query.table =
-        is_daily ? dataset_.get_daily_table() : draw_index(random, rank_weights_, table_count);
-    query.account = draw_account(random, query.table, elapsed);
-    if (query.kind != QueryKind::kMonthlyTotals) {
-      age = draw_index(random, age_weights_, dataset_.get_partition_count(query.table));
-    }
-  }
-  query.end_partition = end_partitions_[query.table] - age;
-  query.first_partition =
-      query.end_partition - (query.kind == QueryKind::kMonthlyTotals ? kMonthsPerTotal : 1);
+  const auto kind = static_cast<QueryKind>(draw_index(random, kind_weights_, kind_weights_.size()));
+  return draw_query(kind, random, elapsed, newest_lsn);
+}
+
+Query Traffic::draw_query(QueryKind kind, std::mt19937_64& random, Duration elapsed,
+                          std::uint64_t newest_lsn) const {
+  Query query{.kind = kind};
+  draw_partitions(random, query);
+  do {
+    query.account = draw_account(random, query, elapsed);
+  } while (!is_eligible_account(query));
   query.invoice = absl::Uniform(random, 0U, kInvoicesPerAccount);
   if (absl::Bernoulli(random, options_.min_lsn_fraction)) query.min_lsn = newest_lsn;
   if (query.kind == QueryKind::kReport && options_.has_unique_reports) {
