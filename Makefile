@@ -15,6 +15,12 @@ build: configure
 build-all: configure
 	$(BUILD)
 
+# Needs 32 idle cores; see docs/benchmarking.md.
+.PHONY: benchmark
+benchmark: build
+	@scripts/benchmark_targets.py --bin $(BUILD_DIRECTORY)/bin --output $(BUILD_DIRECTORY)/benchmark \
+	  $(BENCHMARK_OPTIONS)
+
 # Needs root on a Debian system that lacks MariaDB or its S3 engine.
 benchmark-peers: export FENCELINE_BIN_DIRECTORY = $(abspath $(BUILD_DIRECTORY))/bin
 benchmark-peers: build reference-programs
