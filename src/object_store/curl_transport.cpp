@@ -95,9 +95,9 @@ class Attempt final : public TransferObserver {
       return;
     }
     response_body.shrink_to_fit();
-    exchange_->result.set(HttpResponse{status, SharedBytes(std::move(response_body)),
-                                       get_header(handle, "ETag"),
-                                       get_header(handle, "x-amz-version-id")});
+    exchange_->result.set(HttpResponse{
+        status, SharedBytes(std::move(response_body)), get_header(handle, "ETag"),
+        get_header(handle, "x-amz-version-id"), get_header(handle, "x-amz-bucket-region")});
   }
 
  private:

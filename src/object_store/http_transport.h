@@ -32,6 +32,8 @@ struct HttpResponse {
   std::string entity_tag;
   /// Empty unless the bucket has versioning.
   std::string version_id;
+  /// Empty unless the store names it.
+  std::string bucket_region;
 };
 
 inline bool is_throttling_status(long status) { return status == 429 || status == 503; }

@@ -25,6 +25,7 @@ namespace {
 
 constexpr std::size_t kMaxKeysPerDelete = 1000;
 constexpr int kMaxPageAttemptCount = 3;
+constexpr Duration kWarningInterval = std::chrono::seconds(10);
 
 std::string encode_path(std::string_view path) {
   return boost::urls::encode(path, boost::urls::unreserved_chars + "/");
@@ -209,8 +210,18 @@ class S3Store final : public ObjectStore {
     }
     const std::optional<StoreFailure> failure = find_failure(request, *response);
     if (!failure) co_return response;
-    co_return make_error(failure->code, "store request {} {} failed: {}", request.method, key,
-                         failure->description);
+    Error error{failure->code, fmt::format("store request {} {} failed: {}", request.method, key,
+                                           failure->description)};
+    if (!failure->remedy.empty()) {
+      error.message += "; an operator must act first, since " + failure->remedy;
+      // Otherwise only a client might see it.
+      if (TimePoint time = next_warning_time_;
+          Clock::now() >= time &&
+          next_warning_time_.compare_exchange_strong(time, make_deadline(kWarningInterval))) {
+        spdlog::warn("{}", error.message);
+      }
+    }
+    co_return std::unexpected(std::move(error));
   }
 
   std::unique_ptr<HttpTransport> transport_;
@@ -218,6 +229,7 @@ class S3Store final : public ObjectStore {
   std::string prefix_;
   std::vector<std::string> encryption_headers_;
   std::atomic<bool> has_reported_versioning_ = false;
+  std::atomic<TimePoint> next_warning_time_;
 };
 
 Result<std::vector<std::string>> make_encryption_headers(const S3Options& options) {

@@ -46,6 +46,7 @@ ErrorCode choose_error_code(long status, std::string_view store_code) {
   switch (status) {
     // With an S3 error code, these persist until the credentials, the options or the bucket change.
     case 301:
+    case 307:
     case 400:
     case 405:
     case 501:
@@ -61,6 +62,32 @@ ErrorCode choose_error_code(long status, std::string_view store_code) {
     default:
       return ErrorCode::kUnavailable;
   }
+}
+
+std::string find_remedy(const HttpResponse& response, const XmlTree& document) {
+  const std::string store_code = document.get("Code", "");
+  if (store_code == "InvalidObjectState") {
+    return "the object is archived: restore it, copy it to a storage class that needs no restore, "
+           "and exclude the database's prefix from the rule that archived it";
+  }
+  if (store_code == "RequestTimeTooSkewed")
+    return "the clocks of this server and of the store differ too much: synchronize both";
+  if (rejects_credentials(store_code)) {
+    return "the store rejects the credentials: renew them at their source, and restart the server "
+           "if that is its environment";
+  }
+  if (store_code == "NoSuchBucket")
+    return "the bucket does not exist: create it, or correct --store or --endpoint";
+  // A redirect is never followed, because it would send data to a host that nobody configured.
+  if (response.status / 100 != 3 && store_code != "AuthorizationHeaderMalformed" &&
+      store_code != "IllegalLocationConstraintException") {
+    return "";
+  }
+  const std::string region = document.get("Region", response.bucket_region);
+  return fmt::format(
+      "the bucket is in another region or at another endpoint: set AWS_REGION to {}, and correct "
+      "or remove --endpoint",
+      region.empty() ? "its region" : fmt::format("{:?}", region));
 }
 
 }  // namespace
@@ -80,6 +107,7 @@ std::optional<StoreFailure> find_failure(const HttpRequest& request, const HttpR
   failure.is_transient = failure.code == ErrorCode::kThrottled || is_transient(status, store_code);
   if (!failure.is_transient) failure.code = choose_error_code(status, store_code);
   failure.rejects_credentials = rejects_credentials(store_code);
+  failure.remedy = find_remedy(response, document);
   return failure;
 }
 

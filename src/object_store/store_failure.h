@@ -19,6 +19,8 @@ struct StoreFailure {
   bool rejects_credentials = false;
   /// The status, and the code and message of the store's error document.
   std::string description;
+  /// What the operator must change. Empty unless the response shows a cause that no retry removes.
+  std::string remedy;
 };
 
 /// Returns nothing if `response` reports the success of `request`.

@@ -3,6 +3,7 @@
 import itertools
 import time
 
+import psycopg
 import pytest
 from faults.deployment import KEY_PREFIX
 from faults.fault_steps import (
@@ -87,6 +88,31 @@ def test_commit_succeeds_once_after_a_transient_refusal(start_workload):
     with deployment.connect("replica-1") as connection:
         rows = connection.execute("SELECT id FROM events ORDER BY id").fetchall()
     assert rows == [(index,) for index in range(len(cases))]
+
+
+@pytest.mark.parametrize(
+    ("status", "code", "remedy"),
+    [
+        (403, "InvalidObjectState", "the object is archived: restore it"),
+        (403, "RequestTimeTooSkewed", "synchronize both"),
+        (307, "TemporaryRedirect", "set AWS_REGION"),
+        (400, "ExpiredToken", "renew them at their source"),
+    ],
+)
+def test_client_and_log_get_the_remedy_for_a_lasting_refusal(start_workload, status, code, remedy):
+    deployment = start_workload(
+        "--memory-cache=0", "--disk-cache=0", candidates=1, replicas=0
+    ).cluster
+    with deployment.connect() as connection:
+        connection.execute("CREATE TABLE events (id integer); INSERT INTO events VALUES (1), (2)")
+        fault = deployment.store.add_fault(
+            "error", method="GET", key="*.parquet", status=status, code=code
+        )
+        with pytest.raises(psycopg.errors.SerializationFailure, match=f"{code}.*{remedy}"):
+            connection.execute("SELECT id FROM events")
+        wait_until(lambda: remedy in deployment.candidates[0].read_log())
+        deployment.store.remove_fault(fault)
+        assert connection.execute("SELECT sum(id) FROM events").fetchone() == (3,)
 
 
 def test_truncation_and_collection_continue_with_slow_listings(start_workload):

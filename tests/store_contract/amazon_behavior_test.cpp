@@ -361,6 +361,22 @@ TEST_F(BucketSettings, names_a_wrong_region_at_start_up) {
   EXPECT_THAT(status.error().message, HasSubstr("PermanentRedirect"));
 }
 
+TEST_F(BucketSettings, names_the_region_of_a_redirect_and_does_not_follow_it) {
+  for (const int status : {301, 307}) {
+    start_mock(1, [status](MockExchange& exchange) {
+      const std::string_view body = "<Error><Code>Redirect</Code></Error>";
+      return exchange.send_bytes(
+          fmt::format("HTTP/1.1 {} Mock\r\nLocation: /other\r\nx-amz-bucket-region: eu-north-1\r\n"
+                      "Content-Length: {}\r\n\r\n{}",
+                      status, body.size(), body));
+    });
+    const Status result = run_task(check_missing_key(*store_));
+    ASSERT_EQ(get_error_code(result), ErrorCode::kObjectNotInPrerequisiteState);
+    EXPECT_THAT(result.error().message, HasSubstr("set AWS_REGION to \"eu-north-1\""));
+    EXPECT_EQ(mock_->get_requests().size(), 1);
+  }
+}
+
 TEST_F(BucketSettings, retries_when_kms_throttles) {
   start_mock(1, [](MockExchange& exchange) {
     return exchange.request_index == 0 ? exchange.send_error(400, "KMS.ThrottlingException")
