@@ -4,11 +4,12 @@
 #include <poll.h>
 
 #include <boost/asio/cancel_at.hpp>
-#include <boost/asio/co_spawn.hpp>
 #include <boost/asio/redirect_error.hpp>
-#include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
+
+#include "server/socket_status.h"
+#include "server/tls_stream.h"
 
 namespace fenceline {
 namespace {
@@ -34,26 +35,9 @@ constexpr std::array<std::pair<int, int>, 4> kProbeOptions{
      {TCP_KEEPCNT, 120},
      {kMaxRetransmissionTimeoutOption, 3000}}};
 
-Status make_status(const error_code& error) {
-  if (!error) return {};
-  return make_error(ErrorCode::kConnectionFailure, "connection to client lost: {}",
-                    error.message());
-}
-
 auto capture_error(error_code& error) { return asio::redirect_error(asio::use_awaitable, error); }
 
-Task<Status> perform_handshake(asio::ssl::stream<TcpSocket&>& stream) {
-  error_code error;
-  co_await stream.async_handshake(asio::ssl::stream_base::server, capture_error(error));
-  co_return make_status(error);
-}
-
 }  // namespace
-
-struct ClientSocket::Tls {
-  TlsCertificate certificate;
-  asio::ssl::stream<TcpSocket&> stream;
-};
 
 struct ClientSocket::Timer {
   asio::steady_timer timer;
@@ -69,18 +53,15 @@ ClientSocket::ClientSocket(TcpSocket socket) : socket_(std::move(socket)) {
 ClientSocket::~ClientSocket() = default;
 
 Task<Status> ClientSocket::start_tls(const TlsIdentity& identity, Executor executor) {
-  const TlsCertificate certificate = identity.get_certificate();
-  tls_ = std::make_unique<Tls>(certificate,
-                               asio::ssl::stream<TcpSocket&>(socket_, *certificate.context));
+  tls_ = std::make_unique<TlsStream>(socket_, identity.get_certificate());
   handshake_descriptor_ = socket_.native_handle();
-  const Status status =
-      co_await asio::co_spawn(executor, perform_handshake(tls_->stream), asio::use_awaitable);
+  const Status status = co_await tls_->perform_handshake(executor);
   handshake_descriptor_.reset();
   co_return status;
 }
 
 std::string ClientSocket::get_channel_binding() const {
-  return has_tls() ? tls_->certificate.channel_binding : "";
+  return has_tls() ? tls_->get_certificate().channel_binding : "";
 }
 
 Status ClientSocket::resize_input(std::size_t capacity) {
@@ -134,20 +115,21 @@ Task<Status> ClientSocket::receive(Deadline deadline) {
   } else if (input_.size() > kMaxRetainedSize && input_.size() / 2 > required_size) {
     CO_RETURN_IF_ERROR(resize_input(std::max(kInitialBufferSize, required_size)));
   }
-  const auto buffer = asio::buffer(asio::buffer(input_) + input_end_, kMaxTransferSize);
-  error_code error;
-  const auto start_read = [&](auto token) {
-    return tls_ ? tls_->stream.async_read_some(buffer, token)
-                : socket_.async_read_some(buffer, token);
-  };
-  if (deadline == kNoDeadline) {
-    input_end_ += co_await start_read(capture_error(error));
-  } else {
-    input_end_ += co_await start_read(asio::cancel_at(deadline, capture_error(error)));
-    if (error == asio::error::operation_aborted && is_open())
-      co_return make_error(ErrorCode::kTimeout, "the client sent nothing before the deadline");
+  const std::span buffer(input_.data() + input_end_,
+                         std::min(input_.size() - input_end_, kMaxTransferSize));
+  if (tls_) {
+    CO_ASSIGN_OR_RETURN(const std::size_t read_size, co_await tls_->read_bytes(buffer, deadline));
+    input_end_ += read_size;
+    co_return Status();
   }
-  co_return make_status(error);
+  error_code error;
+  if (deadline == kNoDeadline) {
+    input_end_ += co_await socket_.async_read_some(asio::buffer(buffer), capture_error(error));
+  } else {
+    input_end_ += co_await socket_.async_read_some(asio::buffer(buffer),
+                                                   asio::cancel_at(deadline, capture_error(error)));
+  }
+  co_return make_socket_status(error, socket_);
 }
 
 Status ClientSocket::reserve_output(std::size_t fallback_size) {
@@ -160,13 +142,10 @@ Status ClientSocket::reserve_output(std::size_t fallback_size) {
 }
 
 Task<Status> ClientSocket::write_bytes(std::string_view bytes) {
+  if (tls_) co_return co_await tls_->write_bytes(bytes);
   error_code error;
-  if (tls_) {
-    co_await asio::async_write(tls_->stream, asio::buffer(bytes), capture_error(error));
-  } else {
-    co_await asio::async_write(socket_, asio::buffer(bytes), capture_error(error));
-  }
-  co_return make_status(error);
+  co_await asio::async_write(socket_, asio::buffer(bytes), capture_error(error));
+  co_return make_socket_status(error, socket_);
 }
 
 Task<Status> ClientSocket::flush() {
@@ -175,7 +154,7 @@ Task<Status> ClientSocket::flush() {
   scheduled_size_ = 0;
   if (output_.empty()) co_return Status();
   if (output_.size() > kMaxRetainedSize && !reserve_output(0)) {
-    co_return make_status(asio::error::no_memory);
+    co_return make_socket_status(asio::error::no_memory, socket_);
   }
   if (!tls_ && offset < output_.size()) {
     // `write_bytes` reports an error.
@@ -254,16 +233,13 @@ void ClientSocket::close() {
 }
 
 Task<> ClientSocket::shut_down_tls() {
-  if (!tls_) co_return;
-  // The client's close_notify is not awaited.
-  SSL_set_shutdown(tls_->stream.native_handle(), SSL_RECEIVED_SHUTDOWN);
-  error_code ignored;
-  co_await tls_->stream.async_shutdown(capture_error(ignored));
+  if (tls_) co_await tls_->send_close_notify();
 }
 
 Status ClientSocket::check_connected() {
   pollfd descriptor{socket_.native_handle(), POLLRDHUP, 0};
-  return is_open() && poll(&descriptor, 1, 0) <= 0 ? Status() : make_status(asio::error::eof);
+  return is_open() && poll(&descriptor, 1, 0) <= 0 ? Status()
+                                                   : make_socket_status(asio::error::eof, socket_);
 }
 
 ClientSocket::PeerStatus ClientSocket::get_peer_status() {

@@ -13,6 +13,8 @@
 
 namespace fenceline {
 
+class TlsStream;
+
 /// A buffered connection to a client, with or without TLS. Used from its own executor.
 /// Its buffers count towards the memory budget. Errors: kConnectionFailure; kOutOfMemory.
 class ClientSocket {
@@ -89,15 +91,13 @@ class ClientSocket {
                                                    std::function<void()> callback);
 
  private:
-  struct Tls;
-
   Status resize_input(std::size_t capacity);
   Task<Status> write_bytes(std::string_view bytes);
   /// Writes `bytes`, and then the output that is scheduled.
   Task<> write_in_background(std::string bytes);
 
   TcpSocket socket_;
-  std::unique_ptr<Tls> tls_;
+  std::unique_ptr<TlsStream> tls_;
   /// Set while another thread uses `socket_` for the handshake.
   std::optional<int> handshake_descriptor_;
   std::shared_ptr<Timer> timer_;

@@ -54,7 +54,7 @@ Status TlsIdentity::reload_files() {
     return make_load_error("the key does not belong to the certificate");
   std::string binding = compute_channel_binding(SSL_CTX_get0_certificate(context->native_handle()));
   const std::scoped_lock lock(mutex_);
-  certificate_ = {context, std::move(binding)};
+  certificate_ = {{context, context->native_handle()}, std::move(binding)};
   return {};
 }
 

@@ -1,20 +1,18 @@
 #pragma once
 
+#include <openssl/types.h>
+
 #include <memory>
 #include <mutex>
 #include <string>
 
 #include "common/result.h"
 
-namespace boost::asio::ssl {
-class context;
-}
-
 namespace fenceline {
 
 /// One certificate with its key.
 struct TlsCertificate {
-  std::shared_ptr<boost::asio::ssl::context> context;
+  std::shared_ptr<SSL_CTX> context;
   /// The tls-server-end-point channel binding (RFC 5929), or empty if the certificate has none.
   std::string channel_binding;
 };
