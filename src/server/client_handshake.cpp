@@ -42,7 +42,7 @@ ScramVerifier make_mock_verifier(const std::string& user, const std::string& clu
 }  // namespace
 
 Task<Result<InitialMessage>> read_startup_message(ClientSocket& socket, const TlsIdentity* tls,
-                                                  Executor tls_executor) {
+                                                  HandshakePool& pool) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_handshake_frame(socket, false));
     CO_ASSIGN_OR_RETURN(InitialMessage message, decode_initial_message(frame.body));
@@ -59,7 +59,7 @@ Task<Result<InitialMessage>> read_startup_message(ClientSocket& socket, const Tl
                            "received unencrypted data after SSL request");
     }
     CO_RETURN_IF_ERROR(co_await socket.flush());
-    CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls, tls_executor));
+    CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls, &pool));
   }
 }
 

@@ -10,7 +10,7 @@ namespace fenceline {
 /// Negotiates TLS, and returns the StartupMessage or the CancelKey. `tls` may be null.
 Task<Result<pgwire::InitialMessage>> read_startup_message(ClientSocket& socket,
                                                           const TlsIdentity* tls,
-                                                          Executor tls_executor);
+                                                          HandshakePool& pool);
 
 /// Runs SCRAM-SHA-256. `verifier` is empty if `user` may not log in; the exchange then looks the
 /// same and fails, so that it reveals no user names. Errors: kInvalidPassword.

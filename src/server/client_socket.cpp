@@ -1,7 +1,6 @@
 #include "server/client_socket.h"
 
 #include <netinet/tcp.h>
-#include <poll.h>
 
 #include <boost/asio/cancel_at.hpp>
 #include <boost/asio/redirect_error.hpp>
@@ -52,10 +51,10 @@ ClientSocket::ClientSocket(TcpSocket socket) : socket_(std::move(socket)) {
 
 ClientSocket::~ClientSocket() = default;
 
-Task<Status> ClientSocket::start_tls(const TlsIdentity& identity, Executor executor) {
+Task<Status> ClientSocket::start_tls(const TlsIdentity& identity, HandshakePool* pool) {
   tls_ = std::make_unique<TlsStream>(socket_, identity.get_certificate());
   handshake_descriptor_ = socket_.native_handle();
-  const Status status = co_await tls_->perform_handshake(executor);
+  const Status status = co_await tls_->perform_handshake(pool);
   handshake_descriptor_.reset();
   co_return status;
 }
@@ -237,9 +236,9 @@ Task<> ClientSocket::shut_down_tls() {
 }
 
 Status ClientSocket::check_connected() {
-  pollfd descriptor{socket_.native_handle(), POLLRDHUP, 0};
-  return is_open() && poll(&descriptor, 1, 0) <= 0 ? Status()
-                                                   : make_socket_status(asio::error::eof, socket_);
+  return is_open() && !has_peer_closed(socket_.native_handle())
+             ? Status()
+             : make_socket_status(asio::error::eof, socket_);
 }
 
 ClientSocket::PeerStatus ClientSocket::get_peer_status() {

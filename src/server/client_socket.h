@@ -13,6 +13,7 @@
 
 namespace fenceline {
 
+class HandshakePool;
 class TlsStream;
 
 /// A buffered connection to a client, with or without TLS. Used from its own executor.
@@ -39,8 +40,8 @@ class ClientSocket {
     output_memory_.set_account(account);
   }
 
-  /// Computes the handshake on `executor`, because a signature takes about a millisecond.
-  Task<Status> start_tls(const TlsIdentity& identity, Executor executor);
+  /// Computes the handshake in `pool`, or on this thread if that is null.
+  Task<Status> start_tls(const TlsIdentity& identity, HandshakePool* pool);
   bool has_tls() const { return tls_ != nullptr; }
   /// That of the certificate which this connection received. Empty without TLS.
   std::string get_channel_binding() const;

@@ -83,8 +83,7 @@ struct HttpService {
   }
 
   Task<Status> serve_request(ClientSocket& socket) const {
-    const Executor executor = co_await asio::this_coro::executor;
-    if (tls != nullptr) CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls, executor));
+    if (tls != nullptr) CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls, nullptr));
     http::request_parser<http::empty_body> parser;
     while (!parser.is_header_done()) {
       CO_RETURN_IF_ERROR(co_await socket.receive());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poll.h>
+
 #include "common/result.h"
 #include "common/tcp_listener.h"
 
@@ -13,6 +15,12 @@ inline Status make_socket_status(const boost::system::error_code& error, const T
     return make_error(ErrorCode::kTimeout, "the client sent nothing before the deadline");
   return make_error(ErrorCode::kConnectionFailure, "connection to client lost: {}",
                     error.message());
+}
+
+/// Whether the client has sent FIN or RST, even behind unread input.
+inline bool has_peer_closed(int descriptor) {
+  pollfd request{descriptor, POLLRDHUP, 0};
+  return poll(&request, 1, 0) > 0;
 }
 
 }  // namespace fenceline

@@ -154,7 +154,7 @@ Task<> SqlListener::serve_connection(TcpSocket connection) {
 Task<Status> SqlListener::serve_client(ClientSocket& socket) {
   socket.set_deadline(make_deadline(kHandshakeTimeout));
   CO_ASSIGN_OR_RETURN(const InitialMessage message,
-                      co_await read_startup_message(socket, tls_, tls_loop_.get_executor()));
+                      co_await read_startup_message(socket, tls_, handshake_pool_));
   if (const auto* key = std::get_if<CancelKey>(&message)) {
     cancel_statement(*key);
     co_return Status();

@@ -8,6 +8,7 @@
 
 #include "pgwire/frontend_messages.h"
 #include "server/client_socket.h"
+#include "server/handshake_pool.h"
 #include "server/server_options.h"
 #include "sql/session/session_services.h"
 
@@ -34,7 +35,8 @@ class SqlListener {
   bool is_ready() const { return services_ != nullptr; }
 
  private:
-  static constexpr int kTlsNiceness = 10;
+  /// Cancel requests and refused logins need a handshake too.
+  static constexpr std::size_t kMinHandshakeQueueSize = 1024;
 
   struct Registration {
     std::int32_t secret = 0;
@@ -54,8 +56,8 @@ class SqlListener {
   const ServerOptions& options_;
   const TlsIdentity* tls_;
   Runtime& runtime_;
-  /// Not the compute pool, where a login would wait behind bulk loads.
-  EventLoop tls_loop_{"tls", tls_ != nullptr ? options_.io_thread_count : 0, kTlsNiceness};
+  HandshakePool handshake_pool_{tls_ != nullptr ? options_.io_thread_count : 0,
+                                std::max(options_.max_connection_count, kMinHandshakeQueueSize)};
   std::string cluster_secret_;
   std::atomic<const SessionServices*> services_ = nullptr;
   std::atomic<bool> is_draining_ = false;

@@ -4,7 +4,6 @@
 #include <openssl/ssl.h>
 
 #include <boost/asio/cancel_at.hpp>
-#include <boost/asio/co_spawn.hpp>
 #include <boost/asio/redirect_error.hpp>
 
 #include "server/socket_status.h"
@@ -47,11 +46,31 @@ Task<Status> TlsStream::wait_for_socket(int code, Deadline deadline) {
   co_return make_socket_status(error, socket_);
 }
 
-Task<Status> TlsStream::perform_handshake(Executor executor) {
-  const auto run_step = [this] -> Task<int> { co_return run_operation(SSL_accept); };
-  for (int code = SSL_ERROR_WANT_READ; code != SSL_ERROR_NONE;) {
+HandshakePhase TlsStream::get_handshake_phase() const {
+  const SSL* connection = connection_.get();
+  // The server's first message of TLS 1.3 can be a HelloRetryRequest, which has no signature.
+  char unused = 0;
+  const bool has_signed = SSL_version(connection) < TLS1_3_VERSION
+                              ? BIO_number_written(SSL_get_wbio(connection)) > 0
+                              : SSL_get_finished(connection, &unused, 0) > 0;
+  return has_signed ? HandshakePhase::kAfterSignature : HandshakePhase::kBeforeSignature;
+}
+
+Task<Status> TlsStream::perform_handshake(HandshakePool* pool) {
+  int code = SSL_ERROR_WANT_READ;
+  const auto compute = [&] { code = run_operation(SSL_accept); };
+  while (code != SSL_ERROR_NONE) {
     CO_RETURN_IF_ERROR(co_await wait_for_socket(code));
-    code = co_await asio::co_spawn(executor, run_step(), asio::use_awaitable);
+    if (pool == nullptr) {
+      compute();
+      continue;
+    }
+    const HandshakePhase phase = get_handshake_phase();
+    // A client may close directly behind its last handshake message and a cancel request.
+    const auto is_connected = [phase, descriptor = socket_.native_handle()] {
+      return phase == HandshakePhase::kAfterSignature || !has_peer_closed(descriptor);
+    };
+    CO_RETURN_IF_ERROR(co_await pool->run_step(phase, is_connected, compute));
   }
   co_return Status();
 }

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/tcp_listener.h"
+#include "server/handshake_pool.h"
 #include "server/tls_identity.h"
 
 namespace fenceline {
@@ -21,8 +22,8 @@ class TlsStream {
 
   const TlsCertificate& get_certificate() const { return certificate_; }
 
-  /// Computes on `executor`.
-  Task<Status> perform_handshake(Executor executor);
+  /// Computes in `pool`, or on this thread if that is null.
+  Task<Status> perform_handshake(HandshakePool* pool);
   /// Returns at least one byte. Errors: kTimeout at `deadline`, after which the stream stays
   /// usable.
   Task<Result<std::size_t>> read_bytes(std::span<char> buffer, Deadline deadline);
@@ -31,6 +32,7 @@ class TlsStream {
   Task<> send_close_notify();
 
  private:
+  HandshakePhase get_handshake_phase() const;
   /// Returns the SSL_ERROR_ code of `operation`, which OpenSSL reports only on the same thread.
   template <typename Operation>
   int run_operation(Operation operation);

@@ -2,14 +2,19 @@
 
 import contextlib
 import hashlib
+import os
 import re
+import signal
+import socket
+import ssl
+import struct
 from pathlib import Path
 
 import psycopg
 import pytest
 from support.certificates import create_certificate
 from support.minio import KEYS
-from support.server import Server, get_store_arguments
+from support.server import Server, fetch_metrics, get_store_arguments
 
 pytestmark = pytest.mark.emulator
 
@@ -56,3 +61,48 @@ def test_transfers_messages_of_any_number_of_records(server, version):
         for size in (1, 5000, *range(16_300, 16_400, 7), 12 << 20):
             text = hashlib.shake_128().hexdigest(size)[:size]
             assert connection.execute("SELECT %s::text", [text]).fetchone() == (text,)
+
+
+class TlsClient:
+    """Sends the messages of a handshake one flight at a time."""
+
+    def __init__(self, connection, version):
+        self.connection = connection
+        connection.sendall(struct.pack(">IHH", 8, 1234, 5679))  # SSLRequest
+        assert connection.recv(1) == b"S"
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        context.maximum_version = version
+        self.input, self.output = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.session = context.wrap_bio(self.input, self.output)
+
+    def create_flight(self):
+        while True:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                self.session.do_handshake()
+            if self.output.pending:
+                return self.output.read()
+            assert self.input.write(self.connection.recv(1 << 16))
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+@pytest.mark.parametrize("is_signed", [False, True])
+def test_drops_a_closed_handshake_only_before_its_signature(server, version, is_signed):
+    with socket.create_connection((server.host, 15433)) as connection:
+        client = TlsClient(connection, version)
+        if is_signed:
+            connection.sendall(client.create_flight())
+        flight = client.create_flight()
+        server.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, server.process.pid, os.WSTOPPED | os.WNOWAIT)
+        connection.sendall(flight)
+        connection.shutdown(socket.SHUT_WR)
+        server.process.send_signal(signal.SIGCONT)
+        reply = b""
+        with contextlib.suppress(ConnectionResetError):
+            reply = connection.recv(1)
+    assert bool(reply) == is_signed
+    metrics = fetch_metrics(server.http_url)
+    assert metrics.get('fenceline_dropped_handshakes_total{reason="closed"}', 0) == int(
+        not is_signed
+    )
