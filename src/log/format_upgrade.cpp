@@ -35,8 +35,8 @@ Task<Status> poll_lease(ObjectReader& reader, bool accepts_idle_lease) {
       first_lease = *lease;
       expiry = make_deadline(std::chrono::milliseconds(lease->period_ms()));
     }
-    if (lease->epoch() != first_lease->epoch() ||
-        lease->renewal_count() != first_lease->renewal_count()) {
+    if (std::pair(lease->epoch(), lease->renewal_count()) >
+        std::pair(first_lease->epoch(), first_lease->renewal_count())) {
       co_return make_error(
           ErrorCode::kUnsupportedFormatVersion,
           "a server of an earlier release is running on this database at peer_address={:?}, and "

@@ -4,6 +4,7 @@ import psycopg
 import pytest
 from support.format_fixture import (
     get_store_arguments,
+    read_fixture,
     read_object,
     restore_fixture,
     run_fixture_script,
@@ -111,6 +112,21 @@ def test_first_candidate_upgrades_released_format(reference_dsn, tmp_path, name)
         headers = {read_object(store, key)[:6] for key in keys}
         for magic in (b"FLID", b"FLSL", b"FLSN", b"FLTV", b"FLPM", b"FLMA"):
             assert {header[4:] for header in headers if header.startswith(magic)} == {b"\0\3"}
+
+
+def test_replica_exits_when_an_earlier_release_writes_the_lease(tmp_path):
+    with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
+        restore_fixture("format_1", store)
+        arguments = ("--role=replica", *get_store_arguments(store))
+        with Server(tmp_path / "replica", *arguments, **REPLICA_KEYS) as replica:
+            replica.wait_until_ready()
+            key = "database/lease"
+            lease_reads = store.admin.add_fault("error", skip=10**9, method="GET", key=key)
+            wait_until(lambda: store.admin.get_fault(lease_reads)["matched"] >= 10)
+            # It has a higher renewal count, and release 1 records no incarnation.
+            lease = read_fixture("format_1_indexes")[key]
+            create_s3_client(store.endpoint).put_object(Bucket=BUCKET, Key=key, Body=lease)
+            assert "stop every server of the earlier release" in replica.wait_for_failure()
 
 
 @pytest.mark.parametrize("missing_slot_count", [1, 2])

@@ -39,13 +39,17 @@ def read_object(store, key):
     return create_s3_client(store.endpoint).get_object(Bucket=BUCKET, Key=key)["Body"].read()
 
 
+def read_fixture(name):
+    """Returns the content of each object by key."""
+    with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.gz") as archive:
+        return {member.name: archive.extractfile(member).read() for member in archive}
+
+
 def restore_fixture(name, store):
     store.admin.set_listing_delay(0)
     client = create_s3_client(store.endpoint)
-    with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.gz") as archive:
-        for member in archive:
-            body = archive.extractfile(member).read()
-            client.put_object(Bucket=BUCKET, Key=member.name, Body=body)
+    for key, body in read_fixture(name).items():
+        client.put_object(Bucket=BUCKET, Key=key, Body=body)
 
 
 def kill_during_commit(store, server):

@@ -41,6 +41,12 @@ class FormatUpgradeTest : public testing::Test {
     return write_object(kLeaseKey, SharedBytes(encode_envelope(kOldLeaseFormat, lease_)));
   }
 
+  Task<Status> delete_lease() {
+    const std::vector<std::string> keys{std::string(kLeaseKey)};
+    CO_RETURN_IF_ERROR(co_await store_.delete_objects(keys, {}));
+    co_return Status();
+  }
+
   DatabaseIdentity read_identity() {
     return expect_ok(run_to_completion(load_identity(store_, nullptr)));
   }
@@ -68,6 +74,14 @@ TEST_F(FormatUpgradeTest, accepts_a_released_lease_at_once_and_another_after_its
   expect_ok(run_to_completion(renew_old_lease()));
   expect_ok(run_to_completion(wait_for_upgraded_or_idle_lease(store_)));
   EXPECT_EQ(store_.get_read_count(), 3);
+}
+
+TEST_F(FormatUpgradeTest, does_not_take_a_deleted_lease_for_a_running_primary) {
+  lease_.set_period_ms(1);
+  store_.before_read = [this] {
+    return store_.get_read_count() == 1 ? renew_old_lease() : delete_lease();
+  };
+  expect_ok(run_to_completion(wait_for_upgraded_or_idle_lease(store_)));
 }
 
 TEST_F(FormatUpgradeTest, rewrites_identity_only_after_the_lease) {
