@@ -6,13 +6,19 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 
 | ID | Bug | State | Test |
 |---|---|---|---|
-| I120 | [Import loaded a grand total after a missed subtotal](bug-I120-grand-total-after-missed-subtotal.md) | partly fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet` |
-| I121 | [Import stored the escapes of COPY's text format unless the delimiter was a tab](bug-I121-copy-text-with-other-delimiter.md) | partly fixed | `tests/cluster/transfer/test_import_fidelity.py::test_an_ambiguous_file_needs_the_option_that_the_error_names`, `test_refuses_control_sequences_beside_a_value_in_quotes` (expected failure) |
 | L58 | [A cleanly stopped primary of release 1 is never forgotten](bug-L58-release-1-primary-not-forgotten.md) | partly fixed | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_an_unannounced_clean_stop` |
 | L86 | [On a versioned MinIO bucket, each commit makes later commits slower](bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` |
 | L87 | [A replica with another endpoint can refuse cached reads in a store outage](bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` |
 | M93 | [UPDATE ... FROM and DELETE ... USING hold all their rows in memory](bug-M93-update-from-holds-all-rows.md) | partly fixed | `tests/cluster/test_streamed_rows.py::test_joined_update_exceeds_the_budget` |
 | M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | partly fixed | `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size`, `test_delete_rebuilds_many_indexes_within_the_documented_size` (expected failure) |
+| N14 | [Lookups on a replica make changes on an idle primary fail](open-bugs-of-release-2.md) | open | `tests/cluster/test_request_quota.py::test_change_proceeds_while_lookups_use_the_limit` |
+| N15 | [`latest` reads bypass the request limit](open-bugs-of-release-2.md) | open | `tests/cluster/test_request_quota.py::test_latest_reads_stay_within_the_limit` |
+| N16 | [A replica that loses the primary keeps a scan quota of zero](open-bugs-of-release-2.md) | open | `tests/cluster/test_request_quota.py::test_report_runs_after_the_primary_is_lost_in_an_overload` |
+| N19 | [Deleted values stay in the bucket and in disk caches](open-bugs-of-release-2.md) | open | `tests/cluster/test_erasure.py::test_vacuum_full_removes_a_deleted_value_from_the_bucket` |
+| N20 | [Sequelize cannot connect](open-bugs-of-release-2.md) | open | `tests/cluster/test_driver_statements.py::test_sequelize_sets_its_time_zone` |
+| N21 | [Active Record cannot connect](open-bugs-of-release-2.md) | open | `tests/cluster/test_driver_statements.py::test_active_record_sets_its_interval_style` |
+| N22 | [ADBC cannot connect](open-bugs-of-release-2.md) | open | `tests/cluster/test_driver_statements.py::test_adbc_reads_the_receive_functions` |
+| N23 | [Errors lack the constraint, table and column fields](open-bugs-of-release-2.md) | open | `tests/cluster/test_driver_statements.py::test_duplicate_key_error_names_its_constraint` |
 | Q109 | [JOIN USING of two types reads another input than PostgreSQL](bug-Q109-input-of-join-using.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_values_of_postgresql` |
 | Q124 | [An IN list of one item does not match an equality key](bug-Q124-false-errors-of-in-lists.md) | open | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q125 | [A negated array comparison matches another key of grouping sets](bug-Q125-negated-array-comparison-matches-key.md) | open | `tests/cluster/test_rare_differences.py::test_gives_the_values_of_postgresql` |
@@ -21,16 +27,34 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q96 | [A guard that calls a function runs after the condition that it guards](bug-Q96-guard-that-calls-a-function.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_outer_condition_stays_outside_materialized_query` |
 | Q99 | [A condition on the result of EXCEPT fails for a removed row](bug-Q99-condition-below-except.md) | open | `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row` |
-| R125 | [A copy of a stopped release 1 database lost its last commit silently](bug-R125-release-1-copy-without-last-slot.md) | partly fixed | `tests/unit/maintenance/stored_log_test.cpp::refuses_copy_of_stopped_release_1_with_a_pending_intent` |
-| R129 | [A complete release 1 database is refused after a failed commit](bug-R129-complete-release-1-database-is-refused.md) | open | None |
 | R130 | [A replica that is paused during a standby's stop awaits it in store outages](bug-R130-replica-paused-during-standby-stop.md) | open | `tests/faults/test_staleness.py::test_replica_that_is_paused_during_the_stop_of_a_standby_does_not_await_it` |
 | R97 | [Staleness is unbounded if a candidate with an alias starts after the primary has lost the store](bug-R97-alias-candidate-starts-in-outage.md) | open | `tests/faults/test_staleness.py::test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited` |
 | S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` (expected failure) |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
 | S04 | [A repeated migration step blocked writers](bug-S04-migration-blocks-writers.md) | partly fixed | `tests/cluster/test_format_1_indexes.py::test_migration_follows_a_change_and_blocks_no_writer`, `tests/cluster/test_index_rebuild.py::test_rebuild_follows_a_change_of_the_definition_without_the_lock`, `tests/cluster/test_format_1_indexes.py::test_migration_ends_under_continuous_writes_and_blocks_none` |
-| T102 | [JDBC's retry with generated keys uses the type of a replaced column](bug-T102-jdbc-retry-declares-old-type.md) | partly fixed | `tests/clients/test_drivers.py::test_jdbc_retry_with_generated_keys_uses_the_migrated_type` |
 | T131 | [A newly parsed query fails with 0A000 after a concurrent ADD COLUMN](bug-T131-changed-result-is-not-retryable.md) | partly fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_runs_or_is_retryable_after_a_new_column` |
-| T65 | [COMMIT does not report the error of a cursor WITH HOLD](bug-T65-held-cursor-error-after-commit.md) | partly fixed | `tests/cluster/test_held_cursors.py::test_error_after_the_buffered_rows_prevents_the_commit` |
+
+## Fixed: since release 2
+
+| ID | Bug | State | Test |
+|---|---|---|---|
+| I120 | [Import loaded a grand total after a missed subtotal](bug-I120-grand-total-after-missed-subtotal.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet`, `test_refuses_a_grand_total_above_a_numeric_footer` |
+| I121 | [Import stored the escapes of COPY's text format unless the delimiter was a tab](bug-I121-copy-text-with-other-delimiter.md) | fixed | `tests/cluster/transfer/test_import_fidelity.py::test_an_ambiguous_file_needs_the_option_that_the_error_names`, `test_refuses_control_sequences_beside_a_value_in_quotes` |
+| N02 | [Import loaded deleted rows from a part of a table with a transaction log](bug-N02-part-of-a-table-with-a-log.md) | fixed | `tests/cluster/transfer/test_import_table_formats.py` |
+| N03 | [Import shifted early dates of Spark and Hive](bug-N03-hybrid-calendar.md) | fixed | `tests/unit/transfer/parquet_source_test.cpp` |
+| N04 | [ALTER TABLE ONLY changed the partitions](bug-N04-alter-table-only.md) | fixed | `tests/cluster/test_partitions.py::test_refused_change_has_its_sqlstate_and_changes_nothing` |
+| N05 | [A truncated file replaced a partition](bug-N05-truncated-file-replaces-partition.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_shrinks_a_partition_by_more_than_half_only_on_request`, `test_counts_a_concurrent_writers_rows_before_shrinking` |
+| N07 | [An exception of a statement ended its connection, or the server](bug-N07-uncaught-exceptions.md) | fixed | `tests/unit/server/query_handler_test.cpp::exception_rolls_back_the_implicit_transaction` |
+| N09 | [An expired token reloaded no credentials](bug-N09-expired-token.md) | fixed | `tests/cluster/test_store_credentials.py::test_commit_succeeds_with_new_keys_after_the_store_rejects_the_old_ones`, `test_failed_source_is_not_replaced_by_the_next_one` |
+| N10 | [One 409 or 408 on an upload failed the transaction](bug-N10-transient-store-responses.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::repeats_each_request_except_a_conditional_write`, `tests/faults/test_store_behavior.py::test_commit_succeeds_once_after_a_transient_refusal` |
+| N11 | [Under 503s, changing DNS answers discarded the connections](bug-N11-changing-dns-answers.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::keeps_its_connections_after_throttling_although_the_dns_answer_changes`, `tests/unit/object_store/address_selector_test.cpp` |
+| N12 | [An idle TLS connection took 101 KiB outside the budget](bug-N12-idle-tls-connections.md) | fixed | `tests/cluster/test_tls_connections.py::test_idle_connections_keep_no_record_buffers` |
+| N13 | [The fill omitted the filters of a divided index shard](bug-N13-fill-omits-index-filters.md) | fixed | `tests/unit/residency/filler_test.cpp::loads_only_the_index_pages_and_filters_of_the_owned_hashes` |
+| N17 | [A reconnect storm of TLS clients never ended](bug-N17-reconnect-storm.md) | fixed | `tests/unit/server/handshake_queue_test.cpp`, `handshake_pool_test.cpp`, `tests/cluster/test_tls_connections.py::test_drops_a_closed_handshake_only_before_its_signature` |
+| R125 | [A copy of a stopped release 1 database lost its last commit silently](bug-R125-release-1-copy-without-last-slot.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp::refuses_copy_of_crashed_release_1`, `tests/cluster/test_released_formats.py::test_copy_of_release_1_without_its_last_commit_is_refused` |
+| R129 | [A complete release 1 database is refused after a failed commit](bug-R129-complete-release-1-database-is-refused.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp::reports_no_damage_after_a_failed_commit_of_stopped_release_1` |
+| T102 | [After a migration, drivers stored values converted to the old type](bug-T102-jdbc-retry-declares-old-type.md) | fixed | `tests/clients/test_drivers.py::test_jdbc_stores_no_value_in_the_type_before_a_migration`, `tests/cluster/test_migrated_types.py` |
+| T65 | [COMMIT did not report the error of a cursor WITH HOLD](bug-T65-held-cursor-error-after-commit.md) | fixed | `tests/cluster/test_held_cursors.py::test_error_after_the_buffered_rows_prevents_the_commit` |
 
 ## Fixed: known in release 1
 
@@ -189,7 +213,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | X03 | [A crashed server could pass a test](bug-X03-unchecked-exit-status.md) | fixed | `tests/cluster/test_local_cluster.py::test_crashed_server_fails_the_test` |
 | X04 | [Checks that tolerated too much](bug-X04-tolerant-checks.md) | fixed | `tests/cluster/test_client_connection.py::test_fast_pipeline_shares_packets_among_its_replies` |
 
-## Fixed: found later
+## Fixed: found between releases 1 and 2
 
 | ID | Bug | State | Test |
 |---|---|---|---|
