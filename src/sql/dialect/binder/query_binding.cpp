@@ -92,6 +92,26 @@ void define_columns(NamedQuery& named, std::span<const BoundOutput> columns,
     column.name = alias;
 }
 
+/// Whether `query` reads `table` where the rows of each iteration can be processed by themselves.
+bool has_valid_recursive_reference(const BoundQuery& query, const BoundCommonTable* table) {
+  const auto is_in_query = [&](const BoundQuery* input) {
+    return input != nullptr && has_valid_recursive_reference(*input, table);
+  };
+  const auto is_in_item = [&](this const auto& self, const BoundFrom* item) -> bool {
+    if (item->common_table == table) return query.aggregates.empty();
+    if (item->kind != BoundFromKind::kJoin) return is_in_query(item->subquery);
+    const bool is_inner = item->join_kind == JoinKind::kInner;
+    return ((is_inner || item->join_kind == JoinKind::kLeft) && self(item->left)) ||
+           ((is_inner || item->join_kind == JoinKind::kRight) && self(item->right));
+  };
+  if (std::ranges::any_of(query.from, is_in_item) ||
+      std::ranges::any_of(query.with, is_in_query, &BoundCommonTable::query))
+    return true;
+  return (query.form == QueryForm::kUnion || query.is_distinct) &&
+         (is_in_query(query.left) ||
+          (query.form != QueryForm::kExcept && is_in_query(query.right)));
+}
+
 /// Binds a UNION whose second input may refer to `named`.
 void bind_recursive_union(const CommonTable& table, NamedQuery& named, Scope& scope) {
   const Query& query = *table.query;
@@ -106,13 +126,22 @@ void bind_recursive_union(const CommonTable& table, NamedQuery& named, Scope& sc
   define_columns(named, columns, table);
   const std::vector<BoundOutput> combined =
       combine_inputs(first, bind_query(query.inputs[1], scope, UntypedOutputs::kKeep), scope);
-  if (named.reference_count == 0) return bind_result_clauses(query, combined, scope);
+  // A reference in ORDER BY, LIMIT or OFFSET also makes the query recursive.
+  if (named.reference_count == 0) bind_result_clauses(query, combined, scope);
+  if (named.reference_count == 0) return;
+  if (!query.order_by.empty() || query.limit || query.offset)
+    throw_unsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
   if (named.reference_count > 1) {
     throw_error(ErrorCode::kInvalidRecursion,
                 "recursive reference to query \"{}\" must not appear more than once", table.name);
   }
-  if (!query.order_by.empty() || query.limit || query.offset)
-    throw_unsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
+  if (!has_valid_recursive_reference(*scope.query->right, named.table)) {
+    throw_error(ErrorCode::kInvalidRecursion,
+                "recursive reference to query \"{}\" must not appear within a subquery in an "
+                "expression, the nullable side of an outer join, EXCEPT, INTERSECT ALL or a query "
+                "with aggregate functions",
+                table.name);
+  }
   for (std::size_t index = 0; index < columns.size(); ++index) {
     const DataType initial = get_base_type(columns[index].expression->type);
     const DataType overall = get_base_type(combined[index].expression->type);

@@ -213,8 +213,15 @@ PrintedSource print_source(const BoundFrom& item, Printer& printer) {
     return is_volatile && !is_correlated_item(item) ? make_isolated_source(query, printer)
                                                     : make_source(query, printer);
   }
-  if (item.kind == BoundFromKind::kCommonTable)
-    return add_alias(printer.common_tables.at(item.common_table->id), printer);
+  if (item.kind == BoundFromKind::kCommonTable) {
+    PrintedQuery table = printer.common_tables.at(item.common_table->id);
+    // DuckDB computes all rows of a query with several references, even of an unbounded recursion.
+    const auto copy = printer.recursive_queries.find(item.common_table->id);
+    if (copy != printer.recursive_queries.end() && printer.level != nullptr &&
+        printer.level->can_end_early)
+      table.sql = copy->second;
+    return add_alias(table, printer);
+  }
   PrintedQuery scan{item.relation->duckdb_sql};
   for (const RelationColumn& column : item.relation->columns)
     scan.columns.push_back({"", column.type});

@@ -170,7 +170,8 @@ TypedSql print_predicate(const BoundExpression& node, Printer& printer) {
       return make_sql(kBooleanType, "({} IS {})", print_expression(node.arguments[0], printer).sql,
                       node.name);
     case kExists:
-      return make_sql(kBooleanType, "(EXISTS ({}))", print_query(*node.subquery, printer).sql);
+      return make_sql(kBooleanType, "(EXISTS ({}))",
+                      print_query(*node.subquery, printer, QueryUse::kExists).sql);
     default:
       return node.subquery != nullptr ? compare_with_subquery(node, printer)
                                       : compare_with_array(node, printer);

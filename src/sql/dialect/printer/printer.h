@@ -24,7 +24,7 @@ struct SortKey {
 /// What the consumer of a query needs. In PostgreSQL, an aggregate, ARRAY, LIMIT or DISTINCT ON
 /// reads a sorted subquery in order. DuckDB's parallel pipelines and the joins that implement
 /// subqueries do not, so with kOrderedRows the consumer sorts by the same keys again.
-enum class QueryUse : std::uint8_t { kRows, kOrderedRows, kScalar };
+enum class QueryUse : std::uint8_t { kRows, kOrderedRows, kScalar, kExists };
 
 struct PrintedQuery {
   std::string sql;
@@ -60,6 +60,8 @@ struct QueryLevel {
   /// Whether the current expression is a sort key outside the select list.
   bool is_in_sort_key = false;
   bool calls_aggregates = false;
+  /// Whether EXISTS or LIMIT can end the query before it has read all of its input.
+  bool can_end_early = false;
   /// Whether a window has PARTITION BY or ORDER BY, and so reorders the rows.
   bool has_sorting_windows = false;
 };
@@ -82,6 +84,8 @@ struct Printer {
   std::vector<PrintedSource> sources = std::vector<PrintedSource>(statement.source_count);
   /// By the ID of each WITH query. Its `sql` is a name, or the whole query in parentheses.
   std::map<SourceId, PrintedQuery> common_tables;
+  /// By the ID of each recursive query that is not volatile, the whole query in parentheses.
+  std::map<SourceId, std::string> recursive_queries;
   /// Null outside of any SELECT.
   QueryLevel* level = nullptr;
   /// Whether the innermost query or function in FROM reads outer columns.

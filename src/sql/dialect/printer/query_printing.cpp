@@ -129,13 +129,17 @@ std::string print_with(std::span<const BoundCommonTable* const> tables, std::siz
     // DuckDB keeps the duplicates of a UNION that could recurse but does not.
     if (is_recursive && !table->is_recursive) body = fmt::format("(SELECT * FROM {})", body);
     if (table->query->is_volatile) ++printer.volatile_subquery_count;
+    if (table->is_recursive && !table->query->is_volatile) {
+      printer.recursive_queries[table->id] =
+          fmt::format("(WITH RECURSIVE {0} AS {1} SELECT * FROM {0})", name, body);
+    }
     // DuckDB misreads a named query of a correlated subquery from a nested subquery, so each
     // reference gets a copy. A volatile query must run only once.
     if (depth == 0 || table->query->is_volatile) {
       definitions.push_back(fmt::format("{} AS {}", name, body));
       query.sql = name;
     } else if (table->is_recursive) {
-      query.sql = fmt::format("(WITH RECURSIVE {0} AS {1} SELECT * FROM {0})", name, body);
+      query.sql = printer.recursive_queries.at(table->id);
     } else {
       query.sql = std::move(body);
     }

@@ -76,11 +76,8 @@ void SelectPrinter::project_grouping_inputs() {
     // In the sets that omit a key, DuckDB replaces no outer column with NULL, but every equal
     // constant. It would also merge expressions that differ only in casts or in the form of CASE.
     if ((key->flags.is_volatile && needs_sort_key(key->type)) ||
-        (has_sets &&
-         (reads_only_outer_columns(*key, &query_) || is_constant_set_key(*key, query_) ||
-          !find_nodes({&key, 1}, BoundKind::kCase).empty() ||
-          (key->kind != BoundKind::kColumn && !key->flags.has_unnest) ||
-          !printed_keys.insert(make_sort_key(print_expression(key, printer_))).second)))
+        (has_sets && (reads_only_outer_columns(*key, &query_) || key->kind != BoundKind::kColumn ||
+                      !printed_keys.insert(make_sort_key(print_expression(key, printer_))).second)))
       keys.push_back(key);
   }
   project_expressions(keys, printer_);
@@ -300,6 +297,8 @@ PrintedQuery SelectPrinter::assemble_query(std::vector<SortKey> input_order, boo
 
 PrintedQuery SelectPrinter::print_select(QueryUse use) {
   printer_.sources[query_.source] = {};
+  level_.can_end_early = (use == QueryUse::kExists || query_.limit != nullptr) &&
+                         !query_.is_correlated() && !query_.is_grouped && query_.order_by.empty();
   if (!query_.from.empty()) level_.clauses = " FROM " + print_from(query_.from, printer_);
   const std::size_t alias_count = printer_.alias_count;
   level_.clauses += print_condition("WHERE", query_.where, printer_);
