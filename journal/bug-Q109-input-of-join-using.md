@@ -1,7 +1,7 @@
 # Q109: JOIN USING of two types reads another input than PostgreSQL
 
-- State: partly fixed
-- Test: `tests/cluster/test_refused_forms.py::test_gives_the_values_of_postgresql`
+- State: fixed
+- Test: `tests/cluster/test_sql_differential.py::test_equal_values_keep_their_sign_and_scale`
 - Change: The column of an inner `JOIN USING` of two types reads the same input as in PostgreSQL.
 - Upgrade: As in PostgreSQL, `SELECT id FROM a JOIN b USING (id) GROUP BY a.id` fails with 42803 if only `a.id` needs a cast, as from `integer` to `bigint`: group by `id`.
 
@@ -16,6 +16,9 @@ sets.
 
 **Cost.** None.
 
-**Remaining.** With `max` of a `numeric` column as one input, the trailing zeros still differ
-(`tests/cluster/test_rare_differences.py`). The fix also made a condition on a `USING` column of `integer` and `bigint`
+**Second fix.** With `max` or `lag` of a `numeric` column as one input, the trailing zeros still differed, in 55 of 1,500
+generated joins. The binder keeps the precision in the type of such a call, and took its removal for a cast. It now
+compares PostgreSQL's type and modifier only. None of 4,000 joins on unused seeds differs.
+
+The first fix also made a condition on a `USING` column of `integer` and `bigint`
 slower, from 1.4-3 to 13-15 ms on 3,000,000 rows, probably because it no longer prunes the `integer` input.

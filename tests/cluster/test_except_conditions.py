@@ -39,7 +39,6 @@ def test_condition_does_not_fail_for_removed_row(cluster, suffix):
         assert values == [b"1", b"2"], result.error_message
 
 
-@pytest.mark.xfail(reason="Q141: the ALL forms lose the sign", raises=AssertionError, strict=True)
 def test_except_all_keeps_a_negative_zero(cluster):
     query = """SELECT n, round(n / -10::float8) FROM generate_series(1, 3) n
                EXCEPT ALL SELECT n, 0 FROM generate_series(1, 2) n"""

@@ -282,6 +282,8 @@ void track_planned_aggregate(duckdb::ClientContext& context, AggregateFunction& 
 void track_aggregate_states(AggregateFunction& function,
                             duckdb::unique_ptr<FunctionData>& bind_data) {
   if (function.destructor == nullptr || function.destructor == destroy_states) return;
+  // The state of a function that is only for windows has an owner that always destroys it.
+  if (!function.CanAggregate()) return;
   bind_data =
       duckdb::make_uniq<TrackingData>(std::make_shared<StateStore>(function, std::move(bind_data)));
   function.state_size = [](const AggregateFunction&) -> idx_t { return sizeof(StatePointer); };

@@ -43,3 +43,9 @@ SELECT greatest(f, -1::real), least(f, 2::real, NULL) FROM (VALUES ('-0'::real),
 SELECT v FROM (SELECT round(n / -10::float8) v FROM generate_series(1, 2) n EXCEPT SELECT round(n / 10::float8) FROM generate_series(1, 2) n) q WHERE v::text LIKE '-%';
 SELECT k, v FROM (SELECT n k, round(n / -10::float8) v FROM generate_series(1, 3) n EXCEPT SELECT n, round(n / 10::float8) FROM generate_series(1, 2) n) q WHERE v::text LIKE '-%';
 SELECT m, (SELECT count(*) FROM (SELECT round(n / -10::float8) v FROM generate_series(1, 9) n WHERE n < m EXCEPT SELECT 0) q WHERE v::text LIKE '-%') FROM generate_series(1, 9) m;
+-- A row change distinguishes the two zeros in a correlated condition.
+CREATE TABLE signs (id integer PRIMARY KEY, value double precision, label text);
+INSERT INTO signs VALUES (1, 0), (2, '-0'), (3, 0), (4, '-0');
+UPDATE signs SET label = (SELECT value::text FROM accounts WHERE id = 1) RETURNING *;
+DELETE FROM signs WHERE (value::text, 1) IN (SELECT '-0', id FROM accounts) RETURNING *;
+DROP TABLE signs;

@@ -158,7 +158,9 @@ std::span<ScopeColumn> merge_columns(Binder& binder, const FromItem& join,
     const ResultColumn common = unify_types(binder, values, "JOIN/USING");
     conditions.push_back(make_comparison(binder, "=", inputs[0], inputs[1]));
     const auto needs_cast = [&](std::size_t index) {
-      return values[index] != inputs[index] || inputs[index]->type_modifier != common.type_modifier;
+      // The precision of `max(amount)` is part of its type here, but no modifier in PostgreSQL.
+      return inputs[index]->type.id != common.type.id ||
+             inputs[index]->type_modifier != common.type_modifier;
     };
     // For an inner join, PostgreSQL prefers the input without a cast.
     const bool uses_right = join.join_kind == JoinKind::kRight ||

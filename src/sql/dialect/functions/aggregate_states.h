@@ -38,7 +38,13 @@ template <typename T, bool IsMaximum>
 struct Extremum {
   using Input = T;
   void add(const T& value) {
-    if (!best || (IsMaximum ? value <=> *best : *best <=> value) >= 0) best = value;
+    if (!best || (IsMaximum ? is_at_least(value, *best) : is_at_least(*best, value))) best = value;
+  }
+  static bool is_at_least(const T& left, const T& right) {
+    if constexpr (std::is_floating_point_v<T>) {
+      if (std::isnan(left)) return true;
+    }
+    return left >= right;
   }
   void merge(const Extremum& other) {
     if (other.best) add(*other.best);

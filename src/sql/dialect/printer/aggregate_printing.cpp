@@ -45,6 +45,13 @@ class AggregateCall {
     return collects_inputs_ ? fmt::format("list_aggregate({}, '{}')", sql, function) : sql;
   }
 
+  /// As `apply`, for an aggregate that adds inputs of `type`. Floats have their own window forms.
+  std::string apply_additive(std::string function, const DataType& type,
+                             std::string_view arguments) const {
+    if (clauses_.window && is_float_type(type.id)) function += "_over";
+    return apply(function, arguments);
+  }
+
   /// PostgreSQL removes duplicates by sorting, and queries rely on that order.
   void sort_distinct_values(const TypedSql& value) {
     if (clauses_.is_distinct && order_sql_.empty())
@@ -139,8 +146,8 @@ TypedSql AggregateCall::print_sum(const TypedSql& value) const {
       decimal.type.precision - decimal.type.scale > kMaxSummedIntegerDigits ||
       decimal.type.scale > kMaxIntegerPrecision) {
     const DataType base_type = get_base_type(type);
-    return {apply(fmt::format("pg_{}_sum", describe_type(type.id).internal_name),
-                  convert(value, base_type).sql),
+    return {apply_additive(fmt::format("pg_{}_sum", describe_type(type.id).internal_name), type,
+                           convert(value, base_type).sql),
             base_type};
   }
   TypedSql sum{apply("sum", decimal.sql),
@@ -158,6 +165,8 @@ TypedSql AggregateCall::print_average() {
   collects_inputs_ = is_volatile_ && !clauses_.window;
   TypedSql sum = print_sum(value);
   TypedSql count{apply("count", get_fastest_form(value).sql), kBigintType};
+  // Unlike `sum`, PostgreSQL's average starts from 0, so that of -0 is 0.
+  if (sum.type == kDoubleType) sum = call_builtin("+", {sum, make_constant(kDoubleType, 0.0)});
   // Without rows the sum is NULL, so there is no division by zero.
   if (!is_exact_number_type(sum.type.id))
     return call_builtin("/", {std::move(sum), convert(std::move(count), kDoubleType)});
@@ -171,14 +180,14 @@ TypedSql AggregateCall::print_dispersion() const {
   const std::string_view name = name_ == "variance" ? "var_samp"
                                 : name_ == "stddev" ? "stddev_samp"
                                                     : name_;
-  return {apply(fmt::format("pg_{}_{}", describe_type(type.id).internal_name, name),
-                convert(value, type).sql),
+  return {apply_additive(fmt::format("pg_{}_{}", describe_type(type.id).internal_name, name), type,
+                         convert(value, type).sql),
           type};
 }
 
 TypedSql AggregateCall::print_regression() const {
   const std::string pair = fmt::format("{}, {}", arguments_[0].sql, arguments_[1].sql);
-  const std::string result = apply(fmt::format("pg_{}", name_), pair);
+  const std::string result = apply_additive(fmt::format("pg_{}", name_), kDoubleType, pair);
   if (name_ != "regr_count") return {result, kDoubleType};
   return make_duckdb_cast(fmt::format("coalesce({}, 0)", result), kBigintType);
 }
@@ -191,7 +200,11 @@ TypedSql AggregateCall::print_extremum() const {
         apply(fmt::format("arg_{}", name_), fmt::format("{}, {}", cast_to_text(value), value.sql)),
         type);
   }
-  if (!needs_sort_key(value.type)) return {apply(name_, value.sql), value.type};
+  // In a given order, the last of 0 and -0 is the result. DuckDB's aggregates return the first.
+  const bool has_ordered_floats =
+      !type.is_array && is_float_type(type.id) && (clauses_.window || !order_sql_.empty());
+  if (!needs_sort_key(value.type) && !has_ordered_floats)
+    return {apply(name_, value.sql), value.type};
   if (type.is_array) throw_unsupported(fmt::format("{}({})", name_, type));
   if (type.id == kBpchar) {
     return {

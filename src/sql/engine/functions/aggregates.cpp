@@ -4,6 +4,7 @@
 #include "sql/engine/duckdb_conversion.h"
 #include "sql/engine/functions/duckdb_functions.h"
 #include "sql/engine/functions/kernel_columns.h"
+#include "sql/engine/functions/sequential_window.h"
 
 namespace fenceline::dialect {
 namespace {
@@ -83,6 +84,14 @@ void add_aggregate(DuckDbFunctions& functions, const std::string& name) {
   functions.aggregate_functions.push_back(std::move(function));
 }
 
+/// For a `State` that adds floats. Also registers the form `<name>_over` for windows.
+template <typename State, std::size_t ArgumentCount = 1>
+void add_additive_aggregate(DuckDbFunctions& functions, const std::string& name) {
+  add_aggregate<State, ArgumentCount>(functions, name);
+  functions.aggregate_functions.push_back(
+      SequentialWindow<State, ArgumentCount>::make_function(name + "_over"));
+}
+
 /// `Sum<double>` with the state inside DuckDB's, which is several times faster than behind a
 /// pointer.
 struct DoubleSum {
@@ -116,6 +125,8 @@ void add_double_sum(DuckDbFunctions& functions) {
       duckdb::AggregateFunction::UnaryAggregate<DoubleSum::State, double, double, DoubleSum>(
           duckdb::LogicalType::DOUBLE, duckdb::LogicalType::DOUBLE);
   function.name = "pg_float8_sum";
+  functions.aggregate_functions.push_back(
+      SequentialWindow<DoubleSum::State, 1>::make_function(function.name + "_over"));
   functions.aggregate_functions.push_back(std::move(function));
 }
 
@@ -157,7 +168,7 @@ void add_count_sum(DuckDbFunctions& functions) {
 template <Dispersion Kind>
 void add_dispersion(DuckDbFunctions& functions, const std::string& name) {
   add_aggregate<NumericVariance<Kind>>(functions, "pg_numeric_" + name);
-  add_aggregate<FloatVariance<Kind>>(functions, "pg_float8_" + name);
+  add_additive_aggregate<FloatVariance<Kind>>(functions, "pg_float8_" + name);
 }
 
 /// `Finish` computes the result from the sums of at least one pair.
@@ -167,7 +178,7 @@ void add_regression(DuckDbFunctions& functions, const std::string& name, Finish)
     using Input [[maybe_unused]] = double;
     std::optional<double> finish() const { return Finish()(*this); }
   };
-  add_aggregate<State, 2>(functions, "pg_" + name);
+  add_additive_aggregate<State, 2>(functions, "pg_" + name);
 }
 
 std::optional<double> divide_unless_zero(double dividend, double divisor) {
@@ -210,7 +221,11 @@ void add_aggregates(DuckDbFunctions& functions) {
   add_aggregate<Extremum<Numeric, true>>(functions, "pg_numeric_max");
   add_aggregate<Extremum<Interval, false>>(functions, "pg_interval_min");
   add_aggregate<Extremum<Interval, true>>(functions, "pg_interval_max");
-  add_aggregate<Sum<float>>(functions, "pg_float4_sum");
+  add_aggregate<Extremum<float, false>>(functions, "pg_float4_min");
+  add_aggregate<Extremum<float, true>>(functions, "pg_float4_max");
+  add_aggregate<Extremum<double, false>>(functions, "pg_float8_min");
+  add_aggregate<Extremum<double, true>>(functions, "pg_float8_max");
+  add_additive_aggregate<Sum<float>>(functions, "pg_float4_sum");
   add_double_sum(functions);
   add_count_sum(functions);
   add_aggregate<Concatenation, 2>(functions, "pg_string_agg");

@@ -8,12 +8,10 @@
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/expression/bound_comparison_expression.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
-#include <duckdb/planner/expression/bound_operator_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
-#include <duckdb/planner/operator/logical_order.hpp>
 #include <duckdb/planner/operator/logical_window.hpp>
 #include <memory>
 
@@ -28,30 +26,9 @@ using duckdb::LogicalType;
 using duckdb::Vector;
 using OperatorPointer = duckdb::unique_ptr<duckdb::LogicalOperator>;
 
-bool contains_float(const LogicalType& type) {
-  return duckdb::TypeVisitor::Contains(type,
-                                       [](const LogicalType& part) { return part.IsFloating(); });
-}
-
 bool contains_nested_float(const LogicalType& type) {
-  return type.IsNested() && contains_float(type);
-}
-
-/// `coalesce(expression)` has the same value, but DuckDB does not take it for a column.
-void wrap_in_coalesce(duckdb::unique_ptr<duckdb::Expression>& expression) {
-  auto wrapper = duckdb::make_uniq<duckdb::BoundOperatorExpression>(
-      duckdb::ExpressionType::OPERATOR_COALESCE, expression->return_type);
-  wrapper->children.push_back(std::move(expression));
-  expression = std::move(wrapper);
-}
-
-/// DuckDB's sort restores a column that is a key from the key's encoding.
-void protect_sort_key(duckdb::unique_ptr<duckdb::Expression>& key) {
-  if (contains_float(key->return_type)) wrap_in_coalesce(key);
-}
-
-void protect_sort_keys(duckdb::vector<duckdb::BoundOrderByNode>& keys) {
-  for (duckdb::BoundOrderByNode& key : keys) protect_sort_key(key.expression);
+  return type.IsNested() && duckdb::TypeVisitor::Contains(
+                                type, [](const LogicalType& part) { return part.IsFloating(); });
 }
 
 /// The state of `first`, which DuckDB adds to each uncorrelated scalar or ARRAY subquery. DuckDB's
@@ -110,7 +87,6 @@ struct FirstValue {
 };
 
 void protect_aggregate(duckdb::BoundAggregateExpression& call) {
-  if (call.order_bys) protect_sort_keys(call.order_bys->orders);
   if (call.function.name != "first" || !contains_nested_float(call.return_type)) return;
   call.function = FirstValue::make_function(call.return_type);
   call.bind_info.reset();
@@ -155,14 +131,6 @@ void preserve_negative_zeros(OperatorPointer& plan, duckdb::Binder& binder) {
   if (plan->type == LogicalOperatorType::LOGICAL_DISTINCT) {
     auto& distinct = plan->Cast<duckdb::LogicalDistinct>();
     if (encodes_floats(distinct)) plan = convert_to_window(distinct, binder.GenerateTableIndex());
-  } else if (plan->type == LogicalOperatorType::LOGICAL_WINDOW) {
-    for (auto& expression : plan->expressions) {
-      auto& window = expression->Cast<duckdb::BoundWindowExpression>();
-      std::ranges::for_each(window.partitions, protect_sort_key);
-      protect_sort_keys(window.orders);
-    }
-  } else if (plan->type == LogicalOperatorType::LOGICAL_ORDER_BY) {
-    protect_sort_keys(plan->Cast<duckdb::LogicalOrder>().orders);
   } else if (plan->type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
     for (auto& call : plan->expressions)
       protect_aggregate(call->Cast<duckdb::BoundAggregateExpression>());
