@@ -1,7 +1,7 @@
 # Q104: Grouping sets confused a column with its cast
 
 - State: fixed
-- Test: `tests/cluster/test_sql_differential.py::test_grouping_sets_distinguish_a_column_from_its_cast`
+- Test: `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan`
 - Change: Grouping sets over a cast, as in `GROUP BY name, ROLLUP (name::text)`, give NULL in the same subtotals as PostgreSQL.
 - Upgrade: A few uses of a cast that is a key of grouping sets fail with 0A000, such as `ROLLUP (id::text) HAVING id || 'x' = ...`, or the cast of an outer column: compute the cast in a subquery in `FROM`. As in PostgreSQL, `ROLLUP (credit::numeric + 1)` does not match the select item `credit + 1`: write both alike.
 
@@ -24,3 +24,5 @@ Of those that had matched, 92 are refused and none is wrong.
 `grouping_sets.sql` has a statement for each class. See also Q105.
 
 **Cost.** One more projection for grouping sets over expressions, and the refusals.
+
+**Superseded** by [the rules for keys of grouping sets](grouping-set-keys.md), which refuse more of these forms.

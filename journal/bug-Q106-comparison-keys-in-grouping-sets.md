@@ -1,7 +1,7 @@
 # Q106: BETWEEN and IN did not match some keys of grouping sets
 
 - State: fixed
-- Test: `tests/cluster/test_sql_differential.py::test_condition_matches_the_grouping_set_keys_of_postgres`
+- Test: `tests/cluster/test_sql_differential.py::test_refuses_condition_that_resembles_a_grouping_set_key`
 - Change: `BETWEEN`, `IN` and row equality no longer give wrong subtotals when one of their comparisons is a key of grouping sets.
 
 **Found by** queries that checked the fix of Q104. It is older than that fix.
@@ -16,3 +16,5 @@ column as local once it was a key, and so built a different tree for the list.
 which match different keys. The second is answered, and tested in `grouping_sets.sql`.
 
 **Cost.** None since the fix of Q110, which answers the first form too.
+
+**Superseded** by [the rules for keys of grouping sets](grouping-set-keys.md), which refuse more of these forms.

@@ -1,7 +1,7 @@
 # Q110: NOT IN matches the key IN of a grouping set
 
 - State: fixed
-- Test: `tests/cluster/test_refused_forms.py::test_gives_the_values_of_postgresql`
+- Test: `tests/cluster/test_sql_differential.py::test_refuses_condition_that_resembles_a_grouping_set_key`
 - Change: `IN`, `BETWEEN`, row equality and their negations are NULL in the same subtotals of grouping sets as in PostgreSQL.
 - Upgrade: As in PostgreSQL, the grouping set key `k IN (1, 2)` does not match `k NOT IN (1, 2)`, nor the key `a OR b` the start of `(a OR b) OR c`. If the columns are not grouped, these fail with 42803: write `NOT k IN (1, 2)` or `c OR (a OR b)`. The same holds for `BETWEEN` and `AND`.
 
@@ -21,3 +21,5 @@ Random queries on PostgreSQL and on the old and new code found two regressions o
 simplified, PostgreSQL reads the first in the select list, not in `GROUP BY`; `EqualKeyResolver` does the same.
 
 **Cost.** Two more passes over the outputs when a query with grouping sets is bound.
+
+**Superseded** by [the rules for keys of grouping sets](grouping-set-keys.md), which refuse more of these forms.

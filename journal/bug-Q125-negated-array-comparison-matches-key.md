@@ -1,7 +1,7 @@
 # Q125: A negated array comparison matches another key of grouping sets
 
-- State: open
-- Test: `tests/cluster/test_rare_differences.py::test_gives_the_values_of_postgresql`
+- State: fixed
+- Test: `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan`
 
 **Found by** a model-run test of the fix of Q110, which caused it.
 
@@ -10,6 +10,6 @@ random query that repeats `NOT BETWEEN SYMMETRIC` inside a key differed too, and
 
 **Cause.** Probably `normalize_conditions` matches the second key.
 
-**Fix.** None was tried. The fix of Q110 stays: its commit corrected about 2,500 of 35,000 generated queries.
+**Fix.** The form fails with 0A000: see [the keys of grouping sets](grouping-set-keys.md).
 
-**Cost.** None.
+**Cost.** The refusals listed there.

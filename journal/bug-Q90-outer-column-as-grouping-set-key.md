@@ -19,3 +19,5 @@ uses. Keys that every set contains are not affected. Of about 1,800 random queri
 other rows than PostgreSQL.
 
 **Cost.** Some refused queries had PostgreSQL's answer, such as `HAVING a.id > 0`.
+
+**Superseded** by [the rules for keys of grouping sets](grouping-set-keys.md), which refuse more of these forms.

@@ -1,7 +1,7 @@
 # Q91: A constant key of grouping sets makes every equal constant NULL
 
 - State: fixed
-- Test: `tests/cluster/test_sql_differential.py::test_statements_match_postgres[grouping_sets]`
+- Test: `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan`
 - Change: If a constant or a parameter is a key of `ROLLUP`, `CUBE` or `GROUPING SETS`, its other uses keep their value in the totals, as in PostgreSQL.
 
 **Found by** a model-run comparison with PostgreSQL during the work on Q90. Release 1 has it.
@@ -19,3 +19,5 @@ other uses too, so its `5 + 1` depends on whether the table has rows. Fenceline 
 like a defect of PostgreSQL, and was not imitated; docs/sql-functions.md lists it.
 
 **Cost.** That difference.
+
+**Superseded** by [the rules for keys of grouping sets](grouping-set-keys.md), which refuse more of these forms.

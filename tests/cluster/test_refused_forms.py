@@ -46,7 +46,6 @@ def test_gives_the_answer_of_postgresql(cluster, postgres, query):
     [
         "SELECT v FROM (SELECT n::numeric(9,2) v FROM t) a "
         "JOIN (SELECT sum(n / 2::numeric(9,4)) v FROM t) b USING (v)",
-        "SELECT n NOT IN (1, 2) FROM t GROUP BY n, ROLLUP (n IN (1, 2))",
         "SELECT n, n x FROM t GROUP BY n, x, ROLLUP (n + 1)",
     ],
 )

@@ -7,7 +7,9 @@ from pathlib import Path
 
 import pytest
 from psycopg.pq import DiagnosticField, ExecStatus, TransactionStatus
+from support.equal_value_queries import ZEROS_SCHEMA, generate_using_query, generate_zero_query
 from support.extreme_values import generate_extreme_query, generate_extremes_schema
+from support.grouping_queries import generate_grouping_query
 from support.query_structure import (
     generate_schema,
     generate_structured_query,
@@ -16,8 +18,12 @@ from support.query_structure import (
 from support.random_sql import generate_query
 
 SQL_DIRECTORY = Path(__file__).parent / "sql"
-TOPICS = sorted({path.stem for path in SQL_DIRECTORY.glob("*.sql")} - {"schema", "datetimes"})
+TOPICS = sorted(
+    {path.stem for path in SQL_DIRECTORY.glob("*.sql")}
+    - {"schema", "datetimes", "refused_grouping_sets"}
+)
 RANDOM_QUERY_COUNT = 300
+GROUPING_QUERY_COUNT = 1000
 RANDOM_REGEX_COUNT = 1000
 # The patterns among those whose match cannot be extracted; see docs/sql-functions.md.
 REFUSED_REGEX_COUNT = 176
@@ -61,7 +67,7 @@ PARAMETERIZED_QUERIES = [
     ("SELECT $2", ["a", "b"]),
     ("SELECT make_interval(secs => $1::float8, days => $1::int)", ["1.5"]),
     ("SELECT make_interval(1, secs => 2 * $1::int, days => $1::float8::int)", ["1"]),
-    ("SELECT $1::int, $1 + 1, $1 FROM lines GROUP BY ROLLUP (1) HAVING count(*) > $1", ["5"]),
+    ("SELECT $1::int, sum($1 + 1) FROM lines WHERE id > $1 GROUP BY ROLLUP (1)", ["5"]),
     ("SELECT date($1), oid($2)", ["2026-01-31T23:30:00.000-05:00", "7"]),
     ("SELECT id, count(*) OVER (ORDER BY account_id RANGE $1 PRECEDING) FROM lines", ["2"]),
     ("SELECT id, count(*) OVER (ORDER BY discount RANGE $1 PRECEDING) FROM lines", ["0.751"]),
@@ -296,16 +302,23 @@ def test_long_values_lists_match_postgres(connections, last_code):
     assert_same_results(connections, statements, "America/New_York")
 
 
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT upper(name) FROM accounts GROUP BY name, ROLLUP (name::text)",
-        "SELECT name FROM accounts GROUP BY id, ROLLUP (name::text)",
-        "SELECT opened_on FROM accounts GROUP BY id, ROLLUP (opened_on::text)",
-    ],
-)
-def test_grouping_sets_distinguish_a_column_from_its_cast(connections, sql):
-    assert_same_results(connections, [sql])
+def test_random_grouping_sets_match_postgres_or_are_refused(connections):
+    assert_same_results(connections, [])
+    answer_count = 0
+    for seed in range(GROUPING_QUERY_COUNT):
+        sql = generate_grouping_query(seed)
+        result, expected = (execute_simple(connection, sql) for connection in connections)
+        if "rows" in expected:
+            # 42803 is Q124: another notation does not match a key, so its column is ungrouped.
+            assert result in (expected, {"sqlstate": b"0A000"}, {"sqlstate": b"42803"}), sql
+            answer_count += result == expected
+    assert answer_count > GROUPING_QUERY_COUNT / 2
+
+
+def test_equal_values_keep_their_sign_and_scale(connections):
+    generators = (generate_zero_query, generate_using_query)
+    queries = [generate(seed) for generate in generators for seed in range(RANDOM_QUERY_COUNT)]
+    assert_same_results(connections, [*ZEROS_SCHEMA, *queries, "DROP TABLE zeros"])
 
 
 def test_accepts_ungrouped_column_whose_implicit_cast_is_a_key(connections):
@@ -316,11 +329,9 @@ def test_accepts_ungrouped_column_whose_implicit_cast_is_a_key(connections):
     ("condition", "key"),
     [
         ("id NOT IN (1, 2)", "id IN (1, 2)"),
-        ("NOT id IN (1, 2)", "id IN (1, 2)"),
         ("NOT id IN (1, 2)", "id NOT IN (1, 2)"),
         ("NOT id NOT IN (1, 2)", "id IN (1, 2)"),
         ("(id NOT IN (1, 2)) = false", "id IN (1, 2)"),
-        ("(id < 2 OR id > 4) OR id = 3", "id NOT BETWEEN 2 AND 4"),
         ("NOT id IN (1, 2)", "id IN (1, 2), (id IN (1, 2)) = false"),
         ("id = 1", "id IN (1)"),
         ("id IN (1)", "id = 1, id IN (1)"),
@@ -334,15 +345,31 @@ def test_accepts_ungrouped_column_whose_implicit_cast_is_a_key(connections):
         ("(id, parent_id) = (3, 1)", "id = 3"),
     ],
 )
+def test_refuses_condition_that_resembles_a_grouping_set_key(connections, condition, key):
+    for sql in generate_condition_uses(condition, key):
+        assert execute_simple(connections[0], sql) == {"sqlstate": b"0A000"}, sql
+
+
+@pytest.mark.parametrize(
+    ("condition", "key"),
+    [
+        ("NOT id IN (1, 2)", "id IN (1, 2)"),
+        ("(id < 2 OR id > 4) OR id = 3", "id NOT BETWEEN 2 AND 4"),
+        ("id BETWEEN 2 AND 4 AND id BETWEEN 2 AND 4", "id BETWEEN 2 AND 4"),
+    ],
+)
 def test_condition_matches_the_grouping_set_keys_of_postgres(connections, condition, key):
+    assert_same_results(connections, generate_condition_uses(condition, key))
+
+
+def generate_condition_uses(condition, key):
     grouping = f"FROM accounts GROUP BY id, ROLLUP ({key})"
-    statements = [
+    return [
         f"SELECT {condition} {grouping}",
         f"SELECT {condition}, count(*) OVER () {grouping}",
         f"SELECT id {grouping} HAVING {condition}",
         f"SELECT id {grouping} HAVING count(*) > 1 OR ({condition})",
     ]
-    assert_same_results(connections, statements)
 
 
 @pytest.mark.parametrize(
@@ -370,13 +397,7 @@ def test_implicit_cast_key_groups_only_that_cast(connections, sql):
     assert_same_results(connections, [sql])
 
 
-@pytest.mark.parametrize("keys", ["x, y", "id IN (1), y", "y, id IN (1)", "id = 1, id IN (1)"])
-def test_grouping_sets_over_two_notations_of_a_condition(connections, keys):
-    sql = f"SELECT id IN (1) x, id = 1 y, id IN (1) IS NULL FROM accounts GROUP BY CUBE ({keys})"
-    assert_same_results(connections, [sql])
-
-
-@pytest.mark.parametrize("condition", ["id NOT IN (1, parent_id)", "id BETWEEN 2 AND 4"])
+@pytest.mark.parametrize("condition", ["id NOT IN (1, 5)", "id BETWEEN 1 AND 4"])
 @pytest.mark.parametrize("template", ["{} AND id > 2", "(id > 2 AND {}) IS TRUE"])
 def test_group_key_contains_a_conjunction_that_is_a_key(connections, condition, template):
     key = template.format(condition)
@@ -406,7 +427,7 @@ def test_having_repeats_a_compound_group_key(connections, key, operator, groupin
     assert_same_results(connections, [sql])
 
 
-@pytest.mark.parametrize("sql", REFUSED_QUERIES)
+@pytest.mark.parametrize("sql", REFUSED_QUERIES + read_statements("refused_grouping_sets"))
 def test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan(connections, cluster, sql):
     fenceline, reference = connections
     assert "sqlstate" not in execute_simple(reference, sql)

@@ -21,7 +21,6 @@ SELECT id, (SELECT sum(count(*) + a.id) OVER () FROM lines) FROM accounts a;
 SELECT id, (SELECT sum(count(*) + a.id) OVER () FROM lines WHERE account_id = -a.id) FROM accounts a;
 SELECT a.id, t.* FROM accounts a, LATERAL (SELECT quantity, avg(amount), sum(sum(amount) * a.id) OVER (ORDER BY quantity), rank() OVER (PARTITION BY quantity % a.id ORDER BY count(*)) FROM lines WHERE account_id = a.id GROUP BY quantity HAVING count(*) > 1) t;
 SELECT a.id, t.* FROM accounts a, LATERAL (SELECT quantity, GROUPING(quantity), max(count(*) + a.id) OVER (PARTITION BY GROUPING(quantity)) FROM lines WHERE account_id = a.id - 5 GROUP BY ROLLUP (quantity)) t;
-SELECT (SELECT min(id) FROM lines GROUP BY GROUPING SETS (a.id, id) HAVING a.id = id) FROM accounts a;
 SELECT a.id, t.* FROM accounts a, LATERAL (SELECT a.id, a.id + 1, quantity, count(*) FROM lines GROUP BY GROUPING SETS (a.id, a.id + 1, quantity, ())) t;
 SELECT id, (SELECT count(*) FROM accounts b JOIN LATERAL (SELECT quantity FROM lines WHERE account_id = b.id) l ON l.quantity + b.id = a.id) FROM accounts a;
 SELECT id, (SELECT count(*) FROM accounts b JOIN LATERAL generate_series(1, b.id) n ON n < a.id AND b.id <> a.parent_id) FROM accounts a;

@@ -22,21 +22,10 @@ SELECT count(*) FROM lines WHERE false GROUP BY GROUPING SETS ((), ());
 SELECT quantity, count(*) FROM lines WHERE id < 0 GROUP BY GROUPING SETS (ROLLUP (quantity), CUBE (quantity));
 SELECT 1 GROUP BY GROUPING SETS ((), ());
 SELECT (SELECT count(*) FROM lines GROUP BY GROUPING SETS ((), ())) FROM accounts;
--- A value and its cast are two keys.
-SELECT region, region::varchar, count(*) FROM accounts GROUP BY GROUPING SETS (region, region::varchar);
-SELECT name, name::text, GROUPING(name, name::text), count(name) FROM accounts GROUP BY CUBE (name, name::text);
-SELECT credit, credit::numeric, count(*) FROM accounts GROUP BY ROLLUP (credit::numeric, credit);
--- A constant key is NULL in its own select item, and in equal sort and window keys.
-SELECT 5, 5 + 1, 5, count(*), sum(5) OVER () FROM lines GROUP BY ROLLUP (1) HAVING count(*) > 5;
-SELECT 5, 5, GROUPING(5), count(*) FROM lines GROUP BY ROLLUP (2);
-SELECT 'all', region, coalesce(region, 'all'), count(*) FROM accounts GROUP BY ROLLUP (1, 2);
-SELECT date '2027-01-01', quantity, count(*) FROM lines GROUP BY ROLLUP (1, 2) HAVING max(billed_on) < date '2027-01-01';
-SELECT 2 + 3, 2 + 3, rank() OVER (ORDER BY 2 + 3), count(*) OVER (PARTITION BY 2 + 3) FROM lines GROUP BY CUBE (2 + 3, quantity);
-SELECT (SELECT 5), (SELECT 5) + 1, 1.5, 1.5 * 2 FROM lines GROUP BY CUBE ((SELECT 5), 3);
+-- A constant key is NULL in its own select item, and in an equal sort key.
 SELECT GROUPING(2 + 3) FROM lines GROUP BY ROLLUP (2 + 3) ORDER BY 2 + 3 DESC;
 SELECT DISTINCT 2 + 3 FROM lines GROUP BY CUBE (2 + 3, quantity);
 -- An outer column can be a key, and is an ordinary value if every set has it.
-SELECT a.id, t.* FROM accounts a, LATERAL (SELECT a.id, coalesce(a.id, 0), quantity, count(*) FROM lines WHERE account_id = a.id + 5 GROUP BY ROLLUP (a.id, quantity)) t;
 SELECT a.id, t.* FROM accounts a, LATERAL (SELECT a.id + 1, count(*) FROM lines GROUP BY ROLLUP (a.id + 1) ORDER BY 1 DESC LIMIT 1) t;
 SELECT a.id, t.* FROM accounts a, LATERAL (SELECT quantity, sum(a.id) OVER () FROM lines GROUP BY a.id, ROLLUP (quantity) HAVING a.id > 3) t;
 -- Equivalent forms of CASE are different keys.
@@ -53,35 +42,21 @@ SELECT t.* FROM accounts a, LATERAL (SELECT a.id, note, quantity FROM lines WHER
 SELECT name FROM accounts GROUP BY ROLLUP (id);
 SELECT name FROM accounts GROUP BY GROUPING SETS (id, region);
 SELECT GROUPING(name) FROM accounts GROUP BY id, ROLLUP (region);
--- An explicit cast differs from a comparison of two types.
-SELECT billed_on::timestamp > created_at, billed_on > created_at, count(*) FROM lines GROUP BY ROLLUP (billed_on::timestamp > created_at, billed_on > created_at);
-SELECT billed_on::timestamptz > paid_at, billed_on > paid_at, count(*) FROM lines GROUP BY CUBE (1, 2);
 -- An expression denotes the first select item that equals it.
 SELECT account_id x, account_id y FROM lines GROUP BY ROLLUP (account_id, x);
 SELECT account_id x, account_id y FROM lines GROUP BY account_id, y;
--- An implicit cast of a column that the primary key determines matches a key.
-SELECT upper(name), name::text, region FROM accounts GROUP BY id, ROLLUP (name::text);
 -- An implicit cast matches a key only where PostgreSQL adds that cast.
-SELECT name, upper(name), name = 'bolt1', concat(name), CASE name WHEN 'bolt1' THEN 1 END, (SELECT upper(name)), max(upper(name)) FROM accounts GROUP BY CUBE (name, name::text);
-SELECT count(*) OVER (PARTITION BY upper(name)) FROM accounts GROUP BY name, ROLLUP (name::text);
-SELECT count(*) FILTER (WHERE name > 'a') OVER () FROM accounts GROUP BY name, ROLLUP (name::text);
-SELECT name FROM accounts GROUP BY name, ROLLUP (name::text) HAVING upper(name) IS NULL;
 SELECT upper(name), name::text FROM accounts GROUP BY CUBE (name::text, upper(name));
-SELECT id + 1.5, id::numeric(10,2), id + 5000000000, id < 5000000000, coalesce(id, 5000000000) FROM accounts GROUP BY id, CUBE (id::numeric, id::bigint);
-SELECT credit + 1, credit::numeric + 1 FROM accounts GROUP BY credit, CUBE (credit::numeric, credit::numeric + 1);
-SELECT billed_on + quantity, weight * interval '1 day', weight + score FROM lines GROUP BY id, CUBE (quantity::int, weight::float8);
-SELECT rtrim(name), concat(name::text), name IN ('bolt1', 'x') FROM accounts GROUP BY name, CUBE (rtrim(name), concat(name), name::text IN ('bolt1', 'x'));
--- The casts of inlined functions, and merged casts between text and varchar, also match.
-SELECT opened_on || 'x', date_part('year', opened_on), extract(year FROM opened_on) FROM accounts GROUP BY id, CUBE (opened_on::text, opened_on::timestamp);
-SELECT length(name), upper(region::varchar) FROM accounts GROUP BY id, CUBE (length(name::varchar), region::varchar);
-SELECT (SELECT credit + 1), name IN (SELECT 'bolt1') FROM accounts GROUP BY id, CUBE ((SELECT credit::numeric + 1), name::varchar IN (SELECT 'bolt1'));
 -- An IN list matches a key although its item is an outer column that is also a key.
 SELECT t.* FROM accounts, LATERAL (SELECT region IN (region, 'x') FROM lines GROUP BY region, ROLLUP (region IN (region, 'x'))) t;
 -- A column of JOIN USING that has a cast matches the keys that contain it.
 SELECT name, upper(name), id, id + 1 FROM accounts LEFT JOIN (SELECT note AS name, id FROM lines) l USING (name, id) GROUP BY CUBE (name, upper(name), id, id + 1);
-SELECT name, name::text, (SELECT name) FROM accounts LEFT JOIN (SELECT note AS name FROM lines) l USING (name) GROUP BY id, ROLLUP (name::text);
 SELECT id, a.id, l.id FROM accounts a JOIN lines l USING (id) GROUP BY CUBE (id, a.id, l.id);
--- The cast that a simple CASE adds does not merge with a cast of its operand.
-SELECT CASE region WHEN 'north' THEN 1 END FROM accounts GROUP BY region, ROLLUP (CASE region::varchar WHEN 'north' THEN 1 END);
--- The cast of an IN operand changes the type of a list of constants and outer columns.
-SELECT t.* FROM lines l, LATERAL (SELECT name IN (l.note, 'x') FROM accounts GROUP BY name, ROLLUP (name::text IN (l.note, 'x'))) t WHERE l.id < 3;
+-- A determined column keeps its value beside its cast to another type.
+SELECT opened_on FROM accounts GROUP BY id, ROLLUP (opened_on::text);
+-- The comparison of one field is not a part of a row comparison that can match a key.
+SELECT (id, parent_id) < (5, 1) FROM accounts GROUP BY ROLLUP (parent_id, id < 5);
+-- A subquery in FROM lifts each restriction on keys.
+SELECT name, upper(name), label FROM (SELECT name, name::text label FROM accounts) t GROUP BY CUBE (name, label);
+SELECT label, coalesce(region, 'all'), count(*) FROM (SELECT 'all' label, region FROM accounts) t GROUP BY ROLLUP (label, region);
+SELECT t.* FROM accounts a, LATERAL (SELECT coalesce(k, 0), count(*) OVER (PARTITION BY k) FROM (SELECT a.id k FROM lines) s GROUP BY ROLLUP (k) HAVING k IS NULL OR k > 5) t;

@@ -29,9 +29,6 @@ bool is_comparison_operator(std::string_view name);
 Bound make_comparison(Binder& binder, std::string_view name, Bound left, Bound right);
 /// `kind` is kAnd or kOr. `conditions` is not empty.
 Bound join_conditions(Binder& binder, BoundKind kind, std::span<const Bound> conditions);
-/// Moves the negation into AND, OR, comparisons and tests, as PostgreSQL does. A kIn or
-/// kRowComparison gets a kNot named "infix", whose argument matches no group key.
-Bound negate_condition(Binder& binder, Bound condition);
 
 // call_binding.cpp
 Bound bind_call(const Expression& call, Scope& scope);
@@ -55,26 +52,27 @@ BoundWindow bind_over_clause(const Expression& call, const Window& syntax, Scope
 void check_window_definitions(Scope& scope);
 
 // grouping_binding.cpp
+/// A key of GROUP BY, with its own syntax or that of the select item that it names.
+struct ListedKey {
+  Bound value;
+  const Expression* syntax;
+};
 /// Sets the keys and the grouping sets of `scope.query`.
 void bind_group_by(std::span<const GroupingItem> items, Scope& scope,
-                   absl::FunctionRef<Bound(const Expression&)> bind_key);
+                   absl::FunctionRef<ListedKey(const Expression&)> bind_key);
 Bound bind_grouping_call(const Expression& call, Scope& scope);
-/// Returns the kGroupKey that equals `value` if `is_constant_set_key`, and otherwise `value`.
-Bound match_constant_key(Bound value, Scope& scope);
-/// Throws kFeatureNotSupported if `query` reads a key of its grouping sets that has only outer
-/// columns where PostgreSQL's plan decides whether the sets that omit the key see NULL.
-void check_outer_group_keys(const BoundQuery& query);
+/// For a query with an `ungrouped_column`, matches the nodes that the binder has added, such as
+/// implicit casts, to the keys. Returns whether the outputs and HAVING then read only keys and
+/// aggregates.
+bool match_implicit_keys(Scope& scope);
 
-// cast_key_matching.cpp
-/// Whether the arguments of the equal nodes `left` and `right` have the same casts in PostgreSQL.
-bool have_same_casts(Bound left, Bound right);
-/// In the outputs and HAVING of a query with grouping sets, replaces each implicit cast that equals
-/// a key with that key. Throws kFeatureNotSupported if PostgreSQL's casts have no equivalent node.
-/// `named_outputs` are the sorted indexes of the outputs that GROUP BY names.
-void match_cast_keys(Scope& scope, std::span<const std::size_t> named_outputs);
-/// For a query with an `ungrouped_column`, replaces each implicit cast that equals a key with that
-/// key. Returns whether the outputs and HAVING then read only keys and aggregates.
-bool match_ungrouped_casts(Scope& scope);
+// grouping_set_checks.cpp. These throw kFeatureNotSupported.
+[[noreturn]] void throw_unsupported_grouping(std::string_view feature, std::uint32_t position);
+/// With grouping sets, requires that `expression`, which equals the kGroupKey `key`, is written as
+/// in GROUP BY. The binder gives some expressions one tree that are different keys in PostgreSQL.
+void check_key_notation(const Expression& expression, Bound key, const Scope& scope);
+/// Requires that the bound outputs and HAVING are NULL in the same grouping sets as in PostgreSQL.
+void check_grouping_sets(const Scope& scope);
 
 // from_binding.cpp
 /// Appends the names of `items` to `tables`. `outer` is the scope around the query.

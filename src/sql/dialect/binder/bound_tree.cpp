@@ -29,8 +29,6 @@ std::vector<Bound> flatten_conjuncts(const BoundExpression& condition) {
 /// Compares two trees, and pairs the sources that they define at corresponding nodes.
 class TreeComparer {
  public:
-  explicit TreeComparer(bool (*node_predicate)(Bound, Bound)) : node_predicate_(node_predicate) {}
-
   bool is_equal(const BoundExpression& left, const BoundExpression& right) {
     if (left.kind == kGroupKey) return is_equal(*left.arguments[0], right);
     if (right.kind == kGroupKey) return is_equal(left, *right.arguments[0]);
@@ -44,8 +42,7 @@ class TreeComparer {
     if (left.kind == kCast && left.function != right.function) return false;
     if (left.kind == kAnd) return is_equal(flatten_conjuncts(left), flatten_conjuncts(right));
     if (defines_source(left)) paired_sources_[left.source] = right.source;
-    return match(left, right, &Node::value, &Node::subquery, &Node::arguments, &Node::call) &&
-           (node_predicate_ == nullptr || node_predicate_(&left, &right));
+    return match(left, right, &Node::value, &Node::subquery, &Node::arguments, &Node::call);
   }
 
  private:
@@ -128,7 +125,6 @@ class TreeComparer {
                  &Node::limit, &Node::keeps_ties);
   }
 
-  bool (*node_predicate_)(Bound, Bound);
   absl::flat_hash_map<SourceId, SourceId> paired_sources_;
 };
 
@@ -156,9 +152,8 @@ std::size_t BoundStatement::get_memory_size() const {
   return sizeof(*this) + arena.get_allocated_size() + cost * kBytesPerCostUnit;
 }
 
-bool are_equal(const BoundExpression& left, const BoundExpression& right,
-               bool (*node_predicate)(Bound, Bound)) {
-  return &left == &right || TreeComparer(node_predicate).is_equal(left, right);
+bool are_equal(const BoundExpression& left, const BoundExpression& right) {
+  return &left == &right || TreeComparer().is_equal(left, right);
 }
 
 void visit_operands(const BoundExpression& expression, absl::FunctionRef<void(Bound)> visit) {

@@ -57,10 +57,9 @@ enum class BoundKind : std::uint8_t {
   /// pair of fields.
   kRowComparison,
   kIsDistinct,  ///< Two arguments of one type
-  /// The operand and then the list, all of one type. `index` items read no column of this query.
-  kIn,
-  kAnd,  ///< Two or more arguments, none of which is a kAnd
-  kOr,   ///< Two or more arguments
+  kIn,          ///< The operand and then the list, all of one type
+  kAnd,         ///< Two or more arguments, none of which is a kAnd
+  kOr,          ///< Two or more arguments
   kNot,
   /// IS `name`, which is NULL, NOT NULL, TRUE, NOT TRUE, FALSE or NOT FALSE. Only here can an
   /// argument have the type kUnknown: a kParameter, whose type is in `parameter_types`.
@@ -329,9 +328,7 @@ struct BoundStatement {
 
 /// Structural equality. It disregards positions, names that only the client sees, the identity of
 /// the sources that the expressions define, and whether a key is wrapped in kGroupKey.
-/// `node_predicate`, unless null, must also hold for each pair of nodes with arguments.
-bool are_equal(const BoundExpression& left, const BoundExpression& right,
-               bool (*node_predicate)(Bound, Bound) = nullptr);
+bool are_equal(const BoundExpression& left, const BoundExpression& right);
 
 /// Calls `visit` for each direct operand: the arguments, and the expressions of `call`.
 void visit_operands(const BoundExpression& expression, absl::FunctionRef<void(Bound)> visit);
@@ -344,8 +341,7 @@ void visit_columns(const BoundExpression& expression, absl::FunctionRef<void(Bou
 /// `query` may be null.
 bool reads_only_outer_columns(const BoundExpression& expression, const BoundQuery* query);
 
-/// Whether `query` has grouping sets, and `key` reads no column and is not volatile. In the sets
-/// that omit such a key, only its select item and equal sort and window keys are NULL.
+/// Whether `query` has grouping sets, and `key` reads no column and is not volatile.
 bool is_constant_set_key(const BoundExpression& key, const BoundQuery& query);
 
 /// Returns the terms of a kAnd, or else `condition` itself, or nothing if that is null.

@@ -212,9 +212,11 @@ Bound bind_expression(const Expression& expression, Scope& scope) {
   // A traversal visits a shared operand once for each of its parents.
   if (const std::size_t cost = binder.statement.cost - initial_cost; value->node_count > cost)
     binder.add_cost(value->node_count - cost);
-  if (scope.clause <= Clause::kWindow && value->flags.is_variable) {
+  if (scope.clause <= Clause::kWindow &&
+      (value->flags.is_variable || scope.has_grouping_set_syntax)) {
     const Bound key = scope.find_group_key(value);
-    if (key != nullptr && !is_constant_set_key(*value, *scope.query)) {
+    if (key != nullptr && (value->flags.is_variable || scope.is_omitted_key(key->index))) {
+      if (key != value) check_key_notation(expression, key, scope);
       value = key;
       scope.ungrouped_column = ungrouped_column;
     }

@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 #include "sql/dialect/binder/binding.h"
 
@@ -38,10 +37,17 @@ struct SetExpander {
     std::vector<Bound>& keys = scope.query->group_keys;
     GroupingSet set;
     for (const Expression& expression : expressions) {
-      const Bound key = bind_key(expression);
-      const Bound earlier = scope.find_group_key(key);
-      set.push_back(earlier != nullptr ? earlier->index : keys.size());
-      if (earlier == nullptr) keys.push_back(key);
+      const auto [key, syntax] = bind_key(expression);
+      if (scope.has_grouping_set_syntax && !syntax->collation.empty())
+        throw_unsupported_grouping("COLLATE on a grouping set key", syntax->position);
+      if (const Bound earlier = scope.find_group_key(key)) {
+        check_key_notation(*syntax, earlier, scope);
+        set.push_back(earlier->index);
+        continue;
+      }
+      set.push_back(keys.size());
+      keys.push_back(key);
+      scope.key_syntax.push_back(syntax);
     }
     std::ranges::sort(set);
     set.erase(std::ranges::unique(set).begin(), set.end());
@@ -66,15 +72,12 @@ struct SetExpander {
   }
 
   Scope& scope;
-  absl::FunctionRef<Bound(const Expression&)> bind_key;
+  absl::FunctionRef<ListedKey(const Expression&)> bind_key;
 };
 
 bool is_key_of_every_set(Bound value, Scope& scope) {
   const Bound key = scope.find_group_key(value);
-  return key != nullptr &&
-         std::ranges::all_of(scope.query->grouping_sets, [&](const GroupingSet& set) {
-           return std::ranges::binary_search(set, key->index);
-         });
+  return key != nullptr && !scope.is_omitted_key(key->index);
 }
 
 /// Grouping by the primary key of a table determines its other columns.
@@ -85,85 +88,68 @@ bool is_determined(const ScopeTable& table, Scope& scope) {
          });
 }
 
-/// Implements `check_outer_group_keys`. If all keys are columns, PostgreSQL's outputs see the NULL,
-/// but it sorts and moves conditions as if the key were constant. Otherwise, one output sees it.
-class OuterKeyChecker {
- public:
-  explicit OuterKeyChecker(const BoundQuery& query)
-      : query_(query),
-        set_counts_(query.group_keys.size()),
-        has_only_columns_(std::ranges::all_of(query.group_keys, [](Bound key) {
-          return key->kind == BoundKind::kColumn || key->kind == BoundKind::kGroupKey;
-        })) {
-    for (const std::uint32_t index : query.grouping_sets | std::views::join) ++set_counts_[index];
-  }
+bool defines_source(const BoundFrom& item, SourceId source) {
+  if (item.kind != BoundFromKind::kJoin) return item.source == source;
+  return defines_source(*item.left, source) || defines_source(*item.right, source);
+}
 
-  void check_query() const {
-    std::set<std::uint32_t> selected_keys;
-    for (std::size_t index = 0; index < query_.outputs.size(); ++index) {
-      const Bound output = query_.outputs[index].expression;
-      check_node(output, has_only_columns_ ? !is_sort_key(index)
-                                           : is_nullable_key(output) &&
-                                                 selected_keys.insert(output->index).second);
-    }
-    if (query_.having != nullptr) check_condition(query_.having);
-  }
+/// Whether `node` is a cast that changes more than a precision or length.
+bool converts_type(Bound node) {
+  return node->kind == BoundKind::kCast && node->type.id != node->arguments[0]->type.id;
+}
 
- private:
-  bool is_nullable_key(Bound node) const {
-    return node->kind == BoundKind::kGroupKey && node->source == query_.source &&
-           node->index < query_.listed_key_count &&
-           set_counts_[node->index] < query_.grouping_sets.size();
+/// Returns `node` with keys in place of the expressions that read ungrouped columns, or null if
+/// such a column is within no key. Replaces only casts and, as `is_term` marks them, the operands
+/// of AND, OR and NOT. Other nodes can be a required part of their parent, as in kRowComparison.
+Bound replace_ungrouped_columns(Bound node, Scope& scope, bool is_term = false) {
+  if (node->kind == BoundKind::kGroupKey || node->kind == BoundKind::kAggregate) return node;
+  const auto is_input_column = [&](Bound column) {
+    return column->kind == BoundKind::kColumn &&
+           std::ranges::any_of(scope.query->from, [&](const BoundFrom* item) {
+             return defines_source(*item, column->source);
+           });
+  };
+  bool is_ungrouped = is_input_column(node) ||
+                      (node->subquery != nullptr &&
+                       std::ranges::any_of(node->subquery->outer_references, is_input_column));
+  const bool has_terms = node->kind == BoundKind::kAnd || node->kind == BoundKind::kOr ||
+                         node->kind == BoundKind::kNot;
+  bool is_changed = false;
+  const auto replace_operand = [&](Bound& operand) {
+    const Bound original =
+        std::exchange(operand, replace_ungrouped_columns(operand, scope, has_terms));
+    is_changed |= operand != original;
+    is_ungrouped |= operand == nullptr;
+  };
+  BoundList arguments(node->arguments.begin(), node->arguments.end());
+  std::ranges::for_each(arguments, replace_operand);
+  BoundCall call = node->call != nullptr ? *node->call : BoundCall();
+  if (call.filter != nullptr) replace_operand(call.filter);
+  if (call.window) {
+    std::ranges::for_each(call.window->partition_by, replace_operand);
+    std::ranges::for_each(call.window->order_by, replace_operand, &BoundSortKey::expression);
   }
-
-  bool is_outer_key(Bound key) const {
-    return reads_only_outer_columns(*key->arguments[0], &query_);
-  }
-
-  bool is_sort_key(std::size_t output_index) const {
-    return (query_.is_distinct && query_.distinct_on.empty()) ||
-           std::ranges::contains(query_.distinct_on, output_index) ||
-           std::ranges::contains(query_.order_by, output_index, &OutputOrder::index);
-  }
-
-  void check_condition(Bound term) const {
-    using enum BoundKind;
-    if (term->kind == kAnd || term->kind == kOr || term->kind == kNot)
-      return visit_operands(*term, [&](Bound operand) { check_condition(operand); });
-    bool follows_grouping = term->flags.has_aggregate;
-    visit_columns(*term, [&](Bound column) {
-      follows_grouping |= is_nullable_key(column) && !is_outer_key(column);
-    });
-    check_node(term, has_only_columns_ && term->kind == kComparison && follows_grouping);
-  }
-
-  void check_node(Bound node, bool allows_outer_key) const {
-    if (!allows_outer_key && is_nullable_key(node) && is_outer_key(node)) {
-      throw_unsupported("this use of a grouping set key that reads only columns of an outer query",
-                        node->position);
-    }
-    if (node->kind == BoundKind::kGroupKey) return;
-    visit_operands(*node, [&](Bound operand) {
-      check_node(operand, allows_outer_key && node->kind != BoundKind::kWindowCall);
-    });
-  }
-
-  const BoundQuery& query_;
-  /// The number of sets that contain each key.
-  std::vector<std::size_t> set_counts_;
-  bool has_only_columns_;
-};
+  if (is_ungrouped) return is_term || converts_type(node) ? scope.find_group_key(node) : nullptr;
+  if (!is_changed) return node;
+  Arena& arena = scope.binder.arena;
+  BoundExpression* copy = arena.create_object(*node);
+  copy->arguments = arena.copy_range(arguments);
+  if (node->call != nullptr) copy->call = arena.create_object(std::move(call));
+  return copy;
+}
 
 }  // namespace
 
 void bind_group_by(std::span<const GroupingItem> items, Scope& scope,
-                   absl::FunctionRef<Bound(const Expression&)> bind_key) {
+                   absl::FunctionRef<ListedKey(const Expression&)> bind_key) {
   if (items.empty()) return;
   const SetExpander expander{scope, bind_key};
   GroupingSets sets(1);
   for (const GroupingItem& item : items)
     sets = expander.multiply_sets(sets, expander.expand_item(item));
   scope.query->listed_key_count = scope.query->group_keys.size();
+  scope.key_set_counts.resize(scope.query->listed_key_count);
+  for (const std::uint32_t index : sets | std::views::join) ++scope.key_set_counts[index];
   if (sets.size() > 1) scope.query->grouping_sets = std::move(sets);
   for (const ScopeTable* table : scope.tables) {
     if (!is_determined(*table, scope)) continue;
@@ -190,19 +176,23 @@ Bound bind_grouping_call(const Expression& call, Scope& scope) {
           argument.position, ErrorCode::kGroupingError,
           "arguments to GROUPING must be grouping expressions of the associated query level");
     }
+    check_key_notation(argument, key, scope);
     keys.push_back(key);
   }
   return scope.binder.create_node(BoundKind::kGrouping, kIntegerType, keys);
 }
 
-Bound match_constant_key(Bound value, Scope& scope) {
-  const Bound key =
-      is_constant_set_key(*value, *scope.query) ? scope.find_group_key(value) : nullptr;
-  return key != nullptr ? key : value;
-}
-
-void check_outer_group_keys(const BoundQuery& query) {
-  if (!query.grouping_sets.empty() && query.is_correlated()) OuterKeyChecker(query).check_query();
+bool match_implicit_keys(Scope& scope) {
+  BoundQuery& query = *scope.query;
+  // Stays false if the ungrouped column is in an unused window definition.
+  bool has_match = false;
+  const auto match_keys = [&](Bound& expression) {
+    const Bound original = std::exchange(expression, replace_ungrouped_columns(expression, scope));
+    has_match |= expression != original;
+    return expression != nullptr;
+  };
+  return std::ranges::all_of(query.outputs, match_keys, &BoundOutput::expression) &&
+         (query.having == nullptr || match_keys(query.having)) && has_match;
 }
 
 }  // namespace fenceline::dialect

@@ -142,26 +142,15 @@ bool reads_local_column(Bound value, const Scope& scope) {
   return is_found;
 }
 
-/// Whether conditions need PostgreSQL's tree, to match the same grouping set keys.
-bool matches_grouping_set_keys(const Scope& scope) {
-  return scope.has_grouping_set_syntax &&
-         (scope.clause <= Clause::kWindow || scope.clause == Clause::kGroupBy);
-}
-
 /// `values` are the operand and then the list. PostgreSQL gives a common type only to the constants
 /// of the list, and compares each other item by itself. That matters if the type of all `values` is
 /// real, if they have none, if one is a `character`, if the operand is volatile, or if an item with
 /// a column would decide the type of an untyped value. A column of an outer query is a constant.
 Bound compare_with_list(const Scope& scope, Row values) {
   Binder& binder = scope.binder;
-  const bool matches_keys = matches_grouping_set_keys(scope);
-  if (matches_keys && values.size() == 2) return make_comparison(binder, "=", values[0], values[1]);
   const auto reads_column = [&](Bound item) { return reads_local_column(item, scope); };
   const auto make_in_list = [&](Row operands) {
-    const auto constant_count =
-        std::ranges::count_if(std::span(operands).subspan(1), std::not_fn(reads_column));
-    return binder.copy_with(compare_values(binder, BoundKind::kIn, "=", std::move(operands)),
-                            &BoundExpression::index, constant_count);
+    return compare_values(binder, BoundKind::kIn, "=", std::move(operands));
   };
   const std::optional<DataType> type = find_common_type(get_types(values));
   const bool has_padding = std::ranges::contains(get_types(values), TypeId::kBpchar, &DataType::id);
@@ -174,8 +163,7 @@ Bound compare_with_list(const Scope& scope, Row values) {
       type && !has_id(*type, TypeId::kDate) &&
       std::ranges::any_of(list, [](Bound item) { return has_id(item->type, TypeId::kDate); });
   if (type && !has_id(*type, TypeId::kReal) && !has_padding &&
-      !((has_untyped_value || matches_keys || casts_date) &&
-        std::ranges::any_of(list, reads_column)) &&
+      !((has_untyped_value || casts_date) && std::ranges::any_of(list, reads_column)) &&
       !values[0]->flags.is_volatile)
     return make_in_list(std::move(values));
   const Bound operand = values[0];
@@ -187,21 +175,16 @@ Bound compare_with_list(const Scope& scope, Row values) {
   }
   const std::span items = std::span(constants).subspan(1);
   const std::optional<DataType> item_type = find_common_type(get_types(constants));
-  // For `matches_keys`, the conditions have PostgreSQL's order.
   if (items.size() > 1 && item_type) {
     for (Bound& item : items) item = coerce(binder, item, *item_type);
     // An operator compares a real with any other number in double precision.
     if (has_id(*item_type, TypeId::kReal) && operand->type != *item_type &&
         !is_unknown(operand->type))
       constants[0] = coerce(binder, operand, kDoubleType);
-    conditions.insert(matches_keys ? conditions.begin() : conditions.end(),
-                      make_in_list(std::move(constants)));
+    conditions.push_back(make_in_list(std::move(constants)));
   } else {
-    for (const auto [index, item] : std::views::enumerate(list)) {
-      if (reads_column(item)) continue;
-      conditions.insert(matches_keys ? conditions.begin() + index : conditions.end(),
-                        make_comparison(binder, "=", operand, item));
-    }
+    for (const Bound item : items)
+      conditions.push_back(make_comparison(binder, "=", operand, item));
   }
   return join_conditions(binder, BoundKind::kOr, conditions);
 }
@@ -282,7 +265,7 @@ Bound bind_connective(BoundKind kind, std::string_view keyword, const Expression
   for (const Expression& operand : expression.arguments) {
     // PostgreSQL parses `(a OR b) OR c` as `a OR b OR c`, in which `a OR b` matches no key.
     if (operands.empty() && operand.kind == expression.kind && kind != BoundKind::kNot &&
-        matches_grouping_set_keys(scope)) {
+        scope.has_grouping_set_syntax) {
       std::ranges::copy(bind_connective(kind, keyword, operand, scope)->arguments,
                         std::back_inserter(operands));
       continue;
@@ -295,18 +278,11 @@ Bound bind_connective(BoundKind kind, std::string_view keyword, const Expression
 }
 
 Bound bind_negation(const Expression& expression, Scope& scope) {
-  const Expression& operand = expression.arguments[0];
-  if (expression.text == "infix" && operand.kind != kAny && matches_grouping_set_keys(scope))
-    return negate_condition(scope.binder, bind_predicate(operand, scope));
-  return bind_connective(BoundKind::kNot, "NOT", expression, scope);
-}
-
-/// Returns the name of the negation of the kComparison or kIs `name`.
-std::string_view get_negated_name(std::string_view name) {
-  constexpr auto kNamePairs =
-      std::to_array<std::string_view>({"=", "<>", "<", ">=", ">", "<=", "NULL", "NOT NULL", "TRUE",
-                                       "NOT TRUE", "FALSE", "NOT FALSE"});
-  return kNamePairs.at((std::ranges::find(kNamePairs, name) - kNamePairs.begin()) ^ 1);
+  if (expression.text != "infix" || !scope.has_grouping_set_syntax)
+    return bind_connective(BoundKind::kNot, "NOT", expression, scope);
+  // `x NOT IN (...)` does not repeat the key `x IN (...)`.
+  const Bound operand = bind_predicate(expression.arguments[0], scope);
+  return scope.binder.create_node(BoundKind::kNot, kBooleanType, {&operand, 1});
 }
 
 }  // namespace
@@ -332,20 +308,6 @@ Bound join_conditions(Binder& binder, BoundKind kind, std::span<const Bound> con
   for (const Bound& condition : conditions)
     std::ranges::copy(get_conjuncts(condition), std::back_inserter(terms));
   return binder.create_node(kind, kBooleanType, terms);
-}
-
-Bound negate_condition(Binder& binder, Bound condition) {
-  const BoundKind kind = condition->kind;
-  if (kind == BoundKind::kNot) return condition->arguments[0];
-  if (kind == BoundKind::kComparison || kind == BoundKind::kIs)
-    return binder.copy_with(condition, &BoundExpression::name, get_negated_name(condition->name));
-  if (kind == BoundKind::kIn || kind == BoundKind::kRowComparison)
-    return binder.create_node(BoundKind::kNot, kBooleanType, {&condition, 1}, "infix");
-  if (kind != BoundKind::kAnd && kind != BoundKind::kOr)
-    return binder.create_node(BoundKind::kNot, kBooleanType, {&condition, 1});
-  Row terms;
-  for (const Bound term : condition->arguments) terms.push_back(negate_condition(binder, term));
-  return join_conditions(binder, kind == BoundKind::kAnd ? BoundKind::kOr : BoundKind::kAnd, terms);
 }
 
 Bound bind_predicate(const Expression& expression, Scope& scope) {

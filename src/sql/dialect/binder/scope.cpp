@@ -44,12 +44,11 @@ const ScopeColumn* find_column(Scope& scope, const Expression& reference) {
 
 /// Returns `column` after the grouping of `owner`, or null. The key `column::text` also determines
 /// a varchar column, which operators and functions cast to text implicitly.
-Bound find_grouped_column(Scope& owner, Bound column, bool is_outer_reference) {
+Bound find_grouped_column(Scope& owner, Bound column) {
   Bound key = owner.find_group_key(column);
-  // A column of JOIN USING can be a cast, which PostgreSQL matches to no key within a subquery.
-  if (column->kind == BoundKind::kCast &&
-      (key == nullptr || (is_outer_reference && !owner.query->grouping_sets.empty()))) {
-    if (const Bound operand = find_grouped_column(owner, column->arguments[0], is_outer_reference))
+  // A column of JOIN USING can be a cast.
+  if (column->kind == BoundKind::kCast && key == nullptr) {
+    if (const Bound operand = find_grouped_column(owner, column->arguments[0]))
       return coerce(owner.binder, operand, column->type);
   }
   if (key != nullptr || owner.query->group_keys.empty() || !has_id(column->type, TypeId::kVarchar))
@@ -70,12 +69,8 @@ Bound make_whole_row(Scope& scope, Scope& owner, const ScopeTable& table, std::u
                                         : binder.create_constant(kBooleanType, std::int64_t{1})};
   for (const auto& [index, column] : std::views::enumerate(table.columns)) {
     const Bound value = scope.use_column(owner, column, position);
-    const auto omits_value = [&](const auto& set) {
-      return !std::ranges::binary_search(set, value->index);
-    };
     if (value->kind == BoundKind::kGroupKey && value->source == owner.query->source &&
-        value->index < owner.query->listed_key_count &&
-        std::ranges::any_of(owner.query->grouping_sets, omits_value)) {
+        owner.is_omitted_key(value->index)) {
       throw_unsupported("a whole row with a column that a grouping set omits", position);
     }
     const auto name = table.relation != nullptr ? table.relation->columns[index].name : column.name;
@@ -165,7 +160,13 @@ Bound Scope::use_column(Scope& owner, const ScopeColumn& column, std::uint32_t p
   binder.add_cost(column.value->node_count);
   Bound value = column.value;
   if (owner.clause <= Clause::kWindow) {
-    const Bound key = find_grouped_column(owner, value, owner.query != query);
+    const Bound key = find_grouped_column(owner, value);
+    // Within a subquery, PostgreSQL matches only the input columns of JOIN USING to keys.
+    if (key != nullptr && is_column(key) && !is_column(value) && owner.query != query &&
+        owner.has_grouping_set_syntax) {
+      throw_unsupported_grouping("a subquery that reads a grouping set key computed by JOIN USING",
+                                 position);
+    }
     if (key == nullptr && !owner.ungrouped_column) owner.ungrouped_column = {column.name, position};
     if (key != nullptr) value = key;
   }
@@ -174,15 +175,11 @@ Bound Scope::use_column(Scope& owner, const ScopeColumn& column, std::uint32_t p
   return value;
 }
 
-bool Scope::is_same_key(Bound left, Bound right) const {
-  return are_equal(*left, *right, has_grouping_set_syntax ? have_same_casts : nullptr);
-}
-
 Bound Scope::find_group_key(Bound value) {
   std::vector<Bound>& keys = query->group_keys;
   if (keys.empty()) return nullptr;
   if (value->kind == BoundKind::kGroupKey && value->source == query->source) return value;
-  const auto is_value = [&](Bound key) { return is_same_key(key, value); };
+  const auto is_value = [&](Bound key) { return are_equal(*key, *value); };
   binder.add_cost((keys.size() + dependent_columns.size()) / kComparisonsPerCostUnit);
   const auto index =
       static_cast<std::uint32_t>(std::ranges::find_if(keys, is_value) - keys.begin());

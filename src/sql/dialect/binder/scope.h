@@ -9,6 +9,11 @@ namespace fenceline::dialect {
 
 inline constexpr std::size_t kMaxResultColumnCount = 1664;
 
+/// Whether `value` reads one column of a FROM item or of a group.
+inline bool is_column(Bound value) {
+  return value->kind == BoundKind::kColumn || value->kind == BoundKind::kGroupKey;
+}
+
 struct ScopeColumn {
   std::string_view name;
   Bound value = nullptr;
@@ -74,8 +79,10 @@ struct Scope {
   std::pair<std::vector<ScopeColumn>, Scope*> expand_star(const Expression& star);
   /// Reads a column of `owner`, which is this scope or one around it, after its grouping.
   Bound use_column(Scope& owner, const ScopeColumn& column, std::uint32_t position);
-  /// Whether `left` and `right` denote the same group key or sort key of this level.
-  bool is_same_key(Bound left, Bound right) const;
+  /// Whether some grouping set omits `query->group_keys[index]`.
+  bool is_omitted_key(std::uint32_t index) const {
+    return index < key_set_counts.size() && key_set_counts[index] < query->grouping_sets.size();
+  }
   /// Returns the kGroupKey that equals `value`, or null.
   Bound find_group_key(Bound value);
   /// Records those of `columns` that are outside `query`.
@@ -99,6 +106,9 @@ struct Scope {
   std::optional<std::pair<std::string_view, std::uint32_t>> ungrouped_column;
   /// The columns of the tables whose whole primary key GROUP BY lists.
   std::vector<Bound> dependent_columns;
+  /// For each listed key, its syntax and the number of grouping sets that contain it.
+  std::vector<const Expression*> key_syntax;
+  std::vector<std::size_t> key_set_counts;
   /// Whether GROUP BY has ROLLUP, CUBE or GROUPING SETS.
   bool has_grouping_set_syntax = false;
 };

@@ -7,25 +7,8 @@
 namespace fenceline::dialect {
 namespace {
 
-/// Counts the IN lists and infix negations, which grouping sets expand to other conditions.
-std::size_t count_expanded_predicates(const Expression& expression) {
-  const bool is_expanded = expression.kind == ExpressionKind::kIn ||
-                           (expression.kind == ExpressionKind::kNot && expression.text == "infix");
-  std::size_t count = is_expanded ? 1 : 0;
-  for (const Expression& argument : expression.arguments)
-    count += count_expanded_predicates(argument);
-  return count;
-}
-
-[[noreturn]] void throw_duplicate_key(std::uint32_t position) {
-  throw_unsupported("grouping sets over two select items with one expression", position);
-}
-
-/// Ignores subqueries, type names and the clauses of calls.
-bool have_same_syntax(const Expression& left, const Expression& right) {
-  return left.kind == right.kind && left.text == right.text && left.qualifier == right.qualifier &&
-         std::ranges::equal(left.arguments, right.arguments, have_same_syntax);
-}
+/// The syntax of each column of a star.
+constexpr Expression kStarColumn{ExpressionKind::kColumn};
 
 /// Binds a select list, and the clauses that can refer to its items by name or position.
 class SelectList {
@@ -33,13 +16,11 @@ class SelectList {
   SelectList(std::span<const SelectItem> items, Scope& scope);
 
   /// Binds an expression of GROUP BY, where an input column precedes an item of its name.
-  Bound bind_group_key(const Expression& expression);
+  ListedKey bind_group_key(const Expression& expression);
   std::vector<BoundOutput> bind_items(UntypedOutputs untyped_outputs);
   /// Refuses two bound items with one expression that are separate keys in PostgreSQL, if a
   /// grouping set may have only one of them. A key that names no item is the first equal item.
   void check_unique_keys(std::span<const GroupingItem> group_by);
-  /// Returns the sorted indexes of the items that keys of GROUP BY denote.
-  std::vector<std::size_t> get_named_outputs() const;
   /// For these two, the items must be the outputs of `scope.query`.
   void bind_order_by(const Query& query);
   void bind_distinct_and_limits(const Query& query);
@@ -54,15 +35,8 @@ class SelectList {
     /// The scope that defines the column, if that is already bound but not yet grouped.
     Scope* owner = nullptr;
     bool is_group_key = false;
-    /// The index of its group key if an earlier key is equal, and otherwise 0.
-    std::uint32_t duplicate_key_index = 0;
   };
 
-  /// Binds an `item` that GROUP BY names, and returns its value.
-  Bound bind_key_item(Item& item);
-  /// Gives `item` its own key if it equals an earlier key only after expansion, as `k IN (1)`
-  /// equals `k = 1`.
-  void separate_duplicate_key(Item& item);
   Item* find_item(const Expression& reference, std::string_view clause);
   /// Whether every grouping set of `group_by` has both or neither of the keys `left` and `right`.
   bool are_listed_together(std::span<const GroupingItem> group_by, const Item& left,
@@ -130,89 +104,25 @@ SelectList::Item* SelectList::find_item(const Expression& reference, std::string
   return found;
 }
 
-Bound SelectList::bind_group_key(const Expression& expression) {
+ListedKey SelectList::bind_group_key(const Expression& expression) {
   const ClauseGuard guard(scope_, Clause::kGroupBy);
   const bool is_input_column =
       expression.kind == ExpressionKind::kColumn && scope_.has_column(expression.text);
   Item* item = is_input_column ? nullptr : find_item(expression, "GROUP BY");
-  if (item != nullptr) {
-    key_items_[&expression] = item;
-    return bind_key_item(*item);
+  if (item == nullptr) {
+    const Bound value = bind_expression(expression, scope_);
+    expression_keys_.emplace_back(&expression, value);
+    return {resolve_key(scope_.binder, value), &expression};
   }
-  const Bound value = bind_expression(expression, scope_);
-  if (scope_.has_grouping_set_syntax && !scope_.binder.is_inferring_parameters) {
-    scope_.binder.add_cost(items_.size() / 8);
-    // The key denotes the item that repeats it, rather than a later named item in another notation.
-    item = std::ranges::find_if(items_, [&](const Item& other) {
-      return other.syntax != nullptr && have_same_syntax(other.syntax->expression, expression);
-    });
-    const bool has_duplicate = std::ranges::any_of(item, items_.end(), [&](const Item& other) {
-      return other.is_group_key && other.syntax != nullptr &&
-             are_equal(*other.column.value, *value) &&
-             count_expanded_predicates(other.syntax->expression) !=
-                 count_expanded_predicates(expression);
-    });
-    if (has_duplicate) {
-      key_items_[&expression] = item;
-      if (!are_equal(*bind_key_item(*item), *value)) throw_duplicate_key(item->position);
-      return item->column.value;
-    }
+  key_items_[&expression] = item;
+  if (!std::exchange(item->is_group_key, true)) {
+    item->column.value = resolve_key(
+        scope_.binder, item->syntax != nullptr
+                           ? bind_expression(item->syntax->expression, scope_)
+                           : scope_.use_column(*item->owner, item->column, item->position));
+    item->owner = &scope_;
   }
-  expression_keys_.emplace_back(&expression, value);
-  return value;
-}
-
-Bound SelectList::bind_key_item(Item& item) {
-  if (!std::exchange(item.is_group_key, true)) {
-    item.column.value =
-        item.syntax != nullptr
-            ? resolve_unknown(scope_.binder, bind_expression(item.syntax->expression, scope_))
-            : scope_.use_column(*item.owner, item.column, item.position);
-    item.owner = &scope_;
-    if (scope_.has_grouping_set_syntax && !scope_.binder.is_inferring_parameters &&
-        item.syntax != nullptr)
-      separate_duplicate_key(item);
-  }
-  return item.column.value;
-}
-
-void SelectList::separate_duplicate_key(Item& item) {
-  const Bound earlier_key = scope_.find_group_key(item.column.value);
-  if (earlier_key == nullptr) return;
-  const auto has_same_notation = [&](const Expression& other) {
-    return count_expanded_predicates(other) == count_expanded_predicates(item.syntax->expression);
-  };
-  scope_.binder.add_cost((items_.size() + expression_keys_.size()) / 8);
-  for (const Item& other : items_) {
-    if (&other == &item || !other.is_group_key || !are_equal(*other.column.value, *earlier_key) ||
-        (other.syntax != nullptr && !has_same_notation(other.syntax->expression)))
-      continue;
-    item.duplicate_key_index = other.duplicate_key_index;
-    if (item.duplicate_key_index != 0) item.column.value = other.column.value;
-    return;
-  }
-  for (const auto& [syntax, value] : expression_keys_) {
-    if (!are_equal(*value, *earlier_key)) continue;
-    scope_.binder.add_cost(items_.size() / 8);
-    const auto repeats_key = [&](const Item& other) {
-      return other.syntax != nullptr && have_same_syntax(other.syntax->expression, *syntax);
-    };
-    if (has_same_notation(*syntax) || std::ranges::none_of(items_.data(), &item, repeats_key))
-      return;
-  }
-  std::vector<Bound>& keys = scope_.query->group_keys;
-  item.duplicate_key_index = static_cast<std::uint32_t>(keys.size());
-  keys.push_back(item.column.value);
-  item.column.value =
-      scope_.binder.copy_with(earlier_key, &BoundExpression::index, item.duplicate_key_index);
-}
-
-std::vector<std::size_t> SelectList::get_named_outputs() const {
-  std::vector<std::size_t> indexes;
-  indexes.reserve(key_items_.size());
-  for (const auto& [syntax, item] : key_items_) indexes.push_back(item - items_.data());
-  std::ranges::sort(indexes);
-  return indexes;
+  return {item->column.value, item->syntax != nullptr ? &item->syntax->expression : &kStarColumn};
 }
 
 bool SelectList::lists_item(const GroupingItem& list, const Item& item) const {
@@ -250,16 +160,13 @@ void SelectList::check_unique_keys(std::span<const GroupingItem> group_by) {
       key_items_[syntax] = first;
       has_expression_key = true;
     }
-    if (has_expression_key && first->duplicate_key_index != 0) throw_duplicate_key(item.position);
-    if (!has_expression_key || item.duplicate_key_index != 0) {
-      first = std::ranges::find_if(items_, [&](const Item& other) {
-        return other.is_group_key && other.duplicate_key_index == item.duplicate_key_index &&
-               is_equal(other);
-      });
+    if (!has_expression_key) {
+      first = std::ranges::find_if(
+          items_, [&](const Item& other) { return other.is_group_key && is_equal(other); });
     }
     if (first != &item && !(is_in_every_set(*first) && is_in_every_set(item)) &&
         !are_listed_together(group_by, *first, item))
-      throw_duplicate_key(item.position);
+      throw_unsupported_grouping("a second select item with one grouping set key", item.position);
   }
 }
 
@@ -267,7 +174,7 @@ std::vector<BoundOutput> SelectList::bind_items(UntypedOutputs untyped_outputs) 
   Binder& binder = scope_.binder;
   std::vector<BoundOutput> outputs;
   outputs.reserve(items_.size());
-  for (auto& [syntax, position, column, owner, is_group_key, duplicate_key_index] : items_) {
+  for (auto& [syntax, position, column, owner, is_group_key] : items_) {
     column.value = owner != nullptr ? scope_.use_column(*owner, column, position)
                                     : bind_expression(syntax->expression, scope_);
     if (syntax != nullptr && column.value->flags.has_subquery)
@@ -289,7 +196,7 @@ std::size_t SelectList::bind_sort_key(const Expression& expression, std::string_
   const Bound key = resolve_key(scope_.binder, bind_expression(expression, scope_));
   scope_.binder.add_cost(outputs.size() / 8);
   const auto is_key = [&](const BoundOutput& output) {
-    return scope_.is_same_key(output.expression, key);
+    return are_equal(*output.expression, *key);
   };
   const auto index = std::ranges::find_if(outputs, is_key) - outputs.begin();
   if (index == std::ssize(outputs)) outputs.push_back({"", key});
@@ -353,19 +260,6 @@ void SelectList::bind_distinct_and_limits(const Query& query) {
   }
 }
 
-/// Replaces the first output that equals a constant key, unless GROUP BY names another.
-void select_constant_keys(Scope& scope) {
-  std::vector<BoundOutput>& outputs = scope.query->outputs;
-  for (BoundOutput& output : outputs) {
-    const Bound key = match_constant_key(output.expression, scope);
-    const auto is_key = [&](Bound other) {
-      return other->kind == key->kind && other->source == key->source && other->index == key->index;
-    };
-    if (key != output.expression && std::ranges::none_of(outputs, is_key, &BoundOutput::expression))
-      output.expression = key;
-  }
-}
-
 }  // namespace
 
 void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_outputs) {
@@ -379,9 +273,8 @@ void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_output
   SelectList list(query.select_list, scope);
   Binder& binder = scope.binder;
   const auto bind_group_keys = [&] {
-    bind_group_by(query.group_by, scope, [&](const Expression& key) {
-      return resolve_key(binder, list.bind_group_key(key));
-    });
+    bind_group_by(query.group_by, scope,
+                  [&](const Expression& key) { return list.bind_group_key(key); });
   };
   // The clauses are bound in PostgreSQL's order, except that the bound tree needs the keys first.
   if (!binder.is_inferring_parameters) bind_group_keys();
@@ -395,23 +288,20 @@ void bind_select(const Query& query, Scope& outer, UntypedOutputs untyped_output
   if (binder.is_inferring_parameters) bind_group_keys();
   list.bind_distinct_and_limits(query);
   check_window_definitions(scope);
-  select_constant_keys(scope);
   if (untyped_outputs == UntypedOutputs::kResolve) {
     for (BoundOutput& output : bound.outputs)
       output.expression = resolve_unknown(binder, output.expression);
   }
   bound.is_grouped = !bound.aggregates.empty() || !query.group_by.empty() || query.having;
   if (bound.is_grouped && scope.ungrouped_column && !binder.is_inferring_parameters &&
-      !match_ungrouped_casts(scope)) {
+      !match_implicit_keys(scope)) {
     const auto& [name, position] = *scope.ungrouped_column;
     throw_error_at(
         position, ErrorCode::kGroupingError,
         "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
         name);
   }
-  if (binder.is_inferring_parameters) return;
-  if (!bound.grouping_sets.empty()) match_cast_keys(scope, list.get_named_outputs());
-  check_outer_group_keys(bound);
+  if (!binder.is_inferring_parameters) check_grouping_sets(scope);
 }
 
 void bind_result_clauses(const Query& query, std::span<const BoundOutput> columns, Scope& outer) {

@@ -70,9 +70,6 @@ BoundWindow bind_window(const WindowClauses& clauses, Scope& scope) {
   window.order_by = bind_sort_items(clauses.order_by, scope);
   for (const Expression& key : clauses.partition_by)
     window.partition_by.push_back(resolve_key(scope.binder, bind_expression(key, scope)));
-  for (BoundSortKey& key : window.order_by)
-    key.expression = match_constant_key(key.expression, scope);
-  for (Bound& key : window.partition_by) key = match_constant_key(key, scope);
   if (clauses.frame == nullptr) return window;
   const WindowFrame& frame = *clauses.frame;
   if (frame.unit == "groups" && window.order_by.empty())

@@ -55,7 +55,7 @@ Precedence get_infix_precedence(const QueryCursor& cursor) {
   return cursor.matches("collate") ? Precedence::kCollation : Precedence::kNone;
 }
 
-/// `notation` is the text of the kNot: "infix" for NOT BETWEEN and NOT IN.
+/// `notation` is the text of the kNot: "infix" for NOT BETWEEN, NOT IN and IS NOT DISTINCT FROM.
 Expression negate_if(QueryCursor& cursor, bool is_negated, Expression operand,
                      std::string_view notation = "") {
   if (!is_negated) return operand;
@@ -112,7 +112,7 @@ Expression parse_test(QueryCursor& cursor, Expression operand, std::uint32_t pos
   const bool is_negated = keyword == "is" ? cursor.accept("not") : keyword == "notnull";
   if (keyword == "is" && cursor.accept("distinct", "from")) {
     auto arguments = make_arguments(cursor, operand, parse_above(cursor, Precedence::kTest));
-    return negate_if(cursor, is_negated, Expression{kIsDistinct, position, "", arguments});
+    return negate_if(cursor, is_negated, Expression{kIsDistinct, position, "", arguments}, "infix");
   }
   std::string_view value = "null";
   if (keyword == "is") {
@@ -195,7 +195,7 @@ Expression parse_time_zone(QueryCursor& cursor, Expression operand, std::uint32_
 }
 
 /// Accepts only the collations that compare bytewise, as all text does.
-void parse_collation(QueryCursor& cursor) {
+std::string_view parse_collation(QueryCursor& cursor) {
   cursor.expect("collate");
   cursor.accept("pg_catalog", ".");
   const std::uint32_t position = cursor.get_byte_position();
@@ -203,20 +203,24 @@ void parse_collation(QueryCursor& cursor) {
   if (name != "default" && name != "C" && name != "POSIX" && name != "ucs_basic") {
     throw_unsupported(fmt::format("collation \"{}\"", name), position);
   }
+  return name;
 }
 
 Expression parse_postfix(QueryCursor& cursor, Expression operand, std::uint32_t position) {
   if (cursor.accept("::")) return make_cast(cursor, operand, cursor.take_type(), position);
   cursor.expect("[");
   ExpressionBuffer arguments{operand};
+  std::string omissions;
   const auto parse_bound = [&](std::string_view terminator, std::string_view omitted_bound) {
+    if (cursor.matches(terminator)) omissions += terminator;
     arguments.push_back(cursor.matches(terminator) ? Expression{kNumber, position, omitted_bound}
                                                    : parse_expression(cursor));
   };
   parse_bound(":", "1");
   if (cursor.accept(":")) parse_bound("]", "2147483647");
   cursor.expect("]");
-  return {kSubscript, position, "", cursor.arena.copy_range(arguments)};
+  return {kSubscript, position, cursor.arena.copy_text(omissions),
+          cursor.arena.copy_range(arguments)};
 }
 
 Expression parse_infix(QueryCursor& cursor, Expression left, Precedence precedence) {
@@ -238,7 +242,7 @@ Expression parse_infix(QueryCursor& cursor, Expression left, Precedence preceden
     case Precedence::kTimeZone:
       return parse_time_zone(cursor, left, position);
     case Precedence::kCollation:
-      parse_collation(cursor);
+      left.collation = parse_collation(cursor);
       return left;
     case Precedence::kPostfix:
       return parse_postfix(cursor, left, position);

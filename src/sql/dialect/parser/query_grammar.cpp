@@ -206,7 +206,9 @@ CommonTable parse_common_table(QueryCursor& cursor) {
 
 Query parse_query(QueryCursor& cursor) {
   const QueryCursor::NestingGuard guard(cursor);
+  const char* const start = cursor.peek().text.data();
   Query query = parse_query_after(cursor, parse_with_clause(cursor));
+  query.text = {start, cursor.peek().text.data()};
   if (cursor.matches("for"))
     throw_unsupported("a row locking clause in a subquery", cursor.get_byte_position());
   return query;

@@ -42,7 +42,7 @@ enum class ExpressionKind : std::uint8_t {
   kExists,          ///< `subquery`
   kScalarSubquery,  ///< `subquery`
   kArray,           ///< The elements, or `subquery`
-  kSubscript,       ///< The array, and the index or the two bounds of a slice
+  kSubscript,       ///< The array, and an index or two bounds; `text` marks the omitted ones
   kRow,             ///< The fields
   kCase,            ///< Pairs of condition and result, then the ELSE result
   kSimpleCase,      ///< The operand, pairs of value and result, then the ELSE result
@@ -60,6 +60,8 @@ struct Expression {
   const Query* subquery = nullptr;
   /// Null for a call without any of them.
   const CallClauses* clauses = nullptr;
+  /// The name after COLLATE, which changes no comparison.
+  std::string_view collation;
 };
 
 struct SortItem {
@@ -186,6 +188,8 @@ struct Query {
   std::optional<Expression> limit;
   std::optional<Expression> offset;
   bool keeps_ties = false;
+  /// For a subquery, its part of the statement text.
+  std::string_view text;
 };
 
 struct Assignment {
