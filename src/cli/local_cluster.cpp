@@ -118,6 +118,8 @@ ProcessCommand LocalCluster::make_server_command(const NodeLayout& node) const {
         // The user's AWS settings describe another store.
         {"AWS_CONFIG_FILE", "/dev/null"},
         {"AWS_SHARED_CREDENTIALS_FILE", "/dev/null"},
+        {"AWS_USE_FIPS_ENDPOINT", "false"},
+        {"AWS_USE_DUALSTACK_ENDPOINT", "false"},
         {"AWS_EC2_METADATA_DISABLED", "true"}};
   }
   if (!node.zone.empty()) command.arguments.push_back("--zone=" + node.zone);

@@ -1,8 +1,11 @@
 #include "cli/store_options.h"
 
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 
 #include "cli/unit_options.h"
+#include "object_store/store_endpoint.h"
 
 namespace fenceline {
 
@@ -23,6 +26,11 @@ void add_store_options(CLI::App& command, S3Options& options) {
       ->envname("FENCELINE_STORE_ENCRYPTION");
   command.add_option("--store-kms-key", options.kms_key_id, "The KMS key for --store-encryption")
       ->envname("FENCELINE_STORE_KMS_KEY");
+  command.parse_complete_callback([&options] {
+    Result<S3Options> effective_options = apply_environment(options);
+    if (!effective_options) throw std::runtime_error(effective_options.error().message);
+    options = *std::move(effective_options);
+  });
 }
 
 void add_listing_delay_option(CLI::App& command, Duration& listing_delay) {
@@ -32,7 +40,8 @@ void add_listing_delay_option(CLI::App& command, Duration& listing_delay) {
 }
 
 Result<std::unique_ptr<ObjectStore>> open_store(const S3Options& options) {
-  RETURN_IF_ERROR(validate_endpoint(options));
+  // The standard output is the command's report.
+  spdlog::set_level(spdlog::level::warn);
   ASSIGN_OR_RETURN(StoreCredentials credentials, load_store_credentials());
   return create_s3_store(options, std::move(credentials), nullptr);
 }

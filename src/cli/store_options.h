@@ -6,7 +6,7 @@
 
 namespace fenceline {
 
-/// Adds --store, and the options that say how to reach it.
+/// Adds --store, and the options that say how to reach it. Parsing ends with `apply_environment`.
 void add_store_options(CLI::App& command, S3Options& options);
 
 /// Adds --listing-delay, for an offline command that relies on complete listings.

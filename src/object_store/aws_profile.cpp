@@ -34,6 +34,14 @@ const aws_profile_property* find_property(const aws_profile* section, const char
   return aws_profile_get_property(section, make_aws_string(key).get());
 }
 
+std::string read_s3_setting(const aws_profile* section, const char* key) {
+  const aws_profile_property* property = find_property(section, "s3");
+  if (property == nullptr) return "";
+  const aws_string* value =
+      aws_profile_property_get_sub_property(property, make_aws_string(key).get());
+  return value == nullptr ? "" : aws_string_c_str(value);
+}
+
 }  // namespace
 
 std::string read_variable(const char* name, std::string_view fallback) {
@@ -60,6 +68,22 @@ Result<AwsProfile> AwsProfile::load_files() {
 std::string AwsProfile::get_setting(const char* key) const {
   const aws_profile_property* property = find_property(profile_, key);
   return property == nullptr ? "" : aws_string_c_str(aws_profile_property_get_value(property));
+}
+
+std::string AwsProfile::get_s3_setting(const char* key) const {
+  return read_s3_setting(profile_, key);
+}
+
+Result<std::string> AwsProfile::get_s3_service_endpoint() const {
+  const std::string section_name = get_setting("services");
+  if (section_name.empty()) return "";
+  const aws_profile* section =
+      aws_profile_collection_get_section(profiles_.get(), AWS_PROFILE_SECTION_TYPE_SERVICES,
+                                         make_aws_string(section_name.c_str()).get());
+  if (section != nullptr) return read_s3_setting(section, "endpoint_url");
+  return make_error(ErrorCode::kInvalidParameterValue,
+                    "the AWS profile {:?} has services={:?}, but there is no such section", name_,
+                    section_name);
 }
 
 }  // namespace fenceline

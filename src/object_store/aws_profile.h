@@ -24,6 +24,11 @@ class AwsProfile {
   bool is_defined() const { return profile_ != nullptr; }
   /// Returns an empty string for an absent setting.
   std::string get_setting(const char* key) const;
+  /// A setting that is nested below `s3 =`.
+  std::string get_s3_setting(const char* key) const;
+  /// The `endpoint_url` for S3 in the section that the setting `services` names.
+  /// Errors: kInvalidParameterValue if that section is absent.
+  [[nodiscard]] Result<std::string> get_s3_service_endpoint() const;
 
  private:
   std::string name_;

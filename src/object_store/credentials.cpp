@@ -4,6 +4,7 @@
 #include <aws/auth/credentials.h>
 #include <aws/crt/Api.h>
 #include <aws/crt/auth/Credentials.h>
+#include <aws/http/proxy.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -117,6 +118,9 @@ aws_credentials_provider* create_provider(CredentialSource source) {
                           aws_allocator*, const Options*)) {
     Options options{.bootstrap = bootstrap};
     if constexpr (requires { options.tls_ctx; }) options.tls_ctx = tls;
+    // STS is remote, but the endpoints of a container and an instance are local.
+    static proxy_env_var_settings proxy_settings{.env_var_type = AWS_HPEV_ENABLE};
+    if (source <= CredentialSource::kWebIdentity) options.proxy_ev_settings = &proxy_settings;
     return constructor(Aws::Crt::ApiAllocator(), &options);
   };
   using enum CredentialSource;
@@ -188,6 +192,12 @@ Result<StoreCredentials> reload_store_credentials(StoreCredentials credentials) 
   return credentials;
 }
 
+bool requires_sts(const AwsProfile& profile) {
+  const Result<CredentialSource> source = select_source(profile);
+  return source == CredentialSource::kWebIdentity ||
+         (source == CredentialSource::kProfile && !profile.get_setting("role_arn").empty());
+}
+
 Result<StoreCredentials> load_store_credentials() {
   constexpr std::string_view kRedHatBundle = "/etc/pki/tls/certs/ca-bundle.crt";
   ASSIGN_OR_RETURN(const AwsProfile profile, AwsProfile::load_files());
@@ -197,9 +207,12 @@ Result<StoreCredentials> load_store_credentials() {
   if (credentials.region.empty() && credentials.source != CredentialSource::kVariables)
     credentials.region = profile.get_setting("region");
   if (credentials.region.empty()) credentials.region = "us-east-1";
-  credentials.ca_file = read_variable("AWS_CA_BUNDLE", std::filesystem::exists(kRedHatBundle)
-                                                           ? kRedHatBundle
-                                                           : "/etc/ssl/certs/ca-certificates.crt");
+  credentials.ca_file = read_variable("AWS_CA_BUNDLE", profile.get_setting("ca_bundle"));
+  if (credentials.ca_file.empty()) {
+    credentials.ca_file = std::filesystem::exists(kRedHatBundle)
+                              ? kRedHatBundle
+                              : "/etc/ssl/certs/ca-certificates.crt";
+  }
   return reload_store_credentials(std::move(credentials));
 }
 

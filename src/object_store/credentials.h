@@ -8,6 +8,8 @@
 
 namespace fenceline {
 
+class AwsProfile;
+
 /// The standard AWS sources, in decreasing precedence.
 enum class CredentialSource : std::uint8_t {
   kVariables,
@@ -32,6 +34,9 @@ struct StoreCredentials {
 /// Asks the first source that is configured, and no other if it fails: another source is another
 /// principal. Blocks. Errors: kInvalidParameterValue.
 [[nodiscard]] Result<StoreCredentials> load_store_credentials();
+
+/// Whether `load_store_credentials` would assume a role, which needs a request to STS.
+bool requires_sts(const AwsProfile& profile);
 
 /// Returns `credentials` with the current keys of their source. Blocks.
 /// Errors: kInvalidParameterValue.

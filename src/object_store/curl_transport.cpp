@@ -110,8 +110,9 @@ class Attempt final : public TransferObserver {
 class CurlTransport final : public HttpTransport {
  public:
   CurlTransport(StoreCredentials credentials, std::string host, HostResolver resolver,
-                std::size_t thread_count)
-      : refresher_(std::move(credentials)),
+                std::size_t thread_count, std::string proxy_url)
+      : proxy_url_(std::move(proxy_url)),
+        refresher_(std::move(credentials)),
         addresses_(std::move(host), std::move(resolver)),
         loops_(thread_count) {}
 
@@ -172,9 +173,11 @@ class CurlTransport final : public HttpTransport {
     request_count_.Increment();
     std::unique_ptr<Transfer> transfer = make_transfer(request);
     CURL* handle = transfer->handle.get();
-    // The URL's host still determines the Host header and the expected certificate.
-    transfer->connect_to.reset(curl_slist_append(nullptr, fmt::format("::{}:", address).c_str()));
-    curl_easy_setopt(handle, CURLOPT_CONNECT_TO, transfer->connect_to.get());
+    if (proxy_url_.empty()) {
+      // The URL's host still determines the Host header and the expected certificate.
+      transfer->connect_to.reset(curl_slist_append(nullptr, fmt::format("::{}:", address).c_str()));
+      curl_easy_setopt(handle, CURLOPT_CONNECT_TO, transfer->connect_to.get());
+    }
     if (request.needs_new_connection || exchange->attempt_count > 0)
       curl_easy_setopt(handle, CURLOPT_FRESH_CONNECT, 1L);
     transfer->observer = std::make_unique<Attempt>(exchange, addresses_, address);
@@ -223,13 +226,18 @@ class CurlTransport final : public HttpTransport {
     set_option(CURLOPT_USERNAME, credentials->access_key.c_str());
     set_option(CURLOPT_PASSWORD, credentials->secret_key.c_str());
     set_option(CURLOPT_CAINFO, credentials->ca_file.c_str());
-    set_option(CURLOPT_PROXY, "");
+    // With both options, libcurl reads no variable.
+    set_option(CURLOPT_PROXY, proxy_url_.c_str());
+    set_option(CURLOPT_NOPROXY, "");
+    set_option(CURLOPT_PROXY_CAINFO, credentials->ca_file.c_str());
     set_option(CURLOPT_NOSIGNAL, 1L);
     set_option(CURLOPT_HEADERFUNCTION, forbid_reuse_after_failure);
     set_option(CURLOPT_HEADERDATA, transfer->handle.get());
     return transfer;
   }
 
+  /// Empty for direct connections.
+  const std::string proxy_url_;
   CredentialRefresher refresher_;
   StoreAddresses addresses_;
   RetryBudget duplicate_budget_;
@@ -247,9 +255,14 @@ class CurlTransport final : public HttpTransport {
 
 std::unique_ptr<HttpTransport> create_curl_transport(StoreCredentials credentials, std::string host,
                                                      HostResolver resolver,
-                                                     std::size_t thread_count) {
+                                                     std::size_t thread_count,
+                                                     const std::optional<Proxy>& proxy) {
+  // The proxy is the only address, so that errors name it.
+  if (proxy)
+    resolver = [address = proxy->host](const std::string&) { return std::vector{address}; };
   return std::make_unique<CurlTransport>(std::move(credentials), std::move(host),
-                                         std::move(resolver), thread_count);
+                                         std::move(resolver), thread_count,
+                                         proxy ? proxy->url : "");
 }
 
 }  // namespace fenceline

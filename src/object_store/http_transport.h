@@ -9,6 +9,7 @@
 #include "common/task.h"
 #include "object_store/credentials.h"
 #include "object_store/object_store.h"
+#include "object_store/proxy_selection.h"
 #include "object_store/store_addresses.h"
 
 namespace fenceline {
@@ -48,7 +49,8 @@ class HttpTransport {
 };
 
 /// Spreads requests over the addresses of `host`, which must be the host of their URLs, and avoids
-/// those that fail. `thread_count` threads carry any number of requests.
+/// those that fail. `thread_count` threads carry any number of requests. A `proxy` resolves
+/// `host` by itself.
 ///
 /// A request that makes no progress for 2 s is duplicated on a new connection to another address,
 /// and again after each doubling of that time. The first response is returned. Only its deadline
@@ -56,7 +58,8 @@ class HttpTransport {
 /// more if their source has new ones.
 std::unique_ptr<HttpTransport> create_curl_transport(StoreCredentials credentials, std::string host,
                                                      HostResolver resolver,
-                                                     std::size_t thread_count);
+                                                     std::size_t thread_count,
+                                                     const std::optional<Proxy>& proxy = {});
 
 /// Repeats idempotent requests after transient failures, until their deadline. A retry uses a new
 /// connection, unless the store was throttling.

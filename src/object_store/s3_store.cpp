@@ -2,19 +2,17 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/match.h>
-#include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <boost/url/encode.hpp>
-#include <boost/url/parse.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <ranges>
 #include <sstream>
 
 #include "common/cryptography.h"
 #include "common/resource_limits.h"
+#include "object_store/store_endpoint.h"
 #include "object_store/store_failure.h"
 #include "object_store/store_url.h"
 #include "object_store/upload_queue.h"
@@ -248,64 +246,25 @@ Result<std::vector<std::string>> make_encryption_headers(const S3Options& option
   return headers;
 }
 
-bool has_loopback_host(const boost::urls::url_view& url) {
-  using enum boost::urls::host_type;
-  if (url.host_type() == ipv4) return url.host_ipv4_address().is_loopback();
-  if (url.host_type() == ipv6) return url.host_ipv6_address().is_loopback();
-  return absl::EqualsIgnoreCase(url.encoded_host(), "localhost");
-}
-
 }  // namespace
-
-Status validate_endpoint(const S3Options& options) {
-  using enum boost::urls::scheme;
-  if (options.endpoint.empty()) return {};
-  // libcurl would use http:// for an endpoint without a scheme.
-  const auto url = boost::urls::parse_uri(options.endpoint);
-  if (!url || (url->scheme_id() != http && url->scheme_id() != https) || url->host().empty() ||
-      url->has_query() || url->has_fragment()) {
-    return make_error(ErrorCode::kInvalidParameterValue,
-                      "--endpoint is not https://HOST[:PORT] or http://HOST[:PORT]");
-  }
-  if (url->scheme_id() == https || options.allows_plaintext || has_loopback_host(*url)) return {};
-  return make_error(ErrorCode::kInvalidParameterValue,
-                    "--endpoint with http:// would send data and the servers' shared key to "
-                    "host \"{}\" unencrypted; use https://, or set --allow-plaintext-store",
-                    url->host());
-}
-
-std::string format_bucket_url(std::string_view endpoint, std::string_view bucket,
-                              std::string_view region) {
-  if (!endpoint.empty()) return fmt::format("{}/{}", absl::StripSuffix(endpoint, "/"), bucket);
-  const std::string_view domain = region.starts_with("cn-")     ? "amazonaws.com.cn"
-                                  : region.starts_with("eusc-") ? "amazonaws.eu"
-                                                                : "amazonaws.com";
-  // The wildcard in Amazon's certificate matches one label, so a name with a dot goes in the path.
-  return bucket.contains('.') ? fmt::format("https://s3.{}.{}/{}", region, domain, bucket)
-                              : fmt::format("https://{}.s3.{}.{}", bucket, region, domain);
-}
 
 Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
                                                      StoreCredentials credentials,
                                                      AdmissionController* admission) {
   ASSIGN_OR_RETURN(StoreLocation location, parse_store_url(options.store_url));
   ASSIGN_OR_RETURN(std::vector<std::string> encryption_headers, make_encryption_headers(options));
-  std::string bucket_url = format_bucket_url(options.endpoint, location.bucket, credentials.region);
-  const auto url = boost::urls::parse_uri(bucket_url);
-  if (!url) {
-    return make_error(ErrorCode::kInvalidParameterValue, "the bucket's URL {:?} is malformed",
-                      bucket_url);
-  }
+  ASSIGN_OR_RETURN(StoreRoute route, choose_store_route(options, credentials.region));
+  spdlog::info("store_host={} proxy={}", route.host, route.proxy ? route.proxy->host : "none");
 
   std::unique_ptr<HttpTransport> transport = create_curl_transport(
-      std::move(credentials), url->host_address(), options.resolver, options.thread_count);
+      std::move(credentials), route.host, options.resolver, options.thread_count, route.proxy);
   if (admission != nullptr) {
     transport = create_hedging_transport(std::move(transport), *admission, options.hedging);
     transport = create_admitting_transport(std::move(transport), *admission);
   }
   transport = create_upload_queue(create_retrying_transport(std::move(transport)),
                                   get_file_descriptor_limit());
-  return std::make_unique<S3Store>(std::move(transport), std::move(bucket_url),
+  return std::make_unique<S3Store>(std::move(transport), std::move(route.bucket_url),
                                    std::move(location.prefix), std::move(encryption_headers));
 }
 

@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <string>
-#include <string_view>
 
 #include "object_store/hedging_transport.h"
 #include "object_store/object_store.h"
@@ -23,17 +22,13 @@ struct S3Options {
   /// The x-amz-server-side-encryption-aws-kms-key-id header of each write, or empty.
   std::string kms_key_id;
   HostResolver resolver = resolve_host;
+  /// Variants of the endpoint of Amazon S3.
+  bool uses_fips = false;
+  bool uses_dual_stack = false;
+  ProxySettings proxies;
 };
 
-/// Requires https://, or http:// with `localhost` or a loopback address. Resolves no name, since a
-/// later resolution could differ. Errors: kInvalidParameterValue.
-[[nodiscard]] Status validate_endpoint(const S3Options& options);
-
 class ObjectStore : public ObjectReader, public ObjectWriter {};
-
-/// Returns the URL to which "/KEY" is appended. `endpoint` is that of `S3Options`.
-std::string format_bucket_url(std::string_view endpoint, std::string_view bucket,
-                              std::string_view region);
 
 /// `admission` may be null. Errors: kInvalidParameterValue.
 [[nodiscard]] Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,

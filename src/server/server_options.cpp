@@ -42,7 +42,7 @@ Status validate_options(const ServerOptions& options) {
     return refuse("--disk-cache requires --cache-dir");
   if (options.cache.background_rate < (1 << 20))
     return refuse("--background-rate must be at least 1MiB");
-  return validate_endpoint(options.store);
+  return {};
 }
 
 }  // namespace fenceline

@@ -131,6 +131,19 @@ TEST_F(StoreAddressing, keeps_its_connections_after_throttling_although_the_dns_
   EXPECT_EQ(count_connections(), 2);
 }
 
+TEST_F(StoreAddressing, leaves_the_resolution_of_the_host_to_a_proxy) {
+  start_mock(1, [](MockExchange& exchange) {
+    return exchange.send_response(200, exchange.parser.get().target());
+  });
+  S3Options options = mock_->make_options();
+  options.proxies.http_proxy = "127.0.0.1" + options.endpoint.substr(options.endpoint.rfind(':'));
+  options.resolver = [](const std::string&) {
+    return make_error(ErrorCode::kUnavailable, "no answer");
+  };
+  store_ = MockStore::create_client(options);
+  EXPECT_EQ(expect_ok(read_object("key")), options.endpoint + "/bucket/db/key");
+}
+
 using TransientFailures = MockedStore;
 
 TEST_F(TransientFailures, repeats_each_request_except_a_conditional_write) {

@@ -1,4 +1,4 @@
-"""Locates the programs under test and the reference programs."""
+"""Locates the programs under test and the reference programs, and isolates their environment."""
 
 import os
 import random
@@ -7,6 +7,16 @@ from pathlib import Path
 ROOT_DIRECTORY = Path(__file__).parents[2]
 BIN_DIRECTORY = Path(os.environ.get("FENCELINE_BIN_DIRECTORY", ROOT_DIRECTORY / "build/bin"))
 REFERENCE_BIN_DIRECTORY = (ROOT_DIRECTORY / ".deps/reference/bin").resolve()
+
+# The programs inherit the environment, where the user's settings describe another store.
+for variable in list(os.environ):
+    if variable.startswith("AWS_") or variable.lower().endswith("_proxy"):
+        del os.environ[variable]
+os.environ |= {
+    "AWS_CONFIG_FILE": os.devnull,
+    "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+    "AWS_EC2_METADATA_DISABLED": "true",
+}
 
 
 def choose_loopback_host():
