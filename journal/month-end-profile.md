@@ -52,6 +52,28 @@ A correction whose acknowledgement was lost has bounds instead of an LSN, and on
 subsets. A correction counts as submitted when its COMMIT is sent, so a read of an open transaction is
 wrong too. An export is reduced to a sum of row hashes as it arrives, and its expected value is computed after the run.
 
+## The client's CPU time
+
+One thread sent 6,750 queries/s of the peak's mix, which is its share at full size, to three replicas with 14 months.
+The machine had a load average of 90 on 32 cores, so the figures are noisy. The variants ran alternately.
+
+| Variant | µs for each query | Result |
+|---|---|---|
+| First version | 118, 115, 117 | |
+| Padded fields of the expected rows written digit by digit, not by fmt | 84, 74, 81 | Kept |
+| That, and arrivals started in batches each millisecond | 106, 74, 70 | Dropped: it adds 0.5 ms to each wait |
+
+With two threads and overloaded replicas the three took 78–91, 74–86 and 69–76 µs, so the first gain may be much smaller.
+In a profile of the first version, the kernel had 48% (wake-ups and context switches 27%), computing the expected
+rows about 13%, and libpq 7%. At 80 µs the full peak takes 4.3 cores. Less would need several queries for each system call, which
+separate connections do not allow. The duplicates of a thread now share one timer; that was not measured by itself.
+
+Linux divides the CPU time among sessions first, and each server is one. On a saturated machine the client then gets
+the share of one replica. Each phase reports `client_start_delay`, and `--client-nice` raises the share; its gain is not measured.
+
+At 54,000 queries/s against three small replicas of release 2, a run with 27 s of load ended after 62 s with 1 GB of memory,
+a complete report, 90% refused and no wrong answer.
+
 ## A compiler fault
 
 GCC 14.3 evaluated the unselected branch of `co_await sleep_for(queue.empty() ? a : queue.front()->b + c)`, and

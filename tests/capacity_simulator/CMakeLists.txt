@@ -1,4 +1,5 @@
-fenceline_add_library(capacity_simulator PUBLIC fenceline_residency absl::random_random)
+fenceline_add_library(capacity_simulator PUBLIC fenceline_residency absl::random_random
+                      PRIVATE fenceline_bench)
 target_include_directories(fenceline_capacity_simulator PUBLIC "${PROJECT_SOURCE_DIR}/tests")
 
 add_executable(fenceline-capacity-simulator main.cpp)

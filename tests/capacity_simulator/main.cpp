@@ -4,6 +4,7 @@
 #include <map>
 
 #include "capacity_simulator/changes.h"
+#include "capacity_simulator/month_end_floor.h"
 #include "residency/plan_encoding.h"
 #include "residency/range_handover.h"
 
@@ -141,6 +142,20 @@ Configuration make_benchmark_configuration(double data_bytes, std::size_t table_
           .plan_interval = 10s};
 }
 
+void print_month_end_floor() {
+  fmt::println("accounts/unit  resident months  GETs/query and p99: healthy    without a zone");
+  // A key, a page of 256 rows, and a row group.
+  for (const std::uint32_t accounts_per_unit : {1, 13, 51}) {
+    for (const std::uint32_t month_count : {2, 4, 6, 8}) {
+      const auto [healthy, without_zone] = simulate_month_end_floor(
+          {.accounts_per_unit = accounts_per_unit, .resident_month_count = month_count});
+      fmt::println("{:13}  {:15}  {:20.4f} {:3} ms  {:9.4f} {:3} ms", accounts_per_unit,
+                   month_count, healthy.requests_per_query, healthy.p99_milliseconds,
+                   without_zone.requests_per_query, without_zone.p99_milliseconds);
+    }
+  }
+}
+
 int run_program(int argument_count, char** arguments) {
   const std::map<std::string, Configuration> profiles = {
       {"full-size", {}},
@@ -162,7 +177,10 @@ int run_program(int argument_count, char** arguments) {
   int interval_seconds = 60;
   bool has_refill = true;
   CLI::App app("Simulates the pool in virtual time. See journal/residency-plan.md");
-  app.add_option("scenario", scenario)->required()->check(CLI::IsMember(scenarios));
+  constexpr const char* kFloorScenario = "month-end-floor";
+  app.add_option("scenario", scenario, "month-end-floor ignores the options")
+      ->required()
+      ->check(CLI::IsMember(scenarios) | CLI::IsMember({kFloorScenario}));
   app.add_option_function<std::string>(
          "--profile", [&](const std::string& name) { configuration = profiles.at(name); },
          "Sets the defaults of the options below")
@@ -188,6 +206,10 @@ int run_program(int argument_count, char** arguments) {
   if (scenario == "join")
     configuration.spare_replica_count = configuration.replica_count / kZoneCount;
   fmt::println("All figures are simulated.");
+  if (scenario == kFloorScenario) {
+    print_month_end_floor();
+    return 0;
+  }
   Runner runner(configuration, std::chrono::seconds(seconds),
                 std::chrono::seconds(interval_seconds), has_refill);
   (runner.*scenarios.at(scenario))();

@@ -22,8 +22,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::chrono::year_month_day kFirstDate = 2016y / 1 / 1;
-constexpr std::uint32_t kMeanLinesPerInvoice = 10;
-constexpr std::uint32_t kMeanLinesPerAccount = kMeanLinesPerInvoice * kInvoicesPerAccount;
+constexpr std::uint32_t kMeanLinesPerInvoice = kMeanLinesPerAccount / kInvoicesPerAccount;
 constexpr std::uint32_t kAccountsPerLargeAccount = 500;
 /// Invoice `n` of a month is billed in its `n`th period of this length.
 constexpr std::uint32_t kDaysPerInvoice = 28 / kInvoicesPerAccount;
@@ -85,8 +84,37 @@ std::string format_date(std::chrono::year_month_day date) {
                      static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()));
 }
 
+// These write at `output`, and return the end. fmt's padded fields were a large part of the
+// checker's CPU time; see journal/month-end-profile.md.
+
+/// Writes the last `kDigitCount` digits of `value`.
+template <int kDigitCount, unsigned kBase = 10>
+char* write_digits(char* output, std::uint64_t value) {
+  for (int index = kDigitCount; index-- > 0; value /= kBase)
+    output[index] = "0123456789abcdef"[value % kBase];
+  return output + kDigitCount;
+}
+
+char* write_money(char* output, std::uint64_t amount) {
+  return write_digits<4>(fmt::format_to(output, FMT_COMPILE("{}."), amount / kMoneyScale), amount);
+}
+
+char* write_time(char* output, std::uint64_t hash, std::uint64_t microseconds) {
+  output = write_digits<2>(output, hash % 24);
+  for (const int shift : {16, 32}) {
+    *output++ = ':';
+    output = write_digits<2>(output, (hash >> shift) % 60);
+  }
+  if (microseconds == 0) return output;
+  *output++ = '.';
+  output = write_digits<6>(output, microseconds);
+  while (output[-1] == '0') --output;
+  return output;
+}
+
 std::string format_money(std::uint64_t amount) {
-  return fmt::format(FMT_COMPILE("{}.{:04}"), amount / kMoneyScale, amount % kMoneyScale);
+  std::array<char, 32> text;
+  return {text.data(), write_money(text.data(), amount)};
 }
 
 /// A permutation of the integers of `bit_count` bits, selected by `key`: each step is invertible.
@@ -371,6 +399,16 @@ void Dataset::visit_lines(std::uint32_t account, std::uint64_t invoice_hash, boo
   }
 }
 
+std::size_t Dataset::count_account_lines(const PartitionContent& content,
+                                         std::uint32_t account) const {
+  std::size_t line_count = 0;
+  for (std::uint32_t invoice = 0; invoice < kInvoicesPerAccount; ++invoice) {
+    visit_lines(account, hash_invoice(content, account, invoice), /*is_corrected=*/false,
+                [&](std::uint32_t, const Line&) { ++line_count; });
+  }
+  return line_count;
+}
+
 void Dataset::append_invoice_lines(const PartitionContent& content, std::uint32_t account,
                                    std::uint32_t invoice, std::string& output,
                                    Corrections corrections) const {
@@ -389,16 +427,16 @@ void Dataset::append_invoice_lines(const PartitionContent& content, std::uint32_
         const Product& product = kProducts[line.product];
         const std::uint64_t reference = combine_hash(line.hash, 0);
         std::array<char, 320> row;
-        char* end = fmt::format_to(
-            row.data(), FMT_COMPILE("{}\t{}\t{}\t{} {:016x}\t{}\t{}\t{}\t{} {:02}:{:02}:{:02}"),
-            key_prefix, line_number, product.code, product.description, reference, line.quantity,
-            format_money(line.unit_price), format_money(line.amount), date, reference % 24,
-            (reference >> 16) % 60, (reference >> 32) % 60);
-        const std::uint64_t microseconds = combine_hash(line.hash, 1) % 1'000'000;
-        if (parameters_.has_microseconds && microseconds > 0) {
-          end = fmt::format_to(end, FMT_COMPILE(".{:06}"), microseconds);
-          while (end[-1] == '0') --end;
-        }
+        char* end = fmt::format_to(row.data(), FMT_COMPILE("{}\t{}\t{}\t{} "), key_prefix,
+                                   line_number, product.code, product.description);
+        end = write_digits<16, 16>(end, reference);
+        end = fmt::format_to(end, FMT_COMPILE("\t{}\t"), line.quantity);
+        end = write_money(end, line.unit_price);
+        *end++ = '\t';
+        end = write_money(end, line.amount);
+        end = fmt::format_to(end, FMT_COMPILE("\t{} "), date);
+        end = write_time(end, reference,
+                         parameters_.has_microseconds ? combine_hash(line.hash, 1) % 1'000'000 : 0);
         end = fmt::format_to(end, FMT_COMPILE("\t{}\n"), content.generation);
         output.append(row.data(), end - row.data());
       });

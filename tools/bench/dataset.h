@@ -59,6 +59,7 @@ struct PartitionContent {
 
 /// Each account has this many invoices in each partition.
 inline constexpr std::uint32_t kInvoicesPerAccount = 2;
+inline constexpr std::uint32_t kMeanLinesPerAccount = 20;
 
 /// Restricts a report to the lines whose unit price is at least `low` ten-thousandths above the
 /// lowest possible one, and at least `high` below the highest.
@@ -136,6 +137,8 @@ class Dataset {
   std::string format_create_dimensions() const;
   /// Returns the clause of ALTER TABLE that adds `partition`.
   std::string format_add_partition(std::uint32_t table, std::uint32_t partition) const;
+
+  std::size_t count_account_lines(const PartitionContent& content, std::uint32_t account) const;
 
   // These apply those of `corrections` that concern their rows. An `account` must have rows.
   void append_invoice_lines(const PartitionContent& content, std::uint32_t account,
