@@ -49,10 +49,14 @@ class Figure(NamedTuple):
 
 
 def list_workload_figures(report: Report) -> list[Figure]:
-    """A run that misses one of these did not carry the whole workload."""
+    """These show whether a run carried the whole workload, with right answers."""
     answers = report["answers"]
     figures = [Figure("Answers", "Wrong or stale", answers["wrong"], 0)]
     figures.append(Figure("Answers", "Failed with an error", answers["failed"], 0))
+    delay_ms = max(phase["client_start_delay"]["p99_ms"] for phase in report["phases"][1:])
+    figures.append(
+        Figure("Client", "p99 of its own delay, which is part of each wait, ms", delay_ms, 5)
+    )
     if "corrections" not in report:
         return figures
     warm_up, *_, last_phase = report["phases"]
@@ -118,6 +122,16 @@ def make_bench_command(arguments: argparse.Namespace, directory: Path, *options:
     return [program, f"--cluster-dir={directory}", f"--profile={arguments.profile}", *options]
 
 
+def call_in_session(command: list[str], niceness: int) -> int:
+    """Linux divides the CPU time among sessions first, and each server has its own."""
+
+    def set_session_niceness() -> None:
+        if niceness != 0:
+            Path("/proc/self/autogroup").write_text(str(niceness))
+
+    return subprocess.call(command, start_new_session=True, preexec_fn=set_session_niceness)
+
+
 def load_data(arguments: argparse.Namespace) -> None:
     directory = arguments.directory / "loaded"
     if directory.exists():
@@ -136,13 +150,15 @@ def measure_scenario(arguments: argparse.Namespace, name: str) -> Report | None:
         *("--", f"--store-request-limit={STORE_REQUEST_LIMIT * arguments.scale}"),
         *arguments.serve_options,
     )
-    options = ("run", f"--scale={arguments.scale}", f"--output={report_path}", *SCENARIOS[name])
+    options = ["run", f"--scale={arguments.scale}", f"--output={report_path}", *SCENARIOS[name]]
+    if name != "healthy":
+        options.append("--resend-after=0.05")  # Only month-end has this default.
     with tempfile.TemporaryDirectory(prefix="run-", dir=arguments.directory) as path:
         directory = Path(path)
         shutil.copytree(arguments.directory / "loaded", directory, dirs_exist_ok=True)
         with run_cluster(arguments, directory, *cluster_options):
             command = make_bench_command(arguments, directory, *options, *arguments.run_options)
-            exit_status = subprocess.call(command)
+            exit_status = call_in_session(command, arguments.client_nice)
             print(f"{name}: fenceline-bench ended with {exit_status=}\n", flush=True)
         log_directory = report_path.with_suffix(".logs")
         log_directory.mkdir(exist_ok=True)
@@ -159,8 +175,8 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
     arguments.output.mkdir(parents=True, exist_ok=True)
     reports = {name: measure_scenario(arguments, name) for name in arguments.scenarios}
     for name, report in reports.items():
-        size = f"{arguments.replicas} replicas, scale {arguments.scale:g}"
-        print(f"\n{arguments.profile}, {name}: {size if report else 'no report'}")
+        size = "{replicas} replicas, scale {scale:g}".format_map(report) if report else "no report"
+        print(f"\n{arguments.profile}, {name}: {size}")
         if report:
             list_figures = list_healthy_figures if name == "healthy" else list_fault_figures
             for figure in list_figures(report) + list_workload_figures(report):
@@ -181,6 +197,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--server-bin", type=Path, help="of the servers to measure; default: --bin")
     parser.add_argument("--host", default="127.0.0.1", help="a loopback address")
     parser.add_argument("--base-port", type=int, default=5433)
+    # On a saturated machine, -8 gives the client the CPU share of six servers instead of one. It is
+    # off because it needs root. Use it if the row Client is missed.
+    # See journal/month-end-profile.md.
+    parser.add_argument("--client-nice", type=int, default=0, help="of the client's session")
     parser.add_argument("--replicas", type=int, default=40)
     parser.add_argument("--memory-cache", default="32MiB")
     parser.add_argument("--disk-cache", default="128MiB")

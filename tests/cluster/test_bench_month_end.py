@@ -27,6 +27,19 @@ def get_report(*arguments, profile="month-end", expected_status=0):
     return json.loads(result.stdout)
 
 
+def run_with_proxy(cluster, server, original, replacement, expected_status):
+    """Loads and runs, while `original` is replaced in all that the run sends to `server`."""
+    get_report("load", f"--cluster-dir={cluster.directory}", *DATA_OPTIONS)
+    with start_rewriting_proxy(
+        cluster.dsns[server], lambda data: data.replace(original, replacement)
+    ) as dsn:
+        dsns = {**cluster.dsns, server: dsn}
+        addresses = ("--primary-dsn", dsns["candidate-1"], "--replica-dsn", dsns["replica-1"])
+        return get_report(
+            "run", "--seed=2", *addresses, *RUN_OPTIONS, expected_status=expected_status
+        )
+
+
 def count_lines(cluster, condition):
     with cluster.connect() as primary:
         queries = (f"SELECT count(*) FROM lines_{rank} WHERE {condition}" for rank in range(1, 7))
@@ -72,15 +85,27 @@ def test_runs_the_whole_workload_twice_on_the_same_data(start_cluster):
 def test_fails_when_a_proxy_changes_a_statement(
     cluster, server, original, replacement, expected_message
 ):
-    get_report("load", f"--cluster-dir={cluster.directory}", *DATA_OPTIONS)
-    with start_rewriting_proxy(
-        cluster.dsns[server], lambda data: data.replace(original, replacement)
-    ) as dsn:
-        dsns = {**cluster.dsns, server: dsn}
-        addresses = ("--primary-dsn", dsns["candidate-1"], "--replica-dsn", dsns["replica-1"])
-        report = get_report("run", "--seed=2", *addresses, *RUN_OPTIONS, expected_status=1)
+    report = run_with_proxy(cluster, server, original, replacement, expected_status=1)
     assert report["answers"]["wrong"] > 0
     assert expected_message in "\n".join(report["answers"]["messages"])
+
+
+@pytest.mark.uninstrumented(reason="replicas must keep up")
+def test_applies_a_correction_once_when_its_outcome_is_unknown(cluster):
+    # After the commit, the client gets 25006 instead of the LSN.
+    original, replacement = (
+        (len(script) + 5).to_bytes(4) + script
+        for script in (
+            b"COMMIT; SELECT fenceline_commit_lsn()",
+            b"COMMIT; BEGIN READ ONLY; DELETE FROM lines_1",
+        )
+    )
+    report = run_with_proxy(cluster, "candidate-1", original, replacement, expected_status=0)
+    corrections = report["corrections"]
+    assert corrections["retries"] >= corrections["committed"]["count"] > 0
+    assert (
+        count_lines(cluster, "quantity BETWEEN 1001 AND 2000") == corrections["committed"]["count"]
+    )
 
 
 @pytest.mark.uninstrumented(reason="a takeover must happen in real time")

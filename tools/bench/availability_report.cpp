@@ -123,7 +123,7 @@ Json summarize_availability(std::span<const Sample> samples,
     if (!std::ranges::contains(faulty_replicas, sample.first_replica + 1U)) {
       healthy.add_lookup(sample.arrival_time, sample.wait_ms, is_retried, is_answered);
     }
-    all.add_lookup(sample.arrival_time, std::min(sample.wait_ms, sample.resent_wait_ms),
+    all.add_lookup(sample.arrival_time, sample.get_first_answer_wait_ms(),
                    is_retried || sample.has_refused_duplicate,
                    is_answered || std::isfinite(sample.resent_wait_ms));
   }

@@ -168,7 +168,10 @@ Result<RunRecord> Measurement::finish_run() {
   const auto commits = checker_.get_commits();
   if (std::ranges::distance(std::views::join(commits)) ==
       std::ranges::distance(std::views::join(plan_.sequences))) {
-    RETURN_IF_ERROR(check_final_state());
+    const Status status = check_final_state();
+    // A run that has failed already keeps its figures, even if the primary is gone.
+    if (record_.errors.empty()) RETURN_IF_ERROR(status);
+    if (!status) record_.errors.push_back("cannot read the final state: " + status.error().message);
   }
   return std::move(record_);
 }

@@ -296,6 +296,8 @@ Json build_month_end_report(RunRecord record) {
   report["availability"] =
       summarize_availability(record.samples, record.faulty_replicas, start_time, start_time,
                              record.phases.back().end.time);
+  // In this profile, every client sends duplicates and takes the first answer.
+  for (Sample& sample : record.samples) sample.wait_ms = sample.get_first_answer_wait_ms();
   report["phases"] = summarize_each_phase(record, record.phases);
   report["latency_series"] = build_latency_series(record);
   return report;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <limits>
@@ -42,6 +43,7 @@ struct Sample {
   /// The part of the wait before the client's thread started the query.
   float start_delay_ms = 0;
 
+  float get_first_answer_wait_ms() const { return std::min(wait_ms, resent_wait_ms); }
   bool is_lookup() const {
     return kind <= QueryKind::kPeakAccountLines && kind != QueryKind::kReport;
   }
