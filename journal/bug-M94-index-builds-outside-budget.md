@@ -1,9 +1,9 @@
 # M94: Index builds exceeded the documented memory
 
 - State: partly fixed
-- Test: `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size`, `test_delete_rebuilds_many_indexes_within_the_documented_size` (expected failure)
+- Test: `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size`, `test_delete_rebuilds_many_indexes_within_the_documented_size`, `test_concurrent_build_of_a_large_partition_stays_within_the_documented_size`
 - Change: An exchange of unindexed rows builds only as many indexes at once as fit half of `--query-memory`.
-- Known issue: A write that changes much of a large partition rebuilds all its indexes at once, with up to 80 MiB for each outside `--query-memory`, which can exhaust a small server. Leave that much memory free on candidates.
+- Known issue: A large insert into a partition with rows, and `CREATE INDEX` without `CONCURRENTLY`, buffer up to 80 MiB for each index outside `--query-memory`.
 
 **Found by** a model-run test of the core.
 
@@ -24,6 +24,10 @@ An exchange now builds its indexes in passes, each of which fits the limit, and 
 those rows still grows by about 520 MiB, because it lists each block's entries while it writes the block. The background rebuild
 and the migration also build all indexes at once. One index of 10,000,000 rows takes about 300 MiB, probably because other
 blocks fill the next buffer while a full one is written; no fix of that was tried.
+
+**Second fix.** A statement that would buffer over 2^21 entries leaves the rebuild to the background,
+which ends the growth of that `DELETE`. [Background builds](background-index-builds.md) reserve their
+memory in the budget, list one column's entries at a time, and read nothing while they write a buffer.
 
 **Cost.** With a budget below 1,280 MiB, `CREATE INDEX` builds fewer than 8 large partitions at once. A write of over about
 50,000 index entries to one partition can wait for the builds of other statements.

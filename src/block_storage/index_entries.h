@@ -16,6 +16,9 @@ namespace fenceline {
 class EntryList {
  public:
   std::size_t size() const { return entries_.size(); }
+  std::size_t get_memory_size() const {
+    return entries_.capacity() * sizeof(StoredEntry) + keys_.capacity();
+  }
   void add_entry(const IndexEntry& entry);
   void visit_entries(const auto& visit) const {
     const char* key = keys_.data();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "block_storage/index_order.h"
+
 namespace fenceline {
 namespace {
 
@@ -16,36 +18,12 @@ constexpr std::size_t kMaxBufferedEntryCount = 1 << 20;
 constexpr std::size_t kMaxConcurrentReads = 4;
 /// A statement rebuilds an index of at most this many rows for each one that it changes.
 constexpr std::uint64_t kMaxRebuildCostFactor = 8;
-/// Reading this many row groups at once is faster than an index page and then a row group.
-constexpr std::size_t kMaxOverlapCount = 2;
+/// It buffers the entries of all indexes at once, so it rebuilds them only up to this many.
+constexpr std::uint64_t kMaxRebuildBufferedCount = 2 * kMaxBufferedEntryCount;
 
 /// The cost of rebuilds is therefore proportional to the changes between them.
 bool is_degraded(std::uint64_t changed_row_count, std::uint64_t row_count) {
   return changed_row_count > row_count / 2;
-}
-
-bool is_small(const ContentView& content) {
-  return content.row_count <= kMaxSmallRowCount && content.byte_count <= kMaxSmallByteCount;
-}
-
-/// Whether no value of `column` lies within more than `kMaxOverlapCount` of `summary_lists`.
-bool has_ordered_bounds(std::ranges::sized_range auto&& summary_lists, ColumnId column) {
-  if (std::ranges::size(summary_lists) <= kMaxOverlapCount) return true;
-  std::vector<std::string_view> minimums;
-  std::vector<std::string_view> maximums;
-  for (const auto& summaries : summary_lists) {
-    const std::optional<SummaryView> summary = find_summary(summaries, column);
-    if (!summary) return false;
-    if (summary->minimum.empty()) continue;
-    minimums.push_back(summary->minimum);
-    maximums.push_back(summary->maximum);
-  }
-  std::ranges::sort(minimums);
-  std::ranges::sort(maximums);
-  for (std::size_t index = kMaxOverlapCount; index < minimums.size(); ++index) {
-    if (minimums[index] <= maximums[index - kMaxOverlapCount]) return false;
-  }
-  return true;
 }
 
 /// Returns the rows that lose their entries, and those that are inserted before an old row.
@@ -69,12 +47,11 @@ std::uint64_t count_changed_keyless_rows(std::span<const ManifestBlock> old_bloc
   return row_count;
 }
 
-std::vector<std::uint64_t> list_entry_counts(std::span<const IndexSegment> segments) {
-  return segments | std::views::transform(&IndexSegment::entry_count) |
-         std::ranges::to<std::vector>();
-}
-
 }  // namespace
+
+bool is_small_partition(const ContentView& content) {
+  return content.row_count <= kMaxSmallRowCount && content.byte_count <= kMaxSmallByteCount;
+}
 
 bool lacks_indexes(const TableDefinition& definition, const ContentView& content) {
   return !content.is_empty() &&
@@ -83,28 +60,40 @@ bool lacks_indexes(const TableDefinition& definition, const ContentView& content
          });
 }
 
-bool has_degraded_index(const TableDefinition& definition, const ContentView& content) {
-  return std::ranges::any_of(definition.indexes, [&](const IndexDefinition& index) {
-    const std::optional<IndexView> view = find_index(content.indexes, index.columns.front());
-    return view && is_degraded(view->changed_row_count, content.row_count);
-  });
+bool needs_index_build(const ContentView& content, ColumnId column) {
+  const std::optional<IndexView> view = find_index(content.indexes, column);
+  return !content.is_empty() && (!view || is_degraded(view->changed_row_count, content.row_count) ||
+                                 find_backfill(content.indexes, column));
+}
+
+std::vector<PartitionIndex> discard_unused_indexes(ObjectSink& sink,
+                                                   const TableDefinition& definition,
+                                                   std::string_view packed) {
+  const std::set<ColumnId> columns = definition.get_indexed_columns();
+  std::vector<PartitionIndex> indexes = unpack_indexes(packed);
+  discard_indexes_if(sink, indexes,
+                     [&](const PartitionIndex& index) { return !columns.contains(index.column); });
+  return indexes;
+}
+
+void discard_block_index(ObjectSink& sink, Block& block) {
+  if (!block.index_object) return;
+  sink.discard_object({*block.index_object});
+  block.index_object.reset();
+  block.indexes.clear();
 }
 
 IndexWriter::IndexWriter(WriterServices services, const BlockReader& reader,
                          const ContentView& content)
-    : services_(services), reader_(reader), old_content_(content) {
-  const std::set<ColumnId> columns = reader.get_definition().get_indexed_columns();
-  for (PartitionIndex& index : unpack_indexes(content.indexes)) {
-    if (columns.contains(index.column)) {
-      kept_.push_back(std::move(index));
-    } else {
-      discard_segments(services.sink, index.segments);
-    }
-  }
-}
+    : services_(services),
+      reader_(reader),
+      old_content_(content),
+      kept_(discard_unused_indexes(services.sink, reader.get_definition(), content.indexes)) {}
 
 void IndexWriter::start_build() {
   is_rebuild_ = true;
+  discard_indexes_if(services_.sink, kept_,
+                     [](const PartitionIndex& index) { return index.backfill.has_value(); });
   for (const ColumnId column : reader_.get_definition().get_indexed_columns()) {
     if (!std::ranges::contains(kept_, column, &PartitionIndex::column))
       pending_.push_back({{column}});
@@ -115,18 +104,6 @@ void IndexWriter::start_rebuild() {
   for (const PartitionIndex& index : std::exchange(kept_, {}))
     discard_segments(services_.sink, index.segments);
   start_build();
-}
-
-void IndexWriter::start_extension(std::uint64_t stale_row_count) {
-  const auto lacks_segments = [](const PartitionIndex& index) { return index.segments.empty(); };
-  if (std::ranges::any_of(kept_, lacks_segments) ||
-      lacks_indexes(reader_.get_definition(), old_content_)) {
-    return start_rebuild();
-  }
-  for (PartitionIndex& index : std::exchange(kept_, {})) {
-    index.changed_row_count = stale_row_count;
-    pending_.push_back({std::move(index)});
-  }
 }
 
 void IndexWriter::start_change(const RowDelta& delta, std::span<const ManifestBlock> old_blocks,
@@ -141,23 +118,33 @@ void IndexWriter::start_change(const RowDelta& delta, std::span<const ManifestBl
     const std::uint64_t row_count =
         old_content_.row_count + delta.inserted.size() - delta.deleted.size();
     // Any other rebuild would dominate the statement's time, and is left to the background.
+    const std::uint64_t buffered_count = kept_.size() * std::min(row_count, kMaxBufferedEntryCount);
     const bool may_rebuild =
-        changed_row_count > row_count / kMaxRebuildCostFactor || row_count <= kMaxSmallRowCount;
+        row_count <= kMaxSmallRowCount || (changed_row_count > row_count / kMaxRebuildCostFactor &&
+                                           buffered_count <= kMaxRebuildBufferedCount);
     const auto needs_rebuild = [&](const PartitionIndex& index) {
-      return index.segments.empty() ||
-             (may_rebuild && is_degraded(index.changed_row_count + changed_row_count, row_count));
+      return !index.backfill &&
+             (index.segments.empty() ||
+              (may_rebuild && is_degraded(index.changed_row_count + changed_row_count, row_count)));
     };
     if (std::ranges::any_of(kept_, needs_rebuild) ||
-        (is_small(old_content_) && lacks_indexes(reader_.get_definition(), old_content_))) {
+        (is_small_partition(old_content_) &&
+         lacks_indexes(reader_.get_definition(), old_content_))) {
       return start_rebuild();
     }
-    // An index that a large partition of format 1 lacks is left to the migration.
+    // An index that a large partition lacks is left to the background.
     for (PartitionIndex& index : std::exchange(kept_, {})) {
       index.changed_row_count += changed_row_count;
       pending_.push_back({std::move(index)});
     }
   }
   if (has_key) inserted_rows_ = delta.new_rows;
+}
+
+bool IndexWriter::needs_new_summaries(const Block& block) const {
+  return std::ranges::any_of(pending_, [&](const PendingIndex& pending) {
+    return pending.index.backfill && !find_summary(block.summaries, pending.index.column);
+  });
 }
 
 Task<Status> IndexWriter::add_block(const Block& block, std::string_view bytes) {
@@ -193,7 +180,7 @@ Task<Status> IndexWriter::add_entries(const Block& block, std::vector<EntryList>
     pending.entry_count += lists[index].size();
     pending.lists.push_back(std::move(lists[index]));
     if (pending.entry_count >= kMaxBufferedEntryCount)
-      CO_RETURN_IF_ERROR(co_await write_entries(pending, 0));
+      CO_RETURN_IF_ERROR(co_await write_entries(pending));
   }
   co_return Status();
 }
@@ -206,27 +193,17 @@ void IndexWriter::check_block_order(std::span<const ManifestBlock> blocks) {
 }
 
 void IndexWriter::discard_block_indexes(std::span<ManifestBlock> blocks) const {
-  for (Block& block : blocks | std::views::transform(&ManifestBlock::block)) {
-    if (!block.index_object) continue;
-    if (kept_.size() + pending_.size() < reader_.get_definition().get_indexed_columns().size())
-      return;
-    services_.sink.discard_object({*block.index_object});
-    block.index_object.reset();
-    block.indexes.clear();
-  }
+  if (!is_rebuild_ && lacks_indexes(reader_.get_definition(), old_content_)) return;
+  for (ManifestBlock& stored : blocks) discard_block_index(services_.sink, stored.block);
 }
 
-/// Moves the buffered entries, and the last `merged_segment_count` segments, into a new segment.
-Task<Status> IndexWriter::write_entries(PendingIndex& pending, std::size_t merged_segment_count) {
-  std::vector<IndexSegment>& segments = pending.index.segments;
-  const std::span<const IndexSegment> last = std::span(segments).last(merged_segment_count);
-  std::vector<IndexSegment> merged(last.begin(), last.end());
-  segments.resize(segments.size() - merged_segment_count);
+/// Moves the buffered entries into a new segment.
+Task<Status> IndexWriter::write_entries(PendingIndex& pending) {
   pending.entry_count = 0;
   std::vector<EntryList> lists = std::exchange(pending.lists, {});
   CO_ASSIGN_OR_RETURN(IndexSegment segment,
-                      co_await write_segment(services_, std::move(merged), std::move(lists)));
-  segments.push_back(std::move(segment));
+                      co_await write_segment(services_, {}, std::move(lists)));
+  pending.index.segments.push_back(std::move(segment));
   co_return Status();
 }
 
@@ -257,7 +234,7 @@ Task<Status> IndexWriter::finish_index(PendingIndex& pending, const ContentView&
   const ManifestEntries manifests = content.list_manifests();
   index.is_ordered &= has_ordered_bounds(
       manifests | std::views::transform(&ManifestEntry::summaries), index.column);
-  if (is_rebuild_ && is_small(content) && index.is_ordered && index.segments.empty() &&
+  if (is_rebuild_ && is_small_partition(content) && index.is_ordered && index.segments.empty() &&
       pending.entry_count <= kMaxInlineEntryCount) {
     std::vector<std::uint64_t> hashes;
     for (const EntryList& list : pending.lists)
@@ -265,21 +242,16 @@ Task<Status> IndexWriter::finish_index(PendingIndex& pending, const ContentView&
     index.filter = encode_hash_filter(std::move(hashes));
     co_return Status();
   }
+  // A step of the backfill may be merging its own segments.
+  const std::vector<IndexSegment> backfilled = take_backfilled_segments(index);
   // An index without segments would stand for a small partition, so the first may be empty.
-  if (pending.entry_count > 0 || index.segments.empty()) {
-    std::vector<std::uint64_t> entry_counts = list_entry_counts(index.segments);
-    entry_counts.push_back(pending.entry_count);
-    CO_RETURN_IF_ERROR(co_await write_entries(pending, count_merged_segments(entry_counts) - 1));
+  if (pending.entry_count > 0 || (index.segments.empty() && !index.backfill)) {
+    CO_RETURN_IF_ERROR(
+        co_await append_segment(services_, index.segments, std::move(pending.lists)));
   }
-  // A large change can have written many segments. Each round finishes the last one.
-  std::vector<IndexSegment> finished;
-  while (!index.segments.empty()) {
-    const std::size_t count = count_merged_segments(list_entry_counts(index.segments));
-    if (count > 1) CO_RETURN_IF_ERROR(co_await write_entries(pending, count));
-    finished.insert(finished.begin(), std::move(index.segments.back()));
-    index.segments.pop_back();
-  }
-  index.segments = std::move(finished);
+  // A large change can have written many segments.
+  CO_RETURN_IF_ERROR(co_await merge_segments(services_, index.segments));
+  index.segments.insert(index.segments.begin(), backfilled.begin(), backfilled.end());
   co_return Status();
 }
 

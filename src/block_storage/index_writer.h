@@ -24,12 +24,12 @@ class IndexWriter {
   /// to `old_blocks`.
   void start_change(const RowDelta& delta, std::span<const ManifestBlock> old_blocks,
                     std::span<const BlockRewrite> rewrites);
-  /// Builds the indexes that the content lacks, and keeps the others.
+  /// Builds the indexes that the content lacks or has unfinished, and keeps the others.
   void start_build();
-  /// Extends the indexes by all rows of the added blocks, or rebuilds them if one is missing or has
-  /// no segments. `stale_row_count` rows then have entries that are outdated.
-  void start_extension(std::uint64_t stale_row_count);
 
+  /// Whether `block` lacks the bounds of a column with an unfinished index. A patch of it would
+  /// too.
+  bool needs_new_summaries(const Block& block) const;
   /// Whether `add_block` reads its `bytes`.
   bool needs_block_bytes() const { return !pending_.empty() && inserted_rows_ == nullptr; }
   /// `block` has its object ID and its row groups, and `bytes` is its file.
@@ -56,7 +56,7 @@ class IndexWriter {
   void start_rebuild();
   Task<Status> add_kept_blocks(const ContentView& content);
   Task<Status> add_kept_block(const ManifestBlock& stored);
-  Task<Status> write_entries(PendingIndex& pending, std::size_t merged_segment_count);
+  Task<Status> write_entries(PendingIndex& pending);
   Task<Status> finish_index(PendingIndex& pending, const ContentView& content);
 
   WriterServices services_;
@@ -76,7 +76,28 @@ class IndexWriter {
 /// Whether `content` has rows, but not each index of `definition`.
 bool lacks_indexes(const TableDefinition& definition, const ContentView& content);
 
-/// Whether an index of `content` has so many stale entries that it should be rebuilt.
-bool has_degraded_index(const TableDefinition& definition, const ContentView& content);
+/// Whether `content` has rows, and its index of `column` is missing, unfinished, or has so many
+/// stale entries that it should be rebuilt.
+bool needs_index_build(const ContentView& content, ColumnId column);
+
+/// Whether `content` is so small that any change of it builds the indexes that it lacks.
+bool is_small_partition(const ContentView& content);
+
+/// Removes the elements of `indexes` that satisfy `predicate`, and discards their segments.
+void discard_indexes_if(ObjectSink& sink, std::vector<PartitionIndex>& indexes,
+                        const auto& predicate) {
+  for (const PartitionIndex& index : indexes) {
+    if (predicate(index)) discard_segments(sink, index.segments);
+  }
+  std::erase_if(indexes, predicate);
+}
+
+/// Discards the indexes of `packed` that `definition` lacks, and returns the others. Reads nothing.
+std::vector<PartitionIndex> discard_unused_indexes(ObjectSink& sink,
+                                                   const TableDefinition& definition,
+                                                   std::string_view packed);
+
+/// Discards the index object of format 1 that `block` may have.
+void discard_block_index(ObjectSink& sink, Block& block);
 
 }  // namespace fenceline

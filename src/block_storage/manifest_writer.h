@@ -26,6 +26,11 @@ class ManifestWriter {
   /// Selects the manifests from the first to the last that `delta` changes, and a small neighbour
   /// on each side, so that deletes leave no series of small manifests and blocks.
   void narrow_selection(const RowDelta& delta);
+  /// Selects the manifests with indexes in [first, end).
+  void select_manifests(std::size_t first, std::size_t end) {
+    first_ = first;
+    end_ = end;
+  }
 
   /// Returns the blocks of the selected manifests.
   Task<Result<std::vector<ManifestBlock>>> load_blocks() const {

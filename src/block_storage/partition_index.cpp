@@ -8,6 +8,9 @@
 namespace fenceline {
 namespace {
 
+/// Above the column ID in the header of an index.
+constexpr std::uint64_t kUnfinishedFlag = std::uint64_t{1} << 33;
+
 std::size_t get_shard_index(const IndexSegment& segment, std::uint64_t hash) {
   return get_hash_prefix(hash, std::countr_zero(segment.shards.size()));
 }
@@ -35,8 +38,32 @@ IndexShard read_shard(RecordReader& reader) {
 
 IndexView read_index(RecordReader& reader) {
   const std::uint64_t header = reader.read_varint();
-  return {ColumnId{static_cast<std::uint32_t>(header >> 1)}, (header & 1) != 0,
-          reader.read_varint(), reader.read_sized_bytes(), reader.read_sized_bytes()};
+  return {ColumnId{static_cast<std::uint32_t>(header >> 1)},
+          (header & 1) != 0,
+          reader.read_varint(),
+          reader.read_sized_bytes(),
+          reader.read_sized_bytes(),
+          (header & kUnfinishedFlag) != 0 ? reader.read_sized_bytes() : std::string_view()};
+}
+
+std::string pack_backfill(const BackfillState& state) {
+  std::string packed;
+  append_varint(packed, state.id.epoch.value);
+  append_varint(packed, state.id.sequence);
+  append_sized_bytes(packed, state.end_position);
+  append_varint(packed, state.remaining_row_count);
+  append_varint(packed, state.segment_count);
+  return packed;
+}
+
+std::optional<BackfillState> unpack_backfill(std::string_view packed) {
+  if (packed.empty()) return std::nullopt;
+  RecordReader reader(packed);
+  return BackfillState{
+      {Epoch{static_cast<std::uint32_t>(reader.read_varint())}, reader.read_varint()},
+      EncodedKey(reader.read_sized_bytes()),
+      reader.read_varint(),
+      reader.read_varint()};
 }
 
 /// Calls `visit(shard, its_hashes)` for each shard that holds hashes of `interval`.
@@ -59,6 +86,14 @@ const IndexShard& IndexSegment::select_shard(std::uint64_t hash) const {
   return shards[get_shard_index(*this, hash)];
 }
 
+std::vector<IndexSegment> take_backfilled_segments(PartitionIndex& index) {
+  if (!index.backfill) return {};
+  auto taken = index.segments | std::views::take(index.backfill->segment_count) |
+               std::ranges::to<std::vector>();
+  index.segments.erase(index.segments.begin(), index.segments.begin() + std::ssize(taken));
+  return taken;
+}
+
 std::vector<IndexSegment> IndexView::unpack_segments() const {
   std::vector<IndexSegment> unpacked;
   for (RecordReader reader(segments); !reader.is_at_end();) {
@@ -79,10 +114,12 @@ std::uint64_t hash_index_value(std::string_view encoded_value) {
 std::string pack_indexes(std::span<const PartitionIndex> indexes) {
   std::string packed;
   for (const PartitionIndex& index : indexes) {
-    append_varint(packed, std::uint64_t{index.column.value} << 1 | (index.is_ordered ? 1U : 0U));
+    append_varint(packed, std::uint64_t{index.column.value} << 1 | (index.is_ordered ? 1U : 0U) |
+                              (index.backfill ? kUnfinishedFlag : 0U));
     append_varint(packed, index.changed_row_count);
     append_sized_bytes(packed, index.filter);
     append_sized_bytes(packed, pack_segments(index.segments));
+    if (index.backfill) append_sized_bytes(packed, pack_backfill(*index.backfill));
   }
   return packed;
 }
@@ -92,14 +129,24 @@ std::vector<PartitionIndex> unpack_indexes(std::string_view packed) {
   for (RecordReader reader(packed); !reader.is_at_end();) {
     const IndexView view = read_index(reader);
     indexes.push_back({view.column, view.is_ordered, view.changed_row_count,
-                       std::string(view.filter), view.unpack_segments()});
+                       std::string(view.filter), view.unpack_segments(),
+                       unpack_backfill(view.backfill)});
   }
   return indexes;
 }
 
 std::optional<IndexView> find_index(std::string_view packed, ColumnId column) {
   for (RecordReader reader(packed); !reader.is_at_end();) {
-    if (const IndexView index = read_index(reader); index.column == column) return index;
+    const IndexView index = read_index(reader);
+    if (index.column == column && index.backfill.empty()) return index;
+  }
+  return std::nullopt;
+}
+
+std::optional<BackfillState> find_backfill(std::string_view packed, ColumnId column) {
+  for (RecordReader reader(packed); !reader.is_at_end();) {
+    const IndexView index = read_index(reader);
+    if (index.column == column && !index.backfill.empty()) return unpack_backfill(index.backfill);
   }
   return std::nullopt;
 }

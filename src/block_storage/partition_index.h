@@ -34,6 +34,20 @@ struct IndexSegment {
   friend bool operator==(const IndexSegment&, const IndexSegment&) = default;
 };
 
+/// The state of an index that lacks entries of old rows. See index_backfill.h.
+struct BackfillState {
+  /// The transaction that began the backfill, or that last moved the content between partitions.
+  TransactionId id;
+  /// Only blocks before this position can lack entries. Empty before the first step.
+  EncodedKey end_position;
+  /// The rows before `end_position` at the last step. Only for reports of progress.
+  std::uint64_t remaining_row_count = 0;
+  /// The number of leading segments that the backfill wrote. Writers do not merge those.
+  std::uint64_t segment_count = 0;
+
+  friend bool operator==(const BackfillState&, const BackfillState&) = default;
+};
+
 struct PartitionIndex {
   ColumnId column;
   /// Whether the bounds of the blocks and row groups locate each value without the index.
@@ -46,9 +60,14 @@ struct PartitionIndex {
   std::string filter;
   /// The oldest comes first.
   std::vector<IndexSegment> segments;
+  /// Set if the index is unfinished. Its column can also have a finished one, which it replaces.
+  std::optional<BackfillState> backfill;
 
   friend bool operator==(const PartitionIndex&, const PartitionIndex&) = default;
 };
+
+/// Removes and returns the segments of `BackfillState::segment_count`.
+std::vector<IndexSegment> take_backfilled_segments(PartitionIndex& index);
 
 /// A PartitionIndex that refers to the bytes of a partition's content.
 struct IndexView {
@@ -60,6 +79,8 @@ struct IndexView {
   std::string_view filter;
   /// Packed.
   std::string_view segments;
+  /// Packed. Empty if the index is finished.
+  std::string_view backfill;
 };
 
 std::uint64_t hash_index_value(std::string_view encoded_value);
@@ -72,8 +93,10 @@ constexpr std::uint64_t get_hash_prefix(std::uint64_t hash, int bit_count) {
 /// Returns the stored form of a list of indexes, which `find_index` searches in place.
 std::string pack_indexes(std::span<const PartitionIndex> indexes);
 std::vector<PartitionIndex> unpack_indexes(std::string_view packed);
-/// Returns nothing in a partition of format 1, whose index is not yet built.
+/// Returns the finished index of `column`, if there is one.
 std::optional<IndexView> find_index(std::string_view packed, ColumnId column);
+/// Returns the state of the unfinished index of `column`, if there is one.
+std::optional<BackfillState> find_backfill(std::string_view packed, ColumnId column);
 
 /// The hashes in [first, last].
 struct HashInterval {

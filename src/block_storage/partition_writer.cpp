@@ -47,13 +47,15 @@ void rebind_columns(Block& block, const TableDefinition& source, const TableDefi
 }
 
 /// The index of a column that `source` has dropped gets the ID 0, which no definition indexes.
+/// `backfill_id` invalidates the backfill steps in progress.
 std::string rebind_indexes(std::string_view packed, const TableDefinition& source,
-                           const TableDefinition& target) {
+                           const TableDefinition& target, TransactionId backfill_id) {
   std::vector<PartitionIndex> indexes = unpack_indexes(packed);
   for (PartitionIndex& index : indexes) {
     const auto column = std::ranges::find(source.columns, index.column, &ColumnDefinition::id);
     const auto position = static_cast<std::size_t>(column - source.columns.begin());
     index.column = column == source.columns.end() ? ColumnId() : target.columns[position].id;
+    if (index.backfill) index.backfill->id = backfill_id;
   }
   return pack_indexes(indexes);
 }
@@ -134,8 +136,9 @@ Task<Result<std::vector<ManifestBlock>>> PartitionWriter::rewrite_blocks(
   for (const ManifestBlock* stored : rewrite.blocks) {
     CO_ASSIGN_OR_RETURN(old_blocks.emplace_back(), decompress_block(*stored));
   }
-  const bool is_patch =
-      old_blocks.size() == 1 && can_patch_block(definition_, old_blocks.front(), delta);
+  const bool is_patch = old_blocks.size() == 1 &&
+                        !indexes.needs_new_summaries(old_blocks.front()) &&
+                        can_patch_block(definition_, old_blocks.front(), delta);
   std::vector<MergeStep> steps;
   std::size_t size = 0;
   if (is_patch) {
@@ -242,52 +245,6 @@ Task<Result<PartitionContent>> PartitionWriter::build_indexes(PartitionContent c
   co_return co_await finish_content(manifests, std::move(blocks), indexes);
 }
 
-Task<Result<std::vector<ManifestBlock>>> PartitionWriter::prepare_indexes(
-    PartitionContent content, PreparedIndexes& prepared) const {
-  content.indexes = prepared.indexes;
-  const ManifestWriter manifests = edit_manifests(content);
-  CO_ASSIGN_OR_RETURN(std::vector<ManifestBlock> blocks, co_await manifests.load_blocks());
-  std::vector<std::pair<std::string, ManifestBlock*>> new_blocks;
-  // A block that `content` lacks loses its entries in a rebuild, and an exchange can bring it back.
-  auto previous_blocks = std::exchange(prepared.blocks, {});
-  for (ManifestBlock& stored : blocks) {
-    // The object ID is no sufficient key, because an exchange can bind the file to other columns.
-    std::string key = encode_manifest(std::span(&stored, 1), TransactionId());
-    if (auto node = previous_blocks.extract(key)) {
-      stored = node.mapped();
-      prepared.blocks.insert(std::move(node));
-    } else {
-      prepared.row_count += stored.row_count;
-      new_blocks.emplace_back(std::move(key), &stored);
-    }
-  }
-  if (new_blocks.empty()) co_return blocks;
-  IndexWriter indexes(services_, reader_, content.get_view());
-  indexes.start_extension(prepared.row_count - content.row_count);
-  const auto start_block = [&](std::size_t index) {
-    return reindex_block(*new_blocks[index].second, indexes);
-  };
-  CO_RETURN_IF_ERROR(
-      co_await run_concurrently(new_blocks.size(), kMaxConcurrentRewrites, start_block));
-  indexes.check_block_order(blocks);
-  CO_ASSIGN_OR_RETURN(PartitionContent indexed, co_await indexes.finish(content));
-  prepared.indexes = std::move(indexed.indexes);
-  for (auto& [key, stored] : new_blocks) prepared.blocks.emplace(std::move(key), *stored);
-  co_return blocks;
-}
-
-Task<Result<PartitionContent>> PartitionWriter::install_indexes(PartitionContent content,
-                                                                PreparedIndexes prepared) const {
-  CO_ASSIGN_OR_RETURN(std::vector<ManifestBlock> blocks,
-                      co_await prepare_indexes(content, prepared));
-  for (const PartitionIndex& index : unpack_indexes(content.indexes))
-    discard_segments(services_.sink, index.segments);
-  content.indexes = std::move(prepared.indexes);
-  const ManifestWriter manifests = edit_manifests(content);
-  IndexWriter indexes(services_, reader_, content.get_view());
-  co_return co_await finish_content(manifests, std::move(blocks), indexes);
-}
-
 Task<Status> PartitionWriter::reindex_block(ManifestBlock& stored, IndexWriter& indexes) const {
   CO_ASSIGN_OR_RETURN(Block block, decompress_block(stored));
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(block));
@@ -300,17 +257,10 @@ Task<Status> PartitionWriter::reindex_block(ManifestBlock& stored, IndexWriter& 
   co_return Status();
 }
 
-Task<Result<PartitionContent>> PartitionWriter::remove_unused_indexes(
-    PartitionContent content) const {
-  const ManifestWriter manifests = edit_manifests(content);
-  CO_ASSIGN_OR_RETURN(std::vector<ManifestBlock> blocks, co_await manifests.load_blocks());
-  IndexWriter indexes(services_, reader_, content.get_view());
-  co_return co_await finish_content(manifests, std::move(blocks), indexes);
-}
-
 Task<Result<PartitionContent>> PartitionWriter::adopt_content(PartitionContent content,
                                                               const TableDefinition& source) const {
-  content.indexes = rebind_indexes(content.indexes, source, definition_);
+  content.indexes =
+      rebind_indexes(content.indexes, source, definition_, services_.sink.get_transaction_id());
   IndexWriter indexes(services_, reader_, content.get_view());
   if (have_same_column_history(source, definition_)) co_return co_await indexes.finish(content);
   const ManifestWriter manifests = edit_manifests(content);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <span>
 #include <string>
@@ -12,15 +10,6 @@
 #include "block_storage/manifest_writer.h"
 
 namespace fenceline {
-
-/// The indexes of a partition that other transactions change while they are built.
-struct PreparedIndexes {
-  /// Packed. They have the entries of each of `blocks`.
-  std::string indexes;
-  /// With the summaries of their indexed columns, by their encoded manifest entry before that.
-  absl::flat_hash_map<std::string, ManifestBlock> blocks;
-  std::uint64_t row_count = 0;
-};
 
 /// Derives new contents of a table's partitions from old ones. It rewrites only the blocks that
 /// change, and discards the objects that it replaces. Its arguments must outlive it.
@@ -37,19 +26,6 @@ class PartitionWriter {
 
   /// Builds the indexes of the definition that `content` lacks.
   Task<Result<PartitionContent>> build_indexes(PartitionContent content) const;
-
-  /// Adds the blocks of `content` that `prepared` lacks, and returns all blocks of `content` in
-  /// their prepared form. Discards nothing of `content`. Each call with one `prepared` needs the
-  /// same transaction, primary key and indexed columns.
-  Task<Result<std::vector<ManifestBlock>>> prepare_indexes(PartitionContent content,
-                                                           PreparedIndexes& prepared) const;
-
-  /// Completes `prepared`, and returns `content` with those indexes in place of its own.
-  Task<Result<PartitionContent>> install_indexes(PartitionContent content,
-                                                 PreparedIndexes prepared) const;
-
-  /// Releases the indexes that the definition no longer has. Writes at most manifests.
-  Task<Result<PartitionContent>> remove_unused_indexes(PartitionContent content) const;
 
   /// Takes over `content` from a table whose columns match by position, but whose column IDs and
   /// initial values may differ. Writes at most manifests.

@@ -59,6 +59,23 @@ Result<EncodedShard> encode_shard(SegmentLayout layout, std::size_t shard_index,
   return std::move(encoder).finish();
 }
 
+std::vector<std::uint64_t> list_entry_counts(std::span<const IndexSegment> segments) {
+  return segments | std::views::transform(&IndexSegment::entry_count) |
+         std::ranges::to<std::vector>();
+}
+
+/// Replaces the last `count` of `segments` with one that also has the entries of `lists`.
+Task<Status> replace_last_segments(WriterServices services, std::vector<IndexSegment>& segments,
+                                   std::size_t count, std::vector<EntryList> lists) {
+  const std::span<const IndexSegment> last = std::span(segments).last(count);
+  std::vector<IndexSegment> merged(last.begin(), last.end());
+  segments.resize(segments.size() - count);
+  CO_ASSIGN_OR_RETURN(IndexSegment segment,
+                      co_await write_segment(services, std::move(merged), std::move(lists)));
+  segments.push_back(std::move(segment));
+  co_return Status();
+}
+
 }  // namespace
 
 std::size_t count_merged_segments(std::span<const std::uint64_t> entry_counts) {
@@ -114,22 +131,50 @@ Task<Result<IndexSegment>> write_segment(WriterServices services,
   co_return result;
 }
 
+Task<Status> append_segment(WriterServices services, std::vector<IndexSegment>& segments,
+                            std::vector<EntryList> lists) {
+  std::vector<std::uint64_t> entry_counts = list_entry_counts(segments);
+  entry_counts.push_back(0);
+  for (const EntryList& list : lists) entry_counts.back() += list.size();
+  return replace_last_segments(services, segments, count_merged_segments(entry_counts) - 1,
+                               std::move(lists));
+}
+
+Task<Status> merge_segments(WriterServices services, std::vector<IndexSegment>& segments) {
+  std::vector<IndexSegment> finished;
+  while (!segments.empty()) {
+    const std::size_t count = count_merged_segments(list_entry_counts(segments));
+    if (count > 1)
+      CO_RETURN_IF_ERROR(co_await replace_last_segments(services, segments, count, {}));
+    finished.insert(finished.begin(), std::move(segments.back()));
+    segments.pop_back();
+  }
+  segments = std::move(finished);
+  co_return Status();
+}
+
+Task<Result<std::vector<IndexSegment>>> compact_segments(WriterServices services,
+                                                         std::vector<IndexSegment> segments) {
+  std::vector<IndexSegment> compacted;
+  for (auto next = segments.begin(); next != segments.end();) {
+    std::vector<IndexSegment> merged;
+    std::uint64_t entry_count = 0;
+    do {
+      entry_count += next->entry_count;
+      merged.push_back(*next++);
+    } while (next != segments.end() && entry_count + next->entry_count <= kMaxMergedEntryCount);
+    IndexSegment& result = compacted.emplace_back(merged.front());
+    if (merged.size() == 1) continue;
+    CO_ASSIGN_OR_RETURN(result, co_await write_segment(services, std::move(merged), {}));
+  }
+  co_return compacted;
+}
+
 Task<Result<PartitionContent>> compact_indexes(WriterServices services, PartitionContent content) {
   std::vector<PartitionIndex> indexes = unpack_indexes(content.indexes);
   for (PartitionIndex& index : indexes) {
-    if (index.is_ordered) continue;
-    const std::vector<IndexSegment> segments = std::exchange(index.segments, {});
-    for (auto next = segments.begin(); next != segments.end();) {
-      std::vector<IndexSegment> merged;
-      std::uint64_t entry_count = 0;
-      do {
-        entry_count += next->entry_count;
-        merged.push_back(*next++);
-      } while (next != segments.end() && entry_count + next->entry_count <= kMaxMergedEntryCount);
-      IndexSegment& result = index.segments.emplace_back(merged.front());
-      if (merged.size() == 1) continue;
-      CO_ASSIGN_OR_RETURN(result, co_await write_segment(services, std::move(merged), {}));
-    }
+    if (index.is_ordered || index.backfill) continue;
+    CO_ASSIGN_OR_RETURN(index.segments, co_await compact_segments(services, index.segments));
   }
   content.indexes = pack_indexes(indexes);
   co_return content;

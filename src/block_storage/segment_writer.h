@@ -19,7 +19,19 @@ Task<Result<IndexSegment>> write_segment(WriterServices services,
                                          std::vector<IndexSegment> segments,
                                          std::vector<EntryList> lists);
 
-/// Merges the segments of each index that is not ordered into as few as their size limit allows.
+/// Appends a segment with the entries of `lists` to `segments`, and merges it with its predecessors
+/// according to `count_merged_segments`.
+Task<Status> append_segment(WriterServices services, std::vector<IndexSegment>& segments,
+                            std::vector<EntryList> lists);
+
+/// Applies `count_merged_segments` to each of `segments`, from the last to the first.
+Task<Status> merge_segments(WriterServices services, std::vector<IndexSegment>& segments);
+
+/// Merges `segments` into as few as their size limit allows.
+Task<Result<std::vector<IndexSegment>>> compact_segments(WriterServices services,
+                                                         std::vector<IndexSegment> segments);
+
+/// Applies `compact_segments` to each finished index that is not ordered.
 /// It copies all entries, so call it only after a load that wrote most of them.
 Task<Result<PartitionContent>> compact_indexes(WriterServices services, PartitionContent content);
 

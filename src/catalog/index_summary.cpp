@@ -8,6 +8,7 @@
 
 #include "block_storage/block_index.h"
 #include "block_storage/partition_index.h"
+#include "catalog/index_progress.h"
 #include "catalog/index_summary.pb.h"
 #include "common/concurrency.h"
 #include "common/envelope.h"
@@ -80,15 +81,6 @@ Result<IndexSummary> decode_summary(std::string_view bytes) {
   return summary;
 }
 
-bool has_unindexed_partition(const PartitionMap& partitions, ColumnId column) {
-  // The migration indexes the last partition last.
-  for (std::size_t index = partitions.size(); index > 0; --index) {
-    const ContentView content = partitions.get_view(index - 1).content;
-    if (!content.is_empty() && !find_index(content.indexes, column)) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 bool SummaryMatches::excludes_content(const ContentView& content) const {
@@ -139,7 +131,7 @@ std::map<ColumnId, ObjectReference> select_required_summaries(const TableVersion
   std::map<ColumnId, ObjectReference> summaries;
   for (const auto& [column, summary] : base.index_summaries) {
     if (version.definition->get_indexed_columns().contains(column) &&
-        has_unindexed_partition(version.partitions, column)) {
+        !is_index_finished(version.partitions, column)) {
       summaries.emplace(column, summary);
     }
   }

@@ -256,6 +256,11 @@ Task<Status> read_lookup_rows(TableScan& scan, MatchLimit limit,
                               std::span<const std::size_t> merge_positions, LookupUsage& usage,
                               LookupRows& result) {
   if (limit.count == 0) co_return Status();
+  // The other limits would apply only once all manifests of those partitions are in memory.
+  if (scan.get_unindexed_size() > LookupUsage::kMaxReadSize) {
+    usage.has_exceeded_limits = true;
+    co_return Status();
+  }
   if (scan.can_apply_index()) CO_RETURN_IF_ERROR(co_await scan.apply_index());
   scan.apply_limit(limit);
   if (scan.get_partitions().size() < 2) merge_positions = {};

@@ -170,18 +170,20 @@ void TableScan::select_index() {
     return column != definition.partition_column && constraints_.find(column)->has_only_points;
   });
   if (has_selective_key && !has_many_partitions) return;
-  bool has_unindexed_partition = false;
+  std::uint64_t unindexed_size = 0;
   for (const std::size_t partition : partitions_) {
-    const std::optional<IndexView> index = find_index(
-        table_->partitions.get_view(partition).content.indexes, indexed_constraint_->column);
+    const ContentView content = table_->partitions.get_view(partition).content;
+    const std::optional<IndexView> index = find_index(content.indexes, indexed_constraint_->column);
     if (index && !index->segments.empty() && (has_many_partitions || !index->is_ordered))
       probed_partitions_.push_back(partition);
-    has_unindexed_partition |= !index;
+    if (!index) unindexed_size += content.byte_count;
   }
-  if (!has_unindexed_partition) return;
+  if (unindexed_size == 0) return;
   uses_block_indexes_ =
       !has_selective_key && !std::ranges::contains(get_key_columns(), indexed_constraint_->column);
   const auto summary = table_->index_summaries.find(indexed_constraint_->column);
+  if (uses_block_indexes_ && summary == table_->index_summaries.end())
+    unindexed_size_ = unindexed_size;
   if (summary != table_->index_summaries.end() &&
       candidate_count > kMaxUnsummarizedPartitionCount &&
       candidate_count >= indexed_constraint_->ranges.size()) {

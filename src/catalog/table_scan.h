@@ -52,6 +52,8 @@ class TableScan {
   /// follow its first `limit.count`. Call it after `apply_index`.
   void apply_limit(MatchLimit limit);
 
+  /// The size of the selected partitions that an unfinished index leaves to be searched whole.
+  std::uint64_t get_unindexed_size() const { return unindexed_size_; }
   /// Whether an index would exclude partitions or row groups that their bounds do not.
   bool can_apply_index() const { return !probed_partitions_.empty() || summary_ != nullptr; }
   /// Requires `can_apply_index`. Call it before the scan is shared between threads.
@@ -134,6 +136,7 @@ class TableScan {
   const ObjectReference* summary_ = nullptr;
   std::optional<SummaryMatches> summary_matches_;
   bool uses_block_indexes_ = false;
+  std::uint64_t unindexed_size_ = 0;
   /// By partition index, for those that were probed. With a primary key, they lie within the key
   /// ranges. Without one, they hold the results of `make_row_group_key`.
   absl::flat_hash_map<std::size_t, std::vector<KeyRange>> locators_;

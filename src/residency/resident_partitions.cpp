@@ -34,7 +34,7 @@ void visit_resident_partitions(const PartitionPage& page,
     if (compute_index_size(partition.content) > 0) {
       std::vector<PartitionIndex> indexes = unpack_indexes(partition.content.indexes);
       std::erase_if(indexes, [&](const PartitionIndex& own) {
-        return own.is_ordered && !overlaps_neighbour(page, index, own.column);
+        return own.backfill || (own.is_ordered && !overlaps_neighbour(page, index, own.column));
       });
       partition.content.indexes = packed_indexes = pack_indexes(indexes);
     }

@@ -20,7 +20,8 @@
 #include "common/resource_limits.h"
 #include "log/database_identity.h"
 #include "log/format_upgrade.h"
-#include "maintenance/index_migrator.h"
+#include "maintenance/index_job.h"
+#include "maintenance/table_job_runner.h"
 #include "object_store/store_checks.h"
 #include "object_store/store_url.h"
 #include "residency/filler.h"
@@ -307,8 +308,8 @@ class Server {
     if (writer_ != nullptr) {
       transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, lock_validator_, runtime_,
                             options_.spill_directory);
-      index_migrator_.emplace(*catalog_, *cache_, *transactions_, *replication_,
-                              options_.migration_interval);
+      table_jobs_.emplace(*catalog_, *cache_, *transactions_, *replication_,
+                          std::vector{&get_index_job()}, options_.migration_interval);
     }
     engine_.emplace(
         EngineServices{*cache_, *replication_, get_pool_state_, residency_->get_pool_commands()},
@@ -316,7 +317,8 @@ class Server {
     has_engine_.set();
     lookup_planner_.emplace(*cache_, *engine_);
     services_.emplace(*catalog_, *cache_, transactions_ ? &*transactions_ : nullptr, *replication_,
-                      &*lookup_planner_, runtime_, options_.spill_directory);
+                      &*lookup_planner_, runtime_, options_.spill_directory,
+                      table_jobs_ ? &*table_jobs_ : nullptr);
   }
 
   /// The first commit of a database creates its first user.
@@ -365,7 +367,7 @@ class Server {
   std::optional<StatusMonitor> monitor_;
   LockValidator lock_validator_;
   std::optional<TransactionManager> transactions_;
-  std::optional<IndexMigrator> index_migrator_;
+  std::optional<TableJobRunner> table_jobs_;
   std::optional<QueryEngine> engine_;
   Event has_engine_;
   std::optional<LookupPlanner> lookup_planner_;

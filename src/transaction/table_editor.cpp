@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "catalog/index_progress.h"
 #include "common/concurrency.h"
 #include "common/utf8.h"
 #include "transaction/content_disposal.h"
@@ -178,29 +179,30 @@ Status TableEditor::set_partitioning(PartitionMethod method, std::string_view co
   return {};
 }
 
-Task<Status> TableEditor::add_index(std::string name, std::vector<std::string> column_names) {
+Task<Result<std::string>> TableEditor::define_index(std::string name,
+                                                    std::vector<std::string> column_names) {
   IndexDefinition index;
   CO_ASSIGN_OR_RETURN(index.columns, find_columns(column_names));
   const std::string suffix = fmt::format("{}_idx", fmt::join(column_names, "_"));
   CO_ASSIGN_OR_RETURN(index.name, co_await reserve_name(std::move(name), suffix));
   definition_.indexes.push_back(std::move(index));
-  co_return co_await rewrite_partitions(&PartitionWriter::build_indexes);
+  co_return definition_.indexes.back().name;
 }
 
-Task<Status> TableEditor::rewrite_partitions(ContentRewrite rewrite) {
-  const auto start_rewrite = [&](std::size_t index) { return rewrite_partition(index, rewrite); };
-  co_return co_await run_concurrently(partitions_.size(), kMaxConcurrentPartitions, start_rewrite);
+Task<Status> TableEditor::add_index(std::string name, std::vector<std::string> column_names) {
+  CO_RETURN_IF_ERROR(co_await define_index(std::move(name), std::move(column_names)));
+  const auto start_build = [&](std::size_t index) { return build_partition_indexes(index); };
+  co_return co_await run_concurrently(partitions_.size(), kMaxConcurrentPartitions, start_build);
 }
 
-Task<Status> TableEditor::rewrite_partition(std::size_t index, ContentRewrite rewrite) {
+Task<Status> TableEditor::build_partition_indexes(std::size_t index) {
   if (partitions_.get_view(index).content.is_empty()) co_return Status();
   CO_RETURN_IF_ERROR(transaction_.check_interrupts());
   const WriterServices services = transaction_.get_writer_services();
   const ContentView stored = partitions_.get_view(index).content;
   std::set<ColumnId> unindexed_columns;
   for (const ColumnId column : definition_.get_indexed_columns()) {
-    if (rewrite == &PartitionWriter::build_indexes && !find_index(stored.indexes, column))
-      unindexed_columns.insert(column);
+    if (!find_index(stored.indexes, column)) unindexed_columns.insert(column);
   }
   const std::size_t built_count =
       std::min(unindexed_columns.size(), get_max_built_index_count(stored.row_count));
@@ -218,23 +220,29 @@ Task<Status> TableEditor::rewrite_partition(std::size_t index, ContentRewrite re
       return unindexed_columns.contains(deferred.columns.front());
     });
     const PartitionWriter writer(services, definition);
-    Task<Result<PartitionContent>> task = (writer.*rewrite)(std::move(content));
-    CO_ASSIGN_OR_RETURN(content, co_await std::move(task));
+    CO_ASSIGN_OR_RETURN(content, co_await writer.build_indexes(std::move(content)));
   } while (!unindexed_columns.empty());
   partitions_.set_content(index, std::move(content));
   co_return Status();
 }
 
-Task<Status> TableEditor::drop_index(std::string_view name) {
+Status TableEditor::drop_index(std::string_view name) {
   if (name == definition_.primary_key_name) {
-    co_return make_error(ErrorCode::kDependentObjectsStillExist,
-                         "cannot drop index {} because the primary key of table {} requires it",
-                         name, entry_.name.name);
+    return make_error(ErrorCode::kDependentObjectsStillExist,
+                      "cannot drop index {} because the primary key of table {} requires it", name,
+                      entry_.name.name);
   }
   if (std::erase_if(definition_.indexes, [&](const auto& index) { return index.name == name; }) ==
       0)
-    co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not an index", name);
-  co_return co_await rewrite_partitions(&PartitionWriter::remove_unused_indexes);
+    return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not an index", name);
+  ObjectSink& sink = transaction_.get_writer_services().sink;
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    PartitionContent content = partitions_[index].content;
+    content.indexes = pack_indexes(discard_unused_indexes(sink, definition_, content.indexes));
+    if (content.indexes != partitions_.get_view(index).content.indexes)
+      partitions_.set_content(index, std::move(content));
+  }
+  return {};
 }
 
 Status TableEditor::add_partition(const Partition& partition) {
@@ -297,8 +305,10 @@ Task<Result<PartitionContent>> TableEditor::install_partition_content(std::size_
   const PartitionWriter writer(services, definition_);
   CO_ASSIGN_OR_RETURN(PartitionContent adopted,
                       co_await writer.adopt_content(std::move(content), source));
+  // A valid index stays valid. An unfinished one is left to the background.
+  const bool needs_build = needs_indexes_beyond(source);
   partitions_.set_content(index, std::move(adopted));
-  CO_RETURN_IF_ERROR(co_await complete_indexes(index, source));
+  if (needs_build) CO_RETURN_IF_ERROR(co_await build_partition_indexes(index));
   co_return std::move(partition.content);
 }
 
@@ -318,12 +328,12 @@ Task<Status> TableEditor::exchange_partition(std::size_t index, TableEditor& oth
   co_return Status();
 }
 
-Task<Status> TableEditor::complete_indexes(std::size_t index, const TableDefinition& source) {
-  for (const ColumnId id : definition_.get_indexed_columns()) {
-    if (!source.get_indexed_columns().contains(source.columns[definition_.get_column_index(id)].id))
-      co_return co_await rewrite_partition(index, &PartitionWriter::build_indexes);
-  }
-  co_return Status();
+bool TableEditor::needs_indexes_beyond(const TableDefinition& source) const {
+  const std::set<ColumnId> source_columns = source.get_indexed_columns();
+  return std::ranges::any_of(definition_.get_indexed_columns(), [&](ColumnId column) {
+    return !source_columns.contains(source.columns[definition_.get_column_index(column)].id) &&
+           is_index_finished(partitions_, column);
+  });
 }
 
 void TableEditor::set_privileges(UserId grantee, std::uint8_t privileges, bool is_granted) {

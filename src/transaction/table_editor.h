@@ -45,18 +45,21 @@ class TableEditor {
   /// Only for a new table, after its primary key.
   [[nodiscard]] Status set_partitioning(PartitionMethod method, std::string_view column_name);
 
-  /// An empty `name` is generated.
+  /// Adds an index that no partition has yet, and returns its name. An empty `name` is generated.
+  Task<Result<std::string>> define_index(std::string name, std::vector<std::string> column_names);
+  /// Like `define_index`, and builds the index in each partition.
   Task<Status> add_index(std::string name, std::vector<std::string> column_names);
-  Task<Status> drop_index(std::string_view name);
+  /// Reads and writes no manifest.
+  [[nodiscard]] Status drop_index(std::string_view name);
 
   [[nodiscard]] Status add_partition(const Partition& partition);
   void drop_partition(std::size_t index);
   void truncate_partition(std::size_t index);
   /// The only way into a partition for rows that no statement on this table has checked, so it must
   /// enforce each constraint that `RowChanges` does. `content` satisfies the constraints of
-  /// `source`, and has unique primary keys. Builds the indexes that it lacks, and copies no block.
-  /// Returns the former content, which the caller must install elsewhere or discard.
-  /// Errors: kDatatypeMismatch, naming the verb `operation`; kCheckViolation.
+  /// `source`, and has unique primary keys. Builds the valid indexes that `source` lacks, and
+  /// copies no block. Returns the former content, which the caller must install elsewhere or
+  /// discard. Errors: kDatatypeMismatch, naming the verb `operation`; kCheckViolation.
   Task<Result<PartitionContent>> install_partition_content(std::size_t index,
                                                            PartitionContent content,
                                                            const TableDefinition& source,
@@ -73,12 +76,9 @@ class TableEditor {
   Result<std::vector<ColumnId>> find_columns(const std::vector<std::string>& names);
   /// Locks a free name for a table or an index. An empty `name` is derived from `suffix`.
   Task<Result<std::string>> reserve_name(std::string name, std::string suffix);
-  using ContentRewrite =
-      Task<Result<PartitionContent>> (PartitionWriter::*)(PartitionContent) const;
-  Task<Status> rewrite_partition(std::size_t index, ContentRewrite rewrite);
-  Task<Status> rewrite_partitions(ContentRewrite rewrite);
-  /// Builds the indexes that rows which came from the table `source` lack.
-  Task<Status> complete_indexes(std::size_t index, const TableDefinition& source);
+  Task<Status> build_partition_indexes(std::size_t index);
+  /// Whether `source` lacks an index that is finished in every partition of this table.
+  bool needs_indexes_beyond(const TableDefinition& source) const;
 
   Transaction& transaction_;
   TableEntry entry_;

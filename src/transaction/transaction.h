@@ -129,6 +129,9 @@ class Transaction {
   /// Spares the upload of blocks that this transaction wrote and then replaced. Call it only
   /// between statements, and while no savepoint or cursor can read an earlier version of a table.
   void release_replaced_objects();
+  /// Call it before taking a lock, so that the table's next writers do not wait for these uploads.
+  /// `release_replaced_objects` must not have been called.
+  Task<Status> wait_for_uploads() { return uploader_->wait_for_uploads(); }
 
   /// Returns a position that includes the changes, and all that the transaction has read. No lock
   /// or change may follow. Errors: kSerializationFailure; kCommitOutcomeUnknown; kQueryCanceled and

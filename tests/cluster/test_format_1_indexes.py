@@ -10,7 +10,6 @@ from support.continuous_writes import write_during_each_read
 from support.format_fixture import restore_fixture, start_candidate
 from support.format_migration import MIGRATION_OPTIONS, reincarnate_release_1, wait_for_migration
 from support.programs import BIN_DIRECTORY
-from support.server import fetch_metrics
 from support.store_emulator import StoreEmulator
 from support.transaction_waits import count_transaction_waits
 from support.waiting import wait_until
@@ -190,13 +189,8 @@ def test_migration_ends_under_continuous_writes_and_blocks_none(store, tmp_path,
     hold = store.admin.add_fault("hold_after", method="GET", key=key)
     options = (*MIGRATION_OPTIONS, "--lease-period=5s", "--memory-cache=1KiB", "--disk-cache=0")
     with start_candidate(store, tmp_path / "server", *options) as server:
-
-        def count_migrated_partitions():
-            return fetch_metrics(server.http_url).get("fenceline_migrated_partitions_total")
-
         server.wait_until_ready()
         wait_until(lambda: store.admin.get_fault(hold)["held"])
-        earlier_count = count_migrated_partitions()
         with psycopg.connect(server.dsn, autocommit=True) as writer:
             write_during_each_read(
                 store.admin,
@@ -204,7 +198,7 @@ def test_migration_ends_under_continuous_writes_and_blocks_none(store, tmp_path,
                 hold,
                 writer,
                 statement,
-                lambda: count_migrated_partitions() != earlier_count,
+                lambda: writer.execute("SELECT bool_and(indisvalid) FROM pg_index").fetchone()[0],
             )
             wait_for_migration(store, old_keys)
             check_lookups_against_scan(writer, "events", ("code",))
@@ -246,8 +240,7 @@ def test_migration_continues_after_a_partition_shrinks(store, tmp_path):
         check_lookups_against_scan(writer, "events", ("code",))
 
 
-@pytest.mark.uninstrumented("Shows a known limit")
-@pytest.mark.xfail(reason="S04: the last pass holds the lock", raises=AssertionError, strict=False)
+@pytest.mark.uninstrumented("the commit of the migration must end within lock_timeout")
 def test_migration_reads_no_block_under_the_lock(store, tmp_path):
     update = "UPDATE events SET code = 500 WHERE day = 0 AND id = 1"
     with change_during_migration(store, tmp_path / "server", update) as (_, writer):

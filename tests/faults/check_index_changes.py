@@ -13,6 +13,7 @@ from faults.fault_steps import wait_for_collection
 from faults.table_group import format_add_partition
 from faults.test_random_faults import FIRST_SEED, SEED_COUNT
 from faults.workload import run_in_background
+from support.waiting import wait_until
 
 DURATION = 30
 ROW_COUNT = 24_000
@@ -54,6 +55,7 @@ def generate_change(table, generator):
         f"BEGIN; {update}; ROLLBACK": 3,
         f"ALTER TABLE {table} EXCHANGE PARTITION p0 WITH TABLE {staging}": 2,
         f"TRUNCATE {table}; {format_insert(table, code, 0, ROW_COUNT)}": 1,
+        f"DROP INDEX {table}_code_idx": 3,
         f"ALTER TABLE {table} ADD COLUMN extra int; ALTER TABLE {table} DROP COLUMN extra": 1,
     }
     return generator.choices(list(weights), weights.values())[0]
@@ -72,9 +74,22 @@ def compare_lookups(connection, table, generator):
     return len(actual)
 
 
+def start_index_build(deployment, primary, table):
+    """Returns once the index is defined. A later change may drop it before the build ends."""
+
+    def create_index():
+        with deployment.connect() as builder, contextlib.suppress(psycopg.errors.UndefinedObject):
+            builder.execute(f"CREATE INDEX CONCURRENTLY ON {table} (code)")
+
+    build = run_in_background(create_index)
+    sql = f"SELECT 1 FROM pg_indexes WHERE indexname = '{table}_code_idx'"
+    wait_until(lambda: primary.execute(sql).fetchone())
+    return build
+
+
 def run_changes(deployment, table, seed):
     generator = random.Random(f"{seed} {table}")
-    end_time, row_count = time.monotonic() + DURATION, 0
+    end_time, row_count, builds = time.monotonic() + DURATION, 0, []
     with deployment.connect() as primary, deployment.connect("replica-1") as replica:
         primary.execute(
             f"CREATE TABLE {table} (id int, month int, code int, padding text{TABLE_KEYS[table]}) "
@@ -87,10 +102,15 @@ def run_changes(deployment, table, seed):
         (lsn,) = primary.execute("SELECT fenceline_commit_lsn()").fetchone()
         replica.execute(f"SET fenceline.min_lsn = {lsn}")
         while time.monotonic() < end_time:
-            primary.execute(generate_change(table, generator))
+            change = generate_change(table, generator)
+            primary.execute(change)
+            if change.startswith("DROP INDEX"):
+                builds.append(start_index_build(deployment, primary, table))
             # The replica may replay a change of structure during the comparison.
             with contextlib.suppress(psycopg.errors.SerializationFailure):
                 row_count += compare_lookups(replica, table, generator)
+    for build in builds:
+        build.result()
     return row_count
 
 

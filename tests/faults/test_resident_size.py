@@ -112,9 +112,19 @@ def test_exchange_builds_many_indexes_within_the_documented_size(start_deploymen
 
 
 @pytest.mark.uninstrumented("it measures resident memory")
-@pytest.mark.xfail(
-    reason="M94: a write buffers the entries of all indexes", raises=AssertionError, strict=True
-)
 def test_delete_rebuilds_many_indexes_within_the_documented_size(start_deployment):
     statements = [*INDEX_STATEMENTS, f"INSERT INTO lines {INDEXED_ROWS}"]
     check_build_size(start_deployment, statements, "DELETE FROM lines WHERE invoice % 5 < 2")
+
+
+@pytest.mark.uninstrumented("it measures resident memory")
+def test_concurrent_build_of_a_large_partition_stays_within_the_documented_size(start_deployment):
+    statements = [
+        "ALTER TABLE lines ADD PARTITION p FOR VALUES IN (1)",
+        *(
+            f"""INSERT INTO lines SELECT 1, lpad(g::text, 24), g::bigint * 7919 % 10000019
+            FROM generate_series({first}, {first + 999_999}) g"""
+            for first in range(0, 10_000_000, 1_000_000)
+        ),
+    ]
+    check_build_size(start_deployment, statements, "CREATE INDEX CONCURRENTLY ON lines (invoice)")

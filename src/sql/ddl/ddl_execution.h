@@ -11,6 +11,11 @@
 
 namespace fenceline::ddl {
 
+struct UnfinishedIndex {
+  TableId table;
+  std::string name;
+};
+
 /// What the execution of one statement uses. `context.transaction` is set, and
 /// `context.snapshot` is the newest one at every isolation level.
 struct Environment {
@@ -26,6 +31,8 @@ struct Environment {
   StatementContext context;
   const StatementPlanner& planner;
   std::vector<Notice>& notices;
+  /// Set by CREATE INDEX CONCURRENTLY. The caller commits, and then waits for the build.
+  std::optional<UnfinishedIndex> unfinished_index;
 };
 
 /// Applies `statement` to the transaction, which must be rolled back after an error.

@@ -33,7 +33,7 @@ constexpr auto index_column = -unsupported("(", "an index on an expression") >>
                               -"asc|desc"_k >> -"nulls first|nulls last"_k;
 
 constexpr auto create_index = build<CreateIndex>(
-    "create index"_k >> -"concurrently"_k >>
+    "create index"_k >> flag("concurrently"_k, &CreateIndex::is_concurrent) >>
     -(flag("if not exists"_k, &CreateIndex::if_not_exists) >>
       identifier[store(&CreateIndex::name)]) >>
     "on"_k >> flag("only"_k, &CreateIndex::has_only_keyword) >>

@@ -64,6 +64,7 @@ struct TruncateTable {
 struct CreateIndex {
   /// Empty for a generated name.
   std::string name;
+  bool is_concurrent = false;
   bool if_not_exists = false;
   bool has_only_keyword = false;
   TableName table;

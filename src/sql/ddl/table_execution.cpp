@@ -169,7 +169,13 @@ Task<Status> execute(Environment& environment, const CreateIndex& statement) {
                                     make_duplicate_relation_error(name.name));
   }
   TableEditor editor(environment.get_transaction(), *table);
-  CO_RETURN_IF_ERROR(co_await editor.add_index(statement.name, statement.columns));
+  if (statement.is_concurrent) {
+    CO_ASSIGN_OR_RETURN(std::string name,
+                        co_await editor.define_index(statement.name, statement.columns));
+    environment.unfinished_index = {table->entry.id, std::move(name)};
+  } else {
+    CO_RETURN_IF_ERROR(co_await editor.add_index(statement.name, statement.columns));
+  }
   editor.finish();
   co_return Status();
 }
@@ -185,7 +191,7 @@ Task<Status> execute(Environment& environment, const DropIndex& statement) {
       continue;
     }
     TableEditor editor(environment.get_transaction(), *table);
-    CO_RETURN_IF_ERROR(co_await editor.drop_index(name.name));
+    CO_RETURN_IF_ERROR(editor.drop_index(name.name));
     editor.finish();
   }
   co_return Status();

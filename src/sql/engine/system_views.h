@@ -79,6 +79,7 @@ std::vector<SystemView> declare_fenceline_views();
 std::vector<SystemView> declare_relation_catalogs();
 std::vector<SystemView> declare_type_catalogs();
 std::vector<SystemView> declare_server_catalogs();
+std::vector<SystemView> declare_progress_views();
 std::vector<SystemView> declare_empty_catalogs();
 /// Their columns are not set.
 std::vector<SystemView> declare_derived_views();

@@ -12,6 +12,7 @@ class ObjectCache;
 class QueryPlanner;
 class ReplicationStatus;
 class Runtime;
+class TableJobRunner;
 class TransactionManager;
 
 /// What all sessions of a server share. Everything outlives the sessions.
@@ -24,6 +25,8 @@ struct SessionServices {
   QueryPlanner* planner;
   Runtime& runtime;
   std::filesystem::path spill_directory;
+  /// Null on a replica.
+  TableJobRunner* table_jobs = nullptr;
   std::shared_ptr<SystemDefinitionCache> system_cache = std::make_shared<SystemDefinitionCache>();
 };
 

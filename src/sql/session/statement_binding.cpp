@@ -8,6 +8,7 @@
 #include "sql/ddl/ddl_execution.h"
 #include "sql/session/command_portal.h"
 #include "sql/session/copy_portal.h"
+#include "sql/session/index_build_wait.h"
 #include "sql/session/query_portal.h"
 #include "sql/session/session_state.h"
 #include "sql/session/utility_execution.h"
@@ -118,9 +119,15 @@ Task<Result<CommandResult>> execute_set_config(SessionState& session,
 Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statement& statement) {
   const std::string_view tag = ddl::get_command_tag(statement);
   CO_RETURN_IF_ERROR(session.transaction.check_writable(tag));
+  if (const auto* index = std::get_if<ddl::CreateIndex>(&statement);
+      index && index->is_concurrent &&
+      (session.transaction.is_open() || session.is_implicit_block)) {
+    co_return make_error(ErrorCode::kActiveTransaction,
+                         "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
+  }
   CO_RETURN_IF_ERROR(co_await session.transaction.flush_inserts());
   CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());
-  CO_ASSIGN_OR_RETURN(const auto writer, session.transaction.get_writer(tag));
+  CO_ASSIGN_OR_RETURN(auto writer, session.transaction.get_writer(tag));
   context.transaction = writer.get();
   session.transaction.record_ddl();
   // DDL reads only definitions. `writer` refuses a table that changed after a pinned snapshot.
@@ -128,6 +135,12 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
   ddl::Environment environment{std::move(context), session.planner, session.notices};
   Status status = co_await ddl::execute_statement(environment, statement);
   CO_RETURN_IF_ERROR(co_await session.transaction.finish_write(std::move(status)));
+  if (const auto& index = environment.unfinished_index) {
+    // A pinned snapshot would defer garbage collection for the whole build.
+    environment.context = {};
+    writer.reset();
+    CO_RETURN_IF_ERROR(co_await commit_and_wait_for_index(session, index->table, index->name));
+  }
   co_return CommandResult{std::string(tag)};
 }
 

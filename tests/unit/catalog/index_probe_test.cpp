@@ -5,6 +5,8 @@
 #include <random>
 #include <set>
 
+#include "block_storage/index_backfill.h"
+#include "block_storage/manifest_writer.h"
 #include "block_storage/partition_writer.h"
 #include "cache/peer_server.h"
 #include "catalog/table_scan.h"
@@ -18,6 +20,8 @@ namespace {
 constexpr ColumnId kId{1};
 constexpr ColumnId kCode{2};
 constexpr std::array kColumns = {kId, kCode};
+/// Enough for the next rows to begin a new block.
+constexpr std::size_t kBlockRowCount = 270'000;
 
 /// The ID and the code.
 using Row = std::pair<std::int64_t, std::int64_t>;
@@ -112,6 +116,37 @@ class IndexProbeTest : public testing::TestWithParam<bool> {
     EXPECT_EQ(sink_.get_live_objects(), referenced);
   }
 
+  /// Loads `rows` without the index, as one block and one manifest for each `kBlockRowCount` rows.
+  void load_and_start_backfill(const std::vector<Row>& rows) {
+    const std::vector<IndexDefinition> indexes = std::exchange(definition_->indexes, {});
+    for (const auto part : rows | std::views::chunk(kBlockRowCount))
+      change_rows({part.begin(), part.end()});
+    const ManifestEntries entries = content_.get_view().list_manifests();
+    PartitionContent divided;
+    for (const ManifestBlock& stored : run_task(load_manifest_blocks(owner_, entries))) {
+      std::string bytes = encode_manifest({&stored, 1}, sink_.get_transaction_id());
+      const ObjectReference object =
+          run_task(sink_.add_object(ObjectKind::kManifest, std::move(bytes)));
+      append_manifest_entry(*definition_, object, {&stored, 1}, divided);
+    }
+    for (const ManifestEntry& entry : entries) sink_.discard_object({entry.object});
+    definition_->indexes = indexes;
+    content_ = start_backfill(*definition_, std::move(divided), {Epoch{1}, 0});
+  }
+
+  /// Returns a step of one block.
+  IndexBackfill prepare_backfill_step() {
+    IndexBackfill step(*definition_, content_);
+    auto writing = step.write_segments({owner_, sink_, runtime_, throttle_}, 0);
+    EXPECT_TRUE(block_on(runtime_.get_io_executor(0), std::move(writing)).has_value());
+    return step;
+  }
+
+  std::optional<PartitionContent> install_backfill_step(IndexBackfill& step) {
+    return run_task(
+        step.install_segments({owner_, sink_, runtime_, throttle_}, *definition_, content_));
+  }
+
   PartitionIndex get_index() const { return unpack_indexes(content_.indexes).at(0); }
   std::int64_t draw_stored_code() { return rows_[random_() % rows_.size()].second; }
 
@@ -174,12 +209,57 @@ TEST_P(IndexProbeTest, merges_and_rebuilds_segments_of_several_shards) {
   };
   check_index();
   const std::vector<IndexDefinition> indexes = std::exchange(definition_->indexes, {});
-  content_ = run_task(make_writer().remove_unused_indexes(content_));
+  content_.indexes = pack_indexes(discard_unused_indexes(sink_, *definition_, content_.indexes));
   EXPECT_EQ(content_.indexes, "");
   check_garbage();
   definition_->indexes = indexes;
   content_ = run_task(make_writer().build_indexes(content_));
   check_index();
+}
+
+TEST_P(IndexProbeTest, backfill_finds_every_row_under_changes_during_each_step) {
+  load_and_start_backfill(draw_rows(4 * kBlockRowCount, true));
+  std::vector<std::int64_t> codes;
+  int step_count = 0;
+  for (; get_index().backfill; ++step_count) {
+    ASSERT_LT(step_count, 10);
+    EXPECT_FALSE(make_scan(owner_, 1).can_apply_index());
+    IndexBackfill step = prepare_backfill_step();
+    // A deletion from the first block moves all others, and one at the cursor replaces the step's.
+    std::set<std::uint64_t> deleted{0, 1, 2};
+    if (step_count == 1) deleted.insert(get_index().backfill->remaining_row_count - 1000);
+    std::vector<Row> inserted = draw_rows(3000, true);
+    // This row updates a deleted one.
+    inserted.front().first = rows_[*deleted.rbegin()].first;
+    change_rows(inserted, deleted);
+    codes.insert(codes.end(), {inserted.front().second, inserted.back().second});
+    content_ = install_backfill_step(step).value();
+    check_garbage();
+  }
+  EXPECT_GE(step_count, 4);
+  for (const Row& row : rows_ | std::views::stride(9973)) codes.push_back(row.second);
+  for (const std::int64_t code : codes) EXPECT_LE(check_lookup(code), 2U);
+}
+
+TEST_P(IndexProbeTest, backfill_gives_an_ordered_column_its_bounds) {
+  std::vector<Row> rows = draw_rows(2 * kBlockRowCount, true);
+  for (auto& [id, code] : rows) code = id;
+  load_and_start_backfill(rows);
+  for (bool is_first = true; get_index().backfill; is_first = false) {
+    IndexBackfill step = prepare_backfill_step();
+    if (is_first) change_rows({}, {rows_.size() - 5000});
+    content_ = install_backfill_step(step).value();
+  }
+  EXPECT_TRUE(get_index().is_ordered);
+  EXPECT_TRUE(make_scan(owner_, 1).get_partitions().empty());
+  EXPECT_EQ(check_lookup(draw_stored_code()), 1U);
+}
+
+TEST_P(IndexProbeTest, backfill_rejects_a_step_that_precedes_an_exchange) {
+  load_and_start_backfill(draw_rows(kBlockRowCount, true));
+  IndexBackfill step = prepare_backfill_step();
+  content_ = run_task(make_writer().adopt_content(content_, *definition_));
+  EXPECT_FALSE(install_backfill_step(step));
 }
 
 TEST_P(IndexProbeTest, compacts_the_segments_of_a_load) {

@@ -1,6 +1,7 @@
 #include "sql/engine/catalog/catalog_cache.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/concurrency.h"
 #include "sql/query/name_resolution.h"
@@ -30,6 +31,11 @@ Task<Status> load_summary(const StatementContext& context, const TableEntry& ent
     summary.row_count += content.row_count;
     summary.byte_count += content.byte_count;
   }
+  for (const ColumnId column : version->definition->get_indexed_columns()) {
+    const IndexProgress progress = compute_index_progress(version->partitions, column);
+    if (progress.finished_partition_count < summary.partition_count)
+      summary.unfinished_indexes[column] = progress;
+  }
   target = std::make_shared<const TableSummary>(std::move(summary));
   co_return Status();
 }
@@ -49,7 +55,9 @@ bool have_same_definitions(const Summaries& left, const Summaries& right) {
   return std::ranges::equal(left, right, [](const auto& first, const auto& second) {
     return first == second ||
            (first->entry.id == second->entry.id && first->entry.name == second->entry.name &&
-            *first->definition == *second->definition);
+            *first->definition == *second->definition &&
+            std::ranges::equal(first->unfinished_indexes | std::views::keys,
+                               second->unfinished_indexes | std::views::keys));
   });
 }
 

@@ -68,7 +68,10 @@ class ObjectCollector {
       add_index(entry.id, table, {definition.primary_key_name, definition.primary_key})
           .is_primary_key = true;
     }
-    for (const IndexDefinition& index : definition.indexes) add_index(entry.id, table, index);
+    for (const IndexDefinition& index : definition.indexes) {
+      add_index(entry.id, table, index).is_valid =
+          !summary.unfinished_indexes.contains(index.columns.front());
+    }
   }
 
   std::shared_ptr<CatalogObjects> get_objects() const { return objects_; }

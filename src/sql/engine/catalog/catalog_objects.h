@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/index_progress.h"
 #include "catalog/table_version.h"
 #include "common/task.h"
 #include "log/table_change.h"
@@ -33,6 +34,8 @@ struct TableSummary {
   std::size_t partition_count = 0;
   std::uint64_t row_count = 0;
   std::uint64_t byte_count = 0;
+  /// By the indexed column.
+  std::map<ColumnId, IndexProgress> unfinished_indexes;
 };
 
 /// Keeps the rows of views once they are computed. Thread-safe.
@@ -63,6 +66,8 @@ struct CatalogRelation {
   std::vector<int> key;
   /// The constraint of a primary key has the same OID as its index.
   bool is_primary_key = false;
+  /// False while a partition lacks the index.
+  bool is_valid = true;
 };
 
 /// The part of the catalogs that changes with the rows of tables.

@@ -118,6 +118,7 @@ void add_index_rows(const ExecutionState& state, ViewRows& rows) {
                   {"indnkeyatts", index.key.size()},
                   {"indisunique", index.is_primary_key},
                   {"indisprimary", index.is_primary_key},
+                  {"indisvalid", index.is_valid},
                   {"indkey", fmt::to_string(fmt::join(index.key, " "))},
                   {"indcollation", format_vector(get_collation_oid)},
                   {"indclass", format_vector(get_operator_class_oid)},
@@ -169,7 +170,7 @@ std::vector<SystemView> declare_relation_catalogs() {
           {"pg_catalog", "pg_index"}, 2610,
           "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, "
           "indnullsnotdistinct bool, indisprimary bool, indisexclusion bool, indimmediate bool=t, "
-          "indisclustered bool, indisvalid bool=t, indcheckxmin bool, indisready bool=t, indislive "
+          "indisclustered bool, indisvalid bool, indcheckxmin bool, indisready bool=t, indislive "
           "bool=t, indisreplident bool, indkey int2vector, indcollation oidvector, indclass "
           "oidvector, indoption int2vector, indexprs text, indpred text",
           add_index_rows),
