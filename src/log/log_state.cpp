@@ -1,5 +1,7 @@
 #include "log/log_state.h"
 
+#include <ranges>
+
 #include "common/checksum.h"
 
 namespace fenceline {
@@ -94,6 +96,13 @@ Result<std::vector<Commit>> LogState::apply_slot(const proto::LogSlot& slot,
   last_checksum = compute_checksum(bytes.get_view());
   ++next_slot;
   return commits;
+}
+
+Epoch LogState::find_epoch_before(SlotIndex index) const {
+  for (const auto& [epoch, epoch_state] : epochs | std::views::reverse) {
+    if (epoch_state.takeover_slot < index) return epoch;
+  }
+  return {};
 }
 
 std::optional<ObjectReference> LogState::find_version(TableId table) const {

@@ -39,6 +39,8 @@ struct LogState {
 
   /// 0 before the first takeover.
   Epoch get_epoch() const { return epochs.empty() ? Epoch() : epochs.rbegin()->first; }
+  /// Returns the epoch of the last applied slot below `index`, or 0 if there is none.
+  Epoch find_epoch_before(SlotIndex index) const;
   std::optional<ObjectReference> find_version(TableId table) const;
 
   /// Returns an empty slot that follows the last applied one.

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kDelayPerSnapshotByte = std::chrono::microseconds(1);
 /// Bounds the number of keys that a truncation lists.
 constexpr Duration kMaxTruncationDelay = std::chrono::minutes(10);
+constexpr Duration kFinalizationRetryDelay = std::chrono::milliseconds(100);
 
 /// Limits the periodic reads of the snapshot to 100 KB/s.
 Duration compute_verification_interval(const ProtocolOptions& options,
@@ -21,13 +22,15 @@ Duration compute_verification_interval(const ProtocolOptions& options,
 
 }  // namespace
 
-Checkpointer::Checkpointer(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log,
-                           const CommitPipeline& pipeline)
+Checkpointer::Checkpointer(EffectQueue& queue, const ProtocolOptions& options, LogReader& log,
+                           LeaseKeeper& lease, CommitPipeline& pipeline)
     : effects_(queue),
       options_(options),
       log_(log),
+      lease_(lease),
       pipeline_(pipeline),
-      epoch_(log.get_state().get_epoch()) {
+      epoch_(log.get_state().get_epoch()),
+      fence_slot_(log.get_state().epochs.at(epoch_).takeover_slot) {
   start_checkpoint();
 }
 
@@ -36,6 +39,9 @@ void Checkpointer::read_pointer(
   read_checkpoint(effects_, log_.get_state().incarnation,
                   [this, continuation = std::move(continuation)](const auto& current,
                                                                  const EntityTag& entity_tag) {
+                    // A late renewal can replace the successor's lease, and so hide the takeover.
+                    if (current && Epoch{current->epoch()} > epoch_)
+                      log_.read_to_end([](const Status&) {});
                     if (!current || current->next_slot() >= checkpoint_slot_)
                       return continuation(current, entity_tag);
                     effects_.stop_protocol(
@@ -45,10 +51,14 @@ void Checkpointer::read_pointer(
 }
 
 void Checkpointer::wait_for_next_round() {
-  effects_.start_timer(options_.lease_period / 2, [this] {
+  const Duration delay =
+      is_pipeline_blocked() ? kFinalizationRetryDelay : options_.lease_period / 2;
+  effects_.start_timer(delay, [this] {
     // A snapshot past a successor's checkpoint would be neither used nor deleted.
     if (log_.get_state().get_epoch() != epoch_) return;
+    if (!has_valid_lease() || !is_pipeline_blocked()) finalization_deadline_.reset();
     if (!has_valid_lease()) return wait_for_next_round();
+    if (is_pipeline_blocked()) return finalize_contested_slot();
     if (is_checkpoint_due()) return start_checkpoint();
     // Replicas need a readable `checkpoint`, so its repair cannot wait for further commits.
     read_pointer([this](const auto& current, const EntityTag&) {
@@ -60,6 +70,13 @@ void Checkpointer::wait_for_next_round() {
       verify_snapshot_if_due(*current);
     });
   });
+}
+
+/// A holder that cannot write a checkpoint must not exclude the other candidates.
+void Checkpointer::finalize_contested_slot() {
+  const TimePoint now = effects_.get_time();
+  if (!finalization_deadline_) finalization_deadline_ = now + options_.get_write_timeout();
+  now < *finalization_deadline_ ? start_checkpoint() : lease_.release_lease();
 }
 
 /// After a truncation, the snapshot is the only stored copy of the earlier commits.
@@ -112,6 +129,10 @@ void Checkpointer::advance_pointer(const proto::CheckpointPointer& pointer) {
   read_pointer([=, this](const auto& current, const EntityTag& entity_tag) {
     if (!current && current.error().code == ErrorCode::kCorruptData)
       return replace_damaged_pointer(pointer, entity_tag);
+    if (current && Epoch{current->epoch()} < epoch_ && current->next_slot() > fence_slot_) {
+      return effects_.stop_protocol("`checkpoint` has a slot of epoch={} in place of the fence {}",
+                                    current->epoch(), format_slot_key(fence_slot_));
+    }
     if (!current || current->epoch() > pointer.epoch() ||
         current->next_slot() > pointer.next_slot()) {
       return wait_for_next_round();
@@ -149,6 +170,7 @@ void Checkpointer::write_pointer(const proto::CheckpointPointer& pointer,
     if (!result) return wait_for_next_round();
     checkpoint_slot_ = pointer.next_slot();
     has_unconfirmed_checkpoint_ = false;
+    pipeline_.record_checkpoint(checkpoint_slot_);
     schedule_truncation();
     truncate_log_if_due();
   });

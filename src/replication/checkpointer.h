@@ -9,11 +9,12 @@ namespace fenceline {
 
 /// Writes a primary's checkpoints, and truncates the log behind them. Superseded slots and
 /// snapshots stay for the retention period, up to 10 minutes, so that a copy in progress can still
-/// read them. Deterministic; performs no I/O.
+/// read them. A contested slot gets a checkpoint at once; see `LeaseKeeper`.
+/// Deterministic; performs no I/O.
 class Checkpointer {
  public:
-  Checkpointer(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log,
-               const CommitPipeline& pipeline);
+  Checkpointer(EffectQueue& queue, const ProtocolOptions& options, LogReader& log,
+               LeaseKeeper& lease, CommitPipeline& pipeline);
 
   /// Whether `checkpoint` carries this primary's epoch. Nothing is deleted before that.
   bool has_claimed_checkpoint() const { return checkpoint_slot_ > 0; }
@@ -30,6 +31,11 @@ class Checkpointer {
   void read_pointer(
       std::function<void(const Result<proto::CheckpointPointer>&, const EntityTag&)> continuation);
   void wait_for_next_round();
+  /// Whether the pipeline appends nothing until the next checkpoint.
+  bool is_pipeline_blocked() const {
+    return lease_.has_contested_slot() && !pipeline_.is_writing();
+  }
+  void finalize_contested_slot();
   bool is_checkpoint_due() const;
   void verify_snapshot_if_due(const proto::CheckpointPointer& pointer);
   void start_checkpoint();
@@ -47,13 +53,17 @@ class Checkpointer {
 
   Effects effects_;
   const ProtocolOptions& options_;
-  const LogReader& log_;
-  const CommitPipeline& pipeline_;
+  LogReader& log_;
+  LeaseKeeper& lease_;
+  CommitPipeline& pipeline_;
   Epoch epoch_;
+  SlotIndex fence_slot_;
   SlotIndex checkpoint_slot_ = 0;
   /// From the start of a checkpoint, or the loss of its snapshot, until the store confirms the
   /// write of a pointer.
   bool has_unconfirmed_checkpoint_ = false;
+  /// No attempt to finalize the contested slot starts after this time.
+  std::optional<TimePoint> finalization_deadline_;
   /// Slots and snapshots below this one are deleted.
   SlotIndex truncation_slot_ = 0;
   std::optional<PendingTruncation> pending_truncation_;

@@ -11,6 +11,7 @@ namespace fenceline {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+constexpr std::string_view kLostLeaseCause = "this server is no longer the primary";
 
 void decide(CommitProposal& proposal, const Result<Lsn>& result) {
   if (const auto on_decision = std::exchange(proposal.on_decision, nullptr)) on_decision(result);
@@ -54,12 +55,13 @@ CommitPipeline::CommitPipeline(EffectQueue& queue, const ProtocolOptions& option
       log_(log),
       lease_(lease),
       publisher_(publisher),
-      epoch_(log.get_state().get_epoch()) {
+      epoch_(log.get_state().get_epoch()),
+      last_outcome_time_(effects_.get_time()) {
   FENCELINE_ASSERT(epoch_ > Epoch() && log.get_state().pending_intents.empty());
   poll();
 }
 
-CommitPipeline::~CommitPipeline() { fail_transactions(false); }
+CommitPipeline::~CommitPipeline() { fail_transactions(); }
 
 bool CommitPipeline::is_superseded() const {
   return is_fenced_ || lease_.get_epoch() != epoch_ || log_.get_state().get_epoch() != epoch_;
@@ -120,6 +122,11 @@ bool CommitPipeline::expire_proposals() {
   return !pending_.empty();
 }
 
+void CommitPipeline::record_checkpoint(SlotIndex next_slot) {
+  lease_.finalize_slots(next_slot);
+  write_next_slot();
+}
+
 void CommitPipeline::record_collection(std::uint64_t batch_count,
                                        std::function<void()> on_durable) {
   FENCELINE_ASSERT(batch_count > 0 && collected_count_ == 0 && !on_collection_durable_);
@@ -150,7 +157,7 @@ void CommitPipeline::poll() {
 }
 
 void CommitPipeline::write_next_slot() {
-  if (is_writing() || effects_.get_time() >= get_expiry()) return;
+  if (is_writing() || effects_.get_time() >= get_expiry() || lease_.has_contested_slot()) return;
   FENCELINE_ASSERT(log_.get_state().get_epoch() == epoch_ && lease_.get_epoch() == epoch_);
   proto::LogSlot slot = log_.get_state().start_slot(epoch_, options_.writer_id);
   add_transaction_records(slot);
@@ -171,7 +178,7 @@ void CommitPipeline::write_next_slot() {
   write_time_ = effects_.get_time();
   const SharedBytes bytes = encode_log_object(slot);
   write_slot(effects_, slot, bytes, get_expiry(),
-             std::bind_front(&CommitPipeline::handle_outcome, this, bytes));
+             std::bind_front(&CommitPipeline::handle_outcome, this, slot.index(), bytes));
   if (bytes.size() >= options_.min_early_slot_size) publisher_.publish_unconfirmed_slot(bytes);
   publish_objects();
 }
@@ -246,22 +253,29 @@ void CommitPipeline::add_abort_record(proto::LogSlot& slot, CommitProposal& prop
   decide(proposal, make_abort_error(cause));
 }
 
-void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcome) {
+void CommitPipeline::handle_outcome(SlotIndex index, const SharedBytes& bytes,
+                                    SlotOutcome outcome) {
   FENCELINE_ASSERT(is_writing() && !is_fenced_);
+  // A candidate sends a fence only after the lease has expired, to the first slot that is absent.
+  const bool is_uncontested =
+      lease_.is_valid_since(std::exchange(last_outcome_time_, effects_.get_time())) &&
+      !is_superseded();
   write_time_.reset();
   if (outcome != SlotOutcome::kWritten) {
     is_fenced_ = true;
-    return fail_transactions(outcome == SlotOutcome::kRejected);
+    if (outcome == SlotOutcome::kRejected) abort_commits(index);
+    return fail_transactions();
   }
   const auto& epochs = log_.get_state().epochs;
   if (const auto successor = epochs.upper_bound(epoch_);
-      successor != epochs.end() &&
-      successor->second.takeover_slot <= decode_log_object<proto::LogSlot>(bytes)->index()) {
+      successor != epochs.end() && successor->second.takeover_slot <= index) {
     return effects_.stop_protocol(
         "the bucket was restored or damaged: it no longer has the fence {}",
         format_slot_key(successor->second.takeover_slot));
   }
   log_.add_durable_slot(bytes);
+  if (effects_.is_stopped()) return;
+  if (is_uncontested) lease_.finalize_slots(index + 1);
   if (bytes.size() >= options_.min_early_slot_size) {
     publisher_.publish_confirmation(compute_checksum(bytes.get_view()));
   } else {
@@ -272,7 +286,7 @@ void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcom
     FENCELINE_ASSERT(pending.phase == Phase::kDecisionSent);
     FENCELINE_ASSERT(late_commit_lsn_ < *pending.lsn && *pending.lsn <= log_.get_state().lsn);
     if (pending.proposal.on_decision) {
-      acknowledge_commit(pending);
+      acknowledge_commit(index, pending);
     } else {
       late_commit_lsn_ = *pending.lsn;
       lease_.record_unknown_outcomes();
@@ -285,21 +299,34 @@ void CommitPipeline::handle_outcome(const SharedBytes& bytes, SlotOutcome outcom
 }
 
 /// The listing of a copy can omit the newest slots, so only `lease` shows that the copy lacks them.
-void CommitPipeline::acknowledge_commit(Pending& pending) {
+void CommitPipeline::acknowledge_commit(SlotIndex index, Pending& pending) {
   if (pending.proposal.on_durable) pending.proposal.on_durable();
   auto on_outcome = [on_decision = std::exchange(pending.proposal.on_decision, nullptr),
-                     lsn = *pending.lsn](bool is_recorded) {
-    if (is_recorded) return on_decision(lsn);
+                     lsn = *pending.lsn, epoch = epoch_](std::optional<Epoch> recorded_epoch) {
+    if (recorded_epoch == epoch) return on_decision(lsn);
     on_decision(make_unknown_outcome_error("no renewal of the lease recorded its log slot"));
   };
-  lease_.record_log_end(pending.deadline, std::move(on_outcome));
+  lease_.wait_for_slot(index, pending.deadline, std::move(on_outcome));
+  lease_.request_renewal();
 }
 
-void CommitPipeline::fail_transactions(bool is_slot_rejected) {
-  constexpr std::string_view kCause = "this server is no longer the primary";
+/// An attempt that timed out can still replace the successor's fence, until that is final.
+void CommitPipeline::abort_commits(SlotIndex rejected_index) {
+  for (Pending& pending : pending_) {
+    if (!pending.lsn || !pending.proposal.on_decision) continue;
+    auto on_outcome = [on_decision = std::exchange(pending.proposal.on_decision, nullptr),
+                       epoch = epoch_](std::optional<Epoch> recorded_epoch) {
+      on_decision(recorded_epoch > epoch ? make_abort_error(kLostLeaseCause)
+                                         : make_unknown_outcome_error(kLostLeaseCause));
+    };
+    lease_.wait_for_slot(rejected_index, pending.deadline, std::move(on_outcome));
+  }
+}
+
+void CommitPipeline::fail_transactions() {
   for (Pending& pending : std::exchange(pending_, {})) {
-    decide(pending.proposal, pending.lsn && !is_slot_rejected ? make_unknown_outcome_error(kCause)
-                                                              : make_abort_error(kCause));
+    decide(pending.proposal, pending.lsn ? make_unknown_outcome_error(kLostLeaseCause)
+                                         : make_abort_error(kLostLeaseCause));
   }
 }
 

@@ -77,6 +77,8 @@ class CommitPipeline {
   /// is pending.
   bool expire_proposals();
 
+  /// Resumes appending after a contested slot. `checkpoint` now has `next_slot`.
+  void record_checkpoint(SlotIndex next_slot);
   /// Records that the oldest `batch_count` garbage batches are deleted.
   void record_collection(std::uint64_t batch_count, std::function<void()> on_durable);
 
@@ -106,9 +108,10 @@ class CommitPipeline {
   void publish_objects();
   void add_transaction_records(proto::LogSlot& slot);
   void add_abort_record(proto::LogSlot& slot, CommitProposal& proposal, std::string_view cause);
-  void handle_outcome(const SharedBytes& bytes, SlotOutcome outcome);
-  void acknowledge_commit(Pending& pending);
-  void fail_transactions(bool is_slot_rejected);
+  void handle_outcome(SlotIndex index, const SharedBytes& bytes, SlotOutcome outcome);
+  void acknowledge_commit(SlotIndex index, Pending& pending);
+  void abort_commits(SlotIndex rejected_index);
+  void fail_transactions();
 
   Effects effects_;
   const ProtocolOptions& options_;
@@ -119,6 +122,8 @@ class CommitPipeline {
   bool is_fenced_ = false;
   bool rejects_proposals_ = false;
   std::optional<TimePoint> write_time_;
+  /// When the write of the previous slot ended.
+  TimePoint last_outcome_time_;
   std::uint64_t next_sequence_ = 0;
   /// A client that gets an unknown outcome releases its locks, although its commit may still
   /// appear. This is the last commit that did. A transaction that began before it may have missed

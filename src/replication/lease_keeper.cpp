@@ -40,7 +40,7 @@ LeaseKeeper::LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options, Log
 }
 
 LeaseKeeper::~LeaseKeeper() {
-  for (const Waiter& waiter : waiters_) waiter.on_outcome(false);
+  for (const Waiter& waiter : waiters_) waiter.on_outcome(std::nullopt);
 }
 
 std::optional<Epoch> LeaseKeeper::get_epoch() const {
@@ -48,7 +48,8 @@ std::optional<Epoch> LeaseKeeper::get_epoch() const {
   return Epoch{own_lease_.epoch()};
 }
 
-void LeaseKeeper::release_lease() {
+void LeaseKeeper::release_lease(bool is_log_final) {
+  own_lease_.set_is_log_final(is_log_final);
   if (state_ == State::kHolding) state_ = State::kReleasing;
   expiry_ = {};
   postpone_acquisition();
@@ -60,19 +61,29 @@ void LeaseKeeper::postpone_acquisition() {
       std::max(earliest_acquisition_, effects_.get_time() + options_.lease_period);
 }
 
+void LeaseKeeper::finalize_slots(SlotIndex next_slot) {
+  FENCELINE_ASSERT(next_slot <= log_.get_state().next_slot);
+  final_next_slot_ = std::max(final_next_slot_, next_slot);
+  renew_if_requested();
+}
+
 void LeaseKeeper::request_renewal() {
   requested_next_slot_ = log_.get_state().next_slot;
+  renew_if_requested();
+}
+
+void LeaseKeeper::renew_if_requested() {
   if (is_renewal_requested() && std::exchange(is_write_scheduled_, false)) write_lease();
 }
 
 bool LeaseKeeper::is_renewal_requested() const {
   return get_epoch() == log_.get_state().get_epoch() &&
-         requested_next_slot_ > own_lease_.next_slot();
+         std::min(requested_next_slot_, final_next_slot_) > own_lease_.next_slot();
 }
 
-void LeaseKeeper::record_log_end(TimePoint deadline, std::function<void(bool)> on_outcome) {
-  waiters_.emplace_back(log_.get_state().next_slot, deadline, std::move(on_outcome));
-  request_renewal();
+void LeaseKeeper::wait_for_slot(SlotIndex index, TimePoint deadline,
+                                std::function<void(std::optional<Epoch>)> on_outcome) {
+  waiters_.emplace_back(index + 1, deadline, std::move(on_outcome));
 }
 
 void LeaseKeeper::record_unknown_outcomes() {
@@ -82,21 +93,27 @@ void LeaseKeeper::record_unknown_outcomes() {
 
 void LeaseKeeper::confirm_unknown_outcomes(std::function<void(bool)> on_outcome) {
   waiters_.emplace_back(unknown_outcome_next_slot_, effects_.get_time() + options_.commit_timeout,
-                        std::move(on_outcome));
+                        [on_outcome = std::move(on_outcome)](std::optional<Epoch> epoch) {
+                          on_outcome(epoch.has_value());
+                        });
 }
 
 void LeaseKeeper::notify_waiters() {
+  // The `next_slot` of a successor counts the slots of its own history, in which its fence may have
+  // the index of the awaited slot. Only a log state that includes that fence shows which it is.
+  const LogState& state = log_.get_state();
+  const bool has_recorded_history = state.get_epoch() >= Epoch{stored_lease_.epoch()} &&
+                                    state.next_slot >= stored_lease_.next_slot();
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
-    // A successor of release 1 records no slot, and has erased the record of all earlier ones.
-    const bool is_recorded =
-        waiter->next_slot <= stored_lease_.next_slot() || stored_lease_.incarnation() == 0;
+    const bool is_recorded = has_recorded_history && waiter->next_slot <= stored_lease_.next_slot();
     if (!is_recorded && effects_.get_time() < waiter->deadline) {
       ++waiter;
       continue;
     }
     if (!is_recorded)
       unknown_outcome_next_slot_ = std::max(unknown_outcome_next_slot_, waiter->next_slot);
-    waiter->on_outcome(is_recorded);
+    waiter->on_outcome(is_recorded ? std::optional(state.find_epoch_before(waiter->next_slot))
+                                   : std::nullopt);
     waiter = waiters_.erase(waiter);
   }
 }
@@ -245,7 +262,7 @@ void LeaseKeeper::replace_lost_lease() {
     if (!is_readable) return retry_read();
     log_.read_to_end([this](const Status& status) {
       if (!status) return retry_read();
-      recovered_next_slot_ = log_.get_state().next_slot;
+      final_next_slot_ = log_.get_state().next_slot;
       acquire_lease();
     });
   });
@@ -254,6 +271,7 @@ void LeaseKeeper::replace_lost_lease() {
 void LeaseKeeper::acquire_lease() {
   own_lease_.set_epoch(
       std::max(Epoch{stored_lease_.epoch()}, log_.get_state().get_epoch()).get_next().value);
+  own_lease_.clear_is_log_final();
   previous_lease_ = stored_lease_;
   acquisition_time_ = effects_.get_time();
   FENCELINE_ASSERT(state_ == State::kWatching);
@@ -267,11 +285,7 @@ void LeaseKeeper::write_lease() {
   own_lease_.set_renewal_count(own_lease_.renewal_count() + 1);
   own_lease_.set_is_released(is_release);
   own_lease_.set_is_holder_departing(is_release && earliest_acquisition_ == TimePoint::max());
-  // Only this server's TAKEOVER proves that its log state is the bucket's.
-  const LogState& state = log_.get_state();
-  own_lease_.set_next_slot(state.get_epoch().value == own_lease_.epoch()
-                               ? state.next_slot
-                               : std::max(stored_lease_.next_slot(), recovered_next_slot_));
+  own_lease_.set_next_slot(std::max(stored_lease_.next_slot(), final_next_slot_));
   const WriteEffect write{std::string(kLeaseKey), encode_log_object(own_lease_),
                           make_swap_condition(*entity_tag_)};
   const TimePoint send_time = effects_.get_time();
@@ -295,6 +309,7 @@ void LeaseKeeper::write_lease() {
     }
     if (state_ == State::kReleasing) return write_lease();
     state_ = State::kHolding;
+    if (effects_.get_time() >= expiry_) validity_start_ = effects_.get_time();
     expiry_ = send_time + options_.get_lease_validity();
     if (is_renewal_requested()) return write_lease();
     const TimePoint renewal_time = send_time + options_.lease_period / kRenewalsPerPeriod;

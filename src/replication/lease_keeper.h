@@ -11,20 +11,29 @@
 
 namespace fenceline {
 
-/// Watches, acquires and renews the object `lease`. The lease only chooses a primary and bounds the
-/// staleness of its reads; the safety of writes rests on the log's slots. Stops the protocol if the
-/// lease shows that the bucket was restored or emptied.
-/// Deterministic; performs no I/O.
+/// Watches, acquires and renews the object `lease`. Stops the protocol if the lease shows that the
+/// bucket was restored or emptied. Deterministic; performs no I/O.
+///
+/// Invariant: `lease` records only final slots, and a client learns the outcome of a slot only from
+/// a history that `lease` records.
+///
+/// Race: two holders can write one slot, and a store that applies a write long after it checked the
+/// condition lets the second write replace the first. Such a slot is contested. It becomes final
+/// with a checkpoint, after which no server needs its key.
 class LeaseKeeper {
  public:
   LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options, LogReader& log);
-  /// Ends the waits of `record_log_end` with false.
+  /// Ends the waits of `wait_for_slot`.
   ~LeaseKeeper();
 
   /// The epoch that this server acquired, unless it has seen a successor or has given it up.
   std::optional<Epoch> get_epoch() const;
   /// No other server acquires the lease before this time.
   TimePoint get_expiry() const { return expiry_; }
+  /// Whether the lease has been valid without interruption from `time` until now.
+  bool is_valid_since(TimePoint time) const {
+    return validity_start_ <= time && effects_.get_time() < expiry_;
+  }
   TimePoint get_acquisition_time() const { return acquisition_time_; }
   /// The lease that this server's last acquisition replaced.
   const proto::Lease& get_previous_lease() const { return previous_lease_; }
@@ -35,21 +44,27 @@ class LeaseKeeper {
   }
 
   /// Lets another candidate acquire the lease at once. This server waits one period first.
-  void release_lease();
+  /// `is_log_final` states that its term has ended without a contested slot or a write in flight.
+  void release_lease(bool is_log_final = false);
   /// Makes this server leave the lease to others from now on. Does not release it.
   void stop_acquiring() { earliest_acquisition_ = TimePoint::max(); }
-  /// Has the slots that are applied now recorded in `lease` without waiting for the next periodic
-  /// renewal. A copy of the bucket that lacks a recorded slot is refused.
+  /// Lets renewals record the slots below `next_slot`, which are uncontested or in a checkpoint.
+  void finalize_slots(SlotIndex next_slot);
+  /// Whether the last applied slot of this server's term is not final.
+  bool has_contested_slot() const { return final_next_slot_ < log_.get_state().next_slot; }
+  /// Has the slots that are applied now recorded in `lease` as soon as they are final, without
+  /// waiting for a periodic renewal. A copy of the bucket that lacks a recorded slot is refused.
   void request_renewal();
-  /// Like `request_renewal`. Calls `on_outcome` once: with true when the lease of this server or of
-  /// a successor records those slots, or with false at `deadline`.
-  void record_log_end(TimePoint deadline, std::function<void(bool)> on_outcome);
-  /// Like `request_renewal`, after slots whose commits no `record_log_end` of this server awaits:
+  /// Calls `on_outcome` once: with the epoch that wrote the slot `index`, when the lease of this
+  /// server or of a successor records that slot, or with no value at `deadline`.
+  void wait_for_slot(SlotIndex index, TimePoint deadline,
+                     std::function<void(std::optional<Epoch>)> on_outcome);
+  /// Like `request_renewal`, after slots whose commits no `wait_for_slot` of this server awaits:
   /// those of a former primary, or one that follows its commit timeout.
   void record_unknown_outcomes();
-  /// Like `record_log_end`, for only those slots and the ones whose wait has failed.
+  /// Passes whether `lease` records those slots, and the ones whose wait has failed, in time.
   void confirm_unknown_outcomes(std::function<void(bool)> on_outcome);
-  /// Ends the waits of `record_log_end` that are decided. Call it after each event.
+  /// Ends the waits that are decided. Call it after each event.
   void notify_waiters();
   /// Moves the deadline of each such wait to now. Returns whether there is one.
   bool expire_waiters();
@@ -64,7 +79,7 @@ class LeaseKeeper {
   struct Waiter {
     SlotIndex next_slot;
     TimePoint deadline;
-    std::function<void(bool)> on_outcome;
+    std::function<void(std::optional<Epoch>)> on_outcome;
   };
 
   void read_lease();
@@ -83,6 +98,7 @@ class LeaseKeeper {
   void replace_lost_lease();
   void postpone_acquisition();
   bool is_renewal_requested() const;
+  void renew_if_requested();
   void write_lease();
   void schedule_write(Duration delay);
   void acquire_lease();
@@ -98,8 +114,8 @@ class LeaseKeeper {
   SlotIndex requested_next_slot_ = 0;
   /// Follows each applied commit whose outcome may have been reported as unknown.
   SlotIndex unknown_outcome_next_slot_ = 0;
-  /// The end of the log that this server read before it replaced a lost lease.
-  SlotIndex recovered_next_slot_ = 0;
+  /// Of `finalize_slots`, or the end of the log when this server replaced a lost lease.
+  SlotIndex final_next_slot_ = 0;
   std::list<Waiter> waiters_;
   /// The lease that this server wrote or tried to write last.
   proto::Lease own_lease_;
@@ -120,6 +136,7 @@ class LeaseKeeper {
   std::optional<TimePoint> unconfirmed_write_time_;
   TimePoint acquisition_time_;
   TimePoint overdue_time_ = TimePoint::max();
+  TimePoint validity_start_;
   TimePoint expiry_;
   TimePoint earliest_acquisition_;
 };

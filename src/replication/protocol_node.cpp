@@ -26,7 +26,7 @@ constexpr std::size_t kMaxAssumedServerCount = 100;
 
 ProtocolNode::Term::Term(ProtocolNode& node)
     : pipeline(node.queue_, node.options_, node.log_, *node.lease_, node.observer_),
-      checkpointer(node.queue_, node.options_, node.log_, pipeline),
+      checkpointer(node.queue_, node.options_, node.log_, *node.lease_, pipeline),
       collector(node.queue_, node.options_, node.log_, checkpointer, pipeline) {}
 
 ProtocolNode::ProtocolNode(EffectQueue& queue, ProtocolOptions options, IncarnationId incarnation,
@@ -35,7 +35,7 @@ ProtocolNode::ProtocolNode(EffectQueue& queue, ProtocolOptions options, Incarnat
       effects_(queue),
       options_(std::move(options)),
       observer_(observer),
-      log_(queue, incarnation, observer),
+      log_(queue, incarnation, *this),
       stream_verifier_(queue, options_, log_),
       staleness_tracker_(queue, options_, log_, observer, [this] { return get_primary_expiry(); }) {
   if (options_.is_candidate) queue.set_listing_delay(options_.listing_delay);
@@ -50,6 +50,18 @@ TimePoint ProtocolNode::get_primary_expiry() const {
 bool ProtocolNode::is_slot_write_overdue() const {
   const auto write_time = term_ ? term_->pipeline.get_write_time() : takeover_write_time_;
   return write_time && effects_.get_time() >= *write_time + options_.get_write_timeout();
+}
+
+void ProtocolNode::handle_slot(const LogState& state, std::span<const Commit> commits) {
+  observer_.handle_slot(state, commits);
+}
+
+/// A contested slot that this server applied can differ from the one that became final.
+void ProtocolNode::handle_reset(const LogState& state) {
+  if (state.find_epoch_before(checked_position_.next_slot) == checked_position_.epoch)
+    return observer_.handle_reset(state);
+  effects_.stop_protocol("`checkpoint` has a history without the {} that this server applied",
+                         format_slot_key(checked_position_.next_slot - 1));
 }
 
 void ProtocolNode::check_invariants() {
@@ -83,7 +95,8 @@ void ProtocolNode::finish_event() {
     // A slot in flight is left to reach its outcome, so that its clients get a definite answer.
     if ((pipeline.is_superseded() && !pipeline.is_writing()) ||
         (is_stepping_down_ && pipeline.is_idle())) {
-      if (lease_->get_epoch() == pipeline.get_epoch()) lease_->release_lease();
+      if (lease_->get_epoch() == pipeline.get_epoch())
+        lease_->release_lease(!pipeline.is_superseded() && !lease_->has_contested_slot());
       term_.reset();
       is_stepping_down_ = false;
     }
@@ -130,6 +143,10 @@ void ProtocolNode::take_over(Epoch epoch) {
       if (log_.get_state().get_epoch() != epoch) return;
       FENCELINE_ASSERT(!term_ && epoch > last_term_epoch_);
       last_term_epoch_ = epoch;
+      // The fence is contested if an earlier holder can have a write of this slot in flight.
+      const proto::Lease& previous = lease_->get_previous_lease();
+      if (previous.holder_id() == 0 || previous.is_log_final())
+        lease_->finalize_slots(slot.index() + 1);
       term_ = std::make_unique<Term>(*this);
       // The former primary may be waiting to acknowledge its last slot.
       lease_->record_unknown_outcomes();

@@ -22,7 +22,7 @@ class ProtocolObserver : public LogObserver, public SlotPublisher, public ProbeS
 /// The whole protocol of one server: it follows the log and, on a candidate, takes over and leads.
 /// A server and the simulator drive it alike: they set the time, apply one event, call
 /// `finish_event`, and perform the queued effects. Deterministic; performs no I/O.
-class ProtocolNode {
+class ProtocolNode final : private LogObserver {
  public:
   /// The state machines that exist while this server is the primary of one epoch.
   struct Term {
@@ -78,6 +78,9 @@ class ProtocolNode {
     Lsn lsn;
     Epoch epoch;
   };
+
+  void handle_slot(const LogState& state, std::span<const Commit> commits) override;
+  void handle_reset(const LogState& state) override;
 
   /// Asserts what holds between any two events.
   void check_invariants();

@@ -19,6 +19,7 @@ void Checker::check_write(const std::string& key, const SharedBytes& bytes) {
   if (key.starts_with(kSlotPrefix)) {
     const SlotIndex index = parse_slot_index(key).value();
     expect(index <= slots_.size(), kDurability, "slot={} leaves a gap in the log", index);
+    written_slots_[compute_checksum(bytes.get_view()).value] = bytes;
     if (index == slots_.size()) append_slot(bytes);
   } else if (key == kCheckpointKey) {
     const auto pointer = decode_log_object<proto::CheckpointPointer>(bytes).value();
@@ -110,6 +111,7 @@ void Checker::check_decision(TransactionId transaction, const Result<Lsn>& resul
   if (result) {
     expect(commit != commits_.end() && commit->second == *result, kDurability,
            "the acknowledged commit at lsn={} is not in the log", *result);
+    acknowledgments_.insert(transaction);
     acknowledged_lsn_ = std::max(acknowledged_lsn_, *result);
     if (const auto lease = bucket_.find(kLeaseKey); lease != bucket_.end())
       check_lease(lease->second.bytes);
@@ -128,6 +130,25 @@ void Checker::check_replay(SlotIndex next_slot, Checksum last_checksum, Lsn lsn,
          "a server applied a slot={} that is not in the log", next_slot - 1);
   expect(lsn <= get_lsn() && history_[lsn.value] == tables, kAtomicity,
          "a server's tables at lsn={} are not those of the log", lsn);
+}
+
+void Checker::check_final_history(Checksum last_checksum) {
+  std::set<TransactionId> lost = acknowledgments_;
+  for (std::uint64_t checksum = last_checksum.value; checksum != 0;) {
+    const auto slot = decode_log_object<proto::LogSlot>(written_slots_.at(checksum)).value();
+    for (const proto::LogRecord& record : slot.records()) {
+      if (record.type() != proto::LogRecord::COMMIT) continue;
+      const TransactionId transaction{Epoch{slot.epoch()}, record.transaction_sequence()};
+      expect(!failures_.contains(transaction), kSingleHistory,
+             "slot={} has a commit that was reported as failed", slot.index());
+      lost.erase(transaction);
+    }
+    checksum = slot.previous_checksum();
+  }
+  for (const TransactionId& transaction : lost) {
+    expect(false, kSingleHistory, "the acknowledged commit of epoch={} sequence={} is lost",
+           transaction.epoch, transaction.sequence);
+  }
 }
 
 std::optional<std::string> Checker::find_bucket_difference() const {

@@ -92,6 +92,10 @@ class Checker {
   void check_replay(SlotIndex next_slot, Checksum last_checksum, Lsn lsn,
                     const TableVersions& tables);
 
+  /// Compares each decision with the history that ends in the slot with `last_checksum`. Unlike
+  /// `check_decision`, it allows that the store has replaced slots.
+  void check_final_history(Checksum last_checksum);
+
   /// Returns a key that the bucket must not hold once collection is complete, or one that it lacks.
   std::optional<std::string> find_bucket_difference() const;
 
@@ -109,6 +113,8 @@ class Checker {
   std::set<std::string> foreign_keys_;
 
   std::vector<Checksum> slots_;
+  /// Every slot that the store has held, by checksum.
+  absl::flat_hash_map<std::uint64_t, SharedBytes> written_slots_;
   std::set<SlotIndex> fence_slots_;
   std::uint32_t epoch_ = 0;
   proto::CheckpointPointer checkpoint_;
@@ -120,6 +126,7 @@ class Checker {
   std::set<TransactionId> intents_;
   std::map<TransactionId, Lsn> commits_;
   std::set<TransactionId> failures_;
+  std::set<TransactionId> acknowledgments_;
   Lsn acknowledged_lsn_;
   std::optional<Duration> acknowledgment_time_;
   Duration max_commit_gap_{};

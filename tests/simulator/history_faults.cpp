@@ -9,12 +9,13 @@ namespace fenceline::simulator {
 namespace {
 
 constexpr Duration kStepTimeout = 60s;
+constexpr Duration kHistoryCheckInterval = 50ms;
 /// Exceeds the time that the requests of a paused server need to land.
 constexpr Duration kRestorePause = 30s;
 constexpr IncarnationId kNewIncarnation{8};
 constexpr std::chrono::sys_days kReincarnationDate{2027y / 1 / 1};
 
-/// Replays the log of a consistent `bucket`.
+/// Replays the log of `bucket`, up to the first slot that is absent or does not continue it.
 LogState read_log_state(const Bucket& bucket) {
   LogState state{kIncarnation};
   if (const auto stored = bucket.find(kCheckpointKey); stored != bucket.end()) {
@@ -23,7 +24,9 @@ LogState read_log_state(const Bucket& bucket) {
   }
   while (bucket.contains(format_slot_key(state.next_slot))) {
     const SharedBytes& bytes = bucket.at(format_slot_key(state.next_slot)).bytes;
-    state.apply_slot(decode_log_object<proto::LogSlot>(bytes).value(), bytes).value();
+    const auto slot = decode_log_object<proto::LogSlot>(bytes).value();
+    if (!state.is_next_slot(slot)) break;
+    state.apply_slot(slot, bytes).value();
   }
   return state;
 }
@@ -64,9 +67,9 @@ class HistoryFaultInjector {
     const Bucket reincarnated = environment_.bucket;
     run_for(kRestorePause);
     run_until([&] { return !has_running_server(); });
-    expect(!has_running_server(), "a server of the old incarnation keeps running");
     expect(checker_.get_acknowledged_lsn() <= discarded_lsn,
            "a commit that was written after the restore is acknowledged");
+    expect(!has_running_server(), "a server of the old incarnation keeps running");
     run_until([&] { return !cluster_.store.has_pending_write(); });
     check_bucket_is_unchanged(reincarnated, first_slot);
     environment_.count_event("restores");
@@ -109,6 +112,22 @@ class HistoryFaultInjector {
         first_slot + scheduler_.draw_index(checker_.get_slot_count() - first_slot - 1)));
     environment_.count_event("deleted_slots");
     expect(!start_servers(bucket), "a server accepts a log with a gap");
+  }
+
+  /// Checks what a new server reads, also at each instant at which all servers could have crashed.
+  /// A server that has applied a replaced slot exits, and is started again.
+  void check_replaced_slots() {
+    const Duration end = scheduler_.get_time() + environment_.scenario.fault_duration;
+    checker_.discard_history();
+    while (scheduler_.get_time() < end && !checker_.get_violation()) {
+      run_for(kHistoryCheckInterval);
+      checker_.check_final_history(read_log_state(environment_.bucket).last_checksum);
+    }
+    environment_.faults = {};
+    stop_servers();
+    checker_.check_final_history(read_log_state(environment_.bucket).last_checksum);
+    const Bucket bucket = environment_.bucket;
+    environment_.count_event(start_servers(bucket) ? "accepted_logs" : "refused_logs");
   }
 
  private:
@@ -239,6 +258,8 @@ void inject_history_fault(Cluster& cluster) {
       return injector.copy_bucket();
     case HistoryFault::kDeletedSlot:
       return injector.delete_slot();
+    case HistoryFault::kReplacedSlots:
+      return injector.check_replaced_slots();
   }
 }
 

@@ -19,6 +19,9 @@ struct Faults {
   double lost_reply_rate = 0;
   /// The server sees a timeout, and the write takes effect later.
   double late_write_rate = 0;
+  /// The store checks the condition of a slot write, and applies the write later without a second
+  /// check. Requires `HistoryFault::kReplacedSlots`.
+  double non_atomic_slot_rate = 0;
   /// Per key of a deletion.
   double delete_failure_rate = 0;
   /// Per stream message.
@@ -51,7 +54,7 @@ struct Faults {
   Duration max_duration = 3s;
 };
 
-enum class HistoryFault : std::uint8_t { kRestore, kCopy, kDeletedSlot };
+enum class HistoryFault : std::uint8_t { kRestore, kCopy, kDeletedSlot, kReplacedSlots };
 
 enum class LeaseFault : std::uint8_t { kDeletion, kCorruption };
 

@@ -29,7 +29,8 @@ class Simulation {
     environment_.checker.add_foreign_key(identity_key);
     if (environment_.scenario.lease_fault) schedule_lease_fault();
     run_clients();
-    cluster_.run_until(environment_.scenario.fault_duration, [] { return false; });
+    if (environment_.scenario.history_fault != HistoryFault::kReplacedSlots)
+      cluster_.run_until(environment_.scenario.fault_duration, [] { return false; });
     environment_.scenario.history_fault ? inject_history_fault(cluster_) : check_convergence();
 
     environment_.statistics["takeovers"] = checker.get_takeover_count();

@@ -65,6 +65,10 @@ void Store::send_request(std::string_view sender, Effect effect, bool is_reachab
   const bool loses_reply = is_write && scheduler.draw_chance(faults.lost_reply_rate);
   scheduler.schedule_action(
       delay, [=, this, effect = std::move(effect), reply = std::move(reply)] mutable {
+        if (const auto* write = std::get_if<WriteEffect>(&effect);
+            write != nullptr && draw_non_atomic_write(*write) && check_condition(*write)) {
+          return apply_non_atomically(sender, *write, std::move(reply));
+        }
         EffectResult result = apply_request(sender, effect);
         if (loses_reply) {
           environment_.count_event("lost_replies");
@@ -75,6 +79,40 @@ void Store::send_request(std::string_view sender, Effect effect, bool is_reachab
         }
         reply(draw_latency(), std::move(result));
       });
+}
+
+bool Store::draw_non_atomic_write(const WriteEffect& write) {
+  const double rate = environment_.faults.non_atomic_slot_rate;
+  return rate > 0 && write.key.starts_with(kSlotPrefix) && environment_.scheduler.draw_chance(rate);
+}
+
+void Store::apply_non_atomically(std::string_view sender, WriteEffect write, Reply reply) {
+  environment_.trace_event("{} passes the condition of {}", sender, write.key);
+  write.condition = {};
+  const Duration delay = environment_.draw_fault_duration();
+  last_write_time_ = std::max(last_write_time_, get_time() + delay);
+  environment_.scheduler.schedule_action(
+      delay, [this, sender, write = std::move(write), reply = std::move(reply)] mutable {
+        const auto entry = environment_.bucket.find(write.key);
+        if (entry != environment_.bucket.end() &&
+            entry->second.bytes != write.bytes) {
+          environment_.count_event("replaced_slots");
+        }
+        EffectResult result = apply_request(sender, write);
+        reply(draw_latency(), std::move(result));
+      });
+}
+
+Status Store::check_condition(const WriteEffect& write) const {
+  const auto entry = environment_.bucket.find(write.key);
+  const bool exists = entry != environment_.bucket.end();
+  if (const auto& expected = write.condition.expected_entity_tag) {
+    if (!exists) return make_failure(ErrorCode::kNotFound);
+    if (*expected != compute_entity_tag(entry->second.bytes))
+      return make_failure(ErrorCode::kPreconditionFailed);
+  }
+  if (write.condition.must_be_absent && exists) return make_failure(ErrorCode::kPreconditionFailed);
+  return {};
 }
 
 EffectResult Store::apply_request(std::string_view sender, const Effect& effect) {
@@ -104,16 +142,10 @@ EffectResult Store::apply_effect(const ReadEffect& read) {
 }
 
 EffectResult Store::apply_effect(const WriteEffect& write) {
+  RETURN_IF_ERROR(check_condition(write));
   Bucket& bucket = environment_.bucket;
   const auto entry = bucket.find(write.key);
   const bool exists = entry != bucket.end();
-  if (const auto& expected = write.condition.expected_entity_tag) {
-    if (!exists) return make_failure(ErrorCode::kNotFound);
-    if (*expected != compute_entity_tag(entry->second.bytes)) {
-      return make_failure(ErrorCode::kPreconditionFailed);
-    }
-  }
-  if (write.condition.must_be_absent && exists) return make_failure(ErrorCode::kPreconditionFailed);
   if (write.key.starts_with(kSlotPrefix) &&
       parse_slot_index(write.key) < environment_.checker.get_slot_count()) {
     environment_.count_event("writes_to_truncated_slots");

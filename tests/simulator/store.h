@@ -6,7 +6,8 @@
 namespace fenceline::simulator {
 
 /// An object store with read-after-write consistency by key and conditional writes, behind a faulty
-/// network. A request takes effect at one instant, which may be after its reply.
+/// network. A request takes effect at one instant, which may be after its reply. A fault can
+/// separate that instant from the check of a write's condition.
 class Store {
  public:
   using Reply = std::move_only_function<void(Duration delay, EffectResult result)>;
@@ -24,6 +25,10 @@ class Store {
   Duration get_time() const { return environment_.scheduler.get_time(); }
   Duration draw_latency();
   Duration draw_late_write_delay(const Effect& effect);
+
+  bool draw_non_atomic_write(const WriteEffect& write);
+  void apply_non_atomically(std::string_view sender, WriteEffect write, Reply reply);
+  Status check_condition(const WriteEffect& write) const;
 
   EffectResult apply_request(std::string_view sender, const Effect& effect);
   EffectResult apply_effect(const ReadEffect& read);

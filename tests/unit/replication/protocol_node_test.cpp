@@ -265,6 +265,40 @@ TEST_F(ProtocolNodeTest, commits_but_deletes_nothing_while_first_snapshot_is_enc
   EXPECT_EQ(get_state().get_epoch(), Epoch{1});
 }
 
+TEST_F(ProtocolNodeTest, successor_of_an_expired_lease_appends_only_after_its_checkpoint) {
+  write_foreign_lease(1);
+  compute_duration_ = 10s;
+  start_candidate();
+  run_for(2 * options_.lease_period);
+  const Decision decision = propose_commit(Lsn{0});
+  run_for(1s);
+  EXPECT_EQ(get_state().next_slot, 1);
+  run_for(compute_duration_);
+  EXPECT_EQ(expect_ok(decision->value()), Lsn{1});
+}
+
+TEST_F(ProtocolNodeTest, successor_of_a_switchover_commits_before_its_checkpoint) {
+  start_primary();
+  compute_duration_ = 1h;
+  node_->step_down();
+  run_for(2 * options_.lease_period);
+  ASSERT_EQ(get_state().get_epoch(), Epoch{2});
+  expect_ok(commit_garbage(0));
+}
+
+TEST_F(ProtocolNodeTest, holder_whose_lease_has_expired_commits_only_after_a_checkpoint) {
+  start_primary();
+  lease_timeout_count_ = std::numeric_limits<int>::max();
+  run_for(options_.lease_period);
+  lease_timeout_count_ = 0;
+  compute_duration_ = 3s;
+  const Decision decision = propose_commit(Lsn{0});
+  run_for(compute_duration_);
+  EXPECT_FALSE(decision->has_value());
+  run_for(compute_duration_);
+  EXPECT_EQ(expect_ok(decision->value()), Lsn{1});
+}
+
 TEST_F(ProtocolNodeTest, completes_large_collection_while_single_keys_keep_failing) {
   start_primary();
   writer_.failure_rate = 0.05;

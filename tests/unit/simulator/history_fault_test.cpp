@@ -71,19 +71,45 @@ class IgnoresCheckpointOfOtherIncarnation final : public ServerBehavior {
   }
 };
 
+/// Takes such a lease as a record of the server's own history.
 class AcceptsLeaseOfOtherIncarnation final : public ServerBehavior {
  public:
-  void intercept_result(const std::string& /*key*/, EffectResult& result) const override {
-    rewrite_result<proto::Lease>(result,
-                                 [](auto& lease) { lease.set_incarnation(kIncarnation.value); });
+  void intercept_effect(Effect& effect, const LogState& state) const override {
+    if (get_key(effect) == kLeaseKey) position_ = {state.get_epoch(), state.next_slot};
   }
+
+  void intercept_result(const std::string& key, EffectResult& result) const override {
+    // The violation of a read that finds the end of the log would precede the acknowledgment.
+    if (has_accepted_ && key.starts_with(kSlotPrefix) && is_absent(result))
+      result = make_error(ErrorCode::kUnavailable, "injected");
+    rewrite_result<proto::Lease>(result, [this](auto& lease) {
+      if (lease.incarnation() == kIncarnation.value) return;
+      has_accepted_ = true;
+      lease.set_incarnation(kIncarnation.value);
+      lease.clear_is_released();
+      lease.set_primary_address("0");
+      lease.set_epoch(position_.first.value);
+      lease.set_next_slot(position_.second);
+      lease.set_renewal_count(std::numeric_limits<std::uint32_t>::max());
+    });
+  }
+
+ private:
+  mutable std::pair<Epoch, SlotIndex> position_;
+  mutable bool has_accepted_ = false;
 };
 
 class IgnoresOtherIncarnation final : public ServerBehavior {
+  void intercept_effect(Effect& effect, const LogState& state) const override {
+    lease_defect_.intercept_effect(effect, state);
+  }
+
   void intercept_result(const std::string& key, EffectResult& result) const override {
     IgnoresCheckpointOfOtherIncarnation().intercept_result(key, result);
-    AcceptsLeaseOfOtherIncarnation().intercept_result(key, result);
+    lease_defect_.intercept_result(key, result);
   }
+
+  AcceptsLeaseOfOtherIncarnation lease_defect_;
 };
 
 /// A slot is immutable, so only a restore exposes this cache.
