@@ -1,8 +1,7 @@
 # L58: A cleanly stopped primary of release 1 is never forgotten
 
-- State: partly fixed
-- Test: `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_an_unannounced_clean_stop`
-- Known issue: If a primary of release 1 does not return at the same peer address after a rolling upgrade, a later store outage stops cached reads after `--max-staleness`; start an upgraded candidate at that address, or restart the other servers after the upgrade.
+- State: fixed
+- Test: `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_a_stop_that_only_the_lease_records`
 
 **Found by** a model-run test of restores and replication.
 
@@ -15,7 +14,9 @@ release 1 never does.
 passes that on. Release 1 writes the same lease at a stop and at a switchover. An attempt took a
 refused TCP connection within 2 s of the takeover as its stop, and passed the finder's script. It
 was undone, because a firewall that starts to reject connections gives the same evidence, and would
-bring back the unbounded staleness of R43. The test's case `without_evidence` is the expected
-failure.
+bring back the unbounded staleness of R43.
+
+The rest ended with format 3: no server runs beside a primary of release 1, and a stored lease without a store
+location names no candidate.
 
 **Cost.** Optional fields in `lease` and in answers to probes.

@@ -197,7 +197,6 @@ void ProtocolNode::follow_lease_holder(const EffectResult& result) {
     if (!stream_verifier_.has_lease_changed()) return;
   }
   if (lease->is_released() || lease->primary_address() == options_.peer_address) return;
-  if (!stream_verifier_.has_same_location()) staleness_tracker_.record_other_location();
   staleness_tracker_.add_candidate(lease->primary_address());
   if (may_follow) observer_.follow_primary(lease->primary_address());
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
+#include <ranges>
 
 #include "common/assertion.h"
 #include "common/compression.h"
@@ -353,11 +354,9 @@ void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {
   if (!heartbeat.has_membership()) return;
   std::vector<PoolMember> members;
   const proto::Membership& membership = heartbeat.membership();
-  for (int index = 0; index < membership.replica_addresses_size(); ++index) {
-    const auto address = parse_network_address(membership.replica_addresses(index));
-    if (!address) continue;
-    members.emplace_back(
-        *address, index < membership.replica_zones_size() ? membership.replica_zones(index) : "");
+  for (const auto& [text, zone] :
+       std::views::zip(membership.replica_addresses(), membership.replica_zones())) {
+    if (const auto address = parse_network_address(text)) members.emplace_back(*address, zone);
   }
   services_.set_cache_members(members);
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,10 +22,9 @@ struct ReplicaStatus {
   double store_demand = 0;
   /// Empty if the server is a zone of its own.
   std::string zone;
-  /// Empty for a server of release 1.
   std::string sql_address;
-  /// Its reported staleness plus the age of that report. Absent for a server of release 1.
-  std::optional<double> lag_seconds;
+  /// Its reported staleness plus the age of that report.
+  double lag_seconds = 0;
 
   /// Returns the number of commits up to `lsn` that it has not applied.
   auto compute_lag(Lsn lsn) const { return lsn.value - std::min(lsn, replay_lsn).value; }

@@ -83,8 +83,6 @@ bool StalenessTracker::holds_lease() const {
 
 /// Any other candidate may run on a copy of this server's bucket, or on its original.
 bool StalenessTracker::has_same_location(const proto::PositionAnswer& answer) const {
-  // An earlier release records its location only in `lease`.
-  if (answer.store_location_hash() == 0) return !has_followed_other_location_;
   return answer.store_location_hash() == options_.store_location_hash;
 }
 

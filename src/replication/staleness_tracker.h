@@ -61,8 +61,6 @@ class StalenessTracker {
 
   /// `address` was named by the lease, or by a candidate in its probe or its report.
   void add_candidate(const std::string& address);
-  /// Reports that this server follows a holder that has not recorded this server's store location.
-  void record_other_location() { has_followed_other_location_ = true; }
   /// The peer addresses of the standbys that follow this server while it is the primary.
   void set_standbys(std::vector<std::string> addresses);
   /// The peer address of the process that released the lease to this one and stopped, or empty.
@@ -129,7 +127,6 @@ class StalenessTracker {
   /// The time of `record_standby_stop` by peer address, until there is evidence of a restart.
   std::map<std::string, TimePoint> stopped_standbys_;
   bool is_departing_ = false;
-  bool has_followed_other_location_ = false;
   /// Of the last member list. 0 until the first, before which the candidates are unknown.
   Epoch member_list_epoch_;
   std::optional<TimePoint> member_list_time_;

@@ -199,11 +199,8 @@ std::vector<ReplicaStatus> StreamPublisher::get_replicas() const {
   std::vector<ReplicaStatus> replicas;
   for (const Follower& follower : followers_ | std::views::values) {
     const proto::FollowerReport& report = follower.report;
-    std::optional<double> lag_seconds;
-    if (report.has_staleness_ms()) {
-      const auto report_age_ms = static_cast<double>((now - follower.report_time) / 1ms);
-      lag_seconds = (static_cast<double>(report.staleness_ms()) + report_age_ms) / 1000;
-    }
+    const auto report_age_ms = static_cast<double>((now - follower.report_time) / 1ms);
+    const double lag_seconds = (static_cast<double>(report.staleness_ms()) + report_age_ms) / 1000;
     replicas.push_back({report.name(), report.peer_address(),
                         report.is_candidate() ? ServerRole::kStandby : ServerRole::kReplica,
                         Lsn{report.replay_lsn()}, Lsn{report.oldest_pinned_lsn()}, report.demand(),

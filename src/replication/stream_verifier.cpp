@@ -29,8 +29,8 @@ bool StreamVerifier::check_holder(const proto::Lease& lease) {
   } else if (now >= lease_change_time_ + std::chrono::milliseconds(lease.period_ms())) {
     lease_change_count_ = 0;
   }
-  // One bucket can have several endpoints, and earlier releases record no path.
-  return (lease.store_path_hash() == 0 || lease.store_path_hash() == options_.store_path_hash) &&
+  // One bucket can have several endpoints.
+  return lease.store_path_hash() == options_.store_path_hash &&
          lease_change_count_ >= kMinLeaseChangeCount;
 }
 

@@ -114,7 +114,7 @@ void add_replica_rows(const ExecutionState& state, ViewRows& rows) {
          {"oldest_pinned_lsn", replica.oldest_pinned_lsn.value},
          {"zone", replica.zone.empty() ? replica.name : replica.zone},
          {"sql_address", replica.sql_address.empty() ? Value() : Value(replica.sql_address)},
-         {"lag_seconds", replica.lag_seconds ? Value(*replica.lag_seconds) : Value()}});
+         {"lag_seconds", replica.lag_seconds}});
   }
 }
 
