@@ -167,7 +167,7 @@ void ReplicationNode::publish_state() {
 Task<> ReplicationNode::run_ticks() {
   Status logged_status;
   while (true) {
-    if (ProtocolNode::Term* term = node_->get_term()) lead_followers(*term);
+    if (ProtocolNode::Term* term = node_->get_term()) send_heartbeats(*term);
     send_report();
     log_staleness();
     services_.catalog.release_replaced_versions();
@@ -192,7 +192,7 @@ void ReplicationNode::log_staleness() {
   spdlog::info("answering queries again: lsn={}", node_->get_log().get_state().lsn);
 }
 
-void ReplicationNode::lead_followers(ProtocolNode::Term& term) {
+void ReplicationNode::send_heartbeats(ProtocolNode::Term& term) {
   Lsn oldest_pinned_lsn = services_.catalog.get_oldest_pinned_lsn();
   std::vector<std::string> standbys;
   for (const ReplicaStatus& replica : publisher_.get_replicas()) {
@@ -295,9 +295,8 @@ bool ReplicationNode::excludes_refill_pause() const {
 
 void ReplicationNode::handle_answer(const std::string& address,
                                     const proto::PositionAnswer& answer) {
-  if (!answer.excludes_refill_pause() &&
-      (answer.standing() == proto::PositionAnswer::LEASE_HOLDER ||
-       answer.standing() == proto::PositionAnswer::DEPARTING))
+  if (!answer.excludes_refill_pause() && (answer.state() == proto::PositionAnswer::LEASE_HOLDER ||
+                                          answer.state() == proto::PositionAnswer::DEPARTING))
     has_reached_predecessor_ = true;
   apply_event([&] { node_->get_staleness_tracker().handle_answer(address, answer); });
 }

@@ -121,7 +121,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   void log_staleness();
   void record_contact();
   void send_report();
-  void lead_followers(ProtocolNode::Term& term);
+  void send_heartbeats(ProtocolNode::Term& term);
   ChannelHandlers accept_follower(const std::shared_ptr<Channel>& channel);
   Task<> announce_object(ObjectReference object, bool is_rewrite);
   void handle_stream_message(const proto::StreamMessage& message);

@@ -126,7 +126,7 @@ proto::PositionAnswer StalenessTracker::answer_probe(const proto::PositionProbe&
   answer.set_store_location_hash(options_.store_location_hash);
   answer.set_writer_id(options_.writer_id);
   if (holds_lease()) {
-    answer.set_standing(proto::PositionAnswer::LEASE_HOLDER);
+    answer.set_state(proto::PositionAnswer::LEASE_HOLDER);
     answer.set_epoch(log_.get_state().get_epoch().value);
     answer.set_stopped_predecessor(stopped_predecessor_);
     answer.add_candidate_addresses(options_.peer_address);
@@ -136,12 +136,12 @@ proto::PositionAnswer StalenessTracker::answer_probe(const proto::PositionProbe&
     return answer;
   }
   if (is_departing_) {
-    answer.set_standing(proto::PositionAnswer::DEPARTING);
+    answer.set_state(proto::PositionAnswer::DEPARTING);
     return answer;
   }
   // Before its first confirmation, a process may lack commits that its predecessor acknowledged.
   if (!confirmation_ || member_list_epoch_ == Epoch() || !has_lost_store()) return answer;
-  answer.set_standing(proto::PositionAnswer::WITHOUT_STORE);
+  answer.set_state(proto::PositionAnswer::WITHOUT_STORE);
   for (const std::string& address : candidates_ | std::views::keys)
     answer.add_candidate_addresses(address);
   for (const SharedBytes& slot : log_.get_recent_slots(probe.next_slot()))
@@ -157,7 +157,7 @@ void StalenessTracker::handle_answer(const std::string& address,
   if (const auto entry = candidates_.find(address);
       entry != candidates_.end() && entry->second.liveness_time <= send_time) {
     Candidate& candidate = entry->second;
-    if (answer.standing() == proto::PositionAnswer::DEPARTING) {
+    if (answer.state() == proto::PositionAnswer::DEPARTING) {
       candidate.departure_time = send_time;
     } else {
       candidate.departure_time.reset();
@@ -165,13 +165,12 @@ void StalenessTracker::handle_answer(const std::string& address,
       candidate.writer_id = answer.writer_id();
       candidate.listing_epoch.reset();
       stopped_standbys_.erase(address);
-      candidate.has_answered_without_lease =
-          answer.standing() != proto::PositionAnswer::LEASE_HOLDER;
+      candidate.has_answered_without_lease = answer.state() != proto::PositionAnswer::LEASE_HOLDER;
     }
   }
-  if (answer.standing() == proto::PositionAnswer::LEASE_HOLDER)
+  if (answer.state() == proto::PositionAnswer::LEASE_HOLDER)
     return handle_lease_holder(send_time, answer);
-  if (answer.standing() != proto::PositionAnswer::WITHOUT_STORE) return;
+  if (answer.state() != proto::PositionAnswer::WITHOUT_STORE) return;
   for (const std::string& known_address : answer.candidate_addresses())
     add_candidate(known_address);
   // The last slots before an outage may have reached only some servers.

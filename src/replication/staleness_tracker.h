@@ -77,7 +77,7 @@ class StalenessTracker {
   void handle_answer(const std::string& address, const proto::PositionAnswer& answer);
 
  private:
-  /// An answer with the standing WITHOUT_STORE.
+  /// An answer with the state WITHOUT_STORE.
   struct OutageReport {
     TimePoint send_time;
     Lsn lsn;

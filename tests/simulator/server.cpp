@@ -302,7 +302,7 @@ void Server::send_probe(const std::string& address, const proto::PositionProbe& 
   if (is_sent || !behavior_.ignores_silent_candidates()) return;
   proto::PositionAnswer answer;
   answer.set_send_time(probe.send_time());
-  answer.set_standing(proto::PositionAnswer::WITHOUT_STORE);
+  answer.set_state(proto::PositionAnswer::WITHOUT_STORE);
   post_event({}, std::bind_front(&Server::receive_answer, this, address, answer));
 }
 

@@ -13,12 +13,12 @@ class StalenessTrackerTest : public testing::Test, private LogObserver, private 
  protected:
   void advance_time(Duration duration) { queue_.set_time(now_ += duration); }
 
-  void receive_answer(const std::string& address, PositionAnswer::Standing standing,
+  void receive_answer(const std::string& address, PositionAnswer::CandidateState state,
                       TimePoint send_time, Lsn lsn = {},
                       const std::vector<std::string>& candidates = {}) {
     PositionAnswer answer;
     answer.set_send_time(send_time.time_since_epoch() / 1ns);
-    answer.set_standing(standing);
+    answer.set_state(state);
     answer.set_lsn(lsn.value);
     answer.set_epoch(epoch_);
     answer.set_writer_id(answer_writer_id_);
@@ -38,7 +38,9 @@ class StalenessTrackerTest : public testing::Test, private LogObserver, private 
     }
   }
 
-  PositionAnswer::Standing get_standing() const { return tracker_.answer_probe({}).standing(); }
+  PositionAnswer::CandidateState get_candidate_state() const {
+    return tracker_.answer_probe({}).state();
+  }
 
   const ProtocolOptions options_{.peer_address = "own", .is_candidate = true};
   std::uint64_t answer_location_hash_ = 0;
@@ -68,22 +70,22 @@ TEST_F(StalenessTrackerTest, counts_the_delay_of_an_answer_and_a_suspension) {
 
 TEST_F(StalenessTrackerTest, distrusts_a_lease_that_was_renewed_before_a_suspension) {
   lease_expiry_ = now_ + options_.get_lease_validity();
-  EXPECT_EQ(get_standing(), PositionAnswer::LEASE_HOLDER);
+  EXPECT_EQ(get_candidate_state(), PositionAnswer::LEASE_HOLDER);
   tracker_.add_suspension(1h);
-  EXPECT_EQ(get_standing(), PositionAnswer::STANDBY);
+  EXPECT_EQ(get_candidate_state(), PositionAnswer::STANDBY);
   advance_time(1ms);
   lease_expiry_ = now_ + options_.get_lease_validity();
-  EXPECT_EQ(get_standing(), PositionAnswer::LEASE_HOLDER);
+  EXPECT_EQ(get_candidate_state(), PositionAnswer::LEASE_HOLDER);
 }
 
 TEST_F(StalenessTrackerTest, reports_a_lost_store_only_with_a_position_and_a_member_list) {
   tracker_.read_log([](const Status&) {});
   advance_time(1s);
-  EXPECT_EQ(get_standing(), PositionAnswer::STANDBY);
+  EXPECT_EQ(get_candidate_state(), PositionAnswer::STANDBY);
   receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_, Lsn{1});
-  EXPECT_EQ(get_standing(), PositionAnswer::STANDBY);
+  EXPECT_EQ(get_candidate_state(), PositionAnswer::STANDBY);
   receive_answer("primary", PositionAnswer::LEASE_HOLDER, now_);
-  EXPECT_EQ(get_standing(), PositionAnswer::WITHOUT_STORE);
+  EXPECT_EQ(get_candidate_state(), PositionAnswer::WITHOUT_STORE);
 }
 
 TEST_F(StalenessTrackerTest, awaits_a_candidate_that_only_another_candidate_knows) {

@@ -21,19 +21,19 @@ class CountsFromArrival final : public ServerBehavior {
 
 class ConfirmsBeforeReplay final : public ServerBehavior {
   void intercept_answer(proto::PositionAnswer& answer, TimePoint) const override {
-    if (answer.standing() == proto::PositionAnswer::LEASE_HOLDER) answer.set_lsn(0);
+    if (answer.state() == proto::PositionAnswer::LEASE_HOLDER) answer.set_lsn(0);
   }
 };
 
 class TrustsCandidateWithoutLease final : public ServerBehavior {
   void intercept_answer(proto::PositionAnswer& answer, TimePoint) const override {
-    answer.set_standing(proto::PositionAnswer::LEASE_HOLDER);
+    answer.set_state(proto::PositionAnswer::LEASE_HOLDER);
   }
 };
 
 class IgnoresLaterPositionInOutage final : public ServerBehavior {
   void intercept_answer(proto::PositionAnswer& answer, TimePoint) const override {
-    if (answer.standing() != proto::PositionAnswer::WITHOUT_STORE) return;
+    if (answer.state() != proto::PositionAnswer::WITHOUT_STORE) return;
     answer.set_lsn(0);
     answer.clear_slots();
   }
