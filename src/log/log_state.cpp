@@ -82,6 +82,7 @@ Result<std::vector<Commit>> LogState::apply_slot(const proto::LogSlot& slot,
         break;
       case proto::LogRecord::COLLECTED:
         garbage.remove_batches(record.collected_count());
+        for (const auto& batch : record.deferred_batches()) garbage.append_batch(batch);
         break;
       default:
         return make_error(ErrorCode::kCorruptData, "log slot={} has a record of unknown type={}",

@@ -128,10 +128,14 @@ void CommitPipeline::record_checkpoint(SlotIndex next_slot) {
 }
 
 void CommitPipeline::record_collection(std::uint64_t batch_count,
+                                       const std::vector<proto::GarbageBatch>& deferred_batches,
                                        std::function<void()> on_durable) {
-  FENCELINE_ASSERT(batch_count > 0 && collected_count_ == 0 && !on_collection_durable_);
+  FENCELINE_ASSERT(batch_count > 0 && !collection_ && !on_collection_durable_);
   FENCELINE_ASSERT(is_superseded() || batch_count <= log_.get_state().garbage.size());
-  collected_count_ = batch_count;
+  proto::LogRecord& record = collection_.emplace();
+  record.set_type(proto::LogRecord::COLLECTED);
+  record.set_collected_count(batch_count);
+  record.mutable_deferred_batches()->Add(deferred_batches.begin(), deferred_batches.end());
   on_collection_durable_ = std::move(on_durable);
   write_next_slot();
 }
@@ -165,11 +169,7 @@ void CommitPipeline::write_next_slot() {
     add_record(slot, proto::LogRecord::ABANDON, {sequence});
     open_transactions_.erase(sequence);
   }
-  if (collected_count_ > 0) {
-    proto::LogRecord& record = *slot.add_records();
-    record.set_type(proto::LogRecord::COLLECTED);
-    record.set_collected_count(std::exchange(collected_count_, 0));
-  }
+  if (auto record = std::exchange(collection_, {})) *slot.add_records() = *std::move(record);
   if (slot.records_size() == 0) return;
   slot.set_lowest_open_sequence(open_transactions_.empty() ? next_sequence_
                                                            : open_transactions_.begin()->first);
@@ -293,8 +293,7 @@ void CommitPipeline::handle_outcome(SlotIndex index, const SharedBytes& bytes,
     }
   }
   pending_.remove_if([](const Pending& pending) { return pending.phase == Phase::kDecisionSent; });
-  if (on_collection_durable_ && collected_count_ == 0)
-    std::exchange(on_collection_durable_, nullptr)();
+  if (on_collection_durable_ && !collection_) std::exchange(on_collection_durable_, nullptr)();
   write_next_slot();
 }
 

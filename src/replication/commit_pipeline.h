@@ -79,8 +79,10 @@ class CommitPipeline {
 
   /// Resumes appending after a contested slot. `checkpoint` now has `next_slot`.
   void record_checkpoint(SlotIndex next_slot);
-  /// Records that the oldest `batch_count` garbage batches are deleted.
-  void record_collection(std::uint64_t batch_count, std::function<void()> on_durable);
+  /// Removes the oldest `batch_count` garbage batches, and appends `deferred_batches`.
+  void record_collection(std::uint64_t batch_count,
+                         const std::vector<proto::GarbageBatch>& deferred_batches,
+                         std::function<void()> on_durable);
 
  private:
   enum class Phase : std::uint8_t { kQueued, kIntentSent, kDecisionSent };
@@ -134,7 +136,8 @@ class CommitPipeline {
   std::vector<std::uint64_t> abandoned_sequences_;
   /// In the order of proposal.
   std::list<Pending> pending_;
-  std::uint64_t collected_count_ = 0;
+  /// The COLLECTED record of the next slot.
+  std::optional<proto::LogRecord> collection_;
   std::function<void()> on_collection_durable_;
 };
 

@@ -94,16 +94,29 @@ struct EffectExecutor {
       co_return Status();
     }
     if (!children) co_return std::unexpected(children.error());
+    // A child that fails must not keep its siblings.
+    Status status;
+    DeleteEffect deletion;
     const auto descend = [&](std::size_t index) {
-      return delete_descendants((*children)[index], deletes_corrupt_objects);
+      return add_emptied_child((*children)[index], deletes_corrupt_objects, deletion, status);
     };
     CO_RETURN_IF_ERROR(
         co_await run_concurrently(children->size(), kMaxConcurrentSubtrees, descend));
-    DeleteEffect deletion;
-    for (const ObjectReference& child : *children)
-      deletion.keys.push_back(format_object_key(child.id));
     CO_RETURN_IF_ERROR(co_await (*this)(deletion));
-    co_return Status();
+    co_return status;
+  }
+
+  /// Deletes the descendants of `child`, and adds its key to `deletion` or its error to `status`.
+  /// Errors: kTimeout, because an unavailable store would delay each sibling as long.
+  Task<Status> add_emptied_child(const ObjectReference& child, bool deletes_corrupt_objects,
+                                 DeleteEffect& deletion, Status& status) const {
+    const Status result = co_await delete_descendants(child, deletes_corrupt_objects);
+    if (result) {
+      deletion.keys.push_back(format_object_key(child.id));
+    } else {
+      status = result;
+    }
+    co_return !result && result.error().code == ErrorCode::kTimeout ? result : Status();
   }
 
   ObjectReader& reader;

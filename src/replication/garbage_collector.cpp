@@ -1,6 +1,7 @@
 #include "replication/garbage_collector.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/assertion.h"
 
@@ -8,6 +9,11 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxBatchesPerRound = 1000;
+/// Bounds the slot that carries the deferred batches of a round.
+constexpr std::size_t kMaxBytesPerRound = 1 << 20;
+/// A failed deletion is deferred in this many parts, which isolates a key that fails its request.
+constexpr std::size_t kDeferredPartCount = 16;
+constexpr Duration kMinRetryDelay = std::chrono::seconds(1);
 constexpr std::size_t kMaxRunningSteps = 8;
 constexpr Duration kMinCorruptionPeriod = std::chrono::seconds(10);
 
@@ -37,6 +43,10 @@ void GarbageCollector::wait_for_next_round() {
 }
 
 bool GarbageCollector::is_collectable(const proto::GarbageBatch& batch, Duration age) const {
+  if (batch.failure_count() > 0) {
+    const Duration backoff = kMinRetryDelay * (1 << std::min(batch.failure_count() - 1, 20U));
+    return age >= std::min(backoff, std::max(options_.retention, kMinRetryDelay));
+  }
   // An upload that timed out has the retention period to land, and must then appear in listings.
   if (batch.abandoned_epoch() != 0) return age >= options_.retention + options_.listing_delay;
   // A reader must not fill the queue, which would stop commits.
@@ -54,35 +64,85 @@ void GarbageCollector::start_round() {
   }
   FENCELINE_ASSERT(batch_times_.size() <= log_.get_state().garbage.size());
   batch_times_.resize(log_.get_state().garbage.size(), waited_time_);
-  steps_ = std::exchange(failed_steps_, {});
-  if (steps_.empty()) add_batch_steps();
+  add_batch_steps();
   add_epoch_steps();
   run_steps();
 }
 
 void GarbageCollector::add_batch_steps() {
   const GarbageQueue& queue = log_.get_state().garbage;
-  const std::size_t max_batch_count = std::min(queue.size(), kMaxBatchesPerRound);
-  DeleteEffect deletion;
-  for (round_batch_count_ = 0; round_batch_count_ < max_batch_count; ++round_batch_count_) {
+  // New batches share one deletion. A deferred batch has its own.
+  std::vector<proto::Garbage> new_objects;
+  std::size_t byte_count = 0;
+  round_batch_count_ = 0;
+  is_round_full_ = false;
+  while (round_batch_count_ < queue.size() && !is_round_full_) {
     const proto::GarbageBatch batch = queue.get_batch(round_batch_count_);
     if (!is_collectable(batch, waited_time_ - batch_times_[round_batch_count_])) break;
-    if (batch.abandoned_epoch() != 0) {
-      const TransactionId abandoned{Epoch{batch.abandoned_epoch()}, batch.abandoned_sequence()};
-      steps_.push_back(
-          make_sweep_step({format_key_prefix(abandoned)}, [](const ObjectId&) { return true; }));
-    }
+    if (batch.abandoned_epoch() != 0) add_abandoned_step(batch);
+    std::vector<proto::Garbage> deferred_objects;
     for (const proto::Garbage& garbage : batch.objects()) {
-      const Result<ObjectReference> object = decode_reference(garbage.object());
-      if (!object) continue;
-      if (garbage.is_recursive()) {
-        steps_.push_back(make_tree_step(*object));
-      } else {
-        deletion.keys.push_back(format_object_key(object->id));
+      if (!garbage.is_recursive()) {
+        (batch.failure_count() == 0 ? new_objects : deferred_objects).push_back(garbage);
+      } else if (const auto root = decode_reference(garbage.object())) {
+        add_garbage_step(make_tree_step(*root), {garbage}, batch.failure_count());
       }
     }
+    add_deletion_step(std::move(deferred_objects), batch.failure_count());
+    byte_count += batch.ByteSizeLong();
+    ++round_batch_count_;
+    is_round_full_ = round_batch_count_ == kMaxBatchesPerRound || byte_count >= kMaxBytesPerRound;
   }
-  if (!deletion.keys.empty()) steps_.push_back(make_effect_step(std::move(deletion)));
+  add_deletion_step(std::move(new_objects), 0);
+}
+
+void GarbageCollector::add_step(Step step, std::function<void(bool)> on_outcome) {
+  steps_.emplace_back(
+      [step = std::move(step), on_outcome = std::move(on_outcome)](const auto& finish) {
+        step([=](bool has_succeeded) {
+          on_outcome(has_succeeded);
+          finish(has_succeeded);
+        });
+      });
+}
+
+/// S3 accepts a signed request for 15 minutes, so one sweep after the default retention can precede
+/// an upload that timed out. The second cannot.
+void GarbageCollector::add_abandoned_step(const proto::GarbageBatch& batch) {
+  const TransactionId abandoned{Epoch{batch.abandoned_epoch()}, batch.abandoned_sequence()};
+  add_step(make_sweep_step({format_key_prefix(abandoned)}, [](const ObjectId&) { return true; }),
+           [=, this](bool has_succeeded) {
+             if (has_succeeded && batch.is_swept()) return;
+             proto::GarbageBatch& deferred = deferred_batches_.emplace_back(batch);
+             deferred.set_is_swept(has_succeeded || batch.is_swept());
+             deferred.set_failure_count(has_succeeded ? 0 : batch.failure_count() + 1);
+           });
+}
+
+/// Defers `objects` if `step`, which deletes them, fails.
+void GarbageCollector::add_garbage_step(Step step, std::vector<proto::Garbage> objects,
+                                        std::uint32_t failure_count) {
+  add_step(std::move(step), [this, failure_count,
+                             objects = std::move(objects)](bool has_succeeded) {
+    if (has_succeeded) return;
+    const std::size_t part_size = (objects.size() + kDeferredPartCount - 1) / kDeferredPartCount;
+    for (const auto& part : objects | std::views::chunk(part_size)) {
+      proto::GarbageBatch& deferred = deferred_batches_.emplace_back();
+      deferred.mutable_objects()->Add(part.begin(), part.end());
+      deferred.set_failure_count(failure_count + 1);
+    }
+  });
+}
+
+void GarbageCollector::add_deletion_step(std::vector<proto::Garbage> objects,
+                                         std::uint32_t failure_count) {
+  DeleteEffect deletion;
+  for (const proto::Garbage& garbage : objects) {
+    if (const auto object = decode_reference(garbage.object()))
+      deletion.keys.push_back(format_object_key(object->id));
+  }
+  if (deletion.keys.empty()) return;
+  add_garbage_step(make_effect_step(std::move(deletion)), std::move(objects), failure_count);
 }
 
 /// Deletes the uploads of earlier epochs that were never committed, late ones included.
@@ -96,10 +156,9 @@ void GarbageCollector::add_epoch_steps() {
       const auto& committed = log_.get_state().epochs.at(epoch).committed_sequences;
       return id.transaction >= lowest_open && !committed.contains(id.transaction.sequence);
     };
-    const Step step =
-        make_sweep_step({format_key_prefix(epoch), format_key_prefix(lowest_open)}, is_uncommitted);
-    // A failed sweep waits for its schedule, and does not hold up the batches.
-    steps_.emplace_back([step](const auto& finish) { step([finish](bool) { finish(true); }); });
+    // A failed sweep waits for its schedule.
+    steps_.push_back(make_sweep_step({format_key_prefix(epoch), format_key_prefix(lowest_open)},
+                                     is_uncommitted));
   }
 }
 
@@ -157,20 +216,19 @@ GarbageCollector::Step GarbageCollector::make_sweep_step(
 void GarbageCollector::run_steps() {
   for (; running_step_count_ < kMaxRunningSteps && !steps_.empty(); steps_.pop_front()) {
     ++running_step_count_;
-    steps_.front()([this, step = steps_.front()](bool has_succeeded) {
-      if (!has_succeeded) failed_steps_.push_back(step);
+    steps_.front()([this](bool) {
       FENCELINE_ASSERT(running_step_count_ > 0);
       --running_step_count_;
       run_steps();
     });
   }
   if (running_step_count_ > 0) return;
-  if (round_batch_count_ == 0 || !failed_steps_.empty()) return wait_for_next_round();
-  pipeline_.record_collection(round_batch_count_, [this] {
+  if (round_batch_count_ == 0) return wait_for_next_round();
+  pipeline_.record_collection(round_batch_count_, std::exchange(deferred_batches_, {}), [this] {
     FENCELINE_ASSERT(round_batch_count_ <= batch_times_.size());
     batch_times_.erase(batch_times_.begin(),
                        batch_times_.begin() + static_cast<std::ptrdiff_t>(round_batch_count_));
-    round_batch_count_ == kMaxBatchesPerRound ? start_round() : wait_for_next_round();
+    is_round_full_ ? start_round() : wait_for_next_round();
   });
 }
 

@@ -3,15 +3,21 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <vector>
 
 #include "replication/checkpointer.h"
 #include "replication/commit_pipeline.h"
 
 namespace fenceline {
 
-/// Deletes what the log records as garbage, once its retention has passed. Only a restore makes
-/// garbage live again, so a deletion needs a valid lease but no fence. Deterministic; performs no
-/// I/O.
+/// Deletes what the log records as garbage, once its retention has passed. Deterministic; performs
+/// no I/O.
+///
+/// Invariant: an object stays in the garbage queue until it is deleted, and no object blocks the
+/// queue: a failed step returns to its end as a deferred batch.
+///
+/// Race: a deletion can land after a takeover. That is safe, because no commit makes garbage live
+/// again. A restore does, so a deletion is sent only while the lease is valid.
 class GarbageCollector {
  public:
   GarbageCollector(EffectQueue& queue, const ProtocolOptions& options, const LogReader& log,
@@ -28,6 +34,11 @@ class GarbageCollector {
   void start_round();
   bool is_collectable(const proto::GarbageBatch& batch, Duration age) const;
   void add_batch_steps();
+  void add_step(Step step, std::function<void(bool)> on_outcome);
+  void add_abandoned_step(const proto::GarbageBatch& batch);
+  void add_garbage_step(Step step, std::vector<proto::Garbage> objects,
+                        std::uint32_t failure_count);
+  void add_deletion_step(std::vector<proto::Garbage> objects, std::uint32_t failure_count);
   void add_epoch_steps();
   void request_deletion(Effect effect, Continuation continuation);
   Step make_effect_step(Effect effect);
@@ -52,11 +63,13 @@ class GarbageCollector {
   std::map<Epoch, SweepSchedule> epoch_sweeps_;
 
   std::deque<Step> steps_;
-  /// The next round repeats only these, so that a large round need not succeed all at once.
-  std::deque<Step> failed_steps_;
+  /// What this round leaves for a later one.
+  std::vector<proto::GarbageBatch> deferred_batches_;
   std::size_t running_step_count_ = 0;
-  /// The batches that are deleted once all steps have succeeded.
+  /// The batches that this round removes from the queue.
   std::size_t round_batch_count_ = 0;
+  /// Whether a limit ended this round, so that the next one starts at once.
+  bool is_round_full_ = false;
 };
 
 }  // namespace fenceline

@@ -46,6 +46,22 @@ Status check_effect_result(const Effect& effect, const EffectResult& result) {
   return {};
 }
 
+prometheus::Counter& get_garbage_failure_counter() {
+  static auto& counter =
+      get_counter("fenceline_garbage_failures_total", "Failed listings and deletions of garbage");
+  return counter;
+}
+
+void publish_garbage_metrics(const GarbageQueue& garbage) {
+  static auto& batch_count =
+      get_gauge("fenceline_garbage_backlog_batches",
+                "Transactions and failed deletions whose objects await collection");
+  static auto& byte_count = get_gauge("fenceline_garbage_backlog_bytes",
+                                      "Size of the list of garbage; commits fail at 256 MiB");
+  batch_count.Set(static_cast<double>(garbage.size()));
+  byte_count.Set(static_cast<double>(garbage.get_byte_count()));
+}
+
 /// Every cached table and session belongs to the old history, so the process cannot continue.
 [[noreturn]] void exit_on_foreign_history(const std::string& reason) {
   spdlog::critical(
@@ -61,6 +77,7 @@ Status check_effect_result(const Effect& effect, const EffectResult& result) {
 ReplicationNode::ReplicationNode(ReplicationOptions options, IncarnationId incarnation,
                                  ReplicationServices services)
     : options_(std::move(options)), services_(std::move(services)) {
+  get_garbage_failure_counter();
   subscriber_.emplace(get_executor(), services_.network, services_.cache, options_.log_delay,
                       std::bind_front(&ReplicationNode::handle_stream_message, this));
   probe_transport_.emplace(get_executor(), services_.network,
@@ -129,7 +146,10 @@ void ReplicationNode::log_failure(const Effect& effect, const Error& error) {
   };
   const auto* read = std::get_if<ReadEffect>(&effect);
   const auto* write = std::get_if<WriteEffect>(&effect);
-  if (read == nullptr && write == nullptr) return warn("delete garbage");
+  if (read == nullptr && write == nullptr) {
+    get_garbage_failure_counter().Increment();
+    return warn("delete garbage");
+  }
   const std::string& key = read != nullptr ? read->key : write->key;
   if (key == kLeaseKey && error.code == ErrorCode::kTimeout)
     return warn("reach the lease", "; the store must answer within a third of --lease-period");
@@ -366,6 +386,7 @@ void ReplicationNode::handle_slot(const LogState& state, std::span<const Commit>
   for (const Commit& commit : commits) services_.catalog.apply_commit(commit.lsn, commit.changes);
   FENCELINE_ASSERT(services_.catalog.get_snapshot()->get_lsn() == state.lsn);
   replay_lsn.Set(static_cast<double>(state.lsn.value));
+  publish_garbage_metrics(state.garbage);
   std::vector<PendingChange> pending_changes;
   for (const auto& [sequence, intent] : state.pending_intents) {
     PendingChange& pending =

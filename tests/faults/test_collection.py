@@ -166,6 +166,44 @@ def test_collection_continues_past_a_damaged_manifest(start_workload, damage_obj
     assert read_verification(deployment)["orphans"] == len(blocks)
 
 
+@pytest.mark.parametrize(
+    ("suffix", "fault"),
+    [
+        (".manifest", {"action": "error", "method": "GET", "status": 403}),
+        (".parquet", {"action": "fail_delete_key"}),
+        (".table", {"action": "error", "method": "DELETE", "status": 403}),
+    ],
+    ids=["read", "key", "request"],
+)
+def test_refused_object_keeps_no_other_garbage(start_deployment, suffix, fault):
+    deployment = start_deployment(*EAGER_COLLECTION, candidates=1, replicas=0)
+    (primary,) = deployment.candidates
+    deployment.store.set_listing_delay(0)
+    wait_for_collection(deployment)
+    system_keys = deployment.list_keys("objects/")
+    with deployment.connect() as connection:
+        connection.execute("CREATE TABLE refused (id bigint PRIMARY KEY)")
+        connection.execute("INSERT INTO refused SELECT generate_series(1, 20000)")
+        wait_for_collection(deployment)
+        table_keys = deployment.list_keys("objects/") - system_keys
+        (refused_key,) = (key for key in table_keys if key.endswith(suffix))
+        rule = deployment.store.add_fault(key=KEY_PREFIX + refused_key, **fault)
+        connection.execute("DROP TABLE refused")
+        wait_for_fault(deployment.store, rule, "injected")
+        connection.execute("CREATE TABLE events (id bigint)")
+        for _ in range(20):
+            connection.execute("INSERT INTO events VALUES (1)")
+        connection.execute("DROP TABLE events")
+    wait_until(lambda: deployment.list_keys("objects/") < system_keys | table_keys)
+    wait_until(lambda: primary.get_metric("fenceline_garbage_backlog_batches") == 1)
+    assert primary.get_metric("fenceline_garbage_backlog_bytes") > 0
+    assert primary.get_metric("fenceline_garbage_failures_total") > 0
+    primary.restart()
+    deployment.store.remove_fault(rule)
+    wait_until(lambda: deployment.list_keys("objects/") == system_keys)
+    wait_until(lambda: primary.get_metric("fenceline_garbage_backlog_bytes") == 0)
+
+
 def test_verify_reports_each_missing_or_damaged_object_and_orphans(start_workload):
     workload = start_workload(SHORT_LEASE, "--retention=0s", candidates=1, replicas=0)
     deployment = workload.cluster

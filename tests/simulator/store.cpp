@@ -94,8 +94,7 @@ void Store::apply_non_atomically(std::string_view sender, WriteEffect write, Rep
   environment_.scheduler.schedule_action(
       delay, [this, sender, write = std::move(write), reply = std::move(reply)] mutable {
         const auto entry = environment_.bucket.find(write.key);
-        if (entry != environment_.bucket.end() &&
-            entry->second.bytes != write.bytes) {
+        if (entry != environment_.bucket.end() && entry->second.bytes != write.bytes) {
           environment_.count_event("replaced_slots");
         }
         EffectResult result = apply_request(sender, write);

@@ -29,6 +29,8 @@ class PartiallyDeletingWriter final : public ObjectWriter {
   }
   Task<Result<std::vector<std::string>>> delete_objects(std::vector<std::string> keys,
                                                         RequestOptions options) override {
+    if (std::ranges::contains(keys, refused_key))
+      co_return make_error(ErrorCode::kUnavailable, "refused");
     std::vector<std::string> deleted_keys;
     std::vector<std::string> failed_keys;
     for (const std::string& key : keys)
@@ -39,6 +41,8 @@ class PartiallyDeletingWriter final : public ObjectWriter {
   }
 
   double failure_rate = 0;
+  /// Fails each request that contains it.
+  std::string refused_key;
 
  private:
   ObjectWriter& store_;
@@ -306,6 +310,35 @@ TEST_F(ProtocolNodeTest, completes_large_collection_while_single_keys_keep_faili
   expect_ok(commit_garbage(1000));
   expect_ok(commit_garbage(1000, true));
   run_for(3 * options_.retention);
+  EXPECT_EQ(count_objects(), 0);
+  EXPECT_EQ(get_state().garbage.size(), 0);
+}
+
+TEST_F(ProtocolNodeTest, keeps_only_a_refused_key_in_the_queue_across_a_takeover) {
+  start_primary();
+  node_->get_term()->collector.set_oldest_pinned_lsn(Lsn{2});
+  writer_.refused_key = format_object_key({{Epoch{1}, 0}, 500, ObjectKind::kBlock});
+  expect_ok(commit_garbage(1000));
+  expect_ok(commit_garbage(10));
+  run_for(3 * options_.retention);
+  EXPECT_EQ(count_objects(), 1);
+  EXPECT_EQ(get_state().garbage.size(), 1);
+  node_->step_down();
+  writer_.refused_key.clear();
+  run_for(3 * options_.retention);
+  EXPECT_EQ(get_state().get_epoch(), Epoch{2});
+  EXPECT_EQ(count_objects(), 0);
+  EXPECT_EQ(get_state().garbage.size(), 0);
+}
+
+TEST_F(ProtocolNodeTest, deletes_an_upload_that_lands_after_the_first_sweep) {
+  options_.retention = ProtocolOptions().retention;
+  start_primary();
+  get_pipeline().open_transaction(1, Lsn{0});
+  get_pipeline().close_transaction(1, true);
+  run_for(15min);
+  store_.put_object(make_stored_object({{Epoch{1}, 1}, 0, ObjectKind::kBlock}, "block"));
+  run_for(options_.retention);
   EXPECT_EQ(count_objects(), 0);
   EXPECT_EQ(get_state().garbage.size(), 0);
 }
