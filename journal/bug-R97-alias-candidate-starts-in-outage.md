@@ -1,8 +1,8 @@
 # R97: Staleness is unbounded if a candidate with an alias starts after the primary has lost the store
 
-- State: open
+- State: fixed
 - Test: `tests/faults/test_staleness.py::test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited`
-- Known issue: If all candidates lose the store, and a new candidate that uses an alias of the bucket then takes over, servers without the store answer from their caches beyond `--max-staleness`. Give all servers the same `--store` and `--endpoint`.
+- Change: A candidate does not take over from an unchanging lease with another store location, unless `--store-relation` says whether its store is the same or a copy.
 
 **Found by** a model-run test of storage.
 
@@ -12,7 +12,7 @@ the replica answered without that commit, with `--max-staleness=4s`.
 **Cause.** A candidate probes a holder with another store location only after `lease` has changed in its own store,
 because that store may be a copy. A primary without the store renews nothing, so it never learns of the candidate.
 
-**Fix.** None. In one attempt, the candidate probed that holder with the epoch and renewal count of the lease that it
+**Attempts.** In one attempt, the candidate probed that holder with the epoch and renewal count of the lease that it
 had read, and ignored the answers. The holder accepted it as a candidate only if it had lost the store and knew no
 later lease.
 
@@ -37,7 +37,15 @@ no other server can read the store. That leaves three behaviors:
 | The candidate does not take over while the holder answers (not built) | No primary, although a candidate has the store | The copy has no primary until the original's outage ends, which also fails that test |
 
 The store's metadata is no proof either: a copy has the same ETags, and a copy of the store's disks has the same
-modification times too. Only the operator knows which case applies, and states it by giving all servers the same
-`--store` and `--endpoint`.
+modification times too. Only the operator knows which case applies.
 
-**Cost.** None.
+**Fix.** The candidate stays a standby until the operator declares the case. `same` gives the second behavior, and `copy`
+the first. One flag for "the same store" was not enough: `cluster up` on a copied directory would then have probed the original.
+
+No option is needed where either case is safe. A holder that recorded its stop, or whose peer address this candidate now
+has, never answers that it has no store, so its servers confirm nothing in an outage.
+
+A candidate also did not probe the holder of a *released* lease, even at the same location. If that holder then lost the
+store, the staleness was unbounded on a healthy network. It now probes each holder that has not recorded its stop.
+
+**Cost.** A candidate on a copy of a running or crashed database needs `reincarnate`, as the manual already said, or the option.

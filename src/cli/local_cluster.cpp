@@ -115,6 +115,8 @@ ProcessCommand LocalCluster::make_server_command(const NodeLayout& node) const {
         {"AWS_ACCESS_KEY_ID", node.name},
         {"AWS_SECRET_ACCESS_KEY", node.is_candidate ? secrets.candidate : secrets.replica},
         {"AWS_SESSION_TOKEN", ""},
+        // Only this cluster's servers use its emulator, whose port can change after a crash.
+        {"FENCELINE_STORE_RELATION", "copy"},
         // The user's AWS settings describe another store.
         {"AWS_CONFIG_FILE", "/dev/null"},
         {"AWS_SHARED_CREDENTIALS_FILE", "/dev/null"},

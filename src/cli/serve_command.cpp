@@ -119,6 +119,12 @@ void add_protocol_options(CLI::App& serve, ReplicationOptions& options) {
       ->default_str("one of its own");
   add_duration_option(serve, "--lease-period", protocol.lease_period,
                       "A standby takes over after this silence", std::chrono::milliseconds(500));
+  add_choice_option(
+      serve, "--store-relation", protocol.store_relation,
+      {{"unknown", StoreRelation::kUnknown},
+       {"same", StoreRelation::kSame},
+       {"copy", StoreRelation::kCopy}},
+      "How this store relates to that of a lease holder with another --store or --endpoint");
   add_duration_option(serve, "--max-staleness", protocol.max_staleness,
                       "Refuse queries after being cut off for this long; 0 is unlimited");
   add_duration_option(serve, "--retention", protocol.retention,

@@ -28,8 +28,9 @@ bool is_older(const proto::Lease& lease, const proto::Lease& other) {
 
 }  // namespace
 
-LeaseKeeper::LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options, LogReader& log)
-    : effects_(queue), options_(options), log_(log) {
+LeaseKeeper::LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options, LogReader& log,
+                         const StreamVerifier& verifier)
+    : effects_(queue), options_(options), log_(log), verifier_(verifier) {
   own_lease_.set_incarnation(log.get_state().incarnation.value);
   own_lease_.set_store_location_hash(options.store_location_hash);
   own_lease_.set_store_path_hash(options.store_path_hash);
@@ -204,11 +205,13 @@ void LeaseKeeper::watch_lease(const std::optional<proto::Lease>& lease, bool is_
   const Duration poll_interval = std::min(get_stored_period(), options_.lease_period) /
                                  (has_log_grown ? kBusyReadsPerPeriod : kReadsPerPeriod);
   const Duration remaining_time = is_released ? Duration() : period - unchanged_time_;
-  overdue_time_ = now + remaining_time - period / 4;
+  const bool may_take_over = verifier_.may_take_over(stored_lease_);
+  is_takeover_refused_ = !may_take_over && remaining_time <= Duration::zero();
+  if (may_take_over) overdue_time_ = now + remaining_time - period / 4;
   const TimePoint due_time = std::max(now + remaining_time, earliest_acquisition_);
   const bool has_moved_back = lease && is_older(*lease, stored_lease_);
   if (has_moved_back && due_time <= now) return report_restore(*lease);
-  if (has_moved_back || due_time > now + poll_interval)
+  if (has_moved_back || !may_take_over || due_time > now + poll_interval)
     return effects_.start_timer(poll_interval, [this] { read_lease(); });
   // The compare-and-swap takes the place of a last read.
   const auto handle_expiry = [=, this] {

@@ -8,6 +8,7 @@
 
 #include "log/log_reader.h"
 #include "replication/protocol_options.h"
+#include "replication/stream_verifier.h"
 
 namespace fenceline {
 
@@ -22,7 +23,8 @@ namespace fenceline {
 /// with a checkpoint, after which no server needs its key.
 class LeaseKeeper {
  public:
-  LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options, LogReader& log);
+  LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options, LogReader& log,
+              const StreamVerifier& verifier);
   /// Ends the waits of `wait_for_slot`.
   ~LeaseKeeper();
 
@@ -42,6 +44,8 @@ class LeaseKeeper {
     return state_ == State::kWatching &&
            effects_.get_time() >= std::max(overdue_time_, earliest_acquisition_);
   }
+  /// Whether the lease has expired, and `StreamVerifier::may_take_over` is false.
+  bool is_takeover_refused() const { return is_takeover_refused_; }
 
   /// Lets another candidate acquire the lease at once. This server waits one period first.
   /// `is_log_final` states that its term has ended without a contested slot or a write in flight.
@@ -107,8 +111,10 @@ class LeaseKeeper {
   Effects effects_;
   const ProtocolOptions& options_;
   LogReader& log_;
+  const StreamVerifier& verifier_;
   State state_ = State::kWatching;
   bool is_write_scheduled_ = false;
+  bool is_takeover_refused_ = false;
   bool has_lease_been_lost_ = false;
   /// Of the log state at the last `request_renewal`.
   SlotIndex requested_next_slot_ = 0;

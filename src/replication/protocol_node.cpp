@@ -194,11 +194,15 @@ void ProtocolNode::follow_lease_holder(const EffectResult& result) {
   if (!may_follow) {
     observer_.follow_primary("");
     // Otherwise the holder may commit to this bucket through an alias, so it is a known candidate.
-    if (!stream_verifier_.has_lease_changed()) return;
+    if (!stream_verifier_.is_store_shared()) return;
   }
-  if (lease->is_released() || lease->primary_address() == options_.peer_address) return;
+  // A lease without a location has no running holder. One that is only released may have.
+  if (lease->is_holder_departing() || lease->primary_address() == options_.peer_address ||
+      (lease->store_location_hash() == 0 && !may_follow)) {
+    return;
+  }
   staleness_tracker_.add_candidate(lease->primary_address());
-  if (may_follow) observer_.follow_primary(lease->primary_address());
+  if (may_follow && !lease->is_released()) observer_.follow_primary(lease->primary_address());
 }
 
 void ProtocolNode::poll_store() {
@@ -228,7 +232,8 @@ void ProtocolNode::poll_store() {
     read_status_ = status;
     is_caught_up_ |= status.has_value();
     // A candidate writes nothing before the audit has passed.
-    if (is_caught_up_ && options_.is_candidate && !lease_) lease_.emplace(queue_, options_, log_);
+    if (is_caught_up_ && options_.is_candidate && !lease_)
+      lease_.emplace(queue_, options_, log_, stream_verifier_);
     wait_for_next_poll();
   };
   const auto listing_delay =

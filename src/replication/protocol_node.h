@@ -55,6 +55,7 @@ class ProtocolNode final : private LogObserver {
   bool is_takeover_imminent() const {
     return lease_ && !term_ && (lease_->get_epoch() || lease_->is_acquisition_imminent());
   }
+  bool is_takeover_refused() const { return lease_ && lease_->is_takeover_refused(); }
 
   /// See `LeaseKeeper::confirm_unknown_outcomes`. This server must have had a term.
   void confirm_unknown_outcomes(std::function<void(bool)> on_outcome);

@@ -8,6 +8,15 @@
 
 namespace fenceline {
 
+/// What the operator declares about a store whose `lease` has another location than the server's.
+enum class StoreRelation : std::uint8_t {
+  kUnknown,
+  /// The holder reaches the same objects through that location.
+  kSame,
+  /// No server at that location uses this store.
+  kCopy,
+};
+
 struct ProtocolOptions {
   /// Where followers reach this server if it becomes the primary.
   std::string peer_address;
@@ -17,6 +26,7 @@ struct ProtocolOptions {
   std::uint64_t store_location_hash = 0;
   /// A hash of the bucket and prefix alone.
   std::uint64_t store_path_hash = 0;
+  StoreRelation store_relation = StoreRelation::kUnknown;
   bool is_candidate = false;
   Duration lease_period = std::chrono::seconds(2);
   /// A commit that is undecided for this long fails.

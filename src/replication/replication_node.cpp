@@ -186,10 +186,18 @@ void ReplicationNode::publish_state() {
 
 Task<> ReplicationNode::run_ticks() {
   Status logged_status;
+  bool is_refusal_logged = false;
   while (true) {
     if (ProtocolNode::Term* term = node_->get_term()) send_heartbeats(*term);
     send_report();
     log_staleness();
+    if (!std::exchange(is_refusal_logged, node_->is_takeover_refused()) && is_refusal_logged) {
+      spdlog::error(
+          "not taking over: the holder of the expired lease has another --store or --endpoint, and "
+          "did not record a stop. If both name the same store, start this server with "
+          "--store-relation=same. If this store is a copy, run `fenceline reincarnate`, or start "
+          "this server with --store-relation=copy");
+    }
     services_.catalog.release_replaced_versions();
     if (const Status& status = node_->get_read_status();
         status.has_value() != logged_status.has_value()) {

@@ -34,6 +34,18 @@ bool StreamVerifier::check_holder(const proto::Lease& lease) {
          lease_change_count_ >= kMinLeaseChangeCount;
 }
 
+bool StreamVerifier::may_take_over(const proto::Lease& lease) const {
+  // The lease of `reincarnate` has no holder, and a holder of an earlier release accepts no probe.
+  if (lease.holder_id() == 0 || lease.format_version() < kFormatVersion) return true;
+  if (options_.store_relation == StoreRelation::kCopy) return true;
+  const bool is_holder_probed =
+      lease.store_location_hash() == options_.store_location_hash || is_store_shared();
+  // The servers of a stopped holder await its answer, so they confirm nothing without the store.
+  const bool has_holder_stopped =
+      lease.is_holder_departing() || lease.primary_address() == options_.peer_address;
+  return is_holder_probed || has_holder_stopped;
+}
+
 void StreamVerifier::add_durable_slot(const SharedBytes& bytes) {
   const LogState& state = log_.get_state();
   // The messages of the previous holder can still arrive.

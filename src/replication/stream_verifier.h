@@ -21,8 +21,15 @@ class StreamVerifier {
   /// Whether that holder has recorded this server's endpoint, bucket and prefix. Otherwise
   /// `check_holder` must be repeated while the server follows it.
   bool has_same_location() const { return has_same_location_; }
-  /// Whether `check_holder` has seen two different leases. That of a static copy never changes.
-  bool has_lease_changed() const { return has_lease_changed_; }
+  /// Whether a holder at another location writes to this server's store: the operator has declared
+  /// it, or `check_holder` has seen two different leases. That of a static copy never changes.
+  bool is_store_shared() const {
+    return has_lease_changed_ || options_.store_relation == StoreRelation::kSame;
+  }
+  /// Whether this candidate may acquire `lease`. Servers without the store keep answering while
+  /// every candidate that they know lacks it too, so a successor must be known to them. But a
+  /// candidate on a copy must not contact them.
+  bool may_take_over(const proto::Lease& lease) const;
   /// Sets the minimum time between two reads that verify slots.
   void set_read_interval(Duration interval) { read_interval_ = interval; }
 

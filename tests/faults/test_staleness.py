@@ -9,7 +9,7 @@ import time
 import psycopg
 import pytest
 from faults.deployment import HTTP_PORT, KEY_PREFIX, SQL_PORT, send_get_request
-from faults.fault_steps import SHORT_LEASE, add_request_counter
+from faults.fault_steps import SHORT_LEASE, add_request_counter, wait_for_fault
 from support.bucket_alias import BUCKET_ALIAS, start_alias_proxy
 from support.store_emulator import BUCKET, create_s3_client
 from support.waiting import wait_until
@@ -299,6 +299,45 @@ def test_standby_with_an_alias_of_the_bucket_is_awaited(start_deployment):
         wait_until(lambda: not try_query(connection))
 
 
+def assert_takeover_is_refused(candidate):
+    wait_until(
+        lambda: "--store-relation=same" in candidate.read_log() or candidate.get_role() == "primary"
+    )
+    assert candidate.get_role() == "standby"
+
+
+@pytest.mark.parametrize("evidence", ["clean_stop", "same_peer_address"])
+def test_candidate_with_another_endpoint_replaces_a_stopped_holder(start_deployment, evidence):
+    deployment = start_deployment(candidates=1, replicas=0)
+    (candidate,) = deployment.candidates
+    if evidence == "clean_stop":
+        candidate.process.terminate()
+        assert candidate.process.wait(60) == 0
+        candidate = deployment.add_server("candidate")
+    with start_alias_proxy(deployment.endpoint) as endpoint:
+        candidate.restart(f"--endpoint={endpoint}")
+        wait_until(lambda: candidate.get_role() == "primary")
+
+
+@pytest.mark.uninstrumented(reason="waits for --max-staleness")
+def test_successor_of_a_released_lease_is_awaited(start_deployment):
+    deployment = start_deployment(STALENESS_OPTION, candidates=1, replicas=1)
+    (primary,), (replica,), store = deployment.candidates, deployment.replicas, deployment.store
+    with contextlib.closing(create_cached_table(deployment, replica)) as connection:
+        wait_for_probes(primary)
+        # The holder reads `lease` after its release, and cannot acquire it again without that read.
+        fault = store.add_fault("error", method="GET", key="*/lease", access_key=primary.name)
+        primary.process.send_signal(signal.SIGUSR1)
+        wait_for_fault(store, fault, "injected", 4)
+        start_store_outage(deployment)
+        successor = deployment.add_server("candidate")
+        successor.restart()
+        wait_until(lambda: successor.get_role() == "primary")
+        with deployment.connect(successor.name) as writer:
+            writer.execute("DROP TABLE secrets")
+        wait_until(lambda: not try_query(connection))
+
+
 def start_store_outage(deployment):
     """Fails the store requests of the existing servers, once a replica has reached the primary."""
     wait_for_probes(deployment.candidates[0])
@@ -306,10 +345,7 @@ def start_store_outage(deployment):
         deployment.store.add_fault("error", access_key=server.name)
 
 
-@pytest.mark.uninstrumented(reason="reproduces an open bug")
-@pytest.mark.xfail(
-    reason="R97: the new candidate contacts no server", raises=AssertionError, strict=False
-)
+@pytest.mark.uninstrumented(reason="waits for --max-staleness")
 def test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited(start_deployment):
     deployment = start_deployment(STALENESS_OPTION, candidates=1, replicas=1)
     with (
@@ -318,7 +354,11 @@ def test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited(start_
     ):
         start_store_outage(deployment)
         successor = deployment.add_server("candidate")
-        successor.restart(f"--endpoint={endpoint}", f"--store=s3://{BUCKET_ALIAS}/{KEY_PREFIX}")
+        alias_options = (f"--endpoint={endpoint}", f"--store=s3://{BUCKET_ALIAS}/{KEY_PREFIX}")
+        successor.restart(*alias_options)
+        assert_takeover_is_refused(successor)
+        assert_answers_for(connection, MAX_STALENESS)
+        successor.restart(*alias_options, "--store-relation=same")
         wait_until(lambda: successor.get_role() == "primary")
         with deployment.connect(successor.name) as writer:
             writer.execute("DROP TABLE secrets")
@@ -337,6 +377,8 @@ def test_candidate_on_a_copy_from_a_store_outage_is_not_awaited(start_deployment
     candidate = deployment.add_server("candidate")
     messages = record_peer_messages(candidate)
     candidate.restart(f"--store=s3://{BUCKET}/copy")
+    assert_takeover_is_refused(candidate)
+    candidate.restart(f"--store=s3://{BUCKET}/copy", "--store-relation=copy")
     wait_until(lambda: candidate.get_role() == "primary")
     renewal_counter = add_request_counter(deployment.store, method="PUT", key="copy/lease")
     wait_until(lambda: deployment.store.get_fault(renewal_counter)["matched"] >= 4)

@@ -54,6 +54,7 @@ void Server::start_process() {
   options.writer_id = generation_ * servers_.size() + index_;
   options.is_candidate = is_candidate_;
   if (const std::optional<StoreAlias> alias = environment_.scenario.store_alias) {
+    options.store_relation = StoreRelation::kSame;
     options.store_location_hash = 1 + (index_ % 2);
     options.store_path_hash = alias == StoreAlias::kPath ? options.store_location_hash : 1;
   }
