@@ -28,3 +28,15 @@ which `serve` reads its variables, and a configuration test failed.
 The check compares text and resolves nothing, since the attacker's name resolves to loopback. It
 ignores the port, so that an SSH tunnel works. The emulator's S3 API has no such check: its requests are
 signed.
+
+## An emulator that is started by hand
+
+It kept the documented secrets and an admin API without one, so any local user could read or delete its objects.
+
+- **Random secrets by default.** Rejected: each script that uses `candidate-secret` or `/_admin/` would break.
+- **The client's user from `/proc/net/tcp`.** Rejected: each connection would read every socket of the machine.
+- **The client's user from `sock_diag`.** Chosen: one netlink request for each connection, and the owner's scripts are
+  unchanged. A closed socket can report uid 0, so a socket without an inode is refused.
+
+A listener beyond loopback is an explicit choice, and the documented run on separate machines uses one without
+secrets. It gets a warning.

@@ -3,7 +3,9 @@
 import contextlib
 import hashlib
 import itertools
+import os
 import random
+import subprocess
 import time
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
@@ -252,3 +254,16 @@ def test_fails_single_keys_in_batch_deletion(emulator, client):
     assert [entry["Key"] for entry in result["Deleted"]] == ["a", "c"]
     assert [entry["Key"] for entry in result["Errors"]] == ["b"]
     assert list(emulator.admin.list_keys()) == ["b"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="runs a client as another user")
+@pytest.mark.parametrize("path", ["/_admin/keys", f"/{BUCKET}/key"])
+def test_default_secrets_exclude_other_users(emulator, path):
+    host, port = emulator.endpoint.removeprefix("http://").split(":")
+    script = f"exec 3<>/dev/tcp/{host}/{port}; cat >&3; cat <&3"
+    request = f"GET {path} HTTP/1.0\r\nHost: {host}\r\n\r\n"
+    for user_id in (0, 65534):
+        response = subprocess.check_output(
+            ["/bin/bash", "-c", script], input=request, text=True, user=user_id, cwd="/", env={}
+        )
+        assert ("serves other users only if" in response) == (user_id != 0)

@@ -9,6 +9,7 @@
 #include <functional>
 
 #include "common/tcp_listener.h"
+#include "store_emulator/socket_owner.h"
 
 namespace fenceline::emulator {
 namespace {
@@ -34,10 +35,31 @@ Task<HttpRequest> read_request(tcp::socket& socket, boost::beast::flat_buffer& b
   co_return parser.release();
 }
 
-Task<> serve_connection(tcp::socket socket, HttpHandler handler) {
+bool can_find_socket_owners(const Executor& executor) {
+  const tcp::acceptor acceptor(executor, {asio::ip::address_v4::loopback(), 0});
+  return find_socket_owner(acceptor.local_endpoint()).has_value();
+}
+
+bool is_other_user(const tcp::socket& socket) {
+  const std::optional<uid_t> user =
+      find_socket_owner(socket.remote_endpoint(), socket.local_endpoint());
+  return user != geteuid() && user != 0U;
+}
+
+Task<HttpReply> refuse_other_user(HttpRequest& /*request*/) {
+  co_return HttpReply{make_response(
+      http::status::forbidden,
+      "<Error><Code>AccessDenied</Code><Message>the emulator serves other users only if "
+      "FENCELINE_EMULATOR_CANDIDATE_SECRET, FENCELINE_EMULATOR_REPLICA_SECRET and "
+      "FENCELINE_EMULATOR_ADMIN_SECRET are set</Message></Error>",
+      "application/xml")};
+}
+
+Task<> serve_connection(tcp::socket socket, bool is_private, HttpHandler handler) {
   boost::beast::flat_buffer buffer;
   buffer.reserve(kHeaderBufferSize);
   try {
+    if (is_private && is_other_user(socket)) handler = refuse_other_user;
     while (true) {
       HttpRequest request = co_await read_request(socket, buffer);
       HttpReply reply = co_await handler(request);
@@ -64,11 +86,17 @@ HttpResponse make_response(http::status status, std::string body, std::string_vi
 }
 
 Result<NetworkAddress> start_http_server(Runtime& runtime, const NetworkAddress& address,
-                                         HttpHandler handler) {
+                                         bool is_private, HttpHandler handler) {
   const auto choose_executor = [&runtime] { return runtime.get_io_executor(); };
-  ASSIGN_OR_RETURN(const tcp::endpoint endpoint,
-                   start_tcp_listener(choose_executor(), address, choose_executor,
-                                      std::bind_back(serve_connection, std::move(handler))));
+  if (is_private && !can_find_socket_owners(choose_executor())) {
+    fmt::println(stderr,
+                 "the kernel lacks sock_diag, so every local user can use the public secrets");
+    is_private = false;
+  }
+  ASSIGN_OR_RETURN(
+      const tcp::endpoint endpoint,
+      start_tcp_listener(choose_executor(), address, choose_executor,
+                         std::bind_back(serve_connection, is_private, std::move(handler))));
   return NetworkAddress{address.host, endpoint.port()};
 }
 

@@ -34,9 +34,10 @@ HttpResponse make_response(http::status status, std::string body = {},
                            std::string_view content_type = {});
 
 /// Serves HTTP/1.1 on the I/O loops of `runtime` until it stops. Returns the bound address.
+/// With `is_private`, a connection of any user but this process's and root gets 403.
 /// Errors: kIoError.
 [[nodiscard]] Result<NetworkAddress> start_http_server(Runtime& runtime,
                                                        const NetworkAddress& address,
-                                                       HttpHandler handler);
+                                                       bool is_private, HttpHandler handler);
 
 }  // namespace fenceline::emulator

@@ -22,6 +22,10 @@ struct Options {
   std::size_t thread_count = std::clamp(read_core_count() / 2, 1UZ, 8UZ);
 };
 
+constexpr const char* kCandidateSecretVariable = "FENCELINE_EMULATOR_CANDIDATE_SECRET";
+constexpr const char* kReplicaSecretVariable = "FENCELINE_EMULATOR_REPLICA_SECRET";
+constexpr const char* kAdminSecretVariable = "FENCELINE_EMULATOR_ADMIN_SECRET";
+
 Account load_account(const std::string& access_key, const char* secret_variable, bool can_write) {
   const char* secret = std::getenv(secret_variable);
   return {access_key, secret != nullptr ? secret : access_key + "-secret", can_write};
@@ -29,7 +33,7 @@ Account load_account(const std::string& access_key, const char* secret_variable,
 
 AdminAccess load_admin_access(const NetworkAddress& address) {
   AdminAccess access;
-  if (const char* secret = std::getenv("FENCELINE_EMULATOR_ADMIN_SECRET")) access.secret = secret;
+  if (const char* secret = std::getenv(kAdminSecretVariable)) access.secret = secret;
   if (is_loopback_address(address)) access.loopback_host = address.host;
   return access;
 }
@@ -65,14 +69,23 @@ void run_emulator(const Options& options) {
   lock_directory(options.directory);
   sync_directory(options.directory / "..");
   const AdminAccess admin_access = load_admin_access(*address);
+  const bool has_public_access = admin_access.secret.empty() ||
+                                 std::getenv(kCandidateSecretVariable) == nullptr ||
+                                 std::getenv(kReplicaSecretVariable) == nullptr;
+  const bool is_private = has_public_access && is_loopback_address(*address);
+  if (has_public_access && !is_private) {
+    fmt::println(stderr, "warning: any client of --listen={} has full access; set {}, {} and {}",
+                 options.listen_address, kCandidateSecretVariable, kReplicaSecretVariable,
+                 kAdminSecretVariable);
+  }
   Runtime runtime(options.thread_count, 0);
-  EmulatorState state{
-      .accounts = {load_account("candidate", "FENCELINE_EMULATOR_CANDIDATE_SECRET", true),
-                   load_account("replica", "FENCELINE_EMULATOR_REPLICA_SECRET", false)},
-      .store = SegmentStore(options.directory),
-      .performance = PerformanceModel(*find_profile(options.profile_name))};
-  const Result<NetworkAddress> bound_address = start_http_server(
-      runtime, *address, std::bind_front(handle_request, std::ref(state), std::cref(admin_access)));
+  EmulatorState state{.accounts = {load_account("candidate", kCandidateSecretVariable, true),
+                                   load_account("replica", kReplicaSecretVariable, false)},
+                      .store = SegmentStore(options.directory),
+                      .performance = PerformanceModel(*find_profile(options.profile_name))};
+  const Result<NetworkAddress> bound_address =
+      start_http_server(runtime, *address, is_private,
+                        std::bind_front(handle_request, std::ref(state), std::cref(admin_access)));
   if (!bound_address) throw std::runtime_error(bound_address.error().message);
   std::cout << "listening on " << format_as(*bound_address) << std::endl;
 
