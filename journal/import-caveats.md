@@ -7,7 +7,7 @@ Release 2's manual had sentences that describe a guess or a loss under default s
 | Caveat | Rule now | Cost |
 |---|---|---|
 | `1.234` had a decimal point in a comma-delimited file | It is ambiguous with any delimiter. PostgreSQL reads a point, but it also refuses `1.234,5`; import accepts that, so it must not guess. Whole amounts with grouping points loaded 1,000 times too small | A file whose only fractions look like that needs `--decimal-separator`. Export marks its files |
-| `Bob,Rome` or `Bob,,` above the header was a title | A line that could be a row is a title only above an empty line, as `Account,12345` already was. That deletes the sample of 1,000 rows and the limit of five titles | `Customers,,` directly above the header needs the new `--header-line`, unless a typed or `NOT NULL` column excludes a row |
+| `Bob,Rome` or `Bob,,` above the header was a title | A line that could be a row is a title only above an empty line, as `Account,12345` already was. The sample of 1,000 rows and the limit of five titles [are still needed](bug-V01-rows-above-an-empty-line.md) | `Customers,,` directly above the header needs the new `--header-line`, unless a typed or `NOT NULL` column excludes a row |
 
 Keeping the exception only for columns of scale 3, which PostgreSQL's own output has, would still be a guess.
 

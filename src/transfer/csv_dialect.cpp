@@ -54,7 +54,7 @@ bool has_redundant_quotes(const CsvField& field) {
 Result<bool> check_all_records(const std::filesystem::path& path, const CsvHeader& header,
                                const ImportOptions& options, const CsvSyntax& syntax,
                                auto predicate) {
-  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
+  ASSIGN_OR_RETURN(CsvReader reader, open_csv_reader(path, options, syntax));
   for (CsvRecord record;;) {
     const Result<bool> has_record = reader.read_record(record);
     if (!has_record || !*has_record) return has_record.has_value();
@@ -95,7 +95,7 @@ Result<bool> may_have_literal_quotes(const std::filesystem::path& path, const Cs
 
 Result<bool> detect_escapes(const std::filesystem::path& path, const CsvHeader& header,
                             const ImportOptions& options) {
-  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, {header.delimiter}));
+  ASSIGN_OR_RETURN(CsvReader reader, open_csv_reader(path, options, {header.delimiter}));
   std::uint64_t ambiguous_line = 0;
   bool has_doubled_quote = false;
   while (true) {
@@ -140,7 +140,7 @@ Result<bool> detect_quoting(const std::filesystem::path& path, const CsvHeader& 
                             const ImportOptions& options) {
   if (options.has_header && header.is_quoted) return true;
   const CsvSyntax syntax{header.delimiter, /*has_quoting=*/false, /*has_escapes=*/true};
-  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
+  ASSIGN_OR_RETURN(CsvReader reader, open_csv_reader(path, options, syntax));
   const auto starts_with_quote = [](const CsvField& field) { return field.text.starts_with('"'); };
   std::uint64_t quote_line = 0;
   for (CsvRecord record; reader.read_record(record).value_or(false); reader.read_plain_lines()) {
@@ -160,7 +160,7 @@ Result<bool> detect_quoting(const std::filesystem::path& path, const CsvHeader& 
 Result<CsvDialect> detect_line_ends(const std::filesystem::path& path, const CsvHeader& header,
                                     const ImportOptions& options, CsvSyntax syntax) {
   syntax.has_literal_carriage_returns = true;
-  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
+  ASSIGN_OR_RETURN(CsvReader reader, open_csv_reader(path, options, syntax));
   for (CsvRecord record; reader.read_record(record).value_or(false);) {
     const std::string_view text = reader.get_record_text();
     if (record.line > header.line && text != "\n" && !text.ends_with("\r\n") &&

@@ -40,7 +40,6 @@ Status scan_for_header(CsvReader& reader, char delimiter, std::span<const TableC
     if (best.match_count >= table.size() && reader.get_line() >= best.header.line) break;
     ASSIGN_OR_RETURN(const bool has_record, reader.read_record(record));
     if (!has_record) break;
-    if (options.header_line && record.line != *options.header_line) continue;
     Candidate candidate{{delimiter, record.line}};
     candidate.header.has_padding = has_padding(record, table);
     candidate.header.is_quoted = std::ranges::all_of(record.fields, &CsvField::is_quoted);
@@ -69,7 +68,7 @@ std::string list_delimiters(const ImportOptions& options) {
 Result<CsvRecord> read_first_row(const std::filesystem::path& path, char delimiter,
                                  const ImportOptions& options) {
   const CsvSyntax syntax = make_csv_syntax(delimiter, options);
-  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
+  ASSIGN_OR_RETURN(CsvReader reader, open_csv_reader(path, options, syntax));
   for (CsvRecord record; reader.read_record(record).value_or(false);) {
     if (record.fields.size() > 1 || !is_blank(record.fields.front())) return record;
   }
@@ -152,6 +151,14 @@ CsvSyntax make_csv_syntax(char delimiter, const ImportOptions& options) {
           options.escape_style == EscapeStyle::kBackslash};
 }
 
+Result<CsvReader> open_csv_reader(const std::filesystem::path& path, const ImportOptions& options,
+                                  const CsvSyntax& syntax) {
+  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
+  while (reader.get_line() < options.header_line.value_or(1) && !reader.is_at_end())
+    RETURN_IF_ERROR(reader.read_line());
+  return reader;
+}
+
 bool is_blank(const CsvField& field) {
   return std::ranges::all_of(field.text, absl::ascii_isspace);
 }
@@ -171,7 +178,7 @@ Result<CsvHeader> find_csv_header(const std::filesystem::path& path,
   Status first_status;
   for (const char delimiter : list_delimiters(options)) {
     const CsvSyntax syntax = make_csv_syntax(delimiter, options);
-    ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, syntax));
+    ASSIGN_OR_RETURN(CsvReader reader, open_csv_reader(path, options, syntax));
     const Status status =
         scan_for_header(reader, delimiter, table, options, best, first_header_line);
     if (first_status) first_status = status;

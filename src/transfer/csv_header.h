@@ -45,6 +45,10 @@ class HeaderMatcher {
 /// The syntax that `options` states, before anything is detected in the file.
 CsvSyntax make_csv_syntax(char delimiter, const ImportOptions& options);
 
+/// Returns a reader that starts at `options.header_line`, if set. Earlier lines are not parsed.
+Result<CsvReader> open_csv_reader(const std::filesystem::path& path, const ImportOptions& options,
+                                  const CsvSyntax& syntax);
+
 /// Finds the delimiter and the line, among the first 100, that name the most columns of `table`.
 /// Errors: there is no such line, or a line above it may be a row or another header.
 /// Without `options.has_header`, finds the delimiter that gives the first row the expected width.

@@ -118,8 +118,7 @@ class RecordConverter {
     return std::async(std::launch::deferred,
                       [scan, path = path_, options = options_, syntax = dialect_.syntax,
                        header = header_, mapping = mapping_]() -> Result<T> {
-                        ASSIGN_OR_RETURN(CsvReader reader,
-                                         CsvReader::open(path, options.encoding, syntax));
+                        ASSIGN_OR_RETURN(CsvReader reader, open_csv_reader(path, options, syntax));
                         return scan(reader, header, mapping, options);
                       });
   }
@@ -357,7 +356,7 @@ class RecordConverter {
   template <typename Choice>
   Status scan_file(Notation<Choice>& notation) const {
     if (std::exchange(notation.is_file_scanned, true)) return {};
-    ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path_, options_.encoding, dialect_.syntax));
+    ASSIGN_OR_RETURN(CsvReader reader, open_csv_reader(path_, options_, dialect_.syntax));
     // `convert_records` reports a malformed record when it reaches it.
     for (CsvRecord record; !notation.choice && reader.read_record(record).value_or(false);) {
       if (record.line <= header_.line) continue;
@@ -465,7 +464,7 @@ Result<std::unique_ptr<RowSource>> open_csv_source(const std::filesystem::path& 
                       mapping.error().message);
   }
   ASSIGN_OR_RETURN(const CsvDialect dialect, detect_csv_dialect(path, header, options));
-  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding, dialect.syntax));
+  ASSIGN_OR_RETURN(CsvReader reader, open_csv_reader(path, options, dialect.syntax));
   return std::make_unique<CsvSource>(
       RecordConverter(path, options, std::move(header), dialect, *std::move(mapping), table),
       std::move(reader));

@@ -8,6 +8,11 @@
 namespace fenceline::transfer {
 namespace {
 
+/// The number of rows with which a padded text is compared.
+constexpr std::size_t kSampleRowCount = 1000;
+/// More padded texts than this are not taken for titles.
+constexpr std::size_t kMaxPaddedTextCount = 5;
+
 enum class FieldKind : std::uint8_t {
   /// Words in a column whose type has none, such as `Total` or `Q1:`.
   kLabel,
@@ -18,7 +23,9 @@ enum class FieldKind : std::uint8_t {
 
 enum class LineKind : std::uint8_t {
   kTitle,
-  /// May be a row, or a title such as `Customers,,`, `Account:,12345,` or `Account,12345`.
+  /// A caption that is also a complete row with one value, such as `Customers,,`.
+  kPaddedText,
+  /// May be a row, or a title such as `Account:,12345,` or `Account,12345`.
   kCaption,
   kRow,
 };
@@ -68,8 +75,20 @@ LineKind classify_line(const CsvRecord& record, const CsvHeader& header,
   if (has_typed_value && !has_colon) return LineKind::kRow;
   if (has_label) return LineKind::kTitle;
   if (kinds.size() == 1)
-    return lacks_required_value(record, columns) ? LineKind::kTitle : LineKind::kCaption;
+    return lacks_required_value(record, columns) ? LineKind::kTitle : LineKind::kPaddedText;
   return has_colon ? LineKind::kCaption : LineKind::kRow;
+}
+
+/// Whether `reader` has rows, and each of the first ones has several values.
+bool has_only_rows_with_several_values(CsvReader& reader) {
+  std::size_t row_count = 0;
+  for (CsvRecord record;
+       row_count < kSampleRowCount && reader.read_record(record).value_or(false);) {
+    const std::size_t value_count = count_values(record);
+    if (value_count == 1) return false;
+    if (value_count > 1) ++row_count;
+  }
+  return row_count > 0;
 }
 
 }  // namespace
@@ -88,12 +107,13 @@ Status check_titles(const std::filesystem::path& path, const CsvHeader& header,
   for (const std::string& name : header.names) columns.push_back(find_column(table, name));
   while (columns.back() == nullptr) columns.pop_back();
 
-  ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open(path, options.encoding,
-                                                     make_csv_syntax(header.delimiter, options)));
+  ASSIGN_OR_RETURN(CsvReader reader,
+                   open_csv_reader(path, options, make_csv_syntax(header.delimiter, options)));
   // The column that the previous line names, if that line may be the header of a one-column part.
   const TableColumn* named_column = nullptr;
   // The first caption that no empty line follows, or 0.
   std::uint64_t caption_line = 0;
+  std::vector<std::uint64_t> padded_text_lines;
   for (CsvRecord record;;) {
     ASSIGN_OR_RETURN(const bool has_record, reader.read_record(record));
     if (!has_record || record.line >= header.line) break;
@@ -107,7 +127,8 @@ Status check_titles(const std::filesystem::path& path, const CsvHeader& header,
                                    classify_field(first_text, named_column) != FieldKind::kLabel)) {
       return make_row_error(record.line);
     }
-    if (kind == LineKind::kCaption && caption_line == 0) caption_line = record.line;
+    if (kind == LineKind::kPaddedText) padded_text_lines.push_back(record.line);
+    if (kind != LineKind::kTitle && caption_line == 0) caption_line = record.line;
     named_column = record.fields.size() == 1 ? find_column(table, first_text) : nullptr;
     // Any title is a valid text, so only the spelling distinguishes `Invoice` from a header.
     if (named_column != nullptr && is_string_type(named_column->type.id) &&
@@ -115,7 +136,11 @@ Status check_titles(const std::filesystem::path& path, const CsvHeader& header,
       named_column = nullptr;
   }
   if (caption_line != 0) return make_row_error(caption_line);
-  return {};
+  if (padded_text_lines.empty() || (padded_text_lines.size() <= kMaxPaddedTextCount &&
+                                    has_only_rows_with_several_values(reader))) {
+    return {};
+  }
+  return make_row_error(padded_text_lines.front());
 }
 
 }  // namespace fenceline::transfer

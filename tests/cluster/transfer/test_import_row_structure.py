@@ -76,6 +76,18 @@ def test_a_valid_row_is_a_title_only_above_an_empty_line_or_on_request(import_te
     assert import_text(f"{line}\n,,\n{content}", columns=TEXT_COLUMNS) == expected
 
 
+@pytest.mark.parametrize(("line_count", "rows"), [(1, "Ada,,\n"), (1, ""), (6, "Ada,London,\n")])
+def test_an_empty_line_does_not_turn_complete_rows_into_titles(import_text, line_count, rows):
+    content = "Bob,,\n" * line_count + "\nname,city,note\n" + rows
+    assert "line 1: may be a row" in import_text(content, columns=TEXT_COLUMNS)
+
+
+@pytest.mark.parametrize("memo", ["a", '"a"'])
+def test_header_line_skips_a_title_with_an_unclosed_quote(import_text, memo):
+    content = f'"Invoices\ninvoice,amount,memo\nx,1,{memo}\n'
+    assert import_text(content, "--header-line=2", columns=INVOICE_COLUMNS) == [("x", 1, "a")]
+
+
 def test_skips_a_padded_title_that_lacks_a_required_value(import_text):
     columns = "invoice text, amount integer NOT NULL, memo text"
     assert import_text(f"Invoices,,\n{INVOICES}", columns=columns) == [("x", 1, "a")]
