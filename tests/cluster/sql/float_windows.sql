@@ -8,3 +8,5 @@ SELECT id, sum(0.1::float8) OVER w, sum(NULL::float8) OVER w, regr_sxy(score, sc
 SELECT n, sum(1 / n::float8) OVER (ORDER BY n), sum(1 / n::float8) OVER (), sum(1 / n::float8) OVER (ORDER BY n ROWS 100 PRECEDING) FROM generate_series(1, 5000) n;
 SELECT a.id, t.* FROM accounts a, LATERAL (SELECT sum(score / a.id) OVER (ORDER BY id) FROM lines WHERE id > a.id) t;
 SELECT id, min(v) OVER w, max(v) OVER w, max(v::real) OVER w FROM (SELECT id, CASE WHEN id % 50 = 0 THEN 'NaN' ELSE score * 0 END v FROM lines) t WINDOW w AS (ORDER BY id ROWS 40 PRECEDING);
+-- Each sum of squares decides by itself whether a correlation is NULL.
+SELECT corr(y, x) OVER w, regr_r2(y, x) OVER w FROM (VALUES (1, 1, 'NaN'::float8), (2, 'NaN'::float8, 1), (3, 1e-105, 1e-105), (3, 2e-105, 2e-105)) t (k, y, x) WINDOW w AS (PARTITION BY k);

@@ -14,3 +14,8 @@ SELECT a.id, l.id FROM accounts a LEFT JOIN lines l ON l.id IN (a.id) AND a.id +
 SELECT id, CASE WHEN quantity = 0 THEN NULL ELSE 12 / quantity IN (1, 2, 3, 4, 6) END FROM lines;
 WITH totals AS (SELECT account_id, sum(amount) AS total FROM lines GROUP BY 1) SELECT * FROM totals WHERE account_id IN (1, 5, 7, 9, 11) UNION ALL SELECT * FROM totals WHERE total > 240 ORDER BY 1 LIMIT 20;
 WITH latest AS (SELECT DISTINCT ON (account_id) id, account_id, amount FROM lines ORDER BY account_id, id DESC) SELECT * FROM latest WHERE account_id IN (1, 2, 5, 6, 8) AND amount > (SELECT avg(amount) FROM latest WHERE amount > 0) ORDER BY 1 LIMIT 10;
+-- An item with a column does not decide the type in which the other items are compared.
+SELECT id + 9007199254740992 IN (9007199254740992, 1, score) FROM lines WHERE id < 3;
+SELECT id FROM lines WHERE total IN (123456789012345.678902, score);
+SELECT count(*) FROM lines WHERE total NOT IN (total + 0.000001, score);
+SELECT 0.1::real IN (0.1, 0.2, score) FROM lines WHERE id = 1;

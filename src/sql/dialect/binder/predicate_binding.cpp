@@ -145,7 +145,8 @@ bool reads_local_column(Bound value, const Scope& scope) {
 /// `values` are the operand and then the list. PostgreSQL gives a common type only to the constants
 /// of the list, and compares each other item by itself. That matters if the type of all `values` is
 /// real, if they have none, if one is a `character`, if the operand is volatile, or if an item with
-/// a column would decide the type of an untyped value. A column of an outer query is a constant.
+/// a column would decide the type of the operand or of an untyped value. A column of an outer query
+/// is a constant.
 Bound compare_with_list(const Scope& scope, Row values) {
   Binder& binder = scope.binder;
   const auto reads_column = [&](Bound item) { return reads_local_column(item, scope); };
@@ -162,8 +163,10 @@ Bound compare_with_list(const Scope& scope, Row values) {
   const bool casts_date =
       type && !has_id(*type, TypeId::kDate) &&
       std::ranges::any_of(list, [](Bound item) { return has_id(item->type, TypeId::kDate); });
+  const bool casts_operand = type && !is_unknown(values[0]->type) && values[0]->type.id != type->id;
   if (type && !has_id(*type, TypeId::kReal) && !has_padding &&
-      !((has_untyped_value || casts_date) && std::ranges::any_of(list, reads_column)) &&
+      !((has_untyped_value || casts_date || casts_operand) &&
+        std::ranges::any_of(list, reads_column)) &&
       !values[0]->flags.is_volatile)
     return make_in_list(std::move(values));
   const Bound operand = values[0];

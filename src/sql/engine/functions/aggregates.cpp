@@ -196,8 +196,9 @@ void add_regressions(DuckDbFunctions& functions) {
   add_regression(functions, "covar_pop", [](Sums sums) { return sums.xy / sums.count; });
   add_regression(functions, "covar_samp",
                  [](Sums sums) { return divide_unless_zero(sums.xy, sums.count - 1); });
-  add_regression(functions, "corr", [](Sums sums) {
-    return divide_unless_zero(sums.xy, std::sqrt(sums.xx * sums.yy));
+  add_regression(functions, "corr", [](Sums sums) -> std::optional<double> {
+    if (sums.xx == 0 || sums.yy == 0) return std::nullopt;
+    return sums.xy / std::sqrt(sums.xx * sums.yy);
   });
   add_regression(functions, "regr_slope",
                  [](Sums sums) { return divide_unless_zero(sums.xy, sums.xx); });
@@ -206,9 +207,9 @@ void add_regressions(DuckDbFunctions& functions) {
       return (sums.sum_y - product) / sums.count;
     });
   });
-  add_regression(functions, "regr_r2", [](Sums sums) {
-    return sums.xx != 0 && sums.yy == 0 ? 1
-                                        : divide_unless_zero(sums.xy * sums.xy, sums.xx * sums.yy);
+  add_regression(functions, "regr_r2", [](Sums sums) -> std::optional<double> {
+    if (sums.xx == 0) return std::nullopt;
+    return sums.yy == 0 ? 1 : sums.xy * sums.xy / (sums.xx * sums.yy);
   });
 }
 
