@@ -126,3 +126,18 @@ def test_outer_condition_stays_outside_materialized_query(cluster, suffix):
         connection.execute("SET fenceline.enable_lookups = off")
         result = connection.pgconn.exec_(query.encode())
         assert result.ntuples == 1, result.error_message
+
+
+@pytest.mark.xfail(
+    reason="V05: a query with two references is computed whole",
+    raises=psycopg.errors.DivisionByZero,
+    strict=True,
+)
+def test_exists_ends_a_recursion_through_another_named_query(cluster):
+    # The division by zero ends a recursion that runs beyond the rows that EXISTS needs.
+    query = """
+        WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 + 0 / (500 - n) FROM r),
+          s AS (SELECT n * 2 m FROM r)
+        SELECT EXISTS (SELECT FROM s WHERE m = 8), EXISTS (SELECT FROM s WHERE m = 10)"""
+    with cluster.connect() as connection:
+        assert connection.execute(query).fetchall() == [(True, True)]

@@ -36,3 +36,8 @@ SELECT region FROM accounts GROUP BY CUBE (region, region COLLATE "C");
 SELECT (ARRAY[id])[:1] FROM accounts GROUP BY id, ROLLUP ((ARRAY[id])[1:1]);
 SELECT NOT region ~ 'n' FROM accounts GROUP BY id, ROLLUP (region !~ 'n');
 SELECT id, (SELECT id) FROM accounts a FULL JOIN lines l USING (id) GROUP BY CUBE (id, a.id, l.id);
+-- A key that PostgreSQL folds to a constant.
+SELECT coalesce(1, id) IS NULL FROM accounts GROUP BY ROLLUP (coalesce(1, id));
+SELECT upper(CASE WHEN 1 = 2 THEN region ELSE 'all' END) FROM accounts GROUP BY ROLLUP (CASE WHEN 1 = 2 THEN region ELSE 'all' END);
+SELECT count(*) FROM accounts GROUP BY ROLLUP (false AND is_active) HAVING (false AND is_active) IS NULL;
+SELECT (SELECT coalesce(2, id)) IS NULL FROM accounts GROUP BY id, ROLLUP ((SELECT coalesce(2, id)));

@@ -19,3 +19,9 @@ SELECT 'all' label, region, sum(credit) FROM accounts GROUP BY ROLLUP (label, re
 SELECT a.id, name, upper(region), date_trunc('month', billed_on), sum(amount) FROM accounts a JOIN lines ON account_id = a.id GROUP BY a.id, ROLLUP (4);
 SELECT (SELECT region FROM accounts WHERE id = account_id), account_id, count(*) FROM lines GROUP BY ROLLUP ((SELECT region FROM accounts WHERE id = account_id), account_id);
 SELECT extract(year FROM billed_on) || '-Q' || extract(quarter FROM billed_on), to_char(billed_on, 'Mon'), count(*) FROM lines GROUP BY ROLLUP (1, 2);
+-- Keys that differ only in one constant argument.
+SELECT substr(name, 1, 1), substr(name, 1, 2), substr(name, 2, 1), count(*) FROM accounts GROUP BY ROLLUP (1, 2, 3);
+SELECT split_part(note, ',', 1), split_part(note, ',', 2), count(*) FROM lines GROUP BY ROLLUP (1, 2);
+SELECT rtrim(name, '0123456789'), name, count(*) FROM accounts GROUP BY ROLLUP (1, 2);
+SELECT billed_on < current_date + 30000, billed_on < current_date + 60000, count(*) FROM lines GROUP BY ROLLUP (1, 2);
+SELECT paid_at < now() - interval '100 years', paid_at < now() + interval '100 years', count(*) FROM lines GROUP BY CUBE (1, 2);

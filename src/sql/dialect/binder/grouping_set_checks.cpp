@@ -6,6 +6,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <set>
 
@@ -28,6 +29,9 @@ bool can_change_form(Bound node) {
       std::to_array<std::string_view>({"bit_length", "log10", "overlaps"});
   if (node->kind == kAggregate || node->kind == kGrouping) return false;
   if (node->kind == kCall && std::ranges::contains(kInlinedFunctions, node->name)) return true;
+  if (node->subquery != nullptr &&
+      std::ranges::any_of(node->subquery->outputs, can_change_form, &BoundOutput::expression))
+    return true;
   for (const auto [index, argument] : std::views::enumerate(node->arguments)) {
     const bool is_last = index + 1 == std::ssize(node->arguments);
     const bool selects_branch =
@@ -41,6 +45,15 @@ bool can_change_form(Bound node) {
       return true;
   }
   return false;
+}
+
+/// Whether `node` is a call such as `current_date - 30`, which PostgreSQL does not fold.
+bool reads_transaction_time(Bound node) {
+  constexpr auto kClockFunctions = std::to_array<std::string_view>(
+      {"now", "current_date", "current_timestamp", "localtimestamp"});
+  if (node->kind != kCall && node->kind != kCast) return false;
+  if (node->arguments.empty()) return std::ranges::contains(kClockFunctions, node->name);
+  return std::ranges::any_of(node->arguments, reads_transaction_time);
 }
 
 /// Whether `node` is a condition that can be written with other operators.
@@ -101,7 +114,7 @@ class KeyComparer {
   /// Removes casts, the `rtrim` that converts a `character`, and references to other keys.
   Bound strip_wrappers(Bound node) const {
     while (node->kind == kCast || (node->kind == kGroupKey && !is_key_reference(node)) ||
-           (node->kind == kCall && node->name == "rtrim"))
+           (node->kind == kCall && node->name == "rtrim" && node->arguments.size() == 1))
       node = node->arguments[0];
     return node;
   }
@@ -129,10 +142,14 @@ class KeyComparer {
   }
 
   bool may_be_equal(Bound left, Bound right) const {
-    if (!left->flags.is_variable && !right->flags.is_variable) {
-      return left->kind != kConstant || right->kind != kConstant || left->type != right->type ||
-             are_equal(*left, *right);
-    }
+    if (left->kind == kConstant && right->kind == kConstant)
+      return left->type != right->type || are_equal(*left, *right);
+    const auto can_fold = [](Bound node) {
+      return node->kind != kConstant && !reads_transaction_time(node);
+    };
+    if (!left->flags.is_variable && !right->flags.is_variable &&
+        (can_fold(left) || can_fold(right)))
+      return true;
     left = strip_wrappers(left);
     right = strip_wrappers(right);
     if (is_key_reference(left) || is_key_reference(right)) return false;
@@ -153,9 +170,15 @@ class KeyComparer {
     }
     if (left->kind != right->kind || left->name != right->name) return false;
     if (left->kind == kColumn) return are_equal(*left, *right);
-    // An inlined function can reorder its arguments, and add some.
+    // An inlined function can add arguments, and an inlined operator can swap its two.
     if (left->arguments.size() < right->arguments.size()) std::swap(left, right);
-    return may_contain(left->arguments, right->arguments);
+    if (left->arguments.size() > right->arguments.size())
+      return may_contain(left->arguments, right->arguments);
+    const auto may_match = std::bind_front(&KeyComparer::may_be_equal, this);
+    binder_.add_cost(1);
+    return std::ranges::equal(left->arguments, right->arguments, may_match) ||
+           (left->arguments.size() == 2 &&
+            std::ranges::equal(left->arguments, std::views::reverse(right->arguments), may_match));
   }
 
   Binder& binder_;
@@ -208,14 +231,14 @@ void check_similar_expressions(const Scope& scope, std::uint32_t key_index) {
   scope.binder.add_cost(node_count / 8);
 }
 
-/// The key `key_index` has one value for all rows, and some set omits it. PostgreSQL makes it NULL
-/// in one output. Its plan and whether the input is empty decide the value of any other use.
+/// The key `key_index` may have one value for all rows, and some set omits it. PostgreSQL makes it
+/// NULL in one output. Its plan and whether the input is empty decide the value of any other use.
 void check_invariant_key(const Scope& scope, std::uint32_t key_index) {
   const BoundQuery& query = *scope.query;
   const Bound key = query.group_keys[key_index];
   const auto refuse_use = [](Bound node) {
-    throw_unsupported_grouping(
-        "this use of a grouping set key that reads no column of its own query", node->position);
+    throw_unsupported_grouping("this use of a grouping set key that may be constant in its query",
+                               node->position);
   };
   std::size_t node_count = query.outputs.size();
   visit_computed_nodes(query, [&](Bound node) {
@@ -279,7 +302,8 @@ void check_grouping_sets(const Scope& scope) {
     const Bound key = query.group_keys[index];
     if (!is_column(key)) check_similar_expressions(scope, index);
     if (scope.is_omitted_key(index) &&
-        (is_constant_set_key(*key, query) || reads_only_outer_columns(*key, &query)))
+        (is_constant_set_key(*key, query) || reads_only_outer_columns(*key, &query) ||
+         can_change_form(key)))
       check_invariant_key(scope, index);
   }
 }
