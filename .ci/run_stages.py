@@ -29,8 +29,9 @@ class Stage:
     requires: tuple[str, ...] = ()
     # The stages that must have ended, because they use the same cores or memory.
     follows: tuple[str, ...] = ()
-    # None selects all cores and a low priority.
+    # Set for tests with servers. Other stages use all cores, at `niceness`.
     cores: list[int] | None = None
+    niceness: int = 19
 
 
 @dataclass(frozen=True)
@@ -47,10 +48,10 @@ def list_stages() -> list[Stage]:
     first_cores, second_cores = ALL_CORES[:split_index], ALL_CORES[split_index:]
     release = ("build-all", "reference-programs")
     return [
-        Stage("reference-programs", cores=ALL_CORES),
-        Stage("client-programs", follows=("reference-programs",), cores=ALL_CORES),
-        Stage("configure", cores=ALL_CORES),
-        Stage("build-all", ("configure",), cores=ALL_CORES),
+        Stage("reference-programs", niceness=0),
+        Stage("client-programs", follows=("reference-programs",), niceness=0),
+        Stage("configure", niceness=0),
+        Stage("build-all", ("configure",), niceness=0),
         Stage("model", ("configure",)),
         Stage("build-all-tsan"),
         Stage("build-all-asan", ("configure",), follows=("build-all",)),
@@ -76,7 +77,7 @@ def make_command(stage: Stage) -> list[str]:
     if not IS_CONCURRENT:
         return command
     if stage.cores is None:
-        return ["nice", "-n", "19", *command]
+        return ["nice", "-n", str(stage.niceness), *command]
     # A test worker mostly waits, so JOBS stays that of the whole machine.
     core_list = ",".join(map(str, stage.cores))
     return ["taskset", "--cpu-list", core_list, *command, f"JOBS={len(ALL_CORES)}"]
