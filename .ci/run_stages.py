@@ -44,7 +44,7 @@ class Outcome:
 
 def list_stages() -> list[Stage]:
     """Each stage names only earlier ones."""
-    split_index = len(ALL_CORES) * 9 // 16
+    split_index = len(ALL_CORES) // 2
     first_cores, second_cores = ALL_CORES[:split_index], ALL_CORES[split_index:]
     release = ("build-all", "reference-programs")
     return [
@@ -62,10 +62,10 @@ def list_stages() -> list[Stage]:
         Stage("demo", release, cores=second_cores),
         Stage("test-package", release, follows=("demo",), cores=second_cores),
         Stage("test-clients", (*release, "client-programs"), ("test-package",), second_cores),
-        Stage("test-sanitized-tsan", (*release, "build-all-tsan"), ("test",), first_cores),
+        Stage("test-sanitized-asan", (*release, "build-all-asan"), ("test",), first_cores),
         Stage(
-            "test-sanitized-asan",
-            (*release, "build-all-asan"),
+            "test-sanitized-tsan",
+            (*release, "build-all-tsan"),
             ("test-minio", "test-clients"),
             second_cores,
         ),

@@ -1,8 +1,10 @@
 """Runs MinIO on loopback, with an empty bucket."""
 
 import contextlib
+import os
 import shutil
 import subprocess
+import tempfile
 
 import botocore.exceptions
 from support.certificates import create_certificate
@@ -34,10 +36,17 @@ def run_minio(directory, uses_tls=False):
         "MINIO_ROOT_PASSWORD": KEYS["AWS_SECRET_ACCESS_KEY"],
         **dict.fromkeys(["MINIO_UPDATE", "MINIO_CALLHOME_ENABLE", "MINIO_BROWSER"], "off"),
     }
-    command = [shutil.which("minio"), "server", directory / "minio", "--address", address]
+    command = [shutil.which("minio"), "server", "--address", address]
     command += ["--certs-dir", directory / "certs"]
+    directory.mkdir(parents=True, exist_ok=True)
+    data_parent = os.environ.get("FENCELINE_TEST_MINIO_DIRECTORY", directory)
     # Linux divides the CPU among sessions. Like the emulator, MinIO gets a share of its own.
-    with subprocess.Popen(command, env=environment, start_new_session=True) as process:
+    with (
+        tempfile.TemporaryDirectory(prefix="minio-", dir=data_parent) as data_directory,
+        subprocess.Popen(
+            [*command, data_directory], env=environment, start_new_session=True
+        ) as process,
+    ):
         try:
             wait_until(lambda: create_bucket(endpoint, certificate))
             yield endpoint
