@@ -21,6 +21,7 @@ function(fenceline_import_library name)
                                            "${FENCELINE_TOOLCHAIN}/lib/lib${name}.so")
 endfunction()
 
+fenceline_import_library(aws-c-auth)
 fenceline_import_library(aws-c-common)
 fenceline_import_library(aws-c-sdkutils)
 fenceline_import_library(aws-crt-cpp)

@@ -6,11 +6,10 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 
 | ID | Bug | State | Test |
 |---|---|---|---|
-| L58 | [A cleanly stopped primary of release 1 is never forgotten](bug-L58-release-1-primary-not-forgotten.md) | partly fixed | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_an_unannounced_clean_stop` |
 | L86 | [On a versioned MinIO bucket, each commit makes later commits slower](bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` |
 | L87 | [A replica with another endpoint can refuse cached reads in a store outage](bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` |
 | M93 | [UPDATE ... FROM and DELETE ... USING hold all their rows in memory](bug-M93-update-from-holds-all-rows.md) | partly fixed | `tests/cluster/test_streamed_rows.py::test_joined_update_exceeds_the_budget` |
-| M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | partly fixed | `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size`, `test_delete_rebuilds_many_indexes_within_the_documented_size` (expected failure) |
+| M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | partly fixed | `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size`, `test_delete_rebuilds_many_indexes_within_the_documented_size`, `test_concurrent_build_of_a_large_partition_stays_within_the_documented_size` |
 | N14 | [Lookups on a replica make changes on an idle primary fail](open-bugs-of-release-2.md) | open | `tests/cluster/test_request_quota.py::test_change_proceeds_while_lookups_use_the_limit` |
 | N15 | [`latest` reads bypass the request limit](open-bugs-of-release-2.md) | open | `tests/cluster/test_request_quota.py::test_latest_reads_stay_within_the_limit` |
 | N16 | [A replica that loses the primary keeps a scan quota of zero](open-bugs-of-release-2.md) | open | `tests/cluster/test_request_quota.py::test_report_runs_after_the_primary_is_lost_in_an_overload` |
@@ -19,20 +18,16 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | N21 | [Active Record cannot connect](open-bugs-of-release-2.md) | open | `tests/cluster/test_driver_statements.py::test_active_record_sets_its_interval_style` |
 | N22 | [ADBC cannot connect](open-bugs-of-release-2.md) | open | `tests/cluster/test_driver_statements.py::test_adbc_reads_the_receive_functions` |
 | N23 | [Errors lack the constraint, table and column fields](open-bugs-of-release-2.md) | open | `tests/cluster/test_driver_statements.py::test_duplicate_key_error_names_its_constraint` |
-| Q109 | [JOIN USING of two types reads another input than PostgreSQL](bug-Q109-input-of-join-using.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_values_of_postgresql` |
 | Q124 | [An IN list of one item does not match an equality key](bug-Q124-false-errors-of-in-lists.md) | open | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
-| Q125 | [A negated array comparison matches another key of grouping sets](bug-Q125-negated-array-comparison-matches-key.md) | open | `tests/cluster/test_rare_differences.py::test_gives_the_values_of_postgresql` |
-| Q141 | [EXCEPT and INTERSECT mishandle a float -0](bug-Q141-negative-zero-in-set-operations.md) | partly fixed | `tests/cluster/sql/negative_zeros.sql`, `tests/cluster/test_except_conditions.py::test_except_all_keeps_a_negative_zero` |
 | Q41 | [Some forms that release 1 listed are refused](bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q96 | [A guard that calls a function runs after the condition that it guards](bug-Q96-guard-that-calls-a-function.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_outer_condition_stays_outside_materialized_query` |
 | Q99 | [A condition on the result of EXCEPT fails for a removed row](bug-Q99-condition-below-except.md) | open | `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row` |
 | R130 | [A replica that is paused during a standby's stop awaits it in store outages](bug-R130-replica-paused-during-standby-stop.md) | open | `tests/faults/test_staleness.py::test_replica_that_is_paused_during_the_stop_of_a_standby_does_not_await_it` |
-| R97 | [Staleness is unbounded if a candidate with an alias starts after the primary has lost the store](bug-R97-alias-candidate-starts-in-outage.md) | open | `tests/faults/test_staleness.py::test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited` |
 | S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` (expected failure) |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
-| S04 | [A repeated migration step blocked writers](bug-S04-migration-blocks-writers.md) | partly fixed | `tests/cluster/test_format_1_indexes.py::test_migration_follows_a_change_and_blocks_no_writer`, `tests/cluster/test_index_rebuild.py::test_rebuild_follows_a_change_of_the_definition_without_the_lock`, `tests/cluster/test_format_1_indexes.py::test_migration_ends_under_continuous_writes_and_blocks_none` |
 | T131 | [A newly parsed query fails with 0A000 after a concurrent ADD COLUMN](bug-T131-changed-result-is-not-retryable.md) | partly fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_runs_or_is_retryable_after_a_new_column` |
+| V05 | [EXISTS does not end a recursion that it reads through a query with two references](bug-V05-recursion-through-named-query.md) | open | `tests/cluster/test_refused_forms.py::test_exists_ends_a_recursion_through_another_named_query` |
 
 ## Fixed: since release 2
 
@@ -40,21 +35,41 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 |---|---|---|---|
 | I120 | [Import loaded a grand total after a missed subtotal](bug-I120-grand-total-after-missed-subtotal.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet`, `test_refuses_a_grand_total_above_a_numeric_footer` |
 | I121 | [Import stored the escapes of COPY's text format unless the delimiter was a tab](bug-I121-copy-text-with-other-delimiter.md) | fixed | `tests/cluster/transfer/test_import_fidelity.py::test_an_ambiguous_file_needs_the_option_that_the_error_names`, `test_refuses_control_sequences_beside_a_value_in_quotes` |
+| L58 | [A cleanly stopped primary of release 1 is never forgotten](bug-L58-release-1-primary-not-forgotten.md) | fixed | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_a_stop_that_only_the_lease_records` |
+| N01 | [A late conditional slot write lost an acknowledged commit](bug-N01-late-conditional-write.md) | fixed | `tests/faults/test_commit_replacement.py`, `tests/unit/simulator/replaced_slot_test.cpp` |
 | N02 | [Import loaded deleted rows from a part of a table with a transaction log](bug-N02-part-of-a-table-with-a-log.md) | fixed | `tests/cluster/transfer/test_import_table_formats.py` |
 | N03 | [Import shifted early dates of Spark and Hive](bug-N03-hybrid-calendar.md) | fixed | `tests/unit/transfer/parquet_source_test.cpp` |
 | N04 | [ALTER TABLE ONLY changed the partitions](bug-N04-alter-table-only.md) | fixed | `tests/cluster/test_partitions.py::test_refused_change_has_its_sqlstate_and_changes_nothing` |
 | N05 | [A truncated file replaced a partition](bug-N05-truncated-file-replaces-partition.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_shrinks_a_partition_by_more_than_half_only_on_request`, `test_counts_a_concurrent_writers_rows_before_shrinking` |
-| N07 | [An exception of a statement ended its connection, or the server](bug-N07-uncaught-exceptions.md) | fixed | `tests/unit/server/query_handler_test.cpp::exception_rolls_back_the_implicit_transaction` |
+| N06 | [One refused object stopped all garbage collection](bug-N06-refused-object-stops-collection.md) | fixed | `tests/faults/test_collection.py::test_refused_object_keeps_no_other_garbage` |
+| N07 | [A recursive query that names itself in ORDER BY closed the connection](bug-N07-recursive-reference-in-order-by.md), as did [any exception](bug-N07-uncaught-exceptions.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[recursive_queries]`, `tests/unit/server/query_handler_test.cpp` |
+| N08 | [EXISTS over an unbounded recursion ran until the timeout](bug-N08-exists-over-unbounded-recursion.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[recursive_queries]` |
 | N09 | [An expired token reloaded no credentials](bug-N09-expired-token.md) | fixed | `tests/cluster/test_store_credentials.py::test_commit_succeeds_with_new_keys_after_the_store_rejects_the_old_ones`, `test_failed_source_is_not_replaced_by_the_next_one` |
 | N10 | [One 409 or 408 on an upload failed the transaction](bug-N10-transient-store-responses.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::repeats_each_request_except_a_conditional_write`, `tests/faults/test_store_behavior.py::test_commit_succeeds_once_after_a_transient_refusal` |
 | N11 | [Under 503s, changing DNS answers discarded the connections](bug-N11-changing-dns-answers.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::keeps_its_connections_after_throttling_although_the_dns_answer_changes`, `tests/unit/object_store/address_selector_test.cpp` |
 | N12 | [An idle TLS connection took 101 KiB outside the budget](bug-N12-idle-tls-connections.md) | fixed | `tests/cluster/test_tls_connections.py::test_idle_connections_keep_no_record_buffers` |
 | N13 | [The fill omitted the filters of a divided index shard](bug-N13-fill-omits-index-filters.md) | fixed | `tests/unit/residency/filler_test.cpp::loads_only_the_index_pages_and_filters_of_the_owned_hashes` |
 | N17 | [A reconnect storm of TLS clients never ended](bug-N17-reconnect-storm.md) | fixed | `tests/unit/server/handshake_queue_test.cpp`, `handshake_pool_test.cpp`, `tests/cluster/test_tls_connections.py::test_drops_a_closed_handshake_only_before_its_signature` |
+| N18 | [`CREATE INDEX CONCURRENTLY` blocked writers](background-index-builds.md) | fixed | `tests/cluster/test_concurrent_index.py::test_writer_waits_for_no_upload_of_the_build`, `test_build_follows_changes_and_blocks_none` |
+| Q104 | [Grouping sets confused a column with its cast](bug-Q104-column-and-cast-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
+| Q106 | [BETWEEN and IN did not match some keys of grouping sets](bug-Q106-comparison-keys-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_condition_that_resembles_a_grouping_set_key` |
+| Q109 | [JOIN USING of two types reads another input than PostgreSQL](bug-Q109-input-of-join-using.md) | fixed | `tests/cluster/test_sql_differential.py::test_equal_values_keep_their_sign_and_scale` |
+| Q110 | [NOT IN matches the key IN of a grouping set](bug-Q110-not-in-matches-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_condition_that_resembles_a_grouping_set_key` |
+| Q125 | [A negated array comparison matches another key of grouping sets](bug-Q125-negated-array-comparison-matches-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
+| Q141 | [EXCEPT and INTERSECT mishandle a float -0](bug-Q141-negative-zero-in-set-operations.md) | fixed | `tests/cluster/test_sql_differential.py::test_equal_values_keep_their_sign_and_scale` |
+| Q91 | [A constant key of grouping sets makes every equal constant NULL](bug-Q91-constant-grouping-set-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
 | R125 | [A copy of a stopped release 1 database lost its last commit silently](bug-R125-release-1-copy-without-last-slot.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp::refuses_copy_of_crashed_release_1`, `tests/cluster/test_released_formats.py::test_copy_of_release_1_without_its_last_commit_is_refused` |
 | R129 | [A complete release 1 database is refused after a failed commit](bug-R129-complete-release-1-database-is-refused.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp::reports_no_damage_after_a_failed_commit_of_stopped_release_1` |
+| R97 | [Staleness is unbounded if a candidate with an alias starts after the primary has lost the store](bug-R97-alias-candidate-starts-in-outage.md) | fixed | `tests/faults/test_staleness.py::test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited` |
+| S04 | [A repeated migration step blocked writers](bug-S04-migration-blocks-writers.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_migration_reads_no_block_under_the_lock`, `test_migration_follows_a_change_and_blocks_no_writer`, `test_migration_ends_under_continuous_writes_and_blocks_none` |
 | T102 | [After a migration, drivers stored values converted to the old type](bug-T102-jdbc-retry-declares-old-type.md) | fixed | `tests/clients/test_drivers.py::test_jdbc_stores_no_value_in_the_type_before_a_migration`, `tests/cluster/test_migrated_types.py` |
 | T65 | [COMMIT did not report the error of a cursor WITH HOLD](bug-T65-held-cursor-error-after-commit.md) | fixed | `tests/cluster/test_held_cursors.py::test_error_after_the_buffered_rows_prevents_the_commit` |
+| V01 | [Import skipped rows above an empty line as titles](bug-V01-rows-above-an-empty-line.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_an_empty_line_does_not_turn_complete_rows_into_titles` |
+| V02 | [An IN list with a float column compared exact numbers as floats](bug-V02-in-list-converts-operand.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[in_lists]` |
+| V03 | [Subtotals by prefixes or by age were refused](bug-V03-refused-subtotals.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[subtotal_reports]` |
+| V04 | [--header-line parsed the lines that it skips](bug-V04-header-line-parses-titles.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_header_line_skips_a_title_with_an_unclosed_quote` |
+| V06 | [A grouping set key that folds to a constant gave a false NULL](bug-V06-key-folds-to-constant.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
+| V07 | [corr and regr_r2 tested the product of two sums for zero](bug-V07-zero-test-of-correlation.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[float_windows]` |
 
 ## Fixed: known in release 1
 
@@ -302,12 +317,9 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | Q101 | [A condition with a function call did not reach the inputs of EXCEPT](bug-Q101-function-condition-above-except.md) | fixed | `tests/cluster/test_except_conditions.py::test_condition_with_function_call_reduces_memory_use` |
 | Q102 | [Grouping sets merged two keys, and ignored a primary key](bug-Q102-keys-of-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[grouping_sets]` |
 | Q103 | [A leading guard ran too late on a WITH query with two readers](bug-Q103-guard-on-with-query.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[guarded_conditions]` |
-| Q104 | [Grouping sets confused a column with its cast](bug-Q104-column-and-cast-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_grouping_sets_distinguish_a_column_from_its_cast` |
 | Q105 | [An implicit cast of an ungrouped column does not match a key](bug-Q105-implicit-cast-of-ungrouped-column.md) | fixed | `tests/cluster/test_sql_differential.py::test_accepts_ungrouped_column_whose_implicit_cast_is_a_key` |
-| Q106 | [BETWEEN and IN did not match some keys of grouping sets](bug-Q106-comparison-keys-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_condition_matches_the_grouping_set_keys_of_postgres` |
 | Q107 | [A whole row lost a field in a subtotal](bug-Q107-whole-row-in-subtotal.md) | fixed | `tests/cluster/test_refused_forms.py::test_refuses_a_whole_row_with_an_omitted_key` |
 | Q108 | [Two equal select items are refused as keys of grouping sets](bug-Q108-equal-items-as-keys.md) | fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
-| Q110 | [NOT IN matches the key IN of a grouping set](bug-Q110-not-in-matches-key.md) | fixed | `tests/cluster/test_refused_forms.py::test_gives_the_values_of_postgresql` |
 | Q120 | [A key with a varchar column did not match beside its cast](bug-Q120-varchar-column-in-group-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_key_with_varchar_column_matches_beside_its_text_cast` |
 | Q121 | [An IN list failed for a date beyond the range of timestamps](bug-Q121-distant-date-in-list.md) | fixed | `tests/cluster/test_sql_differential.py::test_in_list_compares_date_beyond_timestamp_range` |
 | Q122 | [A key with AND or OR failed inside another AND or OR](bug-Q122-compound-key-in-condition.md) | fixed | `tests/cluster/test_sql_differential.py::test_having_repeats_a_compound_group_key` |
@@ -346,7 +358,6 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | Q72 | [An untyped IN item beside an outer column was truncated](bug-Q72-untyped-in-item-with-outer-column.md) | fixed | `tests/cluster/sql/correlated_subqueries.sql` |
 | Q80 | [A shortage of descriptors made time zones unknown until a restart](bug-Q80-time-zones-after-emfile.md) | fixed | `tests/faults/test_degraded_resources.py::test_time_zone_is_found_without_a_free_descriptor` |
 | Q90 | [An outer column as a key of grouping sets gives other rows than in PostgreSQL](bug-Q90-outer-column-as-grouping-set-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
-| Q91 | [A constant key of grouping sets makes every equal constant NULL](bug-Q91-constant-grouping-set-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[grouping_sets]` |
 | Q92 | [Named arguments give a parameter its type in the order of their declaration](bug-Q92-named-argument-order.md) | fixed | `tests/cluster/test_sql_differential.py::test_parameter_types_and_results_match_postgres` |
 | Q93 | [Three forms that PostgreSQL rejects are answered](bug-Q93-forms-that-postgresql-rejects.md) | not a bug | `tests/cluster/test_accepted_forms.py::test_locking_clause_locks_the_table` |
 | Q94 | [Comparing a very late date with a timestamp fails with 22008](bug-Q94-date-beyond-timestamp-range.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_comparisons]` |

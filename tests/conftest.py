@@ -1,13 +1,10 @@
 import contextlib
 import itertools
-import os
 
 import pytest
 from support.cluster import Cluster
 from support.postgres import Postgres
 from support.programs import BIN_DIRECTORY
-
-os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 
 @pytest.fixture(scope="session")

@@ -1,4 +1,3 @@
-fenceline_import_library(aws-c-auth)
 fenceline_add_library(object_store PUBLIC fenceline_common
                       PRIVATE aws-c-auth aws-c-common aws-c-sdkutils aws-crt-cpp Boost::url
                               CURL::libcurl)
