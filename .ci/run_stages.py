@@ -1,7 +1,8 @@
 """Runs the Makefile's checks side by side, each as soon as its prerequisites have ended.
 
-Tests with servers depend on timing, so each group of them has its own cores. All other work has a
-low priority, and uses the time that the tests leave on any core.
+Tests with servers depend on timing, so the suites of the release build share no core with
+another suite. Other builds, lint and the fuzzers have a low priority,
+and use the time that the tests leave on any core.
 """
 
 import os
@@ -44,7 +45,7 @@ class Outcome:
 
 def list_stages() -> list[Stage]:
     """Each stage names only earlier ones."""
-    split_index = len(ALL_CORES) // 2
+    split_index = len(ALL_CORES) * 7 // 16
     first_cores, second_cores = ALL_CORES[:split_index], ALL_CORES[split_index:]
     release = ("build-all", "reference-programs")
     return [
@@ -62,7 +63,9 @@ def list_stages() -> list[Stage]:
         Stage("demo", release, cores=second_cores),
         Stage("test-package", release, follows=("demo",), cores=second_cores),
         Stage("test-clients", (*release, "client-programs"), ("test-package",), second_cores),
-        Stage("test-sanitized-asan", (*release, "build-all-asan"), ("test",), first_cores),
+        Stage(
+            "test-sanitized-asan", (*release, "build-all-asan"), ("test", "test-minio"), ALL_CORES
+        ),
         Stage(
             "test-sanitized-tsan",
             (*release, "build-all-tsan"),

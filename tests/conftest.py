@@ -7,6 +7,22 @@ from support.postgres import Postgres
 from support.programs import BIN_DIRECTORY
 
 
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    """Moves the slow tests to the starts of the equal slices that xdist gives to its workers."""
+    worker_count = getattr(config, "workerinput", {}).get("workercount", 1)
+    slow_items = [item for item in items if item.get_closest_marker("slow")]
+    other_items = (item for item in items if not item.get_closest_marker("slow"))
+    ordered_items = []
+    for index in range(worker_count):
+        slice_size = (len(items) - len(ordered_items)) // (worker_count - index)
+        first_items = slow_items[index::worker_count]
+        ordered_items += first_items
+        ordered_items += itertools.islice(other_items, max(slice_size - len(first_items), 0))
+    assert len(ordered_items) == len(items)
+    items[:] = ordered_items
+
+
 @pytest.fixture(scope="session")
 def bin_directory():
     return BIN_DIRECTORY

@@ -205,6 +205,7 @@ def test_start_node_waits_for_up(tmp_path, external_store):
 
 
 @pytest.mark.parametrize("uses_file", [False, True], ids=["argument", "file"])
+@pytest.mark.slow
 def test_up_waits_for_long_lease_after_crash(start_cluster, tmp_path, uses_file):
     config_path = tmp_path / "server.toml"
     config_path.write_text('lease_period = "125s"\nretention = "10m"\n')

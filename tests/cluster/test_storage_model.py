@@ -139,6 +139,7 @@ def split_and_remove_map_pages(connection):
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("method", ["RANGE", "LIST"])
 @pytest.mark.parametrize("has_key", [True, False])
+@pytest.mark.slow
 def test_random_transactions_match_the_model(start_cluster, method, has_key):
     random = Random(f"{SEED} {method} {has_key}")
     # Without caches, a read of a block that was released or collected too early fails.

@@ -55,6 +55,7 @@ def test_exchanged_rows_survive_the_collection_of_their_staging_table(start_work
     workload.check_history()
 
 
+@pytest.mark.slow
 def test_bucket_ends_with_only_reachable_objects_and_fences(start_workload):
     workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION, replicas=1)
     deployment, store = workload.cluster, workload.cluster.store

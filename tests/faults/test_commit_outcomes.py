@@ -107,6 +107,7 @@ def kill_primary_at_each_request(workload, writer, prepare_change, action, metho
             assert answers == writer.group.state.compute_answers()
 
 
+@pytest.mark.slow
 def test_primary_killed_at_each_store_request_leaves_old_or_new(start_workload):
     workload = start_workload("--lease-period=600ms", "--checkpoint-interval=16", replicas=1)
     deployment, writer = workload.cluster, workload.create_writer()
@@ -125,6 +126,7 @@ def test_primary_killed_at_each_store_request_leaves_old_or_new(start_workload):
     wait_for_collection(deployment)
 
 
+@pytest.mark.slow
 def test_cold_primary_killed_at_each_store_read_leaves_old_or_new(start_workload):
     workload = start_workload("--lease-period=600ms", candidates=1, replicas=1)
     writer = workload.create_writer()

@@ -118,6 +118,7 @@ def test_request_rate_falls_while_the_store_throttles(start_workload):
     workload.check_history()
 
 
+@pytest.mark.slow
 def test_cached_queries_continue_while_the_store_is_down_for_a_minute(start_workload):
     workload = start_workload("--lease-period=6s", "--checkpoint-interval=9999", replicas=1)
     deployment, store = workload.cluster, workload.cluster.store

@@ -339,6 +339,7 @@ def test_verify_takes_a_collected_object_neither_as_damage_nor_as_an_orphan(star
 
 
 @pytest.mark.uninstrumented(reason="waits for the timeout of a listing, 60 s")
+@pytest.mark.slow
 def test_verify_fails_if_the_store_never_answers_its_listing(start_deployment):
     deployment = start_deployment(candidates=1, replicas=0)
     deployment.store.add_fault("disconnect", method="LIST", key=KEY_PREFIX)

@@ -13,6 +13,7 @@ FAULT_COUNT = int(os.environ.get("FENCELINE_FAULT_COUNT", 20))
 
 @pytest.mark.timeout(300 + 10 * FAULT_COUNT)
 @pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
+@pytest.mark.slow
 def test_random_faults_break_no_promise(start_workload, seed):
     # With a cache that is smaller than the large tables, lookups read slices from their owners.
     cache_options = ["--memory-cache=256KiB"] * (seed % 2)

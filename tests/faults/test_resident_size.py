@@ -112,6 +112,7 @@ def test_exchange_builds_many_indexes_within_the_documented_size(start_deploymen
 
 
 @pytest.mark.uninstrumented("it measures resident memory")
+@pytest.mark.slow
 def test_delete_rebuilds_many_indexes_within_the_documented_size(start_deployment):
     statements = [*INDEX_STATEMENTS, f"INSERT INTO lines {INDEXED_ROWS}"]
     check_build_size(start_deployment, statements, "DELETE FROM lines WHERE invoice % 5 < 2")
