@@ -150,7 +150,8 @@ void ProtocolNode::take_over(Epoch epoch) {
       term_ = std::make_unique<Term>(*this);
       // The former primary may be waiting to acknowledge its last slot.
       lease_->record_unknown_outcomes();
-      check_predecessor();
+      if (previous.is_holder_departing())
+        staleness_tracker_.record_stop(previous.primary_address(), previous.holder_id());
     };
     write_slot(effects_, slot, bytes, TimePoint(), handle_outcome, extend_timeout);
   });
@@ -165,12 +166,6 @@ bool ProtocolNode::expire_commits() {
   const bool has_proposals = term_ && term_->pipeline.expire_proposals();
   const bool has_waiters = lease_ && lease_->expire_waiters();
   return has_proposals || has_waiters;
-}
-
-void ProtocolNode::check_predecessor() {
-  const proto::Lease& lease = lease_->get_previous_lease();
-  staleness_tracker_.set_stopped_predecessor(lease.is_holder_departing() ? lease.primary_address()
-                                                                         : "");
 }
 
 void ProtocolNode::handle_heartbeat(SlotIndex next_slot, std::size_t server_count) {
@@ -201,7 +196,7 @@ void ProtocolNode::follow_lease_holder(const EffectResult& result) {
       (lease->store_location_hash() == 0 && !may_follow)) {
     return;
   }
-  staleness_tracker_.add_candidate(lease->primary_address());
+  staleness_tracker_.add_candidate(lease->primary_address(), lease->holder_id());
   if (may_follow && !lease->is_released()) observer_.follow_primary(lease->primary_address());
 }
 

@@ -88,7 +88,6 @@ class ProtocolNode final : private LogObserver {
   void poll_store();
   void follow_lease_holder(const EffectResult& result);
   void take_over(Epoch epoch);
-  void check_predecessor();
   bool is_slot_write_overdue() const;
 
   EffectQueue& queue_;

@@ -228,9 +228,6 @@ void ReplicationNode::send_heartbeats(ProtocolNode::Term& term) {
     if (replica.role == ServerRole::kStandby) standbys.push_back(replica.peer_address);
   }
   node_->get_staleness_tracker().set_standbys(std::move(standbys));
-  // A report of a stopped process can arrive after one of the next process at its address.
-  for (const std::string& address : publisher_.get_running_standbys())
-    node_->get_staleness_tracker().add_candidate(address);
   term.collector.set_oldest_pinned_lsn(oldest_pinned_lsn);
   if (get_role() != ServerRole::kPrimary) return;
   services_.admission.set_quota(publisher_.send_heartbeats(
@@ -245,9 +242,9 @@ ChannelHandlers ReplicationNode::accept_follower(const std::shared_ptr<Channel>&
     post_event([this, channel, report] {
       StalenessTracker& tracker = node_->get_staleness_tracker();
       // Only a lease holder sends member lists, but this standby can take over from any server.
-      if (report.is_candidate()) tracker.add_candidate(report.peer_address());
-      if (report.has_departing_writer_id())
-        tracker.record_standby_stop(report.peer_address(), report.departing_writer_id());
+      if (report.is_candidate()) tracker.add_candidate(report.peer_address(), report.writer_id());
+      if (report.is_candidate() && report.is_departing())
+        tracker.record_stop(report.peer_address(), report.writer_id());
       node_->get_term() != nullptr ? publisher_.handle_report(channel, report) : channel->close();
     });
   };
@@ -310,7 +307,8 @@ proto::PositionAnswer ReplicationNode::answer_probe(const proto::PositionProbe& 
   proto::PositionAnswer answer;
   apply_event([&] {
     StalenessTracker& tracker = node_->get_staleness_tracker();
-    if (!probe.candidate_address().empty()) tracker.add_candidate(probe.candidate_address());
+    if (probe.has_candidate())
+      tracker.add_candidate(probe.candidate().peer_address(), probe.candidate().writer_id());
     answer = tracker.answer_probe(probe);
   });
   answer.set_excludes_refill_pause(excludes_refill_pause());
@@ -340,8 +338,8 @@ void ReplicationNode::send_report() {
   report.set_staleness_ms(static_cast<std::uint64_t>(std::max(get_staleness(), Duration()) / 1ms));
   report.set_peer_address(options_.protocol.peer_address);
   report.set_is_candidate(options_.protocol.is_candidate);
-  if (node_->get_staleness_tracker().is_departing() && options_.protocol.is_candidate)
-    report.set_departing_writer_id(options_.protocol.writer_id);
+  report.set_writer_id(options_.protocol.writer_id);
+  report.set_is_departing(node_->get_staleness_tracker().is_departing());
   report.set_can_stage(options_.can_stage);
   report.set_next_slot(node_->get_log().get_state().next_slot);
   report.set_replay_lsn(node_->get_log().get_state().lsn.value);

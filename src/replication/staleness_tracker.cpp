@@ -18,7 +18,7 @@ constexpr Duration kStalledReadDuration = 500ms;
 /// A candidate that announced its stop stays known until member lists have omitted it for this
 /// long, which covers its restart. Any other stays known, because it may only be unreachable.
 constexpr Duration kOmissionTimeout = 5s;
-/// A primary relays a standby's announcement of its stop for this long.
+/// A primary relays the stop of a candidate for this long.
 constexpr Duration kStopRelayDuration = 10min;
 constexpr std::size_t kMaxPendingPositionCount = 1024;
 
@@ -37,7 +37,7 @@ StalenessTracker::StalenessTracker(EffectQueue& queue, const ProtocolOptions& op
       log_(log),
       sender_(sender),
       get_lease_expiry_(std::move(get_lease_expiry)) {
-  if (options.is_candidate) add_candidate(options.peer_address);
+  if (options.is_candidate) add_candidate(options.peer_address, options.writer_id);
   effects_.start_timer({}, [this] { send_probes(); });
 }
 
@@ -53,22 +53,56 @@ bool StalenessTracker::knows_candidate(const std::string& address) const {
   return candidates_.contains(address);
 }
 
-void StalenessTracker::add_candidate(const std::string& address) {
-  candidates_[address].listing_epoch.reset();
-  stopped_standbys_.erase(address);
+void StalenessTracker::add_candidate(const std::string& address, std::uint64_t writer_id) {
+  if (!stops_.contains(writer_id))
+    candidates_[address].discovery_times.try_emplace(writer_id, get_time());
 }
 
-void StalenessTracker::record_standby_stop(const std::string& address, std::uint64_t writer_id) {
-  if (!holds_lease()) return;
-  const Candidate& candidate = candidates_[address];
-  // The report can arrive after an answer of the next process at `address`.
-  if (!candidate.liveness_time || candidate.writer_id == writer_id)
-    stopped_standbys_[address] = get_time();
+void StalenessTracker::add_listed_candidates(const proto::PositionAnswer& answer) {
+  for (const proto::CandidateProcess& process : answer.candidates())
+    add_candidate(process.peer_address(), process.writer_id());
+}
+
+void StalenessTracker::record_stop(const std::string& address, std::uint64_t writer_id) {
+  stops_.try_emplace(writer_id, address, get_time());
+}
+
+/// The process `writer_id` had `address` after `time`, so those that were known there before have
+/// ended.
+void StalenessTracker::record_running_process(const std::string& address, std::uint64_t writer_id,
+                                              TimePoint time) {
+  if (const auto stop = stops_.find(writer_id); stop != stops_.end()) {
+    if (time <= stop->second.time) return;
+    stops_.erase(stop);
+  }
+  add_candidate(address, writer_id);
+  std::erase_if(candidates_[address].discovery_times, [&](const auto& entry) {
+    const auto& [other_id, discovery_time] = entry;
+    const bool has_ended = other_id != writer_id && discovery_time < time;
+    if (has_ended) record_stop(address, other_id);
+    return has_ended;
+  });
+}
+
+bool StalenessTracker::has_running_process(const std::string& address) const {
+  return knows_candidate(address) &&
+         std::ranges::any_of(
+             candidates_.at(address).discovery_times | std::views::keys,
+             [this](std::uint64_t writer_id) { return !stops_.contains(writer_id); });
+}
+
+void StalenessTracker::list_candidate(const std::string& address,
+                                      proto::PositionAnswer& answer) const {
+  if (!knows_candidate(address)) return;
+  for (const std::uint64_t writer_id : candidates_.at(address).discovery_times | std::views::keys) {
+    proto::CandidateProcess& process = *answer.add_candidates();
+    process.set_peer_address(address);
+    process.set_writer_id(writer_id);
+  }
 }
 
 void StalenessTracker::set_standbys(std::vector<std::string> addresses) {
   standbys_ = std::move(addresses);
-  if (std::ranges::contains(standbys_, stopped_predecessor_)) stopped_predecessor_.clear();
 }
 
 void StalenessTracker::add_suspension(Duration duration) {
@@ -110,7 +144,10 @@ void StalenessTracker::send_probes() {
   probe.set_send_time(get_time().time_since_epoch() / 1ns);
   probe.set_next_slot(log_.get_state().next_slot);
   // A candidate that uses an alias of the bucket has no stream, so no member list names it.
-  if (options_.is_candidate && !is_departing_) probe.set_candidate_address(options_.peer_address);
+  if (options_.is_candidate && !is_departing_) {
+    probe.mutable_candidate()->set_peer_address(options_.peer_address);
+    probe.mutable_candidate()->set_writer_id(options_.writer_id);
+  }
   if (options_.is_candidate) handle_answer(options_.peer_address, answer_probe(probe));
   for (const std::string& address : candidates_ | std::views::keys) {
     if (!options_.is_candidate || address != options_.peer_address)
@@ -128,11 +165,12 @@ proto::PositionAnswer StalenessTracker::answer_probe(const proto::PositionProbe&
   if (holds_lease()) {
     answer.set_state(proto::PositionAnswer::LEASE_HOLDER);
     answer.set_epoch(log_.get_state().get_epoch().value);
-    answer.set_stopped_predecessor(stopped_predecessor_);
-    answer.add_candidate_addresses(options_.peer_address);
-    for (const std::string& address : standbys_) answer.add_candidate_addresses(address);
-    for (const std::string& address : stopped_standbys_ | std::views::keys)
-      answer.add_stopped_standbys(address);
+    list_candidate(options_.peer_address, answer);
+    for (const std::string& address : standbys_) list_candidate(address, answer);
+    for (const auto& [writer_id, stop] : stops_) {
+      // The receiver may not know the next process at that address.
+      if (!has_running_process(stop.address)) answer.add_stopped_writer_ids(writer_id);
+    }
     return answer;
   }
   if (is_departing_) {
@@ -142,8 +180,7 @@ proto::PositionAnswer StalenessTracker::answer_probe(const proto::PositionProbe&
   // Before its first confirmation, a process may lack commits that its predecessor acknowledged.
   if (!confirmation_ || member_list_epoch_ == Epoch() || !has_lost_store()) return answer;
   answer.set_state(proto::PositionAnswer::WITHOUT_STORE);
-  for (const std::string& address : candidates_ | std::views::keys)
-    answer.add_candidate_addresses(address);
+  for (const std::string& address : candidates_ | std::views::keys) list_candidate(address, answer);
   for (const SharedBytes& slot : log_.get_recent_slots(probe.next_slot()))
     answer.add_slots(slot.get_view());
   return answer;
@@ -153,26 +190,13 @@ void StalenessTracker::handle_answer(const std::string& address,
                                      const proto::PositionAnswer& answer) {
   const TimePoint send_time{std::chrono::nanoseconds(answer.send_time())};
   if (send_time > get_time()) return;
-  // An answer of a stopped process can arrive after one of the next process at its address.
-  if (const auto entry = candidates_.find(address);
-      entry != candidates_.end() && entry->second.liveness_time <= send_time) {
-    Candidate& candidate = entry->second;
-    if (answer.state() == proto::PositionAnswer::DEPARTING) {
-      candidate.departure_time = send_time;
-    } else {
-      candidate.departure_time.reset();
-      candidate.liveness_time = send_time;
-      candidate.writer_id = answer.writer_id();
-      candidate.listing_epoch.reset();
-      stopped_standbys_.erase(address);
-      candidate.has_answered_without_lease = answer.state() != proto::PositionAnswer::LEASE_HOLDER;
-    }
-  }
+  if (answer.state() == proto::PositionAnswer::DEPARTING)
+    return record_stop(address, answer.writer_id());
+  record_running_process(address, answer.writer_id(), send_time);
   if (answer.state() == proto::PositionAnswer::LEASE_HOLDER)
     return handle_lease_holder(send_time, answer);
   if (answer.state() != proto::PositionAnswer::WITHOUT_STORE) return;
-  for (const std::string& known_address : answer.candidate_addresses())
-    add_candidate(known_address);
+  add_listed_candidates(answer);
   // The last slots before an outage may have reached only some servers.
   if (has_same_location(answer)) {
     for (const std::string& slot : answer.slots()) log_.add_durable_slot(SharedBytes(slot));
@@ -203,39 +227,35 @@ void StalenessTracker::update_member_list(TimePoint send_time,
   // Only an uninterrupted series of one primary's lists shows that a candidate has left.
   const bool is_continuation = epoch == member_list_epoch_ && member_list_time_ &&
                                send_time < *member_list_time_ + kOmissionTimeout / 2;
-  std::erase_if(stopped_standbys_, [&](const auto& entry) {
-    return epoch != member_list_epoch_ || send_time >= entry.second + kStopRelayDuration;
-  });
   member_list_epoch_ = epoch;
   member_list_time_ = send_time;
-  for (const std::string& address : answer.candidate_addresses()) {
-    const auto [entry, is_new] = candidates_.try_emplace(address);
-    std::optional<Epoch>& listing_epoch = entry->second.listing_epoch;
-    if (is_new) listing_epoch = epoch;
-    if (listing_epoch != epoch) listing_epoch.reset();
-  }
+  add_listed_candidates(answer);
   for (auto& [address, candidate] : candidates_) {
-    // A primary retracts only its own lists. Any other evidence may be of a later process.
-    if (candidate.listing_epoch == epoch)
-      candidate.is_stop_relayed = std::ranges::contains(answer.stopped_standbys(), address);
     // An earlier report must not become sufficient through the removal of another candidate.
     if (candidate.report && candidate.report->send_time <= send_time) candidate.report.reset();
-    if (std::ranges::contains(answer.candidate_addresses(), address) ||
+    if (std::ranges::contains(answer.candidates(), address,
+                              &proto::CandidateProcess::peer_address) ||
         (options_.is_candidate && address == options_.peer_address)) {
       candidate.omission_time.reset();
-      if (candidate.departure_time < send_time - kOmissionTimeout) candidate.departure_time.reset();
     } else if (!is_continuation || !candidate.omission_time) {
       candidate.omission_time = send_time;
     }
   }
   std::erase_if(candidates_, [&](const auto& entry) {
-    const auto& [address, candidate] = entry;
+    const Candidate& candidate = entry.second;
     if (!candidate.omission_time || send_time < *candidate.omission_time + kOmissionTimeout)
       return false;
-    return candidate.departure_time || stopped_standbys_.contains(address) ||
-           (candidate.listing_epoch && candidate.is_stop_relayed) ||
-           (address == answer.stopped_predecessor() && !candidate.has_answered_without_lease &&
-            candidate.liveness_time < candidate.omission_time);
+    return std::ranges::all_of(
+        candidate.discovery_times | std::views::keys, [&](std::uint64_t writer_id) {
+          return stops_.contains(writer_id) ||
+                 std::ranges::contains(answer.stopped_writer_ids(), writer_id);
+        });
+  });
+  std::erase_if(stops_, [&](const auto& entry) {
+    const auto& [writer_id, stop] = entry;
+    return send_time >= stop.time + kStopRelayDuration &&
+           !(knows_candidate(stop.address) &&
+             candidates_.at(stop.address).discovery_times.contains(writer_id));
   });
 }
 

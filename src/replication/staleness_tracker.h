@@ -24,6 +24,11 @@ class ProbeSender {
 /// commit that was acknowledged before that time. That is always the time at which this server
 /// requested the evidence, so a delayed answer or a pause cannot make the server appear fresher.
 /// Deterministic; performs no I/O.
+///
+/// Invariant: a candidate's address stays known until each known process at it has stopped.
+///
+/// Race: the news of a stop can arrive after that of the next process at the same address. All such
+/// evidence therefore names the process, by its `writer_id`.
 class StalenessTracker {
  public:
   enum class Evidence : std::uint8_t {
@@ -59,14 +64,12 @@ class StalenessTracker {
   /// Call it after each event, which may have advanced the log state.
   void update_confirmation();
 
-  /// `address` was named by the lease, or by a candidate in its probe or its report.
-  void add_candidate(const std::string& address);
+  /// The lease, a candidate or an answer has named the process `writer_id` at `address`.
+  void add_candidate(const std::string& address, std::uint64_t writer_id);
   /// The peer addresses of the standbys that follow this server while it is the primary.
   void set_standbys(std::vector<std::string> addresses);
-  /// The peer address of the process that released the lease to this one and stopped, or empty.
-  void set_stopped_predecessor(std::string address) { stopped_predecessor_ = std::move(address); }
-  /// The process `writer_id` at `address` has announced its stop in a report to this server.
-  void record_standby_stop(const std::string& address, std::uint64_t writer_id);
+  /// The process `writer_id` at `address` commits nothing more.
+  void record_stop(const std::string& address, std::uint64_t writer_id);
   /// Reports that this process will never again be the primary.
   void announce_departure() { is_departing_ = true; }
   /// Reports that `duration` has passed without advancing the driver's clock.
@@ -87,24 +90,23 @@ class StalenessTracker {
     /// The time of the first of the consecutive member lists that omit it.
     std::optional<TimePoint> omission_time;
     std::optional<OutageReport> report;
-    /// When it announced its stop, unless it has shown since that it runs.
-    std::optional<TimePoint> departure_time;
-    /// When the last probe that it answered without such an announcement was sent.
-    std::optional<TimePoint> liveness_time;
-    /// Whether it gave that answer without the lease, as a restarted predecessor does.
-    bool has_answered_without_lease = false;
-    /// The process that gave that answer.
-    std::uint64_t writer_id = 0;
-    /// Set while the member lists of this epoch are the only evidence that it has run.
-    std::optional<Epoch> listing_epoch;
-    /// Whether the last member list of `listing_epoch` had it in `stopped_standbys`.
-    bool is_stop_relayed = false;
+    /// When this server learned of each process at the address, by `writer_id`.
+    std::map<std::uint64_t, TimePoint> discovery_times;
+  };
+
+  struct Stop {
+    std::string address;
+    TimePoint time;
   };
 
   TimePoint get_time() const { return effects_.get_time() + suspended_duration_; }
   bool holds_lease() const;
   bool has_same_location(const proto::PositionAnswer& answer) const;
   bool has_lost_store() const;
+  bool has_running_process(const std::string& address) const;
+  void list_candidate(const std::string& address, proto::PositionAnswer& answer) const;
+  void add_listed_candidates(const proto::PositionAnswer& answer);
+  void record_running_process(const std::string& address, std::uint64_t writer_id, TimePoint time);
   void send_probes();
   void handle_lease_holder(TimePoint send_time, const proto::PositionAnswer& answer);
   void update_member_list(TimePoint send_time, const proto::PositionAnswer& answer);
@@ -123,9 +125,8 @@ class StalenessTracker {
   /// By peer address. A candidate is among its own.
   std::map<std::string, Candidate> candidates_;
   std::vector<std::string> standbys_;
-  std::string stopped_predecessor_;
-  /// The time of `record_standby_stop` by peer address, until there is evidence of a restart.
-  std::map<std::string, TimePoint> stopped_standbys_;
+  /// By `writer_id`.
+  std::map<std::uint64_t, Stop> stops_;
   bool is_departing_ = false;
   /// Of the last member list. 0 until the first, before which the candidates are unknown.
   Epoch member_list_epoch_;

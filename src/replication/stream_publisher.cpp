@@ -210,13 +210,4 @@ std::vector<ReplicaStatus> StreamPublisher::get_replicas() const {
   return replicas;
 }
 
-std::vector<std::string> StreamPublisher::get_running_standbys() const {
-  std::vector<std::string> addresses;
-  for (const Follower& follower : followers_ | std::views::values) {
-    if (follower.report.is_candidate() && !follower.report.has_departing_writer_id())
-      addresses.push_back(follower.report.peer_address());
-  }
-  return addresses;
-}
-
 }  // namespace fenceline

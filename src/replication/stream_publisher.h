@@ -48,8 +48,6 @@ class StreamPublisher {
                              const StoreUsage& own_usage, bool excludes_refill_pause = false);
 
   std::vector<ReplicaStatus> get_replicas() const;
-  /// Returns the peer address of each following standby that has not announced its stop.
-  std::vector<std::string> get_running_standbys() const;
 
  private:
   struct Follower {

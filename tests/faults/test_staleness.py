@@ -443,9 +443,6 @@ def test_standby_that_restarts_after_a_relayed_stop_is_awaited(start_deployment)
 
 
 @pytest.mark.uninstrumented(reason="waits until the servers may forget the standby")
-@pytest.mark.xfail(
-    reason="R130: the replica misses the announcement", raises=AssertionError, strict=False
-)
 def test_replica_that_is_paused_during_the_stop_of_a_standby_does_not_await_it(start_deployment):
     deployment = start_deployment(STALENESS_OPTION, replicas=1)
     standby, (replica,) = deployment.candidates[1], deployment.replicas

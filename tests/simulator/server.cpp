@@ -51,7 +51,7 @@ void Server::start_process() {
   clock_origin_ = TimePoint(environment_.scheduler.draw_duration(1h));
   ProtocolOptions options = environment_.scenario.protocol;
   options.peer_address = get_address();
-  options.writer_id = generation_ * servers_.size() + index_;
+  options.writer_id = get_writer_id();
   options.is_candidate = is_candidate_;
   if (const std::optional<StoreAlias> alias = environment_.scenario.store_alias) {
     options.store_relation = StoreRelation::kSame;
@@ -360,7 +360,10 @@ void Server::run_tick() {
   Lsn oldest_pinned_lsn = get_oldest_pinned_lsn();
   std::vector<std::string> standbys;
   visit_followers([&](Server& follower) {
-    if (follower.is_candidate_) standbys.push_back(follower.get_address());
+    if (follower.is_candidate_) {
+      standbys.push_back(follower.get_address());
+      get_node().get_staleness_tracker().add_candidate(standbys.back(), follower.get_writer_id());
+    }
     oldest_pinned_lsn = std::min(oldest_pinned_lsn, follower.get_oldest_pinned_lsn());
     if (!is_primary()) return;
     send_message(follower, [&follower, next_slot = get_node().get_log().get_state().next_slot] {

@@ -91,6 +91,7 @@ class Server final : private ProtocolObserver {
 
   Duration get_true_time() const { return environment_.scheduler.get_time(); }
   TimePoint get_local_time() const;
+  std::uint64_t get_writer_id() const { return (generation_ * servers_.size()) + index_; }
   void apply_event(Event event);
   void perform_effect(EffectId id, Effect effect);
   void inject_step_faults();
