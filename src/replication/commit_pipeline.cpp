@@ -145,13 +145,17 @@ void CommitPipeline::reject_proposal(Pending& pending, const std::unexpected<Err
   decide(pending.proposal, error);
 }
 
+void CommitPipeline::report_unknown_outcome(Pending& pending, std::string_view cause) {
+  lease_.record_unknown_write(write_index_);
+  decide(pending.proposal, make_unknown_outcome_error(cause));
+}
+
 /// Enforces the commit timeout, and resumes appending after a late renewal of the lease.
 void CommitPipeline::poll() {
   for (Pending& pending : pending_) {
     if (effects_.get_time() < pending.deadline) continue;
     if (pending.lsn) {
-      decide(pending.proposal,
-             make_unknown_outcome_error("the store did not confirm its log slot"));
+      report_unknown_outcome(pending, "the store did not confirm its log slot");
     } else {
       reject_proposal(pending, make_abort_error("the commit timeout expired"));
     }
@@ -176,6 +180,7 @@ void CommitPipeline::write_next_slot() {
   FENCELINE_ASSERT(slot.lowest_open_sequence() >=
                    log_.get_state().epochs.at(epoch_).lowest_open_sequence);
   write_time_ = effects_.get_time();
+  write_index_ = slot.index();
   const SharedBytes bytes = encode_log_object(slot);
   write_slot(effects_, slot, bytes, get_expiry(),
              std::bind_front(&CommitPipeline::handle_outcome, this, slot.index(), bytes));
@@ -324,8 +329,11 @@ void CommitPipeline::abort_commits(SlotIndex rejected_index) {
 
 void CommitPipeline::fail_transactions() {
   for (Pending& pending : std::exchange(pending_, {})) {
-    decide(pending.proposal, pending.lsn ? make_unknown_outcome_error(kLostLeaseCause)
-                                         : make_abort_error(kLostLeaseCause));
+    if (pending.lsn) {
+      report_unknown_outcome(pending, kLostLeaseCause);
+    } else {
+      decide(pending.proposal, make_abort_error(kLostLeaseCause));
+    }
   }
 }
 

@@ -105,6 +105,8 @@ class CommitPipeline {
 
   /// Answers the client at once. The next slot has the ABORT.
   static void reject_proposal(Pending& pending, const std::unexpected<Error>& error);
+  /// For a proposal whose COMMIT is in the slot `write_index_`.
+  void report_unknown_outcome(Pending& pending, std::string_view cause);
   void poll();
   void write_next_slot();
   void publish_objects();
@@ -124,6 +126,8 @@ class CommitPipeline {
   bool is_fenced_ = false;
   bool rejects_proposals_ = false;
   std::optional<TimePoint> write_time_;
+  /// Of the slot that was sent last.
+  SlotIndex write_index_ = 0;
   /// When the write of the previous slot ended.
   TimePoint last_outcome_time_;
   std::uint64_t next_sequence_ = 0;

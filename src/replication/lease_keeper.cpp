@@ -93,6 +93,8 @@ void LeaseKeeper::record_unknown_outcomes() {
 }
 
 void LeaseKeeper::confirm_unknown_outcomes(std::function<void(bool)> on_outcome) {
+  if (unknown_write_index_ && *unknown_write_index_ < log_.get_state().next_slot)
+    unknown_outcome_next_slot_ = std::max(unknown_outcome_next_slot_, *unknown_write_index_ + 1);
   waiters_.emplace_back(unknown_outcome_next_slot_, effects_.get_time() + options_.commit_timeout,
                         [on_outcome = std::move(on_outcome)](std::optional<Epoch> epoch) {
                           on_outcome(epoch.has_value());

@@ -66,6 +66,9 @@ class LeaseKeeper {
   /// Like `request_renewal`, after slots whose commits no `wait_for_slot` of this server awaits:
   /// those of a former primary, or one that follows its commit timeout.
   void record_unknown_outcomes();
+  /// The slot `index` is one of those as soon as it is applied. A read of the log can apply it
+  /// before its write has an outcome.
+  void record_unknown_write(SlotIndex index) { unknown_write_index_ = index; }
   /// Passes whether `lease` records those slots, and the ones whose wait has failed, in time.
   void confirm_unknown_outcomes(std::function<void(bool)> on_outcome);
   /// Ends the waits that are decided. Call it after each event.
@@ -120,6 +123,7 @@ class LeaseKeeper {
   SlotIndex requested_next_slot_ = 0;
   /// Follows each applied commit whose outcome may have been reported as unknown.
   SlotIndex unknown_outcome_next_slot_ = 0;
+  std::optional<SlotIndex> unknown_write_index_;
   /// Of `finalize_slots`, or the end of the log when this server replaced a lost lease.
   SlotIndex final_next_slot_ = 0;
   std::list<Waiter> waiters_;

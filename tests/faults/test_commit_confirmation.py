@@ -2,7 +2,7 @@
 
 import psycopg
 import pytest
-from faults.fault_steps import add_request_counter, wait_for_fault
+from faults.fault_steps import add_commit_fault, add_request_counter, wait_for_fault
 from faults.workload import run_in_background
 from support.waiting import wait_until
 
@@ -25,12 +25,16 @@ def count_waits(deployment, reason):
     return primary.get_metric(f'fenceline_transaction_waits_total{{reason="{reason}"}}')
 
 
+def assert_retries_wait(connection):
+    for statement in (INSERT, f"{INSERT} ON CONFLICT DO NOTHING"):
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute(f"SET LOCAL statement_timeout = '300ms'; {statement}")
+
+
 def assert_retries_wait_for_lease(deployment, hold):
     wait_for_fault(deployment.store, hold)
     with deployment.connect() as connection:
-        for statement in (INSERT, f"{INSERT} ON CONFLICT DO NOTHING"):
-            with pytest.raises(psycopg.errors.QueryCanceled):
-                connection.execute(f"SET LOCAL statement_timeout = '300ms'; {statement}")
+        assert_retries_wait(connection)
         deployment.store.remove_fault(hold)
         with pytest.raises(psycopg.errors.UniqueViolation):
             connection.execute(INSERT)
@@ -88,6 +92,22 @@ def test_retry_waits_until_the_lease_records_the_takeover(deployment):
     primary.restart()
     deployment.wait_for_primary()
     assert_retries_wait_for_lease(deployment, hold)
+
+
+@pytest.mark.uninstrumented(reason="it waits 30 s for the commit timeout")
+def test_retry_waits_for_a_commit_that_is_visible_before_its_write_has_an_outcome(deployment):
+    slot_hold = add_commit_fault(deployment.store, "hold_after")
+    lease_hold = deployment.store.add_fault("hold_before", **LEASE_WRITES)
+    with deployment.connect() as connection:
+        with pytest.raises(psycopg.errors.TransactionResolutionUnknown):
+            connection.execute(INSERT)
+        connection.execute("SET fenceline.read_consistency = 'latest'")
+        assert connection.execute("TABLE requests").fetchall() == [(1,)]
+        assert_retries_wait(connection)
+        deployment.store.remove_fault(slot_hold)
+        deployment.store.remove_fault(lease_hold)
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            connection.execute(INSERT)
 
 
 @pytest.mark.uninstrumented(reason="waits for the timeouts of a stop")
