@@ -91,8 +91,9 @@ Task<Status> CommitDependencies::wait_before_reply(Reply reply) {
   }
   CO_RETURN_IF_ERROR(locks_.check_validity());
   if (!requirements.awaits_unknown_outcomes) co_return Status();
-  co_return co_await run_interruptibly(replication_.confirm_unknown_outcomes(),
-                                       limits_.interruption);
+  CO_RETURN_IF_ERROR(
+      co_await run_interruptibly(replication_.confirm_unknown_outcomes(), limits_.interruption));
+  co_return locks_.check_validity();
 }
 
 Task<Status> CommitDependencies::wait_for_success(CommitDecision decision,
