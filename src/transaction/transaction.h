@@ -102,9 +102,6 @@ class Transaction {
   [[nodiscard]] Status check_interrupts() const { return limits_.interruption.check(); }
   /// Call it after taking a snapshot, and before combining that with the write set.
   [[nodiscard]] Status check_locks() const { return locks_.check_validity(); }
-  bool has_changed_name_or_columns(TableId table) const {
-    return write_set_.has_changed_name_or_columns(table);
-  }
 
   /// Locks `name`, and opens the table that has it or has an index of that name, if there is one.
   Task<Result<std::optional<TableState>>> lock_relation(QualifiedName name);

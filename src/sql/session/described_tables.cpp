@@ -43,7 +43,9 @@ bool returns_changed_columns(const QueryPlan& plan, const TableDefinition& previ
 void DescribedTables::record_plan(const QueryPlan& plan, const StatementContext& context) {
   const std::vector<std::string>& search_path = context.settings->search_path;
   for (const TableDependency& table : plan.get_table_dependencies()) {
-    if (context.transaction && context.transaction->has_changed_name_or_columns(table.id)) continue;
+    if (context.transaction &&
+        context.transaction->get_write_set().has_changed_name_or_columns(table.id))
+      continue;
     std::vector<Entry>& entries = entries_[table.name.name];
     const auto has_same_name = [&](const Entry& entry) {
       return entry.table.name == table.name && entry.search_path == search_path;
@@ -104,7 +106,7 @@ Task<Status> DescribedTables::check_binary_copy(
   const Transaction* writer = std::exchange(context.transaction, nullptr);
   const TableDefinition& current = *table.version->definition;
   std::shared_ptr<const TableDefinition> committed = table.version->definition;
-  const bool is_altered = writer->has_changed_name_or_columns(table.entry.id);
+  const bool is_altered = writer->get_write_set().has_changed_name_or_columns(table.entry.id);
   if (is_altered) {
     const TableEntry* entry = context.snapshot->find_table(table.entry.id);
     if (entry == nullptr) co_return Status();
