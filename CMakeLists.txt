@@ -52,8 +52,8 @@ foreach(directory
     src/residency src/replication src/transaction src/maintenance src/sql src/pgwire src/server
     src/transfer src/cli
     tools/store_emulator tools/bench tests/store_contract tests/benchmarks tests/simulator tests/faults
-    tests/pool_simulator tests/capacity_simulator tests/fuzz experiments/relay_tree
-    experiments/table_index)
+    tests/pool_simulator tests/transaction_simulator tests/capacity_simulator tests/fuzz
+    experiments/relay_tree experiments/table_index)
   file(GLOB module CONFIGURE_DEPENDS "${directory}/CMakeLists.txt")
   if(module)
     add_subdirectory(${directory})

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "simulator/seed_runner.h"
+
+namespace fenceline::transaction_simulator {
+
+/// A fault that a test plants in the servers, to show that the checkers detect its effect.
+enum class Defect : std::uint8_t {
+  kNone,
+  /// `LockValidator` learns of no takeover and no late commit.
+  kSkipsLockValidation,
+  /// A failed proposal is decided as committed.
+  kAcknowledgesFailedCommit,
+  /// An unknown outcome is reported as a definite failure.
+  kDeniesUnknownOutcome,
+  /// A commit is decided when it is durable, before `lease` records it.
+  kAcknowledgesBeforeLease,
+  /// An UPDATE computes its value from the committed version, and not from the locked one.
+  kReadsCommittedTarget,
+  /// The tables accept duplicate keys.
+  kOmitsPrimaryKey,
+  kIgnoresUploadFailure,
+  kDiscardsReferencedObject,
+  kOmitsGarbage,
+  /// One client never ends its transaction, as in a deadlock that is not detected.
+  kKeepsLocksForever,
+};
+
+/// Runs two candidates with the production sessions, transactions, protocol and storage on one
+/// thread in virtual time. `seed` determines the workload, the faults and the result.
+simulator::SeedResult run_simulation(std::uint64_t seed, Defect defect, bool is_traced);
+
+}  // namespace fenceline::transaction_simulator
