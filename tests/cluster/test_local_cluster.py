@@ -81,6 +81,17 @@ def test_copied_directory_has_no_processes(tmp_path, start_cluster):
     assert original.connect().execute("SELECT 1").fetchone() == (1,)
 
 
+def test_crashed_cluster_starts_at_another_address(start_cluster):
+    cluster = start_cluster(replicas=0)
+    kill_node(cluster, 0)
+    cluster.stop()
+    host = choose_loopback_host()
+    cluster.up_arguments[cluster.up_arguments.index("--host") + 1] = host
+    cluster.start()
+    assert host in cluster.store_status["endpoint"]
+    cluster.connect().execute("CREATE TABLE events (id integer)")
+
+
 def test_write_dsn_passes_frozen_candidate(start_cluster):
     cluster = start_cluster(replicas=0, standbys=1)
     cluster.send_signal("candidate-1", signal.SIGSTOP)
