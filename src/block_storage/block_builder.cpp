@@ -134,7 +134,7 @@ std::size_t get_decoded_size(std::span<const ColumnVector> columns, RowList rows
 }
 
 double get_fill_ratio(const Block& block, std::uint64_t row_count) {
-  return compute_fill_ratio(block.object.size, block.decoded_size, row_count);
+  return compute_fill_ratio(block.get_live_size(), block.decoded_size, row_count);
 }
 
 std::size_t estimate_row_group_count(const Block& block) {

@@ -45,8 +45,8 @@ EncodedBlock encode_rows(const TableDefinition& definition, const SortedRows& ro
 EncodedBlock encode_block(const TableDefinition& definition, const SortedRows& rows,
                           RowList block_rows);
 
-/// Replaces the summaries of the row groups of `block`, whose file is `bytes`, and adds those that
-/// its indexed columns lack.
+/// Replaces the summaries of the row groups of `block`, whose files are `bytes`, and adds those
+/// that its indexed columns lack.
 [[nodiscard]] Status summarize_indexed_columns(const BlockReader& reader, std::string_view bytes,
                                                Block& block);
 

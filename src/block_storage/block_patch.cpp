@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "block_storage/parquet_splice.h"
+#include "common/concurrency.h"
 
 namespace fenceline {
 namespace {
@@ -14,6 +15,10 @@ constexpr double kMaxPatchedFillRatio = 1.25;
 /// So is a block with this many times the row groups that its rows need, which merges them.
 constexpr std::size_t kMaxRowGroupExcess = 4;
 constexpr std::size_t kMaxInsertedSize = 1 << 20;
+/// A block of up to this size stays one file, because slices would save few bytes.
+constexpr std::uint64_t kMaxUnslicedSize = 32 << 10;
+/// For more row groups of one file, a patch reads the whole file.
+constexpr std::size_t kMaxRangedReadCount = 4;
 
 /// Returns the changes to each row group of `block`.
 std::vector<RowDelta> divide_delta(const Block& block, RowDelta delta) {
@@ -24,26 +29,109 @@ std::vector<RowDelta> divide_delta(const Block& block, RowDelta delta) {
   return deltas;
 }
 
-/// The row groups of a patched block, and the files that hold their bytes.
+/// Returns the indexes of the files whose slices are copied. `kept_sizes` has the size of each
+/// file's slices, and `new_size` is that of the row groups that are written in any case.
+std::vector<std::size_t> select_copied_files(const Block& block,
+                                             std::span<const std::uint64_t> kept_sizes,
+                                             std::uint64_t new_size) {
+  std::vector<std::size_t> copied;
+  std::vector<std::size_t> kept;
+  for (std::size_t index = 0; index < kept_sizes.size(); ++index) {
+    const bool is_sparse = 2 * kept_sizes[index] < block.get_file(index).size;
+    (is_sparse || block.get_live_size() <= kMaxUnslicedSize ? copied : kept).push_back(index);
+  }
+  if (kept.size() < kMaxBlockFileCount) return copied;
+  // After the smallest file, each copy at least doubles the size of the file that holds a row
+  // group.
+  std::ranges::stable_sort(kept, {}, [&](std::size_t index) { return kept_sizes[index]; });
+  for (const std::size_t index : kept) {
+    if (index != kept.front() && kept_sizes[index] > new_size) break;
+    copied.push_back(index);
+    new_size += kept_sizes[index];
+  }
+  return copied;
+}
+
+/// Returns, for each file of `block`, the ordinals of the row groups that are changed or copied.
+std::vector<std::vector<std::size_t>> select_input_groups(const Block& block,
+                                                          const RowDelta& delta) {
+  const std::vector<RowDelta> deltas = divide_delta(block, delta);
+  // The new file identifies the block, so it needs a row group even if the changed ones all vanish.
+  bool needs_row_group =
+      std::ranges::equal(deltas, block.row_groups, [](const RowDelta& own, const RowGroup& group) {
+        return own.is_empty() || (own.inserted.empty() && own.deleted.size() == group.row_count);
+      });
+  std::vector<std::vector<std::size_t>> selected(block.get_file_count());
+  std::vector<std::vector<std::size_t>> kept(block.get_file_count());
+  std::vector<std::uint64_t> kept_sizes(block.get_file_count());
+  std::uint64_t new_size = 0;
+  for (std::size_t ordinal = 0; ordinal < deltas.size(); ++ordinal) {
+    const Extent& extent = block.row_groups[ordinal].extent;
+    const std::size_t file_index = block.get_file_index(extent);
+    const bool is_selected = !deltas[ordinal].is_empty() || std::exchange(needs_row_group, false);
+    (is_selected ? selected : kept)[file_index].push_back(ordinal);
+    (is_selected ? new_size : kept_sizes[file_index]) += extent.size;
+  }
+  for (const std::size_t file_index : select_copied_files(block, kept_sizes, new_size))
+    std::ranges::copy(kept[file_index], std::back_inserter(selected[file_index]));
+  return selected;
+}
+
+/// Adds the row groups `ordinals`, which are all in one file, to `input` with at most one request.
+Task<Status> read_input_groups(CacheReader cache, const Block& block,
+                               std::span<const std::size_t> ordinals, RequestClass request_class,
+                               PatchInput& input) {
+  Extent source = block.row_groups[ordinals.front()].extent;
+  if (ordinals.size() > 1) source = block.get_file(block.get_file_index(source)).get_extent();
+  std::optional<SharedBytes> bytes = find_in_written_block(*cache, block, source);
+  if (!bytes) {
+    CO_ASSIGN_OR_RETURN(bytes, co_await cache.await_read(
+                                   cache->get_local_reader().read_uncached(source, request_class)));
+  }
+  for (const std::size_t ordinal : ordinals) {
+    const Extent& extent = block.row_groups[ordinal].extent;
+    input.emplace(ordinal, bytes->slice(extent.offset - source.offset, extent.size));
+  }
+  co_return Status();
+}
+
+/// The row groups of a patched block, and the bytes of those that its new file holds.
 class BlockPatch {
  public:
-  BlockPatch(const BlockReader& reader, const Block& block, std::string_view bytes)
-      : reader_(reader), original_(block), bytes_(bytes), result_{block} {
+  BlockPatch(const BlockReader& reader, const Block& block)
+      : reader_(reader), original_(block), result_{block} {
     result_.block.row_groups.clear();
+    result_.block.sliced_files.clear();
+    result_.block.slices_size = 0;
     // An index of format 1 describes only the original file.
     result_.block.index_object.reset();
     result_.block.indexes.clear();
   }
 
-  Status add_row_group(std::size_t ordinal, const RowDelta& delta) {
-    const RowGroup& group = original_.row_groups[ordinal];
+  void keep_row_group(const RowGroup& group) {
+    Block& block = result_.block;
+    const ObjectReference& file = original_.get_file(original_.get_file_index(group.extent));
+    FENCELINE_ASSERT(file.id == group.extent.object);
+    if (!std::ranges::contains(block.sliced_files, file)) block.sliced_files.push_back(file);
+    block.slices_size += group.extent.size;
+    block.row_groups.push_back(group);
+  }
+
+  /// `bytes` are those of the row group, and must outlive this object.
+  Status write_row_group(std::size_t ordinal, std::string_view bytes, const RowDelta& delta) {
+    RowGroup group = original_.row_groups[ordinal];
     if (delta.is_empty()) {
-      result_.block.row_groups.push_back(group);
-      sources_.push_back(bytes_);
+      group.extent.offset = 0;
+      add_to_file(std::move(group), bytes);
       return {};
     }
     const TableDefinition& definition = reader_.get_definition();
-    ASSIGN_OR_RETURN(const auto stored, reader_.decode_row_groups(original_, {&group, 1}, bytes_));
+    std::vector<ColumnVector> stored;
+    for (const ColumnDefinition& column : definition.columns) {
+      ASSIGN_OR_RETURN(ColumnVector values,
+                       reader_.decode_column(original_, group, column.id, bytes));
+      stored.push_back(std::move(values));
+    }
     std::vector<ColumnVector> columns = make_empty_columns(definition);
     delta.append_surviving_rows(columns, stored, group.first_row);
     delta.append_inserted_rows(columns);
@@ -60,20 +148,28 @@ class BlockPatch {
   }
 
   Result<EncodedBlock> finish() && {
-    ASSIGN_OR_RETURN(result_.parquet_bytes, splice_parquet(reader_.get_definition().columns,
-                                                           result_.block.row_groups, sources_));
+    FENCELINE_ASSERT(!file_groups_.empty() && result_.block.get_file_count() <= kMaxBlockFileCount);
+    ASSIGN_OR_RETURN(result_.parquet_bytes,
+                     splice_parquet(reader_.get_definition().columns, file_groups_, sources_));
+    for (auto&& [ordinal, group] : std::views::zip(file_ordinals_, file_groups_))
+      result_.block.row_groups[ordinal] = std::move(group);
     return std::move(result_);
   }
 
  private:
+  void add_to_file(RowGroup group, std::string_view source) {
+    group.extent.object = {};
+    file_groups_.push_back(std::move(group));
+    sources_.push_back(source);
+    file_ordinals_.push_back(result_.block.row_groups.size());
+    result_.block.row_groups.emplace_back();
+  }
+
   void add_rows(const SortedRows& rows, RowList row_list) {
     const EncodedBlock& part =
         parts_.emplace_back(encode_rows(reader_.get_definition(), rows, row_list));
     Block& block = result_.block;
-    for (const RowGroup& group : part.block.row_groups) {
-      block.row_groups.push_back(group);
-      sources_.emplace_back(part.parquet_bytes);
-    }
+    for (const RowGroup& group : part.block.row_groups) add_to_file(group, part.parquet_bytes);
     block.decoded_size += part.block.decoded_size;
     // The bounds of deleted values remain, which only weakens pruning.
     std::erase_if(block.summaries, [&](const ColumnSummary& summary) {
@@ -85,10 +181,12 @@ class BlockPatch {
 
   const BlockReader& reader_;
   const Block& original_;
-  std::string_view bytes_;
   EncodedBlock result_;
   std::deque<EncodedBlock> parts_;
+  /// For each row group of the new file: its entry, its source, and its ordinal in the block.
+  std::vector<RowGroup> file_groups_;
   std::vector<std::string_view> sources_;
+  std::vector<std::size_t> file_ordinals_;
 };
 
 }  // namespace
@@ -105,12 +203,35 @@ bool can_patch_block(const TableDefinition& definition, const Block& block, cons
   return 2 * unchanged_count > std::ssize(block.row_groups);
 }
 
+Task<Result<PatchInput>> read_patch_input(CacheReader cache, const Block& block, RowDelta delta,
+                                          RequestClass request_class) {
+  const std::vector<std::vector<std::size_t>> selected = select_input_groups(block, delta);
+  PatchInput input;
+  std::vector<std::span<const std::size_t>> reads;
+  for (const std::span<const std::size_t> ordinals : selected) {
+    const std::size_t step = ordinals.size() > kMaxRangedReadCount ? ordinals.size() : 1;
+    for (std::size_t index = 0; index < ordinals.size(); index += step)
+      reads.push_back(ordinals.subspan(index, step));
+  }
+  const auto start_read = [&](std::size_t index) {
+    return read_input_groups(cache, block, reads[index], request_class, input);
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(reads.size(), kMaxBlockFileCount, start_read));
+  co_return input;
+}
+
 Result<EncodedBlock> patch_block(const BlockReader& reader, const Block& block,
-                                 std::string_view bytes, RowDelta delta) {
-  BlockPatch patch(reader, block, bytes);
+                                 const PatchInput& input, RowDelta delta) {
+  BlockPatch patch(reader, block);
   const std::vector<RowDelta> deltas = divide_delta(block, delta);
-  for (std::size_t ordinal = 0; ordinal < deltas.size(); ++ordinal)
-    RETURN_IF_ERROR(patch.add_row_group(ordinal, deltas[ordinal]));
+  for (std::size_t ordinal = 0; ordinal < deltas.size(); ++ordinal) {
+    if (const auto bytes = input.find(ordinal); bytes != input.end()) {
+      RETURN_IF_ERROR(patch.write_row_group(ordinal, bytes->second.get_view(), deltas[ordinal]));
+    } else {
+      FENCELINE_ASSERT(deltas[ordinal].is_empty());
+      patch.keep_row_group(block.row_groups[ordinal]);
+    }
+  }
   return std::move(patch).finish();
 }
 

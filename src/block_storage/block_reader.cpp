@@ -162,9 +162,9 @@ Result<ColumnVector> BlockReader::decode_column(const Block& block,
                                                 ColumnId column, std::string_view bytes) const {
   ColumnVector result(definition_.get_column(column).type.get_physical_type());
   for (const RowGroup& row_group : row_groups) {
-    ASSIGN_OR_RETURN(const ColumnVector values,
-                     decode_column(block, row_group, column,
-                                   bytes.substr(row_group.extent.offset, row_group.extent.size)));
+    ASSIGN_OR_RETURN(
+        const ColumnVector values,
+        decode_column(block, row_group, column, block.get_row_group_bytes(row_group, bytes)));
     result.append_range(values, 0, values.size());
   }
   return result;

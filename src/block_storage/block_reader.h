@@ -50,7 +50,7 @@ class BlockReader {
                                                    ColumnId column,
                                                    std::string_view row_group_bytes) const;
 
-  /// Decodes one column of `row_groups` from the whole file `bytes`.
+  /// Decodes one column of `row_groups` from `bytes`, the result of `read_block_files`.
   [[nodiscard]] Result<ColumnVector> decode_column(const Block& block,
                                                    std::span<const RowGroup> row_groups,
                                                    ColumnId column, std::string_view bytes) const;

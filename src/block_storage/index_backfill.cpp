@@ -63,7 +63,7 @@ Task<Result<LoadedBlock>> load_block(WriterServices services, const BlockReader&
   CO_ASSIGN_OR_RETURN(loaded.block, decompress_block(stored));
   const RequestOptions options{services.read_class};
   CO_ASSIGN_OR_RETURN(loaded.bytes,
-                      co_await services.cache.read_uncached(loaded.block.object, options));
+                      co_await read_block_files(services.cache, loaded.block, options));
   const auto summarize = [&] {
     return summarize_indexed_columns(reader, loaded.bytes.get_view(), loaded.block);
   };

@@ -104,7 +104,7 @@ Result<std::vector<EntryList>> list_block_entries(const BlockReader& reader, con
   std::vector<EntryList> lists(columns.size());
   for (std::size_t ordinal = 0; ordinal < block.row_groups.size(); ++ordinal) {
     const RowGroup& group = block.row_groups[ordinal];
-    const std::string_view group_bytes = bytes.substr(group.extent.offset, group.extent.size);
+    const std::string_view group_bytes = block.get_row_group_bytes(group, bytes);
     ASSIGN_OR_RETURN(const ColumnVector keys, decode_keys(reader, block, group, group_bytes));
     std::vector<std::uint32_t> rows(group.row_count);
     std::iota(rows.begin(), rows.end(), 0);

@@ -225,7 +225,7 @@ Task<Status> IndexWriter::add_kept_block(const ManifestBlock& stored) {
   CO_ASSIGN_OR_RETURN(const Block block, decompress_block(stored));
   const RequestOptions options{services_.read_class};
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes,
-                      co_await services_.cache.read_uncached(block.object, options));
+                      co_await read_block_files(services_.cache, block, options));
   co_return co_await add_block(block, bytes.get_view());
 }
 

@@ -6,6 +6,7 @@
 #include "block_storage/block_index.h"
 #include "block_storage/manifest.pb.h"
 #include "common/compression.h"
+#include "common/concurrency.h"
 #include "common/envelope.h"
 #include "schema/table_definition.h"
 
@@ -28,6 +29,12 @@ struct DecompressedBlock {
 std::unexpected<Error> make_malformed_error(const Block& block) {
   return make_error(ErrorCode::kCorruptData, "partition manifest has malformed row groups for {}",
                     format_object_key(block.object.id));
+}
+
+std::uint64_t sum_file_sizes(const Block& block, std::size_t file_count) {
+  std::uint64_t size = 0;
+  for (std::size_t index = 0; index < file_count; ++index) size += block.get_file(index).size;
+  return size;
 }
 
 void encode_relative_reference(ObjectReference object, const TransactionId& writer,
@@ -53,6 +60,7 @@ void encode_row_groups(const Block& block, proto::RowGroupList& list) {
     group.set_first_key(row_group.first_key);
     group.set_last_key(row_group.last_key);
     group.set_summaries(row_group.summaries);
+    group.set_file_index(static_cast<std::uint32_t>(block.get_file_index(row_group.extent)));
   }
 }
 
@@ -61,9 +69,12 @@ Status decode_row_groups(const proto::RowGroupList& list, std::uint64_t next_row
   block.row_groups.reserve(static_cast<std::size_t>(list.row_groups_size()));
   for (const proto::RowGroup& group : list.row_groups()) {
     const auto& sizes = group.chunk_sizes();
-    if (sizes.size() != std::ssize(block.column_ids)) return make_malformed_error(block);
+    if (sizes.size() != std::ssize(block.column_ids) ||
+        group.file_index() >= block.get_file_count())
+      return make_malformed_error(block);
+    const ObjectId& file = block.get_file(group.file_index()).id;
     const std::uint64_t size = std::accumulate(sizes.begin(), sizes.end(), std::uint64_t{0});
-    block.row_groups.push_back({{block.object.id, group.offset(), size, Checksum{group.checksum()}},
+    block.row_groups.push_back({{file, group.offset(), size, Checksum{group.checksum()}},
                                 group.row_count(),
                                 {sizes.begin(), sizes.end()},
                                 group.first_key(),
@@ -78,6 +89,9 @@ Status decode_row_groups(const proto::RowGroupList& list, std::uint64_t next_row
 void encode_block(const ManifestBlock& stored, const TransactionId& writer, proto::Block& message) {
   const Block& block = stored.block;
   encode_relative_reference(block.object, writer, *message.mutable_object());
+  for (const ObjectReference& file : block.sliced_files)
+    encode_relative_reference(file, writer, *message.add_sliced_files());
+  message.set_slices_size(block.slices_size);
   message.set_decoded_size(block.decoded_size);
   for (const ColumnId id : block.column_ids) message.add_column_ids(id.value);
   for (const auto& [id, value] : block.constants) {
@@ -121,9 +135,13 @@ void decode_block_indexes(const proto::Block& message, const ObjectId& object, B
 /// Moves the compressed row groups out of `message`.
 Result<ManifestBlock> decode_block(proto::Block& message, const TransactionId& writer,
                                    std::uint64_t first_row) {
-  ManifestBlock stored{{.decoded_size = message.decoded_size()}};
+  ManifestBlock stored{
+      {.decoded_size = message.decoded_size(), .slices_size = message.slices_size()}};
   Block& block = stored.block;
   ASSIGN_OR_RETURN(block.object, decode_relative_reference(message.object(), writer));
+  for (const proto::ObjectReference& file : message.sliced_files()) {
+    ASSIGN_OR_RETURN(block.sliced_files.emplace_back(), decode_relative_reference(file, writer));
+  }
   block.column_ids.reserve(static_cast<std::size_t>(message.column_ids_size()));
   for (const std::uint32_t id : message.column_ids()) block.column_ids.push_back({id});
   for (const proto::ConstantColumn& constant : message.constants()) {
@@ -157,6 +175,20 @@ std::uint64_t Block::get_row_count() const {
   std::uint64_t row_count = 0;
   for (const RowGroup& row_group : row_groups) row_count += row_group.row_count;
   return row_count;
+}
+
+std::size_t Block::get_file_index(const Extent& extent) const {
+  // The row groups of a new file do not have its ID yet.
+  const auto file = std::ranges::find(sliced_files, extent.object, &ObjectReference::id);
+  return file == sliced_files.end() ? 0 : static_cast<std::size_t>(file - sliced_files.begin()) + 1;
+}
+
+std::uint64_t Block::get_stored_size() const { return sum_file_sizes(*this, get_file_count()); }
+
+std::string_view Block::get_row_group_bytes(const RowGroup& group, std::string_view bytes) const {
+  FENCELINE_ASSERT(sliced_files.empty() || bytes.size() == get_stored_size());
+  const std::uint64_t file_offset = sum_file_sizes(*this, get_file_index(group.extent));
+  return bytes.substr(file_offset + group.extent.offset, group.extent.size);
 }
 
 std::optional<std::size_t> Block::find_column_position(ColumnId column) const {
@@ -253,15 +285,32 @@ std::span<const RowGroup> find_row_groups(const Block& block, std::span<const Ke
 
 std::optional<SharedBytes> find_in_written_block(ObjectCache& cache, const Block& block,
                                                  const Extent& part) {
-  const std::optional<SharedBytes> file = cache.get_memory().find_bytes(block.object.get_extent());
+  const Extent whole = block.get_file(block.get_file_index(part)).get_extent();
+  const std::optional<SharedBytes> file = cache.get_memory().find_bytes(whole);
   if (!file || part.offset + part.size > file->size()) return std::nullopt;
   return file->slice(part.offset, part.size);
+}
+
+Task<Result<SharedBytes>> read_block_files(CacheReader cache, const Block& block,
+                                           RequestOptions options) {
+  std::vector<Task<Result<SharedBytes>>> reads;
+  reads.reserve(block.get_file_count());
+  for (std::size_t index = 0; index < block.get_file_count(); ++index)
+    reads.push_back(cache.read_uncached(block.get_file(index), options));
+  if (reads.size() == 1) co_return co_await std::move(reads.front());
+  CO_ASSIGN_OR_RETURN(const auto files,
+                      co_await await_all(std::move(reads), block.get_file_count()));
+  std::string bytes;
+  bytes.reserve(block.get_stored_size());
+  for (const SharedBytes& file : files) bytes += file.get_view();
+  co_return SharedBytes(std::move(bytes));
 }
 
 std::vector<ObjectReference> list_block_objects(const Manifest& manifest) {
   std::vector<ObjectReference> objects;
   for (const ManifestBlock& stored : manifest.blocks) {
     objects.push_back(stored.block.object);
+    std::ranges::copy(stored.block.sliced_files, std::back_inserter(objects));
     if (stored.block.index_object) objects.push_back(*stored.block.index_object);
   }
   return objects;

@@ -35,9 +35,25 @@ struct BlockIndex {
   std::vector<Extent> pages;
 };
 
-/// One Parquet file.
+/// Adjacent row groups: all those of the Parquet file `object`, and slices of earlier files.
+///
+/// Each change of the rows writes a new `object`, so its ID identifies the rows of the whole block.
+/// No other block of the table version references one of the files, so a file is garbage once this
+/// block has no slice of it. An offset identifies a row group only together with its file.
 struct Block {
   std::uint64_t get_row_count() const;
+  /// The files are `object`, with index 0, and then `sliced_files`.
+  std::size_t get_file_count() const { return 1 + sliced_files.size(); }
+  const ObjectReference& get_file(std::size_t index) const {
+    return index == 0 ? object : sliced_files[index - 1];
+  }
+  /// Returns the index of the file that holds the row group `extent`.
+  std::size_t get_file_index(const Extent& extent) const;
+  /// The size of all files, with and without their replaced row groups.
+  std::uint64_t get_stored_size() const;
+  std::uint64_t get_live_size() const { return object.size + slices_size; }
+  /// `bytes` is the result of `read_block_files`.
+  std::string_view get_row_group_bytes(const RowGroup& group, std::string_view bytes) const;
   /// Returns nothing if the file lacks `column`.
   std::optional<std::size_t> find_column_position(ColumnId column) const;
 
@@ -52,8 +68,12 @@ struct Block {
   /// Of format 1. Holds the pages of `indexes`, until the partition has indexes of format 2.
   std::optional<ObjectReference> index_object;
   std::vector<BlockIndex> indexes;
-  /// The approximate memory size of the rows in the file.
+  /// The approximate memory size of the rows.
   std::uint64_t decoded_size = 0;
+  /// The earlier files that hold some of the row groups. They have the same columns as `object`.
+  std::vector<ObjectReference> sliced_files;
+  /// The size of those row groups.
+  std::uint64_t slices_size = 0;
 };
 
 /// A block as its manifest lists it.
@@ -101,6 +121,10 @@ std::span<const RowGroup> find_row_groups(const Block& block, std::span<const Ke
 /// Returns `part` of `block` if the whole file is in memory, as it is directly after its upload.
 std::optional<SharedBytes> find_in_written_block(ObjectCache& cache, const Block& block,
                                                  const Extent& part);
+
+/// Returns the concatenated files of `block`, without caching them.
+Task<Result<SharedBytes>> read_block_files(CacheReader cache, const Block& block,
+                                           RequestOptions options);
 
 /// Returns the objects of `manifest`.
 std::vector<ObjectReference> list_block_objects(const Manifest& manifest);

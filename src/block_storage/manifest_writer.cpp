@@ -10,6 +10,22 @@ namespace {
 
 /// A manifest below this size lists few row groups.
 constexpr std::size_t kMinManifestSize = 4 << 10;
+/// A manifest with a sliced block is likely to be rewritten by further small changes.
+constexpr std::size_t kMaxSlicedManifestSize = 24 << 10;
+
+/// Appends `blocks` to `parts`, and halves each part with a sliced block down to `max_size` bytes.
+void append_parts(std::span<const ManifestBlock> blocks, std::size_t max_size,
+                  std::vector<std::span<const ManifestBlock>>& parts) {
+  const auto is_sliced = [](const ManifestBlock& stored) {
+    return !stored.block.sliced_files.empty();
+  };
+  if (blocks.size() == 1 || std::ranges::none_of(blocks, is_sliced) ||
+      encode_manifest(blocks, {}).size() <= max_size) {
+    return parts.push_back(blocks);
+  }
+  append_parts(blocks.first(blocks.size() / 2), max_size, parts);
+  append_parts(blocks.subspan(blocks.size() / 2), max_size, parts);
+}
 
 /// Returns nothing if the manifest of `blocks` is too large.
 std::optional<PartitionContent> make_inline_content(const TableDefinition& definition,
@@ -25,7 +41,7 @@ std::optional<PartitionContent> make_inline_content(const TableDefinition& defin
   if (content.inline_manifest.size() > kMaxInlineManifestSize) return std::nullopt;
   for (const ManifestBlock& stored : blocks) {
     content.row_count += stored.row_count;
-    content.byte_count += stored.block.object.size;
+    content.byte_count += stored.block.get_stored_size();
   }
   content.summaries = summarize_blocks(blocks, definition.get_indexed_columns());
   return content;
@@ -46,7 +62,7 @@ void append_manifest_entry(const TableDefinition& definition, const ObjectRefere
   ManifestEntry entry{.object = object, .last_key = blocks.back().last_key, .summaries = summaries};
   for (const ManifestBlock& stored : blocks) {
     entry.row_count += stored.row_count;
-    entry.byte_count += stored.block.object.size;
+    entry.byte_count += stored.block.get_stored_size();
   }
   content.append_manifest(entry);
 }
@@ -99,12 +115,19 @@ Task<Result<PartitionContent>> ManifestWriter::replace_blocks(
 
   for (const ManifestEntry& entry : std::span(entries_).first(first_))
     content.append_manifest(entry);
+  // Each change also rewrites the manifest list, which smaller manifests would only lengthen.
+  const std::size_t max_sliced_size =
+      std::max(kMaxSlicedManifestSize, content_.manifest_list.size());
+  std::vector<std::span<const ManifestBlock>> parts;
   // Equal parts leave room for further blocks in each.
   std::span<const ManifestBlock> remaining = blocks;
   for (std::size_t count = (blocks.size() + kMaxManifestBlockCount - 1) / kMaxManifestBlockCount;
        count > 0; --count) {
     const std::span<const ManifestBlock> part = remaining.first(remaining.size() / count);
     remaining = remaining.subspan(part.size());
+    append_parts(part, max_sliced_size, parts);
+  }
+  for (const std::span<const ManifestBlock> part : parts) {
     std::string bytes = encode_manifest(part, sink_.get_transaction_id());
     CO_ASSIGN_OR_RETURN(const ObjectReference object,
                         co_await sink_.add_object(ObjectKind::kManifest, std::move(bytes)));

@@ -20,6 +20,9 @@ class ObjectSink {
   virtual Task<Result<ObjectReference>> add_object(ObjectKind kind, std::string bytes) = 0;
 
   virtual void discard_object(const Garbage& garbage) = 0;
+
+  /// A hint for caches: the transaction changes a stored block, even if it discards no file of it.
+  virtual void record_block_patch() {}
 };
 
 }  // namespace fenceline

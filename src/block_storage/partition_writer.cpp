@@ -68,10 +68,24 @@ bool have_same_column_history(const TableDefinition& left, const TableDefinition
          std::ranges::equal(left.columns, right.columns, is_same);
 }
 
+/// Like `read_block_files`, for a block whose newest file is not stored yet.
+Task<Result<SharedBytes>> read_new_block(WriterServices services, const EncodedBlock& encoded) {
+  const std::vector<ObjectReference>& files = encoded.block.sliced_files;
+  std::string bytes = encoded.parquet_bytes;
+  if (!files.empty()) {
+    const Block earlier{.object = files.front(), .sliced_files = {files.begin() + 1, files.end()}};
+    const RequestOptions options{services.read_class};
+    CO_ASSIGN_OR_RETURN(const SharedBytes stored,
+                        co_await read_block_files(services.cache, earlier, options));
+    bytes += stored.get_view();
+  }
+  co_return SharedBytes(std::move(bytes));
+}
+
 }  // namespace
 
 Task<Result<SharedBytes>> PartitionWriter::read_block(const Block& block) const {
-  return services_.cache.read_uncached(block.object, {services_.read_class});
+  return read_block_files(services_.cache, block, {services_.read_class});
 }
 
 void PartitionWriter::discard_replaced_objects(std::span<const ManifestBlock> old_blocks,
@@ -79,13 +93,16 @@ void PartitionWriter::discard_replaced_objects(std::span<const ManifestBlock> ol
   absl::flat_hash_set<ObjectId> live_objects;
   for (const Block& block : new_blocks | std::views::transform(&ManifestBlock::block)) {
     live_objects.insert(block.object.id);
+    for (const ObjectReference& file : block.sliced_files) live_objects.insert(file.id);
     if (block.index_object) live_objects.insert(block.index_object->id);
   }
   for (const Block& block : old_blocks | std::views::transform(&ManifestBlock::block)) {
-    if (!live_objects.contains(block.object.id)) {
-      services_.sink.discard_object({block.object});
+    for (std::size_t index = 0; index < block.get_file_count(); ++index) {
+      const ObjectReference& file = block.get_file(index);
+      if (live_objects.contains(file.id)) continue;
+      services_.sink.discard_object({file});
       // The whole file was cached for this rewrite. Readers cache row groups separately.
-      services_.cache->get_memory().erase_extent(block.object.get_extent());
+      services_.cache->get_memory().erase_extent(file.get_extent());
     }
     if (block.index_object && !live_objects.contains(block.index_object->id))
       services_.sink.discard_object({*block.index_object});
@@ -142,7 +159,7 @@ Task<Result<std::vector<ManifestBlock>>> PartitionWriter::rewrite_blocks(
   std::vector<MergeStep> steps;
   std::size_t size = 0;
   if (is_patch) {
-    size = old_blocks.front().object.size;
+    size = old_blocks.front().get_stored_size();
   } else {
     CO_ASSIGN_OR_RETURN(steps, plan_merge_steps(reader_, old_blocks, delta));
     size = std::ranges::max(steps | std::views::transform(&MergeStep::decoded_size));
@@ -193,8 +210,11 @@ Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_merged_blocks(
 
 Task<Result<std::vector<ManifestBlock>>> PartitionWriter::write_patched_block(
     const Block& block, RowDelta delta, IndexWriter& indexes) const {
-  CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_block(block));
-  const auto patch = [&] { return patch_block(reader_, block, bytes.get_view(), delta); };
+  services_.sink.record_block_patch();
+  CO_ASSIGN_OR_RETURN(
+      const PatchInput input,
+      co_await read_patch_input(services_.cache, block, delta, services_.read_class));
+  const auto patch = [&] { return patch_block(reader_, block, input, delta); };
   CO_ASSIGN_OR_RETURN(EncodedBlock encoded,
                       co_await run_on(services_.runtime.get_compute_executor(), patch));
   std::vector<ManifestBlock> blocks(1);
@@ -226,11 +246,14 @@ Task<Status> PartitionWriter::write_block(const SortedRows& rows, RowList block_
 
 Task<Result<ManifestBlock>> PartitionWriter::store_block(EncodedBlock encoded,
                                                          IndexWriter& indexes) const {
-  const std::string bytes = indexes.needs_block_bytes() ? encoded.parquet_bytes : std::string();
+  SharedBytes bytes;
+  if (indexes.needs_block_bytes()) {
+    CO_ASSIGN_OR_RETURN(bytes, co_await read_new_block(services_, encoded));
+  }
   CO_ASSIGN_OR_RETURN(
       encoded.block.object,
       co_await services_.sink.add_object(ObjectKind::kBlock, std::move(encoded.parquet_bytes)));
-  CO_RETURN_IF_ERROR(co_await indexes.add_block(encoded.block, bytes));
+  CO_RETURN_IF_ERROR(co_await indexes.add_block(encoded.block, bytes.get_view()));
   co_return compress_block(std::move(encoded.block));
 }
 

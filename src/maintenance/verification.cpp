@@ -169,10 +169,18 @@ class Verifier {
         co_await reader_.read_object(format_object_key(object.id), make_options(object.size)));
     if (!counts_rows) co_return list_child_objects(object, content.bytes.get_view());
     const auto record_row_counts = [this](const Manifest& manifest) {
-      for (const ManifestBlock& stored : manifest.blocks)
-        block_row_counts_[stored.block.object.id] = stored.row_count;
+      for (const ManifestBlock& stored : manifest.blocks) record_file_row_counts(stored);
     };
     co_return list_child_objects(object, content.bytes.get_view(), record_row_counts);
+  }
+
+  void record_file_row_counts(const ManifestBlock& stored) {
+    if (stored.block.sliced_files.empty()) {
+      block_row_counts_[stored.block.object.id] = stored.row_count;
+    } else if (const Result<Block> block = decompress_block(stored)) {
+      for (const RowGroup& group : block->row_groups)
+        block_row_counts_[group.extent.object] += group.row_count;
+    }
   }
 
   void count_intact_rows(TableId table, ObjectId object) {

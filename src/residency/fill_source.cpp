@@ -20,13 +20,17 @@ std::size_t find_rank(const MemberIds& owners, MemberId member) {
   return entry == owners.end() ? kNoRank : static_cast<std::size_t>(entry - owners.begin());
 }
 
-std::vector<Extent> list_row_group_extents(const ManifestBlock& stored, const KeyRange& bounds) {
+/// Returns one list for each file of the block.
+std::vector<std::vector<Extent>> list_row_group_extents(const ManifestBlock& stored,
+                                                        const KeyRange& bounds) {
+  std::vector<std::vector<Extent>> extents(stored.block.get_file_count());
   if (stored.last_key < bounds.lower || (bounds.upper && stored.first_key >= *bounds.upper))
-    return {};
+    return extents;
   const Result<Block> block = decompress_block(stored);
-  if (!block) return {};
-  return find_row_groups(*block, {&bounds, 1}) | std::views::transform(&RowGroup::extent) |
-         std::ranges::to<std::vector>();
+  if (!block) return extents;
+  for (const RowGroup& group : find_row_groups(*block, {&bounds, 1}))
+    extents[block->get_file_index(group.extent)].push_back(group.extent);
+  return extents;
 }
 
 }  // namespace
@@ -136,9 +140,14 @@ std::vector<BlockPiece> list_block_pieces(const FillSource& source, std::string_
   const Result<Manifest> section = decode_manifest_section(source.extent.object, metadata);
   if (!section) return pieces;
   for (const ManifestBlock& stored : section->blocks) {
-    const ObjectReference& object = stored.block.object;
-    if (object.id == selected_object.value_or(object.id))
-      add_piece(list_row_group_extents(stored, source.range->bounds), object.checksum);
+    std::optional<std::vector<std::vector<Extent>>> extents_by_file;
+    for (std::size_t index = 0; index < stored.block.get_file_count(); ++index) {
+      const ObjectReference& file = stored.block.get_file(index);
+      if (file.id != selected_object.value_or(file.id)) continue;
+      if (!extents_by_file) extents_by_file = list_row_group_extents(stored, source.range->bounds);
+      // A piece spans the gaps between a file's slices, so a replaced row group leaves it valid.
+      add_piece(std::move((*extents_by_file)[index]), file.checksum);
+    }
   }
   return pieces;
 }

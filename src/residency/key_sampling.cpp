@@ -34,8 +34,8 @@ Task<Result<std::vector<KeySample>>> sample_partition(CacheReader cache, Content
   CO_ASSIGN_OR_RETURN(const std::vector<ManifestBlock> blocks,
                       co_await load_manifest_blocks(cache, entries, RequestClass::kFill));
   for (const ManifestBlock& stored : blocks) {
-    if (stored.block.object.size <= min_bytes) {
-      append_sample(samples, stored.first_key, stored.block.object.size, min_bytes);
+    if (stored.block.get_live_size() <= min_bytes) {
+      append_sample(samples, stored.first_key, stored.block.get_live_size(), min_bytes);
       continue;
     }
     CO_ASSIGN_OR_RETURN(const Block block, decompress_block(stored));

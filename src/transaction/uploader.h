@@ -38,6 +38,7 @@ class Uploader final : public ObjectSink, public std::enable_shared_from_this<Up
     garbage_.push_back(garbage);
     has_replaced_block_ |= garbage.object.id.kind == ObjectKind::kBlock;
   }
+  void record_block_patch() override { has_replaced_block_ = true; }
 
   /// Releases the deferred objects that were discarded, which are then never uploaded. Nothing may
   /// read them afterwards, and no existing mark may be used.

@@ -93,6 +93,20 @@ def test_duckdb_reads_a_block_with_copied_row_groups(cluster, tmp_path):
     assert query_with_duckdb(tmp_path, query) == ["new|1|5000", "old|9998|49999999"]
 
 
+def test_duckdb_reads_the_file_of_a_corrected_row_group(cluster, tmp_path):
+    with cluster.connect() as client:
+        client.execute(
+            """CREATE TABLE sliced (id bigint PRIMARY KEY, note text);
+            INSERT INTO sliced SELECT g, md5(g::text) FROM generate_series(1, 10000) g"""
+        )
+        old_keys = cluster.store.list_keys().keys()
+        client.execute("UPDATE sliced SET note = 'new' WHERE id = 5000")
+    download_new_blocks(cluster, old_keys, tmp_path)
+
+    query = "SELECT count(*), min(id), max(id), max(note) FROM {blocks}"
+    assert query_with_duckdb(tmp_path, query) == ["1024|4097|5120|new"]
+
+
 def test_row_groups_that_deletes_made_small_are_merged(cluster, tmp_path):
     group_size, group_count = 1024, 40
     row_count = group_size * group_count

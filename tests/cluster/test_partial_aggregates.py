@@ -1,6 +1,7 @@
 """Reports are aggregated by block, at the owners, and each block's result is cached."""
 
 import contextlib
+import random
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -241,6 +242,23 @@ def test_changes_rescan_only_new_blocks_and_never_reuse_another_column(pool):
         total = pool.writer.execute("SELECT sum(quantity) FROM lines").fetchone()[0]
         pool.writer.execute("UPDATE lines SET quantity = quantity + 1 WHERE account = 9")
         assert pool.writer.execute("SELECT sum(quantity) FROM lines").fetchone()[0] == total + 10
+
+
+def test_cached_results_and_lookups_follow_corrections_of_sliced_blocks(pool):
+    generator = random.Random(1)
+    report = pool.make_report()
+    for _ in range(24):
+        account = generator.randrange(ROW_COUNT // 20)
+        rows = f"month = 0 AND account BETWEEN {account} AND {account + generator.choice([0, 450])}"
+        command = generator.choice(["UPDATE lines SET amount = amount + 1", "DELETE FROM lines"])
+        pool.execute_in_both(f"{command} WHERE {rows}")
+        name = generator.choice(REPLICAS)
+        pool.check_statement(report, name)
+        lookup = f"SELECT month, line, amount FROM lines WHERE account IN ({account}, 9000)"
+        with pool.cluster.connect_after(pool.writer, name) as reader:
+            assert fetch_sorted(reader, lookup) == fetch_sorted(pool.reference, lookup)
+    # The pool holds every slice again.
+    wait_until(lambda: pool.check_statement(pool.make_report())[STORE_BYTES] == 0)
 
 
 def test_counts_each_block_once_while_owners_freeze_and_die(tmp_path, postgres):

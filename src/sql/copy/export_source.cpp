@@ -39,11 +39,11 @@ class QuerySource final : public ExportSource {
   std::function<Task<Result<std::optional<RowBatch>>>()> fetch_batch_;
 };
 
-Task<> read_block(ObjectCache& cache, ObjectReference object,
+Task<> read_block(ObjectCache& cache, std::shared_ptr<const Block> block,
                   AsyncValue<Result<SharedBytes>> bytes) {
   const RequestOptions options{RequestClass::kScan};
   Result<SharedBytes> result =
-      co_await await_without_exceptions(CacheReader(cache).read_uncached(object, options));
+      co_await await_without_exceptions(read_block_files(cache, *block, options));
   bytes.set(std::move(result));
 }
 
@@ -53,8 +53,7 @@ Result<std::vector<RowBatch>> decode_row_groups(const BlockReader& reader, const
                                                 std::span<const ColumnId> columns) {
   std::vector<RowBatch> batches;
   for (const RowGroup& row_group : row_groups) {
-    const std::string_view group_bytes =
-        bytes.substr(row_group.extent.offset, row_group.extent.size);
+    const std::string_view group_bytes = block.get_row_group_bytes(row_group, bytes);
     std::vector<ColumnVector> values;
     for (const ColumnId column : columns) {
       ASSIGN_OR_RETURN(ColumnVector decoded,
@@ -119,12 +118,12 @@ class TableSource final : public ExportSource {
       }
       MemoryReservation memory(
           "COPY output", reads_.empty() ? MemoryPriority::kNormal : MemoryPriority::kOptional);
-      if (Status status = memory.resize(unread_blocks_.front()->object.size); !status)
+      if (Status status = memory.resize(unread_blocks_.front()->get_stored_size()); !status)
         co_return reads_.empty() ? status : Status();
       const BlockRead& read = reads_.emplace_back(
           unread_blocks_.front(), unread_blocks_.front()->row_groups, std::move(memory));
       unread_blocks_.pop_front();
-      spawn_task(executor, read_block(cache_, read.block->object, read.bytes));
+      spawn_task(executor, read_block(cache_, read.block, read.bytes));
     }
     co_return Status();
   }

@@ -25,8 +25,11 @@ Block draw_block(const TransactionId& writer) {
   block.summaries = draw_list(0, 2, [] {
     return ColumnSummary{draw_column_id(), draw_bytes(), draw_bytes(), draw_boolean()};
   });
+  block.sliced_files = draw_list(0, 3, [&] { return draw_object(ObjectKind::kBlock); });
+  block.slices_size = draw_integer<std::uint64_t>();
   block.row_groups = draw_list(1, 20, [&] {
-    RowGroup group{draw_extent(block.object.id),
+    const std::size_t file_index = draw_integer<std::uint32_t>() % block.get_file_count();
+    RowGroup group{draw_extent(block.get_file(file_index).id),
                    draw_integer<std::uint32_t>(),
                    {},
                    draw_bytes(),
@@ -53,7 +56,7 @@ bool are_equal(const Block& left, const Block& right) {
   };
   const auto tie_block = [](const Block& block) {
     return std::tie(block.object, block.column_ids, block.constants, block.index_object,
-                    block.decoded_size);
+                    block.decoded_size, block.sliced_files, block.slices_size);
   };
   return tie_block(left) == tie_block(right) &&
          std::ranges::equal(left.summaries, right.summaries, {}, tie_summary, tie_summary) &&

@@ -22,10 +22,12 @@ class ManifestWriterTest : public testing::Test, public ObjectSink {
   void discard_object(const Garbage& /*garbage*/) override {}
 
   /// Each row is a row group, and each block has 10 rows.
-  void append_manifest(std::size_t block_count) {
+  void append_manifest(std::size_t block_count, std::size_t key_size = 0) {
     std::vector<ManifestBlock> blocks;
     while (blocks.size() < block_count) {
-      const RowGroup group{.extent = {.checksum = Checksum{1}}, .row_count = 1};
+      const RowGroup group{.extent = {.checksum = Checksum{1}},
+                           .row_count = 1,
+                           .first_key = EncodedKey(key_size, 'k')};
       blocks.push_back(compress_block({.object = {{kWriter, ++counter_, ObjectKind::kBlock}},
                                        .row_groups = std::vector(10, group)}));
     }
@@ -35,10 +37,12 @@ class ManifestWriterTest : public testing::Test, public ObjectSink {
   }
 
   /// Writes the manifests that a deletion of `row` replaces, and returns the row count of each.
-  std::vector<std::uint64_t> rewrite_manifests(std::uint64_t row) {
+  std::vector<std::uint64_t> rewrite_manifests(std::uint64_t row, bool slices_first_block = false) {
     ManifestWriter writer(cache_, *this, definition_, content_.get_view());
     writer.narrow_selection({.deleted = {&row, 1}});
     std::vector<ManifestBlock> blocks = expect_ok(run_to_completion(writer.load_blocks()));
+    if (slices_first_block)
+      blocks.front().block.sliced_files = {{{kWriter, ++counter_, ObjectKind::kBlock}}};
     content_ = expect_ok(run_to_completion(writer.replace_blocks(std::move(blocks))));
     std::vector<std::uint64_t> row_counts;
     for (const ManifestEntry& entry : content_.get_view().list_manifests())
@@ -59,6 +63,12 @@ TEST_F(ManifestWriterTest, merges_small_neighbours_and_keeps_large_ones) {
   EXPECT_EQ(rewrite_manifests(20), (std::vector<std::uint64_t>{10, 420, 410}));
   EXPECT_EQ(rewrite_manifests(430), (std::vector<std::uint64_t>{10, 420, 410}));
   EXPECT_EQ(rewrite_manifests(429), (std::vector<std::uint64_t>{430, 410}));
+}
+
+TEST_F(ManifestWriterTest, halves_only_the_parts_with_a_sliced_block) {
+  append_manifest(16, 500);
+  EXPECT_EQ(rewrite_manifests(0), (std::vector<std::uint64_t>{160}));
+  EXPECT_EQ(rewrite_manifests(0, true), (std::vector<std::uint64_t>{40, 40, 80}));
 }
 
 }  // namespace

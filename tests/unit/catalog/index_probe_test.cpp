@@ -111,8 +111,10 @@ class IndexProbeTest : public testing::TestWithParam<bool> {
     const std::vector<ObjectReference> objects = list_content_objects(content_.get_view()).value();
     for (const ObjectReference& object : objects) referenced.insert(object.id);
     const ManifestEntries manifests = content_.get_view().list_manifests();
-    for (const ManifestBlock& stored : run_task(load_manifest_blocks(owner_, manifests)))
-      referenced.insert(stored.block.object.id);
+    for (const ManifestBlock& stored : run_task(load_manifest_blocks(owner_, manifests))) {
+      for (std::size_t index = 0; index < stored.block.get_file_count(); ++index)
+        referenced.insert(stored.block.get_file(index).id);
+    }
     EXPECT_EQ(sink_.get_live_objects(), referenced);
   }
 

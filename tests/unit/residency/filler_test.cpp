@@ -271,6 +271,29 @@ TEST_F(FillerTest, loads_added_and_replaced_partitions_without_a_new_plan) {
   wait_until([&] { return first_->filler.get_progress()->tables.empty(); });
 }
 
+TEST_F(FillerTest, reads_only_the_new_file_of_a_sliced_block_from_the_store) {
+  set_plan(*first_, {{.owners = {kFirstId}}});
+  wait_until_filled(*first_, 1, {});
+  const PartitionWriter writer({writer_cache_, sink_, runtime_, throttle_}, *table_.definition);
+  PartitionContent content = write_content(kRowCount);
+  const auto count_fill_reads = [&] {
+    first_->reader.block_read_count = 0;
+    table_.partitions.set_content(1, content);
+    commit_table(*first_);
+    wait_until_filled(*first_, 1, {});
+    return first_->reader.block_read_count.load();
+  };
+  ASSERT_EQ(count_fill_reads(), 1);
+  // A row group in the middle leaves a gap, and the first and the last one shorten the piece.
+  for (const std::uint64_t ordinal : {20'000, 0, 39'990, 10'000}) {
+    content = run_task(
+        writer.change_rows(content, make_empty_columns(*table_.definition), {&ordinal, 1}));
+    const Extent unchanged = list_row_groups(1, {}).at(5);
+    EXPECT_EQ(count_fill_reads(), 1);
+    EXPECT_EQ(list_row_groups(1, {}).at(5), unchanged);
+  }
+}
+
 TEST_F(FillerTest, builds_the_pieces_of_new_ranges_from_its_own_disk) {
   set_plan(*first_, make_ranges({kFirstId}, {kFirstId}));
   wait_until_filled(*first_, 1, {});

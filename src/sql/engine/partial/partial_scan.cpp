@@ -245,8 +245,11 @@ std::string PartialScan::make_cache_key(std::span<const RowGroupLocation> locati
     const auto position = std::ranges::find(block.column_ids, column) - block.column_ids.begin();
     key += fmt::format("{} {}:{}", constant ? -1 : position, bytes.size(), bytes);
   }
-  for (const RowGroupLocation& location : locations)
-    append_big_endian(key, location.row_group->extent.offset);
+  for (const RowGroupLocation& location : locations) {
+    const Extent& extent = location.row_group->extent;
+    append_big_endian(key, std::uint64_t{block.get_file_index(extent)});
+    append_big_endian(key, extent.offset);
+  }
   return compute_sha256(key);
 }
 

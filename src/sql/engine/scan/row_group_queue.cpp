@@ -178,7 +178,7 @@ Task<Status> RowGroupQueue::fill_queue() {
       if (!bound) continue;
       selected_size_ += group.extent.size;
       if (std::exchange(last_block, location.block.get()) != location.block.get())
-        selected_blocks_size_ += last_block->object.size;
+        selected_blocks_size_ += last_block->get_live_size();
       const RowId first_row = location.get_row_id(0);
       row_groups_.push_value(std::move(bound), first_row, std::move(location));
     }
