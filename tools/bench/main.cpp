@@ -1,3 +1,6 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <optional>
@@ -346,6 +349,9 @@ Result<bool> execute_command(Arguments arguments) {
 
 int main(int argc, char** argv) {
   fenceline::reserve_standard_descriptors();
+  // The standard output holds only the report.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("fenceline-bench"));
+  spdlog::set_level(spdlog::level::warn);
   fenceline::bench::Arguments arguments;
   CLI::App program("Checked billing lookups on replicas during a partition job", "fenceline-bench");
   program.option_defaults()->always_capture_default();
