@@ -23,7 +23,6 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q96 | [A guard that calls a function runs after the condition that it guards](bug-Q96-guard-that-calls-a-function.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_outer_condition_stays_outside_materialized_query` |
 | Q99 | [A condition on the result of EXCEPT fails for a removed row](bug-Q99-condition-below-except.md) | open | `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row` |
-| R130 | [A replica that is paused during a standby's stop awaits it in store outages](bug-R130-replica-paused-during-standby-stop.md) | open | `tests/faults/test_staleness.py::test_replica_that_is_paused_during_the_stop_of_a_standby_does_not_await_it` |
 | S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` (expected failure) |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
 | T131 | [A newly parsed query fails with 0A000 after a concurrent ADD COLUMN](bug-T131-changed-result-is-not-retryable.md) | partly fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_runs_or_is_retryable_after_a_new_column` |
@@ -60,9 +59,11 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | Q91 | [A constant key of grouping sets makes every equal constant NULL](bug-Q91-constant-grouping-set-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
 | R125 | [A copy of a stopped release 1 database lost its last commit silently](bug-R125-release-1-copy-without-last-slot.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp::refuses_copy_of_crashed_release_1`, `tests/cluster/test_released_formats.py::test_copy_of_release_1_without_its_last_commit_is_refused` |
 | R129 | [A complete release 1 database is refused after a failed commit](bug-R129-complete-release-1-database-is-refused.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp::reports_no_damage_after_a_failed_commit_of_stopped_release_1` |
+| R130 | [A replica that is paused during a standby's stop awaits it in store outages](bug-R130-replica-paused-during-standby-stop.md) | fixed | `tests/faults/test_staleness.py::test_replica_that_is_paused_during_the_stop_of_a_standby_does_not_await_it` |
 | R97 | [Staleness is unbounded if a candidate with an alias starts after the primary has lost the store](bug-R97-alias-candidate-starts-in-outage.md) | fixed | `tests/faults/test_staleness.py::test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited` |
 | S04 | [A repeated migration step blocked writers](bug-S04-migration-blocks-writers.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_migration_reads_no_block_under_the_lock`, `test_migration_follows_a_change_and_blocks_no_writer`, `test_migration_ends_under_continuous_writes_and_blocks_none` |
 | T102 | [After a migration, drivers stored values converted to the old type](bug-T102-jdbc-retry-declares-old-type.md) | fixed | `tests/clients/test_drivers.py::test_jdbc_stores_no_value_in_the_type_before_a_migration`, `tests/cluster/test_migrated_types.py` |
+| T140 | [A retry acknowledged a commit whose slot write had no outcome yet](bug-T140-retry-acknowledges-unconfirmed-write.md) | fixed | `tests/faults/test_commit_confirmation.py::test_retry_waits_for_a_commit_that_is_visible_before_its_write_has_an_outcome` |
 | T65 | [COMMIT did not report the error of a cursor WITH HOLD](bug-T65-held-cursor-error-after-commit.md) | fixed | `tests/cluster/test_held_cursors.py::test_error_after_the_buffered_rows_prevents_the_commit` |
 | V01 | [Import skipped rows above an empty line as titles](bug-V01-rows-above-an-empty-line.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_an_empty_line_does_not_turn_complete_rows_into_titles` |
 | V02 | [An IN list with a float column compared exact numbers as floats](bug-V02-in-list-converts-operand.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[in_lists]` |

@@ -82,7 +82,8 @@ void add_resource_options(CLI::App& serve, ServerOptions& options) {
   add_size_option(serve, "--query-memory", options.query_memory_size,
                   "Memory for the statements, messages and transactions of all sessions")
       ->default_str("a third of what the caches leave");
-  serve.add_option("--spill-dir", options.spill_directory, "Directory for sorting large writes");
+  serve.add_option("--spill-dir", options.spill_directory,
+                   "Directory for large writes and cursors");
   add_duration_option(serve, "--migration-interval", options.migration_interval,
                       "Time between checks for indexes to migrate or rebuild",
                       std::chrono::milliseconds(10));

@@ -16,7 +16,7 @@ namespace fenceline {
 
 class TlsChannel;
 
-/// The first byte on a connection. 'C' is the cache protocol of release 1, which is not served.
+/// The byte that follows the protocol version on a connection.
 enum class PeerService : char {
   kCache = 'F',
   kBackgroundCache = 'B',
