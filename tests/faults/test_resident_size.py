@@ -10,6 +10,11 @@ from psycopg.errors import OutOfMemory, QueryCanceled
 
 BUDGET = 192 << 20
 CACHE_SIZE = 16 << 20
+BUFFERS_OUTSIDE_BUDGET = pytest.mark.xfail(
+    reason="M94: a statement buffers index entries outside --query-memory",
+    raises=AssertionError,
+    strict=True,
+)
 REPORTS = [
     "SELECT max(c) FROM (SELECT count(*) c FROM events GROUP BY body) s",
     "SELECT count(*) FROM events a JOIN events b USING (body)",
@@ -119,7 +124,19 @@ def test_delete_rebuilds_many_indexes_within_the_documented_size(start_deploymen
 
 
 @pytest.mark.uninstrumented("it measures resident memory")
-def test_concurrent_build_of_a_large_partition_stays_within_the_documented_size(start_deployment):
+@BUFFERS_OUTSIDE_BUDGET
+def test_insert_extends_many_indexes_within_the_documented_size(start_deployment):
+    numbers = range(6 * INDEX_COUNT)
+    statements = [
+        *(f"ALTER TABLE lines ADD c{n} int; CREATE INDEX ON lines (c{n})" for n in numbers),
+        "ALTER TABLE lines ADD PARTITION p FOR VALUES IN (1); INSERT INTO lines VALUES (1, '')",
+    ]
+    insert = f"""INSERT INTO lines SELECT 1, lpad(g::text, 60), g{", g" * len(numbers)}
+        FROM generate_series(1, 300000) g"""
+    check_build_size(start_deployment, statements, insert)
+
+
+def check_large_build_size(start_deployment, build_statement):
     statements = [
         "ALTER TABLE lines ADD PARTITION p FOR VALUES IN (1)",
         *(
@@ -128,4 +145,15 @@ def test_concurrent_build_of_a_large_partition_stays_within_the_documented_size(
             for first in range(0, 10_000_000, 1_000_000)
         ),
     ]
-    check_build_size(start_deployment, statements, "CREATE INDEX CONCURRENTLY ON lines (invoice)")
+    check_build_size(start_deployment, statements, build_statement)
+
+
+@pytest.mark.uninstrumented("it measures resident memory")
+def test_concurrent_build_of_a_large_partition_stays_within_the_documented_size(start_deployment):
+    check_large_build_size(start_deployment, "CREATE INDEX CONCURRENTLY ON lines (invoice)")
+
+
+@pytest.mark.uninstrumented("it measures resident memory")
+@BUFFERS_OUTSIDE_BUDGET
+def test_blocking_build_of_a_large_partition_stays_within_the_documented_size(start_deployment):
+    check_large_build_size(start_deployment, "CREATE INDEX ON lines (invoice)")
