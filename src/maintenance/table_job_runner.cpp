@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kLockTimeout = std::chrono::seconds(30);
 constexpr std::size_t kMaxConcurrentTables = 4;
 constexpr std::size_t kMaxConcurrentSteps = 8;
+/// Each lock waiter holds the manifest entries of one commit. Further ones count as workers.
+constexpr std::size_t kMaxLockWaiterCount = 64;
 /// These bound the work of one commit. A partition counts with at most `kMaxStepByteCount`.
 constexpr std::size_t kMaxCommitStepCount = 128;
 constexpr std::uint64_t kMaxCommitByteCount = 1 << 30;
@@ -109,8 +111,10 @@ Task<Status> TableJobRunner::request_work(TableId table) {
     const TableEntry* entry = snapshot->find_table(table);
     if (entry == nullptr) return {};
     enqueue_table(*entry);
-    for (const auto& [name, backoff] :
-         tables_[table].backoffs | std::views::values | std::views::join) {
+    const TableWork& work = tables_[table];
+    if (work.table_backoff.failure_count >= kReportedFailureCount)
+      return std::unexpected(work.table_backoff.error);
+    for (const auto& [name, backoff] : work.backoffs | std::views::values | std::views::join) {
       if (backoff.failure_count >= kReportedFailureCount) return std::unexpected(backoff.error);
     }
     return {};
@@ -138,26 +142,39 @@ void TableJobRunner::enqueue_table(const TableEntry& entry) {
   if (std::exchange(work.definition_version, entry.definition_version) !=
       entry.definition_version) {
     for (auto& backoffs : work.backoffs | std::views::values) backoffs.clear();
+    work.table_backoff = {};
   }
-  if (work.is_queued || work.examined_version == entry.version.id || Clock::now() < work.retry_time)
+  if (work.is_queued || work.examined_version == entry.version.id ||
+      Clock::now() < work.table_backoff.retry_time) {
     return;
+  }
   work.is_queued = true;
   queue_.push_back(entry.id);
-  if (worker_count_ == kMaxConcurrentTables) return;
+  start_worker();
+}
+
+std::size_t TableJobRunner::get_worker_limit() const {
+  return kMaxConcurrentTables + std::min(lock_waiter_count_, kMaxLockWaiterCount);
+}
+
+void TableJobRunner::start_worker() {
+  if (queue_.empty() || worker_count_ >= get_worker_limit()) return;
   ++worker_count_;
   spawn_task(loop_.get_executor(), process_queue());
 }
 
 Task<> TableJobRunner::process_queue() {
-  while (!queue_.empty()) {
+  while (!queue_.empty() && worker_count_ <= get_worker_limit()) {
     const TableId table = queue_.front();
     queue_.pop_front();
     TableWork& work = tables_.at(table);
     const Result<Outcome> outcome = co_await run_turn(table, work);
     work.is_queued = outcome == Outcome::kCommitted;
     if (work.is_queued) queue_.push_back(table);
+    // A turn that has reached the lock has no persistent error, however long it waits there.
+    if (outcome || outcome.error().code == ErrorCode::kLockNotAvailable) work.table_backoff = {};
     if (outcome) continue;
-    work.retry_time = make_deadline(std::min(interval_, kFirstRetryDelay));
+    work.table_backoff.record_failure(outcome.error(), std::min(interval_, kFirstRetryDelay));
     spdlog::warn("background work on table_id={} failed, will retry: {}", table,
                  outcome.error().message);
   }
@@ -250,7 +267,11 @@ Task<Status> TableJobRunner::prepare_step(PlannedStep& planned, Transaction& tra
 Task<Result<bool>> TableJobRunner::commit_steps(const TableJob& job, const TableEntry& entry,
                                                 std::span<PlannedStep> steps,
                                                 Transaction& transaction) {
-  CO_ASSIGN_OR_RETURN(const auto current, co_await transaction.lock_relation(entry.name));
+  ++lock_waiter_count_;
+  start_worker();
+  Result<std::optional<TableState>> locked = co_await transaction.lock_relation(entry.name);
+  --lock_waiter_count_;
+  CO_ASSIGN_OR_RETURN(const auto current, std::move(locked));
   if (!current || current->entry.id != entry.id) co_return false;
   TableVersion version = *current->version;
   bool needs_commit = steps.empty();

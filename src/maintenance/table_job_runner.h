@@ -42,9 +42,9 @@ class TableJobRunner {
     bool is_queued = false;
     /// The last version in which no job had work.
     std::optional<ObjectId> examined_version;
-    /// Follows an error that belongs to no partition.
-    TimePoint retry_time;
-    /// `backoffs` are cleared when it changes.
+    /// Follows an error that belongs to no partition, such as that of an upload.
+    Backoff table_backoff;
+    /// All backoffs are cleared when it changes.
     DefinitionVersion definition_version;
     /// By job and partition name.
     std::map<const TableJob*, std::map<std::string, Backoff, std::less<>>> backoffs;
@@ -54,6 +54,9 @@ class TableJobRunner {
 
   Task<> run_rounds();
   void enqueue_table(const TableEntry& entry);
+  /// A worker that waits for a table's lock does not count, so that it delays no other table.
+  std::size_t get_worker_limit() const;
+  void start_worker();
   Task<> process_queue();
   Task<Result<Outcome>> run_turn(TableId table, TableWork& work);
   /// Runs one step each for some partitions of `base`, in one transaction.
@@ -61,8 +64,8 @@ class TableJobRunner {
   /// Sets `planned.status`, and always succeeds, so that a partition cannot fail the others.
   Task<Status> prepare_step(PlannedStep& planned, Transaction& transaction);
   /// Locks the table, and returns false if all of `steps` have failed or are obsolete.
-  static Task<Result<bool>> commit_steps(const TableJob& job, const TableEntry& entry,
-                                         std::span<PlannedStep> steps, Transaction& transaction);
+  Task<Result<bool>> commit_steps(const TableJob& job, const TableEntry& entry,
+                                  std::span<PlannedStep> steps, Transaction& transaction);
 
   Catalog& catalog_;
   ObjectCache& cache_;
@@ -73,6 +76,7 @@ class TableJobRunner {
   std::map<TableId, TableWork> tables_;
   std::deque<TableId> queue_;
   std::size_t worker_count_ = 0;
+  std::size_t lock_waiter_count_ = 0;
   std::size_t reserved_memory_size_ = 0;
   /// The last member, so that its thread ends first.
   EventLoop loop_{"table-jobs"};

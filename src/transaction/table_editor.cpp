@@ -107,8 +107,10 @@ Status TableEditor::drop_column(std::string_view name) {
         ErrorCode::kFeatureNotSupported,
         "cannot drop column \"{}\": it is part of the primary key, or the only column", name);
   }
-  std::erase_if(definition_.indexes,
-                [&](const auto& index) { return std::ranges::contains(index.columns, id); });
+  const auto has_column = [&](const auto& index) {
+    return std::ranges::contains(index.columns, id);
+  };
+  if (std::erase_if(definition_.indexes, has_column) > 0) discard_dropped_indexes();
   std::erase_if(definition_.columns, [&](const auto& other) { return other.id == id; });
   return {};
 }
@@ -235,6 +237,11 @@ Status TableEditor::drop_index(std::string_view name) {
   if (std::erase_if(definition_.indexes, [&](const auto& index) { return index.name == name; }) ==
       0)
     return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not an index", name);
+  discard_dropped_indexes();
+  return {};
+}
+
+void TableEditor::discard_dropped_indexes() {
   ObjectSink& sink = transaction_.get_writer_services().sink;
   for (std::size_t index = 0; index < partitions_.size(); ++index) {
     PartitionContent content = partitions_[index].content;
@@ -242,7 +249,6 @@ Status TableEditor::drop_index(std::string_view name) {
     if (content.indexes != partitions_.get_view(index).content.indexes)
       partitions_.set_content(index, std::move(content));
   }
-  return {};
 }
 
 Status TableEditor::add_partition(const Partition& partition) {

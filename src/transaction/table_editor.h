@@ -77,6 +77,8 @@ class TableEditor {
   /// Locks a free name for a table or an index. An empty `name` is derived from `suffix`.
   Task<Result<std::string>> reserve_name(std::string name, std::string suffix);
   Task<Status> build_partition_indexes(std::size_t index);
+  /// Discards the index objects of each column that the definition no longer indexes.
+  void discard_dropped_indexes();
   /// Whether `source` lacks an index that is finished in every partition of this table.
   bool needs_indexes_beyond(const TableDefinition& source) const;
 

@@ -1,7 +1,7 @@
 """CREATE INDEX CONCURRENTLY builds in steps that block no writer, and resume after a takeover."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 
 import psycopg
 import pytest
@@ -216,6 +216,21 @@ def test_statement_reports_a_missing_block(start_cluster):
         assert not is_index_valid(connection)
 
 
+def test_statement_reports_refused_uploads(start_cluster):
+    cluster = start_cluster("--migration-interval=10ms", replicas=0)
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE lines (code bigint)")
+        connection.execute("INSERT INTO lines SELECT generate_series(1, 5000)")
+        # The count ends a build that would otherwise retry for ever.
+        refusal = cluster.store.add_fault(
+            "error", method="PUT", key="*.index", status=403, code="AccessDenied", count=50
+        )
+        with pytest.raises(psycopg.errors.IoError, match=r"cannot finish index.*AccessDenied"):
+            connection.execute(CREATE)
+        cluster.store.remove_fault(refusal)
+        wait_until(lambda: is_index_valid(connection))
+
+
 def test_statement_is_refused_in_a_transaction_block(cluster):
     with cluster.connect() as connection:
         connection.execute("CREATE TABLE lines (code bigint); INSERT INTO lines VALUES (1)")
@@ -245,3 +260,39 @@ def test_drop_index_changes_only_metadata(start_index_cluster):
         assert not [key for key in cluster.store.list_keys() if key.endswith(".index")]
         connection.execute(CREATE)
         check_lookups(connection)
+
+
+@pytest.mark.parametrize("column", ["code", "note"])
+def test_drop_column_releases_the_objects_of_its_index(start_index_cluster, column):
+    cluster = start_index_cluster()
+    create_lines(cluster)
+    with cluster.connect() as connection:
+        connection.execute("CREATE INDEX ON lines (code, note)")
+        drop = f"ALTER TABLE lines DROP {column}"
+        connection.execute(f"BEGIN; SAVEPOINT s; {drop}; ROLLBACK TO s; TRUNCATE staging; COMMIT")
+        cluster.wait_for_collection()
+        check_lookups(connection)
+        connection.execute(drop)
+    cluster.wait_for_collection()
+    assert not [key for key in cluster.store.list_keys() if key.endswith(".index")]
+
+
+def test_locked_tables_delay_no_build_of_another_table(start_cluster):
+    cluster = start_cluster("--migration-interval=10ms", replicas=0)
+    tables = [f"locked_{number}" for number in range(6)]
+    with cluster.connect() as locker, cluster.connect() as builder:
+        for table in [*tables, "lines"]:
+            locker.execute(f"CREATE TABLE {table} (code bigint)")
+            locker.execute(f"INSERT INTO {table} SELECT generate_series(1, 5000)")
+        hold = cluster.store.add_fault("hold_before", method="PUT", key="*.index")
+        for table in tables:
+            with closing(cluster.connect()) as client:
+                client.pgconn.send_query(f"CREATE INDEX CONCURRENTLY ON {table} (code)".encode())
+                query = f"SELECT 1 FROM pg_indexes WHERE tablename = '{table}'"
+                wait_until(lambda query=query: locker.execute(query).fetchone())
+        with locker.transaction():
+            locker.execute(f"TRUNCATE {', '.join(tables)}")
+            cluster.store.remove_fault(hold)
+            builder.execute(CREATE)
+            assert is_index_valid(builder)
+    assert "lock timeout" not in (cluster.directory / "candidate-1/output.log").read_text()
