@@ -15,8 +15,10 @@ constexpr std::size_t kBlockMemorySize = 16 << 20;
 constexpr std::size_t kMaxConcurrentBlocks = 8;
 /// Bounds the work that a takeover wastes, and the manifests that are encoded under the lock.
 constexpr std::size_t kMaxStepBlockCount = 4 * kMaxManifestBlockCount;
-/// If a bulk insert has spread the step's blocks over more manifests, they get no bounds.
+/// If a bulk insert has spread the step's blocks over more manifests than this, and their size has
+/// grown by more than this factor, the blocks get no bounds. Slices increase only their number.
 constexpr std::size_t kMaxReplacedManifestCount = 16;
+constexpr std::uint64_t kMaxManifestGrowthFactor = 4;
 
 EncodedKey encode_ordinal(std::uint64_t ordinal) {
   EncodedKey position;
@@ -119,14 +121,14 @@ IndexBackfill::IndexBackfill(const TableDefinition& definition, PartitionContent
   FENCELINE_ASSERT(!targets_.empty());
 }
 
-Task<Result<std::vector<ManifestBlock>>> IndexBackfill::load_next_blocks(
-    WriterServices services) const {
+Task<Result<std::vector<ManifestBlock>>> IndexBackfill::load_next_blocks(WriterServices services) {
   const ManifestEntries entries = base_.get_view().list_manifests();
   std::size_t end =
       end_position_.empty() ? entries.size() : find_manifest_index(entries, end_position_) + 1;
   std::vector<ManifestBlock> blocks;
   while (blocks.empty() && end > 0) {
     const std::span<const ManifestEntry> entry(&entries[--end], 1);
+    loaded_manifests_size_ += entries[end].object.size;
     CO_ASSIGN_OR_RETURN(blocks,
                         co_await load_manifest_blocks(services.cache, entry, services.read_class));
     std::erase_if(blocks, [&](const ManifestBlock& stored) {
@@ -255,7 +257,10 @@ Task<Result<PartitionContent>> IndexBackfill::install_summaries(
   if (first > 0 && definition_.primary_key.empty() && content.manifest_list != base_.manifest_list)
     --first;
   const std::size_t end = find_manifest_index(entries, last_position_) + 1;
-  if (end - first > kMaxReplacedManifestCount) {
+  std::uint64_t replaced_size = 0;
+  for (std::size_t index = first; index < end; ++index) replaced_size += entries[index].object.size;
+  if (end - first > kMaxReplacedManifestCount &&
+      replaced_size > kMaxManifestGrowthFactor * loaded_manifests_size_) {
     for (Target& target : targets_) target.is_ordered = false;
     co_return content;
   }

@@ -54,7 +54,7 @@ class IndexBackfill {
   };
 
   /// Returns the blocks that precede `end_position_` in the last manifest that has any.
-  Task<Result<std::vector<ManifestBlock>>> load_next_blocks(WriterServices services) const;
+  Task<Result<std::vector<ManifestBlock>>> load_next_blocks(WriterServices services);
   Task<Status> add_blocks(WriterServices services, std::span<const ManifestBlock> stored);
   Task<Status> flush_entries(WriterServices services);
   /// Returns `content` with the bounds of the indexed columns in the blocks that the step has read.
@@ -69,6 +69,7 @@ class IndexBackfill {
   EncodedKey last_position_;
   EncodedKey end_position_;
   std::uint64_t remaining_row_count_ = 0;
+  std::uint64_t loaded_manifests_size_ = 0;
   std::size_t buffer_size_ = 0;
   std::size_t max_buffer_size_ = 0;
   bool has_flushed_ = false;

@@ -296,3 +296,29 @@ def test_locked_tables_delay_no_build_of_another_table(start_cluster):
             builder.execute(CREATE)
             assert is_index_valid(builder)
     assert "lock timeout" not in (cluster.directory / "candidate-1/output.log").read_text()
+
+
+@pytest.mark.uninstrumented("it needs the manifest size of 20 million rows")
+def test_build_gives_bounds_to_the_small_manifests_of_sliced_blocks(start_cluster):
+    cluster = start_cluster("--memory-cache=1MiB", "--disk-cache=0", replicas=0)
+    row_count = 20_000_000
+
+    def get_downloaded_size():
+        return cluster.store.get_statistics()["bytes"]["candidate"]["downloaded"]
+
+    with cluster.connect() as connection:
+        connection.execute(
+            f"""CREATE TABLE lines (id bigint PRIMARY KEY, code bigint, amount bigint);
+            INSERT INTO lines SELECT g * g, g / 5000, g * g % 10007
+            FROM generate_series(1::bigint, {row_count}) g"""
+        )
+        earlier_keys = set(cluster.store.list_keys())
+        ids = [number * number for number in range(1, row_count, 200_000)]
+        connection.execute("UPDATE lines SET amount = 0 WHERE id = ANY(%s)", [ids])
+        new_keys = cluster.store.list_keys().keys() - earlier_keys
+        assert sum(key.endswith(".manifest") for key in new_keys) > 16
+        connection.execute(CREATE)
+        earlier_size = get_downloaded_size()
+        query = "SELECT count(*) FROM lines WHERE code BETWEEN 1000 AND 1001"
+        assert connection.execute(query).fetchone() == (10_000,)
+        assert get_downloaded_size() - earlier_size < sum(cluster.store.list_keys().values()) / 10
