@@ -71,6 +71,10 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | V04 | [--header-line parsed the lines that it skips](bug-V04-header-line-parses-titles.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_header_line_skips_a_title_with_an_unclosed_quote` |
 | V06 | [A grouping set key that folds to a constant gave a false NULL](bug-V06-key-folds-to-constant.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
 | V07 | [corr and regr_r2 tested the product of two sums for zero](bug-V07-zero-test-of-correlation.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[float_windows]` |
+| V81 | [A background build gave sliced blocks no bounds](bug-V81-sliced-blocks-get-no-bounds.md) | fixed | `tests/cluster/test_concurrent_index.py::test_build_gives_bounds_to_the_small_manifests_of_sliced_blocks` |
+| V82 | [Lock waits stalled the builds of other tables](bug-V82-lock-waits-stall-other-builds.md) | fixed | `tests/cluster/test_concurrent_index.py::test_locked_tables_delay_no_build_of_another_table` |
+| V83 | [`DROP COLUMN` kept the objects of the indexes that it dropped](bug-V83-drop-column-keeps-index-objects.md) | fixed | `tests/cluster/test_concurrent_index.py::test_drop_column_releases_the_objects_of_its_index` |
+| V84 | [`CREATE INDEX CONCURRENTLY` never reported refused uploads](bug-V84-build-hides-refused-uploads.md) | fixed | `tests/cluster/test_concurrent_index.py::test_statement_reports_refused_uploads` |
 
 ## Fixed: known in release 1
 
@@ -268,7 +272,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | L20 | [A full cache disk blocked a drain](bug-L20-drain-with-full-disk.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_ends_although_a_next_owner_cannot_write` |
 | L21 | [A piece that no next owner could load blocked a drain](bug-L21-drain-with-unloadable-piece.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_drain_ends_although_an_object_is_unreadable` |
 | L22 | [A replica restarted with `--warm-cache=false` never evicted its pieces](bug-L22-pieces-without-fill.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_replica_without_a_fill_releases_the_pieces_of_an_earlier_run` |
-| L23 | [`FENCELINE_INDEX_SUMMARY_INTERVAL` was ignored](bug-L23-renamed-option-variable.md) | fixed | `tests/cluster/test_renamed_options.py::test_variable_of_an_earlier_option_name_is_read` |
+| L23 | [`FENCELINE_INDEX_SUMMARY_INTERVAL` was ignored](bug-L23-renamed-option-variable.md) | fixed | None: no option has an earlier name now |
 | L24 | [A drain was refused just after a replica joined](bug-L24-drain-refused-after-join.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_waits_for_a_replica_that_has_just_connected` |
 | L30 | [A former primary answered EXECUTE of a write with 40001](bug-L30-execute-on-former-primary.md) | fixed | `tests/faults/test_open_transactions.py::test_primary_without_the_store_sends_writers_elsewhere` |
 | L31 | [A catalog query starved behind lookups](bug-L31-catalog-query-starves.md) | fixed | `tests/cluster/test_store_outages.py::test_catalog_query_on_cold_primary_ends_while_lookups_use_the_quota` |
@@ -408,7 +412,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | R84 | [Import loaded all totals if the first group had one row](bug-R84-subtotal-of-first-row.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_subtotal_of_one_row_that_repeats_a_text` |
 | R90 | [Servers forgot a primary that had restarted, and their staleness had no bound](bug-R90-restarted-predecessor-is-forgotten.md) | fixed | `tests/faults/test_staleness.py::test_store_outage_stops_reads_if_a_stopped_primary_has_restarted` |
 | R91 | [A candidate that joined a primary without the store stayed unknown](bug-R91-unknown-follower.md) | fixed | `tests/faults/test_staleness.py::test_candidate_that_reaches_a_primary_without_the_store_is_awaited` |
-| R92 | [An incomplete copy of a stopped database of release 1 was accepted](bug-R92-incomplete-copy-of-stopped-release-1.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp::refuses_copy_of_release_1_with_an_unlogged_table_version` |
+| R92 | [An incomplete copy of a stopped database of release 1 was accepted](bug-R92-incomplete-copy-of-stopped-release-1.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp::refuses_copy_of_crashed_release_1` |
 | R93 | [Staleness was unbounded after a takeover by a standby with an alias of the bucket](bug-R93-unknown-standby-with-alias.md) | fixed | `tests/faults/test_staleness.py::test_standby_with_an_alias_of_the_bucket_is_awaited` |
 | R94 | [A slow read of the log did not end after it had loaded a snapshot](bug-R94-probe-distance-after-snapshot.md) | fixed | `tests/faults/test_restores.py::test_probe_distance_excludes_the_slots_that_a_snapshot_skips` |
 | R95 | [`reincarnate` gave up commits that a newer snapshot contained](bug-R95-ignored-newer-snapshot.md) | fixed | `tests/faults/test_restores.py::test_later_snapshot_replaces_a_lost_slot_only_if_intact` |
