@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "common/metrics.h"
+#include "object_store/store_failure.h"
 
 namespace fenceline {
 namespace {
@@ -84,7 +85,10 @@ class AdmittingTransport final : public HttpTransport {
     Result<HttpResponse> response = co_await inner_->send_request(admitted_request);
     if (request_class == RequestClass::kLookup)
       controller_.record_lookup_latency(Clock::now() - send_time);
-    if (response) controller_.record_response(response->status == 429 || response->status == 503);
+    if (response) {
+      const std::optional<StoreFailure> failure = find_failure(request, *response);
+      controller_.record_response(failure && failure->code == ErrorCode::kThrottled);
+    }
     co_return response;
   }
 

@@ -205,5 +205,22 @@ TEST(AdmittingTransport, refuses_lookup_and_delays_scan_beyond_its_deadline) {
   expect_ok(send_request(RequestClass::kScan));
 }
 
+class KmsThrottlingTransport final : public HttpTransport {
+  Task<Result<HttpResponse>> send_request(const HttpRequest&) override {
+    const SharedBytes body(std::string("<Error><Code>KMS.ThrottlingException</Code></Error>"));
+    co_return HttpResponse{.status = 400, .body = body};
+  }
+};
+
+TEST(AdmittingTransport, reports_throttling_with_status_400) {
+  AdmissionController controller(100);
+  const auto transport =
+      create_admitting_transport(std::make_unique<KmsThrottlingTransport>(), controller);
+  const EventLoop loop("test");
+  const HttpRequest request{.options = {RequestClass::kLookup, kNoDeadline}};
+  expect_ok(block_on(loop.get_executor(), transport->send_request(request)));
+  EXPECT_TRUE(controller.measure_usage(Clock::now()).is_throttled);
+}
+
 }  // namespace
 }  // namespace fenceline
