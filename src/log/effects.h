@@ -116,6 +116,9 @@ class Effects {
     request_effect(ReadEffect{std::string(key)}, std::move(continuation));
   }
 
+  /// Ends the continuations of all earlier requests, as the destructor does.
+  void cancel_continuations() { lifetime_ = std::make_shared<const bool>(); }
+
   /// Permanently stops every state machine of the queue. See `EffectQueue::get_stop_reason`.
   template <typename... Arguments>
   void stop_protocol(fmt::format_string<Arguments...> reason, Arguments&&... arguments) {

@@ -30,7 +30,8 @@ Checkpointer::Checkpointer(EffectQueue& queue, const ProtocolOptions& options, L
       lease_(lease),
       pipeline_(pipeline),
       epoch_(log.get_state().get_epoch()),
-      fence_slot_(log.get_state().epochs.at(epoch_).takeover_slot) {
+      fence_slot_(log.get_state().epochs.at(epoch_).takeover_slot),
+      is_finalizing_(is_pipeline_blocked()) {
   start_checkpoint();
 }
 
@@ -56,10 +57,8 @@ void Checkpointer::wait_for_next_round() {
   effects_.start_timer(delay, [this] {
     // A snapshot past a successor's checkpoint would be neither used nor deleted.
     if (log_.get_state().get_epoch() != epoch_) return;
-    if (!has_valid_lease() || !is_pipeline_blocked()) finalization_deadline_.reset();
     if (!has_valid_lease()) return wait_for_next_round();
-    if (is_pipeline_blocked()) return finalize_contested_slot();
-    if (is_checkpoint_due()) return start_checkpoint();
+    if (is_pipeline_blocked() || is_checkpoint_due()) return start_checkpoint();
     // Replicas need a readable `checkpoint`, so its repair cannot wait for further commits.
     read_pointer([this](const auto& current, const EntityTag&) {
       if (log_.get_state().get_epoch() != epoch_ || !has_valid_lease())
@@ -72,11 +71,21 @@ void Checkpointer::wait_for_next_round() {
   });
 }
 
-/// A holder that cannot write a checkpoint must not exclude the other candidates.
 void Checkpointer::finalize_contested_slot() {
+  is_finalizing_ &= is_pipeline_blocked();
+  if (!has_valid_lease() || !is_pipeline_blocked()) return finalization_deadline_.reset();
+  if (!std::exchange(is_finalizing_, true)) {
+    // The current round can wait for minutes on requests that no commit needs.
+    effects_.cancel_continuations();
+    return start_checkpoint();
+  }
+  if (is_encoding_) return;
+  // A holder that cannot write a checkpoint must not exclude the other candidates. A large snapshot
+  // gets the time of its transfer at 1 MB/s too.
   const TimePoint now = effects_.get_time();
-  if (!finalization_deadline_) finalization_deadline_ = now + options_.get_write_timeout();
-  now < *finalization_deadline_ ? start_checkpoint() : lease_.release_lease();
+  if (!finalization_deadline_)
+    finalization_deadline_ = std::max(now, earliest_snapshot_time_) + options_.get_write_timeout();
+  if (now >= *finalization_deadline_) lease_.release_lease();
 }
 
 /// After a truncation, the snapshot is the only stored copy of the earlier commits.
@@ -104,6 +113,7 @@ bool Checkpointer::is_checkpoint_due() const {
 void Checkpointer::start_checkpoint() {
   FENCELINE_ASSERT(log_.get_state().get_epoch() == epoch_);
   has_unconfirmed_checkpoint_ = true;
+  is_encoding_ = true;
   const auto state = std::make_shared<const LogState>(log_.get_state());
   const auto checkpoint = std::make_shared<Checkpoint>();
   effects_.request_effect(ComputeEffect{[=] { *checkpoint = encode_checkpoint(*state); }},
@@ -111,6 +121,7 @@ void Checkpointer::start_checkpoint() {
 }
 
 void Checkpointer::write_snapshot(const Checkpoint& checkpoint) {
+  is_encoding_ = false;
   if (!has_valid_lease()) return wait_for_next_round();
   const auto& [pointer, bytes] = checkpoint;
   snapshot_verification_time_ =

@@ -18,6 +18,9 @@ class Checkpointer {
 
   /// Whether `checkpoint` carries this primary's epoch. Nothing is deleted before that.
   bool has_claimed_checkpoint() const { return checkpoint_slot_ > 0; }
+  /// Starts the checkpoint of a contested slot, and releases the lease if that is overdue. Call it
+  /// after each event.
+  void finalize_contested_slot();
 
  private:
   struct PendingTruncation {
@@ -35,7 +38,6 @@ class Checkpointer {
   bool is_pipeline_blocked() const {
     return lease_.has_contested_slot() && !pipeline_.is_writing();
   }
-  void finalize_contested_slot();
   bool is_checkpoint_due() const;
   void verify_snapshot_if_due(const proto::CheckpointPointer& pointer);
   void start_checkpoint();
@@ -62,7 +64,10 @@ class Checkpointer {
   /// From the start of a checkpoint, or the loss of its snapshot, until the store confirms the
   /// write of a pointer.
   bool has_unconfirmed_checkpoint_ = false;
-  /// No attempt to finalize the contested slot starts after this time.
+  /// Whether a checkpoint has started since the pipeline became blocked.
+  bool is_finalizing_;
+  bool is_encoding_ = false;
+  /// The lease is released if the pipeline is still blocked at this time.
   std::optional<TimePoint> finalization_deadline_;
   /// Slots and snapshots below this one are deleted.
   SlotIndex truncation_slot_ = 0;

@@ -91,6 +91,7 @@ void ProtocolNode::finish_event() {
   // The write continues, and either lands or meets the successor's TAKEOVER.
   if (lease_->get_epoch() && is_slot_write_overdue()) lease_->release_lease();
   if (term_) {
+    term_->checkpointer.finalize_contested_slot();
     const CommitPipeline& pipeline = term_->pipeline;
     // A slot in flight is left to reach its outcome, so that its clients get a definite answer.
     if ((pipeline.is_superseded() && !pipeline.is_writing()) ||

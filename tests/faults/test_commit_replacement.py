@@ -112,11 +112,15 @@ def test_commit_of_the_successor_does_not_depend_on_a_replaced_fence(deployment)
     commit.check_outcomes()
 
 
-def test_successor_that_cannot_write_a_checkpoint_is_replaced(start_deployment):
-    deployment = start_deployment(replicas=0)
+@pytest.mark.parametrize(
+    "failure",
+    [{"action": "error", "status": 403}, {"action": "error"}, {"action": "hold_before"}],
+    ids=["refusal", "transient_error", "stall"],
+)
+def test_successor_that_cannot_write_a_checkpoint_is_replaced(deployment, failure):
     primary, successor = deployment.candidates
     fault = deployment.store.add_fault(
-        "error", status=403, method="PUT", key="*/snapshots/*", access_key=successor.name
+        method="PUT", key="*/snapshots/*", access_key=successor.name, **failure
     )
     primary.kill()
     wait_for_fault(deployment.store, fault, "injected")

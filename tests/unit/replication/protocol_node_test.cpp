@@ -142,6 +142,7 @@ class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
   PartiallyDeletingWriter writer_{store_};
   Duration slot_write_latency_ = 10ms;
   Duration compute_duration_{};
+  Duration listing_latency_ = 1ms;
   /// The number of further writes of the lease that time out without an effect.
   int lease_timeout_count_ = 0;
   SharedBytes timed_out_lease_;
@@ -153,6 +154,7 @@ class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
   Duration get_latency(const Effect& effect) const {
     if (const auto* timer = std::get_if<TimerEffect>(&effect)) return timer->delay;
     if (std::holds_alternative<ComputeEffect>(effect)) return compute_duration_;
+    if (std::holds_alternative<ListEffect>(effect)) return listing_latency_;
     const auto* write = std::get_if<WriteEffect>(&effect);
     return write != nullptr && write->key.starts_with(kSlotPrefix) ? slot_write_latency_ : 1ms;
   }
@@ -300,6 +302,19 @@ TEST_F(ProtocolNodeTest, holder_whose_lease_has_expired_commits_only_after_a_che
   run_for(compute_duration_);
   EXPECT_FALSE(decision->has_value());
   run_for(compute_duration_);
+  EXPECT_EQ(expect_ok(decision->value()), Lsn{1});
+}
+
+TEST_F(ProtocolNodeTest, stalled_truncation_does_not_delay_the_checkpoint_of_a_contested_slot) {
+  start_primary();
+  listing_latency_ = 1min;
+  run_for(2 * options_.retention);
+  lease_timeout_count_ = std::numeric_limits<int>::max();
+  run_for(options_.lease_period);
+  lease_timeout_count_ = 0;
+  const Decision decision = propose_commit(Lsn{0});
+  run_for(300ms);
+  ASSERT_TRUE(decision->has_value());
   EXPECT_EQ(expect_ok(decision->value()), Lsn{1});
 }
 
