@@ -114,6 +114,7 @@ void ProtocolNode::finish_event() {
 void ProtocolNode::take_over(Epoch epoch) {
   FENCELINE_ASSERT(!term_ && !is_taking_over_ && !takeover_write_time_);
   is_taking_over_ = true;
+  stream_verifier_.record_own_lease();
   read_with_lookahead(effects_, log_, [=, this](const Status& status) {
     if (!status) {
       // A candidate that reaches the lease but not the log must not keep the others out.

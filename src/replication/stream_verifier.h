@@ -21,8 +21,10 @@ class StreamVerifier {
   /// Whether that holder has recorded this server's endpoint, bucket and prefix. Otherwise
   /// `check_holder` must be repeated while the server follows it.
   bool has_same_location() const { return has_same_location_; }
+  /// Reports that this server has acquired the lease, so each later holder writes to its store.
+  void record_own_lease() { has_lease_changed_ = true; }
   /// Whether a holder at another location writes to this server's store: the operator has declared
-  /// it, or `check_holder` has seen two different leases. That of a static copy never changes.
+  /// it, or this server has seen `lease` change. That of a static copy never changes.
   bool is_store_shared() const {
     return has_lease_changed_ || options_.store_relation == StoreRelation::kSame;
   }

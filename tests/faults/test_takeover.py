@@ -21,6 +21,7 @@ from faults.fault_steps import (
 from faults.history import Outcome
 from faults.tcp_proxy import DIRECTIONS
 from faults.workload import run_in_background
+from support.bucket_alias import start_alias_proxy
 from support.waiting import wait_until
 
 
@@ -311,3 +312,16 @@ def test_latest_read_sees_what_the_stream_has_not_delivered(start_workload):
     assert reader.last_error.sqlstate == "40001"
     workload.cluster.store.remove_all_faults()
     workload.check_history()
+
+
+def test_first_primary_replaces_its_successor_with_another_endpoint(start_deployment):
+    deployment = start_deployment(candidates=1, replicas=0)
+    (primary,), successor = deployment.candidates, deployment.add_server("candidate")
+    primary.pause_process()
+    with start_alias_proxy(deployment.endpoint) as endpoint:
+        successor.restart(f"--endpoint={endpoint}", "--store-relation=same")
+        wait_until(lambda: successor.get_role() == "primary")
+        successor.kill()
+    primary.resume_process()
+    wait_until(lambda: re.search("not taking over|role=primary epoch=3", primary.read_log()))
+    assert "not taking over" not in primary.read_log()
