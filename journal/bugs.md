@@ -71,6 +71,10 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | V04 | [--header-line parsed the lines that it skips](bug-V04-header-line-parses-titles.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_header_line_skips_a_title_with_an_unclosed_quote` |
 | V06 | [A grouping set key that folds to a constant gave a false NULL](bug-V06-key-folds-to-constant.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
 | V07 | [corr and regr_r2 tested the product of two sums for zero](bug-V07-zero-test-of-correlation.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[float_windows]` |
+| V51 | [A successor with stalled snapshot writes kept the lease for minutes](bug-V51-stalled-snapshot-keeps-lease.md) | fixed | `tests/faults/test_commit_replacement.py::test_successor_that_cannot_write_a_checkpoint_is_replaced` |
+| V52 | [A stalled truncation blocked commits after a short expiry of the lease](bug-V52-truncation-blocks-commits.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::stalled_truncation_does_not_delay_the_checkpoint_of_a_contested_slot` |
+| V53 | [Throttling by KMS no longer lowered the read rate](bug-V53-kms-throttling-keeps-read-rate.md) | fixed | `tests/unit/object_store/admission_control_test.cpp::reports_throttling_with_status_400` |
+| V54 | [A database's first primary did not replace a successor with another endpoint](bug-V54-first-primary-refuses-takeover.md) | fixed | `tests/faults/test_takeover.py::test_first_primary_replaces_its_successor_with_another_endpoint` |
 | V81 | [A background build gave sliced blocks no bounds](bug-V81-sliced-blocks-get-no-bounds.md) | fixed | `tests/cluster/test_concurrent_index.py::test_build_gives_bounds_to_the_small_manifests_of_sliced_blocks` |
 | V82 | [Lock waits stalled the builds of other tables](bug-V82-lock-waits-stall-other-builds.md) | fixed | `tests/cluster/test_concurrent_index.py::test_locked_tables_delay_no_build_of_another_table` |
 | V83 | [`DROP COLUMN` kept the objects of the indexes that it dropped](bug-V83-drop-column-keeps-index-objects.md) | fixed | `tests/cluster/test_concurrent_index.py::test_drop_column_releases_the_objects_of_its_index` |
