@@ -48,6 +48,7 @@ def list_stages() -> list[Stage]:
     split_index = len(ALL_CORES) * 7 // 16
     first_cores, second_cores = ALL_CORES[:split_index], ALL_CORES[split_index:]
     release = ("build-all", "reference-programs")
+    release_suites = ("test", "test-minio", "test-clients")
     return [
         Stage("reference-programs", niceness=0),
         Stage("client-programs", follows=("reference-programs",), niceness=0),
@@ -63,14 +64,10 @@ def list_stages() -> list[Stage]:
         Stage("demo", release, cores=second_cores),
         Stage("test-package", release, follows=("demo",), cores=second_cores),
         Stage("test-clients", (*release, "client-programs"), ("test-package",), second_cores),
+        # Together, these two would need more than all cores.
+        Stage("test-sanitized-tsan", (*release, "build-all-tsan"), release_suites, ALL_CORES),
         Stage(
-            "test-sanitized-asan", (*release, "build-all-asan"), ("test", "test-minio"), ALL_CORES
-        ),
-        Stage(
-            "test-sanitized-tsan",
-            (*release, "build-all-tsan"),
-            ("test-minio", "test-clients"),
-            second_cores,
+            "test-sanitized-asan", (*release, "build-all-asan"), ("test-sanitized-tsan",), ALL_CORES
         ),
     ]
 

@@ -19,7 +19,7 @@ without delaying the tests.
 
 ## Attempts
 
-All ran beside other builds, at load averages of 100 to 180. That hides times, but shows which tests are fragile.
+All but the last ran beside other builds, at load averages of 100 to 180. That hides times, but shows which tests are fragile.
 
 | Attempt | Result |
 |---|---|
@@ -29,9 +29,10 @@ All ran beside other builds, at load averages of 100 to 180. That hides times, b
 | A session for the release build too | The TSan build took half of the CPU and ended first, because niceness counts only within a session. Undone |
 | `worksteal` in the order of the files | Each suite ended with minutes on one worker. Tests marked `slow` now start first |
 | The sanitizers' unit tests before pytest | 3 minutes in each suite, mostly on three cores. They now run beside it |
+| Both sanitizer suites at once, with little other load | 200 runnable threads on 32 cores, and one timeout in each suite. The run still took 28 minutes with a warm ccache. They now run in sequence, each on all cores |
 
 One TSan test, `test_answers_are_right_with_other_keys_large_accounts_and_joins`, failed once at such a load: its
-replica answered about 220 of 300 queries/s. That suite now has the larger group of cores.
+replica answered about 220 of 300 queries/s.
 
 The change selects the same tests as before: 1,994 in `make test`, 1,222 on MinIO and 1,745 under each sanitizer at `725f8a0`.
 A later comparison of the lists lacked only eight functions that fixes had replaced or made obsolete.
