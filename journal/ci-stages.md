@@ -34,6 +34,9 @@ All but the last ran beside other builds, at load averages of 100 to 180. That h
 One TSan test, `test_answers_are_right_with_other_keys_large_accounts_and_joins`, failed once at such a load: its
 replica answered about 220 of 300 queries/s.
 
+One later run could not listen on a test's random loopback address. No wildcard listener was found, and two live clusters
+draw the same address in about 1 run of 100 by estimate. Each process now reserves its addresses.
+
 The change selects the same tests as before: 1,994 in `make test`, 1,222 on MinIO and 1,745 under each sanitizer at `725f8a0`.
 A later comparison of the lists lacked only eight functions that fixes had replaced or made obsolete.
 

@@ -1,7 +1,11 @@
 """Locates the programs under test and the reference programs, and isolates their environment."""
 
+import contextlib
+import errno
 import os
 import random
+import socket
+import threading
 from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
@@ -19,6 +23,26 @@ os.environ |= {
 }
 
 
+def generate_loopback_hosts():
+    """An abstract socket reserves each /24 network for this process until it exits."""
+    with contextlib.ExitStack() as reservations:
+        while True:
+            network = "127.{}.{}".format(*random.SystemRandom().choices(range(1, 255), k=2))
+            reservation = reservations.enter_context(socket.socket(socket.AF_UNIX))
+            try:
+                reservation.bind(f"\0fenceline-tests-{network}")
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
+            else:
+                yield from (f"{network}.{index}" for index in range(1, 255))
+
+
+LOOPBACK_HOSTS = generate_loopback_hosts()
+LOOPBACK_HOSTS_LOCK = threading.Lock()
+
+
 def choose_loopback_host():
     """Returns a loopback address of its own, so that parallel tests never compete for a port."""
-    return "127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
+    with LOOPBACK_HOSTS_LOCK:
+        return next(LOOPBACK_HOSTS)
