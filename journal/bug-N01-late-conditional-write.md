@@ -52,3 +52,10 @@ simulator, since no invariant holds under it.
 
 **Cost.** After a takeover from an expired lease, the first slot waits for two writes and a read. A switchover does not
 wait. A primary that cannot write snapshots commits nothing after such a takeover.
+
+Median seconds from a fault to the next change, in three alternating runs of 4 trials on an idle machine with a small catalog:
+
+| Fault | `725f8a0` | `61d438b` |
+|---|---|---|
+| Kill | 2.73, 2.59, 2.86; at most 2.99 | 3.11, 2.86, 2.88; at most 3.26 |
+| Freeze | 2.63, 2.81, 2.68; at most 2.89 | 2.81, 2.92, 2.86; at most 3.16 |
