@@ -40,6 +40,12 @@ draw the same address in about 1 run of 100 by estimate. Each process now reserv
 The change selects the same tests as before: 1,994 in `make test`, 1,222 on MinIO and 1,745 under each sanitizer at `725f8a0`.
 A later comparison of the lists lacked only eight functions that fixes had replaced or made obsolete.
 
+## Result
+
+One run in a fresh clone on an otherwise idle machine took 25.2 minutes and 547 CPU minutes. ccache served DuckDB and
+most of the release build. With an empty cache, those add about 180 CPU minutes, so the estimate is 31 minutes: the target is missed.
+The TSan suite took 8.7 minutes, `make test` 7.9, and the ASan suite 5.1.
+
 ## Not tried
 
 - A precompiled header in the release build would save about 35 CPU minutes with an empty cache, but ccache would then serve none of its files.
