@@ -23,6 +23,7 @@ dependencies:
   - re2=2025.11.05
   - zstd=1.5.7
   - xxhash=0.8.3
+  - liburing=2.14
   - libabseil=20260526.0
   - libprotobuf=7.35.1
   - spdlog=1.17.0

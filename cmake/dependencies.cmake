@@ -28,6 +28,7 @@ fenceline_import_library(aws-crt-cpp)
 fenceline_import_library(icuuc)
 fenceline_import_library(pq)
 fenceline_import_library(re2)
+fenceline_import_library(uring)
 fenceline_import_library(xxhash)
 fenceline_import_library(zstd)
 
