@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "block_storage/partition_content.h"
+#include "catalog/fragment.h"
+
+/// How an owner reads the rows of a `RowQuery` in one manifest.
+namespace fenceline {
+
+/// The arguments of `encode_fragment`, which all manifests of a request share.
+struct RowRequest {
+  RowQuery query;
+  /// One for each column of `query`.
+  absl::InlinedVector<ChunkType, 32> types;
+  /// Empty if they equal the key ranges.
+  std::vector<KeyRange> search_ranges;
+  KeyRange bounds;
+  /// Only the first available owner reads the store, so that the pool caches a miss once.
+  Placement placement;
+  RequestOptions options;
+};
+
+/// Reads the manifests of one request, concurrently or not. Used from one thread at a time. Its
+/// arguments must outlive it.
+///
+/// A read appends the bytes of a `FragmentResult` to `output`, and returns the number of its rows
+/// that certainly match. `limit` replaces that of the query.
+class ManifestRowReader {
+ public:
+  ManifestRowReader(ObjectCache& cache, const RowRequest& request, std::size_t manifest_count);
+
+  /// Asks peers only for extents. Keeps the code of an error. The task refers to its arguments.
+  Task<Result<std::size_t>> read_rows(const ManifestEntry& manifest, MatchLimit limit,
+                                      std::string& output);
+
+  /// True once the request would read too much. Every output is then incomplete.
+  bool is_declined() const { return is_declined_; }
+
+ private:
+  struct SelectedGroup {
+    std::shared_ptr<const Block> block;
+    const RowGroup* row_group = nullptr;
+    /// Both are empty until the row group is read.
+    std::string slice;
+    std::string absent_columns;
+  };
+
+  using SelectedGroups = absl::InlinedVector<SelectedGroup, 1>;
+
+  bool may_match_filter(const auto& summaries) const;
+  /// Returns them in the direction of `limit`.
+  Result<SelectedGroups> select_row_groups(const std::shared_ptr<const Manifest>& section,
+                                           MatchLimit limit);
+  /// Adds the rows that certainly match to `match_count`.
+  Task<Status> read_slice(SelectedGroup& group, MatchLimit limit, std::size_t& match_count);
+  Status compute_slice(SelectedGroup& group, std::string_view bytes, MatchLimit limit,
+                       std::size_t& match_count);
+
+  ObjectCache& cache_;
+  const RowRequest& request_;
+  const RowQuery& query_;
+  std::size_t max_row_group_count_;
+  std::size_t row_group_count_ = 0;
+  std::size_t read_size_ = 0;
+  bool is_declined_ = false;
+};
+
+}  // namespace fenceline
