@@ -27,6 +27,7 @@ constexpr CachePolicy get_cache_policy(ObjectKind kind) {
     case ObjectKind::kIndexSummary:
       return {.is_metadata = true};
     case ObjectKind::kBlock:
+    case ObjectKind::kHistory:
       return {};
   }
   std::unreachable();

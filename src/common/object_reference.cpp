@@ -14,8 +14,8 @@ namespace fenceline {
 namespace {
 
 /// Indexed by ObjectKind - 1.
-constexpr std::array<std::string_view, 6> kKeySuffixes = {"table",   "map",   "manifest",
-                                                          "parquet", "index", "summary"};
+constexpr std::array<std::string_view, 7> kKeySuffixes = {"table", "map",     "manifest", "parquet",
+                                                          "index", "summary", "history"};
 
 }  // namespace
 

@@ -23,6 +23,7 @@ enum class ObjectKind : std::uint8_t {
   kBlock = 4,             ///< `.parquet`
   kIndex = 5,             ///< `.index`
   kIndexSummary = 6,      ///< `.summary`
+  kHistory = 7,           ///< `.history`
 };
 
 /// Names one immutable object. Never reused.
