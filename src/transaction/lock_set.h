@@ -7,15 +7,15 @@
 
 namespace fenceline {
 
-/// The locks that one transaction holds. A rollback to a savepoint releases none of them.
+/// The locks that one transaction holds.
 class LockSet {
  public:
-  /// `begin_lsn` is the position of the catalog when `transaction` began.
-  LockSet(LockTable& table, const LockValidator& validator, TransactionId transaction,
-          Lsn begin_lsn, const WaitLimits& limits)
+  /// `begin_lsn` is the position of the catalog when the transaction of `owner` began.
+  LockSet(LockTable& table, const LockValidator& validator, LockOwner owner, Lsn begin_lsn,
+          const WaitLimits& limits)
       : table_(table),
         validator_(validator),
-        transaction_(transaction),
+        owner_(owner),
         begin_lsn_(begin_lsn),
         limits_(limits) {}
   LockSet(const LockSet&) = delete;
@@ -23,26 +23,36 @@ class LockSet {
   ~LockSet() { release_all_locks(); }
 
   /// Errors: kDeadlockDetected; kQueryCanceled; kLockNotAvailable.
-  Task<Status> acquire_lock(LockTarget target, LockMode mode);
-  /// Whether the transaction holds `target` in `mode` or a stronger one.
+  Task<Status> acquire_lock(LockTarget target, LockMode mode,
+                            LockWaitPolicy policy = LockWaitPolicy::kWait);
   bool holds_lock(const LockTarget& target, LockMode mode) const;
 
-  /// Errors: as for `LockValidator::check_locks`.
+  /// Thread-safe. Errors: as for `LockValidator::check_locks`.
   [[nodiscard]] Status check_validity() const {
-    return validator_.check_locks(transaction_.epoch, begin_lsn_);
+    return validator_.check_locks(owner_.transaction.epoch, begin_lsn_);
   }
 
   /// Has no effect unless the transaction holds `target`.
   void release_lock(const LockTarget& target);
   void release_all_locks();
 
+  std::size_t get_row_lock_count() const { return row_locks_.size(); }
+  /// Releases the locks of partitions and keys that followed the first `kept_count`.
+  void release_row_locks(std::size_t kept_count);
+
  private:
+  using ModeMap = std::map<LockTarget, LockModeSet>;
+
+  void release_modes(ModeMap::value_type& lock, LockModeSet modes);
+
   LockTable& table_;
   const LockValidator& validator_;
-  const TransactionId transaction_;
+  const LockOwner owner_;
   const Lsn begin_lsn_;
   const WaitLimits& limits_;
-  std::map<LockTarget, LockMode> modes_;
+  ModeMap modes_;
+  /// Of partitions and keys, in the order of their acquisition.
+  std::vector<std::pair<ModeMap::iterator, LockMode>> row_locks_;
 };
 
 }  // namespace fenceline

@@ -1,15 +1,30 @@
 #include "transaction/lock_table.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
-#include <vector>
+#include <ranges>
 
 #include "common/assertion.h"
 #include "common/interruptible_wait.h"
 #include "common/metrics.h"
 
 namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxNamedBlockerCount = 8;
+
+/// Omits a key, which the user may lack the privilege to read.
+std::string describe_target(const LockTarget& target) {
+  const std::string& name = target.name.name;
+  if (target.kind == LockKind::kKey) return fmt::format("row in relation \"{}\"", name);
+  if (target.kind == LockKind::kPartition && !target.element.empty())
+    return fmt::format(R"(partition "{}" of relation "{}")", target.element, name);
+  return fmt::format("{}\"{}\"", target.kind <= LockKind::kPartition ? "relation " : "", name);
+}
+
+}  // namespace
 
 void record_transaction_wait(const std::string& reason) {
   get_counter("fenceline_transaction_waits_total",
@@ -17,83 +32,186 @@ void record_transaction_wait(const std::string& reason) {
       .Increment();
 }
 
-bool LockTable::Lock::try_grant(const Waiter& waiter) {
-  const bool is_holder = std::ranges::contains(holders, waiter.transaction);
-  const LockMode new_mode = holders.empty() ? waiter.mode : std::max(mode, waiter.mode);
-  if (new_mode == LockMode::kExclusive && holders.size() > (is_holder ? 1 : 0)) return false;
-  mode = new_mode;
-  if (!is_holder) holders.push_back(waiter.transaction);
+LockTable::Waiter LockTable::make_waiter(LockOwner owner, const LockTarget& target, LockMode mode) {
+  Lock& lock = locks_[target];
+  const bool is_holder = std::ranges::any_of(lock.holders, [&](const Holder& holder) {
+    return holder.owner.get_session() == owner.get_session();
+  });
+  return {owner, mode, lock, is_holder, lock.waiters.end()};
+}
+
+bool LockTable::visit_blockers(const Waiter& waiter, auto visit) {
+  for (const auto& [owner, modes] : waiter.lock.holders) {
+    if (conflicts_with(waiter.mode, modes) && owner.get_session() != waiter.owner.get_session() &&
+        !visit(owner, true)) {
+      return false;
+    }
+  }
+  if (waiter.skips_queue) return true;
+  const std::ranges::subrange queue(waiter.lock.waiters.begin(), waiter.position);
+  for (const Waiter* earlier : queue | std::views::reverse) {
+    if (!conflicts_with(waiter.mode, make_mode_set(earlier->mode))) continue;
+    if (!visit(earlier->owner, false)) return false;
+    if (earlier->mode == waiter.mode && !earlier->skips_queue) break;
+  }
   return true;
 }
 
-bool LockTable::would_deadlock(TransactionId transaction, const Lock& lock) const {
-  std::vector<TransactionId> blockers(lock.holders.begin(), lock.holders.end());
-  std::erase(blockers, transaction);
-  absl::flat_hash_set<LockTarget> visited_targets;
-  for (std::size_t index = 0; index < blockers.size(); ++index) {
-    if (blockers[index] == transaction) return true;
-    const auto awaited = awaited_targets_.find(blockers[index]);
-    if (awaited == awaited_targets_.end() || !visited_targets.insert(awaited->second).second)
-      continue;
-    std::ranges::copy(locks_.at(awaited->second).holders, std::back_inserter(blockers));
-  }
-  return false;
+bool LockTable::try_grant(const Waiter& waiter) {
+  if (!visit_blockers(waiter, [](LockOwner, bool) { return false; })) return false;
+  auto& holders = waiter.lock.holders;
+  auto* holder = std::ranges::find(holders, waiter.owner, &Holder::owner);
+  if (holder == holders.end()) holder = &holders.emplace_back(waiter.owner);
+  holder->modes |= make_mode_set(waiter.mode);
+  return true;
 }
 
-Task<Status> LockTable::acquire_lock(TransactionId transaction, const LockTarget& target,
-                                     LockMode mode, const WaitLimits& limits) {
-  std::unique_lock guard(mutex_);
-  Lock& lock = locks_[target];
-  Waiter waiter{transaction, mode};
-  const bool is_holder = std::ranges::contains(lock.holders, transaction);
-  if ((is_holder || lock.waiters.empty()) && lock.try_grant(waiter)) co_return Status();
-  if (would_deadlock(transaction, lock)) {
-    co_return make_error(ErrorCode::kDeadlockDetected,
-                         "deadlock detected while locking \"{}\"; retry the transaction",
-                         target.name.name);
+std::unexpected<Error> LockTable::make_wait_error(ErrorCode code, std::string_view cause,
+                                                  const LockTarget& target, const Waiter& waiter) {
+  std::vector<std::string> blockers;
+  visit_blockers(waiter, [&](LockOwner owner, bool) {
+    blockers.push_back(owner.process_id == 0 ? "background work"
+                                             : fmt::format("process {}", owner.process_id));
+    return blockers.size() < kMaxNamedBlockerCount;
+  });
+  return std::unexpected(
+      Error{code,
+            fmt::format("{} {}{}", cause, describe_target(target),
+                        code == ErrorCode::kDeadlockDetected ? "; retry the transaction" : ""),
+            fmt::format("Blocked by {}.", fmt::join(blockers, ", "))});
+}
+
+std::optional<LockTable::Waiter*> LockTable::find_cycle(Waiter& start, bool includes_queues) const {
+  // Each has the last request on its path from `start` that waits for another request.
+  std::vector<std::pair<Waiter*, Waiter*>> paths{{&start, nullptr}};
+  absl::flat_hash_set<const Waiter*> visited;
+  std::optional<Waiter*> cycle;
+  for (std::size_t index = 0; index < paths.size() && !cycle; ++index) {
+    const auto [waiter, previous_queued] = paths[index];
+    visit_blockers(*waiter, [&](LockOwner owner, bool is_holder) {
+      if (!is_holder && !includes_queues) return false;
+      const auto next = waiters_.find(owner.get_session());
+      if (next == waiters_.end() || !visited.insert(next->second).second) return true;
+      Waiter* const queued = is_holder ? previous_queued : waiter;
+      if (next->second == &start) cycle = queued;
+      paths.emplace_back(next->second, queued);
+      return !cycle;
+    });
   }
-  lock.waiters.insert(is_holder ? lock.waiters.begin() : lock.waiters.end(), &waiter);
-  const bool is_only_wait = awaited_targets_.emplace(transaction, target).second;
+  return cycle;
+}
+
+bool LockTable::resolve_cycles(Waiter& waiter) {
+  if (find_cycle(waiter, false)) return false;
+  while (!waiter.granted.is_set()) {
+    const std::optional<Waiter*> queued = find_cycle(waiter, true);
+    if (!queued) break;
+    FENCELINE_ASSERT(*queued != nullptr);
+    (*queued)->skips_queue = true;
+    grant_to_waiters((*queued)->lock);
+  }
+  return true;
+}
+
+Status LockTable::try_acquire_lock(LockOwner owner, const LockTarget& target, LockMode mode) {
+  const std::scoped_lock guard(mutex_);
+  const Waiter waiter = make_waiter(owner, target, mode);
+  if (try_grant(waiter)) return {};
+  return make_wait_error(ErrorCode::kLockNotAvailable, "could not obtain lock on", target, waiter);
+}
+
+Task<Status> LockTable::acquire_lock(LockOwner owner, const LockTarget& target, LockMode mode,
+                                     const WaitLimits& limits) {
+  std::unique_lock guard(mutex_);
+  Waiter waiter = make_waiter(owner, target, mode);
+  if (try_grant(waiter)) co_return Status();
+  waiter.start_time = Clock::now();
+  waiter.position = waiter.lock.waiters.insert(waiter.position, &waiter);
+  const bool is_only_wait = waiters_.emplace(owner.get_session(), &waiter).second;
   FENCELINE_ASSERT(is_only_wait);
-  record_transaction_wait("lock");
+  Status status;
+  if (resolve_cycles(waiter)) {
+    record_transaction_wait("lock");
+  } else {
+    status = make_wait_error(ErrorCode::kDeadlockDetected, "deadlock detected while locking",
+                             target, waiter);
+  }
   const Deadline deadline = limits.make_lock_deadline();
-  while (true) {
+  while (status) {
     guard.unlock();
     co_await waiter.granted.wait(std::min(deadline, get_next_check_time(limits.interruption)));
     guard.lock();
     if (waiter.granted.is_set()) co_return Status();
-    Status status = limits.interruption.check();
+    status = limits.interruption.check();
     if (status && Clock::now() >= deadline) {
-      status = make_error(ErrorCode::kLockNotAvailable,
-                          "canceling statement due to lock timeout on \"{}\"", target.name.name);
-    }
-    if (!status) {
-      locks_.at(target).waiters.remove(&waiter);
-      awaited_targets_.erase(transaction);
-      grant_to_waiters(target);
-      co_return status;
+      status = make_wait_error(ErrorCode::kLockNotAvailable,
+                               "canceling statement due to lock timeout on", target, waiter);
     }
   }
+  remove_waiter(waiter);
+  grant_to_waiters(waiter.lock);
+  FENCELINE_ASSERT(!waiter.lock.holders.empty());
+  co_return status;
 }
 
-void LockTable::release_lock(TransactionId transaction, const LockTarget& target) {
+void LockTable::release_lock(LockOwner owner, const LockTarget& target, LockModeSet modes) {
   const std::scoped_lock guard(mutex_);
-  auto& holders = locks_.at(target).holders;
-  const auto* const holder = std::ranges::find(holders, transaction);
-  FENCELINE_ASSERT(holder != holders.end());
-  holders.erase(holder);
-  grant_to_waiters(target);
+  const auto entry = locks_.find(target);
+  FENCELINE_ASSERT(entry != locks_.end());
+  auto& holders = entry->second.holders;
+  auto* const holder = std::ranges::find(holders, owner, &Holder::owner);
+  FENCELINE_ASSERT(holder != holders.end() && (holder->modes & modes) == modes);
+  holder->modes ^= modes;
+  if (holder->modes == 0) holders.erase(holder);
+  grant_to_waiters(entry->second);
+  if (holders.empty()) locks_.erase(entry);
 }
 
-void LockTable::grant_to_waiters(const LockTarget& target) {
-  Lock& lock = locks_.at(target);
-  while (!lock.waiters.empty() && lock.try_grant(*lock.waiters.front())) {
-    Waiter& waiter = *lock.waiters.front();
-    lock.waiters.pop_front();
-    awaited_targets_.erase(waiter.transaction);
-    waiter.granted.set();
+void LockTable::remove_waiter(Waiter& waiter) {
+  waiter.lock.waiters.erase(waiter.position);
+  waiters_.erase(waiter.owner.get_session());
+}
+
+void LockTable::grant_to_waiters(Lock& lock) {
+  // Spares a long queue the search for the blocker of each request.
+  LockModeSet awaited_modes = 0;
+  for (auto position = lock.waiters.begin(); position != lock.waiters.end();) {
+    Waiter& waiter = **position++;
+    if ((waiter.skips_queue || !conflicts_with(waiter.mode, awaited_modes)) && try_grant(waiter)) {
+      remove_waiter(waiter);
+      waiter.granted.set();
+    } else {
+      awaited_modes |= make_mode_set(waiter.mode);
+    }
   }
-  if (lock.holders.empty()) locks_.erase(target);
+}
+
+std::vector<LockRequest> LockTable::list_requests() const {
+  const std::scoped_lock guard(mutex_);
+  std::vector<LockRequest> requests;
+  for (const auto& [target, lock] : locks_) {
+    for (const auto& [owner, modes] : lock.holders) {
+      for (std::uint8_t mode = 0; LockMode{mode} <= LockMode::kAccessExclusive; ++mode) {
+        if ((modes & make_mode_set(LockMode{mode})) != 0)
+          requests.push_back({target, LockMode{mode}, owner});
+      }
+    }
+    for (const Waiter* waiter : lock.waiters)
+      requests.push_back({target, waiter->mode, waiter->owner, waiter->start_time});
+  }
+  return requests;
+}
+
+std::vector<LockOwner> LockTable::list_blockers(std::int32_t process_id) const {
+  const std::scoped_lock guard(mutex_);
+  std::vector<LockOwner> blockers;
+  if (const auto waiter = waiters_.find(LockOwner{{}, process_id}); waiter != waiters_.end()) {
+    visit_blockers(*waiter->second, [&](LockOwner owner, bool) {
+      blockers.push_back(owner);
+      return true;
+    });
+  }
+  return blockers;
 }
 
 }  // namespace fenceline

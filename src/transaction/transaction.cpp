@@ -11,18 +11,18 @@ namespace fenceline {
 
 Result<std::unique_ptr<Transaction>> Transaction::begin(
     TransactionManager& manager, std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
-    const Interruption& interruption) {
+    const Interruption& interruption, std::int32_t process_id) {
   ASSIGN_OR_RETURN(auto ticket, manager.log_.begin_transaction());
-  return std::unique_ptr<Transaction>(
-      new Transaction(manager, std::move(ticket), std::move(pinned_snapshot), interruption));
+  return std::unique_ptr<Transaction>(new Transaction(
+      manager, std::move(ticket), std::move(pinned_snapshot), interruption, process_id));
 }
 
 Transaction::Transaction(TransactionManager& manager, std::shared_ptr<TransactionTicket> ticket,
                          std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
-                         const Interruption& interruption)
+                         const Interruption& interruption, std::int32_t process_id)
     : manager_(manager),
       limits_{interruption},
-      locks_(manager.lock_table_, manager.lock_validator_, ticket->id,
+      locks_(manager.lock_table_, manager.lock_validator_, {ticket->id, process_id},
              manager.catalog_.get_snapshot()->get_lsn(), limits_),
       uploader_(std::make_shared<Uploader>(manager.cache_, manager.writer_, std::move(ticket),
                                            interruption)),
@@ -32,11 +32,11 @@ Transaction::Transaction(TransactionManager& manager, std::shared_ptr<Transactio
 
 Task<Status> Transaction::lock_name(const QualifiedName& name) {
   FENCELINE_ASSERT(!is_committing_);
-  return locks_.acquire_lock({LockKind::kRelation, name}, LockMode::kExclusive);
+  return locks_.acquire_lock({LockKind::kRelation, name}, LockMode::kAccessExclusive);
 }
 
 bool Transaction::holds_name(const QualifiedName& name) const {
-  return locks_.holds_lock({LockKind::kRelation, name}, LockMode::kExclusive);
+  return locks_.holds_lock({LockKind::kRelation, name}, LockMode::kAccessExclusive);
 }
 
 bool Transaction::holds_added_names(const OpenTable& table) const {

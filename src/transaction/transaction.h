@@ -33,6 +33,8 @@ class TransactionManager {
         runtime_(runtime),
         spill_directory_(std::move(spill_directory)) {}
 
+  LockTable& get_lock_table() { return lock_table_; }
+
  private:
   friend class Transaction;
 
@@ -85,7 +87,7 @@ class Transaction {
   /// Errors: kReadOnlyTransaction.
   static Result<std::unique_ptr<Transaction>> begin(
       TransactionManager& manager, std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
-      const Interruption& interruption);
+      const Interruption& interruption, std::int32_t process_id = 0);
 
   LockSet& get_locks() { return locks_; }
   const WriteSet& get_write_set() const { return write_set_; }
@@ -139,7 +141,7 @@ class Transaction {
  private:
   Transaction(TransactionManager& manager, std::shared_ptr<TransactionTicket> ticket,
               std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
-              const Interruption& interruption);
+              const Interruption& interruption, std::int32_t process_id);
 
   Task<Status> lock_name(const QualifiedName& name);
   bool holds_name(const QualifiedName& name) const;

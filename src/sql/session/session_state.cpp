@@ -35,7 +35,7 @@ SessionState::SessionState(const SessionServices& session_services,
       settings(make_initial_settings(identity)),
       statement_cache(kStatementCacheCapacity),
       statements(kStatementKind),
-      transaction(services, settings, *activity.get_interruption()) {}
+      transaction(services, settings, *activity.get_interruption(), identity.process_id) {}
 
 void SessionState::start_statement() {
   update_server_values();

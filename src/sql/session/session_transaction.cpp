@@ -18,10 +18,11 @@ constexpr NamedObjectKind kPortalKind{
 }  // namespace
 
 SessionTransaction::SessionTransaction(const SessionServices& services, SettingsState& settings,
-                                       const Interruption& interruption)
+                                       const Interruption& interruption, std::int32_t process_id)
     : services_(services),
       settings_(settings),
       interruption_(interruption),
+      process_id_(process_id),
       portals_(kPortalKind) {}
 
 Status SessionTransaction::check_not_failed() const {
@@ -75,8 +76,8 @@ Status SessionTransaction::check_writable(std::string_view command) const {
 Result<std::shared_ptr<Transaction>> SessionTransaction::get_writer(std::string_view command) {
   RETURN_IF_ERROR(check_writable(command));
   if (!writer_) {
-    ASSIGN_OR_RETURN(writer_,
-                     Transaction::begin(*services_.transactions, pinned_snapshot_, interruption_));
+    ASSIGN_OR_RETURN(writer_, Transaction::begin(*services_.transactions, pinned_snapshot_,
+                                                 interruption_, process_id_));
   }
   writer_->set_lock_timeout(settings_.get_current()->lock_timeout);
   release_replaced_objects();

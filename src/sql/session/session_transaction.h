@@ -24,7 +24,7 @@ namespace fenceline {
 class SessionTransaction {
  public:
   SessionTransaction(const SessionServices& services, SettingsState& settings,
-                     const Interruption& interruption);
+                     const Interruption& interruption, std::int32_t process_id);
 
   TransactionStatus get_status() const { return status_; }
   /// Whether a transaction block is open, or an implicit transaction has written.
@@ -124,6 +124,7 @@ class SessionTransaction {
   const SessionServices& services_;
   SettingsState& settings_;
   const Interruption& interruption_;
+  const std::int32_t process_id_;
   std::function<Status()> check_client_;
   TransactionStatus status_ = TransactionStatus::kIdle;
   std::optional<absl::Time> start_time_;

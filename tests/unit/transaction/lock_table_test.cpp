@@ -13,12 +13,22 @@ using enum LockMode;
 
 constexpr std::size_t kTransactionCount = 5;
 
+LockModeSet get_held_modes(const LockSet& locks, const LockTarget& target) {
+  LockModeSet modes = 0;
+  for (std::uint8_t mode = 0; LockMode{mode} <= kAccessExclusive; ++mode) {
+    if (locks.holds_lock(target, LockMode{mode})) modes |= make_mode_set(LockMode{mode});
+  }
+  return modes;
+}
+
 /// Its requests run on the test's thread.
 class LockTableTest : public testing::Test {
  protected:
   LockTableTest() {
-    for (std::uint64_t sequence = 0; sequence < kTransactionCount; ++sequence)
-      locks_.emplace_back(table_, validator_, TransactionId{Epoch{1}, sequence}, Lsn(), limits_);
+    for (std::uint64_t sequence = 0; sequence < kTransactionCount; ++sequence) {
+      const LockOwner owner{{Epoch{1}, sequence}, static_cast<std::int32_t>(100 + sequence)};
+      locks_.emplace_back(table_, validator_, owner, Lsn(), limits_);
+    }
   }
 
   /// Ends each transaction that does not wait. Those that remain are in an undetected deadlock.
@@ -47,13 +57,13 @@ class LockTableTest : public testing::Test {
       const std::size_t index = random() % kTransactionCount;
       const auto targets = std::span(kTargets).subspan(random() % kTargets.size());
       const auto is_held = [&](const auto& target) {
-        return locks_[index].holds_lock(target, kShared);
+        return get_held_modes(locks_[index], target) != 0;
       };
       if (is_waiting_[index]) continue;
       if (random() % 5 == 0 || (is_ordered && std::ranges::any_of(targets, is_held))) {
         release_locks(index);
       } else {
-        request_lock(index, targets[0], random() % 2 == 0 ? kShared : kExclusive);
+        request_lock(index, targets[0], static_cast<LockMode>(random() % kLockModeNames.size()));
       }
     }
     end_transactions();
@@ -63,6 +73,7 @@ class LockTableTest : public testing::Test {
                                                           {LockKind::kSchema, {"", "second"}},
                                                           {LockKind::kUser, {"", "first"}}}};
 
+  LockTable table_;
   std::array<bool, kTransactionCount> is_waiting_{};
   std::size_t deadlock_count_ = 0;
 
@@ -76,9 +87,8 @@ class LockTableTest : public testing::Test {
       ++deadlock_count_;
       co_return;
     }
-    const LockMode conflicting_mode = mode == kShared ? kExclusive : kShared;
     for (const LockSet& other : locks_)
-      EXPECT_TRUE(&other == &locks_[index] || !other.holds_lock(target, conflicting_mode));
+      EXPECT_TRUE(&other == &locks_[index] || !conflicts_with(mode, get_held_modes(other, target)));
   }
 
   void run_ready_tasks() {
@@ -89,7 +99,6 @@ class LockTableTest : public testing::Test {
   asio::io_context context_;
   const Interruption interruption_;
   const WaitLimits limits_{interruption_};
-  LockTable table_;
   LockValidator validator_;
   std::deque<LockSet> locks_;
 };
@@ -123,6 +132,51 @@ TEST_F(LockTableTest, grants_an_upgrade_first_and_other_requests_in_order) {
     EXPECT_TRUE(is_waiting_[index]);
     release_locks(index - 1);
     EXPECT_FALSE(is_waiting_[index]);
+  }
+}
+
+TEST_F(LockTableTest, reorders_a_queue_that_would_cause_a_deadlock) {
+  request_lock(0, kTargets[0], kRowExclusive);
+  request_lock(1, kTargets[1], kExclusive);
+  request_lock(2, kTargets[0], kAccessExclusive);
+  request_lock(1, kTargets[0], kRowExclusive);
+  EXPECT_TRUE(is_waiting_[1]);
+  request_lock(0, kTargets[1], kExclusive);
+  EXPECT_FALSE(is_waiting_[1]);
+  EXPECT_EQ(deadlock_count_, 0);
+  end_transactions();
+}
+
+TEST_F(LockTableTest, reports_holders_and_waiters) {
+  request_lock(0, kTargets[0], kShared);
+  request_lock(1, kTargets[0], kExclusive);
+  const std::vector<LockRequest> requests = table_.list_requests();
+  ASSERT_EQ(requests.size(), 2);
+  EXPECT_FALSE(requests[0].wait_start_time);
+  EXPECT_TRUE(requests[1].wait_start_time);
+  EXPECT_EQ(table_.list_blockers(101), std::vector{requests[0].owner});
+  EXPECT_EQ(table_.try_acquire_lock({{}, 102}, kTargets[0], kExclusive).error().detail,
+            "Blocked by process 100, process 101.");
+  end_transactions();
+}
+
+TEST_F(LockTableTest, owners_of_one_session_do_not_conflict) {
+  request_lock(0, kTargets[0], kExclusive);
+  const LockOwner session{{}, 100};
+  EXPECT_TRUE(table_.try_acquire_lock(session, kTargets[0], kExclusive));
+  request_lock(1, kTargets[0], kShared);
+  release_locks(0);
+  EXPECT_TRUE(is_waiting_[1]);
+  table_.release_lock(session, kTargets[0], make_mode_set(kExclusive));
+  end_transactions();
+}
+
+TEST(LockModeTest, conflicts_are_symmetric) {
+  for (std::uint8_t left = 0; LockMode{left} <= kAccessExclusive; ++left) {
+    for (std::uint8_t right = 0; right < left; ++right) {
+      EXPECT_EQ(conflicts_with(LockMode{left}, make_mode_set(LockMode{right})),
+                conflicts_with(LockMode{right}, make_mode_set(LockMode{left})));
+    }
   }
 }
 
