@@ -5,6 +5,8 @@
 #include <ranges>
 #include <set>
 
+#include "block_storage/key_counts.h"
+
 namespace fenceline {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr double kTargetDecodedSize = 48 << 20;
 constexpr double kTargetRowCount = 512 << 10;
 constexpr double kMaxNewFillRatio = 1.125;
 constexpr std::size_t kMaxSummaryValueSize = 64;
+/// The pool holds all key counts, so those of a row group may take its size divided by this.
+constexpr std::size_t kKeyCountsSizeDivisor = 32;
 
 double compute_fill_ratio(std::size_t stored_size, std::size_t decoded_size,
                           std::size_t row_count) {
@@ -179,6 +183,10 @@ EncodedBlock encode_rows(const TableDefinition& definition, const SortedRows& ro
   for (const auto& [row_group, group_rows] : std::views::zip(block.row_groups, row_groups)) {
     row_group.first_key = rows.keys.get_bytes(group_rows.front());
     row_group.last_key = rows.keys.get_bytes(group_rows.back());
+    if (definition.primary_key.empty()) continue;
+    row_group.key_counts = encode_key_counts(
+        rows.columns[definition.get_column_index(definition.primary_key.front())].physical_type,
+        rows.keys, group_rows, row_group.extent.size / kKeyCountsSizeDivisor);
   }
   for (const ColumnId id : list_summarized_columns(definition))
     add_summary(block.summaries, id, rows.columns[definition.get_column_index(id)], block_rows);

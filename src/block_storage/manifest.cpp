@@ -60,6 +60,7 @@ void encode_row_groups(const Block& block, proto::RowGroupList& list) {
     group.set_first_key(row_group.first_key);
     group.set_last_key(row_group.last_key);
     group.set_summaries(row_group.summaries);
+    group.set_key_counts(row_group.key_counts);
     group.set_file_index(static_cast<std::uint32_t>(block.get_file_index(row_group.extent)));
   }
 }
@@ -80,7 +81,8 @@ Status decode_row_groups(const proto::RowGroupList& list, std::uint64_t next_row
                                 group.first_key(),
                                 group.last_key(),
                                 next_row,
-                                group.summaries()});
+                                group.summaries(),
+                                group.key_counts()});
     next_row += group.row_count();
   }
   return {};

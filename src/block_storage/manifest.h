@@ -25,6 +25,8 @@ struct RowGroup {
   std::uint64_t first_row = 0;
   /// Packed, of indexed columns. Empty in a block of one row group.
   std::string summaries;
+  /// See key_counts.h. May be empty.
+  std::string key_counts;
 };
 
 /// An index of format 1 over one column of one block. See block_index.h.

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "block_storage/key_counts.h"
 #include "catalog/fragment.pb.h"
+#include "catalog/limit_estimate.h"
 #include "catalog/lookup_admission.h"
 #include "catalog/manifest_rows.h"
 #include "catalog/scan_constraint.h"
@@ -68,18 +70,27 @@ class FragmentEvaluator {
       rows_.types.push_back(static_cast<ChunkType>(type));
     rows_.search_ranges = decode_ranges(fragment_.search_ranges());
     rows_.bounds = decode_range(fragment_.bounds());
+    for (const proto::FragmentInput& input : request_.inputs()) {
+      ASSIGN_OR_RETURN(const ObjectReference object, decode_reference(input.manifest()));
+      inputs_.push_back({object, input.inline_bytes()});
+    }
     rows_.placement.hash = request_.placement_hash();
     for (const std::uint64_t owner : request_.owners()) rows_.placement.owners.push_back({owner});
     return {};
   }
 
   Task<Result<SharedBytes>> evaluate_inputs() {
-    const auto input_count = static_cast<std::size_t>(request_.inputs_size());
+    std::size_t input_count = inputs_.size();
     reader_.emplace(cache_, rows_, input_count);
     LookupAdmission admission;
     if (admission.is_required(input_count)) {
       CO_RETURN_IF_ERROR(co_await admission.wait_for_admission(LookupAdmission::Role::kFragment,
                                                                input_count, nullptr));
+    }
+    if (request_.shared_limit() > 0 && query_.key_ranges.size() == 1) {
+      CO_ASSIGN_OR_RETURN(input_count, co_await count_manifests_for_limit(
+                                           cache_, inputs_, rows_.bounds, query_.key_ranges.front(),
+                                           request_.shared_limit()));
     }
     results_.resize(input_count);
     const auto evaluate = [this](std::size_t index) { return evaluate_input(index); };
@@ -96,12 +107,11 @@ class FragmentEvaluator {
  private:
   /// The owner caches the result too, because it sees the requests of every server.
   Task<Status> evaluate_input(std::size_t index) {
-    const proto::FragmentInput& input = request_.inputs(static_cast<int>(index));
-    CO_ASSIGN_OR_RETURN(const ObjectReference object, decode_reference(input.manifest()));
+    const ManifestEntry& entry = inputs_[index];
+    const ObjectReference& object = entry.object;
     MemoryTier& memory = cache_.get_memory();
     results_[index] = memory.find_derived<FragmentResult>(object.get_extent(), request_.fragment());
     if (results_[index]) co_return Status();
-    const ManifestEntry entry{object, input.inline_bytes()};
     FragmentResult result;
     CO_RETURN_IF_ERROR(co_await reader_->read_rows(entry, query_.limit, result.bytes));
     if (reader_->is_declined()) co_return Status();
@@ -115,6 +125,8 @@ class FragmentEvaluator {
   proto::FragmentRequest& request_ =
       *google::protobuf::Arena::Create<proto::FragmentRequest>(&arena_);
   proto::Fragment& fragment_ = *google::protobuf::Arena::Create<proto::Fragment>(&arena_);
+  /// Refer to `request_`.
+  absl::InlinedVector<ManifestEntry, 1> inputs_;
   /// One for each input.
   absl::InlinedVector<std::shared_ptr<const FragmentResult>, 1> results_;
   /// Refers to `fragment_`.
@@ -154,10 +166,9 @@ Status visit_row_groups(
     const std::span<const RowGroup> groups = find_row_groups(*block, block_ranges);
     for (std::size_t step = 0; step < groups.size(); ++step) {
       const RowGroup& group = groups[limit.get_scan_index(step, groups.size())];
-      if (find_overlapping_ranges(block_ranges, group.first_key, group.last_key).empty() ||
-          !select(block, group)) {
-        continue;
-      }
+      const auto group_ranges =
+          find_overlapping_ranges(block_ranges, group.first_key, group.last_key);
+      if (excludes_keys(group.key_counts, group_ranges) || !select(block, group)) continue;
       match_count = match_count ? *match_count + group.row_count : 0;
       if (*match_count >= limit.count) return {};
     }

@@ -45,10 +45,12 @@ Task<Result<SharedBytes>> send_fragment(ObjectCache& cache, Placement placement,
 /// Divides one lookup into fragments, and collects their results.
 class FragmentDispatcher {
  public:
-  FragmentDispatcher(CacheReader cache, const TableVersion& table, const RowQuery& query)
+  FragmentDispatcher(CacheReader cache, const TableVersion& table, const RowQuery& query,
+                     std::size_t shared_limit)
       : cache_(cache),
         table_(table),
         query_(query),
+        shared_limit_(shared_limit),
         plan_(cache->get_pool().get_plan()->get_table_plan(table.table_id)) {
     for (const ColumnId column : query.columns)
       types_.push_back(get_chunk_type(table.definition->get_column(column).type));
@@ -79,11 +81,11 @@ class FragmentDispatcher {
 
   /// With a limit, each round doubles the inputs that it requests for a partition.
   /// Returns nothing if an owner declines, or if a result is malformed.
-  Task<Result<std::optional<std::vector<RowBatch>>>> fetch_batches() {
+  Task<Result<std::optional<OwnerRows>>> fetch_batches() {
     const auto fetch = [this](std::size_t index) { return fetch_results(requests_[index]); };
     for (std::size_t step = query_.limit.is_limited() ? 1 : inputs_.size(); !is_declined_;
          step *= 2) {
-      request_inputs(step);
+      shared_limit_ > 0 ? request_leading_inputs() : request_inputs(step);
       std::erase_if(requests_, [](const Request& request) { return request.inputs.empty(); });
       if (requests_.empty()) break;
       CO_RETURN_IF_ERROR(
@@ -91,10 +93,15 @@ class FragmentDispatcher {
       requests_.clear();
     }
     if (is_declined_) co_return std::nullopt;
-    std::vector<RowBatch> batches;
-    batches.reserve(inputs_.size());
-    for (Input& input : inputs_) std::ranges::move(input.batches, std::back_inserter(batches));
-    co_return batches;
+    OwnerRows rows;
+    rows.batches.reserve(inputs_.size());
+    for (Input& input : inputs_) {
+      if (input.batches.empty()) continue;
+      std::ranges::move(input.batches, std::back_inserter(rows.batches));
+      if (rows.partitions.empty() || rows.partitions.back() != input.source->partition_index)
+        rows.partitions.push_back(input.source->partition_index);
+    }
+    co_return rows;
   }
 
  private:
@@ -113,7 +120,26 @@ class FragmentDispatcher {
     std::string fragment;
     /// Those whose results are not in memory.
     absl::InlinedVector<Input*, 2> inputs;
+    std::size_t shared_limit = 0;
   };
+
+  /// Offers the next inputs of one key range to its owner, which reads those that the limit needs.
+  void request_leading_inputs() {
+    std::size_t row_count = 0;
+    const Input* first_missing = nullptr;
+    for (std::size_t step = 0; step < inputs_.size() && row_count < shared_limit_; ++step) {
+      Input& input = inputs_[query_.limit.get_scan_index(step, inputs_.size())];
+      if (first_missing != nullptr && first_missing->range_index != input.range_index) break;
+      if (!input.has_result) {
+        Request& request = request_input(input);
+        if (!input.has_result && first_missing == nullptr) {
+          first_missing = &input;
+          request.shared_limit = shared_limit_ - row_count;
+        }
+      }
+      row_count += input.row_count;
+    }
+  }
 
   /// Requests up to `max_count` further inputs of each partition that has not reached the limit.
   void request_inputs(std::size_t max_count) {
@@ -134,7 +160,8 @@ class FragmentDispatcher {
     }
   }
 
-  void request_input(Input& input) {
+  /// Returns the request that `input` joins unless its result is in memory.
+  Request& request_input(Input& input) {
     static auto& memory_count = get_slice_counter("memory");
     const ManifestCandidate& source = *input.source;
     auto request = std::ranges::find_if(requests_, [&](const Request& known) {
@@ -149,9 +176,13 @@ class FragmentDispatcher {
     }
     const auto cached = cache_->get_memory().find_derived<FragmentResult>(
         source.entry.object.get_extent(), request->fragment);
-    if (!cached) return request->inputs.push_back(&input);
-    memory_count.Increment();
-    decode_result(cached->bytes, input);
+    if (cached) {
+      memory_count.Increment();
+      decode_result(cached->bytes, input);
+    } else {
+      request->inputs.push_back(&input);
+    }
+    return *request;
   }
 
   /// Returns the body of `request`, and sets its `placement`.
@@ -160,6 +191,7 @@ class FragmentDispatcher {
     google::protobuf::Arena arena(block.data(), block.size());
     auto& message = *google::protobuf::Arena::Create<proto::FragmentRequest>(&arena);
     message.set_fragment(request.fragment);
+    message.set_shared_limit(request.shared_limit);
     std::size_t copy_count = std::numeric_limits<std::size_t>::max();
     for (const Input* requested : request.inputs) {
       const ManifestCandidate& source = *requested->source;
@@ -184,6 +216,7 @@ class FragmentDispatcher {
                                                      request.inputs.size(), is_owner)));
     RecordReader reply(bytes.get_view());
     for (Input* input : request.inputs) {
+      if (reply.is_at_end() && request.shared_limit > 0 && input != request.inputs.front()) break;
       is_declined_ |= reply.is_at_end();
       const std::string_view result = reply.read_sized_bytes();
       decode_result(result, *input);
@@ -234,6 +267,7 @@ class FragmentDispatcher {
   CacheReader cache_;
   const TableVersion& table_;
   const RowQuery& query_;
+  const std::size_t shared_limit_;
   /// One plan divides the whole lookup, so that exactly one range returns each row group.
   std::shared_ptr<const TablePlan> plan_;
   ColumnList<ChunkType> types_;
@@ -244,10 +278,12 @@ class FragmentDispatcher {
 
 }  // namespace
 
-Task<Result<std::optional<std::vector<RowBatch>>>> read_from_owners(
-    CacheReader cache, const TableVersion& table, const RowQuery& query,
-    std::span<const ManifestCandidate> sources) {
-  FragmentDispatcher dispatcher(cache, table, query);
+Task<Result<std::optional<OwnerRows>>> read_from_owners(CacheReader cache,
+                                                        const TableVersion& table,
+                                                        const RowQuery& query,
+                                                        std::span<const ManifestCandidate> sources,
+                                                        std::size_t shared_limit) {
+  FragmentDispatcher dispatcher(cache, table, query, shared_limit);
   if (!dispatcher.add_sources(sources)) co_return std::nullopt;
   co_return co_await dispatcher.fetch_batches();
 }

@@ -19,12 +19,21 @@ struct ManifestCandidate {
   std::span<const KeyRange> search_ranges;
 };
 
-/// Returns the rows of `query` in `sources`: one batch for each row group, in key order within each
-/// source. Sends one message to the owner of each key range whose results are not in memory.
-/// Returns nothing if that would read too much. The table has a primary key, and the caller's
-/// executor has one thread.
-Task<Result<std::optional<std::vector<RowBatch>>>> read_from_owners(
-    CacheReader cache, const TableVersion& table, const RowQuery& query,
-    std::span<const ManifestCandidate> sources);
+struct OwnerRows {
+  /// One for each row group, in key order within each source.
+  std::vector<RowBatch> batches;
+  /// The indexes of the partitions of `batches`, without duplicates.
+  absl::InlinedVector<std::size_t, 16> partitions;
+};
+
+/// Returns the rows of `query` in `sources`. Sends one message to the owner of each key range whose
+/// results are not in memory. Returns nothing if that would read too much. Unless `shared_limit`
+/// is 0, only that many leading rows of all sources, in the direction of the query's limit, are
+/// complete. The table has a primary key, and the caller's executor has one thread.
+Task<Result<std::optional<OwnerRows>>> read_from_owners(CacheReader cache,
+                                                        const TableVersion& table,
+                                                        const RowQuery& query,
+                                                        std::span<const ManifestCandidate> sources,
+                                                        std::size_t shared_limit = 0);
 
 }  // namespace fenceline

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "block_storage/key_counts.h"
 #include "catalog/lookup_admission.h"
 #include "catalog/read_sampling.h"
 #include "common/time_slice.h"
@@ -70,13 +71,17 @@ class LookupReader {
     }
   }
 
-  /// With a limit, it doubles the amount that it reads in each round.
+  /// With a limit, each round visits more partitions than the last. They grow faster if key counts
+  /// keep a round from reading more row groups than it needs.
   Task<Status> read_partitions() {
     bool uses_slices = scan_.prefers_slices(limit_.is_limited());
+    const std::size_t growth_factor = uses_key_counts() ? 4 : 2;
     std::size_t step = limit_.is_limited() && !is_merging() ? 1 : kMaxRoundSize;
+    if (uses_slices && uses_key_counts()) step = 2;
     std::span<const std::size_t> remaining = scan_.get_partitions();
     usage_.key_range_count += scan_.get_query().key_ranges.size();
-    for (; !remaining.empty() && !is_finished(); step = std::min(step * 2, kMaxRoundSize)) {
+    for (; !remaining.empty() && !is_finished();
+         step = std::min(step * growth_factor, kMaxRoundSize)) {
       const auto partitions = take_elements(remaining, step, limit_.is_backward);
       usage_.partition_count += partitions.size();
       if (usage_.exceeds_limits()) break;
@@ -84,10 +89,14 @@ class LookupReader {
         CO_RETURN_IF_ERROR(co_await wait_for_admission(partitions.size()));
       CO_RETURN_IF_ERROR(usage_.reserve_memory(partitions.size() * kPartitionMemorySize));
       if (uses_slices) {
-        CO_ASSIGN_OR_RETURN(auto slices, co_await scan_.read_slices(partitions));
+        const std::size_t shared_limit = uses_key_counts() ? get_missing_row_count() : 0;
+        CO_ASSIGN_OR_RETURN(auto slices, co_await scan_.read_slices(partitions, shared_limit));
         uses_slices = slices.has_value();
-        if (slices) usage_.row_group_count += slices->size();
-        if (slices) add_batches(*slices, true);
+        if (slices) {
+          usage_.row_group_count += slices->batches.size();
+          std::ranges::copy(slices->partitions, std::back_inserter(read_partitions_));
+          add_batches(slices->batches, true);
+        }
       }
       if (!uses_slices) {
         CO_ASSIGN_OR_RETURN(auto locations, co_await scan_.select_row_groups(partitions));
@@ -97,9 +106,7 @@ class LookupReader {
       CO_RETURN_IF_ERROR(usage_.reserve_memory(0));
       if (!remaining.empty() && is_time_slice_over()) co_await yield_time_slice();
     }
-    std::span<const std::size_t> all = scan_.get_partitions();
-    record_partition_reads(scan_.get_cache(), scan_.get_table(),
-                           take_elements(all, all.size() - remaining.size(), limit_.is_backward),
+    record_partition_reads(scan_.get_cache(), scan_.get_table(), read_partitions_,
                            RequestClass::kLookup);
     std::ranges::sort_heap(leaders_, KeyOrder{limit_.is_backward}, &KeyedRow::key);
     for (const KeyedRow& leader : leaders_) result_.rows.push_back(leader.row);
@@ -127,6 +134,8 @@ class LookupReader {
   }
 
   bool is_merging() const { return !merge_positions_.empty(); }
+  bool uses_key_counts() const { return !is_merging() && scan_.has_countable_limit(); }
+  std::size_t get_missing_row_count() const { return limit_.count - result_.rows.size(); }
   bool is_finished() const {
     return result_.rows.size() >= limit_.count || usage_.exceeds_limits();
   }
@@ -142,6 +151,22 @@ class LookupReader {
     return KeyOrder{limit_.is_backward}(key.substr(0, last.size()), last);
   }
 
+  /// Returns how many of `locations` reach the limit by their key counts, or else `default_count`.
+  std::size_t count_required_groups(std::span<const RowGroupLocation> locations,
+                                    std::size_t default_count) const {
+    if (!uses_key_counts()) return default_count;
+    std::size_t group_count = 0;
+    for (std::size_t row_count = 0; row_count < get_missing_row_count() &&
+                                    group_count < std::min(locations.size(), kMaxRoundSize);) {
+      const RowGroup& group =
+          *locations[limit_.get_scan_index(group_count++, locations.size())].row_group;
+      const auto count = find_key_count(group.key_counts, scan_.get_query().key_ranges.front());
+      if (!count) return std::max(group_count, default_count);
+      row_count += *count;
+    }
+    return group_count;
+  }
+
   Task<Status> read_row_groups(std::span<RowGroupLocation> locations) {
     if (is_merging()) {
       std::ranges::sort(locations, {}, std::bind_front(&LookupReader::get_start_key, this));
@@ -150,9 +175,15 @@ class LookupReader {
     for (; !locations.empty() && !is_finished(); step = std::min(step * 4, kMaxRoundSize)) {
       if (!can_lead(get_start_key(limit_.is_backward ? locations.back() : locations.front())))
         break;
-      const auto next = take_elements(locations, step, limit_.is_backward);
+      const auto next =
+          take_elements(locations, count_required_groups(locations, step), limit_.is_backward);
       std::size_t size = 0;
-      for (const RowGroupLocation& location : next) size += location.row_group->extent.size;
+      for (const RowGroupLocation& location : next) {
+        size += location.row_group->extent.size;
+        if (!std::ranges::contains(read_partitions_ | std::views::reverse,
+                                   location.partition_index))
+          read_partitions_.push_back(location.partition_index);
+      }
       usage_.row_group_count += next.size();
       usage_.read_size += size;
       if (usage_.exceeds_limits()) break;
@@ -244,6 +275,8 @@ class LookupReader {
   LookupUsage& usage_;
   LookupRows& result_;
   LookupAdmission admission_;
+  /// The indexes of the partitions of which a row group was read.
+  absl::InlinedVector<std::size_t, 16> read_partitions_;
   /// The constraints that the key ranges do not express, with the positions of their columns.
   absl::InlinedVector<std::pair<std::size_t, const ColumnConstraint*>, 2> filters_;
   /// While merging, the first rows of all that were read: a heap whose top is the last of them.

@@ -257,6 +257,11 @@ void TableScan::apply_limit(MatchLimit limit) {
   if (is_exact && limit.is_limited()) query_.limit = limit;
 }
 
+bool TableScan::has_countable_limit() const {
+  return query_.limit.is_limited() && key_column_count_ > 0 &&
+         constraints_.find(get_key_columns().front())->has_only_points;
+}
+
 Task<Result<std::vector<RowGroupLocation>>> TableScan::search_manifests(
     std::vector<ManifestCandidate> sources) const {
   std::vector<std::shared_ptr<const Manifest>> manifests;
@@ -380,10 +385,10 @@ bool TableScan::prefers_slices(bool has_limit) const {
          (key_constraint != nullptr && (key_constraint->has_only_points || !has_limit));
 }
 
-Task<Result<std::optional<std::vector<RowBatch>>>> TableScan::read_slices(
-    std::span<const std::size_t> partitions) const {
+Task<Result<std::optional<OwnerRows>>> TableScan::read_slices(
+    std::span<const std::size_t> partitions, std::size_t shared_limit) const {
   const std::vector<ManifestCandidate> sources = select_manifests(partitions);
-  co_return co_await read_from_owners(cache_, *table_, query_, sources);
+  co_return co_await read_from_owners(cache_, *table_, query_, sources, shared_limit);
 }
 
 }  // namespace fenceline

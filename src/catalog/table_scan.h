@@ -51,6 +51,9 @@ class TableScan {
   /// If every row of the key range matches, lets the scan omit the rows of each manifest that
   /// follow its first `limit.count`. Call it after `apply_index`.
   void apply_limit(MatchLimit limit);
+  /// Whether that limit applies to one value of the first key column, so that key counts
+  /// (key_counts.h) tell which row groups reach it.
+  bool has_countable_limit() const;
 
   /// The size of the selected partitions that an unfinished index leaves to be searched whole.
   std::uint64_t get_unindexed_size() const { return unindexed_size_; }
@@ -94,10 +97,9 @@ class TableScan {
   /// apply, that needs a selective key or filter, because it reads all matches of a partition.
   bool prefers_slices(bool has_limit) const;
   /// Has the owners of the key ranges select the rows of `partitions`, without reading a manifest
-  /// here. Returns one batch for each row group, in order, whose offsets do not identify rows; or
-  /// nothing if they are too many. The caller's executor has one thread.
-  Task<Result<std::optional<std::vector<RowBatch>>>> read_slices(
-      std::span<const std::size_t> partitions) const;
+  /// here. See `read_from_owners`. The offsets of the batches do not identify rows.
+  Task<Result<std::optional<OwnerRows>>> read_slices(std::span<const std::size_t> partitions,
+                                                     std::size_t shared_limit = 0) const;
 
  private:
   void select_partitions();

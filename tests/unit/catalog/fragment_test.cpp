@@ -87,10 +87,10 @@ class FragmentTest : public testing::Test {
   /// Returns the rows that match `constraints`, or nothing if the lookup is declined.
   std::optional<std::vector<Row>> read_rows(const ScanConstraints& constraints) {
     const TableScan scan(client_, table_, kColumns, constraints);
-    const auto batches = run_task(scan.read_slices(scan.get_partitions()));
-    if (!batches) return std::nullopt;
+    const auto slices = run_task(scan.read_slices(scan.get_partitions()));
+    if (!slices) return std::nullopt;
     std::vector<Row> rows;
-    for (const RowBatch& batch : *batches) {
+    for (const RowBatch& batch : slices->batches) {
       for (std::size_t index = batch.offset; index < batch.offset + batch.row_count; ++index) {
         Row& row = rows.emplace_back();
         for (const auto& column : batch.columns) row.push_back(column->get_value(index));

@@ -1,0 +1,59 @@
+"""A lookup reads only the row groups that hold its key, and that its LIMIT needs."""
+
+import pytest
+from support.planned_table import get_metric
+
+STORE_READS = 'fenceline_cache_reads_total{tier="store"}'
+WEEK_COUNT = 24
+ROWS_PER_WEEK = 7
+KEY_EXPRESSIONS = {
+    "bigint": "1000 * {}",
+    "text": "'account-' || {}",
+    "uuid": "md5(({})::text)::uuid",
+}
+
+
+def create_lines(writer, key_type):
+    """Each even account N has rows in the weeks below N % 32."""
+    partitions = "".join(
+        f"ALTER TABLE lines ADD PARTITION p{week} FOR VALUES FROM ({week}) TO ({week + 1});" for week in range(WEEK_COUNT)
+    )
+    writer.execute(
+        f"CREATE TABLE lines (account {key_type}, week integer, line integer, note text,"
+        f" PRIMARY KEY (account, week, line)) PARTITION BY RANGE (week); {partitions}"
+        f"INSERT INTO lines SELECT {KEY_EXPRESSIONS[key_type].format('a')}, w, l,"
+        " md5(concat(a, ' ', w, ' ', l)) FROM generate_series(100, 300, 2) a,"
+        f" generate_series(0, {WEEK_COUNT - 1}) w, generate_series(1, {ROWS_PER_WEEK}) l"
+        " WHERE w < a % 32"
+    )
+
+
+@pytest.mark.parametrize("slice_reads", ["always", "never"])
+@pytest.mark.parametrize("key_type", KEY_EXPRESSIONS)
+def test_lookup_reads_only_required_row_groups(start_cluster, key_type, slice_reads):
+    cluster = start_cluster("--warm-cache=false", f"--slice-reads={slice_reads}", replicas=1)
+    writer = cluster.connect()
+    create_lines(writer, key_type)
+    reader = cluster.connect_after(writer)
+
+    def run_lookup(account, clauses=""):
+        key = KEY_EXPRESSIONS[key_type].format(account)
+        (value,) = writer.execute(f"SELECT ({key})::text").fetchone()
+        initial_count = get_metric(cluster, "replica-1", STORE_READS)
+        rows = reader.execute(f"SELECT week, line FROM lines WHERE account = '{value}' {clauses}")
+        return rows.fetchall(), get_metric(cluster, "replica-1", STORE_READS) - initial_count
+
+    def list_rows(week_count):
+        return [(week, line + 1) for week in range(week_count) for line in range(ROWS_PER_WEEK)]
+
+    run_lookup(201)  # Loads the manifests.
+    assert run_lookup(203) == ([], 0)
+    assert run_lookup(192 + 8, "ORDER BY week DESC, line DESC LIMIT 20") == (
+        list_rows(8)[::-1][:20],
+        3,
+    )
+    assert run_lookup(192 + 10, "ORDER BY week, line LIMIT 7") == (list_rows(1), 1)
+
+    writer.execute(f"INSERT INTO lines VALUES ({KEY_EXPRESSIONS[key_type].format(203)}, 3, 1)")
+    reader = cluster.connect_after(writer)
+    assert run_lookup(203)[0] == [(3, 1)]
