@@ -11,6 +11,9 @@
 /// servers and cached, but never stored.
 namespace fenceline {
 
+/// Disk caches keep slices across upgrades, so each change of the encoding must raise this.
+inline constexpr std::uint8_t kSliceFormatVersion = 1;
+
 struct ChunkLocation {
   /// Relative to the row group.
   std::size_t offset = 0;

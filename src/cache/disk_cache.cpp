@@ -5,6 +5,7 @@
 #include <boost/bloom/filter.hpp>
 
 #include "cache/cache_policy.h"
+#include "cache/derived_entry.h"
 #include "cache/disk_segment.h"
 #include "common/assertion.h"
 #include "common/checksum.h"
@@ -19,6 +20,8 @@ constexpr std::size_t kMaxSegmentCount = DiskLocation::kSegmentIdCount - 16;
 /// Keeps the index below 700 MiB. 2 TB of row groups have this many entries.
 constexpr std::uint64_t kMaxEntryCount = 1 << 26;
 constexpr std::uint64_t kSmallEntrySize = 8 << 10;
+/// A derived value replaces an extent of at least this many times its size.
+constexpr std::uint64_t kMinDerivedSizeRatio = 4;
 
 /// Includes the object and the range, because checksums may collide.
 std::uint64_t compute_key(const Extent& extent) {
@@ -30,6 +33,10 @@ std::uint64_t compute_key(const Extent& extent) {
                                                extent.size,
                                                extent.checksum.value};
   return compute_checksum({reinterpret_cast<const char*>(fields.data()), sizeof(fields)}).value;
+}
+
+std::uint64_t compute_key(const Extent& source, std::string_view parameter) {
+  return compute_key(source) + compute_checksum(parameter).value;
 }
 
 }  // namespace
@@ -52,9 +59,13 @@ class DiskCache::MissHistory {
         current_(max_count_ * kBitsPerKey),
         previous_(current_) {}
 
+  bool contains(std::uint64_t key) const {
+    return current_.may_contain(key) || previous_.may_contain(key);
+  }
+
   /// Returns whether `key` was recorded before.
   bool record_miss(std::uint64_t key, std::size_t size) {
-    if (current_.may_contain(key) || previous_.may_contain(key)) return true;
+    if (contains(key)) return true;
     if (size_ >= max_size_ || count_ >= max_count_) {
       previous_.swap(current_);
       current_.clear();
@@ -86,6 +97,7 @@ DiskCache::DiskCache(std::filesystem::path directory, std::uint64_t capacity,
       index_(std::clamp<std::uint64_t>(capacity / kSmallEntrySize, 1 << 18, kMaxEntryCount)) {
   if (admission == DiskAdmission::kSecondMiss) {
     miss_history_ = std::make_unique<MissHistory>(capacity / 4);
+    source_history_ = std::make_unique<MissHistory>(capacity / 2);
   }
   std::error_code ignored;
   std::filesystem::create_directories(directory_, ignored);
@@ -126,6 +138,12 @@ DiskCache::Segment& DiskCache::add_segment(std::uint64_t number) {
   return *segments_.back();
 }
 
+std::shared_ptr<const DiskCache::Segment> DiskCache::find_segment(std::uint32_t segment_id) {
+  const std::scoped_lock lock(segment_mutex_);
+  const auto entry = segments_by_id_.find(segment_id);
+  return entry == segments_by_id_.end() ? nullptr : entry->second;
+}
+
 bool DiskCache::contains(const Extent& extent) const {
   return index_.find_entry(compute_key(extent)).has_value();
 }
@@ -134,12 +152,8 @@ std::optional<SharedBytes> DiskCache::read(const Extent& extent, bool may_block)
   const std::uint64_t key = compute_key(extent);
   const std::optional<DiskLocation> location = index_.find_entry(key);
   if (!location || extent.size > kMaxSegmentSize) return std::nullopt;
-  std::unique_lock lock(segment_mutex_);
-  const auto entry = segments_by_id_.find(location->segment_id);
-  if (entry == segments_by_id_.end()) return std::nullopt;
-  const std::shared_ptr<const Segment> segment = entry->second;
-  lock.unlock();
-
+  const std::shared_ptr<const Segment> segment = find_segment(location->segment_id);
+  if (!segment) return std::nullopt;
   std::optional<SharedBytes> bytes = segment->read_entry(
       {key, location->offset, static_cast<std::uint32_t>(extent.size)}, may_block);
   if (bytes && verify_extent(extent, bytes->get_view())) {
@@ -161,18 +175,59 @@ void DiskCache::write(const Extent& extent, std::string_view bytes) {
   enforce_limits();
 }
 
+bool DiskCache::contains_derived(const Extent& source, std::string_view parameter) const {
+  return index_.find_entry(compute_key(source, parameter)).has_value();
+}
+
+std::optional<std::string> DiskCache::read_derived(const Extent& source, std::string_view parameter,
+                                                   bool may_block) {
+  const std::uint64_t key = compute_key(source, parameter);
+  const std::optional<DiskLocation> location = index_.find_entry(key);
+  const std::shared_ptr<const Segment> segment =
+      location ? find_segment(location->segment_id) : nullptr;
+  if (!segment) return std::nullopt;
+  const auto read_prefix = [&](std::uint32_t size) {
+    return segment->read_entry({key, location->offset, size}, may_block);
+  };
+  std::optional<SharedBytes> entry = read_prefix(kDerivedEntryHeaderSize);
+  if (entry) entry = read_prefix(get_derived_entry_size(entry->get_view()));
+  std::optional<std::string> value;
+  if (entry) value = decode_derived_entry(source, parameter, entry->get_view());
+  if (value && location->use_count < DiskLocation::kMaxUseCount) index_.record_use(key);
+  if (!value && may_block) index_.erase_entry(key);
+  return value;
+}
+
+void DiskCache::write_derived(const Extent& source, std::string_view parameter,
+                              std::string_view value) {
+  const std::uint64_t key = compute_key(source, parameter);
+  const std::uint64_t source_key = compute_key(source);
+  const std::scoped_lock lock(write_mutex_);
+  if (!source_history_ || has_unused_space(source.size) || index_.find_entry(key)) return;
+  const std::string entry = encode_derived_entry(source, parameter, value);
+  if (entry.empty() || entry.size() > source.size / kMinDerivedSizeRatio) return;
+  source_history_->record_miss(source_key, source.size);
+  if (const std::optional<DiskLocation> location = index_.find_entry(source_key))
+    index_.set_entry(source_key, {location->segment_id, location->offset, 0});
+  if (!append_entry(key, entry, 0)) evict_segment();
+  enforce_limits();
+}
+
 void DiskCache::reserve_space(std::uint64_t size) {
   const std::scoped_lock lock(write_mutex_);
   reserved_size_ = std::min(size, capacity_);
   enforce_limits();
 }
 
-bool DiskCache::is_admitted(std::uint64_t key, std::size_t size) {
+bool DiskCache::has_unused_space(std::size_t size) const {
   // The space that an eviction frees does not count as unused.
-  const bool has_unused_space =
-      reserved_size_ + size_ + size + 2 * segment_capacity_ <= capacity_ &&
-      entry_count_ < kMaxEntryCount / 32 * 31;
-  return has_unused_space || !miss_history_ || miss_history_->record_miss(key, size);
+  return reserved_size_ + size_ + size + 2 * segment_capacity_ <= capacity_ &&
+         entry_count_ < kMaxEntryCount / 32 * 31;
+}
+
+bool DiskCache::is_admitted(std::uint64_t key, std::size_t size) {
+  return has_unused_space(size) || !miss_history_ ||
+         (!source_history_->contains(key) && miss_history_->record_miss(key, size));
 }
 
 bool DiskCache::append_entry(std::uint64_t key, std::string_view bytes, std::uint8_t use_count) {

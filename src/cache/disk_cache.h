@@ -36,6 +36,13 @@ class DiskCache {
   /// full or fails, drops the entry and evicts a segment, so that later writes find room.
   void write(const Extent& extent, std::string_view bytes);
 
+  /// A derived value is computed from an extent and a `parameter`, and is much smaller. These
+  /// methods are like those above. Once the cache is full, such values replace their extent.
+  bool contains_derived(const Extent& source, std::string_view parameter) const;
+  std::optional<std::string> read_derived(const Extent& source, std::string_view parameter,
+                                          bool may_block = true);
+  void write_derived(const Extent& source, std::string_view parameter, std::string_view value);
+
   /// Leaves `size` bytes of the capacity to another user of the disk, and evicts what exceeds the
   /// rest.
   void reserve_space(std::uint64_t size);
@@ -47,6 +54,8 @@ class DiskCache {
 
   void load_segments();
   Segment& add_segment(std::uint64_t number);
+  std::shared_ptr<const Segment> find_segment(std::uint32_t segment_id);
+  bool has_unused_space(std::size_t size) const;
   bool is_admitted(std::uint64_t key, std::size_t size);
   bool append_entry(std::uint64_t key, std::string_view bytes, std::uint8_t use_count);
   void enforce_limits();
@@ -67,8 +76,10 @@ class DiskCache {
   std::deque<std::shared_ptr<Segment>> segments_;
   std::uint64_t next_segment_number_ = 0;
   std::uint32_t next_segment_id_ = 0;
-  /// Null for `kFirstMiss`.
+  /// Both are null for `kFirstMiss`.
   std::unique_ptr<MissHistory> miss_history_;
+  /// The extents that derived values have replaced.
+  std::unique_ptr<MissHistory> source_history_;
 
   std::mutex segment_mutex_;
   absl::flat_hash_map<std::uint32_t, std::shared_ptr<Segment>> segments_by_id_;

@@ -52,6 +52,27 @@ void DiskTier::start_write(const Extent& extent, SharedBytes bytes) {
   });
 }
 
+Task<std::optional<std::string>> DiskTier::read_demand_value(Extent source, std::string parameter) {
+  if (!cache_.contains_derived(source, parameter)) co_return std::nullopt;
+  if (auto value = cache_.read_derived(source, parameter, false)) co_return value;
+  const auto read_value = [&] { return cache_.read_derived(source, parameter); };
+  co_return co_await run_on(read_loop_.get_executor(), read_value);
+}
+
+void DiskTier::start_value_write(const Extent& source, std::string parameter, std::string value) {
+  if (queued_write_size_ >= kMaxQueuedWriteSize ||
+      pieces_.contains_range(source.object, {source.offset, source.size})) {
+    return;
+  }
+  const std::size_t size = parameter.size() + value.size();
+  queued_write_size_ += size;
+  asio::post(write_loop_.get_executor(),
+             [this, source, size, parameter = std::move(parameter), value = std::move(value)] {
+               cache_.write_derived(source, parameter, value);
+               queued_write_size_ -= size;
+             });
+}
+
 Task<bool> DiskTier::write_piece(PieceId id, SharedBytes bytes) {
   const auto write = [&] {
     const bool is_stored = pieces_.write_piece(id, bytes.get_view());

@@ -28,6 +28,11 @@ class DiskTier {
   /// Offers an entry to the demand-filled cache. Drops it if the disk is too far behind.
   void start_write(const Extent& extent, SharedBytes bytes);
 
+  /// These two access the derived values of the demand-filled cache.
+  Task<std::optional<std::string>> read_demand_value(Extent source, std::string parameter);
+  /// Like `start_write`. Drops `value` if `source` is resident.
+  void start_value_write(const Extent& source, std::string parameter, std::string value);
+
   /// These three call the ResidentStore on low-priority threads, which no lookup waits for.
   Task<bool> write_piece(PieceId id, SharedBytes bytes);
   Task<> erase_pieces(std::vector<PieceId> ids);

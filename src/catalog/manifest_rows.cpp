@@ -5,10 +5,10 @@
 
 #include "block_storage/manifest_section.h"
 #include "block_storage/row_group_slice.h"
+#include "catalog/cached_slice.h"
 #include "catalog/fragment.pb.h"
 #include "catalog/scan_constraint.h"
 #include "common/concurrency.h"
-#include "common/metrics.h"
 #include "common/record_codec.h"
 
 namespace fenceline {
@@ -87,22 +87,8 @@ Result<ManifestRowReader::SelectedGroups> ManifestRowReader::select_row_groups(
 
 Task<Status> ManifestRowReader::read_slice(SelectedGroup& group, MatchLimit limit,
                                            std::size_t& match_count) {
-  const Extent& extent = group.row_group->extent;
-  std::optional<SharedBytes> bytes = find_in_written_block(cache_, *group.block, extent);
-  if (!bytes) {
-    CO_ASSIGN_OR_RETURN(bytes,
-                        co_await cache_.read_extent(extent, request_.placement, request_.options));
-  }
-  co_return compute_slice(group, bytes->get_view(), limit, match_count);
-}
-
-Status ManifestRowReader::compute_slice(SelectedGroup& group, std::string_view bytes,
-                                        MatchLimit limit, std::size_t& match_count) {
   const Block& block = *group.block;
   const RowGroup& row_group = *group.row_group;
-  static auto& evaluation_count =
-      get_counter("fenceline_cache_slice_evaluations_total", "Slices computed from a row group");
-  evaluation_count.Increment();
   absl::InlinedVector<ChunkLocation, 16> chunks;
   std::optional<proto::AbsentColumns> absent;
   for (const auto& [column, type] : std::views::zip(query_.columns, request_.types)) {
@@ -127,10 +113,12 @@ Status ManifestRowReader::compute_slice(SelectedGroup& group, std::string_view b
                 .filter_values = selector.filter_values};
   if (!selector.filter_values.empty() && is_absent(selector.filter_position))
     selector.filter_values = {};
-  ASSIGN_OR_RETURN(group.slice, evaluate_slice(bytes, row_group.row_count, chunks, selector));
+  const SliceRequest slice{block, row_group, chunks, selector};
+  CO_ASSIGN_OR_RETURN(
+      group.slice, co_await read_cached_slice(cache_, slice, request_.placement, request_.options));
   is_declined_ |= group.slice.empty();
   if (!is_declined_ && !lacks_key) match_count += get_slice_row_count(group.slice);
-  return {};
+  co_return Status();
 }
 
 }  // namespace fenceline

@@ -58,8 +58,6 @@ class ManifestRowReader {
                                            MatchLimit limit);
   /// Adds the rows that certainly match to `match_count`.
   Task<Status> read_slice(SelectedGroup& group, MatchLimit limit, std::size_t& match_count);
-  Status compute_slice(SelectedGroup& group, std::string_view bytes, MatchLimit limit,
-                       std::size_t& match_count);
 
   ObjectCache& cache_;
   const RowRequest& request_;

@@ -16,7 +16,8 @@ KEY_EXPRESSIONS = {
 def create_lines(writer, key_type):
     """Each even account N has rows in the weeks below N % 32."""
     partitions = "".join(
-        f"ALTER TABLE lines ADD PARTITION p{week} FOR VALUES FROM ({week}) TO ({week + 1});" for week in range(WEEK_COUNT)
+        f"ALTER TABLE lines ADD PARTITION p{week} FOR VALUES FROM ({week}) TO ({week + 1});"
+        for week in range(WEEK_COUNT)
     )
     writer.execute(
         f"CREATE TABLE lines (account {key_type}, week integer, line integer, note text,"

@@ -68,6 +68,38 @@ RC_GTEST_FIXTURE_PROP(DiskCacheTest, stays_within_capacity_through_restarts, ())
   }
 }
 
+TEST_F(DiskCacheTest, keeps_derived_values_only_when_full_and_across_restarts) {
+  open_cache();
+  const Extent source = make_test_object(5000).reference.get_extent();
+  cache_->write_derived(source, "key", "rows");
+  EXPECT_EQ(cache_->read_derived(source, "key"), std::nullopt);
+  write_objects(0, 2000);
+  cache_->write_derived(source, "key", "rows");
+  open_cache();
+  EXPECT_EQ(cache_->read_derived(source, "key"), "rows");
+  EXPECT_EQ(cache_->read_derived(source, "other key"), std::nullopt);
+  EXPECT_EQ(cache_->read_derived(make_test_object(5001).reference.get_extent(), "key"),
+            std::nullopt);
+}
+
+TEST_F(DiskCacheTest, derived_values_replace_their_extents) {
+  open_cache();
+  write_objects(0, 2000);
+  const StoredObject cached = make_test_object(0);
+  const StoredObject uncached = make_test_object(5000);
+  ASSERT_TRUE(read_object(cached));
+  for (int key = 0; key < 10'000; ++key) {
+    for (const StoredObject& object : {cached, uncached}) {
+      if (!read_object(object)) write_object(object);
+      cache_->write_derived(object.reference.get_extent(), std::to_string(key), "rows");
+    }
+  }
+  EXPECT_FALSE(read_object(cached));
+  EXPECT_FALSE(read_object(uncached));
+  EXPECT_EQ(cache_->read_derived(cached.reference.get_extent(), "5000"), "rows");
+  EXPECT_LE(measure_directory(), kCapacity);
+}
+
 RC_GTEST_FIXTURE_PROP(DiskCacheTest, recovers_from_any_damage_to_segment, ()) {
   open_cache();
   write_objects(0, 20);

@@ -1,0 +1,66 @@
+#include "catalog/cached_slice.h"
+
+#include "cache/disk_tier.h"
+#include "common/metrics.h"
+#include "common/record_codec.h"
+
+namespace fenceline {
+namespace {
+
+/// Together with the extent of the row group, the result determines the slice.
+std::string encode_slice_parameter(const SliceRequest& request) {
+  // These bindings fail to compile if a field is added, which the result must then include.
+  const auto& [key_positions, lower, upper, filter_position, filter_values, limit] =
+      request.selector;
+  const auto& [limit_count, is_backward] = limit;
+  std::string parameter;
+  const auto append_numbers = [&](std::initializer_list<std::uint64_t> numbers) {
+    for (const std::uint64_t number : numbers) append_varint(parameter, number);
+  };
+  // An unlimited count wraps to 0.
+  append_numbers({kSliceFormatVersion, request.chunks.size(), key_positions.size(),
+                  filter_values.size(), filter_position, limit_count + 1, is_backward});
+  for (const auto& [offset, size, type] : request.chunks)
+    append_numbers({size == 0 ? 0 : offset + 1, std::to_underlying(type)});
+  for (const std::size_t position : key_positions) append_varint(parameter, position);
+  for (const std::string_view value : filter_values) append_sized_bytes(parameter, value);
+  append_sized_bytes(parameter, lower);
+  if (upper) append_sized_bytes(parameter, *upper);
+  return parameter;
+}
+
+Result<std::string> compute_slice(const SliceRequest& request, const SharedBytes& bytes) {
+  static auto& evaluation_count =
+      get_counter("fenceline_cache_slice_evaluations_total", "Slices computed from a row group");
+  evaluation_count.Increment();
+  return evaluate_slice(bytes.get_view(), request.row_group.row_count, request.chunks,
+                        request.selector);
+}
+
+}  // namespace
+
+Task<Result<std::string>> read_cached_slice(ObjectCache& cache, const SliceRequest& request,
+                                            const Placement& placement, RequestOptions options) {
+  static auto& hit_count =
+      get_counter("fenceline_cache_slice_hits_total", "Slices read from the disk cache");
+  const Extent& extent = request.row_group.extent;
+  if (const auto bytes = find_in_written_block(cache, request.block, extent))
+    co_return compute_slice(request, *bytes);
+  DiskTier* disk = cache.get_local_reader().get_disk();
+  std::string parameter;
+  if (disk != nullptr) {
+    parameter = encode_slice_parameter(request);
+    if (std::optional<std::string> slice = co_await disk->read_demand_value(extent, parameter)) {
+      hit_count.Increment();
+      co_return *std::move(slice);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const SharedBytes bytes,
+                      co_await cache.read_extent(extent, placement, options));
+  CO_ASSIGN_OR_RETURN(std::string slice, compute_slice(request, bytes));
+  if (disk != nullptr && !slice.empty())
+    disk->start_value_write(extent, std::move(parameter), slice);
+  co_return slice;
+}
+
+}  // namespace fenceline
