@@ -91,7 +91,13 @@ class Attempt final : public TransferObserver {
     if (has_failed && number_ < exchange_->attempt_count) return;
     if (code != CURLE_OK) {
       exchange_->is_unsent = code == CURLE_COULDNT_CONNECT && number_ == 1;
-      exchange_->result.set(make_transfer_error(code, address_));
+      long tunnel_status = 0;
+      curl_easy_getinfo(handle, CURLINFO_HTTP_CONNECTCODE, &tunnel_status);
+      exchange_->result.set(tunnel_status < 300
+                                ? make_transfer_error(code, address_)
+                                : make_error(ErrorCode::kUnavailable,
+                                             "proxy={} refused the tunnel with status={}", address_,
+                                             tunnel_status));
       return;
     }
     response_body.shrink_to_fit();

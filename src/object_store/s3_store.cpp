@@ -75,6 +75,11 @@ class S3Store final : public ObjectStore {
     HttpRequest request{"PUT", get_url(key), {}, std::move(bytes), options};
     if (condition.must_be_absent) request.headers.emplace_back("If-None-Match: *");
     if (condition.expected_entity_tag) {
+      // libcurl omits a header without a value, which would make the write unconditional.
+      if (condition.expected_entity_tag->empty()) {
+        co_return make_error(ErrorCode::kPreconditionFailed,
+                             "cannot replace {}, because the response to its GET had no ETag", key);
+      }
       request.headers.push_back("If-Match: " + *condition.expected_entity_tag);
     }
     request.is_idempotent = request.headers.empty();

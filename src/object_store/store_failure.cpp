@@ -97,7 +97,17 @@ std::optional<StoreFailure> find_failure(const HttpRequest& request, const HttpR
   // The body of a GET may be an object with any content.
   if (status / 100 == 2 && request.method == "GET") return std::nullopt;
   const XmlTree document = parse_error_document(response);
-  if (status / 100 == 2 && document.empty()) return std::nullopt;
+  if (status / 100 == 2 && document.empty()) {
+    // S3 confirms a PUT with an ETag and no body. A proxy can send its own page with status 200.
+    if (request.method != "PUT" || (!response.entity_tag.empty() && response.body.size() == 0))
+      return std::nullopt;
+    return StoreFailure{
+        .is_transient = true,
+        .description =
+            fmt::format("status={} with entity_tag={:?} and body_size={} confirms no write", status,
+                        response.entity_tag, response.body.size()),
+        .remedy = "a proxy replaces or changes the store's responses: exempt the store's host"};
+  }
 
   const std::string store_code = document.get("Code", "");
   StoreFailure failure;

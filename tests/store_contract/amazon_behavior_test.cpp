@@ -159,8 +159,9 @@ TEST_F(TransientFailures, repeats_each_request_except_a_conditional_write) {
         {403, "RequestThrottled", kThrottled}}) {
     SCOPED_TRACE(fmt::format("status={} {}", status, store_code));
     start_mock(1, [=](MockExchange& exchange) {
-      return exchange.request_index % 2 == 0 ? exchange.send_error(status, store_code)
-                                             : exchange.send_response(200, "<DeleteResult/>");
+      if (exchange.request_index % 2 == 0) return exchange.send_error(status, store_code);
+      const bool is_deletion = exchange.parser.get().method_string() == "POST";
+      return exchange.send_response(200, is_deletion ? "<DeleteResult/>" : "");
     });
     expect_ok(write_object("key", "value"));
     expect_ok(read_object("key"));
@@ -176,6 +177,33 @@ TEST_F(TransientFailures, does_not_repeat_a_conflict_with_the_state_of_the_bucke
              [](MockExchange& exchange) { return exchange.send_error(409, "InvalidBucketState"); });
   EXPECT_FALSE(write_object("key", "value"));
   EXPECT_EQ(mock_->get_requests().size(), 1);
+}
+
+using ProxyResponses = MockedStore;
+
+TEST_F(ProxyResponses, sends_no_unconditional_write_after_a_read_without_an_entity_tag) {
+  start_mock(1, [](MockExchange& exchange) {
+    if (exchange.parser.get().method_string() == "GET")
+      return exchange.send_bytes("HTTP/1.1 200 OK\r\nContent-Length: 7\r\n\r\nBlocked");
+    return exchange.get_header("If-Match").empty() ? exchange.send_response(200)
+                                                   : exchange.send_error(412, "PreconditionFailed");
+  });
+  const ObjectContent page = expect_ok(run_task(store_->read_object("plan", make_options())));
+  EXPECT_EQ(get_error_code(write_object("plan", "1", {.expected_entity_tag = page.entity_tag})),
+            ErrorCode::kPreconditionFailed);
+}
+
+TEST_F(ProxyResponses, names_the_status_of_a_refused_tunnel) {
+  start_mock(1, [](MockExchange& exchange) { return exchange.send_response(407); });
+  S3Options options = mock_->make_options();
+  const std::string port = options.endpoint.substr(options.endpoint.rfind(':') + 1);
+  // 0.0.0.0 does not count as loopback, but a direct connection reaches the mock too.
+  options.endpoint = "https://0.0.0.0:" + port;
+  options.proxies.https_proxy = "127.0.0.1:" + port;
+  store_ = MockStore::create_client(options);
+  const Result<EntityTag> result = write_object("slot", "1", {.must_be_absent = true});
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("refused the tunnel with status=407"));
 }
 
 using StalledTransfers = MockedStore;

@@ -27,7 +27,8 @@ Task<> MockExchange::read_body(Duration delay) {
 Task<> MockExchange::send_response(int status, std::string body) {
   co_await read_body();
   co_await send_bytes(
-      fmt::format("HTTP/1.1 {} Mock\r\nContent-Length: {}\r\n\r\n{}", status, body.size(), body));
+      fmt::format("HTTP/1.1 {} Mock\r\nETag: \"mock\"\r\nContent-Length: {}\r\n\r\n{}", status,
+                  body.size(), body));
 }
 
 Task<> MockExchange::send_error(int status, std::string_view code, std::string_view message) {
