@@ -17,6 +17,7 @@ RUN_COUNTS = {
     "import": 10_000,
     "pattern": 20_000,
     "peer_message": 30_000,
+    "proxy": 50_000,
     "query": 30_000,
     "statement": 50_000,
     "stored_object": 50_000,

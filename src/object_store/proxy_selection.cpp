@@ -30,7 +30,8 @@ bool matches_host(std::string_view pattern, const std::string& host) {
   const ip::address address = ip::make_address(host, error);
   if (error) {
     const std::string_view domain = absl::StripPrefix(absl::StripPrefix(pattern, "*"), ".");
-    return absl::EndsWithIgnoreCase("." + host, fmt::format(".{}", domain));
+    return absl::EndsWithIgnoreCase(fmt::format(".{}", absl::StripSuffix(host, ".")),
+                                    fmt::format(".{}", absl::StripSuffix(domain, ".")));
   }
   if (!pattern.contains('/')) return ip::make_address(pattern, error) == address && !error;
   const bool is_contained =

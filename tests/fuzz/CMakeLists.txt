@@ -23,8 +23,8 @@ foreach(source IN LISTS sources)
   add_dependencies(fuzzers ${name})
 endforeach()
 
-foreach(library block_storage catalog common log pgwire schema sql_copy sql_ddl sql_dialect
-                sql_engine sql_lookup sql_query sql_session transfer)
+foreach(library block_storage catalog common log object_store pgwire schema sql_copy sql_ddl
+                sql_dialect sql_engine sql_lookup sql_query sql_session transfer)
   target_compile_options(fenceline_${library} PRIVATE
                          -fsanitize-coverage=inline-8bit-counters,pc-table,trace-cmp)
 endforeach()
