@@ -27,6 +27,8 @@ enum class LockKind : std::uint8_t {
   /// These are shared to make a table depend on the object, and exclusive to drop it.
   kSchema,
   kUser,
+  /// A key that an application chooses. `element` is its one or two numbers, as text.
+  kAdvisory,
 };
 
 /// What a lock protects. The object need not exist.

@@ -10,6 +10,7 @@
 
 namespace fenceline {
 
+class ActivityRegistry;
 class DuckDbInstance;
 class ObjectCache;
 class ReplicationStatus;
@@ -26,6 +27,8 @@ struct EngineServices {
   std::function<std::shared_ptr<const PoolState>()> get_pool_state = [] { return nullptr; };
   /// Used only while `get_pool_state` returns a state.
   PoolCommands pool_commands;
+  /// Null outside a server.
+  ActivityRegistry* activity = nullptr;
 };
 
 /// The general path: plans every SELECT, INSERT, UPDATE and DELETE, and runs it in embedded DuckDB

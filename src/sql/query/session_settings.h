@@ -30,6 +30,9 @@ struct SessionSettings {
   std::chrono::milliseconds statement_timeout{};
   std::chrono::milliseconds lock_timeout{};
   std::chrono::milliseconds idle_in_transaction_timeout{};
+  std::chrono::milliseconds transaction_timeout{};
+  /// A statement that takes at least this long is logged.
+  std::optional<std::chrono::milliseconds> min_logged_duration;
   bool enables_lookups = true;
   IsolationLevel default_isolation_level = IsolationLevel::kReadCommitted;
   bool is_read_only_by_default = false;

@@ -28,6 +28,7 @@ struct SessionIdentity {
   std::int32_t process_id = 0;
   /// The user whose password was verified. If absent, the first statement resolves `user`.
   std::optional<UserId> login_id;
+  bool is_superuser_at_login = false;
 };
 
 /// A session's user and the schemas, as of one version of the system definition.

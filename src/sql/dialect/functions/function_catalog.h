@@ -22,6 +22,9 @@ const ScalarKernel* find_internal_function(std::string_view name,
 
 /// Whether two calls of the built-in function `name` with equal arguments may differ.
 inline bool is_volatile_function(std::string_view name) {
+  if (name.starts_with("pg_")) {
+    return name.contains("_advisory_") || name.ends_with("_backend") || name.ends_with("_reset");
+  }
   return name == "random" || name == "gen_random_uuid" || name == "uuidv4" || name == "uuidv7" ||
          name == "clock_timestamp";
 }
