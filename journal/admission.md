@@ -1,6 +1,6 @@
 # Admission control and hedged reads
 
-`hedging.md` replaces the last decision here: hedging is now the default.
+`hedging.md` replaces the last decision here: hedging is now the default. `request-quota.md` replaces the quotas.
 
 ## Quotas for 200 servers
 

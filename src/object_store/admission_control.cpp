@@ -1,12 +1,9 @@
 #include "object_store/admission_control.h"
 
-#include <absl/hash/hash.h>
-
 #include <algorithm>
 #include <cmath>
-
-#include "common/metrics.h"
-#include "object_store/store_failure.h"
+#include <numeric>
+#include <ranges>
 
 namespace fenceline {
 namespace {
@@ -14,27 +11,33 @@ namespace {
 using namespace std::chrono_literals;
 using Seconds = std::chrono::duration<double>;
 
-// Shares of the lookups' burst size that secondary classes leave to them. While the cluster is
-// saturated, only hedges may use that burst.
-constexpr double kMinFillForBackground = 0.75;
-constexpr double kMinFillForHedges = 0.5;
-constexpr double kMinSaturatedFillForHedges = 0.75;
-/// Hedges then also leave this many tokens, because the burst of one of 200 servers has none to
-/// spare.
-constexpr double kMinSaturatedTokenCount = 20;
-/// The shares of the lookups' burst and of the hedges' burst that second duplicates leave.
-constexpr double kMinFillForSecondHedges = 0.85;
-constexpr double kMinHedgeFillForSecondHedges = 0.5;
-/// Background requests leave at most the tokens of this period. A server with a low rate and a
-/// large burst size would otherwise admit none for many seconds, although its quota is unused.
-constexpr Seconds kMaxLookupReservePeriod = 1s;
-/// The burst of a secondary class. With the lookups' bursts it stays below 1 s of the limit.
-constexpr Seconds kSecondaryBurstPeriod = 150ms;
-/// Lookups that have used this share of their burst are short of quota.
-constexpr double kShortageShare = 0.6;
-constexpr std::size_t kRefusedHashCount = 16384;
-/// About four row groups. See `StoreUsage::small_fill_demand`.
-constexpr std::uint64_t kMaxSmallFillSize = 128 << 10;
+// Capacities of the buckets, in seconds of their rates. The store is assumed to allow 1 s.
+constexpr double kLimitBurstSeconds = 0.75;
+constexpr double kReadBurstSeconds = 0.4;
+constexpr double kPacedBurstSeconds = 0.15;
+constexpr double kMinReadCapacity = 4;
+/// Keeps the fraction of a token that arrives between two attempts.
+constexpr double kMinPacedCapacity = 2;
+constexpr double kMinReadRate = 0.01;
+/// The share of the capacity of `reads_` that only lookups and their first duplicates may use.
+constexpr double kSpareFill = 0.5;
+
+// Without a grant, all servers together assume these shares of the limit. The rest is for the
+// reads of the log, which replace the stream, and for the takeover.
+constexpr double kFallbackReadShare = 0.7;
+constexpr PacedRates kFallbackPacedShares = {0.02, 0.02, 0.08, 0.01};
+/// A paced request then takes this many spare tokens, because other servers may be borrowing them.
+constexpr int kFallbackSpareCost = 3;
+/// For a server that has never had a grant.
+constexpr std::size_t kAssumedServerCount = 50;
+/// Without a grant, a 503 lowers the paced rates to this share.
+constexpr double kThrottledPacedShare = 0.25;
+/// Only 503s that continue for this time limit the lookups.
+constexpr Duration kMaxTransientThrottling = 1s;
+/// Without a grant, the lookups' share doubles in each period after the last 503, and their limit
+/// ends with the last period.
+constexpr Seconds kRecoveryPeriod = 2s;
+constexpr int kRecoveryPeriodCount = 4;
 
 // Between these shares of throttled responses, the usable share of a quota falls linearly from 1 to
 // kMinUsableShare. Below them, retries add little load.
@@ -43,176 +46,148 @@ constexpr double kHighThrottledShare = 0.4;
 constexpr double kMinUsableShare = 0.1;
 /// The weight of one response in the moving average of the throttled share.
 constexpr double kResponseWeight = 1.0 / 32;
+/// That average also decays with time, because a server that backs off gets few responses.
+constexpr Seconds kThrottlingTimeConstant = 5s;
 
-constexpr double kMinRate = 1;
-/// With a shorter one, the quotas of 200 servers follow noise. See journal/admission.md.
-constexpr Seconds kDemandTimeConstant = 1s;
-/// A server asks for at least the rate that restores its burst in this time.
-constexpr Seconds kRefillPeriod = 500ms;
-/// A lookup that would wait longer is refused.
+constexpr std::size_t kRefusedHashCount = 16384;
+/// About four row groups. A smaller request of the fill saves about one miss.
+constexpr std::uint64_t kMaxSmallFillSize = 128 << 10;
+/// The absent slot after the last one, and `checkpoint`.
+constexpr int kLogPassRequestCount = 2;
+
+// A read that would wait longer is refused.
 constexpr Duration kMaxLookupWait = 100ms;
-constexpr Duration kMaxBackgroundWait = 30s;
+constexpr Duration kMaxMetadataWait = 200ms;
+constexpr Duration kMaxPrimaryWait = 5s;
 /// Above S3's p99.9 for a small read.
 constexpr Duration kCongestedLatency = 250ms;
 
-class AdmittingTransport final : public HttpTransport {
- public:
-  AdmittingTransport(std::unique_ptr<HttpTransport> inner, AdmissionController& controller)
-      : inner_(std::move(inner)), controller_(controller) {}
-
-  Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
-    const RequestClass request_class = request.options.request_class;
-    const TimePoint arrival_time = Clock::now();
-    Result<Duration> wait = admit_request(request, arrival_time);
-    // Each attempt counts as demand, so the quota of a class grows while its requests wait.
-    while (!wait && is_background(request_class) &&
-           Clock::now() - arrival_time < kMaxBackgroundWait) {
-      co_await sleep_for(kMaxLookupWait / 2);
-      wait = admit_request(request, Clock::now());
-    }
-    if (!wait) {
-      refusal_count_.Increment();
-      co_return std::unexpected(wait.error());
-    }
-    if (*wait > Duration::zero()) co_await sleep_for(*wait);
-    if (request_class == RequestClass::kFill) fill_count_.Increment();
-    std::optional<HttpRequest> delayed_request;
-    if (is_background(request_class) && request.options.deadline != kNoDeadline) {
-      delayed_request.emplace(request).options.deadline += Clock::now() - arrival_time;
-    }
-    const HttpRequest& admitted_request = delayed_request ? *delayed_request : request;
-    const TimePoint send_time = Clock::now();
-    Result<HttpResponse> response = co_await inner_->send_request(admitted_request);
-    if (request_class == RequestClass::kLookup)
-      controller_.record_lookup_latency(Clock::now() - send_time);
-    if (response) {
-      const std::optional<StoreFailure> failure = find_failure(request, *response);
-      controller_.record_response(failure && failure->code == ErrorCode::kThrottled);
-    }
-    co_return response;
-  }
-
- private:
-  Result<Duration> admit_request(const HttpRequest& request, TimePoint now) {
-    return controller_.admit_request(request.options.request_class, now,
-                                     absl::HashOf(request.url, request.headers),
-                                     request.range_size);
-  }
-
-  std::unique_ptr<HttpTransport> inner_;
-  AdmissionController& controller_;
-  prometheus::Counter& refusal_count_ =
-      get_counter("fenceline_store_refusals_total", "Store requests refused for lack of quota");
-  prometheus::Counter& fill_count_ = get_counter("fenceline_store_fill_requests_total",
-                                                 "Store requests that loaded the cache in advance");
-};
+PacedClass get_paced_class(RequestClass request_class) {
+  if (request_class == RequestClass::kScan) return kPacedScan;
+  return request_class == RequestClass::kFill ? kPacedFill : kPacedCollection;
+}
 
 }  // namespace
 
-void AdmissionController::TokenBucket::set_limits(double rate, double capacity) {
-  rate_ = rate;
-  // A larger capacity adds no tokens.
-  deficit_ = std::max(deficit_ + capacity - capacity_, 0.0);
-  capacity_ = capacity;
+AdmissionController::AdmissionController(double request_limit)
+    : configured_limit_(request_limit), quota_{.server_count = kAssumedServerCount} {
+  apply_quota(compute_fallback_quota());
 }
 
-double AdmissionController::TokenBucket::measure_deficit(TimePoint now) {
-  if (now <= refill_time_) return deficit_;
-  deficit_ = std::max(deficit_ - rate_ * Seconds(now - refill_time_).count(), 0.0);
-  refill_time_ = now;
-  return deficit_;
-}
-
-bool AdmissionController::TokenBucket::take_token(TimePoint now, double min_fill) {
-  // A full bucket gives one token, however small it is.
-  if (rate_ == 0 || measure_deficit(now) > std::max((1 - min_fill) * capacity_ - 1, 0.0))
-    return false;
-  ++deficit_;
-  return true;
-}
-
-std::optional<Duration> AdmissionController::TokenBucket::borrow_token(TimePoint now,
-                                                                       Duration max_wait) {
-  const Seconds wait(std::max(measure_deficit(now) + 1 - capacity_, 0.0) / rate_);
-  if (wait > max_wait) return std::nullopt;
-  ++deficit_;
-  return std::chrono::round<Duration>(wait);
-}
-
-double AdmissionController::RateMeter::update_rate(double elapsed_seconds) {
-  if (elapsed_seconds <= 0) return rate;
-  const double weight = -std::expm1(-elapsed_seconds / kDemandTimeConstant.count());
-  return rate = std::lerp(rate, std::exchange(count, 0) / elapsed_seconds, weight);
-}
-
-void AdmissionController::set_quota(const StoreQuota& quota) {
-  static auto& gauge = get_gauge("fenceline_store_quota", "Store reads per second granted");
-  gauge.Set(quota.get_total_rate());
+void AdmissionController::set_quota(const StoreQuota& quota, TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  quota_ = quota;
-  update_buckets();
+  advance_time(now);
+  expiry_time_ = time_ + kGrantLifetime;
+  apply_quota(quota);
 }
 
-void AdmissionController::update_buckets() {
+double AdmissionController::get_total_rate(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  advance_time(now);
+  return std::reduce(quota_.paced_rates.begin(), quota_.paced_rates.end(), quota_.read_rate);
+}
+
+void AdmissionController::advance_time(TimePoint now) {
+  if (now <= time_) return;
+  const Seconds elapsed = now - std::exchange(time_, now);
+  reads_.add_time(elapsed.count());
+  limit_.add_time(elapsed.count());
+  for (TokenBucket& bucket : paced_) bucket.add_time(elapsed.count());
+  throttled_share_ *= std::exp(-elapsed / kThrottlingTimeConstant);
+  if (throttling_interval_ &&
+      time_ - throttling_interval_->second >= kRecoveryPeriodCount * kRecoveryPeriod)
+    throttling_interval_.reset();
+  if (time_ >= expiry_time_) apply_quota(compute_fallback_quota());
+}
+
+StoreQuota AdmissionController::compute_fallback_quota() const {
+  const double equal_rate = configured_limit_ / static_cast<double>(quota_.server_count);
+  StoreQuota quota{.request_limit = configured_limit_,
+                   .server_count = quota_.server_count,
+                   .read_rate = kFallbackReadShare * equal_rate,
+                   .is_primary = quota_.is_primary};
+  for (const auto& [rate, share] : std::views::zip(quota.paced_rates, kFallbackPacedShares))
+    rate = share * equal_rate * (throttling_interval_ ? kThrottledPacedShare : 1);
+  if (!throttling_interval_) return quota;
+  quota.is_overloaded = is_throttling_persistent();
+  const double growth = std::exp2((time_ - throttling_interval_->second) / kRecoveryPeriod);
+  quota.read_rate = std::min(quota.read_rate * growth, configured_limit_);
+  return quota;
+}
+
+bool AdmissionController::is_throttling_persistent() const {
+  return throttling_interval_ &&
+         throttling_interval_->second - throttling_interval_->first > kMaxTransientThrottling;
+}
+
+void AdmissionController::apply_quota(const StoreQuota& quota) {
+  quota_ = quota;
   const double severity = std::clamp(
       (throttled_share_ - kLowThrottledShare) / (kHighThrottledShare - kLowThrottledShare), 0.0,
       1.0);
+  const bool limited_lookups = std::exchange(
+      limits_lookups_, quota.is_overloaded || (severity > 0 && is_throttling_persistent()));
+  // The whole cluster repays what was borrowed.
+  if (limits_lookups_ && !limited_lookups) reads_.cancel_debt();
   const double usable_share = std::lerp(1.0, kMinUsableShare, severity);
-  reads_.set_limits(std::max(kMinRate, quota_.rate * usable_share),
-                    std::max(1.0, quota_.burst_size));
-  const auto set_rate = [&](SecondaryClass& secondary, double rate) {
-    // A capacity of 2 keeps the fraction of a token that arrives between two attempts.
-    secondary.bucket.set_limits(rate * usable_share,
-                                std::max(2.0, rate * kSecondaryBurstPeriod.count()));
-  };
-  set_rate(hedges_, quota_.secondary_rates.hedge);
-  set_rate(fills_, quota_.secondary_rates.fill);
-  set_rate(scans_, quota_.secondary_rates.scan);
-  metadata_reserve_.set_limits(quota_.reserve_rate, quota_.reserve_rate);
-  collection_reserve_.set_limits(quota_.reserve_rate, quota_.reserve_rate);
-}
-
-double AdmissionController::measure_lookup_deficit(TimePoint now) {
-  const double deficit = reads_.measure_deficit(now);
-  lent_token_count_ = std::min(lent_token_count_, deficit);
-  return deficit - lent_token_count_;
+  // A server's next reads are independent of its last ones, so an idle one keeps its capacity.
+  const double equal_rate = quota.request_limit / static_cast<double>(quota.server_count);
+  reads_.set_limits(
+      std::max(quota.read_rate * usable_share, kMinReadRate),
+      std::max(std::max(quota.read_rate, equal_rate) * kReadBurstSeconds, kMinReadCapacity));
+  limit_.set_limits(std::max(quota.request_limit, kMinReadRate),
+                    std::max(quota.request_limit * kLimitBurstSeconds, kMinReadCapacity));
+  for (const auto& [bucket, rate] : std::views::zip(paced_, quota.paced_rates))
+    bucket.set_limits(rate * usable_share, std::max(rate * kPacedBurstSeconds, kMinPacedCapacity));
 }
 
 StoreUsage AdmissionController::measure_usage(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  const double elapsed = Seconds(now - measurement_time_).count();
-  measurement_time_ = std::max(measurement_time_, now);
-  StoreUsage usage = std::exchange(usage_, {});
-  usage.demand = std::max(lookup_demand_.update_rate(elapsed),
-                          measure_lookup_deficit(now) / kRefillPeriod.count());
-  usage.distinct_demand = distinct_demand_.update_rate(elapsed);
-  usage.secondary_demands = {hedges_.demand.update_rate(elapsed),
-                             fills_.demand.update_rate(elapsed),
-                             scans_.demand.update_rate(elapsed)};
-  usage.small_fill_demand = small_fill_demand_.update_rate(elapsed);
-  usage.reserved_usage = reserved_usage_.update_rate(elapsed);
-  return usage;
+  advance_time(now);
+  const double elapsed = Seconds(time_ - std::exchange(measurement_time_, time_)).count();
+  StoreDemand demand{.lookups = lookup_demand_.update_rate(elapsed),
+                     .distinct_lookups = distinct_demand_.update_rate(elapsed),
+                     .hedges = hedge_demand_.update_rate(elapsed),
+                     .large_fills = large_fill_demand_.update_rate(elapsed)};
+  for (const auto& [rate, meter] : std::views::zip(demand.paced, paced_demands_))
+    rate = meter.update_rate(elapsed);
+  StoreActivity activity = std::exchange(activity_, {});
+  // After a time without a primary, the requests of all that time would seem to be one burst.
+  if (Seconds(elapsed) > 2 * kGrantLifetime)
+    activity.essential_count = activity.lookup_count = activity.other_count = 0;
+  return {demand, activity};
 }
 
-void AdmissionController::record_response(bool is_throttled) {
+void AdmissionController::record_response(bool is_throttled, TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  usage_.is_throttled |= is_throttled;
+  advance_time(now);
+  activity_.is_throttled |= is_throttled;
+  if (is_throttled) {
+    const bool continues_interval = is_throttling_persistent() ||
+                                    (throttling_interval_ && time_ - throttling_interval_->second <
+                                                                 kMaxTransientThrottling / 2);
+    throttling_interval_ = {continues_interval ? throttling_interval_.value().first : time_, time_};
+  }
   throttled_share_ = std::lerp(throttled_share_, is_throttled ? 1.0 : 0.0, kResponseWeight);
-  update_buckets();
+  apply_quota(quota_);
 }
 
 void AdmissionController::record_lookup_latency(Duration latency) {
   const std::scoped_lock lock(mutex_);
   // One slow read suffices. Waiting for a majority overshot; see journal/hedging.md.
-  usage_.is_congested |= latency > kCongestedLatency;
+  activity_.is_congested |= latency > kCongestedLatency;
 }
 
-std::optional<Duration> AdmissionController::admit_lookup(Duration max_wait, TimePoint now,
+std::optional<Duration> AdmissionController::admit_lookup(RequestClass request_class,
                                                           std::size_t request_hash) {
-  measure_lookup_deficit(now);
-  const bool has_hedge_token = is_short_of_quota(now) && hedges_.bucket.take_token(now);
-  const std::optional<Duration> wait =
-      has_hedge_token ? Duration::zero() : reads_.borrow_token(now, max_wait);
+  const Duration max_wait = quota_.is_primary                          ? kMaxPrimaryWait
+                            : request_class == RequestClass::kMetadata ? kMaxMetadataWait
+                                                                       : kMaxLookupWait;
+  const std::optional<Duration> wait = (limits_lookups_ ? reads_ : limit_).reserve_token(max_wait);
+  if (wait && !limits_lookups_) reads_.borrow_token();
+  if (wait) ++activity_.lookup_count;
+  activity_.has_refusals |= !wait || *wait > kMaxMetadataWait;
+
   if (!wait) refused_hashes_.resize(kRefusedHashCount);
   bool is_repeated = false;
   if (request_hash != 0 && !refused_hashes_.empty()) {
@@ -220,83 +195,80 @@ std::optional<Duration> AdmissionController::admit_lookup(Duration max_wait, Tim
     is_repeated = refused_hash == request_hash;
     if (!wait || is_repeated) refused_hash = wait ? 0 : request_hash;
   }
-  ++lookup_demand_.count;
-  if (!is_repeated) ++distinct_demand_.count;
-  usage_.has_refusals |= !wait;
+  lookup_demand_.add_events();
+  if (!is_repeated) distinct_demand_.add_events();
   return wait;
 }
 
-bool AdmissionController::is_short_of_quota(TimePoint now) {
-  return measure_lookup_deficit(now) > kShortageShare * std::max(1.0, quota_.burst_size);
+bool AdmissionController::take_spare_token(double min_fill) {
+  const bool is_store_busy = time_ < expiry_time_ ? throttled_share_ > kLowThrottledShare
+                                                  : throttling_interval_.has_value();
+  if (limits_lookups_ || is_store_busy) return false;
+  return reads_.take_token(min_fill);
 }
 
-bool AdmissionController::lend_token(TimePoint now, double min_fill) {
-  measure_lookup_deficit(now);
-  if (!reads_.take_token(now, min_fill)) return false;
-  ++lent_token_count_;
+bool AdmissionController::admit_paced_requests(PacedClass paced_class, int request_count) {
+  paced_demands_[paced_class].add_events(request_count);
+  const bool has_own_token = paced_[paced_class].take_token();
+  if (!has_own_token && !take_spare_token(kSpareFill)) return false;
+  const int cost = has_own_token || time_ < expiry_time_ ? 1 : kFallbackSpareCost;
+  for (int count = 1; count < cost * request_count; ++count)
+    (has_own_token ? paced_[paced_class] : reads_).borrow_token();
+  activity_.other_count += request_count;
   return true;
-}
-
-bool AdmissionController::admit_background_request(SecondaryClass& secondary, TimePoint now) {
-  ++secondary.demand.count;
-  if (secondary.bucket.take_token(now)) return true;
-  return !quota_.is_saturated &&
-         lend_token(now,
-                    std::min(kMinFillForBackground, reads_.compute_fill(kMaxLookupReservePeriod)));
 }
 
 Result<Duration> AdmissionController::admit_request(RequestClass request_class, TimePoint now,
                                                     std::size_t request_hash,
                                                     std::uint64_t byte_count) {
   const std::scoped_lock lock(mutex_);
-  if (request_class <= RequestClass::kUpload ||
-      (request_class == RequestClass::kMetadata && metadata_reserve_.take_token(now)) ||
-      (request_class == RequestClass::kCollection && collection_reserve_.take_token(now))) {
-    ++reserved_usage_.count;
+  advance_time(now);
+  if (request_class == RequestClass::kLog && prepaid_log_count_ > 0) {
+    --prepaid_log_count_;
     return Duration::zero();
   }
+  if (request_class <= RequestClass::kUpload) {
+    ++activity_.essential_count;
+    return Duration::zero();
+  }
+  double rate = 0;
   if (is_background(request_class)) {
-    const bool is_large_fill =
-        request_class == RequestClass::kFill && byte_count > kMaxSmallFillSize;
-    if (request_class == RequestClass::kFill && !is_large_fill) ++small_fill_demand_.count;
-    if (admit_background_request(request_class == RequestClass::kFill ? fills_ : scans_, now))
-      return Duration::zero();
-    // Ahead of the lookups, which do not wait for these tokens, because a block ends many misses.
-    if (is_large_fill && hedges_.bucket.get_rate() > 0 && is_short_of_quota(now)) {
-      if (const auto wait = hedges_.bucket.borrow_token(now, kMaxLookupWait)) return *wait;
-    }
+    const PacedClass paced_class = get_paced_class(request_class);
+    if (paced_class == kPacedFill && byte_count > kMaxSmallFillSize)
+      large_fill_demand_.add_events();
+    if (admit_paced_requests(paced_class)) return Duration::zero();
+    rate = paced_[paced_class].get_rate();
   } else {
-    const Duration max_wait = (request_class == RequestClass::kMetadata ? 2 : 1) * kMaxLookupWait;
-    if (const std::optional<Duration> wait = admit_lookup(max_wait, now, request_hash))
-      return *wait;
+    if (const auto wait = admit_lookup(request_class, request_hash)) return *wait;
+    rate = (limits_lookups_ ? reads_ : limit_).get_rate();
   }
   return make_error(ErrorCode::kThrottled, "this server has used its quota={:.0f} requests/s",
-                    reads_.get_rate());
+                    rate);
+}
+
+bool AdmissionController::admit_log_pass(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  advance_time(now);
+  if (!admit_paced_requests(kPacedLogRead, kLogPassRequestCount)) return false;
+  prepaid_log_count_ = kLogPassRequestCount;
+  return true;
 }
 
 bool AdmissionController::admit_hedge(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  if (throttled_share_ > kLowThrottledShare) return false;
-  ++hedges_.demand.count;
-  if (is_short_of_quota(now)) return false;
-  if (hedges_.bucket.take_token(now)) return true;
-  if (!quota_.is_saturated) return lend_token(now, kMinFillForHedges);
-  return quota_.burst_size > kMinSaturatedTokenCount &&
-         lend_token(now, std::max(kMinSaturatedFillForHedges,
-                                  kMinSaturatedTokenCount / quota_.burst_size));
+  advance_time(now);
+  hedge_demand_.add_events();
+  if (!take_spare_token(0)) return false;
+  ++activity_.other_count;
+  return true;
 }
 
 bool AdmissionController::admit_second_hedge(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  // While first duplicates exceed their quota, they need the same tokens.
-  if (hedges_.bucket.get_rate() < hedges_.demand.rate || is_short_of_quota(now)) return false;
-  return hedges_.bucket.take_token(now, kMinHedgeFillForSecondHedges) ||
-         (!quota_.is_saturated && lend_token(now, kMinFillForSecondHedges));
-}
-
-std::unique_ptr<HttpTransport> create_admitting_transport(std::unique_ptr<HttpTransport> inner,
-                                                          AdmissionController& controller) {
-  return std::make_unique<AdmittingTransport>(std::move(inner), controller);
+  advance_time(now);
+  if (!take_spare_token(kSpareFill)) return false;
+  ++activity_.other_count;
+  return true;
 }
 
 }  // namespace fenceline

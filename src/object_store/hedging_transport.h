@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "object_store/admission_control.h"
+#include "object_store/http_transport.h"
 
 namespace fenceline {
 

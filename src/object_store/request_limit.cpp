@@ -13,15 +13,15 @@ constexpr Duration kMaxHoldPeriod = std::chrono::hours(1);
 
 }  // namespace
 
-double RequestLimit::update_limit(const StoreUsage& usage, TimePoint now) {
-  if (usage.is_throttled) {
+double RequestLimit::update_limit(const StoreActivity& activity, TimePoint now) {
+  if (activity.is_throttled) {
     hold_end_ = std::max(hold_end_, now + hold_period_);
     if (limit_ > configured_limit_) hold_period_ = std::min(2 * hold_period_, kMaxHoldPeriod);
     limit_ = configured_limit_;
-  } else if (usage.is_congested) {
+  } else if (activity.is_congested) {
     limit_ = std::max(limit_ * kCongestionFactor, configured_limit_);
   } else if (now >= hold_end_) {
-    limit_ = std::clamp(limit_ * (usage.has_refusals ? kGrowthFactor : kDecayFactor),
+    limit_ = std::clamp(limit_ * (activity.has_refusals ? kGrowthFactor : kDecayFactor),
                         configured_limit_, kMaxMultiple * configured_limit_);
   }
   return limit_;

@@ -12,6 +12,7 @@
 
 #include "common/cryptography.h"
 #include "common/resource_limits.h"
+#include "object_store/admitting_transport.h"
 #include "object_store/store_endpoint.h"
 #include "object_store/store_failure.h"
 #include "object_store/store_url.h"

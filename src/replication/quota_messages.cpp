@@ -1,56 +1,63 @@
 #include "replication/quota_messages.h"
 
-#include <cmath>
+#include <algorithm>
+#include <ranges>
 
 namespace fenceline {
 namespace {
 
-double decode_rate(double rate) { return std::isfinite(rate) && rate > 0 ? rate : 0; }
+constexpr double kMaxNumber = 1e15;
 
-void encode_rates(const SecondaryRates& rates, proto::SecondaryRates& message) {
-  message.set_hedge(rates.hedge);
-  message.set_fill(rates.fill);
-  message.set_scan(rates.scan);
-}
+double decode_number(double number) { return number > 0 && number <= kMaxNumber ? number : 0; }
 
-SecondaryRates decode_rates(const proto::SecondaryRates& message) {
-  return {decode_rate(message.hedge()), decode_rate(message.fill()), decode_rate(message.scan())};
+PacedRates decode_rates(const google::protobuf::RepeatedField<double>& numbers) {
+  PacedRates rates{};
+  std::ranges::transform(numbers | std::views::take(rates.size()), rates.begin(), decode_number);
+  return rates;
 }
 
 }  // namespace
 
 void encode_usage(const StoreUsage& usage, proto::FollowerReport& report) {
-  report.set_demand(usage.demand);
-  report.set_distinct_demand(usage.distinct_demand);
-  encode_rates(usage.secondary_demands, *report.mutable_secondary_demands());
-  report.set_small_fill_demand(usage.small_fill_demand);
-  report.set_has_refusals(usage.has_refusals);
-  report.set_is_throttled(usage.is_throttled);
-  report.set_is_congested(usage.is_congested);
+  const auto& [demand, activity] = usage;
+  proto::StoreUsage& message = *report.mutable_store_usage();
+  message.set_lookup_demand(demand.lookups);
+  message.set_distinct_lookup_demand(demand.distinct_lookups);
+  message.set_hedge_demand(demand.hedges);
+  message.mutable_paced_demands()->Assign(demand.paced.begin(), demand.paced.end());
+  message.set_large_fill_demand(demand.large_fills);
+  message.set_essential_count(activity.essential_count);
+  message.set_lookup_count(activity.lookup_count);
+  message.set_other_count(activity.other_count);
+  message.set_has_refusals(activity.has_refusals);
+  message.set_is_throttled(activity.is_throttled);
+  message.set_is_congested(activity.is_congested);
 }
 
 StoreUsage decode_usage(const proto::FollowerReport& report) {
-  return {.demand = decode_rate(report.demand()),
-          .distinct_demand = decode_rate(report.distinct_demand()),
-          .secondary_demands = decode_rates(report.secondary_demands()),
-          .has_refusals = report.has_refusals(),
-          .is_throttled = report.is_throttled(),
-          .is_congested = report.is_congested(),
-          .small_fill_demand = decode_rate(report.small_fill_demand())};
+  const proto::StoreUsage& message = report.store_usage();
+  return {{decode_number(message.lookup_demand()), decode_number(message.distinct_lookup_demand()),
+           decode_number(message.hedge_demand()), decode_rates(message.paced_demands()),
+           decode_number(message.large_fill_demand())},
+          {decode_number(message.essential_count()), decode_number(message.lookup_count()),
+           decode_number(message.other_count()), message.has_refusals(), message.is_throttled(),
+           message.is_congested()}};
 }
 
 void encode_quota(const StoreQuota& quota, proto::Heartbeat& heartbeat) {
-  heartbeat.set_quota(quota.rate);
-  heartbeat.set_burst_size(quota.burst_size);
-  encode_rates(quota.secondary_rates, *heartbeat.mutable_secondary_rates());
-  heartbeat.set_is_saturated(quota.is_saturated);
+  heartbeat.set_request_limit(quota.request_limit);
+  heartbeat.set_server_count(static_cast<std::uint32_t>(quota.server_count));
+  heartbeat.set_read_rate(quota.read_rate);
+  heartbeat.mutable_paced_rates()->Assign(quota.paced_rates.begin(), quota.paced_rates.end());
+  heartbeat.set_is_overloaded(quota.is_overloaded);
 }
 
 StoreQuota decode_quota(const proto::Heartbeat& heartbeat) {
-  return {.rate = heartbeat.quota(),
-          .burst_size = heartbeat.burst_size(),
-          .secondary_rates = decode_rates(heartbeat.secondary_rates()),
-          .is_saturated = heartbeat.is_saturated()};
+  return {.request_limit = decode_number(heartbeat.request_limit()),
+          .server_count = std::max(heartbeat.server_count(), 1U),
+          .read_rate = decode_number(heartbeat.read_rate()),
+          .paced_rates = decode_rates(heartbeat.paced_rates()),
+          .is_overloaded = heartbeat.is_overloaded()};
 }
 
 }  // namespace fenceline

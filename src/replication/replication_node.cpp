@@ -185,11 +185,13 @@ void ReplicationNode::publish_state() {
 }
 
 Task<> ReplicationNode::run_ticks() {
+  static auto& quota_gauge = get_gauge("fenceline_store_quota", "Store reads per second granted");
   Status logged_status;
   bool is_refusal_logged = false;
   while (true) {
     if (ProtocolNode::Term* term = node_->get_term()) send_heartbeats(*term);
     send_report();
+    quota_gauge.Set(services_.admission.get_total_rate(Clock::now()));
     log_staleness();
     if (!std::exchange(is_refusal_logged, node_->is_takeover_refused()) && is_refusal_logged) {
       spdlog::error(
@@ -229,10 +231,11 @@ void ReplicationNode::send_heartbeats(ProtocolNode::Term& term) {
   }
   node_->get_staleness_tracker().set_standbys(std::move(standbys));
   term.collector.set_oldest_pinned_lsn(oldest_pinned_lsn);
+  const StoreUsage usage = services_.admission.measure_usage(Clock::now());
   if (get_role() != ServerRole::kPrimary) return;
-  services_.admission.set_quota(publisher_.send_heartbeats(
-      node_->get_log().get_state().next_slot, request_limit_,
-      services_.admission.measure_usage(Clock::now()), excludes_refill_pause()));
+  const StoreQuota quota = publisher_.send_heartbeats(
+      node_->get_log().get_state().next_slot, quota_divider_, usage, excludes_refill_pause());
+  services_.admission.set_quota(quota, Clock::now());
 }
 
 ChannelHandlers ReplicationNode::accept_follower(const std::shared_ptr<Channel>& channel) {
@@ -375,7 +378,7 @@ void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {
   if (const auto* term = node_->get_term(); term != nullptr && !term->pipeline.is_superseded())
     return;
   node_->handle_heartbeat(heartbeat.next_slot(), heartbeat.server_count());
-  services_.admission.set_quota(decode_quota(heartbeat));
+  services_.admission.set_quota(decode_quota(heartbeat), Clock::now());
   if (!heartbeat.has_membership()) return;
   std::vector<PoolMember> members;
   const proto::Membership& membership = heartbeat.membership();
@@ -524,13 +527,27 @@ Task<Status> ReplicationNode::wait_for_confirmation() const {
   co_return check_staleness();
 }
 
+Task<> ReplicationNode::run_log_pass() {
+  if (last_log_pass_) co_await last_log_pass_->wait_until(kNoDeadline);
+  while (!services_.admission.admit_log_pass(Clock::now()))
+    co_await sleep_for(AdmissionController::kPacedRetryInterval);
+  post_event([this] {
+    const AsyncValue<bool> has_ended = last_log_pass_.emplace();
+    node_->get_log().read_to_end(
+        [this, has_ended, results = std::exchange(latest_lsn_results_, {})](const Status& status) {
+          for (const AsyncValue<Result<Lsn>>& result : results)
+            result.set(status.transform([this] { return node_->get_log().get_state().lsn; }));
+          has_ended.set(true);
+        });
+  });
+}
+
 Task<Result<Lsn>> ReplicationNode::fetch_latest_lsn(Deadline deadline) {
   // Reading the store depends on no clock and on no primary, so the primary does it too.
   const AsyncValue<Result<Lsn>> result;
-  post_event([this, result] {
-    node_->get_log().read_to_end([this, result](const Status& status) {
-      result.set(status.transform([this] { return node_->get_log().get_state().lsn; }));
-    });
+  asio::post(get_executor(), [this, result] {
+    latest_lsn_results_.push_back(result);
+    if (latest_lsn_results_.size() == 1) spawn_task(get_executor(), run_log_pass());
   });
   const std::optional<Result<Lsn>> lsn = co_await result.wait_until(deadline);
   if (lsn && *lsn) co_return **lsn;

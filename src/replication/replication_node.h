@@ -123,6 +123,8 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   void send_report();
   void send_heartbeats(ProtocolNode::Term& term);
   ChannelHandlers accept_follower(const std::shared_ptr<Channel>& channel);
+  /// Waits for the last pass and for quota, and then starts one for `latest_lsn_results_`.
+  Task<> run_log_pass();
   Task<> announce_object(ObjectReference object, bool is_rewrite);
   void handle_stream_message(const proto::StreamMessage& message);
   void handle_unconfirmed_slot(const proto::UnconfirmedSlot& slot);
@@ -137,7 +139,11 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   EffectQueue queue_;
   std::optional<ProtocolNode> node_;
   StreamPublisher publisher_;
-  RequestLimit request_limit_{options_.request_limit};
+  QuotaDivider quota_divider_{options_.request_limit};
+  /// The callers of `fetch_latest_lsn` that share the next pass over the log.
+  std::vector<AsyncValue<Result<Lsn>>> latest_lsn_results_;
+  /// Set when the previous such pass has ended.
+  std::optional<AsyncValue<bool>> last_log_pass_;
   std::optional<StreamSubscriber> subscriber_;
   std::optional<ProbeTransport> probe_transport_;
   bool is_logged_as_stale_ = false;

@@ -25,9 +25,7 @@ constexpr std::size_t kMaxRecentSize = 8 << 20;
 
 void StreamPublisher::handle_report(const std::shared_ptr<Channel>& channel,
                                     proto::FollowerReport report) {
-  reported_usage_.has_refusals |= report.has_refusals();
-  reported_usage_.is_throttled |= report.is_throttled();
-  reported_usage_.is_congested |= report.is_congested();
+  reported_activity_ += decode_usage(report).activity;
   const auto [entry, is_new] = followers_.try_emplace(channel);
   Follower& follower = entry->second;
   follower.report = std::move(report);
@@ -159,21 +157,18 @@ void StreamPublisher::update_membership() {
   for (Follower& follower : followers_ | std::views::values) follower.knows_membership = false;
 }
 
-StoreQuota StreamPublisher::send_heartbeats(SlotIndex next_slot, RequestLimit& request_limit,
+StoreQuota StreamPublisher::send_heartbeats(SlotIndex next_slot, QuotaDivider& divider,
                                             const StoreUsage& own_usage,
                                             bool excludes_refill_pause) {
   if (!membership_start_) membership_start_ = make_deadline(next_slot > 1 ? kMembershipDelay : 0s);
   update_membership();
-  std::vector<StoreUsage> usages;
+  std::vector<StoreDemand> demands;
   for (const Follower& follower : followers_ | std::views::values)
-    usages.push_back(decode_usage(follower.report));
-  usages.push_back(own_usage);
-  StoreUsage usage = std::exchange(reported_usage_, {});
-  usage.has_refusals |= own_usage.has_refusals;
-  usage.is_throttled |= own_usage.is_throttled;
-  usage.is_congested |= own_usage.is_congested;
+    demands.push_back(decode_usage(follower.report).demand);
+  demands.push_back(own_usage.demand);
+  reported_activity_ += own_usage.activity;
   const std::vector<StoreQuota> quotas =
-      divide_request_limit(request_limit.update_limit(usage, Clock::now()), usages);
+      divider.divide_limit(demands, std::exchange(reported_activity_, {}), Clock::now());
   FENCELINE_ASSERT(quotas.size() == followers_.size() + 1);
   for (const auto& [entry, quota] : std::views::zip(followers_, quotas)) {
     proto::StreamMessage message;
@@ -181,7 +176,6 @@ StoreQuota StreamPublisher::send_heartbeats(SlotIndex next_slot, RequestLimit& r
     heartbeat.set_next_slot(next_slot);
     heartbeat.set_excludes_refill_pause(excludes_refill_pause);
     encode_quota(quota, heartbeat);
-    heartbeat.set_server_count(static_cast<std::uint32_t>(usages.size()));
     if (Clock::now() >= *membership_start_ && !std::exchange(entry.second.knows_membership, true)) {
       proto::Membership& membership = *heartbeat.mutable_membership();
       for (const auto& [address, zone] : members_) {
@@ -203,8 +197,9 @@ std::vector<ReplicaStatus> StreamPublisher::get_replicas() const {
     const double lag_seconds = (static_cast<double>(report.staleness_ms()) + report_age_ms) / 1000;
     replicas.push_back({report.name(), report.peer_address(),
                         report.is_candidate() ? ServerRole::kStandby : ServerRole::kReplica,
-                        Lsn{report.replay_lsn()}, Lsn{report.oldest_pinned_lsn()}, report.demand(),
-                        report.zone(), report.sql_address(), lag_seconds});
+                        Lsn{report.replay_lsn()}, Lsn{report.oldest_pinned_lsn()},
+                        report.store_usage().lookup_demand(), report.zone(), report.sql_address(),
+                        lag_seconds});
   }
   std::ranges::sort(replicas, {}, &ReplicaStatus::name);
   return replicas;

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "log/log_format.h"
-#include "object_store/admission_control.h"
+#include "object_store/quota_divider.h"
 #include "replication/announcement_policy.h"
 #include "replication/replication_status.h"
 #include "replication/stream_messages.pb.h"
@@ -43,8 +43,8 @@ class StreamPublisher {
   bool queue_announcement(const ObjectReference& object, bool is_rewrite);
   void send_announcements();
 
-  /// Sends each follower a heartbeat with its share of `request_limit`, and returns the primary's.
-  StoreQuota send_heartbeats(SlotIndex next_slot, RequestLimit& request_limit,
+  /// Sends each follower a heartbeat with its quota from `divider`, and returns the primary's.
+  StoreQuota send_heartbeats(SlotIndex next_slot, QuotaDivider& divider,
                              const StoreUsage& own_usage, bool excludes_refill_pause = false);
 
   std::vector<ReplicaStatus> get_replicas() const;
@@ -80,7 +80,7 @@ class StreamPublisher {
   AnnouncementPolicy announcement_policy_;
   proto::StreamMessage queued_announcements_;
   /// What the followers have reported since the last heartbeat.
-  StoreUsage reported_usage_;
+  StoreActivity reported_activity_;
   /// The address and the zone of each replica, sorted.
   std::vector<std::pair<std::string, std::string>> members_;
   /// After a takeover, replicas keep their last membership until all have had time to reconnect.

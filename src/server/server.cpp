@@ -47,8 +47,6 @@ constexpr Duration kDrainTimeout = 5s;
 constexpr Duration kPlanSaveTimeout = 1s;
 /// For the replies to the commits that the release of the lease has decided.
 constexpr Duration kLastReplyTimeout = 100ms;
-/// The share of the store's limit that a server uses before the primary grants it a quota.
-constexpr double kInitialQuotaShare = 0.02;
 /// The threads among which a primary divides its followers.
 constexpr std::size_t kStreamThreadCount = 4;
 constexpr int kBackgroundNiceness = 10;
@@ -347,7 +345,7 @@ class Server {
   EventLoopGroup background_loops_{"background", options_.io_thread_count, kBackgroundNiceness};
   EventLoop residency_loop_{"residency", 1, kBackgroundNiceness};
   EventLoop fill_loop_{"fill", 1, kBackgroundNiceness};
-  AdmissionController admission_{options_.replication.request_limit * kInitialQuotaShare};
+  AdmissionController admission_{options_.replication.request_limit};
   std::unique_ptr<TlsIdentity> tls_;
   std::optional<SqlListener> sql_listener_;
   std::unique_ptr<ObjectStore> store_;

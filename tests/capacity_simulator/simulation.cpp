@@ -101,13 +101,20 @@ void Simulation::update_plan() {
 
 void Simulation::update_quotas() {
   auto replicas = pool_.get_replicas() | std::views::filter(&Replica::is_alive);
-  std::vector<StoreUsage> usages;
-  for (Replica& replica : replicas) usages.push_back(replica.admission.measure_usage(now_));
+  std::vector<StoreDemand> demands;
+  StoreActivity activity;
+  for (Replica& replica : replicas) {
+    const StoreUsage usage = replica.admission.measure_usage(now_);
+    demands.push_back(usage.demand);
+    activity += usage.activity;
+  }
   // The primary's.
-  usages.emplace_back();
-  const std::vector<StoreQuota> quotas = divide_request_limit(configuration_.request_limit, usages);
+  demands.emplace_back();
+  // Refusals would raise the limit.
+  activity.has_refusals = false;
+  const std::vector<StoreQuota> quotas = quota_divider_.divide_limit(demands, activity, now_);
   for (auto&& [replica, quota] : std::views::zip(replicas, quotas))
-    replica.admission.set_quota(quota);
+    replica.admission.set_quota(quota, now_);
 }
 
 void Simulation::run_scans() {

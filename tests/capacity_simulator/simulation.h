@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "capacity_simulator/fill_model.h"
+#include "object_store/quota_divider.h"
 
 namespace fenceline::capacity_simulator {
 
@@ -28,7 +29,7 @@ struct Statistics {
 /// Runs every lookup of a cluster in virtual time, from empty caches.
 ///
 /// Production code: PopularityModel, ResidencyPlanner, `advance_handovers`, FillScheduler,
-/// AdmissionController and `divide_request_limit`. Modelled: the workload, the routing of lookups,
+/// AdmissionController and QuotaDivider. Modelled: the workload, the routing of lookups,
 /// the demand-filled cache, transfers, staging and the store. Clients do not repeat refused
 /// queries, every read is hedged if its quota allows, and the request limit is constant.
 class Simulation {
@@ -72,6 +73,7 @@ class Simulation {
   PopularityModel popularity_;
   ResidencyPlanner planner_;
   std::shared_ptr<const ResidencyPlan> plan_ = std::make_shared<ResidencyPlan>();
+  QuotaDivider quota_divider_{configuration_.request_limit};
   bool has_refill_ = true;
   /// Since the last plan, by table and age.
   std::vector<std::array<std::uint32_t, kMonthCount>> sample_counts_;

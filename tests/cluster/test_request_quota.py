@@ -63,13 +63,11 @@ def saturate_quota(cluster):
         list(results)
 
 
-@pytest.mark.xfail(reason="N14: a change gets no quota", raises=psycopg.errors.QueryCanceled)
 def test_change_proceeds_while_lookups_use_the_limit(cluster):
     with saturate_quota(cluster), cluster.connect(options="-c statement_timeout=20s") as writer:
         assert writer.execute("UPDATE cold SET value = 0 WHERE value = 7").rowcount == 1
 
 
-@pytest.mark.xfail(reason="N16: a grant never expires", raises=psycopg.errors.QueryCanceled)
 def test_report_runs_after_the_primary_is_lost_in_an_overload(cluster):
     with saturate_quota(cluster):
         cluster.send_signal("candidate-1")
@@ -77,7 +75,6 @@ def test_report_runs_after_the_primary_is_lost_in_an_overload(cluster):
         assert reader.execute("SELECT max(value) FROM cold").fetchone() == (PARTITION_COUNT - 1,)
 
 
-@pytest.mark.xfail(reason="N15: reads of the log have no quota", raises=AssertionError)
 def test_latest_reads_stay_within_the_limit(cluster):
     def count_requests():
         return sum(cluster.store.get_statistics()["requests"]["replica"].values())

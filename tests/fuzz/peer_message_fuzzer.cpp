@@ -25,7 +25,7 @@ class FollowerChannel final : public Channel {
   void send_shared_message(SharedBytes bytes) override {
     proto::StreamMessage message;
     FENCELINE_ASSERT(message.ParseFromString(bytes.get_view()));
-    check_quota(message.heartbeat().quota());
+    check_quota(message.heartbeat().read_rate());
   }
   void close() override {}
   Executor get_executor() const override { return {}; }
@@ -51,8 +51,8 @@ void check_reports(FuzzedDataProvider& provider) {
     }
     publisher.handle_report(std::make_shared<FollowerChannel>(), report);
   }
-  RequestLimit limit(kRequestLimit);
-  check_quota(publisher.send_heartbeats(0, limit, {}).rate);
+  QuotaDivider divider(kRequestLimit);
+  check_quota(publisher.send_heartbeats(0, divider, {}).read_rate);
 }
 
 void check_stream(FuzzedDataProvider& provider) {

@@ -142,10 +142,10 @@ Task<> Server::check_read(std::uint32_t block_index, RequestClass request_class)
 
 Task<> Server::lead_followers() {
   // After a 503 the limit stays at its configured value, with which the checks compare.
-  RequestLimit limit(kRequestLimit);
-  limit.update_limit({.is_throttled = true}, Clock::now());
+  QuotaDivider divider(kRequestLimit);
+  divider.divide_limit(std::array{StoreDemand()}, {.is_throttled = true}, Clock::now());
   while (is_running()) {
-    store_.set_quota(publisher_.send_heartbeats(2, limit, store_.measure_usage()));
+    store_.set_quota(publisher_.send_heartbeats(2, divider, store_.measure_usage()));
     co_await sleep_for(kTickInterval);
   }
 }
@@ -181,7 +181,7 @@ void Server::handle_stream_message(std::string_view bytes) {
   const proto::Heartbeat& heartbeat = message.heartbeat();
   const Defect defect = environment_.scenario.defect;
   StoreQuota quota = decode_quota(heartbeat);
-  if (defect == Defect::kTakesWholeLimit) quota.rate = kRequestLimit;
+  if (defect == Defect::kTakesWholeLimit) quota.read_rate = kRequestLimit;
   store_.set_quota(quota);
   if (!heartbeat.has_membership()) return;
   if (defect == Defect::kKeepsFirstMembership && !streamed_members_.empty()) return;

@@ -1,14 +1,18 @@
 #include "pool_simulator/store.h"
 
+#include <numeric>
+
 namespace fenceline::pool_simulator {
 namespace {
 
-constexpr double kInitialQuota = kRequestLimit * 0.02;
 constexpr Duration kMinLatency = 10ms;
 constexpr Duration kMaxExtraLatency = 80ms;
 constexpr Duration kStallDuration = 40s;
 /// The seconds of quota in one window: itself, and requests admitted before it.
 constexpr double kQuotaSecondsPerWindow = 1 + 0.2;
+constexpr double kBurstSeconds = 0.4;
+/// Of a server whose lookups may borrow: the cluster's limit, and its burst.
+constexpr double kMaxAllowance = kRequestLimit * (kQuotaSecondsPerWindow + 0.75);
 
 std::string make_content(const std::string& key) { return "content of " + key; }
 
@@ -52,21 +56,24 @@ class StoreClient::Transport final : public HttpTransport {
 
 StoreClient::StoreClient(Environment& environment)
     : environment_(environment),
-      admission_(kInitialQuota),
+      admission_(kRequestLimit),
       transport_(std::make_unique<Transport>(*this)) {
   if (environment.scenario.defect != Defect::kSkipsAdmission)
     transport_ = create_admitting_transport(std::move(transport_), admission_);
   transport_ = create_retrying_transport(std::move(transport_));
-  set_quota({kInitialQuota, kInitialQuota});
 }
 
 void StoreClient::set_quota(const StoreQuota& quota) {
   advance_window();
-  // The primary's reserve for metadata has a burst of one second.
-  allowance_ = std::max(quota.get_total_rate(), 1.0) * kQuotaSecondsPerWindow + quota.burst_size +
-               2 * quota.reserve_rate;
+  const double rate =
+      std::reduce(quota.paced_rates.begin(), quota.paced_rates.end(), quota.read_rate);
+  const double equal_rate = quota.request_limit / static_cast<double>(quota.server_count);
+  allowance_ = quota.is_overloaded && !quota.is_primary
+                   ? rate * kQuotaSecondsPerWindow + std::max(rate, equal_rate) * kBurstSeconds
+                   : kMaxAllowance;
+  expiry_time_ = make_deadline(AdmissionController::kGrantLifetime);
   window_max_allowance_ = std::max(window_max_allowance_, allowance_);
-  admission_.set_quota(quota);
+  admission_.set_quota(quota, Clock::now());
 }
 
 void StoreClient::advance_window() {
@@ -78,6 +85,7 @@ void StoreClient::advance_window() {
 
 void StoreClient::count_request() {
   advance_window();
+  if (Clock::now() >= expiry_time_) window_max_allowance_ = allowance_ = kMaxAllowance;
   ++request_count_;
   ++environment_.statistics["store_requests"];
   const double allowance = std::max(window_max_allowance_, previous_max_allowance_);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/object_reference.h"
-#include "object_store/admission_control.h"
+#include "object_store/admitting_transport.h"
 #include "pool_simulator/environment.h"
 
 namespace fenceline::pool_simulator {
@@ -34,6 +34,7 @@ class StoreClient final : public ObjectReader {
   Environment& environment_;
   /// The requests that the current quota allows in one window.
   double allowance_ = 0;
+  TimePoint expiry_time_;
   AdmissionController admission_;
   std::unique_ptr<HttpTransport> transport_;
   TimePoint isolation_end_time_;

@@ -51,7 +51,13 @@ class HedgingTransportTest : public testing::Test {
     return status;
   }
 
-  AdmissionController controller_{10'000};
+  /// No token is added before the time of the grant, which is in the future.
+  void grant_tokens(double token_count, bool is_overloaded = false) {
+    controller_.set_quota({.request_limit = token_count * 2.5, .is_overloaded = is_overloaded},
+                          Clock::now() + 1h);
+  }
+
+  AdmissionController controller_{1'000'000};
   std::size_t attempt_count_ = 0;
   bool is_adaptive_ = false;
 };
@@ -64,13 +70,11 @@ TEST_F(HedgingTransportTest, returns_first_success_and_fails_only_if_both_attemp
   EXPECT_EQ(send_requests({1}, {503, 503}), 503);
 }
 
-TEST_F(HedgingTransportTest, sends_a_second_duplicate_only_from_a_nearly_full_burst) {
+TEST_F(HedgingTransportTest, sends_a_second_duplicate_only_from_the_upper_half_of_the_burst) {
   EXPECT_EQ(send_requests({2}, {kStalled, 503, 206}), 206);
-  controller_.set_quota({.rate = 1, .burst_size = 100});
-  // No token is added after this time.
-  ASSERT_TRUE(controller_.admit_hedge(Clock::now() + 1h));
-  send_requests({2}, {206}, 20);
-  EXPECT_EQ(attempt_count_, 20 + 20 + 7);
+  grant_tokens(100);
+  send_requests({2}, {206}, 40);
+  EXPECT_EQ(attempt_count_, 40 + 40 + 25);
 }
 
 TEST_F(HedgingTransportTest, duplicates_only_its_share_of_pending_lookups) {
@@ -88,20 +92,13 @@ TEST_F(HedgingTransportTest, duplicates_no_read_of_a_fast_store) {
   EXPECT_EQ(attempt_count_, 200);
 }
 
-TEST_F(HedgingTransportTest, leaves_half_of_burst_to_lookups_unless_saturated) {
-  controller_.set_quota({.rate = 1, .burst_size = 40});
-  // No token is added before this time.
-  ASSERT_TRUE(controller_.admit_hedge(Clock::now() + 1h));
+TEST_F(HedgingTransportTest, sends_no_duplicate_beyond_the_quota_or_in_an_overload) {
+  grant_tokens(40, true);
   send_requests({1}, {206}, 100);
-  EXPECT_EQ(attempt_count_, 119);
-}
-
-TEST_F(HedgingTransportTest, leaves_three_quarters_of_burst_to_lookups) {
-  controller_.set_quota({.rate = 1, .burst_size = 40, .is_saturated = true});
-  // No token is added before this time.
-  ASSERT_TRUE(controller_.admit_hedge(Clock::now() + 1h));
+  EXPECT_EQ(attempt_count_, 100);
+  grant_tokens(40);
   send_requests({1}, {206}, 100);
-  EXPECT_EQ(attempt_count_, 109);
+  EXPECT_EQ(attempt_count_, 140);
 }
 
 }  // namespace

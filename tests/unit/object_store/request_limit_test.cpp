@@ -7,14 +7,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr StoreUsage kOverloaded{.has_refusals = true};
-constexpr StoreUsage kThrottled{.has_refusals = true, .is_throttled = true};
+constexpr StoreActivity kOverloaded{.has_refusals = true};
+constexpr StoreActivity kThrottled{.has_refusals = true, .is_throttled = true};
 
 struct RequestLimitTest : testing::Test {
-  double run_for(Duration duration, const StoreUsage& usage) {
+  double run_for(Duration duration, const StoreActivity& activity) {
     double value = 0;
     for (const TimePoint end = now + duration; now < end; now += 100ms)
-      value = limit.update_limit(usage, now);
+      value = limit.update_limit(activity, now);
     return value;
   }
 
@@ -23,13 +23,13 @@ struct RequestLimitTest : testing::Test {
 };
 
 TEST_F(RequestLimitTest, rises_only_while_lookups_are_refused) {
-  EXPECT_EQ(run_for(10s, {.demand = 5000}), 1000);
+  EXPECT_EQ(run_for(10s, {.lookup_count = 5000}), 1000);
   EXPECT_GT(run_for(2s, kOverloaded), 2000);
   EXPECT_EQ(run_for(1min, {}), 1000);
 }
 
 TEST_F(RequestLimitTest, falls_while_the_store_is_congested_although_lookups_are_refused) {
-  constexpr StoreUsage kCongested{.has_refusals = true, .is_congested = true};
+  constexpr StoreActivity kCongested{.has_refusals = true, .is_congested = true};
   const double raised_limit = run_for(4s, kOverloaded);
   EXPECT_LT(run_for(2s, kCongested), raised_limit / 2);
   EXPECT_EQ(run_for(10s, kCongested), 1000);

@@ -47,7 +47,7 @@ TEST(pool_simulation, detects_a_store_request_without_a_deadline) {
 }
 
 TEST(pool_simulation, detects_a_server_without_admission_control) {
-  expect_detection(Defect::kSkipsAdmission, {}, "quota exceeded");
+  expect_detection(Defect::kSkipsAdmission, {}, "request limit missed");
 }
 
 TEST(pool_simulation, detects_quotas_that_exceed_the_limit) {

@@ -96,11 +96,17 @@ proto::FollowerReport draw_report() {
   report.set_replay_lsn(draw_integer<std::uint64_t>());
   report.set_oldest_pinned_lsn(draw_integer<std::uint64_t>());
   const auto draw_rate = [] { return draw_integer(100'000) / 7.0; };
-  const StoreUsage usage{draw_rate(), draw_rate(), {draw_rate(), draw_rate(), draw_rate()}};
+  const StoreUsage usage{
+      {draw_rate(),
+       draw_rate(),
+       draw_rate(),
+       {draw_rate(), draw_rate(), draw_rate(), draw_rate()},
+       draw_rate()},
+      {draw_rate(), draw_rate(), draw_rate(), draw_boolean(), draw_boolean(), draw_boolean()}};
   encode_usage(usage, report);
-  RC_ASSERT(report.demand() == usage.demand);
-  RC_ASSERT(decode_usage(report).distinct_demand == usage.distinct_demand);
-  RC_ASSERT(decode_usage(report).secondary_demands == usage.secondary_demands);
+  RC_ASSERT(decode_usage(report) == usage);
+  // A quota would depend on the time in which the activity was reported.
+  encode_usage({usage.demand}, report);
   return report;
 }
 
@@ -118,7 +124,7 @@ TEST(StreamMessages, reports_round_trip) {
                 (report.is_candidate() ? ServerRole::kStandby : ServerRole::kReplica));
       RC_ASSERT(status.replay_lsn.value == report.replay_lsn());
       RC_ASSERT(status.oldest_pinned_lsn.value == report.oldest_pinned_lsn());
-      RC_ASSERT(status.store_demand == report.demand());
+      RC_ASSERT(status.store_demand == decode_usage(report).demand.lookups);
     }
   });
 }
@@ -127,14 +133,14 @@ TEST(StreamMessages, heartbeats_round_trip) {
   check_property([] {
     const proto::FollowerReport report = draw_report();
     const double request_limit = 100 + draw_integer(10'000);
-    const StoreUsage own_usage{.demand = draw_integer(100'000) / 7.0};
+    const StoreUsage own_usage{{.lookups = draw_integer(100'000) / 7.0}};
     const auto next_slot = draw_integer<SlotIndex>();
     Stream stream;
     stream.send_report(report);
-    RequestLimit limit(request_limit);
+    QuotaDivider divider(request_limit);
     // The first primary of a database sends the membership without a delay.
-    stream.publisher.send_heartbeats(1, limit, own_usage);
-    stream.publisher.send_heartbeats(next_slot, limit, own_usage);
+    stream.publisher.send_heartbeats(1, divider, own_usage);
+    stream.publisher.send_heartbeats(next_slot, divider, own_usage);
     stream.deliver_messages();
 
     RC_ASSERT(stream.received.size() == 2U);
@@ -144,7 +150,10 @@ TEST(StreamMessages, heartbeats_round_trip) {
               std::vector(report.is_candidate() ? 0 : 1, report.peer_address()));
     const proto::Heartbeat& heartbeat = stream.received[1].heartbeat();
     const StoreQuota expected =
-        divide_request_limit(request_limit, std::array{decode_usage(report), own_usage}).front();
+        QuotaDivider(request_limit)
+            .divide_limit(std::array{decode_usage(report).demand, own_usage.demand}, {},
+                          Clock::now())
+            .front();
     RC_ASSERT(heartbeat.next_slot() == next_slot);
     RC_ASSERT(decode_quota(heartbeat) == expected);
     RC_ASSERT(heartbeat.server_count() == 2U);

@@ -18,10 +18,10 @@ class DiscardingChannel final : public Channel {
 double get_primary_quota(double follower_demand) {
   StreamPublisher publisher;
   proto::FollowerReport report;
-  report.set_demand(follower_demand);
+  report.mutable_store_usage()->set_lookup_demand(follower_demand);
   publisher.handle_report(std::make_shared<DiscardingChannel>(), report);
-  RequestLimit limit(1000);
-  return publisher.send_heartbeats(0, limit, {}).rate;
+  QuotaDivider divider(1000);
+  return publisher.send_heartbeats(0, divider, {}).read_rate;
 }
 
 TEST(StreamPublisher, treats_an_invalid_demand_as_zero) {

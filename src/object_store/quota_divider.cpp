@@ -1,0 +1,183 @@
+#include "object_store/quota_divider.h"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+#include "common/assertion.h"
+
+namespace fenceline {
+namespace {
+
+// Shares of the limit.
+constexpr double kTargetUtilization = 0.95;
+/// No lookup borrows in an overload, so it needs less margin.
+constexpr double kOverloadUtilization = 0.98;
+/// Further uploads take nothing from the reads. A store that allows no more throttles them.
+constexpr double kMaxEssentialShare = 0.45;
+constexpr double kPrimaryShare = 0.2;
+constexpr double kPacedShare = 0.05;
+constexpr double kMinSharedShare = 0.2;
+/// Spread evenly, so that an idle server can start at once.
+constexpr double kIdleShare = 0.05;
+
+// Debts, in seconds of the limit.
+constexpr double kOverloadDebt = 0.25;
+constexpr double kMaxDebt = 1;
+constexpr double kRepaymentSeconds = 2;
+/// In an overload, each repaid request is a refused lookup.
+constexpr double kOverloadRepaymentSeconds = 16;
+
+// The share of large fills rises linearly to this value while the distinct lookups rise from the
+// limit to kFullOverload times that. See journal/hedging.md.
+constexpr double kMaxFillShare = 0.8;
+constexpr double kFullOverload = 1.2;
+
+/// Of the mean demand. It absorbs the variance of arrivals.
+constexpr double kHeadroomShare = 0.15;
+/// The share of what lookups leave that hedges may take from paced requests.
+constexpr double kMaxHedgeShare = 0.75;
+
+using Rates = std::vector<double>;
+
+double sum_rates(std::span<const double> rates) { return std::reduce(rates.begin(), rates.end()); }
+
+/// Gives none more than its demand.
+Rates divide_max_min(double total, std::span<const double> demands) {
+  std::vector<std::size_t> order(demands.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](std::size_t index) { return demands[index]; });
+  Rates rates(demands.size());
+  for (std::size_t rank = 0; rank < order.size(); ++rank) {
+    const double fair_share = total / static_cast<double>(order.size() - rank);
+    total -= rates[order[rank]] = std::min(demands[order[rank]], fair_share);
+  }
+  return rates;
+}
+
+/// Divides `total` among the paced classes of `demands`, after `fill_rate` of it for the fill.
+/// Returns what they leave of it.
+double grant_paced_rates(double total, double fill_rate, std::span<const StoreDemand> demands,
+                         std::span<StoreQuota> quotas) {
+  std::array<Rates, kPacedClassCount> unmet_demands;
+  PacedRates class_demands{};
+  for (std::size_t index = 0; index < kPacedClassCount; ++index) {
+    for (const auto& [demand, quota] : std::views::zip(demands, quotas))
+      unmet_demands[index].push_back(std::max(demand.paced[index] - quota.paced_rates[index], 0.0));
+    class_demands[index] = sum_rates(unmet_demands[index]);
+  }
+  class_demands[kPacedFill] = std::max(class_demands[kPacedFill] - fill_rate, 0.0);
+  Rates class_rates = divide_max_min(total - fill_rate, class_demands);
+  class_rates[kPacedFill] += fill_rate;
+  for (std::size_t index = 0; index < kPacedClassCount; ++index) {
+    const Rates rates = divide_max_min(class_rates[index], unmet_demands[index]);
+    for (const auto& [quota, rate] : std::views::zip(quotas, rates))
+      quota.paced_rates[index] += rate;
+    total -= sum_rates(rates);
+  }
+  return total;
+}
+
+/// Meets `demands` max-min fairly. Half of what remains of `total` is spread evenly, and half in
+/// proportion to each server's demand and paced rates.
+void grant_read_rates(double total, const Rates& demands, std::span<StoreQuota> quotas) {
+  const Rates rates = divide_max_min(total, demands);
+  Rates weights;
+  for (const auto& [quota, demand] : std::views::zip(quotas, demands))
+    weights.push_back(demand + sum_rates(quota.paced_rates));
+  const double half_surplus = std::max(total - sum_rates(rates), 0.0) / 2;
+  const double weight_sum = sum_rates(weights);
+  for (const auto& [quota, rate, weight] : std::views::zip(quotas, rates, weights)) {
+    quota.read_rate +=
+        rate + half_surplus * (weight / weight_sum + 1 / static_cast<double>(quotas.size()));
+  }
+}
+
+StoreDemand sum_demands(std::span<const StoreDemand> demands) {
+  StoreDemand total;
+  for (const StoreDemand& demand : demands) {
+    total.lookups += demand.lookups;
+    total.distinct_lookups += demand.distinct_lookups;
+    total.hedges += demand.hedges;
+    total.large_fills += std::min(demand.large_fills, demand.paced[kPacedFill]);
+    std::ranges::transform(total.paced, demand.paced, total.paced.begin(), std::plus());
+  }
+  return total;
+}
+
+}  // namespace
+
+std::vector<StoreQuota> QuotaDivider::divide_limit(std::span<const StoreDemand> demands,
+                                                   const StoreActivity& activity, TimePoint now) {
+  FENCELINE_ASSERT(!demands.empty() && now >= division_time_);
+  const double limit = request_limit_.update_limit(activity, now);
+  const double elapsed_seconds =
+      std::chrono::duration<double>(now - std::exchange(division_time_, now)).count();
+  const StoreDemand& primary = demands.back();
+  const StoreDemand total = sum_demands(demands);
+
+  essential_rate_.add_events(activity.essential_count);
+  const double essential_rate =
+      std::min(essential_rate_.update_rate(elapsed_seconds), kMaxEssentialShare * limit);
+  const Rates primary_rates =
+      divide_max_min(kPrimaryShare * limit, std::array{primary.lookups, sum_rates(primary.paced)});
+  const double primary_read_rate = primary_rates[0];
+  const double primary_paced_rate = primary_rates[1];
+  const double paced_demand = std::max(sum_rates(total.paced) - primary_paced_rate, 0.0);
+  double paced_rate = std::min(paced_demand, kPacedShare * limit);
+  const double guaranteed_rate = essential_rate + primary_paced_rate + paced_rate;
+
+  const auto update_debt = [&](double& debt, double request_count, double further_rate) {
+    debt = std::clamp(debt + request_count + (further_rate - limit) * elapsed_seconds, 0.0,
+                      kMaxDebt * limit);
+  };
+  update_debt(debt_, activity.lookup_count + activity.other_count, essential_rate);
+  update_debt(lookup_debt_, activity.lookup_count, guaranteed_rate);
+  is_overloaded_ = lookup_debt_ > kOverloadDebt * limit ||
+                   (is_overloaded_ && guaranteed_rate + total.lookups > limit);
+
+  const double available_rate =
+      is_overloaded_ ? kOverloadUtilization * limit - debt_ / kOverloadRepaymentSeconds
+                     : kTargetUtilization * limit - debt_ / kRepaymentSeconds;
+  const double shared_rate =
+      std::max(available_rate - guaranteed_rate - primary_read_rate, kMinSharedShare * limit);
+  double surplus = shared_rate;
+  const auto take_rate = [&surplus](double demand) {
+    const double rate = std::clamp(demand, 0.0, surplus);
+    surplus -= rate;
+    return rate;
+  };
+  const double overload =
+      std::clamp((total.distinct_lookups / limit - 1) / (kFullOverload - 1), 0.0, 1.0);
+  const double fill_rate =
+      take_rate(std::min(total.large_fills, overload * kMaxFillShare * shared_rate));
+  paced_rate += fill_rate;
+  const double lookup_rate = take_rate(total.lookups - primary_read_rate);
+  const double small_fill_demand = total.paced[kPacedFill] - total.large_fills;
+  paced_rate += take_rate(
+      std::min(paced_demand - small_fill_demand - paced_rate, (1 - kMaxHedgeShare) * surplus));
+  const double hedge_rate = take_rate(total.hedges);
+  const double headroom_rate = take_rate(kHeadroomShare * (total.lookups + total.hedges));
+  paced_rate += take_rate(paced_demand - paced_rate);
+
+  std::vector<StoreQuota> quotas(
+      demands.size(),
+      {.request_limit = limit, .server_count = demands.size(), .is_overloaded = is_overloaded_});
+  quotas.back().is_primary = true;
+  quotas.back().read_rate = primary_read_rate;
+  grant_paced_rates(primary_paced_rate, 0, demands.last(1), std::span(quotas).last(1));
+  surplus += grant_paced_rates(paced_rate, fill_rate, demands, quotas);
+  const double idle_rate = kIdleShare * limit / static_cast<double>(demands.size());
+  const double hedge_coverage = hedge_rate > 0 ? hedge_rate / total.hedges : 0;
+  // In an overload there is no surplus that could give a lightly loaded server its headroom.
+  const double lookup_factor = is_overloaded_ ? 1 + kHeadroomShare : 1;
+  Rates read_demands;
+  for (const auto& [demand, quota] : std::views::zip(demands, quotas)) {
+    read_demands.push_back(lookup_factor * demand.lookups + hedge_coverage * demand.hedges +
+                           idle_rate - quota.read_rate);
+  }
+  grant_read_rates(lookup_rate + hedge_rate + headroom_rate + surplus, read_demands, quotas);
+  return quotas;
+}
+
+}  // namespace fenceline
