@@ -1,16 +1,17 @@
 #include "block_storage/hash_filter.h"
 
 #include <algorithm>
-#include <bit>
-#include <cstring>
 #include <ranges>
 
+#include "block_storage/bit_string.h"
 #include "common/record_codec.h"
 
 // The Elias-Fano code of n numbers below n * 2^r. The bitmap has a 1 for each number of a bucket,
 // followed by a 0, for each of the n buckets. The remainders of r bits follow in the same order.
 namespace fenceline {
 namespace {
+
+constexpr int kHashBitCount = 36;
 
 /// A lookup can test the filters of thousands of small partitions, so those are more precise.
 std::size_t get_remainder_bit_count(std::uint64_t count) { return count <= 4096 ? 16 : 12; }
@@ -21,7 +22,7 @@ std::uint64_t get_remainder_mask(std::uint64_t count) {
 
 /// Spreads hashes with common leading bits over 64 bits. Distinct truncated hashes stay distinct.
 std::uint64_t mix_hash(std::uint64_t hash) {
-  return (hash >> (64 - kIndexHashBitCount)) * 0x9e3779b97f4a7c15;
+  return (hash >> (64 - kHashBitCount)) * 0x9e3779b97f4a7c15;
 }
 
 /// Preserves the order of `mixed_hash`.
@@ -33,37 +34,6 @@ std::uint64_t scale_hash(std::uint64_t mixed_hash, std::uint64_t count) {
 std::size_t get_bitmap_size(std::size_t count) { return (2 * count + 7) / 8; }
 std::size_t get_remainders_size(std::size_t count) {
   return (count * get_remainder_bit_count(count) + 7) / 8;
-}
-
-/// Returns at least 56 bits from `bit_offset` on, with zeros beyond the end of `bytes`.
-std::uint64_t load_bits(std::string_view bytes, std::size_t bit_offset) {
-  std::uint64_t word = 0;
-  if (bit_offset / 8 + sizeof(word) <= bytes.size()) {
-    std::memcpy(&word, &bytes[bit_offset / 8], sizeof(word));
-  } else if (bit_offset / 8 < bytes.size()) {
-    std::memcpy(&word, &bytes[bit_offset / 8], bytes.size() - bit_offset / 8);
-  }
-  return word >> bit_offset % 8;
-}
-
-void set_bits(std::string& bytes, std::size_t bit_offset, std::uint64_t value) {
-  std::size_t offset = bit_offset / 8;
-  for (value <<= bit_offset % 8; value != 0; value >>= 8, ++offset)
-    bytes[offset] = static_cast<char>(bytes[offset] | static_cast<char>(value));
-}
-
-/// Returns the bit offset that follows the first `zero_count` zeros.
-std::size_t skip_zeros(std::string_view bitmap, std::size_t zero_count) {
-  if (zero_count == 0) return 0;
-  for (std::size_t offset = 0;; offset += 64) {
-    std::uint64_t zeros = ~load_bits(bitmap, offset);
-    const auto count = static_cast<std::size_t>(std::popcount(zeros));
-    if (count >= zero_count) {
-      while (--zero_count > 0) zeros &= zeros - 1;
-      return offset + static_cast<std::size_t>(std::countr_zero(zeros)) + 1;
-    }
-    zero_count -= count;
-  }
 }
 
 }  // namespace

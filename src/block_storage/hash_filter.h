@@ -10,14 +10,7 @@
 /// 4,096.
 namespace fenceline {
 
-/// An index stores this many leading bits of a hash, and a filter ignores the others.
-inline constexpr int kIndexHashBitCount = 36;
-
-constexpr std::uint64_t truncate_hash(std::uint64_t hash) {
-  return hash >> (64 - kIndexHashBitCount) << (64 - kIndexHashBitCount);
-}
-
-/// `hashes` may have duplicates. The result is never empty.
+/// `hashes` may have duplicates. Only their leading 36 bits count. The result is never empty.
 std::string encode_hash_filter(std::vector<std::uint64_t> hashes);
 
 /// Returns true for a malformed `filter`, and for an empty one.

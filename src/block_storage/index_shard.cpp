@@ -4,7 +4,6 @@
 #include <bit>
 #include <ranges>
 
-#include "block_storage/partition_index.h"
 #include "common/checksum.h"
 #include "common/compression.h"
 #include "common/record_codec.h"
@@ -12,46 +11,115 @@
 namespace fenceline {
 namespace {
 
-constexpr std::string_view kDirectoryMagic = "FLPI";
+constexpr std::string_view kDirectoryMagic = "FLIX";
+constexpr std::string_view kFormat2DirectoryMagic = "FLPI";
 constexpr std::size_t kMaxPageEntryCount = 1024;
 constexpr std::size_t kPagesPerFilter = 8;
 constexpr int kMaxShardPageBitCount = 9;
-constexpr int kMaxPageBitCount = 28;
+constexpr int kMaxPageBitCount = 32;
 /// The end offset and the checksum.
 constexpr std::size_t kExtentRecordSize = 16;
-/// A Zstandard block of 4 bytes expands to at most 128 KiB.
-constexpr std::size_t kMaxCompressionRatio = 32 << 10;
 
-/// A page stores only the low bytes of each truncated hash, because its number implies the others.
-std::size_t get_hash_size(SegmentLayout layout) {
-  return static_cast<std::size_t>(kIndexHashBitCount - layout.page_bit_count + 7) / 8;
-}
+/// Collects entries whose keys are front-coded.
+class EntrySorter {
+ public:
+  explicit EntrySorter(std::size_t entry_count) { entries_.reserve(entry_count); }
 
-void append_key(std::string& record, std::string_view key, std::string_view base) {
-  const std::size_t common_size = count_common_bytes(key, base);
-  append_varint(record, base.size() - common_size);
-  append_sized_bytes(record, key.substr(common_size));
-}
+  void read_entry(std::uint64_t hash, std::uint64_t source, RecordReader& reader) {
+    read_front_coded(reader, key_);
+    const std::size_t offset = keys_.size();
+    const auto first_size = static_cast<std::uint32_t>(key_.size());
+    keys_ += key_;
+    read_front_coded(reader, key_);
+    keys_ += key_;
+    entries_.push_back({hash, offset, first_size, static_cast<std::uint32_t>(key_.size()),
+                        static_cast<std::uint32_t>(source)});
+  }
 
-/// `key` holds the base at first.
-void read_key(RecordReader& reader, std::string& key) {
-  key.resize(key.size() - std::min<std::size_t>(key.size(), reader.read_varint()));
-  key += reader.read_sized_bytes();
+  void skip_entry(RecordReader& reader) {
+    read_front_coded(reader, key_);
+    read_front_coded(reader, key_);
+  }
+
+  /// Sorts stably by hash. The result refers to this object.
+  std::vector<IndexEntry> sort_entries() {
+    std::ranges::stable_sort(entries_, {}, &StoredEntry::hash);
+    std::vector<IndexEntry> sorted;
+    sorted.reserve(entries_.size());
+    for (const StoredEntry& entry : entries_) {
+      const char* first = keys_.data() + entry.key_offset;
+      sorted.push_back({entry.hash,
+                        {first, entry.first_size},
+                        {first + entry.first_size, entry.last_size},
+                        entry.source});
+    }
+    return sorted;
+  }
+
+ private:
+  struct StoredEntry {
+    std::uint64_t hash;
+    std::size_t key_offset;
+    std::uint32_t first_size;
+    std::uint32_t last_size;
+    std::uint32_t source;
+  };
+
+  std::vector<StoredEntry> entries_;
+  std::string keys_;
+  std::string key_;
+};
+
+/// Returns false if `page` is malformed.
+bool visit_format_2_entries(std::string_view page, int page_bit_count, PageQuery query,
+                            EntryVisitor visit) {
+  RecordReader reader(page);
+  const std::string_view stored_hashes = reader.read_sized_bytes();
+  // A page stores only the low bytes of each hash, because its number implies the others.
+  const int stored_bit_count = kMinHashBitCount - page_bit_count;
+  const auto hash_size = static_cast<std::size_t>(stored_bit_count + 7) / 8;
+  const std::uint64_t implied_bits = get_hash_prefix(query.hash, page_bit_count)
+                                     << stored_bit_count;
+  std::vector<std::uint64_t> hashes(stored_hashes.size() / hash_size);
+  for (std::size_t index = 0; index < hashes.size(); ++index) {
+    std::uint64_t bits = 0;
+    std::memcpy(&bits, &stored_hashes[index * hash_size], hash_size);
+    hashes[index] = (implied_bits | bits) << (64 - kMinHashBitCount);
+  }
+  const auto is_selected = [&](std::uint64_t hash) {
+    return query.selects_all || hash == truncate_hash(query.hash, kMinHashBitCount);
+  };
+  while (!hashes.empty() && !is_selected(hashes.back())) hashes.pop_back();
+  if (hashes.empty()) return true;
+  const std::uint64_t locators_size = reader.read_varint();
+  if (locators_size > page.size() * kMaxKeyCompressionRatio) return false;
+  const auto locators = decompress_bytes(reader.get_remainder(), locators_size);
+  if (!locators) return false;
+  RecordReader locator_reader(*locators);
+  EntrySorter sorter(query.selects_all ? hashes.size() : 1);
+  for (const std::uint64_t hash : hashes) {
+    if (locator_reader.is_at_end()) return false;
+    if (is_selected(hash)) {
+      sorter.read_entry(hash, 0, locator_reader);
+    } else {
+      sorter.skip_entry(locator_reader);
+    }
+  }
+  std::ranges::for_each(sorter.sort_entries(), visit);
+  return true;
 }
 
 }  // namespace
-
-std::size_t count_common_bytes(std::string_view left, std::string_view right) {
-  return static_cast<std::size_t>(std::ranges::mismatch(left, right).in1 - left.begin());
-}
 
 SegmentLayout SegmentLayout::choose_layout(std::uint64_t entry_count) {
   const int page_bit_count = std::bit_width(entry_count / kMaxPageEntryCount);
   return {page_bit_count, std::max(page_bit_count - kMaxShardPageBitCount, 0)};
 }
 
+bool SegmentLayout::has_inline_filter() const { return get_shard_page_count() <= kPagesPerFilter; }
+
 std::size_t SegmentLayout::count_filters() const {
-  return get_shard_page_count() > kPagesPerFilter ? get_shard_page_count() / kPagesPerFilter : 0;
+  return has_filters && !has_inline_filter() ? get_shard_page_count() / kPagesPerFilter : 0;
 }
 
 ShardEncoder::ShardEncoder(SegmentLayout layout, std::size_t shard_index)
@@ -60,22 +128,19 @@ ShardEncoder::ShardEncoder(SegmentLayout layout, std::size_t shard_index)
 void ShardEncoder::add_entry(const IndexEntry& entry) {
   if (get_hash_prefix(entry.hash, layout_.shard_bit_count) != shard_index_) return;
   Page& page = pages_[get_hash_prefix(entry.hash, layout_.page_bit_count) & (pages_.size() - 1)];
-  page.hashes.push_back(entry.hash);
-  append_key(page.locators, entry.first, page.previous_key);
-  append_key(page.locators, entry.last, entry.first);
+  page.hashes.push_back(truncate_hash(entry.hash, layout_.hash_bit_count));
+  append_varint(page.locators, entry.source);
+  append_front_coded(page.locators, entry.first, page.previous_key);
+  append_front_coded(page.locators, entry.last, entry.first);
   page.previous_key = entry.last;
 }
 
 std::string ShardEncoder::encode_page(const Page& page) const {
-  std::string hashes;
-  for (const std::uint64_t hash : page.hashes) {
-    const std::uint64_t bits = get_hash_prefix(hash, kIndexHashBitCount);
-    hashes.append(reinterpret_cast<const char*>(&bits), get_hash_size(layout_));
-  }
-  std::string bytes;
-  append_sized_bytes(bytes, hashes);
-  append_varint(bytes, page.locators.size());
-  return bytes + compress_bytes(page.locators);
+  EntrySorter sorter(page.hashes.size());
+  RecordReader reader(page.locators);
+  for (const std::uint64_t hash : page.hashes)
+    sorter.read_entry(hash, reader.read_varint(), reader);
+  return encode_index_page(sorter.sort_entries(), layout_.get_page_layout());
 }
 
 EncodedShard ShardEncoder::finish() && {
@@ -83,6 +148,8 @@ EncodedShard ShardEncoder::finish() && {
   std::string directory(kDirectoryMagic);
   append_varint(directory, static_cast<std::uint64_t>(layout_.page_bit_count));
   append_varint(directory, static_cast<std::uint64_t>(layout_.shard_bit_count));
+  append_varint(directory, static_cast<std::uint64_t>(layout_.hash_bit_count));
+  append_varint(directory, layout_.has_filters ? 1 : 0);
   std::string extents;
   const auto append_extent = [&](const std::string& extent) {
     bytes += extent;
@@ -92,6 +159,7 @@ EncodedShard ShardEncoder::finish() && {
   for (const Page& page : pages_) append_extent(encode_page(page));
   std::string inline_filter;
   for (const auto pages : pages_ | std::views::chunk(kPagesPerFilter)) {
+    if (!layout_.has_filters && !layout_.has_inline_filter()) break;
     std::vector<std::uint64_t> hashes;
     for (const Page& page : pages)
       hashes.insert(hashes.end(), page.hashes.begin(), page.hashes.end());
@@ -111,13 +179,21 @@ Result<ShardDirectory> ShardDirectory::parse_directory(const ObjectId& object,
                                                        std::string_view bytes) {
   ShardDirectory directory;
   directory.object_ = object;
-  if (!bytes.starts_with(kDirectoryMagic)) return directory.make_malformed_error();
+  directory.has_format_2_ = bytes.starts_with(kFormat2DirectoryMagic);
+  if (!directory.has_format_2_ && !bytes.starts_with(kDirectoryMagic))
+    return directory.make_malformed_error();
   RecordReader reader(bytes.substr(kDirectoryMagic.size()));
   const std::uint64_t page_bit_count = reader.read_varint();
   const std::uint64_t shard_bit_count = reader.read_varint();
-  if (page_bit_count > kMaxPageBitCount || shard_bit_count > page_bit_count)
+  const std::uint64_t hash_bit_count =
+      directory.has_format_2_ ? kMinHashBitCount : reader.read_varint();
+  if (page_bit_count > kMaxPageBitCount || shard_bit_count > page_bit_count ||
+      hash_bit_count < kMinHashBitCount || hash_bit_count > kMaxHashBitCount) {
     return directory.make_malformed_error();
-  const SegmentLayout layout{static_cast<int>(page_bit_count), static_cast<int>(shard_bit_count)};
+  }
+  const SegmentLayout layout{static_cast<int>(page_bit_count), static_cast<int>(shard_bit_count),
+                             static_cast<int>(hash_bit_count),
+                             directory.has_format_2_ || reader.read_varint() != 0};
   directory.layout_ = layout;
   directory.extents_ = reader.read_sized_bytes();
   directory.inline_filter_ = reader.get_remainder();
@@ -172,55 +248,28 @@ std::vector<Extent> ShardDirectory::list_extents(std::size_t first_index,
   return extents;
 }
 
-Status ShardDirectory::decode_page(std::string_view page, std::uint64_t page_number,
-                                   std::optional<std::uint64_t> selected_hash,
-                                   const EntryVisitor& visit) const {
-  RecordReader reader(page);
-  const std::string_view stored_hashes = reader.read_sized_bytes();
-  const std::size_t hash_size = get_hash_size(layout_);
-  const std::uint64_t implied_bits = page_number << (kIndexHashBitCount - layout_.page_bit_count);
-  std::vector<std::uint64_t> hashes(stored_hashes.size() / hash_size);
-  for (std::size_t index = 0; index < hashes.size(); ++index) {
-    std::uint64_t bits = 0;
-    std::memcpy(&bits, &stored_hashes[index * hash_size], hash_size);
-    hashes[index] = (implied_bits | bits) << (64 - kIndexHashBitCount);
-  }
-  while (selected_hash && !hashes.empty() && hashes.back() != *selected_hash) hashes.pop_back();
-  if (hashes.empty()) return {};
-  const std::uint64_t locators_size = reader.read_varint();
-  if (locators_size > page.size() * kMaxCompressionRatio) return make_malformed_error();
-  const auto locators = decompress_bytes(reader.get_remainder(), locators_size);
-  if (!locators) return make_malformed_error();
-  RecordReader locator_reader(*locators);
-  std::string first;
-  std::string key;
-  for (const std::uint64_t hash : hashes) {
-    if (locator_reader.is_at_end()) return make_malformed_error();
-    const bool is_selected = !selected_hash || hash == *selected_hash;
-    read_key(locator_reader, key);
-    if (is_selected) first = key;
-    read_key(locator_reader, key);
-    if (is_selected) visit({hash, first, key});
-  }
-  return {};
+Status ShardDirectory::decode_page(std::string_view page, PageQuery query,
+                                   EntryVisitor visit) const {
+  const bool is_valid =
+      has_format_2_ ? visit_format_2_entries(page, layout_.page_bit_count, query, visit)
+                    : visit_page_entries(page, layout_.get_page_layout(), query, visit).has_value();
+  return is_valid ? Status() : make_malformed_error();
 }
 
 Status ShardDirectory::find_entries(std::string_view page, std::uint64_t hash,
-                                    const EntryVisitor& visit) const {
-  return decode_page(page, get_hash_prefix(hash, layout_.page_bit_count), truncate_hash(hash),
-                     visit);
+                                    EntryVisitor visit) const {
+  return decode_page(page, {hash}, visit);
 }
 
 Status ShardDirectory::scan_entries(std::string_view shard, std::uint64_t first_hash,
-                                    std::uint64_t last_hash, const EntryVisitor& visit) const {
-  const std::uint64_t last_number = get_hash_prefix(last_hash, layout_.page_bit_count);
-  for (std::uint64_t number = get_hash_prefix(first_hash, layout_.page_bit_count);
-       number <= last_number; ++number) {
-    const Extent page = get_extent(number & (layout_.get_shard_page_count() - 1));
+                                    std::uint64_t last_hash, EntryVisitor visit) const {
+  const std::uint64_t page_mask = ~std::uint64_t{0} >> layout_.page_bit_count;
+  for (std::uint64_t hash = first_hash | page_mask;; hash += page_mask + 1) {
+    const Extent page = locate_page(hash);
     if (page.offset > shard.size()) return make_malformed_error();
-    RETURN_IF_ERROR(decode_page(shard.substr(page.offset, page.size), number, std::nullopt, visit));
+    RETURN_IF_ERROR(decode_page(shard.substr(page.offset, page.size), {hash, true}, visit));
+    if (hash >= last_hash) return {};
   }
-  return {};
 }
 
 }  // namespace fenceline

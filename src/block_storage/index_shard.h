@@ -1,25 +1,16 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "block_storage/hash_filter.h"
+#include "block_storage/index_page.h"
 #include "common/object_reference.h"
 
 /// The format of an index object: its pages, then its filters, then its directory. The leading bits
 /// of a hash select the shard, the filter and the page. See docs/storage-format.md.
 namespace fenceline {
-
-/// Says that rows whose value has `hash` have keys from `first` up to those that begin with `last`.
-struct IndexEntry {
-  std::uint64_t hash = 0;
-  std::string_view first;
-  std::string_view last;
-};
-
-using EntryVisitor = std::function<void(const IndexEntry&)>;
 
 /// How a segment divides the hashes.
 struct SegmentLayout {
@@ -30,12 +21,19 @@ struct SegmentLayout {
     return std::size_t{1} << (page_bit_count - shard_bit_count);
   }
 
+  PageLayout get_page_layout() const { return {page_bit_count, hash_bit_count}; }
+
+  /// Whether a shard has so few pages that its directory holds their filter.
+  bool has_inline_filter() const;
   /// The number of a shard's filters outside its directory.
   std::size_t count_filters() const;
 
   /// The numbers of leading bits that select a page and a shard.
   int page_bit_count = 0;
   int shard_bit_count = 0;
+  int hash_bit_count = kMaxHashBitCount;
+  /// A merged segment has none outside its directories: most lookups have a match in it.
+  bool has_filters = true;
 };
 
 struct EncodedShard {
@@ -49,13 +47,14 @@ class ShardEncoder {
  public:
   ShardEncoder(SegmentLayout layout, std::size_t shard_index);
 
-  /// Ignores an entry of another shard. Entries in the order of their keys take the least space.
+  /// Ignores an entry of another shard. Entries with one hash keep their order.
   void add_entry(const IndexEntry& entry);
   EncodedShard finish() &&;
 
  private:
   struct Page {
     std::vector<std::uint64_t> hashes;
+    /// For each hash, the source and the two front-coded keys.
     std::string locators;
     std::string previous_key;
   };
@@ -86,11 +85,11 @@ class ShardDirectory {
   /// Visits the entries of `page`, which is that of `hash`, that may have `hash`.
   /// Errors: kCorruptData.
   [[nodiscard]] Status find_entries(std::string_view page, std::uint64_t hash,
-                                    const EntryVisitor& visit) const;
-  /// Visits the entries of the pages that hold the hashes from `first_hash` to `last_hash`, with
-  /// truncated hashes. `shard` is the whole object. Errors: kCorruptData.
+                                    EntryVisitor visit) const;
+  /// Visits the entries of the pages that hold the hashes from `first_hash` to `last_hash`, in the
+  /// order of their truncated hashes. `shard` is the whole object. Errors: kCorruptData.
   [[nodiscard]] Status scan_entries(std::string_view shard, std::uint64_t first_hash,
-                                    std::uint64_t last_hash, const EntryVisitor& visit) const;
+                                    std::uint64_t last_hash, EntryVisitor visit) const;
 
  private:
   std::size_t get_page_index(std::uint64_t hash) const;
@@ -98,17 +97,14 @@ class ShardDirectory {
   /// The pages have the first indexes, and the filters follow.
   Extent get_extent(std::size_t index) const;
   std::vector<Extent> list_extents(std::size_t first_index, std::size_t last_index) const;
-  Status decode_page(std::string_view page, std::uint64_t page_number,
-                     std::optional<std::uint64_t> selected_hash, const EntryVisitor& visit) const;
+  Status decode_page(std::string_view page, PageQuery query, EntryVisitor visit) const;
   std::unexpected<Error> make_malformed_error() const;
 
   ObjectId object_;
+  bool has_format_2_ = false;
   SegmentLayout layout_;
   std::string_view extents_;
   std::string_view inline_filter_;
 };
-
-/// Returns the length of the longest common prefix.
-std::size_t count_common_bytes(std::string_view left, std::string_view right);
 
 }  // namespace fenceline

@@ -20,6 +20,41 @@ constexpr std::size_t kMaxConcurrentReads = 4;
 constexpr std::uint64_t kMaxRebuildCostFactor = 8;
 /// It buffers the entries of all indexes at once, so it rebuilds them only up to this many.
 constexpr std::uint64_t kMaxRebuildBufferedCount = 2 * kMaxBufferedEntryCount;
+/// Bounds an inline page, which each version of the table stores again.
+constexpr std::size_t kMaxInlinePageSize = 512;
+constexpr std::size_t kMaxInlinePageEntryCount = 128;
+/// With 120 partitions of more entries, the short hashes of format 2 give 3% of all lookups a
+/// false match.
+constexpr std::uint64_t kMaxShortHashCount = 1 << 24;
+
+bool has_many_short_hashes(const IndexView& index) {
+  std::uint64_t count = 0;
+  for (const SegmentView& segment : list_segments(index.segments))
+    count += segment.hash_bit_count < kMaxHashBitCount ? segment.entry_count : 0;
+  return !index.is_ordered && count > kMaxShortHashCount;
+}
+
+/// Moves the entries of the inline page of `index` to `lists`.
+Status take_inline_entries(PartitionIndex& index, std::vector<EntryList>& lists) {
+  EntryList& list = lists.emplace_back();
+  return visit_page_entries(std::exchange(index.inline_page, {}), {}, {.selects_all = true},
+                            [&](const IndexEntry& entry) { list.add_entry(entry); });
+}
+
+/// Returns an empty string if the entries of `lists` exceed an inline page.
+std::string encode_inline_page(std::span<const EntryList> lists) {
+  std::vector<IndexEntry> entries;
+  for (const EntryList& list : lists) {
+    if (entries.size() + list.size() > kMaxInlinePageEntryCount) return {};
+    list.visit_entries([&](const IndexEntry& entry) {
+      entries.push_back({truncate_hash(entry.hash, kMaxHashBitCount), entry.first, entry.last});
+    });
+  }
+  std::ranges::sort(entries);
+  entries.erase(std::ranges::unique(entries).begin(), entries.end());
+  std::string page = encode_index_page(entries, {});
+  return page.size() <= kMaxInlinePageSize ? page : std::string();
+}
 
 /// The cost of rebuilds is therefore proportional to the changes between them.
 bool is_degraded(std::uint64_t changed_row_count, std::uint64_t row_count) {
@@ -62,8 +97,9 @@ bool lacks_indexes(const TableDefinition& definition, const ContentView& content
 
 bool needs_index_build(const ContentView& content, ColumnId column) {
   const std::optional<IndexView> view = find_index(content.indexes, column);
-  return !content.is_empty() && (!view || is_degraded(view->changed_row_count, content.row_count) ||
-                                 find_backfill(content.indexes, column));
+  return !content.is_empty() &&
+         (!view || is_degraded(view->changed_row_count, content.row_count) ||
+          has_many_short_hashes(*view) || find_backfill(content.indexes, column));
 }
 
 std::vector<PartitionIndex> discard_unused_indexes(ObjectSink& sink,
@@ -246,8 +282,12 @@ Task<Status> IndexWriter::finish_index(PendingIndex& pending, const ContentView&
   const std::vector<IndexSegment> backfilled = take_backfilled_segments(index);
   // An index without segments would stand for a small partition, so the first may be empty.
   if (pending.entry_count > 0 || (index.segments.empty() && !index.backfill)) {
-    CO_RETURN_IF_ERROR(
-        co_await append_segment(services_, index.segments, std::move(pending.lists)));
+    CO_RETURN_IF_ERROR(take_inline_entries(index, pending.lists));
+    if (!index.segments.empty()) index.inline_page = encode_inline_page(pending.lists);
+    if (index.inline_page.empty()) {
+      CO_RETURN_IF_ERROR(
+          co_await append_segment(services_, index.segments, std::move(pending.lists)));
+    }
   }
   // A large change can have written many segments.
   CO_RETURN_IF_ERROR(co_await merge_segments(services_, index.segments));

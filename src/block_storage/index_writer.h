@@ -77,7 +77,7 @@ class IndexWriter {
 bool lacks_indexes(const TableDefinition& definition, const ContentView& content);
 
 /// Whether `content` has rows, and its index of `column` is missing, unfinished, or has so many
-/// stale entries that it should be rebuilt.
+/// stale entries or short hashes that it should be rebuilt.
 bool needs_index_build(const ContentView& content, ColumnId column);
 
 /// Whether `content` is so small that any change of it builds the indexes that it lacks.

@@ -9,6 +9,33 @@ namespace {
 
 constexpr std::size_t kMaxConcurrentReads = 32;
 
+ManifestEntry read_manifest_entry(RecordReader& reader, std::uint64_t first_row) {
+  return {read_reference(reader, ObjectKind::kManifest),
+          {},
+          reader.read_varint(),
+          reader.read_varint(),
+          reader.read_sized_bytes(),
+          reader.read_sized_bytes(),
+          first_row};
+}
+
+/// An entry without a last key overlaps every range.
+void visit_overlapping_entries(const std::ranges::random_access_range auto& entries,
+                               std::span<const KeyRange> ranges, ManifestEntryVisitor visit) {
+  auto next = entries.begin();
+  for (const KeyRange& range : ranges) {
+    next = std::ranges::partition_point(next, entries.end(), [&](const ManifestEntry& entry) {
+      return !entry.last_key.empty() && entry.last_key < range.lower;
+    });
+    std::string_view previous_key = next == entries.begin() ? "" : next[-1].last_key;
+    for (; next != entries.end() && (!range.upper || previous_key < *range.upper); ++next) {
+      const ManifestEntry& entry = *next;
+      visit(entry, std::exchange(previous_key, entry.last_key));
+    }
+    if (next == entries.end()) return;
+  }
+}
+
 }  // namespace
 
 void append_reference(std::string& record, const ObjectReference& object) {
@@ -39,15 +66,29 @@ ManifestEntries ContentView::list_manifests() const {
   }
   std::uint64_t next_row = 0;
   for (RecordReader reader(manifest_list); !reader.is_at_end();) {
-    ManifestEntry& entry = entries.emplace_back();
-    entry.object = read_reference(reader, ObjectKind::kManifest);
-    entry.row_count = reader.read_varint();
-    entry.byte_count = reader.read_varint();
-    entry.last_key = reader.read_sized_bytes();
-    entry.summaries = reader.read_sized_bytes();
-    entry.first_row = std::exchange(next_row, next_row + entry.row_count);
+    next_row += entries.emplace_back(read_manifest_entry(reader, next_row)).row_count;
   }
   return entries;
+}
+
+std::vector<ManifestPosition> list_manifest_positions(std::string_view manifest_list) {
+  std::vector<ManifestPosition> positions;
+  std::uint64_t next_row = 0;
+  for (RecordReader reader(manifest_list); !reader.is_at_end();) {
+    positions.push_back({manifest_list.size() - reader.get_remainder().size(), next_row});
+    next_row += read_manifest_entry(reader, next_row).row_count;
+  }
+  return positions;
+}
+
+void ContentView::visit_manifests(std::span<const KeyRange> ranges,
+                                  ManifestEntryVisitor visit) const {
+  if (manifest_positions.empty()) return visit_overlapping_entries(list_manifests(), ranges, visit);
+  const auto read_entry = [&](const ManifestPosition& position) {
+    RecordReader reader(manifest_list.substr(position.offset));
+    return read_manifest_entry(reader, position.first_row);
+  };
+  visit_overlapping_entries(manifest_positions | std::views::transform(read_entry), ranges, visit);
 }
 
 Checksum ContentView::compute_identity() const {

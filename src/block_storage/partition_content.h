@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <string>
@@ -34,11 +35,25 @@ struct ManifestEntry {
 
 using ManifestEntries = absl::InlinedVector<ManifestEntry, 1>;
 
+/// Where an entry of a manifest list starts, in bytes and in rows.
+struct ManifestPosition {
+  std::size_t offset = 0;
+  std::uint64_t first_row = 0;
+};
+
+std::vector<ManifestPosition> list_manifest_positions(std::string_view manifest_list);
+
+/// Also receives the last key of the preceding manifest, which is empty for the first.
+using ManifestEntryVisitor = absl::FunctionRef<void(const ManifestEntry&, std::string_view)>;
+
 /// A PartitionContent that refers to the bytes of another object.
 struct ContentView {
   bool is_empty() const { return row_count == 0; }
   /// In key order.
   ManifestEntries list_manifests() const;
+  /// Visits, in key order, the manifests that may have keys of `ranges`, which are sorted and
+  /// disjoint. With `manifest_positions`, it skips the others by binary search.
+  void visit_manifests(std::span<const KeyRange> ranges, ManifestEntryVisitor visit) const;
   /// Equal only for contents with the same manifests.
   Checksum compute_identity() const;
 
@@ -48,6 +63,8 @@ struct ContentView {
   std::string_view inline_manifest;
   std::string_view manifest_list;
   std::string_view indexes;
+  /// Empty, or the result of `list_manifest_positions`.
+  std::span<const ManifestPosition> manifest_positions;
 };
 
 /// What a partition map holds about the rows of a partition: enough to find the one manifest that

@@ -10,24 +10,10 @@ namespace {
 
 /// Above the column ID in the header of an index.
 constexpr std::uint64_t kUnfinishedFlag = std::uint64_t{1} << 33;
+constexpr std::uint64_t kInlinePageFlag = std::uint64_t{1} << 34;
 
 std::size_t get_shard_index(const IndexSegment& segment, std::uint64_t hash) {
   return get_hash_prefix(hash, std::countr_zero(segment.shards.size()));
-}
-
-std::string pack_segments(std::span<const IndexSegment> segments) {
-  std::string packed;
-  for (const IndexSegment& segment : segments) {
-    std::string shards;
-    for (const IndexShard& shard : segment.shards) {
-      append_reference(shards, shard.object);
-      append_varint(shards, shard.directory.size);
-      append_big_endian(shards, shard.directory.checksum.value);
-    }
-    append_varint(packed, segment.entry_count);
-    append_sized_bytes(packed, shards);
-  }
-  return packed;
 }
 
 IndexShard read_shard(RecordReader& reader) {
@@ -43,7 +29,13 @@ IndexView read_index(RecordReader& reader) {
           reader.read_varint(),
           reader.read_sized_bytes(),
           reader.read_sized_bytes(),
-          (header & kUnfinishedFlag) != 0 ? reader.read_sized_bytes() : std::string_view()};
+          (header & kUnfinishedFlag) != 0 ? reader.read_sized_bytes() : std::string_view(),
+          (header & kInlinePageFlag) != 0 ? reader.read_sized_bytes() : std::string_view()};
+}
+
+std::vector<IndexSegment> unpack_segments(const IndexView& index) {
+  return list_segments(index.segments) | std::views::transform(&SegmentView::unpack_segment) |
+         std::ranges::to<std::vector>();
 }
 
 std::string pack_backfill(const BackfillState& state) {
@@ -69,10 +61,12 @@ std::optional<BackfillState> unpack_backfill(std::string_view packed) {
 /// Calls `visit(shard, its_hashes)` for each shard that holds hashes of `interval`.
 void visit_shards(const ContentView& content, HashInterval interval, const auto& visit) {
   for (RecordReader reader(content.indexes); !reader.is_at_end();) {
-    for (const IndexSegment& segment : read_index(reader).unpack_segments()) {
+    for (const IndexSegment& segment : unpack_segments(read_index(reader))) {
       const std::uint64_t mask = HashInterval().last >> std::countr_zero(segment.shards.size());
       const std::size_t last = get_shard_index(segment, interval.last);
       for (std::size_t index = get_shard_index(segment, interval.first); index <= last; ++index) {
+        // See `load_resident_version`.
+        if (segment.shards[index].object == ObjectReference{{.kind = ObjectKind::kIndex}}) continue;
         const std::uint64_t first_hash = index * (mask + 1);
         visit(segment.shards[index], HashInterval{first_hash, first_hash | mask});
       }
@@ -94,17 +88,61 @@ std::vector<IndexSegment> take_backfilled_segments(PartitionIndex& index) {
   return taken;
 }
 
-std::vector<IndexSegment> IndexView::unpack_segments() const {
-  std::vector<IndexSegment> unpacked;
-  for (RecordReader reader(segments); !reader.is_at_end();) {
-    IndexSegment& segment = unpacked.emplace_back(reader.read_varint());
-    // Even a truncated record yields a shard, whose read then fails.
-    RecordReader shards(reader.read_sized_bytes());
-    do {
-      segment.shards.push_back(read_shard(shards));
-    } while (!shards.is_at_end());
+ObjectId SegmentView::get_id() const {
+  RecordReader reader(shards);
+  return read_reference(reader, ObjectKind::kIndex).id;
+}
+
+IndexShard SegmentView::select_shard(std::uint64_t hash) const {
+  absl::InlinedVector<RecordReader, 64> readers;
+  RecordReader reader(shards);
+  do {
+    readers.push_back(reader);
+    read_shard(reader);
+  } while (!reader.is_at_end());
+  return read_shard(readers[get_hash_prefix(hash, std::countr_zero(readers.size()))]);
+}
+
+IndexSegment SegmentView::unpack_segment() const {
+  IndexSegment segment{entry_count, {}, hash_bit_count};
+  // Even a truncated record yields a shard, whose read then fails.
+  RecordReader reader(shards);
+  do {
+    segment.shards.push_back(read_shard(reader));
+  } while (!reader.is_at_end());
+  return segment;
+}
+
+std::string pack_segments(std::span<const IndexSegment> segments) {
+  std::string packed;
+  for (const IndexSegment& segment : segments) {
+    std::string shards;
+    for (const IndexShard& shard : segment.shards) {
+      append_reference(shards, shard.object);
+      append_varint(shards, shard.directory.size);
+      append_big_endian(shards, shard.directory.checksum.value);
+    }
+    append_varint(packed, segment.entry_count);
+    // Format 2 has its shards here, and never an empty list of them.
+    append_sized_bytes(packed, {});
+    append_varint(packed, static_cast<std::uint64_t>(segment.hash_bit_count));
+    append_sized_bytes(packed, shards);
   }
-  return unpacked;
+  return packed;
+}
+
+SegmentViews list_segments(std::string_view packed) {
+  SegmentViews segments;
+  for (RecordReader reader(packed); !reader.is_at_end();) {
+    SegmentView segment{reader.read_varint(), reader.read_sized_bytes(), kMinHashBitCount};
+    if (segment.shards.empty()) {
+      segment.hash_bit_count = static_cast<int>(
+          std::clamp<std::uint64_t>(reader.read_varint(), kMinHashBitCount, kMaxHashBitCount));
+      segment.shards = reader.read_sized_bytes();
+    }
+    segments.push_back(segment);
+  }
+  return segments;
 }
 
 std::uint64_t hash_index_value(std::string_view encoded_value) {
@@ -115,11 +153,13 @@ std::string pack_indexes(std::span<const PartitionIndex> indexes) {
   std::string packed;
   for (const PartitionIndex& index : indexes) {
     append_varint(packed, std::uint64_t{index.column.value} << 1 | (index.is_ordered ? 1U : 0U) |
-                              (index.backfill ? kUnfinishedFlag : 0U));
+                              (index.backfill ? kUnfinishedFlag : 0U) |
+                              (index.inline_page.empty() ? 0U : kInlinePageFlag));
     append_varint(packed, index.changed_row_count);
     append_sized_bytes(packed, index.filter);
     append_sized_bytes(packed, pack_segments(index.segments));
     if (index.backfill) append_sized_bytes(packed, pack_backfill(*index.backfill));
+    if (!index.inline_page.empty()) append_sized_bytes(packed, index.inline_page);
   }
   return packed;
 }
@@ -129,8 +169,8 @@ std::vector<PartitionIndex> unpack_indexes(std::string_view packed) {
   for (RecordReader reader(packed); !reader.is_at_end();) {
     const IndexView view = read_index(reader);
     indexes.push_back({view.column, view.is_ordered, view.changed_row_count,
-                       std::string(view.filter), view.unpack_segments(),
-                       unpack_backfill(view.backfill)});
+                       std::string(view.filter), unpack_segments(view),
+                       unpack_backfill(view.backfill), std::string(view.inline_page)});
   }
   return indexes;
 }

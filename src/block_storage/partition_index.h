@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "block_storage/index_page.h"
 #include "block_storage/partition_content.h"
 
 /// A partition has one index for each indexed column. It maps the hash of a value to locators: key
@@ -30,9 +31,29 @@ struct IndexSegment {
   std::uint64_t entry_count = 0;
   /// In the order of their hash intervals, which are equal in size. Their number is a power of 2.
   std::vector<IndexShard> shards;
+  /// The leading bits of each hash that it stores.
+  int hash_bit_count = kMaxHashBitCount;
 
   friend bool operator==(const IndexSegment&, const IndexSegment&) = default;
 };
+
+/// An IndexSegment that refers to the bytes of a partition's content.
+struct SegmentView {
+  /// The ID of its first shard, which no other segment has.
+  ObjectId get_id() const;
+  IndexShard select_shard(std::uint64_t hash) const;
+  IndexSegment unpack_segment() const;
+
+  std::uint64_t entry_count = 0;
+  /// Packed.
+  std::string_view shards;
+  int hash_bit_count = kMaxHashBitCount;
+};
+
+using SegmentViews = absl::InlinedVector<SegmentView, 4>;
+
+std::string pack_segments(std::span<const IndexSegment> segments);
+SegmentViews list_segments(std::string_view packed);
 
 /// The state of an index that lacks entries of old rows. See index_backfill.h.
 struct BackfillState {
@@ -62,6 +83,8 @@ struct PartitionIndex {
   std::vector<IndexSegment> segments;
   /// Set if the index is unfinished. Its column can also have a finished one, which it replaces.
   std::optional<BackfillState> backfill;
+  /// Empty, or an index page with the entries of the latest small changes, which no segment has.
+  std::string inline_page;
 
   friend bool operator==(const PartitionIndex&, const PartitionIndex&) = default;
 };
@@ -71,8 +94,6 @@ std::vector<IndexSegment> take_backfilled_segments(PartitionIndex& index);
 
 /// A PartitionIndex that refers to the bytes of a partition's content.
 struct IndexView {
-  std::vector<IndexSegment> unpack_segments() const;
-
   ColumnId column;
   bool is_ordered = true;
   std::uint64_t changed_row_count = 0;
@@ -81,14 +102,10 @@ struct IndexView {
   std::string_view segments;
   /// Packed. Empty if the index is finished.
   std::string_view backfill;
+  std::string_view inline_page;
 };
 
 std::uint64_t hash_index_value(std::string_view encoded_value);
-
-/// Returns the leading `bit_count` bits of `hash`. `bit_count` may be 0.
-constexpr std::uint64_t get_hash_prefix(std::uint64_t hash, int bit_count) {
-  return bit_count == 0 ? 0 : hash >> (64 - bit_count);
-}
 
 /// Returns the stored form of a list of indexes, which `find_index` searches in place.
 std::string pack_indexes(std::span<const PartitionIndex> indexes);

@@ -9,9 +9,32 @@
 
 namespace fenceline {
 
+/// Bounds the time of a merge within a statement.
+inline constexpr std::uint64_t kMaxMergedEntryCount = 1 << 24;
+
 /// Returns how many of the last segments, whose entry counts are `entry_counts`, should be merged:
 /// 1 for no merge. The counts then fall geometrically, up to a limit that bounds one merge's time.
 std::size_t count_merged_segments(std::span<const std::uint64_t> entry_counts);
+
+/// A segment whose entries `write_shards` copies.
+struct MergeInput {
+  IndexSegment segment;
+  /// Empty unless the result is a merged segment. Otherwise maps the source of each entry to its
+  /// new source, or to nothing if the entry is omitted.
+  std::vector<std::optional<std::uint32_t>> new_sources;
+};
+
+/// A merged segment has at most this many entries for one hash and source, and then one with empty
+/// keys. So a frequent value makes no page grow with the table's rows.
+inline constexpr std::size_t kMaxMergedLocatorCount = 8;
+
+/// Writes the shards [first_shard, end_shard) of a segment with the entries of `inputs` and
+/// `lists`. Holds one shard of each input in memory. Errors: kCorruptData if an input has more
+/// shards or fewer hash bits than `layout`.
+Task<Result<std::vector<IndexShard>>> write_shards(WriterServices services, SegmentLayout layout,
+                                                   std::size_t first_shard, std::size_t end_shard,
+                                                   std::span<const MergeInput> inputs,
+                                                   std::span<const EntryList> lists);
 
 /// Writes one segment with the entries of `segments` and `lists`, and discards `segments`. Holds
 /// one shard of each in memory.

@@ -20,11 +20,11 @@ constexpr CachePolicy get_cache_policy(ObjectKind kind) {
   switch (kind) {
     case ObjectKind::kTableVersion:
     case ObjectKind::kPartitionMapPage:
+    case ObjectKind::kIndexSummary:
       return {.is_catalog = true, .skips_probation = true, .is_metadata = true};
     case ObjectKind::kManifest:
       return {.skips_probation = true, .is_metadata = true};
     case ObjectKind::kIndex:
-    case ObjectKind::kIndexSummary:
       return {.is_metadata = true};
     case ObjectKind::kBlock:
     case ObjectKind::kHistory:

@@ -1,10 +1,14 @@
 #include "catalog/index_probe.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <ranges>
 
 #include "block_storage/index_shard.h"
+#include "catalog/index_coverage.h"
 #include "catalog/index_probe.pb.h"
 #include "common/concurrency.h"
 #include "common/metrics.h"
@@ -16,7 +20,7 @@ constexpr std::size_t kMaxConcurrentReads = 32;
 /// With so few large segments, a filter would cost more requests and memory than the pages that it
 /// saves.
 constexpr std::size_t kMaxUnfilteredSegmentCount = 2;
-/// Bounds a reply. A shard with further matches yields one locator for all keys.
+/// Bounds a reply. A source with further matches yields one locator with empty keys.
 constexpr std::size_t kMaxLocatorsSize = 1 << 20;
 
 /// An encoded proto::IndexProbeReply.
@@ -81,14 +85,15 @@ class ProbeEvaluator {
     }
     page_count.Increment();
     CO_ASSIGN_OR_RETURN(const SharedBytes page, co_await read_extent(directory.locate_page(hash_)));
-    bool has_all_keys = false;
+    absl::flat_hash_set<std::uint32_t> truncated_sources;
     co_return directory.find_entries(page.get_view(), hash_, [&](const IndexEntry& entry) {
-      if (has_all_keys) return;
+      locators_size_ += sizeof(proto::Locator) + entry.first.size() + entry.last.size();
+      const bool is_truncated = locators_size_ > kMaxLocatorsSize;
+      if (is_truncated && !truncated_sources.insert(entry.source).second) return;
       proto::Locator& locator = *reply_.add_locators();
       locator.set_shard_ordinal(static_cast<std::uint32_t>(ordinal));
-      locators_size_ += sizeof(locator) + entry.first.size() + entry.last.size();
-      has_all_keys = locators_size_ > kMaxLocatorsSize;
-      if (has_all_keys) return;
+      locator.set_source(entry.source);
+      if (is_truncated) return;
       locator.set_first(entry.first);
       locator.set_last(entry.last);
     });
@@ -130,94 +135,176 @@ std::vector<KeyRange> unite_ranges(std::vector<KeyRange> ranges) {
   return united;
 }
 
-/// Sends one probe for each value, and collects their locators.
+std::unexpected<Error> make_malformed_reply_error() {
+  return make_error(ErrorCode::kCorruptData, "the reply to an index probe is malformed");
+}
+
+/// The segments that one probe searches. Their ordinals count through both lists.
+struct ProbedSegments {
+  absl::InlinedVector<const IndexCoverage::Merged*, 4> merged;
+  absl::InlinedVector<const PartitionSegment*, 8> uncovered;
+};
+
+/// Sends the probes of each value, and collects their locators.
 class ProbeDispatcher {
  public:
   ProbeDispatcher(CacheReader cache, const TableVersion& table,
-                  std::span<const std::size_t> partitions, ColumnId column)
-      : ranges(partitions.size()),
-        cache_(cache),
-        table_id_(table.table_id),
+                  std::span<const std::size_t> partitions, const IndexCoverage& coverage)
+      : cache_(cache),
+        table_(table),
+        partitions_(partitions),
+        coverage_(coverage),
         plan_(cache->get_pool().get_plan()->get_table_plan(table.table_id)) {
-    for (std::size_t position = 0; position < partitions.size(); ++position) {
-      const PartitionView partition = table.partitions.get_view(partitions[position]);
-      for (IndexSegment& segment : find_index(partition.content.indexes, column)->unpack_segments())
-        segments_.emplace_back(position, std::move(segment));
-      copy_count_ = std::min<std::size_t>(
-          copy_count_, plan_->find_target(partition.lower_bound).metadata_copy_count);
-      table_size_ = std::max(table_size_, partition.content.byte_count * table.partitions.size());
+    for (const IndexCoverage::Merged& merged : coverage.merged) {
+      if (std::ranges::any_of(merged.sources, [&](const auto& source) {
+            return source && is_selected(source->partition_index);
+          })) {
+        segments_.merged.push_back(&merged);
+      }
+    }
+    for (const PartitionSegment& own : coverage.uncovered) {
+      if (is_selected(own.partition_index)) segments_.uncovered.push_back(&own);
     }
   }
 
   Task<Status> probe_value(const EncodedKey& value) {
     const std::uint64_t hash = hash_index_value(value);
-    std::string probe;
-    append_big_endian(probe, hash);
-    for (const auto& [position, segment] : segments_)
-      append_directory(probe, segment.select_shard(hash).directory);
-    const Extent& key = segments_.front().second.select_shard(hash).directory;
-    MemoryTier& memory = cache_->get_memory();
-    if (const auto cached = memory.find_derived<ProbeResult>(key, probe))
-      co_return add_locators(cached->bytes);
-    Placement placement =
-        plan_->make_placement(table_id_, plan_->find_hash_range(hash), copy_count_);
-    proto::IndexProbeRequest request;
-    request.set_probe(probe);
-    const auto has_filter_extents = [](const IndexSegment& segment) {
-      return SegmentLayout::choose_layout(segment.entry_count).count_filters() > 0;
-    };
-    request.set_reads_filters(
-        std::cmp_greater(std::ranges::count_if(segments_ | std::views::values, has_filter_extents),
-                         kMaxUnfilteredSegmentCount));
-    request.set_placement_hash(placement.hash);
-    for (const MemberId owner : placement.owners) request.add_owners(owner.value);
-    Task<Result<SharedBytes>> sending =
-        send_probe(*cache_, std::move(placement), request.SerializeAsString(),
-                   memory.prefers_slices(table_size_));
-    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await cache_.await_read(std::move(sending)));
-    CO_RETURN_IF_ERROR(add_locators(bytes));
-    memory.insert_derived(key, probe, ProbeResult{SharedBytes(std::string(bytes.get_view()))});
+    for (const auto& [partition_index, page] : coverage_.inline_pages) {
+      if (!is_selected(partition_index)) continue;
+      CO_RETURN_IF_ERROR(visit_page_entries(page, {}, {hash}, [&](const IndexEntry& entry) {
+        add_locator(partition_index, entry.first, entry.last);
+      }));
+    }
+    CO_ASSIGN_OR_RETURN(const ProbedSegments sources, co_await probe_segments(hash, segments_));
+    if (!sources.uncovered.empty()) CO_RETURN_IF_ERROR(co_await probe_segments(hash, sources));
     co_return Status();
   }
 
-  /// For each partition, in any order.
-  std::vector<std::vector<KeyRange>> ranges;
+  std::vector<PartitionLocators> take_locators() {
+    std::vector<PartitionLocators> locators;
+    locators.reserve(ranges_.size());
+    for (auto& [partition_index, ranges] : ranges_)
+      locators.push_back({partition_index, unite_ranges(std::move(ranges))});
+    return locators;
+  }
 
  private:
-  Status add_locators(const SharedBytes& bytes) {
-    proto::IndexProbeReply reply;
-    const auto is_valid = [&](const proto::Locator& locator) {
-      return locator.shard_ordinal() < segments_.size();
+  bool is_selected(std::size_t partition_index) const {
+    return std::ranges::binary_search(partitions_, partition_index);
+  }
+
+  /// Returns the sources of merged segments that have further entries with `hash`.
+  Task<Result<ProbedSegments>> probe_segments(std::uint64_t hash, const ProbedSegments& segments) {
+    absl::InlinedVector<Extent, 8> directories;
+    for (const IndexCoverage::Merged* merged : segments.merged)
+      directories.push_back(merged->stored->segment.select_shard(hash).directory);
+    for (const PartitionSegment* own : segments.uncovered)
+      directories.push_back(own->segment.select_shard(hash).directory);
+    FENCELINE_ASSERT(!directories.empty());
+    std::string probe;
+    append_big_endian(probe, hash);
+    for (const Extent& directory : directories) append_directory(probe, directory);
+    MemoryTier& memory = cache_->get_memory();
+    if (const auto cached = memory.find_derived<ProbeResult>(directories[0], probe))
+      co_return add_locators(cached->bytes, segments);
+    CO_ASSIGN_OR_RETURN(const SharedBytes bytes,
+                        co_await cache_.await_read(start_probe(hash, probe, segments)));
+    CO_ASSIGN_OR_RETURN(ProbedSegments sources, add_locators(bytes, segments));
+    memory.insert_derived(directories[0], probe,
+                          ProbeResult{SharedBytes(std::string(bytes.get_view()))});
+    co_return sources;
+  }
+
+  Task<Result<SharedBytes>> start_probe(std::uint64_t hash, const std::string& probe,
+                                        const ProbedSegments& segments) const {
+    std::size_t copy_count = std::numeric_limits<std::size_t>::max();
+    std::uint64_t partition_size = 0;
+    const auto add_partition = [&](std::size_t index) {
+      const PartitionView partition = table_.partitions.get_view(index);
+      copy_count = std::min<std::size_t>(
+          copy_count, plan_->find_target(partition.lower_bound).metadata_copy_count);
+      partition_size = std::max(partition_size, partition.content.byte_count);
     };
-    if (!reply.ParseFromString(bytes.get_view()) ||
-        !std::ranges::all_of(reply.locators(), is_valid))
-      return make_error(ErrorCode::kCorruptData, "the reply to an index probe is malformed");
-    for (const proto::Locator& locator : reply.locators()) {
-      ranges[segments_[locator.shard_ordinal()].first].push_back(
-          {locator.first(), get_prefix_successor(locator.last())});
+    if (!segments.merged.empty()) add_partition(find_merged_segment_host(table_.partitions));
+    std::size_t filtered_count = 0;
+    for (const PartitionSegment* own : segments.uncovered) {
+      add_partition(own->partition_index);
+      if (SegmentLayout::choose_layout(own->segment.entry_count).count_filters() > 0)
+        ++filtered_count;
     }
-    return {};
+    Placement placement =
+        plan_->make_placement(table_.table_id, plan_->find_hash_range(hash), copy_count);
+    proto::IndexProbeRequest request;
+    request.set_probe(probe);
+    request.set_reads_filters(filtered_count + segments.merged.size() > kMaxUnfilteredSegmentCount);
+    request.set_placement_hash(placement.hash);
+    for (const MemberId owner : placement.owners) request.add_owners(owner.value);
+    return send_probe(
+        *cache_, std::move(placement), request.SerializeAsString(),
+        cache_->get_memory().prefers_slices(partition_size * table_.partitions.size()));
+  }
+
+  void add_locator(std::size_t partition_index, std::string_view first, std::string_view last) {
+    ranges_[partition_index].push_back({EncodedKey(first), get_prefix_successor(EncodedKey(last))});
+  }
+
+  Result<ProbedSegments> add_locators(const SharedBytes& bytes, const ProbedSegments& segments) {
+    proto::IndexProbeReply reply;
+    if (!reply.ParseFromString(bytes.get_view())) return make_malformed_reply_error();
+    ProbedSegments further;
+    for (const proto::Locator& locator : reply.locators()) {
+      const std::size_t ordinal = locator.shard_ordinal();
+      if (ordinal >= segments.merged.size() + segments.uncovered.size())
+        return make_malformed_reply_error();
+      if (ordinal >= segments.merged.size()) {
+        add_locator(segments.uncovered[ordinal - segments.merged.size()]->partition_index,
+                    locator.first(), locator.last());
+        continue;
+      }
+      const auto& sources = segments.merged[ordinal]->sources;
+      if (locator.source() >= sources.size()) return make_malformed_reply_error();
+      const std::optional<PartitionSegment>& source = sources[locator.source()];
+      if (!source || !is_selected(source->partition_index)) continue;
+      if (locator.first().empty()) {
+        further.uncovered.push_back(&*source);
+      } else {
+        add_locator(source->partition_index, locator.first(), locator.last());
+      }
+    }
+    return further;
   }
 
   CacheReader cache_;
-  TableId table_id_;
+  const TableVersion& table_;
+  std::span<const std::size_t> partitions_;
+  const IndexCoverage& coverage_;
   std::shared_ptr<const TablePlan> plan_;
-  /// Each with the position of its partition.
-  std::vector<std::pair<std::size_t, IndexSegment>> segments_;
-  std::size_t copy_count_ = std::numeric_limits<std::size_t>::max();
-  std::uint64_t table_size_ = 0;
+  ProbedSegments segments_;
+  /// By partition index, in any order.
+  std::map<std::size_t, std::vector<KeyRange>> ranges_;
 };
 
 }  // namespace
 
-Task<Result<std::vector<std::vector<KeyRange>>>> probe_indexes(
-    CacheReader cache, const TableVersion& table, std::span<const std::size_t> partitions,
-    ColumnId column, std::span<const KeyRange> values) {
-  ProbeDispatcher dispatcher(cache, table, partitions, column);
+Task<Result<std::vector<PartitionLocators>>> probe_indexes(CacheReader cache,
+                                                           const TableVersion& table,
+                                                           std::span<const std::size_t> partitions,
+                                                           ColumnId column,
+                                                           std::span<const KeyRange> values) {
+  std::shared_ptr<const IndexCoverage> whole = find_index_coverage(table, column);
+  if (!whole && has_merged_segments(table, column)) {
+    CO_ASSIGN_OR_RETURN(
+        whole, co_await load_index_coverage(cache, table, column, RequestClass::kMetadata));
+  }
+  // Without merged segments, the partitions that are not selected cost nothing.
+  IndexCoverage selected;
+  for (const std::size_t index : whole ? partitions.first(0) : partitions)
+    selected.add_index(index,
+                       *find_index(table.partitions.get_view(index).content.indexes, column));
+  ProbeDispatcher dispatcher(cache, table, partitions, whole ? *whole : selected);
   const auto probe = [&](std::size_t index) { return dispatcher.probe_value(values[index].lower); };
   CO_RETURN_IF_ERROR(co_await run_concurrently(values.size(), kMaxConcurrentReads, probe));
-  for (std::vector<KeyRange>& ranges : dispatcher.ranges) ranges = unite_ranges(std::move(ranges));
-  co_return std::move(dispatcher.ranges);
+  co_return dispatcher.take_locators();
 }
 
 Task<Result<SharedBytes>> answer_index_probe(ObjectCache& cache, std::string body,

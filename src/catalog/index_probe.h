@@ -10,13 +10,21 @@
 /// the owner of the value's hash, which caches the filters and pages of its interval.
 namespace fenceline {
 
-/// Returns, for each of `partitions`, sorted and disjoint key ranges that hold every row whose
-/// `column` has one of `values`. Each range of `values` is one point, and each partition has an
-/// index on `column` with segments. In a table without a primary key, the ranges hold the results
-/// of `make_row_group_key`.
-Task<Result<std::vector<std::vector<KeyRange>>>> probe_indexes(
-    CacheReader cache, const TableVersion& table, std::span<const std::size_t> partitions,
-    ColumnId column, std::span<const KeyRange> values);
+struct PartitionLocators {
+  std::size_t partition_index = 0;
+  /// Sorted and disjoint. In a table without a primary key, they hold the results of
+  /// `make_row_group_key`.
+  std::vector<KeyRange> ranges;
+};
+
+/// Returns key ranges that hold every row of `partitions` whose `column` has one of `values`, in
+/// the order of the partitions. Omits a partition without a match. Each range of `values` is one
+/// point. `partitions` is sorted, and each has an index on `column` with segments.
+Task<Result<std::vector<PartitionLocators>>> probe_indexes(CacheReader cache,
+                                                           const TableVersion& table,
+                                                           std::span<const std::size_t> partitions,
+                                                           ColumnId column,
+                                                           std::span<const KeyRange> values);
 
 /// The handler of PeerRequestKind::kIndexProbe, which returns a proto::IndexProbeReply. It asks
 /// peers only for extents.

@@ -1,6 +1,7 @@
 #include "catalog/object_graph.h"
 
 #include "catalog/index_summary.h"
+#include "catalog/merged_segment.h"
 #include "catalog/table_version.h"
 
 namespace fenceline {
@@ -29,6 +30,8 @@ Result<std::vector<ObjectReference>> list_child_objects(const ObjectReference& o
     children = stored.pages;
     for (const auto& [column, summary] : stored.version.index_summaries)
       children.push_back(summary);
+    for (const MergedSegmentReference& merged : stored.version.merged_segments)
+      children.push_back(merged.object);
     for (const auto& page : stored.version.partitions.get_pages())
       RETURN_IF_ERROR(add_contents(*page));
   } else if (object.id.kind == ObjectKind::kPartitionMapPage) {
@@ -38,7 +41,9 @@ Result<std::vector<ObjectReference>> list_child_objects(const ObjectReference& o
     if (visit_manifest) visit_manifest(manifest);
     return list_block_objects(manifest);
   } else if (object.id.kind == ObjectKind::kIndexSummary) {
-    return list_summary_objects(bytes);
+    if (!is_merged_segment(bytes)) return list_summary_objects(bytes);
+    ASSIGN_OR_RETURN(const MergedSegment merged, decode_merged_segment(bytes));
+    for (const IndexShard& shard : merged.segment.shards) children.push_back(shard.object);
   }
   return children;
 }

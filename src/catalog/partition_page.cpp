@@ -7,6 +7,8 @@ namespace {
 
 /// Precedes the indexes. A record of format 1 has none, and an inline manifest begins with 'F'.
 constexpr char kIndexesTag = 'I';
+/// A manifest list of up to this size is searched sequentially.
+constexpr std::size_t kMaxSequentialListSize = 1024;
 
 }  // namespace
 
@@ -69,6 +71,13 @@ PartitionPage::PartitionPage(std::string records) : records_(std::move(records))
     offsets_.push_back(static_cast<std::uint32_t>(records_.size() - reader.get_remainder().size()));
   }
   summarize_partitions();
+  for (std::size_t index = 0; index < size(); ++index) {
+    if (get_records(index, index + 1).size() <= kMaxSequentialListSize) continue;
+    const std::string_view list = get_view(index).content.manifest_list;
+    if (list.size() <= kMaxSequentialListSize) continue;
+    manifest_positions_.resize(index + 1);
+    manifest_positions_.back() = list_manifest_positions(list);
+  }
 }
 
 void PartitionPage::summarize_partitions() {
@@ -83,8 +92,11 @@ void PartitionPage::summarize_partitions() {
 }
 
 std::size_t PartitionPage::get_memory_size() const {
-  return sizeof(*this) + records_.capacity() + offsets_.capacity() * sizeof(offsets_[0]) +
-         summaries_.capacity();
+  std::size_t size = sizeof(*this) + records_.capacity() +
+                     offsets_.capacity() * sizeof(offsets_[0]) + summaries_.capacity();
+  for (const std::vector<ManifestPosition>& positions : manifest_positions_)
+    size += sizeof(std::vector<ManifestPosition>) + positions.capacity() * sizeof(ManifestPosition);
+  return size;
 }
 
 RecordReader PartitionPage::open_record(std::size_t index) const {
@@ -117,6 +129,8 @@ PartitionView PartitionPage::get_view(std::size_t index) const {
     view.content.indexes = reader.read_sized_bytes();
   }
   view.content.inline_manifest = reader.get_remainder();
+  if (index < manifest_positions_.size())
+    view.content.manifest_positions = manifest_positions_[index];
   return view;
 }
 

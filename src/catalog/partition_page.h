@@ -79,6 +79,8 @@ class PartitionPage {
   /// Where each record starts, and where the last one ends.
   std::vector<std::uint32_t> offsets_;
   std::string summaries_;
+  /// By partition, up to the last one with a long manifest list.
+  std::vector<std::vector<ManifestPosition>> manifest_positions_;
 };
 
 }  // namespace fenceline

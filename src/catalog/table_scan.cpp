@@ -6,6 +6,7 @@
 #include "block_storage/index_entries.h"
 #include "block_storage/uncached_manifest.h"
 #include "catalog/block_index_probe.h"
+#include "catalog/index_coverage.h"
 #include "catalog/index_probe.h"
 #include "common/concurrency.h"
 
@@ -37,6 +38,12 @@ Task<Status> load_missing(std::vector<Slot>& slots, std::vector<Task<Result<Valu
 /// Whether `constraint` is an equality or a short list, whose values can be probed one by one.
 bool has_few_points(const ColumnConstraint& constraint) {
   return constraint.has_only_points && constraint.ranges.size() <= kMaxIndexProbeCount;
+}
+
+/// Whether each partition with rows is known to have index segments, without visiting any.
+bool has_complete_coverage(const TableVersion& table, ColumnId column) {
+  const std::shared_ptr<const IndexCoverage> coverage = find_index_coverage(table, column);
+  return coverage && coverage->is_complete;
 }
 
 void remove_duplicates(std::vector<std::size_t>& values) {
@@ -157,7 +164,7 @@ void TableScan::select_index() {
   for (const IndexDefinition& index : definition.indexes) {
     const ColumnConstraint* constraint = constraints_.find(index.columns.front());
     if (constraint == nullptr || !has_few_points(*constraint)) continue;
-    apply_inline_filters(*constraint);
+    if (!has_complete_coverage(*table_, constraint->column)) apply_inline_filters(*constraint);
     // The bounds of the partitions already apply a constraint on the partition column.
     if (indexed_constraint_ == nullptr ||
         indexed_constraint_->column == definition.partition_column)
@@ -170,6 +177,10 @@ void TableScan::select_index() {
     return column != definition.partition_column && constraints_.find(column)->has_only_points;
   });
   if (has_selective_key && !has_many_partitions) return;
+  if (has_many_partitions && has_complete_coverage(*table_, indexed_constraint_->column)) {
+    probed_partitions_ = partitions_;
+    return;
+  }
   std::uint64_t unindexed_size = 0;
   for (const std::size_t partition : partitions_) {
     const ContentView content = table_->partitions.get_view(partition).content;
@@ -211,18 +222,15 @@ Task<Status> TableScan::apply_index() {
   CO_ASSIGN_OR_RETURN(auto locators,
                       co_await probe_indexes(cache_, *table_, probed, indexed_constraint_->column,
                                              indexed_constraint_->ranges));
-  std::vector<std::size_t> excluded;
-  for (const auto& [partition, ranges] : std::views::zip(probed, locators)) {
+  for (const auto& [partition, ranges] : locators) {
     std::vector<KeyRange> searched = intersect_ranges(ranges, query_.key_ranges);
-    if (searched.empty()) {
-      excluded.push_back(partition);
-    } else {
-      locators_.emplace(partition, std::move(searched));
-    }
+    if (!searched.empty()) locators_.emplace(partition, std::move(searched));
   }
-  std::erase_if(partitions_, [&](std::size_t partition) {
-    return std::ranges::binary_search(excluded, partition);
-  });
+  std::vector<std::size_t> remaining =
+      locators_ | std::views::keys | std::ranges::to<std::vector>();
+  std::ranges::set_difference(partitions_, probed, std::back_inserter(remaining));
+  std::ranges::sort(remaining);
+  partitions_ = std::move(remaining);
   co_return Status();
 }
 
@@ -291,14 +299,11 @@ std::vector<ManifestCandidate> TableScan::select_manifests(
   for (const std::size_t index : partitions) {
     const std::span<const KeyRange> ranges = get_search_ranges(index);
     if (ranges.empty()) continue;
-    std::string_view previous_key;
-    for (const ManifestEntry& entry : table_->partitions.get_view(index).content.list_manifests()) {
-      const bool has_key = entry.last_key.empty() ||
-                           !find_overlapping_ranges(ranges, previous_key, entry.last_key).empty();
-      if (has_key && constraints_.may_match(entry.summaries))
-        candidates.push_back({index, entry, previous_key, ranges});
-      previous_key = entry.last_key;
-    }
+    table_->partitions.get_view(index).content.visit_manifests(
+        ranges, [&](const ManifestEntry& entry, std::string_view previous_key) {
+          if (constraints_.may_match(entry.summaries))
+            candidates.push_back({index, entry, previous_key, ranges});
+        });
   }
   return candidates;
 }

@@ -44,7 +44,8 @@ void release_stored_form(ObjectCache& cache, const Extent& extent) {
 std::size_t TableVersion::get_memory_size() const {
   std::size_t size =
       sizeof(TableDefinition) + definition->columns.size() * sizeof(ColumnDefinition);
-  for (const auto& page : partitions.get_pages()) size += page->get_memory_size();
+  for (const auto& page : partitions.get_pages())
+    size += page->reference ? sizeof(page) : page->get_memory_size();
   return size;
 }
 
@@ -67,6 +68,12 @@ std::string encode_table_version(const TableVersion& version) {
     proto::IndexSummaryReference& summary = *message.add_index_summaries();
     summary.set_column_id(column.value);
     encode_reference(object, *summary.mutable_object());
+  }
+  for (const MergedSegmentReference& reference : version.merged_segments) {
+    proto::MergedSegmentReference& merged = *message.add_merged_segments();
+    merged.set_column_id(reference.column.value);
+    encode_reference(reference.object, *merged.mutable_object());
+    merged.set_is_finished(reference.is_finished);
   }
   message.set_table_id(version.table_id.value);
   if (version.origin) encode_reference(*version.origin, *message.mutable_origin());
@@ -92,6 +99,11 @@ Result<StoredTableVersion> decode_table_version(std::string_view bytes) {
   for (const proto::IndexSummaryReference& summary : message.index_summaries()) {
     ASSIGN_OR_RETURN(stored.version.index_summaries[ColumnId{summary.column_id()}],
                      decode_reference(summary.object()));
+  }
+  for (const proto::MergedSegmentReference& merged : message.merged_segments()) {
+    ASSIGN_OR_RETURN(const ObjectReference object, decode_reference(merged.object()));
+    stored.version.merged_segments.push_back(
+        {ColumnId{merged.column_id()}, object, merged.is_finished()});
   }
   stored.version.table_id = TableId{message.table_id()};
   if (message.has_origin()) {

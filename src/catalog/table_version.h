@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,8 +12,36 @@
 
 namespace fenceline {
 
+struct IndexCoverage;
+
+/// See merged_segment.h.
+struct MergedSegmentReference {
+  ColumnId column;
+  ObjectReference object;
+  /// Lookups ignore one whose merge is in progress.
+  bool is_finished = false;
+
+  friend bool operator==(const MergedSegmentReference&, const MergedSegmentReference&) = default;
+};
+
+/// The results of `load_index_coverage` for one version. A copy is empty, because a version is
+/// copied to be changed.
+struct CoverageCache {
+  CoverageCache() = default;
+  CoverageCache(const CoverageCache&) {}
+  // NOLINTNEXTLINE(bugprone-unhandled-self-assignment,cert-oop54-cpp)
+  CoverageCache& operator=(const CoverageCache&) {
+    coverages.clear();
+    return *this;
+  }
+
+  std::mutex mutex;
+  std::map<ColumnId, std::shared_ptr<const IndexCoverage>> coverages;
+};
+
 /// A table's definition and rows at one position of the log. Immutable once shared.
 struct TableVersion {
+  /// Omits the pages that are objects of their own, which the cache counts separately.
   std::size_t get_memory_size() const;
 
   std::shared_ptr<const TableDefinition> definition;
@@ -24,6 +53,9 @@ struct TableVersion {
   /// If this version only changes how rows are indexed: the oldest one with the same rows and
   /// definition.
   std::optional<ObjectReference> origin;
+  /// The oldest comes first. A commit takes them from its base version, unless `origin` is set.
+  std::vector<MergedSegmentReference> merged_segments;
+  mutable CoverageCache coverage_cache;
 };
 
 const ResidencyTarget& find_residency_target(const TablePlan& plan, const TableVersion& table,

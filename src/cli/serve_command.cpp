@@ -170,6 +170,8 @@ void add_serve_command(CLI::App& program) {
       options->cache.disk_size = kDefaultDiskCacheSize;
     if (options->cache.disk_size > 0 && options->cache.directory.empty())
       options->cache.directory = get_default_cache_directory(options->sql_address);
+    options->cache.catalog_memory_size =
+        std::max(options->cache.catalog_memory_size, options->cache.memory_size / 8);
     options->store.thread_count = options->compute_thread_count / 8 + 1;
     options->administrator_password = read_secret(kAdministratorPasswordVariable);
     options->http_password = read_secret(kHttpPasswordVariable);

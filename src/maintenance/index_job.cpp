@@ -2,6 +2,7 @@
 
 #include "block_storage/index_backfill.h"
 #include "common/metrics.h"
+#include "maintenance/index_merge.h"
 
 namespace fenceline {
 namespace {
@@ -101,6 +102,11 @@ class IndexJob final : public TableJob {
     if (needs_backfill_start(definition, content.get_view()))
       return std::make_unique<BackfillStartStep>();
     return std::make_unique<BackfillStep>(definition, std::move(content), max_memory_size);
+  }
+
+  Task<Result<std::unique_ptr<TableStep>>> make_table_step(
+      ObjectCache& cache, const TableVersion& table, std::size_t max_memory_size) const override {
+    return make_index_merge_step(cache, table, {max_memory_size});
   }
 
   /// A commit that leaves no partition without an index releases the summaries of format 1.

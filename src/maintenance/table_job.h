@@ -33,6 +33,19 @@ class PartitionStep {
       WriterServices services, const TableDefinition& definition, PartitionContent current) = 0;
 };
 
+/// A bounded amount of work on what a table version has besides its partitions. Its objects are
+/// treated like those of a PartitionStep.
+class TableStep {
+ public:
+  virtual ~TableStep() = default;
+
+  virtual std::size_t get_memory_size() const = 0;
+  /// Runs without the table's lock.
+  virtual Task<Status> prepare_result(WriterServices services) = 0;
+  /// Runs under the table's lock. Returns false if another commit has made the step obsolete.
+  virtual bool install_result(TableVersion& current) = 0;
+};
+
 class TableJob {
  public:
   virtual ~TableJob() = default;
@@ -47,6 +60,13 @@ class TableJob {
   virtual std::unique_ptr<PartitionStep> make_step(const TableDefinition& definition,
                                                    PartitionContent content,
                                                    std::size_t max_memory_size) const = 0;
+  /// Called once no partition needs a step. Returns null if `table`, which outlives the result,
+  /// needs none either.
+  virtual Task<Result<std::unique_ptr<TableStep>>> make_table_step(
+      ObjectCache& /*cache*/, const TableVersion& /*table*/,
+      std::size_t /*max_memory_size*/) const {
+    co_return nullptr;
+  }
   /// Whether `table` needs a new version even if no partition needs a step.
   virtual bool needs_commit(const TableVersion& table) const = 0;
 

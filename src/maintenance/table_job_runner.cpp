@@ -27,6 +27,12 @@ constexpr int kReportedFailureCount = 7;
 
 /// For the steps of all tables.
 std::size_t get_job_memory_limit() { return get_memory_budget() / 4; }
+std::size_t get_step_memory_limit() { return std::min(get_job_memory_limit(), kMaxStepMemorySize); }
+
+WriterServices make_services(Transaction& transaction, StepSink& sink, RequestClass read_class) {
+  const WriterServices own = transaction.get_writer_services();
+  return {own.cache, sink, own.runtime, own.throttle, read_class};
+}
 
 /// Returns the indexes of the partitions for the next commit. The last ones, which are usually the
 /// newest and the most read, come first.
@@ -49,11 +55,6 @@ std::vector<std::size_t> select_partitions(const TableJob& job, const TableVersi
 }  // namespace
 
 struct TableJobRunner::PlannedStep {
-  WriterServices make_services(Transaction& transaction, RequestClass read_class) {
-    const WriterServices own = transaction.get_writer_services();
-    return {own.cache, sink, own.runtime, own.throttle, read_class};
-  }
-
   /// Returns the index of the changed partition in `table`, or nothing if the step was not applied.
   Task<Result<std::optional<std::size_t>>> install_result(Transaction& transaction,
                                                           TableVersion& table) {
@@ -64,7 +65,7 @@ struct TableJobRunner::PlannedStep {
     std::optional<PartitionContent> content;
     if (status && index) {
       // Writers wait for these reads, so they do not use the quota of background work.
-      const WriterServices services = make_services(transaction, RequestClass::kUpload);
+      const WriterServices services = make_services(transaction, sink, RequestClass::kUpload);
       CO_ASSIGN_OR_RETURN(content, co_await step->install_result(services, *table.definition,
                                                                  partitions[*index].content));
     }
@@ -196,6 +197,10 @@ Task<Result<TableJobRunner::Outcome>> TableJobRunner::run_turn(TableId table, Ta
     if (outcome == Outcome::kCommitted) co_return outcome;
     is_deferred |= outcome == Outcome::kDeferred;
   }
+  for (const TableJob* job : jobs_) {
+    CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await run_table_step(*job, base));
+    if (outcome != Outcome::kFinished) co_return outcome;
+  }
   if (is_deferred) co_return Outcome::kDeferred;
   work.examined_version = entry->version.id;
   work.backoffs.clear();
@@ -221,7 +226,7 @@ Task<Result<TableJobRunner::Outcome>> TableJobRunner::run_steps(const TableJob& 
   CO_ASSIGN_OR_RETURN(const auto transaction,
                       Transaction::begin(transactions_, nullptr, interruption));
   transaction->set_lock_timeout(kLockTimeout);
-  const std::size_t memory_size = std::min(get_job_memory_limit(), kMaxStepMemorySize);
+  const std::size_t memory_size = get_step_memory_limit();
   std::vector<PlannedStep> steps;
   for (const std::size_t index : indexes) {
     Partition partition = base.version->partitions[index];
@@ -251,28 +256,65 @@ Task<Result<TableJobRunner::Outcome>> TableJobRunner::run_steps(const TableJob& 
   co_return has_committed ? Outcome::kCommitted : Outcome::kDeferred;
 }
 
-Task<Status> TableJobRunner::prepare_step(PlannedStep& planned, Transaction& transaction) {
-  const std::size_t size = planned.step->get_memory_size();
-  FENCELINE_ASSERT(size <= get_job_memory_limit());
+Task<Result<TableJobRunner::Outcome>> TableJobRunner::run_table_step(const TableJob& job,
+                                                                     const TableState& base) {
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<TableStep> step,
+                      co_await job.make_table_step(cache_, *base.version, get_step_memory_limit()));
+  if (!step) co_return Outcome::kFinished;
+  const Interruption interruption;
+  CO_ASSIGN_OR_RETURN(const auto transaction,
+                      Transaction::begin(transactions_, nullptr, interruption));
+  transaction->set_lock_timeout(kLockTimeout);
+  StepSink sink(transaction->get_writer_services().sink);
+  const WriterServices services = make_services(*transaction, sink, RequestClass::kCollection);
+  CO_RETURN_IF_ERROR(
+      co_await run_preparation(step->get_memory_size(), step->prepare_result(services)));
+  CO_RETURN_IF_ERROR(co_await transaction->wait_for_uploads());
+  CO_ASSIGN_OR_RETURN(const auto current, co_await lock_table(base.entry, *transaction));
+  if (!current) co_return Outcome::kDeferred;
+  TableVersion version = *current->version;
+  if (!step->install_result(version)) co_return Outcome::kDeferred;
+  sink.keep_changes();
+  transaction->update_table(current->entry, std::move(version), ChangeKind::kStorageLayout);
+  CO_RETURN_IF_ERROR(co_await transaction->commit());
+  co_return Outcome::kCommitted;
+}
+
+Task<Status> TableJobRunner::run_preparation(std::size_t memory_size, Task<Status> preparation) {
+  FENCELINE_ASSERT(memory_size <= get_job_memory_limit());
   MemoryReservation memory("background work on a table");
-  while (reserved_memory_size_ + size > get_job_memory_limit() || !memory.resize(size))
+  while (reserved_memory_size_ + memory_size > get_job_memory_limit() ||
+         !memory.resize(memory_size))
     co_await sleep_for(kMemoryPollInterval);
-  reserved_memory_size_ += size;
-  planned.status = co_await planned.step->prepare_result(
-      planned.make_services(transaction, RequestClass::kCollection));
-  reserved_memory_size_ -= size;
+  reserved_memory_size_ += memory_size;
+  const Status status = co_await std::move(preparation);
+  reserved_memory_size_ -= memory_size;
+  co_return status;
+}
+
+Task<Status> TableJobRunner::prepare_step(PlannedStep& planned, Transaction& transaction) {
+  const WriterServices services =
+      make_services(transaction, planned.sink, RequestClass::kCollection);
+  planned.status = co_await run_preparation(planned.step->get_memory_size(),
+                                            planned.step->prepare_result(services));
   co_return Status();
+}
+
+Task<Result<std::optional<TableState>>> TableJobRunner::lock_table(const TableEntry& entry,
+                                                                   Transaction& transaction) {
+  ++lock_waiter_count_;
+  start_worker();
+  Result<std::optional<TableState>> locked = co_await transaction.lock_relation(entry.name);
+  --lock_waiter_count_;
+  if (locked && *locked && (*locked)->entry.id != entry.id) co_return std::nullopt;
+  co_return locked;
 }
 
 Task<Result<bool>> TableJobRunner::commit_steps(const TableJob& job, const TableEntry& entry,
                                                 std::span<PlannedStep> steps,
                                                 Transaction& transaction) {
-  ++lock_waiter_count_;
-  start_worker();
-  Result<std::optional<TableState>> locked = co_await transaction.lock_relation(entry.name);
-  --lock_waiter_count_;
-  CO_ASSIGN_OR_RETURN(const auto current, std::move(locked));
-  if (!current || current->entry.id != entry.id) co_return false;
+  CO_ASSIGN_OR_RETURN(const auto current, co_await lock_table(entry, transaction));
+  if (!current) co_return false;
   TableVersion version = *current->version;
   bool needs_commit = steps.empty();
   std::size_t finished_count = 0;

@@ -61,6 +61,13 @@ class TableJobRunner {
   Task<Result<Outcome>> run_turn(TableId table, TableWork& work);
   /// Runs one step each for some partitions of `base`, in one transaction.
   Task<Result<Outcome>> run_steps(const TableJob& job, const TableState& base, TableWork& work);
+  /// Runs the table step of `job` in one transaction, if `base` needs one.
+  Task<Result<Outcome>> run_table_step(const TableJob& job, const TableState& base);
+  /// Reserves `memory_size` bytes for the duration of `preparation`.
+  Task<Status> run_preparation(std::size_t memory_size, Task<Status> preparation);
+  /// Returns nothing if `entry` no longer names the same table.
+  Task<Result<std::optional<TableState>>> lock_table(const TableEntry& entry,
+                                                     Transaction& transaction);
   /// Sets `planned.status`, and always succeeds, so that a partition cannot fail the others.
   Task<Status> prepare_step(PlannedStep& planned, Transaction& transaction);
   /// Locks the table, and returns false if all of `steps` have failed or are obsolete.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
+#include "catalog/index_coverage.h"
 #include "common/metrics.h"
 #include "residency/range_handover.h"
 
@@ -168,7 +169,7 @@ Task<> Filler::update_table(TableId id) {
     if (const TableEntry* entry = snapshot->find_table(id)) reference = entry->version;
   }
   Result<std::shared_ptr<const TableVersion>> version;
-  if (reference) version = co_await load_table_version(cache_, *reference, RequestClass::kFill);
+  if (reference) version = co_await load_resident_version(cache_, *reference);
   std::shared_ptr<const TablePlan> plan = plan_->get_table_plan(id);
   if (!reference || !owns_any_range(*plan, own_id_)) {
     inventory_.remove_table(id);

@@ -1,6 +1,7 @@
 #include "residency/layout_tracker.h"
 
 #include "block_storage/partition_index.h"
+#include "catalog/index_coverage.h"
 #include "common/concurrency.h"
 #include "residency/resident_partitions.h"
 
@@ -72,7 +73,7 @@ Task<> LayoutTracker::update_layouts() {
 
 Task<Status> LayoutTracker::update_layout(TableId id, ObjectReference version,
                                           TableLayouts& layouts, bool& has_failures) {
-  const auto table = co_await load_table_version(cache_, version, RequestClass::kFill);
+  const auto table = co_await load_resident_version(cache_, version);
   has_failures |= !table;
   if (!table) co_return Status();
   measured_versions_[id] = version.id;

@@ -94,15 +94,19 @@ std::vector<PartitionResidency> PoolState::describe_partitions(const TableVersio
   const std::shared_ptr<const TablePlan> reported_table_plan = reported_plan->get_table_plan(id);
   const OwnerReports reports(*this, id);
   std::vector<PartitionResidency> partitions;
-  for (const PartitionSize& size : measure_partitions(table.partitions)) {
+  for (PartitionSize& size : measure_partitions(table.partitions)) {
+    const PartitionSize reported_size =
+        find_partition_size(*reported_layouts, id, size.lower_bound);
+    // Only the layouts know which index segments are merged.
+    if (!table.merged_segments.empty() && reported_size.block_bytes == size.block_bytes)
+      size.metadata_bytes = reported_size.metadata_bytes;
     const ResidencyTarget& target = table_plan->find_target(size.lower_bound);
     ResidencyTarget reported = reported_table_plan->find_target(size.lower_bound);
     reported.copy_count = std::min(reported.copy_count, target.copy_count);
     reported.metadata_copy_count =
         std::min(reported.metadata_copy_count, target.metadata_copy_count);
     const double planned_size = compute_planned_size(size, target);
-    const double held_size = reports.compute_held_size(
-        find_partition_size(*reported_layouts, id, size.lower_bound), reported);
+    const double held_size = reports.compute_held_size(reported_size, reported);
     double fraction = size.block_bytes > 0 ? 0 : 1;
     if (planned_size > 0) fraction = std::clamp(held_size / planned_size, 0.0, 1.0);
     partitions.push_back({target.copy_count, fraction});

@@ -7,6 +7,11 @@
 namespace fenceline {
 namespace {
 
+/// `version` is null for a dropped table.
+bool lacks_index(const TableVersion* version, const MergedSegmentReference& merged) {
+  return version == nullptr || !version->definition->get_indexed_columns().contains(merged.column);
+}
+
 /// Returns `table.current` with the reference of its new version object.
 Task<Result<TableState>> store_version(const OpenTable& table, Uploader& uploader,
                                        ObjectCache& cache) {
@@ -25,6 +30,10 @@ Task<Result<TableState>> store_version(const OpenTable& table, Uploader& uploade
   TableVersion stored{
       version.definition, PartitionMap(pages), {}, version.table_id, version.origin};
   if (table.base) stored.index_summaries = select_required_summaries(*table.base->version, stored);
+  if (table.base) {
+    stored.merged_segments = (version.origin ? version : *table.base->version).merged_segments;
+    std::erase_if(stored.merged_segments, std::bind_front(lacks_index, &stored));
+  }
   TableState state{table.current->entry};
   CO_ASSIGN_OR_RETURN(
       state.entry.version,
@@ -46,6 +55,9 @@ void discard_replaced_metadata(const TableState& base, const TableVersion* succe
   for (const auto& [column, summary] : base.version->index_summaries) {
     if (successor == nullptr || !successor->index_summaries.contains(column))
       uploader.discard_object({summary, true});
+  }
+  for (const MergedSegmentReference& merged : base.version->merged_segments) {
+    if (lacks_index(successor, merged)) uploader.discard_object({merged.object, true});
   }
 }
 

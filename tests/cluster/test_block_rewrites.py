@@ -92,13 +92,13 @@ def test_row_change_writes_at_most_one_index_object(own_cluster):
             INSERT INTO t SELECT g, g % 1000, 0 FROM generate_series(0, 9999) g"""
         )
         for sql, expected_count in [
-            ("UPDATE t SET amount = 1 WHERE id IN (5, 5000)", 1),
+            ("UPDATE t SET amount = 1 WHERE id IN (5, 5000)", 0),
             ("DELETE FROM t WHERE id BETWEEN 20 AND 29", 0),
-            ("INSERT INTO t VALUES (20, 7)", 1),
-            ("UPDATE t SET code = 900 WHERE id = 20", 1),
+            ("INSERT INTO t VALUES (20, 7)", 0),
+            ("UPDATE t SET code = 900 WHERE id = 20", 0),
             ("UPDATE t SET code = NULL WHERE id = 20", 0),
             ("DELETE FROM t WHERE id BETWEEN 1024 AND 2047", 0),
-            ("INSERT INTO t SELECT -g, 0 FROM generate_series(1, 100) g", 1),
+            ("INSERT INTO t SELECT -g, g FROM generate_series(1, 200) g", 1),
         ]:
             assert count_new_objects(own_cluster, client, sql, ".index") == expected_count, sql
 

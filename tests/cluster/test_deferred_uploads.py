@@ -49,8 +49,9 @@ def test_only_the_first_two_and_the_last_version_are_uploaded(own_cluster, clien
             with client.transaction() if uses_savepoints else contextlib.nullcontext():
                 increment_amount(client, 1)
     new_keys = set(own_cluster.store.list_keys()) - initial_keys
-    for suffix in (".parquet", ".index", ".manifest"):
-        assert sum(key.endswith(suffix) for key in new_keys) == 3
+    # So few index entries stay in the partition map.
+    for suffix, expected_count in ((".parquet", 3), (".index", 0), (".manifest", 3)):
+        assert sum(key.endswith(suffix) for key in new_keys) == expected_count
     assert fetch_total(client) == 20
 
 

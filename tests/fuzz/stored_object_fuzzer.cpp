@@ -3,6 +3,8 @@
 
 #include "block_storage/index_shard.h"
 #include "block_storage/manifest.pb.h"
+#include "catalog/merged_segment.h"
+#include "catalog/merged_segment.pb.h"
 #include "catalog/table_version.h"
 #include "catalog/table_version.pb.h"
 #include "common/checksum.h"
@@ -37,6 +39,8 @@ std::string encode_page_records(const PartitionPage& page) {
   std::string records;
   for (const PartitionView& partition : page.list_views()) {
     std::ignore = list_content_objects(partition.content);
+    partition.content.visit_manifests({{KeyRange{std::string(partition.name)}}},
+                                      [](const ManifestEntry&, std::string_view) {});
     records += encode_partition(partition.copy_partition());
   }
   return encode_partition_page(PartitionPage(std::move(records)));
@@ -58,7 +62,8 @@ void check_log(FuzzedDataProvider& provider) {
 
 void check_index_shard(FuzzedDataProvider& provider) {
   const auto hash = provider.ConsumeIntegral<std::uint64_t>();
-  const std::string directory_bytes = "FLPI" + provider.ConsumeRandomLengthString();
+  const char* magic = provider.ConsumeBool() ? "FLIX" : "FLPI";
+  const std::string directory_bytes = magic + provider.ConsumeRandomLengthString();
   const std::string shard = provider.ConsumeRemainingBytesAsString();
   const auto directory = ShardDirectory::parse_directory({}, directory_bytes);
   if (!directory) return;
@@ -66,6 +71,22 @@ void check_index_shard(FuzzedDataProvider& provider) {
   directory->locate_filter(hash);
   std::ignore = directory->find_entries(shard, hash, ignore_entry);
   std::ignore = directory->scan_entries(shard, hash, hash, ignore_entry);
+}
+
+/// The entries of an accepted page must be encodable again.
+void check_index_page(FuzzedDataProvider& provider) {
+  const PageLayout layout{provider.ConsumeIntegralInRange(0, 32),
+                          provider.ConsumeIntegralInRange(kMinHashBitCount, kMaxHashBitCount)};
+  const PageQuery query{provider.ConsumeIntegral<std::uint64_t>(), provider.ConsumeBool()};
+  const auto check_entry = [&](const IndexEntry& entry) {
+    int match_count = 0;
+    const auto count_match = [&](const IndexEntry& copy) { match_count += copy == entry ? 1 : 0; };
+    FENCELINE_ASSERT(visit_page_entries(encode_index_page({&entry, 1}, layout), layout,
+                                        {entry.hash}, count_match));
+    FENCELINE_ASSERT(match_count == 1);
+  };
+  std::ignore =
+      visit_page_entries(provider.ConsumeRemainingBytesAsString(), layout, query, check_entry);
 }
 
 void check_hash_filter(FuzzedDataProvider& provider) {
@@ -83,7 +104,7 @@ void check_unstructured_bytes(const std::string& bytes) {
 
 void check_input(std::string_view input) {
   FuzzedDataProvider provider = make_provider(input);
-  switch (provider.ConsumeIntegralInRange(0, 7)) {
+  switch (provider.ConsumeIntegralInRange(0, 9)) {
     case 0:
       return check_log(provider);
     case 1:
@@ -103,6 +124,11 @@ void check_input(std::string_view input) {
       return check_index_shard(provider);
     case 6:
       return check_hash_filter(provider);
+    case 7:
+      return check_index_page(provider);
+    case 8:
+      return check_round_trip(make_object<proto::MergedSegment>(provider, "FLMS"),
+                              decode_merged_segment, encode_merged_segment);
     default:
       return check_unstructured_bytes(provider.ConsumeRemainingBytesAsString());
   }

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/merged_segment.h"
 #include "catalog/object_graph.h"
 #include "catalog/table_version.h"
 #include "support/value_generator.h"
@@ -75,6 +76,24 @@ TEST(CatalogFormat, round_trips_partition_pages) {
   });
 }
 
+TEST(CatalogFormat, round_trips_merged_segments_and_lists_their_shards) {
+  check_property([] {
+    const auto draw_object = [] { return draw_reference(ObjectKind::kIndex); };
+    MergedSegment merged{draw_list(0, 5, [&] { return draw_object().id; }),
+                         {draw_integer<std::uint64_t>(), {}, kMinHashBitCount + draw_integer(13)},
+                         2 + draw_integer(20)};
+    const std::vector<ObjectReference> shards = draw_list(2, 4, draw_object);
+    for (const ObjectReference& shard : shards)
+      merged.segment.shards.push_back({shard, shard.get_extent()});
+    const StoredObject object =
+        make_stored_object({.kind = ObjectKind::kIndexSummary}, encode_merged_segment(merged));
+    RC_ASSERT((decode_merged_segment(object.bytes.get_view()).value() == merged));
+    RC_ASSERT(list_child_objects(object.reference, object.bytes.get_view()).value() == shards);
+    merged.shard_bit_count = 0;
+    RC_ASSERT(!decode_merged_segment(encode_merged_segment(merged)).has_value());
+  });
+}
+
 TEST(CatalogFormat, round_trips_table_versions) {
   check_property([] {
     const std::vector<Partition> partitions = draw_list(1, 3, draw_partition);
@@ -89,10 +108,15 @@ TEST(CatalogFormat, round_trips_table_versions) {
     if (pages.empty()) pages.push_back(std::make_shared<PartitionPage>(make_page(partitions)));
     TableVersion version{std::make_shared<TableDefinition>(draw_definition()), PartitionMap(pages)};
     version.table_id = {draw_integer<std::uint64_t>()};
+    version.merged_segments = draw_list(0, 3, [] {
+      return MergedSegmentReference{
+          {draw_integer<std::uint32_t>()}, draw_reference(), draw_boolean()};
+    });
 
     const StoredTableVersion stored = decode_table_version(encode_table_version(version)).value();
     RC_ASSERT((*stored.version.definition == *version.definition));
     RC_ASSERT(stored.version.table_id == version.table_id);
+    RC_ASSERT((stored.version.merged_segments == version.merged_segments));
     RC_ASSERT(stored.pages == references);
     RC_ASSERT(has_partitions(stored.version.partitions,
                              references.empty() ? partitions : std::vector<Partition>()));

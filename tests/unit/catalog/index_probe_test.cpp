@@ -286,6 +286,24 @@ TEST_P(IndexProbeTest, gives_a_small_ordered_partition_only_an_inline_filter) {
   EXPECT_EQ(check_lookup(2501), 0U);
 }
 
+/// Without a key, all rows of a changed block get new entries.
+class KeyedIndexProbeTest : public IndexProbeTest {};
+INSTANTIATE_TEST_SUITE_P(WithKey, KeyedIndexProbeTest, testing::Values(true));
+
+TEST_P(KeyedIndexProbeTest, writes_no_index_object_for_most_single_row_inserts) {
+  change_rows(draw_rows(20'000, false));
+  std::set<ObjectId> index_ids;
+  std::vector<std::int64_t> codes;
+  for (int count = 0; count < 100; ++count) {
+    const std::vector<Row> rows = draw_rows(1, false);
+    change_rows(rows);
+    EXPECT_EQ(check_lookup(codes.emplace_back(rows[0].second)), 1U);
+    for (const auto& object : list_index_objects(content_.get_view())) index_ids.insert(object.id);
+  }
+  EXPECT_EQ(index_ids.size(), 2U);
+  for (const std::int64_t code : codes) EXPECT_EQ(check_lookup(code), 1U);
+}
+
 TEST_P(IndexProbeTest, skips_the_index_while_bounds_locate_the_values) {
   std::vector<Row> rows;
   for (std::int64_t id = 0; id < 30'000; ++id) rows.emplace_back(id * 2, id);
@@ -306,7 +324,7 @@ TEST_P(IndexProbeTest, finds_a_value_that_every_row_group_has) {
 
 TEST_P(IndexProbeTest, sends_one_message_for_all_segments_and_caches_the_reply) {
   change_rows(draw_rows(40'000, true));
-  change_rows(draw_rows(1, true));
+  change_rows(draw_rows(200, true));
   std::atomic<int> message_count = 0;
   const auto answer = [&](std::string body, RequestOptions options) {
     ++message_count;

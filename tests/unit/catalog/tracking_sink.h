@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "block_storage/object_sink.h"
+#include "catalog/object_graph.h"
 #include "support/memory_object_store.h"
 
 namespace fenceline {
@@ -20,10 +22,15 @@ class TrackingSink final : public ObjectSink {
         make_stored_object({get_transaction_id(), next_counter_++, kind}, std::move(bytes));
     store_.put_object(object);
     live_objects_.insert(object.reference.id);
+    bytes_by_id_[object.reference.id] = object.bytes;
     co_return object.reference;
   }
   void discard_object(const Garbage& garbage) override {
     EXPECT_EQ(live_objects_.erase(garbage.object.id), 1U);
+    if (!garbage.is_recursive) return;
+    const auto children =
+        list_child_objects(garbage.object, bytes_by_id_[garbage.object.id].get_view());
+    for (const ObjectReference& child : children.value()) discard_object({child, true});
   }
 
   /// Those that were added and not discarded.
@@ -33,6 +40,7 @@ class TrackingSink final : public ObjectSink {
   MemoryObjectStore& store_;
   std::uint32_t next_counter_ = 0;
   std::set<ObjectId> live_objects_;
+  std::map<ObjectId, SharedBytes> bytes_by_id_;
 };
 
 }  // namespace fenceline

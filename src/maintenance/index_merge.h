@@ -1,0 +1,20 @@
+#pragma once
+
+#include "maintenance/table_job.h"
+
+namespace fenceline {
+
+struct MergeStepLimits {
+  std::size_t max_memory_size = 0;
+  /// Bounds the work that a takeover wastes, here to about 500 MB.
+  std::size_t max_shard_count = 128;
+};
+
+/// Returns the next step towards few index segments for each lookup, or null if there is none. A
+/// step writes some shards of a merged segment, or releases those that have become useless. See
+/// catalog/merged_segment.h. `table` must outlive the result.
+Task<Result<std::unique_ptr<TableStep>>> make_index_merge_step(ObjectCache& cache,
+                                                               const TableVersion& table,
+                                                               MergeStepLimits limits);
+
+}  // namespace fenceline

@@ -1,0 +1,169 @@
+"""The primary merges the index segments of partitions, and lookups search the result."""
+
+import hashlib
+
+import psycopg
+import pytest
+from support.format_fixture import restore_fixture, start_candidate
+from support.format_migration import run_offline_command
+from support.programs import BIN_DIRECTORY
+from support.server import fetch_metrics
+from support.store_emulator import StoreEmulator
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.emulator
+OPTIONS = ("--retention=0s", "--migration-interval=20ms", "--hedge-share=0")
+UNLIMITED_STORE = "--store-request-limit=1000000"
+#: Enough for a segment whose filter is not in its directory.
+ROW_COUNT = 9000
+MERGE_STEPS = "fenceline_index_merge_steps_total"
+STORE_READS = 'fenceline_cache_reads_total{tier="store"}'
+EXCHANGE = "ALTER TABLE lines EXCHANGE PARTITION p1 WITH TABLE staging"
+
+
+def format_insert(table, month, generation=0):
+    return f"""INSERT INTO {table} SELECT id, {month}, md5('{month} {generation} ' || id)
+        FROM generate_series(1, {ROW_COUNT}) id"""
+
+
+def create_lines(connection, month_count):
+    """Returns the LSN of the load."""
+    with connection.transaction():
+        connection.execute(
+            """CREATE TABLE lines (id int, month int, invoice text, PRIMARY KEY (id, month))
+            PARTITION BY RANGE (month);
+            CREATE INDEX lines_invoice ON lines (invoice);
+            CREATE TABLE staging (LIKE lines INCLUDING ALL)"""
+        )
+        connection.execute(format_insert("staging", 1, generation=1))
+        for month in range(month_count):
+            bounds = f"FOR VALUES FROM ({month}) TO ({month + 1})"
+            connection.execute(f"ALTER TABLE lines ADD PARTITION p{month} {bounds}")
+            connection.execute(format_insert("lines", month))
+        return get_lsn(connection) + 1
+
+
+def get_lsn(connection):
+    return int(connection.execute("SELECT fenceline_replay_lsn()").fetchone()[0])
+
+
+def find_lines(connection, row_id, month, generation=0):
+    invoice = hashlib.md5(f"{month} {generation} {row_id}".encode()).hexdigest()
+    query = "SELECT id, month FROM lines WHERE invoice = %s ORDER BY month"
+    return connection.execute(query, [invoice]).fetchall()
+
+
+def count_store_reads(cluster, reader, row_id, month):
+    url = cluster.http_urls["replica-1"]
+    earlier_count = fetch_metrics(url).get(STORE_READS, 0)
+    assert find_lines(reader, row_id, month) == [(row_id, month)]
+    return fetch_metrics(url).get(STORE_READS, 0) - earlier_count
+
+
+@pytest.mark.parametrize("month_count", [3, 24])
+def test_cold_lookup_takes_the_same_requests_in_any_number_of_partitions(
+    start_cluster, month_count
+):
+    cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, "--warm-cache=false")
+    with cluster.connect() as writer:
+        lsn = create_lines(writer, month_count)
+        with cluster.connect_after(writer) as reader:
+            wait_until(lambda: get_lsn(reader) > lsn)
+            reader.execute("SELECT * FROM lines WHERE month = -1")
+            # The merged segment, its directory and page, a manifest and a row group.
+            assert count_store_reads(cluster, reader, 1, 2) <= 5
+            for row_id in range(1500, ROW_COUNT, 1024):
+                assert 1 <= count_store_reads(cluster, reader, row_id, row_id % month_count) <= 3
+
+
+def test_replica_loads_the_merged_segment_in_advance(start_cluster):
+    cluster = start_cluster(*OPTIONS, UNLIMITED_STORE)
+    with cluster.connect() as writer:
+        lsn = create_lines(writer, 4)
+        with cluster.connect_after(writer) as reader:
+            wait_until(lambda: get_lsn(reader) > lsn)
+            row_ids = iter(range(1, ROW_COUNT))
+
+            def is_resident():
+                counts = [count_store_reads(cluster, reader, next(row_ids), n) for n in range(4)]
+                state = writer.execute(
+                    """SELECT min(target_copies), min(cached_fraction) FROM fenceline.cache
+                    WHERE table_name = 'lines'"""
+                )
+                return sum(counts) == 0 and state.fetchone() == (1, 1)
+
+            wait_until(is_resident)
+
+
+def test_merge_blocks_no_change_and_hides_no_row(start_cluster):
+    cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, replicas=0)
+    cluster.store.set_listing_delay(0)
+    with cluster.connect() as connection:
+        hold = cluster.store.add_fault("hold_before", method="PUT", key="*.summary")
+        create_lines(connection, 12)
+        wait_until(lambda: cluster.store.get_fault(hold)["held"])
+        connection.execute(EXCHANGE)
+        connection.execute("ALTER TABLE lines DROP PARTITION p0")
+        connection.execute(
+            "INSERT INTO lines SELECT 0, 3, invoice FROM lines WHERE id = 5 AND month = 2"
+        )
+        lsn = get_lsn(connection)
+        cluster.store.remove_fault(hold)
+        wait_until(lambda: get_lsn(connection) > lsn)
+        for generation in (1, 0):
+            assert find_lines(connection, 5, 0) == []
+            assert find_lines(connection, 5, 1, generation) == [(5, 1)]
+            assert find_lines(connection, 5, 1, 1 - generation) == []
+            assert find_lines(connection, 5, 2) == [(5, 2), (0, 3)]
+            connection.execute(EXCHANGE)
+    cluster.wait_for_collection()
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+@pytest.mark.parametrize(
+    "statement", ["DROP INDEX lines_invoice", "TRUNCATE lines", "DROP TABLE lines"]
+)
+def test_merged_segment_becomes_garbage(start_cluster, statement, is_concurrent):
+    cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, replicas=0)
+    cluster.store.set_listing_delay(0)
+    with cluster.connect() as connection:
+        hold = cluster.store.add_fault("hold_after", method="PUT", key="*.summary")
+        lsn = create_lines(connection, 3)
+        wait_until(lambda: cluster.store.get_fault(hold)["held"])
+        if not is_concurrent:
+            cluster.store.remove_fault(hold)
+            wait_until(lambda: get_lsn(connection) > lsn)
+        connection.execute(f"{statement}; DROP TABLE staging")
+        if is_concurrent:
+            cluster.store.remove_fault(hold)
+    suffixes = (".index", ".summary")
+    wait_until(lambda: not any(key.endswith(suffixes) for key in cluster.store.list_keys()))
+    cluster.wait_for_collection()
+
+
+def test_segments_of_format_2_answer_before_and_after_their_merge(tmp_path):
+    def check_lookups(connection):
+        rows = connection.execute("SELECT id, code FROM codes ORDER BY id").fetchall()
+        assert len(rows) == 9 * 3100 + 8500 + 200
+        for _, code in rows[::367]:
+            found = connection.execute("SELECT * FROM codes WHERE code = %s ORDER BY id", [code])
+            assert found.fetchall() == [row for row in rows if row[1] == code]
+
+    with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
+        restore_fixture("release_2_indexes", store)
+        run_offline_command(store, "reincarnate")
+        hold = store.admin.add_fault("hold_before", method="PUT", key="*.summary")
+        with start_candidate(store, tmp_path / "server", *OPTIONS, UNLIMITED_STORE) as server:
+            server.wait_until_ready()
+            wait_until(lambda: store.admin.get_fault(hold)["held"])
+            with psycopg.connect(server.dsn, autocommit=True) as connection:
+                connection.execute(
+                    "INSERT INTO codes SELECT id, id * 7 FROM generate_series(5000, 5199) id"
+                )
+                check_lookups(connection)
+                lsn = get_lsn(connection)
+                store.admin.remove_fault(hold)
+                wait_until(lambda: get_lsn(connection) > lsn)
+                assert fetch_metrics(server.http_url)[MERGE_STEPS] == 1
+                check_lookups(connection)
+        run_offline_command(store, "verify")
