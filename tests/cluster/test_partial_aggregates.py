@@ -183,6 +183,14 @@ def test_only_results_cross_the_network_and_a_repetition_reads_nothing(pool):
     assert pool.check_statement(sql) == dict.fromkeys(costs, 0) | {"memory": row_group_count}
 
 
+def test_repeated_report_takes_one_result_for_each_partition(pool):
+    metric = "fenceline_partial_cached_results_total"
+    pool.check_statement(sql := pool.make_report())
+    earlier_count = get_metric(pool.cluster, metric, pool.name)
+    pool.check_statement(sql)
+    assert get_metric(pool.cluster, metric, pool.name) - earlier_count == 2
+
+
 def test_cached_results_depend_on_time_zone_and_parameters(pool):
     sql = "SELECT issued::date, count(*) FROM lines WHERE quantity > %s GROUP BY 1"
     variants = [(zone, [bound]) for zone in ("UTC", "Asia/Kolkata", "-7") for bound in (5, 900)]

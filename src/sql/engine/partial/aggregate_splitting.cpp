@@ -52,6 +52,24 @@ ExpressionPointer make_merging_call(const BoundAggregateExpression& call, Expres
   return merge;
 }
 
+/// Returns nothing if an aggregate of `plan` cannot be merged.
+std::optional<PartialPlan> make_merging_plan(const PartialPlan& plan,
+                                             duckdb::ClientContext& context) {
+  PartialPlan merging;
+  duckdb::idx_t column_count = 0;
+  const auto read_next_column = [&](const ExpressionPointer& expression) {
+    return duckdb::make_uniq<duckdb::BoundReferenceExpression>(expression->return_type,
+                                                               column_count++);
+  };
+  for (const ExpressionPointer& key : plan.groups) merging.groups.push_back(read_next_column(key));
+  for (const ExpressionPointer& call : plan.aggregates) {
+    merging.aggregates.push_back(
+        make_merging_call(call->Cast<BoundAggregateExpression>(), read_next_column(call), context));
+    if (!merging.aggregates.back()) return std::nullopt;
+  }
+  return merging;
+}
+
 /// Returns the scan that `plan` reads through filters and projections only, or null.
 duckdb::LogicalGet* find_scan(LogicalOperator& plan) {
   if (is_scan(plan)) return &plan.Cast<duckdb::LogicalGet>();
@@ -187,6 +205,9 @@ bool split_aggregate(duckdb::LogicalAggregate& aggregate, duckdb::ClientContext&
     return false;
   }
   if (definition.plan.get_result_types() != plan->get_result_types()) return false;
+  std::optional<PartialPlan> merging_plan = make_merging_plan(*plan, context);
+  if (!merging_plan) return false;
+  definition.merging_plan = *std::move(merging_plan);
   definition.columns = std::move(builder.columns);
   definition.bind_data = std::move(scan->bind_data);
   aggregate.groups = std::move(groups);

@@ -31,6 +31,7 @@ class PartialAggregator {
 
   /// The first columns of `rows` are those of the plan.
   void add_rows(const RowBatch& rows);
+  void add_chunk(duckdb::DataChunk& input);
   /// Call it once. Appends nothing if no row passed the filters.
   void append_result(PartialResult& result);
 
@@ -47,8 +48,6 @@ class PartialAggregator {
     duckdb::vector<duckdb::LogicalType> types;
     duckdb::DataChunk output;
   };
-
-  void add_chunk(duckdb::DataChunk& input);
 
   const PartialPlan& plan_;
   duckdb::DataChunk input_;

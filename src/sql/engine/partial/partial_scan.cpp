@@ -33,6 +33,14 @@ prometheus::Counter& get_row_group_counter(const std::string& source) {
                      {{"source", source}});
 }
 
+void record_cached_result(std::size_t row_group_count) {
+  static auto& result_count = get_counter("fenceline_partial_cached_results_total",
+                                          "Results that reports took from the memory cache");
+  static auto& hit_count = get_row_group_counter("memory");
+  result_count.Increment();
+  hit_count.Increment(static_cast<double>(row_group_count));
+}
+
 }  // namespace
 
 bool prefers_owners(ObjectCache& cache, const TableVersion& table, std::size_t column_count) {
@@ -53,7 +61,8 @@ PartialScan::PartialScan(const ScanBinding& binding, const ExecutionState& state
                                     : std::optional(count_table_rows(*binding.source.table))),
       queue_(scan_, binding),
       registration_(std::make_shared<ScanRegistration>(
-          state.scan_slots, absl::ToUnixMicros(state.context.statement_start_time))) {}
+          state.scan_slots, absl::ToUnixMicros(state.context.statement_start_time))),
+      merged_results_(scan_, binding, plan_digest_) {}
 
 void PartialScan::start_reads() { start_eagerly(pool_, run_scan(shared_from_this())); }
 
@@ -82,6 +91,7 @@ Task<> PartialScan::run_work(std::shared_ptr<PartialScan> scan, std::unique_ptr<
 }
 
 Task<Status> PartialScan::start_all_work() {
+  CO_RETURN_IF_ERROR(co_await start_cached_results());
   while (true) {
     CO_RETURN_IF_ERROR(co_await queue_.prepare_next());
     const bool is_large = queue_.is_large();
@@ -92,30 +102,56 @@ Task<Status> PartialScan::start_all_work() {
       locations = queue_.take_row_groups(kRowGroupsPerSmallRead);
     }
     if (locations.empty()) co_return Status();
-    if (!is_large) {
-      CO_RETURN_IF_ERROR(co_await reserve_work(kMaxSmallReadCount));
-      auto work = std::make_unique<PartialWork>();
-      Task<Status> read = read_rows(*work, std::move(locations), queue_.get_request_class());
-      start_eagerly(pool_, run_work(shared_from_this(), std::move(work), std::move(read)));
-      continue;
-    }
-    const auto has_same_block = [](const RowGroupLocation& left, const RowGroupLocation& right) {
-      return left.block == right.block;
+    const auto shares_work = [&](const RowGroupLocation& left, const RowGroupLocation& right) {
+      return is_large
+                 ? left.block == right.block
+                 : MergedResults::get_manifest_id(left) == MergedResults::get_manifest_id(right);
     };
-    for (const auto block : std::views::chunk_by(locations, has_same_block))
-      CO_RETURN_IF_ERROR(co_await start_block(Locations(block.begin(), block.end())));
+    for (const auto part : std::views::chunk_by(locations, shares_work)) {
+      Locations own(part.begin(), part.end());
+      Task<Status> start =
+          is_large ? start_block(std::move(own)) : start_small_read(std::move(own));
+      CO_RETURN_IF_ERROR(co_await std::move(start));
+    }
   }
 }
 
-Task<Status> PartialScan::start_block(Locations locations) {
-  static auto& hit_count = get_row_group_counter("memory");
-  CO_RETURN_IF_ERROR(co_await reserve_work(kMaxWorkCount));
+Task<Status> PartialScan::start_cached_results() {
+  const auto results = merged_results_.load_cached_results(queue_);
+  for (const auto& cached : results) {
+    CO_RETURN_IF_ERROR(co_await reserve_work(kMaxWorkCount));
+    record_cached_result(cached->row_group_count);
+    auto work = std::make_unique<PartialWork>();
+    work->result = {cached, &cached->result};
+    finish_task({}, std::move(work));
+  }
+  co_return Status();
+}
+
+std::unique_ptr<PartialWork> PartialScan::make_work(std::span<const RowGroupLocation> locations) {
+  ++unmerged_count_;
   auto work = std::make_unique<PartialWork>();
+  work->manifest_id = MergedResults::get_manifest_id(locations.front());
+  work->row_group_count = locations.size();
+  return work;
+}
+
+Task<Status> PartialScan::start_small_read(Locations locations) {
+  CO_RETURN_IF_ERROR(co_await reserve_work(kMaxSmallReadCount));
+  auto work = make_work(locations);
+  Task<Status> read = read_rows(*work, std::move(locations), queue_.get_request_class());
+  start_eagerly(pool_, run_work(shared_from_this(), std::move(work), std::move(read)));
+  co_return Status();
+}
+
+Task<Status> PartialScan::start_block(Locations locations) {
+  CO_RETURN_IF_ERROR(co_await reserve_work(kMaxWorkCount));
+  auto work = make_work(locations);
   work->block = locations.front().block->object.get_extent();
   std::string cache_key = make_cache_key(locations);
   MemoryTier& memory = scan_.get_cache().get_memory();
   if (auto cached = memory.find_derived<PartialResult>(work->block, cache_key)) {
-    hit_count.Increment(static_cast<double>(locations.size()));
+    record_cached_result(locations.size());
     work->result = std::move(cached);
     finish_task({}, std::move(work));
     co_return Status();
@@ -304,6 +340,20 @@ std::shared_ptr<const PartialResult> PartialScan::complete_work(
     return std::make_shared<PartialResult>(std::move(result));
   result.bytes.shrink_to_fit();
   return memory.insert_derived(work.block, work.cache_key, std::move(result));
+}
+
+void PartialScan::merge_result(const PartialWork& work, const PartialResult& result,
+                               const PartialPlan& merging_plan, duckdb::ClientContext& context) {
+  if (!work.manifest_id) return;
+  merged_results_.add_result(*work.manifest_id, result, work.row_group_count, merging_plan,
+                             context);
+  --unmerged_count_;
+}
+
+void PartialScan::cache_merged_results(const PartialPlan& merging_plan,
+                                       duckdb::ClientContext& context) {
+  // Work that another thread still completes, or that has failed, leaves the results incomplete.
+  if (unmerged_count_ == 0) merged_results_.cache_results(merging_plan, context);
 }
 
 }  // namespace fenceline

@@ -5,7 +5,7 @@
 #include <memory>
 #include <mutex>
 
-#include "sql/engine/partial/partial_aggregator.h"
+#include "sql/engine/partial/merged_results.h"
 #include "sql/engine/scan/block_fetch.h"
 #include "sql/engine/scan/fetch_pipeline.h"
 
@@ -24,6 +24,9 @@ struct PartialWork {
   /// These two identify the complete result in the memory cache, if `fetch` is not null.
   std::string cache_key;
   Extent block;
+  /// Of its row groups. Nothing if `result` is that of a whole manifest or partition.
+  std::optional<RowId> manifest_id;
+  std::size_t row_group_count = 0;
   MemoryReservation memory{"a scan"};
 };
 
@@ -49,6 +52,11 @@ class PartialScan : public std::enable_shared_from_this<PartialScan> {
   std::shared_ptr<const PartialResult> complete_work(const PartialWork& work,
                                                      const PartialPlan& plan,
                                                      duckdb::ClientContext& context) const;
+  /// Call it with each result of `complete_work`. Throws.
+  void merge_result(const PartialWork& work, const PartialResult& result,
+                    const PartialPlan& merging_plan, duckdb::ClientContext& context);
+  /// Each thread calls it once `take_work` has returned null. Throws.
+  void cache_merged_results(const PartialPlan& merging_plan, duckdb::ClientContext& context);
 
  private:
   using Locations = std::vector<RowGroupLocation>;
@@ -58,6 +66,10 @@ class PartialScan : public std::enable_shared_from_this<PartialScan> {
   static Task<> run_work(std::shared_ptr<PartialScan> scan, std::unique_ptr<PartialWork> work,
                          Task<Status> preparation);
   Task<Status> start_all_work();
+  Task<Status> start_cached_results();
+  /// `locations` are of one manifest.
+  std::unique_ptr<PartialWork> make_work(std::span<const RowGroupLocation> locations);
+  Task<Status> start_small_read(Locations locations);
   Task<Status> start_block(Locations locations);
   /// Waits until fewer than `max_count` works are running or ready, and counts another.
   Task<Status> reserve_work(std::size_t max_count);
@@ -89,6 +101,9 @@ class PartialScan : public std::enable_shared_from_this<PartialScan> {
   RowGroupQueue queue_;
   std::shared_ptr<ScanRegistration> registration_;
   ProgressSignal changes_;
+  MergedResults merged_results_;
+  /// The work from `make_work` whose result `merged_results_` lacks.
+  std::atomic<std::size_t> unmerged_count_ = 0;
 
   std::mutex mutex_;
   Status status_;

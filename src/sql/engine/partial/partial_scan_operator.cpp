@@ -84,8 +84,12 @@ class PhysicalPartialScan final : public duckdb::PhysicalOperator {
       });
       if (!taken) return SourceResultType::BLOCKED;
       const std::unique_ptr<PartialWork> work = get_or_throw(*std::move(taken));
-      if (!work) return SourceResultType::FINISHED;
+      if (!work) {
+        scan.cache_merged_results(definition_.merging_plan, context.client);
+        return SourceResultType::FINISHED;
+      }
       local.result = scan.complete_work(*work, definition_.plan, context.client);
+      scan.merge_result(*work, *local.result, definition_.merging_plan, context.client);
       get_or_throw(local.memory.resize(local.result->get_memory_size()));
       local.unread_bytes = local.result->bytes;
       if (local.unread_bytes.empty()) return SourceResultType::HAVE_MORE_OUTPUT;

@@ -13,6 +13,8 @@ struct PartialScanDefinition {
   duckdb::unique_ptr<duckdb::FunctionData> bind_data;
   std::vector<ColumnId> columns;
   PartialPlan plan;
+  /// Aggregates results of `plan` into one of the same types.
+  PartialPlan merging_plan;
   std::string encoded_plan;
 };
 

@@ -35,10 +35,6 @@ bool precedes_top(const auto& left, const auto& right) {
   return left.find_top() && (!right.find_top() || *left.find_top() <= *right.find_top());
 }
 
-RowId make_row_id(std::size_t partition_index, std::uint64_t row) {
-  return static_cast<RowId>(partition_index << kRowOrdinalBitCount | row);
-}
-
 }  // namespace
 
 template <typename T>
@@ -189,8 +185,10 @@ Task<Status> RowGroupQueue::fill_queue() {
 void RowGroupQueue::start_pass() {
   ++pass_count_;
   has_skipped_rows_ = false;
-  for (const std::size_t index : scan_.get_partitions())
-    partitions_.push_value(compute_partition_bound(index), make_row_id(index, 0), index);
+  for (const std::size_t index : scan_.get_partitions()) {
+    if (!skipped_partitions_.contains(index))
+      partitions_.push_value(compute_partition_bound(index), make_row_id(index, 0), index);
+  }
 }
 
 bool RowGroupQueue::has_next_row_group() const {
@@ -230,6 +228,7 @@ void RowGroupQueue::add_manifests() {
   const std::string_view summaries = table_->partitions.get_view(index).content.summaries;
   for (const ManifestCandidate& manifest : scan_.select_manifests({&index, 1})) {
     const ManifestEntry& entry = manifest.entry;
+    if (skipped_manifests_.contains(make_row_id(index, entry.first_row))) continue;
     std::optional<SortKey> bound = partition_bound;
     if (!entry.is_inline()) {
       bound =

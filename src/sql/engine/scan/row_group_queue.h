@@ -12,6 +12,10 @@
 
 namespace fenceline {
 
+inline RowId make_row_id(std::size_t partition_index, std::uint64_t row) {
+  return static_cast<RowId>(partition_index << kRowOrdinalBitCount | row);
+}
+
 /// Chooses the row groups that a scan reads next, and loads manifests only as they are needed.
 ///
 /// Without a limit, the order is the stored one. With a limit, it is that of the lower bounds of
@@ -21,6 +25,10 @@ class RowGroupQueue {
  public:
   /// `scan` must outlive this object, and `binding` need not.
   RowGroupQueue(TableScan& scan, const ScanBinding& binding);
+
+  /// Call these two before `prepare_next`.
+  void skip_partition(std::size_t index) { skipped_partitions_.insert(index); }
+  void skip_manifest(RowId first_row) { skipped_manifests_.insert(first_row); }
 
   /// Loads manifests until there is a next row group, or the queue is exhausted. After an error,
   /// each call returns that error.
@@ -91,6 +99,8 @@ class RowGroupQueue {
   /// False if `bounds_` can neither order nor exclude what `scan_` selects.
   const bool uses_bounds_;
 
+  absl::flat_hash_set<std::size_t> skipped_partitions_;
+  absl::flat_hash_set<RowId> skipped_manifests_;
   Status status_;
   /// The number of passes that have started. There is one for each limit, or one in total.
   std::size_t pass_count_ = 0;
