@@ -6,29 +6,77 @@ import subprocess
 
 import pytest
 from support.programs import BIN_DIRECTORY
+from support.server import fetch_metrics
 
 pytestmark = [
     pytest.mark.emulator,
     pytest.mark.uninstrumented(reason="encodes 16 blocks of 4 MB"),
 ]
-SIZE_OPTIONS = ["--tables=3", "--months=12", "--days=12", "--blocks=4000", "--partition-blocks=192"]
+SIZE_OPTIONS = ["--tables=3", "--months=12", "--days=12", "--blocks=6900", "--partition-blocks=192"]
 
 
-def test_cost_of_lookups_and_changes_does_not_depend_on_partition_size(start_cluster):
-    cluster = start_cluster("--warm-cache=false")
+def run_archive_profile(start_cluster, *size_options):
+    """Returns the cluster and the report."""
+    cluster = start_cluster("--warm-cache=false", "--hedge-share=0")
     cluster.suspend_planner()
     # The benchmark kills the replica to measure its start with an empty disk.
     cluster.expect_exit_status("replica-1", -signal.SIGKILL)
     result = subprocess.run(
         [
-            *(BIN_DIRECTORY / "fenceline-bench", "--cluster-dir", cluster.directory),
-            *("--profile=archive", "--store-profile=fast", "--isolated-changes=1", *SIZE_OPTIONS),
+            *(BIN_DIRECTORY / "fenceline-bench", "--cluster-dir", cluster.directory, "--seed=1"),
+            *("--profile=archive", "--store-profile=fast", "--isolated-changes=1", *size_options),
         ],
         capture_output=True,
         text=True,
     )
     assert result.returncode == 0, result.stderr
-    report = json.loads(result.stdout)
+    return cluster, json.loads(result.stdout)
+
+
+def test_cost_of_invoice_lookups_and_repeated_reports_does_not_depend_on_partition_size(
+    start_cluster,
+):
+    cluster, report = run_archive_profile(
+        start_cluster,
+        "--tables=50",
+        "--months=20",
+        "--days=12",
+        "--blocks=200000",
+        "--full-blocks=2",
+    )
+    largest, smallest = report["invoice_lookups"].values()
+    # Each of these partitions has three index segments.
+    assert largest["blocks_per_partition"] > 2400 > 40 * smallest["blocks_per_partition"]
+    for table in (largest, smallest):
+        # Two directories, two pages, a manifest, and rarely a second row group.
+        assert 2 <= table["cached_manifest"]["extents"] <= 7
+        assert table["cached_manifest"]["store"]["bytes"] < 100_000
+
+    sql = "SELECT count(*), sum(quantity) FROM lines_1 WHERE period = '2016-06-01'"
+    metric = "fenceline_partial_cached_results_total"
+
+    def run_report(primary):
+        """Returns the report's row, and the number of cached results that it used."""
+        earlier_count = fetch_metrics(cluster.http_urls["candidate-1"]).get(metric, 0)
+        row = primary.execute(sql).fetchone()
+        return row, fetch_metrics(cluster.http_urls["candidate-1"]).get(metric, 0) - earlier_count
+
+    with cluster.connect() as primary:
+        (row_count, total), _ = run_report(primary)
+        assert run_report(primary) == ((row_count, total), 1)
+        total += primary.execute(
+            """UPDATE lines_1 SET quantity = quantity + 1
+            WHERE ledger_id = 100 AND period = '2016-06-01' AND account_id = 100000"""
+        ).rowcount
+        row, result_count = run_report(primary)
+        # One for each other manifest, and for each other block of the changed one.
+        assert row == (row_count, total)
+        assert result_count <= largest["blocks_per_partition"] // 64 + 64
+        assert run_report(primary) == ((row_count, total), 1)
+
+
+def test_cost_of_lookups_and_changes_does_not_depend_on_partition_size(start_cluster):
+    cluster, report = run_archive_profile(start_cluster, *SIZE_OPTIONS, "--full-blocks=192")
     assert report["load"]["block_count"] >= 4000
     assert report["load"]["byte_count"] > 100 * report["load"]["stored_bytes"]
 

@@ -93,7 +93,11 @@ void add_archive_options(CLI::App& group, ArchiveParameters& archive) {
   group.add_option("--blocks", archive.block_count, "Blocks of all monthly tables")
       ->check(CLI::Range(1.0, 1e9));
   group.add_option("--partition-blocks", archive.max_partition_block_count, "At most")
-      ->check(CLI::Range(1, 65'536));
+      ->check(CLI::Range(1, 1 << 18));
+  group
+      .add_option("--full-blocks", archive.full_block_count,
+                  "Blocks of each partition that have all their rows")
+      ->check(CLI::Range(2, 1 << 18));
   group.add_option("--block-accounts", archive.block_account_count, "Accounts in each block")
       ->check(CLI::Range(100, 20'000));
 }

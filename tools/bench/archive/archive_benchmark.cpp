@@ -1,10 +1,13 @@
 #include "bench/archive/archive_benchmark.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <fstream>
 #include <random>
+#include <ranges>
 #include <set>
 #include <thread>
 
@@ -19,6 +22,40 @@ namespace {
 constexpr std::size_t kConnectionCount = 8;
 constexpr std::size_t kColdLookupCount = 200;
 constexpr int kJoinCount = 3;
+/// Invoice lookups in the largest table are compared with those in one of this many blocks a month.
+constexpr std::uint32_t kReferenceBlockCount = 56;
+constexpr std::size_t kRepetitionCount = 10;
+
+struct ReplicaUsage {
+  /// From any tier. An extent that a peer sends counts on both servers.
+  double extent_count = 0;
+  double cpu_seconds = 0;
+};
+
+/// Returns the totals of all replicas since their start.
+Result<ReplicaUsage> fetch_replica_usage(const std::filesystem::path& cluster_directory) {
+  ASSIGN_OR_RETURN(const ClusterAddresses cluster, discover_cluster(cluster_directory));
+  ReplicaUsage usage;
+  for (const std::string& url : cluster.metrics_urls) {
+    ASSIGN_OR_RETURN(const std::string metrics,
+                     send_http_request({.url = url, .ca_path = cluster.metrics_ca_path}));
+    for (const std::string_view line : absl::StrSplit(metrics, '\n')) {
+      if (double count = 0; line.starts_with("fenceline_cache_reads_total{") &&
+                            absl::SimpleAtod(line.substr(line.rfind('}') + 1), &count)) {
+        usage.extent_count += count;
+      }
+    }
+  }
+  for (const LocalServer& server : cluster.local_servers) {
+    clockid_t clock = 0;
+    timespec time{};
+    if (server.replica_number == 0) continue;
+    if (clock_getcpuclockid(server.process_id, &clock) != 0 || clock_gettime(clock, &time) != 0)
+      return make_error(ErrorCode::kUnavailable, "cannot read the CPU time of {}", server.name);
+    usage.cpu_seconds += static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+  }
+  return usage;
+}
 
 /// Counts the store's requests from its creation on.
 class RequestMeter {
@@ -36,7 +73,8 @@ class RequestMeter {
       return static_cast<double>(sum_counts(end.at(pointer)) - sum_counts(start_->at(pointer))) /
              static_cast<double>(operation_count);
     };
-    for (const std::string name : {"table", "map", "manifest", "parquet", "log"}) {
+    for (const std::string name :
+         {"table", "map", "summary", "index", "manifest", "parquet", "log"}) {
       const double average = get_average(fmt::format("/requests_by_class/{}/{}", role, name));
       if (average > 0) averages["by_class"][name] = average;
       averages["requests"] = averages["requests"].get<double>() + average;
@@ -62,12 +100,16 @@ class ArchiveBenchmark {
         random_(options.seed) {}
 
   Result<Json> run() {
-    Json report = {{"aliased", true}, {"seed", options_.seed}};
+    Json report = {{"aliased", describe_aliases()}, {"seed", options_.seed}};
     ASSIGN_OR_RETURN(report["load"], load_archive());
     RETURN_IF_ERROR(set_store_profile(cluster_, options_.store_profile));
     ASSIGN_OR_RETURN(report["join"], measure_joins());
     ASSIGN_OR_RETURN(report["join"]["table_loading_seconds"], wait_for_table_loading());
     ASSIGN_OR_RETURN(report["cold_lookups"], measure_cold_lookups());
+    for (const std::uint32_t table : std::set{0U, find_reference_table()}) {
+      ASSIGN_OR_RETURN(report["invoice_lookups"][dataset_.get_table_name(table)],
+                       measure_invoice_lookups(table));
+    }
     for (const std::uint32_t table : layout_.list_staged_tables()) {
       ASSIGN_OR_RETURN(report["changes"][dataset_.get_table_name(table)], measure_changes(table));
     }
@@ -77,6 +119,17 @@ class ArchiveBenchmark {
   }
 
  private:
+  Json describe_aliases() const {
+    return {
+        {"blocks",
+         fmt::format("the first {} of each partition are aliases of {} files of real "
+                     "size; the others have {} accounts, but count with the real size",
+                     options_.archive.full_block_count, kFullFileCount, kSmallFileAccountCount)},
+        {"manifests", "those that lookups read have the real size"},
+        {"indexes", "real layout and size; all shards of a segment are aliases of one object"},
+        {"invoice_numbers", fmt::format("in at most {} blocks of each table", kFullFileCount)}};
+  }
+
   Result<nlohmann::json> fetch_status() const {
     return run_cluster_command(directory_, "status", "--json").transform([](const auto& output) {
       return nlohmann::json::parse(output);
@@ -105,7 +158,7 @@ class ArchiveBenchmark {
   std::uint32_t draw_below(std::size_t end) { return static_cast<std::uint32_t>(random_() % end); }
 
   ArchiveLookup draw_lookup(const PartitionContent& content) {
-    return {content, draw_below(layout_.get_block_count(content.table)),
+    return {content, draw_below(layout_.count_full_blocks(content.table)),
             draw_below(options_.archive.block_account_count)};
   }
 
@@ -139,9 +192,14 @@ class ArchiveBenchmark {
   }
 
   Result<Json> measure_lookups(std::span<const ArchiveLookup> lookups) const {
+    ASSIGN_OR_RETURN(const ReplicaUsage start, fetch_replica_usage(directory_));
     const RequestMeter meter(cluster_);
     ASSIGN_OR_RETURN(std::vector<float> waits_ms, check_lookups(lookups));
+    ASSIGN_OR_RETURN(const ReplicaUsage end, fetch_replica_usage(directory_));
     Json report = summarize_waits(std::move(waits_ms));
+    const auto count = static_cast<double>(lookups.size());
+    report["extents"] = (end.extent_count - start.extent_count) / count;
+    report["replica_cpu_ms"] = (end.cpu_seconds - start.cpu_seconds) * 1000 / count;
     ASSIGN_OR_RETURN(report["store"], meter.measure_average("replica", lookups.size()));
     return report;
   }
@@ -200,9 +258,41 @@ class ArchiveBenchmark {
     for (ArchiveLookup& lookup : lookups) {
       const bool is_first = lookup.block % kMaxManifestBlockCount == 0;
       lookup.block = (is_first ? lookup.block + 1 : lookup.block - 1) %
-                     layout_.get_block_count(lookup.content.table);
+                     layout_.count_full_blocks(lookup.content.table);
     }
     ASSIGN_OR_RETURN(report["cached_manifest"], measure_lookups(lookups));
+    return report;
+  }
+
+  std::uint32_t find_reference_table() const {
+    std::uint32_t table = 0;
+    while (table + 1 < dataset_.get_daily_table() &&
+           layout_.get_block_count(table) > kReferenceBlockCount) {
+      ++table;
+    }
+    return table;
+  }
+
+  /// Visits the partitions with invoice numbers in turn.
+  std::vector<ArchiveLookup> draw_invoice_lookups(std::uint32_t table) {
+    std::vector<ArchiveLookup> lookups;
+    for (std::uint32_t step = 0; lookups.size() < kColdLookupCount; ++step) {
+      const PartitionContent content{table, step % options_.dataset.month_count};
+      if (!layout_.has_invoice_numbers(content)) continue;
+      lookups.push_back({content, 0, draw_below(options_.archive.block_account_count),
+                         draw_below(kInvoicesPerAccount)});
+    }
+    return lookups;
+  }
+
+  Result<Json> measure_invoice_lookups(std::uint32_t table) {
+    Json report = {{"blocks_per_partition", layout_.get_block_count(table)}};
+    ASSIGN_OR_RETURN(report["first"], measure_lookups(draw_invoice_lookups(table)));
+    const std::vector<ArchiveLookup> lookups = draw_invoice_lookups(table);
+    ASSIGN_OR_RETURN(report["cached_manifest"], measure_lookups(lookups));
+    const auto repeated = std::views::repeat(lookups, kRepetitionCount) | std::views::join |
+                          std::ranges::to<std::vector>();
+    ASSIGN_OR_RETURN(report["repeated"], measure_lookups(repeated));
     return report;
   }
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "bench/archive/archive_blocks.h"
+#include "bench/archive/archive_indexes.h"
 #include "bench/primary_client.h"
 #include "block_storage/manifest_writer.h"
 #include "catalog/table_version.h"
@@ -16,15 +16,20 @@ namespace {
 constexpr std::string_view kTemplateName = "archive_template";
 constexpr std::size_t kThreadCount = 8;
 constexpr std::size_t kMaxConcurrentWrites = 32;
+/// The counter of a block's ID ends with the two hexadecimal digits of its file.
+constexpr int kFileBitCount = 8;
 /// Above the counter of any block.
-constexpr std::uint32_t kFirstManifestCounter = 1 << 20;
+constexpr std::uint32_t kFirstManifestCounter = 1 << 28;
+/// One merged segment has this fraction of a table's partitions, and another the older ones.
+constexpr std::uint32_t kRecentPartitionDivisor = 10;
 /// Writes the versions and their pages. Each partition has a later transaction of its own.
 constexpr std::uint64_t kCommitSequence = 1;
 
 /// What determines the bytes of a manifest. The IDs of its blocks follow its own.
 struct ManifestKey {
   std::string period;
-  Generation generation = 0;
+  std::uint32_t first_file = 0;
+  bool has_invoice_numbers = false;
   std::uint32_t first_block = 0;
   std::uint32_t block_count = 0;
 
@@ -34,13 +39,16 @@ struct ManifestKey {
 class ArchiveGenerator {
  public:
   ArchiveGenerator(const ArchiveLayout& layout, ObjectStore& store)
-      : layout_(layout), dataset_(layout.get_dataset()), store_(store) {}
+      : layout_(layout), dataset_(layout.get_dataset()), store_(store), indexes_(layout) {}
 
   Task<Result<ArchiveSize>> generate() {
     CO_RETURN_IF_ERROR(co_await read_template());
     plan_tables();
     CO_RETURN_IF_ERROR(co_await run_concurrently(
-        kArchiveFileCount, kThreadCount, std::bind_front(&ArchiveGenerator::write_file, this)));
+        files_.size(), kThreadCount, std::bind_front(&ArchiveGenerator::write_file, this)));
+    CO_RETURN_IF_ERROR(
+        co_await run_concurrently(indexes_.count_objects(), kThreadCount,
+                                  std::bind_front(&ArchiveGenerator::write_shard, this)));
     CO_RETURN_IF_ERROR(
         co_await run_concurrently(manifests_.size(), kMaxConcurrentWrites,
                                   std::bind_front(&ArchiveGenerator::write_manifest, this)));
@@ -52,14 +60,29 @@ class ArchiveGenerator {
   }
 
  private:
+  struct PlannedPartition {
+    PartitionContent content;
+    /// Of its manifests, blocks and index shards.
+    TransactionId writer;
+    /// Its indexes in `manifests_`.
+    std::vector<std::uint32_t> manifests;
+    std::vector<ArchiveIndexes::SegmentPlan> segments;
+  };
+
+  struct PlannedMerge {
+    /// Its indexes in `partitions_`.
+    std::vector<std::size_t> partitions;
+    TransactionId writer;
+    ArchiveIndexes::SegmentPlan segment;
+  };
+
   struct PlannedTable {
     TableEntry entry;
     bool is_partitioned = false;
-    /// Further partitions follow it.
-    PartitionContent first_content;
-    /// For each partition, its indexes in `manifests_`.
-    std::vector<std::vector<std::uint32_t>> manifest_lists;
-    std::uint64_t first_sequence = 0;
+    /// A range of `partitions_`.
+    std::size_t first_partition = 0;
+    std::size_t partition_count = 0;
+    std::vector<PlannedMerge> merges;
   };
 
   struct SharedManifest {
@@ -110,58 +133,92 @@ class ArchiveGenerator {
   void plan_tables() {
     for (std::uint32_t table = 0; table < dataset_.get_table_count(); ++table)
       plan_table(dataset_.get_table_name(table), {table}, dataset_.get_partition_count(table));
-    for (PlannedTable& table : tables_) table.is_partitioned = true;
-    for (const std::uint32_t table : layout_.list_staged_tables())
+    // By table. Its merged segments and those of its staging table cover the contents of both, so
+    // that an exchange starts no merge, which would write the aliased entries for real.
+    std::map<std::size_t, std::vector<std::size_t>> staged_partitions;
+    for (const std::uint32_t table : layout_.list_staged_tables()) {
+      staged_partitions[table] = {partitions_.size()};
       plan_table(layout_.get_staging_name(table), layout_.get_staged_content(table), 1);
+      const std::size_t last = tables_[table].first_partition + tables_[table].partition_count - 1;
+      if (partitions_[last].segments.size() > 1) plan_merge(tables_.back(), 0, 1, {last});
+    }
+    for (std::size_t index = 0; index < dataset_.get_table_count(); ++index) {
+      PlannedTable& table = tables_[index];
+      table.is_partitioned = true;
+      const std::size_t recent_count = table.partition_count / kRecentPartitionDivisor;
+      const std::size_t old_count = recent_count < 2 ? 0 : table.partition_count - recent_count;
+      if (old_count > 0) plan_merge(table, 0, old_count, {});
+      plan_merge(table, old_count, table.partition_count, staged_partitions[index]);
+    }
   }
 
-  void plan_table(const std::string& name, const PartitionContent& first,
+  /// Merges the segments of `partitions` with those of the partitions [first, end) of `table`.
+  void plan_merge(PlannedTable& table, std::size_t first, std::size_t end,
+                  std::vector<std::size_t> partitions) {
+    for (std::size_t index = first; index < end; ++index)
+      partitions.push_back(table.first_partition + index);
+    std::vector<PartitionContent> contents;
+    for (const std::size_t index : partitions) contents.push_back(partitions_[index].content);
+    table.merges.push_back(
+        {std::move(partitions),
+         {epoch_, next_sequence_++},
+         indexes_.plan_merged_segment(contents, end - first, table.partition_count)});
+  }
+
+  void plan_table(const std::string& name, PartitionContent content,
                   std::uint32_t partition_count) {
     const TableId id{std::uint64_t{epoch_.value} << 32 | (tables_.size() + 1)};
-    PlannedTable& table = tables_.emplace_back(
-        TableEntry{id, {std::string(kDefaultSchema), name}, {name + "_pkey"}, {1}}, false, first);
-    table.first_sequence = std::exchange(next_sequence_, next_sequence_ + partition_count);
-    const std::uint32_t block_count = layout_.get_block_count(first.table);
-    for (std::uint32_t index = 0; index < partition_count; ++index) {
-      ManifestKey key{dataset_.format_start_date(first.table, first.partition + index),
-                      first.generation};
-      std::vector<std::uint32_t>& list = table.manifest_lists.emplace_back();
+    tables_.emplace_back(
+        TableEntry{
+            id, {std::string(kDefaultSchema), name}, {name + "_pkey", name + "_invoice"}, {1}},
+        false, partitions_.size(), partition_count);
+    const std::uint32_t block_count = layout_.get_block_count(content.table);
+    for (std::uint32_t count = 0; count < partition_count; ++count, ++content.partition) {
+      PlannedPartition& partition =
+          partitions_.emplace_back(content, TransactionId{epoch_, next_sequence_++});
+      partition.segments = indexes_.plan_partition_segments(content);
+      ManifestKey key{dataset_.format_start_date(content.table, content.partition),
+                      layout_.get_first_file(content), layout_.has_invoice_numbers(content)};
       for (; key.first_block < block_count; key.first_block += key.block_count) {
         key.block_count =
             std::min<std::uint32_t>(block_count - key.first_block, kMaxManifestBlockCount);
         const auto [known, is_new] = manifest_indexes_.try_emplace(key, manifests_.size());
         if (is_new) manifests_.push_back({key});
-        list.push_back(known->second);
+        partition.manifests.push_back(known->second);
       }
-      size_.manifest_count += list.size();
+      size_.manifest_count += partition.manifests.size();
     }
     size_.partition_count += partition_count;
     size_.block_count += std::uint64_t{partition_count} * block_count;
-  }
-
-  Value parse_date(const std::string& text) const {
-    return parse_text({TypeId::kDate}, text, {}).value();
+    size_.full_block_count +=
+        std::uint64_t{partition_count} * layout_.count_full_blocks(content.table);
   }
 
   Task<Status> write_file(std::size_t index) {
     const auto encode = [&] {
       return encode_archive_file(layout_, definition_, static_cast<std::uint32_t>(index));
     };
-    CO_ASSIGN_OR_RETURN(EncodedBlock encoded, co_await run_on(threads_.get_executor(), encode));
-    files_[index] = std::move(encoded.block);
-    co_return co_await write_alias(fmt::format("{:x}.parquet", index),
-                                   SharedBytes(std::move(encoded.parquet_bytes)));
+    CO_ASSIGN_OR_RETURN(files_[index], co_await run_on(threads_.get_executor(), encode));
+    co_return co_await write_alias(fmt::format("{:02x}.parquet", index), files_[index].bytes);
+  }
+
+  Task<Status> write_shard(std::size_t number) {
+    const auto encode = [&] { return indexes_.encode_object(number, files_); };
+    const SharedBytes bytes = co_await run_on(threads_.get_executor(), encode);
+    co_return co_await write_alias(fmt::format("{:03x}.index", number), bytes);
   }
 
   StoredObject encode_shared_manifest(std::size_t index) {
     auto& [key, content] = manifests_[index];
     const TransactionId writer{epoch_, kCommitSequence};
+    const Value period = parse_period(key.period);
     std::vector<ManifestBlock> blocks;
     for (std::uint32_t ledger = key.first_block; blocks.size() < key.block_count; ++ledger) {
-      const std::uint32_t counter = ArchiveLayout::get_block_counter(ledger, key.generation);
-      blocks.push_back(compress_block(make_alias_block(
-          definition_, files_[counter % kArchiveFileCount], ledger, parse_date(key.period))));
-      blocks.back().block.object.id = {writer, counter, ObjectKind::kBlock};
+      const std::uint32_t file = layout_.select_file(key.first_file, ledger);
+      const Block& block =
+          ledger == 0 && key.has_invoice_numbers ? files_[file].indexed_block : files_[file].block;
+      blocks.push_back(compress_block(make_alias_block(definition_, block, ledger, period)));
+      blocks.back().block.object.id = {writer, ledger << kFileBitCount | file, ObjectKind::kBlock};
     }
     const auto counter = static_cast<std::uint32_t>(kFirstManifestCounter + index);
     StoredObject object = make_stored_object({writer, counter, ObjectKind::kManifest},
@@ -178,35 +235,63 @@ class ArchiveGenerator {
     co_return co_await write_alias(key.substr(key.rfind('/') + 1), object.bytes);
   }
 
-  Partition make_partition(const PlannedTable& table, std::uint32_t index) const {
+  Partition make_partition(const PlannedPartition& planned, bool has_bounds) const {
     Partition partition;
-    if (table.is_partitioned) {
+    if (has_bounds) {
+      const auto [table, index, generation] = planned.content;
       const auto encode_start = [&](std::uint32_t number) {
-        return encode_key_value(
-            parse_date(dataset_.format_start_date(table.first_content.table, number)));
+        return encode_key_value(parse_period(dataset_.format_start_date(table, number)));
       };
-      partition.name = dataset_.get_partition_name(table.first_content.table, index);
+      partition.name = dataset_.get_partition_name(table, index);
       partition.bounds = {encode_start(index), encode_start(index + 1)};
     }
     std::vector<std::string_view> summary_lists;
-    for (const std::uint32_t manifest : table.manifest_lists[index]) {
-      const ContentView shared = manifests_[manifest].content.get_view();
-      ManifestEntry entry = shared.list_manifests().front();
-      entry.object.id.transaction.sequence = table.first_sequence + index;
+    for (const std::uint32_t manifest : planned.manifests) {
+      const auto& [key, content] = manifests_[manifest];
+      ManifestEntry entry = content.get_view().list_manifests().front();
+      entry.object.id.transaction = planned.writer;
+      if (key.first_block + key.block_count > layout_.get_parameters().full_block_count)
+        entry.byte_count = key.block_count * files_[0].bytes.size();
       partition.content.append_manifest(entry);
-      summary_lists.push_back(shared.summaries);
+      summary_lists.push_back(content.summaries);
     }
     partition.content.summaries =
         pack_summaries(merge_summaries(summary_lists, list_summarized_columns(definition_)));
+    const PartitionIndex index{
+        .column = get_indexed_column(), .is_ordered = false, .segments = make_segments(planned)};
+    partition.content.indexes = pack_indexes({&index, 1});
     return partition;
+  }
+
+  ColumnId get_indexed_column() const { return definition_.indexes.front().columns.front(); }
+
+  std::vector<IndexSegment> make_segments(const PlannedPartition& partition) const {
+    std::vector<IndexSegment> segments;
+    for (const ArchiveIndexes::SegmentPlan& plan : partition.segments)
+      segments.push_back(indexes_.make_segment(plan, partition.writer, segments.size()));
+    return segments;
+  }
+
+  Task<Result<ObjectReference>> write_merged_segment(const PlannedMerge& planned) {
+    MergedSegment merged{{},
+                         indexes_.make_segment(planned.segment, planned.writer, 0),
+                         planned.segment.layout.shard_bit_count};
+    for (const std::size_t index : planned.partitions) {
+      for (const IndexSegment& source : make_segments(partitions_[index]))
+        merged.source_ids.push_back(source.shards.front().object.id);
+    }
+    for (const IndexShard& shard : merged.segment.shards)
+      size_.merged_index_byte_count += shard.object.size;
+    return write_metadata(ObjectKind::kIndexSummary, encode_merged_segment(merged));
   }
 
   Task<Status> write_table(std::size_t index) {
     PlannedTable& table = tables_[index];
     const auto build_map = [&] {
       PartitionMap map;
-      for (std::uint32_t partition = 0; partition < table.manifest_lists.size(); ++partition)
-        map.add_partition(make_partition(table, partition));
+      for (const PlannedPartition& partition :
+           std::span(partitions_).subspan(table.first_partition, table.partition_count))
+        map.add_partition(make_partition(partition, table.is_partitioned));
       return map;
     };
     const PartitionMap map = co_await run_on(threads_.get_executor(), build_map);
@@ -215,6 +300,7 @@ class ArchiveGenerator {
       for (const PartitionView& partition : page->list_views()) {
         size_.row_count += partition.content.row_count;
         size_.byte_count += partition.content.byte_count;
+        size_.index_byte_count += compute_index_size(partition.content);
       }
       const auto stored = std::make_shared<PartitionPage>(*page);
       pages.push_back(stored);
@@ -224,11 +310,16 @@ class ArchiveGenerator {
     }
     const auto definition = std::make_shared<TableDefinition>(definition_);
     definition->primary_key_name = table.entry.index_names.front();
+    definition->indexes.front().name = table.entry.index_names.back();
     if (table.is_partitioned) {
       definition->partition_method = PartitionMethod::kRange;
       definition->partition_column = definition->primary_key[1];
     }
-    const TableVersion version{definition, PartitionMap(std::move(pages)), {}, table.entry.id};
+    TableVersion version{definition, PartitionMap(std::move(pages)), {}, table.entry.id};
+    for (const PlannedMerge& merge : table.merges) {
+      CO_ASSIGN_OR_RETURN(const ObjectReference object, co_await write_merged_segment(merge));
+      version.merged_segments.push_back({get_indexed_column(), object, true});
+    }
     CO_ASSIGN_OR_RETURN(
         table.entry.version,
         co_await write_metadata(ObjectKind::kTableVersion, encode_table_version(version)));
@@ -261,7 +352,9 @@ class ArchiveGenerator {
   Epoch epoch_;
   /// Without partitioning.
   TableDefinition definition_;
-  std::array<Block, kArchiveFileCount> files_;
+  std::array<ArchiveFile, kFullFileCount + 1> files_;
+  ArchiveIndexes indexes_;
+  std::vector<PlannedPartition> partitions_;
   std::vector<PlannedTable> tables_;
   std::vector<SharedManifest> manifests_;
   std::map<ManifestKey, std::uint32_t> manifest_indexes_;

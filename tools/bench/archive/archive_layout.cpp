@@ -46,39 +46,75 @@ std::vector<std::uint32_t> ArchiveLayout::list_staged_tables() const {
   return tables;
 }
 
-void ArchiveLayout::append_file_lines(std::uint32_t file, std::uint32_t account,
-                                      std::string& output) const {
-  dataset_.append_account_lines({0, 0, static_cast<Generation>(file)}, account, output);
+std::pair<std::uint32_t, std::uint32_t> ArchiveLayout::divide_age(
+    const PartitionContent& content) const {
+  const std::uint32_t count = dataset_.get_partition_count(content.table);
+  const std::uint32_t spacing = std::max(count / (kFullFileCount - 1), 1U);
+  const std::uint32_t age = count - 1 - content.partition;
+  return {age / spacing, age % spacing};
+}
+
+bool ArchiveLayout::has_invoice_numbers(const PartitionContent& content) const {
+  const auto [quotient, remainder] = divide_age(content);
+  return content.generation == 1 || (remainder == 0 && quotient < kFullFileCount - 1);
+}
+
+std::uint32_t ArchiveLayout::get_first_file(const PartitionContent& content) const {
+  return content.generation == 1 ? kFullFileCount - 1 : divide_age(content).first % kFullFileCount;
+}
+
+std::vector<std::string> ArchiveLayout::list_invoice_lines(std::uint32_t file,
+                                                           std::uint32_t account,
+                                                           std::uint32_t invoice) const {
+  std::string lines;
+  dataset_.append_invoice_lines({0, 0, static_cast<Generation>(file)}, account, invoice, lines);
+  return absl::StrSplit(lines, '\n', absl::SkipEmpty());
+}
+
+std::string ArchiveLayout::format_invoice_number(std::uint32_t file, std::uint32_t account,
+                                                 std::uint32_t invoice) const {
+  const std::uint64_t index = (std::uint64_t{file} << 32 | account) * kInvoicesPerAccount + invoice;
+  return fmt::format("INV-{:016X}", combine_hash(dataset_.get_parameters().seed, index));
 }
 
 std::string ArchiveLayout::format_create_table(std::string_view name) const {
   return fmt::format(
-      "CREATE TABLE {} (ledger_id bigint, period date, {}, "
-      "PRIMARY KEY (ledger_id, period, account_id, invoice_id, line_no))",
+      "CREATE TABLE {0} (ledger_id bigint, period date, {1}, invoice_number text, "
+      "PRIMARY KEY (ledger_id, period, account_id, invoice_id, line_no)); "
+      "CREATE INDEX ON {0} (invoice_number)",
       name, dataset_.format_columns());
 }
 
 std::string ArchiveLayout::format_condition(const ArchiveLookup& lookup) const {
+  if (lookup.invoice) {
+    return fmt::format(
+        "invoice_number = '{}'",
+        format_invoice_number(get_first_file(lookup.content), lookup.account, *lookup.invoice));
+  }
   return fmt::format("ledger_id = {} AND period = '{}' AND account_id = '{}'", lookup.block,
                      dataset_.format_start_date(lookup.content.table, lookup.content.partition),
                      dataset_.format_key(Dataset::get_account_id(lookup.account)));
 }
 
 std::string ArchiveLayout::format_lookup(const ArchiveLookup& lookup) const {
-  return fmt::format("SELECT * FROM {} WHERE {} ORDER BY invoice_id, line_no",
-                     dataset_.get_table_name(lookup.content.table), format_condition(lookup));
+  return fmt::format(
+      "SELECT ledger_id, period, account_id, billed_on, invoice_id, line_no, product_code, "
+      "description, quantity, unit_price, amount, rated_at, generation "
+      "FROM {} WHERE {} ORDER BY billed_on, line_no",
+      dataset_.get_table_name(lookup.content.table), format_condition(lookup));
 }
 
 std::string ArchiveLayout::compute_answer(const ArchiveLookup& lookup) const {
   const auto& [table, partition, generation] = lookup.content;
   if (generation == kAbsent) return {};
-  std::string lines;
-  append_file_lines(get_block_counter(lookup.block, generation) % kArchiveFileCount, lookup.account,
-                    lines);
+  const std::uint32_t file = select_file(get_first_file(lookup.content), lookup.block);
   std::string rows;
-  for (const std::string_view line : absl::StrSplit(lines, '\n', absl::SkipEmpty())) {
-    rows += fmt::format("{}\t{}\t{}\n", lookup.block, dataset_.format_start_date(table, partition),
-                        line);
+  for (std::uint32_t invoice = 0; invoice < kInvoicesPerAccount; ++invoice) {
+    if (invoice != lookup.invoice.value_or(invoice)) continue;
+    for (const std::string& line : list_invoice_lines(file, lookup.account, invoice)) {
+      rows += fmt::format("{}\t{}\t{}\n", lookup.block,
+                          dataset_.format_start_date(table, partition), line);
+    }
   }
   return rows;
 }

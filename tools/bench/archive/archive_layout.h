@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -8,24 +9,33 @@
 /// The profile `archive` is a valid database whose blocks are aliases of a few stored files. A file
 /// holds the lines of some accounts. Its manifest adds two constant key columns: `ledger_id`, which
 /// is the block's ordinal in its partition, and `period`, which is the partition's first date.
+///
+/// Each file also has random invoice numbers, which are indexed. A manifest maps that column in at
+/// most one block of each file and table, so it is NULL elsewhere, and each number is unique.
 namespace fenceline::bench {
 
 struct ArchiveParameters {
   /// Of all monthly tables.
   std::uint64_t block_count = 62'500'000;
-  std::uint32_t max_partition_block_count = 2048;
+  std::uint32_t max_partition_block_count = 1 << 18;
+  /// A partition's further blocks have few rows, but the partition map counts their full size.
+  /// Their manifests would otherwise take 60 GB.
+  std::uint32_t full_block_count = 64;
   /// 7,240 give 4 MB.
   std::uint32_t block_account_count = 7240;
 };
 
-/// The number of distinct files. It is the radix of the last digit of an object key.
-inline constexpr std::uint32_t kArchiveFileCount = 16;
+/// The files of full size. One more file has the rows of the other blocks.
+inline constexpr std::uint32_t kFullFileCount = 16;
+inline constexpr std::uint32_t kSmallFileAccountCount = 5;
 
-/// One account's lines in one block.
+/// One account's lines in one block, or those of one of its invoices.
 struct ArchiveLookup {
   PartitionContent content;
   std::uint32_t block = 0;
   std::uint32_t account = 0;
+  /// If set, the lookup has only the invoice's number. Requires a block with invoice numbers.
+  std::optional<std::uint32_t> invoice;
 };
 
 /// Immutable.
@@ -37,6 +47,9 @@ class ArchiveLayout {
   const ArchiveParameters& get_parameters() const { return parameters_; }
   /// Of each partition of `table`. It falls as 1/rank from the maximum, in a few size classes.
   std::uint32_t get_block_count(std::uint32_t table) const { return block_counts_[table]; }
+  std::uint32_t count_full_blocks(std::uint32_t table) const {
+    return std::min(block_counts_[table], parameters_.full_block_count);
+  }
 
   /// The largest, the smallest and the daily table. Each has a staging table, which holds
   /// generation 1 of its last partition.
@@ -48,12 +61,19 @@ class ArchiveLayout {
     return {table, dataset_.get_partition_count(table) - 1, 1};
   }
 
-  /// The counter in the object ID of a block. Its last digit selects the file.
-  static std::uint32_t get_block_counter(std::uint32_t block, Generation generation) {
-    return block + static_cast<std::uint32_t>(generation);
+  /// Whether the first block of `content` has invoice numbers. Up to 15 evenly spaced partitions
+  /// do, among them the last, and so does the staged content.
+  bool has_invoice_numbers(const PartitionContent& content) const;
+  std::uint32_t get_first_file(const PartitionContent& content) const;
+  std::uint32_t select_file(std::uint32_t first_file, std::uint32_t block) const {
+    return block < parameters_.full_block_count ? (first_file + block) % kFullFileCount
+                                                : kFullFileCount;
   }
-  /// Appends the stored columns of the lines of `account` in `file`, in the format of `Dataset`.
-  void append_file_lines(std::uint32_t file, std::uint32_t account, std::string& output) const;
+  /// Returns the lines of one invoice in `file`, in the format of `Dataset`, without newlines.
+  std::vector<std::string> list_invoice_lines(std::uint32_t file, std::uint32_t account,
+                                              std::uint32_t invoice) const;
+  std::string format_invoice_number(std::uint32_t file, std::uint32_t account,
+                                    std::uint32_t invoice) const;
 
   std::string format_create_table(std::string_view name) const;
   std::string format_condition(const ArchiveLookup& lookup) const;
@@ -61,6 +81,10 @@ class ArchiveLayout {
   std::string compute_answer(const ArchiveLookup& lookup) const;
 
  private:
+  /// Returns the quotient and the remainder of the partition's age and the spacing of those with
+  /// invoice numbers.
+  std::pair<std::uint32_t, std::uint32_t> divide_age(const PartitionContent& content) const;
+
   Dataset dataset_;
   ArchiveParameters parameters_;
   std::vector<std::uint32_t> block_counts_;
