@@ -60,11 +60,13 @@ std::unexpected<Error> make_duplicate_error(const TableDefinition& definition,
     values.push_back(
         format_text(definition.columns[index].type, columns[index].get_value(row), {}));
   }
-  return std::unexpected(Error{ErrorCode::kUniqueViolation,
-                               fmt::format("duplicate key value violates unique constraint \"{}\"",
-                                           definition.primary_key_name),
-                               fmt::format("Key ({})=({}) already exists.", fmt::join(names, ", "),
-                                           fmt::join(values, ", "))});
+  return add_subject(
+      std::unexpected(Error{ErrorCode::kUniqueViolation,
+                            fmt::format("duplicate key value violates unique constraint \"{}\"",
+                                        definition.primary_key_name),
+                            fmt::format("Key ({})=({}) already exists.", fmt::join(names, ", "),
+                                        fmt::join(values, ", "))}),
+      {.constraint = definition.primary_key_name});
 }
 
 Result<ColumnVector> encode_primary_keys(const TableDefinition& definition,

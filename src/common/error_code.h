@@ -119,6 +119,8 @@ enum class ErrorCode : std::uint8_t {
 
   // Peers exchange the values above, so later codes follow them.
   kAmbiguousParameter,
+  kGeneratedAlways,
+  kSequenceLimitExceeded,
 };
 
 }  // namespace fenceline

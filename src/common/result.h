@@ -4,12 +4,21 @@
 
 #include <cstdint>
 #include <expected>
+#include <memory>
 #include <string>
 #include <utility>
 
 #include "common/error_code.h"
 
 namespace fenceline {
+
+/// What a constraint violation concerns. A name that does not apply is empty.
+struct ErrorSubject {
+  std::string schema;
+  std::string table;
+  std::string column;
+  std::string constraint;
+};
 
 struct Error {
   ErrorCode code = ErrorCode::kInternal;
@@ -19,6 +28,8 @@ struct Error {
   std::string detail;
   /// One-based character index in the statement text, or 0.
   std::uint32_t position = 0;
+  /// May be null.
+  std::shared_ptr<const ErrorSubject> subject;
 };
 
 template <typename T>
@@ -30,6 +41,12 @@ template <typename... Arguments>
                                                 fmt::format_string<Arguments...> format,
                                                 Arguments&&... arguments) {
   return std::unexpected(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+
+[[nodiscard]] inline std::unexpected<Error> add_subject(std::unexpected<Error> error,
+                                                        ErrorSubject subject) {
+  error.error().subject = std::make_shared<const ErrorSubject>(std::move(subject));
+  return error;
 }
 
 }  // namespace fenceline

@@ -209,6 +209,12 @@ void append_report(std::string& output, char type, std::string_view severity,
   write_field('M', report.message);
   if (!report.detail.empty()) write_field('D', report.detail);
   if (report.position != 0) write_field('P', fmt::to_string(report.position));
+  if (const ErrorSubject* subject = report.subject.get()) {
+    if (!subject->schema.empty()) write_field('s', subject->schema);
+    if (!subject->table.empty()) write_field('t', subject->table);
+    if (!subject->column.empty()) write_field('c', subject->column);
+    if (!subject->constraint.empty()) write_field('n', subject->constraint);
+  }
   // The JDBC driver prepares a statement again only if the error names this PostgreSQL routine.
   if (report.message == kChangedResultTypeMessage) write_field('R', "RevalidateCachedQuery");
   output.push_back('\0');

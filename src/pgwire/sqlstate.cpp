@@ -91,6 +91,10 @@ std::string_view get_sqlstate(ErrorCode code) {
       return "22P04";
     case kCardinalityViolation:
       return "21000";
+    case kGeneratedAlways:
+      return "428C9";
+    case kSequenceLimitExceeded:
+      return "2200H";
     case kNotNullViolation:
       return "23502";
     case kUniqueViolation:

@@ -224,6 +224,32 @@ void append_interval_text(std::string& output, const Interval& interval) {
   });
 }
 
+void append_iso_interval_text(std::string& output, const Interval& interval) {
+  const auto append_field = [&](std::int64_t value, char unit) {
+    if (value != 0) fmt::format_to(std::back_inserter(output), "{}{}", value, unit);
+  };
+  output += 'P';
+  append_field(interval.months / 12, 'Y');
+  append_field(interval.months % 12, 'M');
+  append_field(interval.days, 'D');
+  if (interval.microseconds == 0) {
+    if (output.back() == 'P') output += "T0S";
+    return;
+  }
+  constexpr std::int64_t kSecond = 1'000'000;
+  constexpr std::int64_t kMinute = 60 * kSecond;
+  output += 'T';
+  append_field(interval.microseconds / kMinute / 60, 'H');
+  append_field(interval.microseconds / kMinute % 60, 'M');
+  const std::int64_t remainder = std::abs(interval.microseconds % kMinute);
+  if (remainder == 0) return;
+  fmt::format_to(std::back_inserter(output), "{}{}.{:06}", interval.microseconds < 0 ? "-" : "",
+                 remainder / kSecond, remainder % kSecond);
+  output.erase(output.find_last_not_of('0') + 1);
+  if (output.back() == '.') output.pop_back();
+  output += 'S';
+}
+
 Result<Interval> parse_interval(std::string_view text) {
   const std::string lower_text = absl::AsciiStrToLower(absl::StripAsciiWhitespace(text));
   if (lower_text.ends_with("infinity")) {

@@ -10,6 +10,8 @@ namespace fenceline {
 
 /// Appends `interval` in IntervalStyle postgres.
 void append_interval_text(std::string& output, const Interval& interval);
+/// Appends `interval` in IntervalStyle iso_8601.
+void append_iso_interval_text(std::string& output, const Interval& interval);
 
 /// Reads quantities with units, such as `1 year 2.5 days 03:00:00 ago`, and ISO 8601 durations.
 [[nodiscard]] Result<Interval> parse_interval(std::string_view text);

@@ -39,6 +39,9 @@ void encode_column(const ColumnDefinition& column, proto::ColumnDefinition& mess
   message.set_max_length(column.type.max_length);
   message.set_is_nullable(column.is_nullable);
   message.set_default_expression(column.default_expression);
+  message.set_identity(std::to_underlying(column.identity));
+  message.set_not_null_name(column.not_null_name);
+  message.set_comment(column.comment);
   if (!is_null(column.initial_value)) {
     encode_value(column.initial_value, *message.mutable_initial_value());
   }
@@ -50,16 +53,60 @@ Result<ColumnDefinition> decode_column(const proto::ColumnDefinition& message) {
   type.scale = static_cast<std::uint8_t>(message.scale());
   type.max_length = message.max_length();
   Value initial_value = decode_value(message.initial_value());
-  if (!is_column_type(type) ||
+  if (!is_column_type(type) || message.identity() > std::to_underlying(IdentityKind::kByDefault) ||
       (!is_null(initial_value) &&
        initial_value.index() != std::to_underlying(type.get_physical_type()))) {
     return make_error(ErrorCode::kCorruptData,
-                      "column \"{}\" has an invalid type or initial value: type_oid={}",
+                      "column \"{}\" has an invalid type, identity or initial value: type_oid={}",
                       message.name(), message.type_oid());
   }
-  return ColumnDefinition{
-      ColumnId{message.id()},       message.name(),          type, message.is_nullable(),
-      message.default_expression(), std::move(initial_value)};
+  return ColumnDefinition{ColumnId{message.id()},
+                          message.name(),
+                          type,
+                          message.is_nullable(),
+                          message.default_expression(),
+                          std::move(initial_value),
+                          static_cast<IdentityKind>(message.identity()),
+                          message.not_null_name(),
+                          message.comment()};
+}
+
+void encode_sequence(const SequenceDefinition& sequence, proto::SequenceDefinition& message) {
+  message.set_type_oid(std::to_underlying(sequence.type));
+  message.set_start(sequence.start);
+  message.set_increment(sequence.increment);
+  message.set_minimum(sequence.minimum);
+  message.set_maximum(sequence.maximum);
+  message.set_cache_size(sequence.cache_size);
+  message.set_is_cyclic(sequence.is_cyclic);
+  message.set_counter_id(sequence.counter_id);
+  message.set_first_value(sequence.first_value);
+  message.set_is_identity(sequence.is_identity);
+  message.set_owning_table_id(sequence.owning_table.value);
+  message.set_owning_column_id(sequence.owning_column.value);
+}
+
+Result<SequenceDefinition> decode_sequence(const proto::SequenceDefinition& message) {
+  const DataType type = find_type_by_oid(message.type_oid()).value_or(DataType());
+  if (!is_integer_type(type.id) || message.increment() == 0 ||
+      message.minimum() >= message.maximum()) {
+    return make_error(ErrorCode::kCorruptData,
+                      "sequence has type_oid={}, increment={}, minimum={} and maximum={}",
+                      message.type_oid(), message.increment(), message.minimum(),
+                      message.maximum());
+  }
+  return SequenceDefinition{type.id,
+                            message.start(),
+                            message.increment(),
+                            message.minimum(),
+                            message.maximum(),
+                            message.cache_size(),
+                            message.is_cyclic(),
+                            message.counter_id(),
+                            message.first_value(),
+                            TableId{message.owning_table_id()},
+                            ColumnId{message.owning_column_id()},
+                            message.is_identity()};
 }
 
 }  // namespace
@@ -84,6 +131,16 @@ std::set<ColumnId> TableDefinition::get_indexed_columns() const {
   return ids;
 }
 
+bool TableDefinition::has_unique_index() const {
+  return std::ranges::any_of(indexes, &IndexDefinition::is_unique);
+}
+
+std::vector<std::string> TableDefinition::get_column_names(const std::vector<ColumnId>& ids) const {
+  std::vector<std::string> names;
+  for (const ColumnId id : ids) names.push_back(get_column(id).name);
+  return names;
+}
+
 void encode_definition(const TableDefinition& definition, proto::TableDefinition& message) {
   for (const ColumnDefinition& column : definition.columns) {
     encode_column(column, *message.add_columns());
@@ -97,7 +154,26 @@ void encode_definition(const TableDefinition& definition, proto::TableDefinition
     proto::IndexDefinition& index_message = *message.add_indexes();
     index_message.set_name(index.name);
     encode_column_ids(index.columns, *index_message.mutable_column_ids());
+    index_message.set_kind(std::to_underlying(index.kind));
+    index_message.set_index_comment(index.comments.index);
+    index_message.set_constraint_comment(index.comments.constraint);
   }
+  for (const CheckDefinition& check : definition.checks) {
+    proto::CheckDefinition& check_message = *message.add_checks();
+    check_message.set_name(check.name);
+    check_message.set_expression(check.expression);
+    encode_column_ids(check.columns, *check_message.mutable_column_ids());
+    check_message.set_is_validated(check.is_validated);
+    check_message.set_comment(check.comment);
+  }
+  if (definition.sequence) encode_sequence(*definition.sequence, *message.mutable_sequence());
+  for (const TableId id : definition.owned_sequences) message.add_owned_sequence_ids(id.value);
+  message.set_has_partition_tables(definition.has_partition_tables);
+  for (const std::string& name : definition.listed_partition_tables)
+    message.add_listed_partition_tables(name);
+  message.set_comment(definition.comment);
+  message.set_primary_key_index_comment(definition.primary_key_comments.index);
+  message.set_primary_key_constraint_comment(definition.primary_key_comments.constraint);
   message.set_owner(definition.owner.value);
   for (const Grant& grant : definition.grants) {
     proto::Grant& grant_message = *message.add_grants();
@@ -126,8 +202,32 @@ Result<TableDefinition> decode_definition(const proto::TableDefinition& message)
   }
   for (const proto::IndexDefinition& index : message.indexes()) {
     ASSIGN_OR_RETURN(auto columns, decode_column_ids(index.column_ids(), definition));
-    if (!columns.empty()) definition.indexes.push_back({index.name(), std::move(columns)});
+    if (index.kind() > std::to_underlying(IndexKind::kUniqueConstraint)) {
+      return make_error(ErrorCode::kCorruptData, "index \"{}\" has unknown kind={}", index.name(),
+                        index.kind());
+    }
+    if (columns.empty()) continue;
+    definition.indexes.push_back({index.name(),
+                                  std::move(columns),
+                                  static_cast<IndexKind>(index.kind()),
+                                  {index.index_comment(), index.constraint_comment()}});
   }
+  for (const proto::CheckDefinition& check : message.checks()) {
+    ASSIGN_OR_RETURN(auto columns, decode_column_ids(check.column_ids(), definition));
+    definition.checks.push_back({check.name(), check.expression(), std::move(columns),
+                                 check.is_validated(), check.comment()});
+  }
+  if (message.has_sequence()) {
+    ASSIGN_OR_RETURN(definition.sequence, decode_sequence(message.sequence()));
+  }
+  for (const std::uint64_t id : message.owned_sequence_ids())
+    definition.owned_sequences.push_back({id});
+  definition.has_partition_tables = message.has_partition_tables();
+  for (const auto& name : message.listed_partition_tables())
+    definition.listed_partition_tables.emplace(name);
+  definition.comment = message.comment();
+  definition.primary_key_comments = {message.primary_key_index_comment(),
+                                     message.primary_key_constraint_comment()};
   definition.owner = {message.owner()};
   for (const proto::Grant& grant : message.grants()) {
     definition.grants.push_back(

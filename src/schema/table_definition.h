@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <set>
 #include <string>
@@ -33,6 +34,9 @@ struct QualifiedName {
   }
 };
 
+/// The values are stored.
+enum class IdentityKind : std::uint8_t { kNone = 0, kAlways = 1, kByDefault = 2 };
+
 struct ColumnDefinition {
   ColumnId id;
   std::string name;
@@ -42,16 +46,69 @@ struct ColumnDefinition {
   std::string default_expression;
   /// The value in rows that were written before ADD COLUMN.
   Value initial_value;
+  /// The `default_expression` of an identity column calls nextval().
+  IdentityKind identity = IdentityKind::kNone;
+  /// The name of the NOT NULL constraint, if a statement has given it one.
+  std::string not_null_name;
+  std::string comment;
 
   friend bool operator==(const ColumnDefinition&, const ColumnDefinition&) = default;
 };
 
-/// A secondary index. It is not unique.
+/// A key is both an index and a constraint, and each has its own comment.
+struct KeyComments {
+  std::string index;
+  std::string constraint;
+
+  friend bool operator==(const KeyComments&, const KeyComments&) = default;
+};
+
+/// The values are stored. Only DROP CONSTRAINT removes a kUniqueConstraint.
+enum class IndexKind : std::uint8_t { kPlain = 0, kUniqueIndex = 1, kUniqueConstraint = 2 };
+
+/// A secondary index. A unique one includes the partition column.
 struct IndexDefinition {
+  bool is_unique() const { return kind != IndexKind::kPlain; }
+
   std::string name;
   std::vector<ColumnId> columns;
+  IndexKind kind = IndexKind::kPlain;
+  KeyComments comments;
 
   friend bool operator==(const IndexDefinition&, const IndexDefinition&) = default;
+};
+
+struct CheckDefinition {
+  std::string name;
+  /// SQL text in which `$n` stands for `columns[n - 1]`.
+  std::string expression;
+  std::vector<ColumnId> columns;
+  /// False after NOT VALID: rows that are older than the constraint may violate it.
+  bool is_validated = true;
+  std::string comment;
+
+  friend bool operator==(const CheckDefinition&, const CheckDefinition&) = default;
+};
+
+/// The transactional part of a sequence. Its position is in the counter `counter_id`.
+struct SequenceDefinition {
+  TypeId type = TypeId::kBigint;
+  std::int64_t start = 1;
+  std::int64_t increment = 1;
+  std::int64_t minimum = 1;
+  std::int64_t maximum = std::numeric_limits<std::int64_t>::max();
+  std::int64_t cache_size = 1;
+  bool is_cyclic = false;
+  /// Random bytes. RESTART chooses a new counter, so a rollback returns to the former one.
+  std::string counter_id;
+  /// The first value of that counter.
+  std::int64_t first_value = 1;
+  /// OWNED BY, or zeros.
+  TableId owning_table;
+  ColumnId owning_column;
+  bool is_identity = false;
+
+  friend bool operator==(const SequenceDefinition&, const SequenceDefinition&) = default;
 };
 
 enum class PartitionMethod : std::uint8_t { kNone = 0, kRange = 1, kList = 2 };
@@ -88,6 +145,18 @@ struct TableDefinition {
   std::vector<IndexDefinition> indexes;
   UserId owner;
   std::vector<Grant> grants;
+  /// Sorted by name, which is the order of their evaluation.
+  std::vector<CheckDefinition> checks;
+  /// Set if this relation is a sequence, which stores no rows.
+  std::optional<SequenceDefinition> sequence;
+  /// The table owns those of these sequences that exist and have it as their `owning_table`.
+  std::vector<TableId> owned_sequences;
+  std::string comment;
+  KeyComments primary_key_comments;
+  /// Whether statements can name each partition that begins with the table's name as a table.
+  bool has_partition_tables = false;
+  /// The further partitions that they can name as tables.
+  std::set<std::string, std::less<>> listed_partition_tables;
 
   std::optional<std::size_t> find_column_index(std::string_view name) const;
   /// The column must exist.
@@ -95,6 +164,8 @@ struct TableDefinition {
   const ColumnDefinition& get_column(ColumnId id) const { return columns[get_column_index(id)]; }
   /// The first column of each index, which is the one that lookups use.
   std::set<ColumnId> get_indexed_columns() const;
+  bool has_unique_index() const;
+  std::vector<std::string> get_column_names(const std::vector<ColumnId>& ids) const;
 
   friend bool operator==(const TableDefinition&, const TableDefinition&) = default;
 };

@@ -141,8 +141,8 @@ void append_text(std::string& output, const DataType& type, const ColumnVector& 
     return append_written(output,
                           [&](char* target) { return write(target, type, column, row, options); });
   }
-  if (type.is_array && type.id == kTimestampTz) {
-    // The elements may be held in another time zone than that of the session.
+  if (type.is_array && (type.id == kTimestampTz || type.id == kInterval)) {
+    // The elements may be held in another time zone or style than that of the session.
     output += normalize_array_text(type, column.get_bytes(row), options)
                   .value_or(std::string(column.get_bytes(row)));
     return;
@@ -152,7 +152,9 @@ void append_text(std::string& output, const DataType& type, const ColumnVector& 
     case kDouble:
       return append_float_text(output, type.id, column.doubles[row]);
     case kInterval:
-      return append_interval_text(output, std::bit_cast<Interval>(column.wide_integers[row]));
+      return (options.interval_style == IntervalStyle::kIso8601 ? append_iso_interval_text
+                                                                : append_interval_text)(
+          output, std::bit_cast<Interval>(column.wide_integers[row]));
     case kBytea:
       return append_bytea_text(output, column.get_bytes(row));
     case kUuid:

@@ -43,10 +43,11 @@ Status RowChanges::check_not_null(const RowBatch& rows) const {
     const auto flags =
         column->null_flags | std::views::drop(rows.offset) | std::views::take(rows.row_count);
     if (!definition.is_nullable && std::ranges::any_of(flags, std::identity())) {
-      return make_error(
-          ErrorCode::kNotNullViolation,
-          "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
-          definition.name, entry_.name.name);
+      return add_subject(
+          make_error(ErrorCode::kNotNullViolation,
+                     "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+                     definition.name, entry_.name.name),
+          {.column = definition.name});
     }
   }
   return {};

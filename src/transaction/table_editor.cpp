@@ -76,9 +76,10 @@ Status TableEditor::add_column(ColumnDefinition column) {
                       column.type.id == TypeId::kNumeric ? "; use numeric(p,s) with p <= 38" : "");
   }
   if (!column.is_nullable && is_null(column.initial_value) && has_rows()) {
-    return make_error(ErrorCode::kNotNullViolation,
-                      "column \"{}\" of relation \"{}\" contains null values", column.name,
-                      entry_.name.name);
+    return add_subject(make_error(ErrorCode::kNotNullViolation,
+                                  "column \"{}\" of relation \"{}\" contains null values",
+                                  column.name, entry_.name.name),
+                       {entry_.name.schema, entry_.name.name, column.name});
   }
   const auto* initial_bytes = std::get_if<std::string>(&column.initial_value);
   if (initial_bytes != nullptr && initial_bytes->size() > kMaxInitialValueSize) {

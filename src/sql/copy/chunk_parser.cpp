@@ -160,8 +160,10 @@ class ChunkParser {
     const CopyColumn& column = format_.columns[index];
     if (!column.is_nullable) {
       failed_column_ = column.name;
-      return make_error(ErrorCode::kNotNullViolation,
-                        "null value in column \"{}\" violates not-null constraint", column.name);
+      return add_subject(
+          make_error(ErrorCode::kNotNullViolation,
+                     "null value in column \"{}\" violates not-null constraint", column.name),
+          {.column = column.name});
     }
     result_.columns[index].append_null();
     return {};

@@ -56,10 +56,17 @@ Task<Status> check_definition_current(const StatementContext& context, const Tab
 
 Status redact_column_values(const StatementContext& context, const TableName& name, Status status) {
   if (status || (status.error().code != ErrorCode::kUniqueViolation &&
+                 status.error().code != ErrorCode::kNotNullViolation &&
                  status.error().code != ErrorCode::kCheckViolation)) {
     return status;
   }
   const TableEntry* entry = find_table(context, name);
+  if (entry != nullptr) {
+    ErrorSubject subject = status.error().subject ? *status.error().subject : ErrorSubject();
+    subject.schema = entry->name.schema;
+    subject.table = entry->name.name;
+    status.error().subject = std::make_shared<const ErrorSubject>(std::move(subject));
+  }
   const auto version = entry ? find_loaded_version(context, *entry) : nullptr;
   if (!version ||
       (get_privileges(*context.authorization, *version->definition) & kSelectPrivilege) == 0) {

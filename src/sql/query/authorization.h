@@ -26,8 +26,9 @@ Task<Status> renew_context(StatementContext& context);
 Task<Status> check_definition_current(const StatementContext& context, const TableName& name,
                                       std::uint8_t privileges);
 
-/// Returns `status` of a write to the locked table `name`. The detail of a constraint violation
-/// has column values, and is removed unless the user has the SELECT privilege.
+/// Returns `status` of a write to the locked table `name`. A constraint violation gets the table as
+/// its subject. Its detail has column values, and is removed unless the user has the SELECT
+/// privilege.
 [[nodiscard]] Status redact_column_values(const StatementContext& context, const TableName& name,
                                           Status status);
 

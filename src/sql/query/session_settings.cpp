@@ -126,6 +126,25 @@ Status write_date_style(SessionSettings& settings, std::string_view text) {
   return {};
 }
 
+/// Indexed by `IntervalStyle`.
+constexpr std::array<std::string_view, 2> kIntervalStyleNames = {"postgres", "iso_8601"};
+
+std::string read_interval_style(const SessionSettings& settings) {
+  return std::string(
+      kIntervalStyleNames[std::to_underlying(settings.format_options.interval_style)]);
+}
+
+Status write_interval_style(SessionSettings& settings, std::string_view text) {
+  const auto* name = std::ranges::find(kIntervalStyleNames, absl::AsciiStrToLower(text));
+  if (name == kIntervalStyleNames.end()) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "The supported styles are postgres and iso_8601.");
+  }
+  settings.format_options.interval_style =
+      static_cast<IntervalStyle>(name - kIntervalStyleNames.begin());
+  return {};
+}
+
 /// `source` is the field, or the member function that gives its effective value.
 Accessor access_field(auto field, auto source, auto parse, auto format) {
   return {[=](const SessionSettings& settings) { return format(std::invoke(source, settings)); },
@@ -210,7 +229,9 @@ std::vector<SettingDefinition> define_settings() {
           "client_min_messages", "The least severity of the messages to the client.",
           "notice|warning|error|log|info|debug=debug2|debug1|debug2|debug3|debug4|debug5"),
       {"DateStyle", "The text format of dates.", {read_date_style, write_date_style}},
-      define_text("default_table_access_method", "The storage format of tables.", "parquet"),
+      // pg_dump selects PostgreSQL's default method by its name.
+      define_choice("default_table_access_method", "The storage format of tables.",
+                    "parquet|heap=parquet"),
       define_text("default_transaction_deferrable", kIgnored, "off", normalize_flag),
       {"default_transaction_isolation", "The isolation level of each new transaction.",
        access_field(&Settings::default_isolation_level, parse_isolation_level,
@@ -218,6 +239,9 @@ std::vector<SettingDefinition> define_settings() {
       {"default_transaction_read_only", "Whether each new transaction is read-only.",
        access_field(&Settings::is_read_only_by_default, parse_flag, format_flag)},
       define_choice("default_tablespace", "The tablespace of new tables.", ""),
+      define_choice("default_with_oids", "Whether the rows of new tables have OIDs.",
+                    "off|false=off"),
+      define_text("escape_string_warning", kIgnored, "on", normalize_flag),
       define_choice("extra_float_digits", "Each value selects the shortest exact text.", "1|2|3"),
       {"fenceline.enable_lookups", "Whether key-driven queries run without the general engine.",
        access_field(&Settings::enables_lookups, parse_flag, format_flag)},
@@ -234,7 +258,9 @@ std::vector<SettingDefinition> define_settings() {
        "Whether the server is a replica or a standby.",
        {[](const Settings& settings) { return format_flag(settings.is_hot_standby); }}},
       define_text("integer_datetimes", "Whether timestamps are integers.", "on"),
-      define_choice("IntervalStyle", "The text format of intervals.", "postgres"),
+      {"IntervalStyle",
+       "The text format of intervals.",
+       {read_interval_style, write_interval_style}},
       {"is_superuser", "Whether the user is a superuser.", {[](const Settings& settings) {
          return format_flag(settings.is_superuser);
        }}},
@@ -260,6 +286,7 @@ std::vector<SettingDefinition> define_settings() {
                     "on|true=on"),
       {"statement_timeout", "The longest duration of a statement.",
        access_duration(&Settings::statement_timeout)},
+      define_text("synchronize_seqscans", kIgnored, "on", normalize_flag),
       define_choice("synchronous_commit", kIgnored, "on|off|local|remote_write|true=on|false=off"),
       {"TimeZone",
        "The zone in which timestamptz values are read and shown.",
@@ -332,7 +359,7 @@ std::vector<SettingValue> list_reported_changes(const SessionSettings* previous,
   const auto get_reported_fields = [](const SessionSettings& source) {
     return std::tie(source.is_hot_standby, source.is_superuser, source.is_read_only_by_default,
                     source.search_path, source.time_zone_name, source.format_options.date_order,
-                    source.text_values);
+                    source.format_options.interval_style, source.text_values);
   };
   std::vector<SettingValue> changes;
   if (previous && get_reported_fields(*previous) == get_reported_fields(settings)) return changes;

@@ -119,7 +119,8 @@ std::optional<NamedTimeZone> parse_time_zone_setting(std::string_view text) {
   if (double hours = 0; absl::SimpleAtod(text, &hours)) {
     if (!(std::abs(hours) <= kMaxOffsetHours)) return std::nullopt;
     const int minutes = static_cast<int>(std::lround(hours * 60));
-    return NamedTimeZone{fmt::format("<{}>{}", format_offset(minutes), format_offset(-minutes)),
+    return NamedTimeZone{fmt::format("<{}>{}", format_offset(minutes),
+                                     minutes == 0 ? "-00" : format_offset(-minutes)),
                          absl::FixedTimeZone(minutes * 60)};
   }
   if (const auto zone = find_time_zone(text)) return NamedTimeZone{zone->name(), *zone};

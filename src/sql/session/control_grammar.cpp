@@ -1,3 +1,4 @@
+#include "schema/interval_text.h"
 #include "sql/query/grammar.h"
 #include "sql/session/utility_grammar.h"
 
@@ -30,10 +31,32 @@ constexpr auto setting_value =
     "default"_k | comma_separated(choose<std::string>(number, string_literal,
                                                       label)[append(&Assignment::values)]);
 
+/// Reads `INTERVAL '+02:00' [HOUR TO MINUTE]` as a number of hours east of UTC.
+std::optional<std::string> consume_zone_interval(TokenCursor& cursor) {
+  if (!cursor.accept("interval")) return std::nullopt;
+  const Token& literal = cursor.peek();
+  const std::optional<std::string> text = cursor.consume_string();
+  if (!text) return std::nullopt;
+  if (!cursor.accept("hour", "to", "minute") && cursor.has_interval_field())
+    return cursor.fail_as_unsupported("a time zone interval with other fields than HOUR TO MINUTE");
+  const Result<Interval> interval = parse_interval(*text);
+  if (!interval) return cursor.fail(interval.error(), literal);
+  if (interval->months != 0 || interval->days != 0) {
+    return cursor.fail({ErrorCode::kInvalidParameterValue,
+                        "cannot specify months or days in a time zone interval"},
+                       literal);
+  }
+  constexpr std::int64_t kMinute = 60'000'000;
+  if (interval->microseconds % kMinute != 0)
+    return cursor.fail_as_unsupported("a time zone interval with seconds");
+  return fmt::to_string(static_cast<double>(interval->microseconds) / (60 * kMinute));
+}
+
 constexpr auto assignment = build<Assignment>(
     (setting_name[store(&Assignment::name)] >> "=|to"_k >> setting_value) |
     ("time zone"_k[store(&Assignment::name, "timezone")] >>
-     ("local"_k | unsupported("interval", "SET TIME ZONE INTERVAL") | setting_value)) |
+     ("local"_k | make_terminal(consume_zone_interval)[append(&Assignment::values)] |
+      setting_value)) |
     ("schema"_k[store(&Assignment::name, "search_path")] >> setting_value) |
     ("names"_k[store(&Assignment::name, "client_encoding")] >> setting_value) |
     unsupported("role|authorization|constraints|transaction snapshot", "SET {}"));

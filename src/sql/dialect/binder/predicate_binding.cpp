@@ -16,6 +16,10 @@ DataType choose_comparison_type(std::span<const Bound> values, std::string_view 
   const auto is_text = [](const DataType& type) { return is_string(type) || is_unknown(type); };
   if (std::ranges::all_of(types, is_text)) return kTextType;
   const std::optional<DataType> type = find_common_type(types);
+  const auto is_oid = [](const DataType& operand) {
+    return can_cast(operand, {TypeId::kOid}, CastContext::kImplicit);
+  };
+  if (!type && std::ranges::all_of(types, is_oid)) return {TypeId::kOid};
   if (!type || type->id == TypeId::kJson)
     throw_undefined_function(name, std::array{types[0], types.back()});
   if (type->is_array && name != "=" && name != "<>")

@@ -103,7 +103,7 @@ Value cast_to_regproc(Call call) {
       number ? *number : find_function_oid(absl::StripPrefix(call.get_text(0), "pg_catalog."));
   if (find_function_name(oid).empty()) {
     throw_error(ErrorCode::kFeatureNotSupported,
-                "regproc is supported only for the input functions of types");
+                "regproc is supported only for the I/O functions of types");
   }
   return make_oid_alias(oid, find_function_name(oid));
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <ranges>
 
 #include "sql/engine/execution_state.h"
 #include "sql/engine/system_views.h"
@@ -11,47 +13,69 @@ namespace {
 
 using enum TypeId;
 
+constexpr std::array<std::string_view, 4> kFunctionSuffixes = {"in", "out", "recv", "send"};
+
 struct TypeProperties {
   TypeId id;
   /// PostgreSQL's `typcategory`.
   char category;
-  std::string_view input_function;
-  Oid input_function_oid;
+  /// Each of its I/O functions has this prefix, and one of `kFunctionSuffixes`.
+  std::string_view function_prefix;
+  std::array<Oid, kFunctionSuffixes.size()> function_oids;
 };
 
 constexpr auto kTypeProperties = std::to_array<TypeProperties>({
-    {kBoolean, 'B', "boolin", 1242},
-    {kBytea, 'U', "byteain", 1244},
-    {kChar, 'Z', "charin", 1245},
-    {kName, 'S', "namein", 34},
-    {kBigint, 'N', "int8in", 460},
-    {kSmallint, 'N', "int2in", 38},
-    {kInteger, 'N', "int4in", 42},
-    {kText, 'S', "textin", 46},
-    {kOid, 'N', "oidin", 1798},
-    {kJson, 'U', "json_in", 321},
-    {kReal, 'N', "float4in", 200},
-    {kDouble, 'N', "float8in", 214},
-    {kUnknown, 'X', "unknownin", 109},
-    {kBpchar, 'S', "bpcharin", 1044},
-    {kVarchar, 'S', "varcharin", 1046},
-    {kDate, 'D', "date_in", 1084},
-    {kTime, 'D', "time_in", 1143},
-    {kTimestamp, 'D', "timestamp_in", 1312},
-    {kTimestampTz, 'D', "timestamptz_in", 1150},
-    {kInterval, 'T', "interval_in", 1160},
-    {kNumeric, 'N', "numeric_in", 1701},
-    {kUuid, 'U', "uuid_in", 2952},
-    {kInt2Vector, 'A', "int2vectorin", 40},
-    {kOidVector, 'A', "oidvectorin", 54},
-    {kRegproc, 'N', "regprocin", 44},
-    {kRegclass, 'N', "regclassin", 2218},
-    {kRegtype, 'N', "regtypein", 2220},
-    {kRegnamespace, 'N', "regnamespacein", 4084},
-    {kRecord, 'P', "record_in", 2290},
-    {kVoid, 'P', "void_in", 2298},
+    {kBoolean, 'B', "bool", {1242, 1243, 2436, 2437}},
+    {kBytea, 'U', "bytea", {1244, 31, 2412, 2413}},
+    {kChar, 'Z', "char", {1245, 33, 2434, 2435}},
+    {kName, 'S', "name", {34, 35, 2422, 2423}},
+    {kBigint, 'N', "int8", {460, 461, 2408, 2409}},
+    {kSmallint, 'N', "int2", {38, 39, 2404, 2405}},
+    {kInteger, 'N', "int4", {42, 43, 2406, 2407}},
+    {kText, 'S', "text", {46, 47, 2414, 2415}},
+    {kOid, 'N', "oid", {1798, 1799, 2418, 2419}},
+    {kJson, 'U', "json_", {321, 322, 323, 324}},
+    {kReal, 'N', "float4", {200, 201, 2424, 2425}},
+    {kDouble, 'N', "float8", {214, 215, 2426, 2427}},
+    {kUnknown, 'X', "unknown", {109, 110, 2416, 2417}},
+    {kBpchar, 'S', "bpchar", {1044, 1045, 2430, 2431}},
+    {kVarchar, 'S', "varchar", {1046, 1047, 2432, 2433}},
+    {kDate, 'D', "date_", {1084, 1085, 2468, 2469}},
+    {kTime, 'D', "time_", {1143, 1144, 2470, 2471}},
+    {kTimestamp, 'D', "timestamp_", {1312, 1313, 2474, 2475}},
+    {kTimestampTz, 'D', "timestamptz_", {1150, 1151, 2476, 2477}},
+    {kInterval, 'T', "interval_", {1160, 1161, 2478, 2479}},
+    {kNumeric, 'N', "numeric_", {1701, 1702, 2460, 2461}},
+    {kUuid, 'U', "uuid_", {2952, 2953, 2961, 2962}},
+    {kInt2Vector, 'A', "int2vector", {40, 41, 2410, 2411}},
+    {kOidVector, 'A', "oidvector", {54, 55, 2420, 2421}},
+    {kRegproc, 'N', "regproc", {44, 45, 2444, 2445}},
+    {kRegclass, 'N', "regclass", {2218, 2219, 2452, 2453}},
+    {kRegtype, 'N', "regtype", {2220, 2221, 2454, 2455}},
+    {kRegnamespace, 'N', "regnamespace", {4084, 4085, 4087, 4088}},
+    {kRecord, 'P', "record_", {2290, 2291, 2402, 2403}},
+    {kVoid, 'P', "void_", {2298, 2299, 3120, 3121}},
 });
-constexpr TypeProperties kArrayProperties{kUnknown, 'A', "array_in", 750};
+constexpr TypeProperties kArrayProperties{kUnknown, 'A', "array_", {750, 751, 2400, 2401}};
+
+const std::map<Oid, std::string>& get_function_names() {
+  static const auto kNames = [] {
+    std::map<Oid, std::string> names;
+    const auto add_functions = [&](const TypeProperties& type) {
+      for (const auto& [oid, suffix] : std::views::zip(type.function_oids, kFunctionSuffixes))
+        names[oid] = fmt::format("{}{}", type.function_prefix, suffix);
+    };
+    add_functions(kArrayProperties);
+    std::ranges::for_each(kTypeProperties, add_functions);
+    return names;
+  }();
+  return kNames;
+}
+
+void add_function_rows(const ExecutionState&, ViewRows& rows) {
+  for (const auto& [oid, name] : get_function_names())
+    rows.add_row({{"oid", oid}, {"proname", name}});
+}
 
 Oid get_element_oid(const DataType& type) {
   if (type.is_array) return get_type_oid({type.id});
@@ -62,6 +86,10 @@ Oid get_element_oid(const DataType& type) {
 
 void add_type_row(ViewRows& rows, const DataType& type, const TypeProperties& properties) {
   const TypeDescription& description = describe_type(type.id);
+  const auto get_function = [&](std::size_t index) {
+    const Oid oid = properties.function_oids[index];
+    return make_oid_alias(oid, find_function_name(oid));
+  };
   rows.add_row(
       {{"oid", get_type_oid(type)},
        {"typname", fmt::format("{}{}", type.is_array ? "_" : "", description.internal_name)},
@@ -70,7 +98,10 @@ void add_type_row(ViewRows& rows, const DataType& type, const TypeProperties& pr
        {"typcategory", std::string(1, properties.category)},
        {"typelem", get_element_oid(type)},
        {"typarray", type.is_array ? 0 : description.array_oid},
-       {"typinput", make_oid_alias(properties.input_function_oid, properties.input_function)},
+       {"typinput", get_function(0)},
+       {"typoutput", get_function(1)},
+       {"typreceive", get_function(2)},
+       {"typsend", get_function(3)},
        {"typstorage", get_storage_code(type)},
        {"typcollation", get_collation_oid(type)}});
 }
@@ -118,15 +149,15 @@ std::string get_storage_code(const DataType& type) {
 }
 
 Oid find_function_oid(std::string_view name) {
-  if (name == kArrayProperties.input_function) return kArrayProperties.input_function_oid;
-  const auto* type = std::ranges::find(kTypeProperties, name, &TypeProperties::input_function);
-  return type == kTypeProperties.end() ? 0 : type->input_function_oid;
+  for (const auto& [oid, function_name] : get_function_names()) {
+    if (function_name == name) return oid;
+  }
+  return 0;
 }
 
 std::string_view find_function_name(Oid oid) {
-  if (oid == kArrayProperties.input_function_oid) return kArrayProperties.input_function;
-  const auto* type = std::ranges::find(kTypeProperties, oid, &TypeProperties::input_function_oid);
-  return type == kTypeProperties.end() ? "" : type->input_function;
+  const auto function = get_function_names().find(oid);
+  return function == get_function_names().end() ? std::string_view() : function->second;
 }
 
 std::vector<SystemView> declare_type_catalogs() {
@@ -135,9 +166,14 @@ std::vector<SystemView> declare_type_catalogs() {
           {"pg_catalog", "pg_type"}, 1247,
           "oid oid, typname name, typnamespace oid=11, typowner oid=10, typlen int2, typtype char, "
           "typcategory char, typisdefined bool=t, typdelim char=,, typrelid oid, typelem oid, "
-          "typarray oid, typinput regproc, typstorage char, typnotnull bool, typbasetype oid, "
+          "typarray oid, typinput regproc, typoutput regproc, typreceive regproc, typsend regproc, "
+          "typstorage char, typnotnull bool, typbasetype oid, "
           "typtypmod int4=-1, typndims int4, typcollation oid, typdefault text, typacl text[]",
           add_type_rows),
+      // Drivers join it with pg_type, so it lists the I/O functions of the types.
+      declare_view({"pg_catalog", "pg_proc"}, 1255,
+                   "oid oid, proname name, pronamespace oid=11, proowner oid=10, prokind char=f",
+                   add_function_rows),
       declare_view({"pg_catalog", "pg_collation"}, 3456,
                    "oid oid, collname name, collnamespace oid=11, collowner oid=10, collprovider "
                    "char, collisdeterministic bool=t, collencoding int4=-1",

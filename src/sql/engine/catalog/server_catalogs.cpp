@@ -67,6 +67,9 @@ std::vector<SystemView> declare_empty_catalogs() {
           "name, match_option varchar, update_rule varchar, delete_rule varchar"),
       declare_view({"pg_catalog", "pg_inherits"}, 2611,
                    "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
+      declare_view({"pg_catalog", "pg_matviews"}, 0,
+                   "schemaname name, matviewname name, matviewowner name, tablespace name, "
+                   "hasindexes bool, ispopulated bool, definition text"),
       declare_view({"pg_catalog", "pg_enum"}, 3501,
                    "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
       declare_view({"pg_catalog", "pg_range"}, 3541,

@@ -115,6 +115,8 @@ std::string encode_partial_plan(const PartialPlan& plan) {
     message.set_time_zone(plan.settings.format_options.time_zone.name());
     message.set_posix_abbreviation(plan.settings.format_options.posix_abbreviation);
     message.set_date_order(std::to_underlying(plan.settings.format_options.date_order));
+    message.set_has_iso_intervals(plan.settings.format_options.interval_style ==
+                                  IntervalStyle::kIso8601);
     message.set_time_zone_name(plan.settings.time_zone_name);
   }
   return message.SerializeAsString();
@@ -136,6 +138,8 @@ PartialPlan decode_partial_plan(std::string_view bytes, duckdb::ClientContext& c
   if (message.time_zone().empty()) return plan;
   plan.settings.format_options.posix_abbreviation = message.posix_abbreviation();
   plan.settings.format_options.date_order = static_cast<DateFieldOrder>(message.date_order());
+  if (message.has_iso_intervals())
+    plan.settings.format_options.interval_style = IntervalStyle::kIso8601;
   plan.settings.time_zone_name = message.time_zone_name();
   if (!absl::LoadTimeZone(message.time_zone(), &plan.settings.format_options.time_zone)) {
     throw_error(ErrorCode::kInvalidParameterValue, "time zone \"{}\" is not recognized",
