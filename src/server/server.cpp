@@ -31,6 +31,7 @@
 #include "server/sql_listener.h"
 #include "sql/engine/query_engine.h"
 #include "sql/lookup/lookup_planner.h"
+#include "sql/query/sequence_allocator.h"
 #include "sql/session/login.h"
 #include "transaction/transaction.h"
 
@@ -306,6 +307,7 @@ class Server {
     if (writer_ != nullptr) {
       transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, lock_validator_, runtime_,
                             options_.spill_directory);
+      sequences_.emplace(*transactions_, lock_validator_, runtime_.get_io_executor(0));
       table_jobs_.emplace(*catalog_, *cache_, *transactions_, *replication_,
                           std::vector{&get_index_job()}, options_.migration_interval);
     }
@@ -316,7 +318,7 @@ class Server {
     lookup_planner_.emplace(*cache_, *engine_);
     services_.emplace(*catalog_, *cache_, transactions_ ? &*transactions_ : nullptr, *replication_,
                       &*lookup_planner_, runtime_, options_.spill_directory,
-                      table_jobs_ ? &*table_jobs_ : nullptr);
+                      table_jobs_ ? &*table_jobs_ : nullptr, sequences_ ? &*sequences_ : nullptr);
   }
 
   /// The first commit of a database creates its first user.
@@ -366,6 +368,7 @@ class Server {
   LockValidator lock_validator_;
   std::optional<TransactionManager> transactions_;
   std::optional<TableJobRunner> table_jobs_;
+  std::optional<SequenceAllocator> sequences_;
   std::optional<QueryEngine> engine_;
   Event has_engine_;
   std::optional<LookupPlanner> lookup_planner_;

@@ -16,6 +16,9 @@ class LockValidator {
   /// Marks the commits of the slot in flight, which is the next one if it is written, as late.
   void record_unknown_outcome() { is_next_slot_late_ = true; }
 
+  /// The epoch of the last observed slot.
+  Epoch get_log_epoch() const { return log_epoch_; }
+
   /// For a transaction of `epoch` that began at `begin_lsn`. After a success, its locks have
   /// ordered it with every commit of the snapshots that were taken before the call.
   /// Errors: kSerializationFailure.

@@ -21,6 +21,19 @@ constexpr std::size_t kMaxInitialValueSize = 1024;
 
 }  // namespace
 
+std::string make_object_name(std::string_view table, std::string_view columns,
+                             std::string_view label, int attempt) {
+  const std::string_view separator = columns.empty() ? "" : "_";
+  const std::string ending =
+      fmt::format("_{}{}", label, attempt == 0 ? "" : std::to_string(attempt));
+  const std::size_t max_size = kMaxNameSize - separator.size() - ending.size();
+  // The longer part is shortened first.
+  const std::size_t columns_size =
+      std::min(columns.size(), std::max(max_size / 2, max_size - std::min(max_size, table.size())));
+  return fmt::format("{}{}{}{}", truncate_text(table, max_size - columns_size), separator,
+                     truncate_text(columns, columns_size), ending);
+}
+
 TableEditor::TableEditor(Transaction& transaction, QualifiedName name, UserId owner)
     : transaction_(transaction), entry_{.name = std::move(name)}, definition_{.owner = owner} {
   partitions_.add_partition({});
@@ -127,17 +140,11 @@ Status TableEditor::rename_column(std::string_view name, std::string new_name) {
   return {};
 }
 
-Task<Result<std::string>> TableEditor::reserve_name(std::string name, std::string suffix) {
+Task<Result<std::string>> TableEditor::reserve_name(std::string name, std::string columns,
+                                                    std::string label) {
   for (int attempt = 0;; ++attempt) {
     QualifiedName candidate{entry_.name.schema, name};
-    if (name.empty()) {
-      const std::string ending =
-          fmt::format("_{}{}", suffix, attempt == 0 ? "" : std::to_string(attempt));
-      candidate.name =
-          std::string(truncate_text(entry_.name.name,
-                                    kMaxNameSize - std::min(ending.size(), kMaxNameSize / 2))) +
-          (ending.size() > kMaxNameSize / 2 ? fmt::format("_idx{}", attempt) : ending);
-    }
+    if (name.empty()) candidate.name = make_object_name(entry_.name.name, columns, label, attempt);
     CO_ASSIGN_OR_RETURN(const bool is_unused, co_await transaction_.lock_unused_name(candidate));
     const bool is_own_name =
         candidate == entry_.name || candidate.name == definition_.primary_key_name ||
@@ -149,7 +156,7 @@ Task<Result<std::string>> TableEditor::reserve_name(std::string name, std::strin
 }
 
 Task<Status> TableEditor::rename_table(std::string new_name) {
-  CO_ASSIGN_OR_RETURN(entry_.name.name, co_await reserve_name(std::move(new_name), ""));
+  CO_ASSIGN_OR_RETURN(entry_.name.name, co_await reserve_name(std::move(new_name), "", ""));
   co_return Status();
 }
 
@@ -160,7 +167,8 @@ Task<Status> TableEditor::set_primary_key(std::string name, std::vector<std::str
                          entry_.name.name);
   }
   CO_ASSIGN_OR_RETURN(definition_.primary_key, find_columns(column_names));
-  CO_ASSIGN_OR_RETURN(definition_.primary_key_name, co_await reserve_name(std::move(name), "pkey"));
+  CO_ASSIGN_OR_RETURN(definition_.primary_key_name,
+                      co_await reserve_name(std::move(name), "", "pkey"));
   for (const ColumnId id : definition_.primary_key) {
     definition_.columns[definition_.get_column_index(id)].is_nullable = false;
   }
@@ -186,8 +194,8 @@ Task<Result<std::string>> TableEditor::define_index(std::string name,
                                                     std::vector<std::string> column_names) {
   IndexDefinition index;
   CO_ASSIGN_OR_RETURN(index.columns, find_columns(column_names));
-  const std::string suffix = fmt::format("{}_idx", fmt::join(column_names, "_"));
-  CO_ASSIGN_OR_RETURN(index.name, co_await reserve_name(std::move(name), suffix));
+  const std::string columns = fmt::to_string(fmt::join(column_names, "_"));
+  CO_ASSIGN_OR_RETURN(index.name, co_await reserve_name(std::move(name), columns, "idx"));
   definition_.indexes.push_back(std::move(index));
   co_return definition_.indexes.back().name;
 }

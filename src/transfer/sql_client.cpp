@@ -156,6 +156,22 @@ Result<std::string> SqlClient::fetch_schema_name(const std::string& quoted_name)
   return make_error(ErrorCode::kUndefinedTable, "table {} does not exist", quoted_name);
 }
 
+Status SqlClient::create_staging_table(const std::string& quoted_name,
+                                       const std::string& quoted_source) {
+  RETURN_IF_ERROR(execute(fmt::format("CREATE TABLE {} (LIKE {} INCLUDING ALL EXCLUDING IDENTITY)",
+                                      quoted_name, quoted_source)));
+  const char* sql =
+      "SELECT attname, quote_literal(pg_get_serial_sequence($1::text, attname::text)) FROM "
+      "pg_catalog.pg_attribute WHERE attrelid = $1::text::regclass AND attidentity <> ''";
+  ASSIGN_OR_RETURN(const QueryResult result, run_query(connection_.get(), sql, quoted_source));
+  for (int row = 0; row < PQntuples(result.get()); ++row) {
+    RETURN_IF_ERROR(execute(fmt::format(
+        "ALTER TABLE {} ALTER {} SET DEFAULT nextval({})", quoted_name,
+        quote_identifier(PQgetvalue(result.get(), row, 0)), PQgetvalue(result.get(), row, 1))));
+  }
+  return {};
+}
+
 Result<std::vector<TableColumn>> SqlClient::describe_table(const std::string& quoted_name) {
   const char* sql =
       "SELECT attname, atttypid, atttypmod, attnotnull FROM pg_catalog.pg_attribute "

@@ -46,6 +46,10 @@ class SqlClient {
   Result<std::vector<TableColumn>> describe_table(const std::string& quoted_name);
   /// Returns the schema of the table `quoted_name`, without quotes.
   Result<std::string> fetch_schema_name(const std::string& quoted_name);
+  /// Creates a table like `quoted_source`. An identity column becomes one whose default takes the
+  /// values of the source's sequence.
+  [[nodiscard]] Status create_staging_table(const std::string& quoted_name,
+                                            const std::string& quoted_source);
 
   /// Starts a binary COPY. Its data comes from `encode_copy_rows` with the same `columns`.
   [[nodiscard]] Status start_copy(const std::string& quoted_name,

@@ -146,8 +146,7 @@ Result<ImportSummary> import_files(const ImportRequest& request) {
   RETURN_IF_ERROR(client.execute("BEGIN"));
   if (replaces_partition) {
     ASSIGN_OR_RETURN(target, make_staging_table_name(client, table));
-    RETURN_IF_ERROR(
-        client.execute(fmt::format("CREATE TABLE {} (LIKE {} INCLUDING ALL)", target, table)));
+    RETURN_IF_ERROR(client.create_staging_table(target, table));
   }
   ASSIGN_OR_RETURN(const auto columns, client.describe_table(target));
   ImportSummary summary;

@@ -8,6 +8,8 @@
 
 #include "common/exceptions.h"
 #include "sql/query/lexer.h"
+#include "sql/query/privileges.h"
+#include "sql/query/sequence_access.h"
 #include "sql/query/table_locking.h"
 #include "transaction/row_changes.h"
 
@@ -22,6 +24,24 @@ constexpr std::size_t kParsingMemoryFactor = 3;
 constexpr std::size_t kMaxDefaultsSize = std::size_t{16} << 20;
 /// For a volatile default whose type has no fixed size.
 constexpr std::size_t kExpectedVolatileSize = 1024;
+
+/// Evaluates the default of an integer `column`, which is nextval() of `sequence_name`.
+Task<Result<ColumnVector>> generate_column(const StatementContext& context,
+                                           const ColumnDefinition& column,
+                                           const std::string& sequence_name,
+                                           std::size_t row_count) {
+  CO_ASSIGN_OR_RETURN(const AccessedSequence sequence,
+                      co_await resolve_sequence(context, sequence_name));
+  if (column.identity == IdentityKind::kNone)
+    CO_RETURN_IF_ERROR(sequence.check_any_privilege(kUsagePrivilege | kUpdatePrivilege));
+  CO_ASSIGN_OR_RETURN(ColumnVector values, co_await generate_values(context, sequence, row_count));
+  for (const std::int64_t value : values.integers) {
+    if ((column.type.id == TypeId::kInteger && !std::in_range<std::int32_t>(value)) ||
+        (column.type.id == TypeId::kSmallint && !std::in_range<std::int16_t>(value)))
+      co_return make_error(ErrorCode::kNumericValueOutOfRange, "{} out of range", column.type);
+  }
+  co_return values;
+}
 
 }  // namespace
 
@@ -176,6 +196,9 @@ Task<Result<RowBatch>> CopyInput::complete_rows(ParsedChunk& chunk, std::size_t 
       values.append_range(chunk.columns[*source.field_index], offset, row_count);
     } else if (source.default_value) {
       for (std::size_t row = 0; row < row_count; ++row) values.append_value(*source.default_value);
+    } else if (const auto name = parse_nextval_call(column.default_expression);
+               name && is_integer_type(column.type.id)) {
+      CO_ASSIGN_OR_RETURN(values, co_await generate_column(context_, column, *name, row_count));
     } else {
       CO_ASSIGN_OR_RETURN(values, co_await planner_.evaluate_for_rows(
                                       column.default_expression, column.type, row_count, context_));

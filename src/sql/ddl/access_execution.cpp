@@ -5,6 +5,7 @@
 #include "common/concurrency.h"
 #include "common/scram.h"
 #include "sql/ddl/ddl_execution.h"
+#include "sql/ddl/sequence_ownership.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
 #include "sql/query/table_locking.h"
@@ -61,14 +62,20 @@ Task<Status> drop_schema_tables(Environment& environment, const std::string& sch
                                 bool is_cascading) {
   // A table can be renamed while this waits for its lock.
   while (true) {
-    const DropTable drop{list_schema_tables(environment.context, schema), true};
-    if (drop.names.empty()) co_return Status();
+    const std::vector<TableName> names = list_schema_tables(environment.context, schema);
+    if (names.empty()) co_return Status();
     if (!is_cascading) {
       co_return make_error(ErrorCode::kDependentObjectsStillExist,
                            "cannot drop schema {} because table {} depends on it; use CASCADE",
-                           schema, drop.names[0]);
+                           schema, names[0]);
     }
-    CO_RETURN_IF_ERROR(co_await execute(environment, drop));
+    std::set<TableId> relations;
+    for (const TableName& name : names) {
+      CO_ASSIGN_OR_RETURN(const auto relation, co_await environment.lock_owned_relation(
+                                                   name, RelationKinds::kAny, true));
+      if (relation) relations.insert(relation->entry.id);
+    }
+    CO_RETURN_IF_ERROR(co_await drop_relations(environment, relations, true));
   }
 }
 
@@ -190,15 +197,24 @@ Task<Status> change_table_privileges(Environment& environment, const ChangePrivi
   std::map<TableId, TableState> tables;
   for (const std::string& schema : statement.schemas)
     CO_RETURN_IF_ERROR(co_await lock_schema_tables(environment.context, schema, tables));
+  std::erase_if(tables, [&](const auto& table) {
+    return table.second.version->definition->sequence.has_value() != statement.is_on_sequences;
+  });
+  const RelationKinds kinds =
+      statement.is_on_sequences ? RelationKinds::kSequence : RelationKinds::kAny;
   for (const TableName& name : statement.tables) {
-    CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_table(name));
+    CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_relation(name, kinds));
     tables.emplace(table->entry.id, *table);
   }
   for (const TableState& table : tables | std::views::values) {
     TableEditor editor(environment.get_transaction(), table);
+    const std::uint8_t all_privileges = get_all_privileges(editor.get_definition());
+    if ((statement.privileges & ~all_privileges) != 0)
+      co_return make_error(ErrorCode::kInvalidGrantOperation,
+                           "invalid privilege type for relation {}", table.entry.name.name);
     for (const UserId grantee : grantees) {
       editor.set_privileges(grantee,
-                            statement.privileges == 0 ? kAllPrivileges : statement.privileges,
+                            statement.privileges == 0 ? all_privileges : statement.privileges,
                             statement.is_grant);
     }
     editor.finish();
@@ -302,8 +318,9 @@ Task<Status> execute(Environment& environment, const DropUser& statement) {
 }
 
 Task<Status> execute(Environment& environment, const ChangePrivileges& statement) {
-  const std::uint8_t valid_privileges =
-      statement.is_on_schemas ? kCreatePrivilege | kUsagePrivilege : kAllPrivileges;
+  const std::uint8_t valid_privileges = statement.is_on_schemas
+                                            ? kCreatePrivilege | kUsagePrivilege
+                                            : kAllPrivileges | kSequencePrivileges;
   if ((statement.privileges & ~valid_privileges) != 0) {
     co_return make_error(ErrorCode::kInvalidGrantOperation, "invalid privilege type for a {}",
                          statement.is_on_schemas ? "schema" : "table");

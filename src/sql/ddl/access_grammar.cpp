@@ -1,5 +1,6 @@
 #include "sql/ddl/ddl_grammar.h"
 #include "sql/query/grammar.h"
+#include "sql/query/privileges.h"
 
 namespace fenceline::ddl {
 namespace {
@@ -58,10 +59,13 @@ constexpr auto privilege =
     -unsupported("(", "a column privilege");
 
 constexpr auto privilege_target =
-    (("all tables in schema"_k | "schema"_k[store(&ChangePrivileges::is_on_schemas, true)]) >>
+    (("all tables in schema"_k |
+      "all sequences in schema"_k[store(&ChangePrivileges::is_on_sequences, true)] |
+      "schema"_k[store(&ChangePrivileges::is_on_schemas, true)]) >>
      comma_separated(identifier[append(&ChangePrivileges::schemas)])) |
-    unsupported("database|sequence|function|all sequences|all functions", "a privilege on {}") |
-    (-"table"_k >> comma_separated(table_name[append(&ChangePrivileges::tables)]));
+    unsupported("database|function|all functions", "a privilege on {}") |
+    (-("table"_k | "sequence"_k[store(&ChangePrivileges::is_on_sequences, true)]) >>
+     comma_separated(table_name[append(&ChangePrivileges::tables)]));
 
 constexpr auto grantees = comma_separated(user_name[append(&ChangePrivileges::users)]);
 constexpr auto privileges_on_target =

@@ -5,6 +5,7 @@
 
 #include "schema/key_encoding.h"
 #include "sql/ddl/ddl_execution.h"
+#include "sql/ddl/sequence_ownership.h"
 
 namespace fenceline::ddl {
 namespace {
@@ -14,6 +15,11 @@ Status skip_error(Environment& environment, Status status, ErrorCode code, bool 
   if (status) return {};
   const bool has_code = status.error().code == code;
   return environment.skip_if(is_skipped && has_code, std::unexpected(std::move(status).error()));
+}
+
+Status check_no_identity(const ColumnDefinition& column) {
+  if (column.identity == IdentityKind::kNone) return {};
+  return make_error(ErrorCode::kSyntaxError, "column \"{}\" is an identity column", column.name);
 }
 
 Task<Result<EncodedKey>> evaluate_bound(const Environment& environment,
@@ -111,19 +117,28 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const A
   }
   CO_ASSIGN_OR_RETURN(ColumnDefinition column, co_await make_column(environment, action.column));
   const bool is_new = !editor.get_definition().find_column_index(column.name);
-  if (is_new && is_volatile_expression(column.default_expression) && editor.has_rows()) {
+  const bool has_sequence = !action.column.sequences.empty();
+  if (is_new && (has_sequence || is_volatile_expression(column.default_expression)) &&
+      editor.has_rows()) {
     co_return make_error(
         ErrorCode::kFeatureNotSupported,
         "adding column \"{}\" with a volatile DEFAULT to a table with rows is not supported",
         column.name);
   }
-  co_return skip_error(environment, editor.add_column(std::move(column)),
-                       ErrorCode::kDuplicateColumn, action.if_not_exists);
+  CO_RETURN_IF_ERROR(skip_error(environment, editor.add_column(std::move(column)),
+                                ErrorCode::kDuplicateColumn, action.if_not_exists));
+  if (!is_new) co_return Status();
+  if (has_sequence) {
+    const AddIdentity sequence{action.column.name, action.column.sequences[0]};
+    CO_RETURN_IF_ERROR(co_await ddl::apply_action(environment, editor, sequence));
+  }
+  co_return Status();
 }
 
 Task<Status> apply_action(Environment& environment, TableEditor& editor, const DropColumn& action) {
-  co_return skip_error(environment, editor.drop_column(action.name), ErrorCode::kUndefinedColumn,
-                       action.if_exists);
+  CO_RETURN_IF_ERROR(skip_error(environment, editor.drop_column(action.name),
+                                ErrorCode::kUndefinedColumn, action.if_exists));
+  co_return co_await drop_unused_sequences(environment, editor, action.is_cascading);
 }
 
 Task<Status> apply_action(Environment&, TableEditor& editor, const RenameColumn& action) {
@@ -133,6 +148,7 @@ Task<Status> apply_action(Environment&, TableEditor& editor, const RenameColumn&
 Task<Status> apply_action(Environment& environment, TableEditor& editor,
                           const SetColumnDefault& action) {
   CO_ASSIGN_OR_RETURN(ColumnDefinition* const column, editor.find_column(action.name));
+  CO_RETURN_IF_ERROR(check_no_identity(*column));
   column->default_expression.clear();
   if (action.expression.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(std::tie(column->default_expression, std::ignore),
@@ -146,12 +162,17 @@ Task<Status> apply_action(Environment&, TableEditor& editor, const DropNotNull& 
     co_return make_error(ErrorCode::kInvalidTableDefinition, "column \"{}\" is in a primary key",
                          action.name);
   }
+  CO_RETURN_IF_ERROR(check_no_identity(*column));
   column->is_nullable = true;
   co_return Status();
 }
 
-Task<Status> apply_action(Environment&, TableEditor& editor, const RenameTable& action) {
-  return editor.rename_table(action.new_name);
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const RenameTable& action) {
+  const QualifiedName old_name = editor.get_name();
+  CO_RETURN_IF_ERROR(co_await editor.rename_table(action.new_name));
+  if (!editor.get_definition().sequence) co_return Status();
+  co_return co_await rename_sequence_in_defaults(environment, old_name, editor.get_name());
 }
 
 Task<Status> apply_action(Environment& environment, TableEditor& editor, const SetOwner& action) {
@@ -161,8 +182,7 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const S
     co_return make_error(ErrorCode::kInsufficientPrivilege,
                          "must be superuser to give a table to another user");
   }
-  editor.set_owner(owner);
-  co_return Status();
+  co_return co_await set_owner_with_sequences(environment, editor, owner);
 }
 
 /// PostgreSQL applies the actions of one statement in these passes. kFixed is for those that it
@@ -172,10 +192,15 @@ enum class Pass : std::uint8_t { kDrop, kAddColumn, kSet, kFixed };
 Pass get_pass(const AlterAction* action) {
   if (const auto* column_default = std::get_if<SetColumnDefault>(action))
     return column_default->expression.empty() ? Pass::kDrop : Pass::kSet;
-  if (std::holds_alternative<DropColumn>(*action) || std::holds_alternative<DropNotNull>(*action))
+  if (std::holds_alternative<DropColumn>(*action) || std::holds_alternative<DropNotNull>(*action) ||
+      std::holds_alternative<DropIdentity>(*action))
     return Pass::kDrop;
   if (std::holds_alternative<AddColumn>(*action)) return Pass::kAddColumn;
-  return std::holds_alternative<SetOwner>(*action) ? Pass::kSet : Pass::kFixed;
+  return std::holds_alternative<SetOwner>(*action) ||
+                 std::holds_alternative<AddIdentity>(*action) ||
+                 std::holds_alternative<AlterIdentity>(*action)
+             ? Pass::kSet
+             : Pass::kFixed;
 }
 
 /// Returns `actions` in the order of their passes. None moves across one of kFixed, such as an
@@ -210,8 +235,15 @@ Status check_partition_columns(const AlterAction& action, const TableEditor& edi
 }  // namespace
 
 Task<Status> execute(Environment& environment, const AlterTable& statement) {
-  CO_ASSIGN_OR_RETURN(const auto table,
-                      co_await environment.lock_owned_table(statement.name, statement.if_exists));
+  const bool applies_to_sequence =
+      std::ranges::all_of(statement.actions, [](const AlterAction& action) {
+        return std::holds_alternative<RenameTable>(action) ||
+               std::holds_alternative<SetOwner>(action);
+      });
+  RelationKinds kinds = applies_to_sequence ? RelationKinds::kAny : RelationKinds::kTable;
+  if (statement.is_sequence) kinds = RelationKinds::kSequence;
+  CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_relation(
+                                            statement.name, kinds, statement.if_exists));
   if (!table) co_return Status();
   TableEditor editor(environment.get_transaction(), *table);
   const auto start_action = [&](const auto& action) {

@@ -36,7 +36,8 @@ constexpr auto add_column =
 
 constexpr auto drop_column =
     build<DropColumn>("drop"_k >> -"column"_k >> flag("if exists"_k, &DropColumn::if_exists) >>
-                      identifier[store(&DropColumn::name)] >> -"cascade|restrict"_k);
+                      identifier[store(&DropColumn::name)] >>
+                      -("restrict"_k | "cascade"_k[store(&DropColumn::is_cascading, true)]));
 
 constexpr auto rename_column =
     build<RenameColumn>("rename"_k >> -"column"_k >> identifier[store(&RenameColumn::name)] >>
@@ -45,11 +46,25 @@ constexpr auto rename_column =
 constexpr auto set_column_default = build<SetColumnDefault>(
     "alter"_k >> -"column"_k >> identifier[store(&SetColumnDefault::name)] >>
     ("drop default"_k | ("set default"_k >> expression[store(&SetColumnDefault::expression)]) |
-     unsupported("type|set data type|set not null|set statistics|set storage|add generated",
+     unsupported("type|set data type|set not null|set statistics|set storage",
                  "ALTER COLUMN ... {}")));
 
 constexpr auto drop_not_null = build<DropNotNull>(
     "alter"_k >> -"column"_k >> identifier[store(&DropNotNull::name)] >> "drop not null"_k);
+
+constexpr auto add_identity =
+    build<AddIdentity>("alter"_k >> -"column"_k >> identifier[store(&AddIdentity::name)] >>
+                       "add"_k >> make_terminal(consume_identity)[store(&AddIdentity::identity)]);
+
+constexpr auto alter_identity = build<AlterIdentity>(
+    "alter"_k >> -"column"_k >> identifier[store(&AlterIdentity::name)] >>
+    +(("set"_k >> make_terminal(consume_identity_kind)[store(&AlterIdentity::kind)]) |
+      (("set"_k | &"restart"_k) >>
+       make_terminal(consume_sequence_option)[append(&AlterIdentity::options)])));
+
+constexpr auto drop_identity =
+    build<DropIdentity>("alter"_k >> -"column"_k >> identifier[store(&DropIdentity::name)] >>
+                        "drop identity"_k >> flag("if exists"_k, &DropIdentity::if_exists));
 
 constexpr auto rename_table =
     build<RenameTable>("rename to"_k >> identifier[store(&RenameTable::new_name)]);
@@ -57,9 +72,10 @@ constexpr auto rename_table =
 constexpr auto set_owner =
     build<SetOwner>("owner to"_k >> make_terminal(consume_user_name)[store(&SetOwner::user)]);
 
-constexpr auto alter_action = choose<AlterAction>(
-    add_partition, drop_partition, truncate_partition, exchange_partition, add_column, drop_column,
-    rename_table, rename_column, set_column_default, drop_not_null, set_owner);
+constexpr auto alter_action =
+    choose<AlterAction>(add_partition, drop_partition, truncate_partition, exchange_partition,
+                        add_column, drop_column, rename_table, rename_column, set_column_default,
+                        drop_not_null, add_identity, alter_identity, drop_identity, set_owner);
 
 constexpr auto unsupported_action = unsupported(
     "add constraint|add primary key|add unique|add check|add foreign key|alter constraint|"
@@ -72,10 +88,15 @@ constexpr auto alter_table = build<AlterTable>(
     flag("only"_k, &AlterTable::has_only_keyword) >> table_name[store(&AlterTable::name)] >>
     comma_separated(alter_action[append(&AlterTable::actions)] | unsupported_action));
 
+constexpr auto alter_sequence = build<AlterTable>(
+    "alter sequence"_k[store(&AlterTable::is_sequence, true)] >>
+    flag("if exists"_k, &AlterTable::if_exists) >> table_name[store(&AlterTable::name)] >>
+    choose<AlterAction>(rename_table, set_owner)[append(&AlterTable::actions)]);
+
 }  // namespace
 
 std::optional<AlterTable> consume_alter_table(TokenCursor& cursor) {
-  return alter_table.consume(cursor);
+  return choose<AlterTable>(alter_table, alter_sequence).consume(cursor);
 }
 
 }  // namespace fenceline::ddl

@@ -12,8 +12,21 @@ constexpr auto key_options = -("not deferrable"_k | unsupported("deferrable|incl
 constexpr auto column_primary_key =
     build<std::string>(constraint_name[store_node] >> "primary key"_k >> key_options);
 
+constexpr auto make_serial_type(auto names, TypeId type) {
+  return names[([type](auto& context) {
+           x3::_val(context).type = {type};
+           x3::_val(context).sequences.emplace_back();
+         })] >>
+         -unsupported("[|array", "an array of serial");
+}
+
+constexpr auto column_type = make_serial_type("smallserial|serial2"_k, TypeId::kSmallint) |
+                             make_serial_type("serial|serial4"_k, TypeId::kInteger) |
+                             make_serial_type("bigserial|serial8"_k, TypeId::kBigint) |
+                             data_type[store(&ColumnSpecification::type)];
+
 constexpr auto column_specification = build<ColumnSpecification>(
-    identifier[store(&ColumnSpecification::name)] >> data_type[store(&ColumnSpecification::type)] >>
+    identifier[store(&ColumnSpecification::name)] >> column_type >>
     *(column_primary_key[store(&ColumnSpecification::primary_key_name)] |
       (constraint_name >>
        ("not null"_k[store(&ColumnSpecification::is_not_null, true)] |
@@ -21,7 +34,7 @@ constexpr auto column_specification = build<ColumnSpecification>(
         ("default"_k >> expression[append(&ColumnSpecification::default_expressions)]) |
         unsupported("unique|check", "a {} constraint") |
         unsupported("references", "a FOREIGN KEY constraint") |
-        unsupported("generated", "a generated or identity column") |
+        make_terminal(consume_identity)[append(&ColumnSpecification::sequences)] |
         unsupported("collate|compression|storage")))));
 
 constexpr auto primary_key_constraint = build<PrimaryKeyConstraint>(
@@ -33,9 +46,11 @@ constexpr auto primary_key_constraint = build<PrimaryKeyConstraint>(
 constexpr auto make_like_option(auto keyword, bool is_included) {
   const auto store_defaults = store(&LikeClause::includes_defaults, is_included);
   const auto store_indexes = store(&LikeClause::includes_indexes, is_included);
-  return keyword >> ("all"_k[store_defaults][store_indexes] | "defaults"_k[store_defaults] |
-                     "indexes"_k[store_indexes] |
-                     "comments|compression|constraints|generated|identity|statistics|storage"_k);
+  const auto store_identity = store(&LikeClause::includes_identity, is_included);
+  return keyword >>
+         ("all"_k[store_defaults][store_indexes][store_identity] | "identity"_k[store_identity] |
+          "defaults"_k[store_defaults] | "indexes"_k[store_indexes] |
+          "comments|compression|constraints|generated|statistics|storage"_k);
 }
 
 constexpr auto like_clause = build<LikeClause>(

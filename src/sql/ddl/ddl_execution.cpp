@@ -1,6 +1,7 @@
 #include "sql/ddl/ddl_execution.h"
 
 #include "sql/query/authorization.h"
+#include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
 #include "sql/query/table_locking.h"
 
@@ -14,13 +15,24 @@ Status Environment::skip_if(bool is_skipped, std::unexpected<Error> error) {
 
 Task<Result<std::optional<TableState>>> Environment::lock_owned_table(const TableName& name,
                                                                       bool if_exists) {
-  Result<TableState> table = co_await lock_table(context, name, kOwnership);
-  if (!table) {
-    const bool is_skipped = if_exists && table.error().code == ErrorCode::kUndefinedTable;
-    CO_RETURN_IF_ERROR(skip_if(is_skipped, std::unexpected(std::move(table).error())));
+  return lock_owned_relation(name, RelationKinds::kTable, if_exists);
+}
+
+Task<Result<std::optional<TableState>>> Environment::lock_owned_relation(const TableName& name,
+                                                                         RelationKinds kinds,
+                                                                         bool if_exists) {
+  CO_ASSIGN_OR_RETURN(std::optional<TableState> relation,
+                      co_await lock_relation(context, name, kOwnership));
+  if (!relation) {
+    CO_RETURN_IF_ERROR(skip_if(if_exists, make_undefined_table_error(name)));
     co_return std::nullopt;
   }
-  co_return *std::move(table);
+  const RelationKinds kind =
+      relation->version->definition->sequence ? RelationKinds::kSequence : RelationKinds::kTable;
+  if (relation->entry.name.name == name.name && (kinds == kind || kinds == RelationKinds::kAny))
+    co_return relation;
+  co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a {}", name,
+                       kinds == RelationKinds::kSequence ? "sequence" : "table");
 }
 
 Task<Status> execute_statement(Environment& environment, const Statement& statement) {

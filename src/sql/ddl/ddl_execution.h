@@ -16,6 +16,8 @@ struct UnfinishedIndex {
   std::string name;
 };
 
+enum class RelationKinds : std::uint8_t { kTable, kSequence, kAny };
+
 /// What the execution of one statement uses. `context.transaction` is set, and
 /// `context.snapshot` is the newest one at every isolation level.
 struct Environment {
@@ -27,6 +29,10 @@ struct Environment {
   /// Locks a table that the user must own. Returns nothing if it is missing and `if_exists` is set.
   Task<Result<std::optional<TableState>>> lock_owned_table(const TableName& name,
                                                            bool if_exists = false);
+  /// The same for any of `kinds`. Errors: kWrongObjectType.
+  Task<Result<std::optional<TableState>>> lock_owned_relation(const TableName& name,
+                                                              RelationKinds kinds,
+                                                              bool if_exists = false);
 
   StatementContext context;
   const StatementPlanner& planner;
@@ -51,6 +57,28 @@ Task<Status> execute(Environment& environment, const DropTable& statement);
 Task<Status> execute(Environment& environment, const TruncateTable& statement);
 Task<Status> execute(Environment& environment, const CreateIndex& statement);
 Task<Status> execute(Environment& environment, const DropIndex& statement);
+
+/// Locks the name and the schema of a new relation, and its owner. Returns an editor for it, or
+/// nothing if the name is in use and `if_not_exists` is set.
+Task<Result<std::optional<TableEditor>>> start_relation(Environment& environment,
+                                                        const TableName& name, bool if_not_exists);
+/// Creates that relation.
+Task<Result<TableState>> finish_relation(Environment& environment, TableEditor& editor);
+
+// sequence_execution.cpp
+
+Task<Status> execute(Environment& environment, const CreateSequence& statement);
+Task<Status> execute(Environment& environment, const AlterSequence& statement);
+/// `editor` is of an existing table. AddIdentity also makes a serial column.
+Task<Status> apply_action(Environment& environment, TableEditor& editor, const AddIdentity& action);
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const AlterIdentity& action);
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const DropIdentity& action);
+/// Returns what gives another column an identity like that of `column`.
+Task<Result<IdentitySpecification>> copy_identity(const StatementContext& context,
+                                                  const ColumnDefinition& column);
+Task<Status> restart_owned_sequences(Environment& environment, const TableEditor& table);
 
 // alter_table_execution.cpp
 Task<Status> execute(Environment& environment, const AlterTable& statement);

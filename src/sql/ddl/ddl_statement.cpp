@@ -13,9 +13,11 @@ namespace {
 
 using namespace grammar;
 
-constexpr auto drop_table = build<DropTable>(
-    "drop table"_k >> flag("if exists"_k, &DropTable::if_exists) >>
-    comma_separated(table_name[append(&DropTable::names)]) >> -"cascade|restrict"_k);
+constexpr auto drop_table =
+    build<DropTable>(("drop table"_k | "drop sequence"_k[store(&DropTable::is_sequence, true)]) >>
+                     flag("if exists"_k, &DropTable::if_exists) >>
+                     comma_separated(table_name[append(&DropTable::names)]) >>
+                     -("restrict"_k | "cascade"_k[store(&DropTable::is_cascading, true)]));
 
 constexpr auto truncate_target = build<TruncateTarget>(
     flag("only"_k, &TruncateTarget::has_only_keyword) >> table_name[store(&TruncateTarget::name)]);
@@ -23,7 +25,9 @@ constexpr auto truncate_target = build<TruncateTarget>(
 constexpr auto truncate_table =
     build<TruncateTable>("truncate"_k >> -"table"_k >>
                          comma_separated(truncate_target[append(&TruncateTable::targets)]) >>
-                         -"restart identity|continue identity"_k >> -"cascade|restrict"_k);
+                         -("continue identity"_k |
+                           "restart identity"_k[store(&TruncateTable::restarts_identity, true)]) >>
+                         -"cascade|restrict"_k);
 
 // The order of an index does not affect any result.
 constexpr auto index_column = -unsupported("(", "an index on an expression") >>
@@ -50,13 +54,14 @@ constexpr std::string_view kUnsupportedObjects =
     "aggregate|cast|collation|constraint trigger|database|default privileges|domain|event trigger|"
     "extension|foreign table|function|global|group|index|language|local|materialized view|operator|"
     "or replace function|or replace procedure|or replace view|owned|policy|procedure|publication|"
-    "recursive view|rule|schema|sequence|server|statistics|subscription|system|tablespace|"
+    "recursive view|rule|schema|server|statistics|subscription|system|tablespace|"
     "temp table|temporary table|temp|temporary|text search|trigger|type|unique index|"
-    "unlogged table|view";
+    "unlogged table|unlogged sequence|view";
 
 constexpr auto supported_statement = choose<Statement>(
     make_terminal(consume_alter_table), make_terminal(consume_create_table), drop_table,
-    truncate_table, create_index, drop_index, make_terminal(consume_access_statement));
+    truncate_table, create_index, drop_index, make_terminal(consume_sequence_statement),
+    make_terminal(consume_access_statement));
 
 constexpr auto statement =
     build<Statement>(supported_statement[store_node] |
@@ -81,11 +86,15 @@ std::string_view get_command_tag(const Statement& statement) {
   return std::visit(
       absl::Overload{
           [](const CreateTable&) { return "CREATE TABLE"; },
-          [](const DropTable&) { return "DROP TABLE"; },
+          [](const DropTable& drop) { return drop.is_sequence ? "DROP SEQUENCE" : "DROP TABLE"; },
           [](const TruncateTable&) { return "TRUNCATE TABLE"; },
           [](const CreateIndex&) { return "CREATE INDEX"; },
           [](const DropIndex&) { return "DROP INDEX"; },
-          [](const AlterTable&) { return "ALTER TABLE"; },
+          [](const AlterTable& alter) {
+            return alter.is_sequence ? "ALTER SEQUENCE" : "ALTER TABLE";
+          },
+          [](const CreateSequence&) { return "CREATE SEQUENCE"; },
+          [](const AlterSequence&) { return "ALTER SEQUENCE"; },
           [](const CreateSchema&) { return "CREATE SCHEMA"; },
           [](const DropSchema&) { return "DROP SCHEMA"; },
           [](const DefineUser& user) { return user.is_new ? "CREATE ROLE" : "ALTER ROLE"; },

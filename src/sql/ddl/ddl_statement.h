@@ -16,12 +16,44 @@
 /// The syntax trees of the statements that change definitions. An expression is its SQL text.
 namespace fenceline::ddl {
 
+struct SequenceOption {
+  enum class Kind : std::uint8_t {
+    kType,
+    kIncrement,
+    kMinimum,
+    kMaximum,
+    kStart,
+    kRestart,
+    kCache,
+    kCycle,
+    kOwnedBy,
+    kName
+  };
+
+  Kind kind = Kind::kType;
+  /// Absent after NO, and for RESTART without a value.
+  std::optional<std::int64_t> number;
+  DataType type;
+  /// The parts of the dotted name of kOwnedBy or kName. Empty for OWNED BY NONE.
+  std::vector<std::string> names;
+};
+
+using SequenceOptions = std::vector<SequenceOption>;
+
+struct IdentitySpecification {
+  /// kNone for a serial column.
+  IdentityKind kind = IdentityKind::kNone;
+  SequenceOptions options;
+};
+
 struct ColumnSpecification {
   std::string name;
   DataType type;
   bool is_not_null = false;
   bool is_explicitly_nullable = false;
   std::vector<std::string> default_expressions;
+  /// One for a serial type, and one for each GENERATED clause.
+  std::vector<IdentitySpecification> sequences;
   /// The constraint's name, or empty, if the column is declared PRIMARY KEY.
   std::optional<std::string> primary_key_name;
 };
@@ -35,6 +67,7 @@ struct LikeClause {
   TableName source;
   bool includes_defaults = false;
   bool includes_indexes = false;
+  bool includes_identity = false;
 };
 
 using TableElement = std::variant<ColumnSpecification, PrimaryKeyConstraint, LikeClause>;
@@ -47,9 +80,12 @@ struct CreateTable {
   std::string partition_column;
 };
 
+/// Also DROP SEQUENCE.
 struct DropTable {
   std::vector<TableName> names;
   bool if_exists = false;
+  bool is_cascading = false;
+  bool is_sequence = false;
 };
 
 struct TruncateTarget {
@@ -59,6 +95,7 @@ struct TruncateTarget {
 
 struct TruncateTable {
   std::vector<TruncateTarget> targets;
+  bool restarts_identity = false;
 };
 
 struct CreateIndex {
@@ -84,6 +121,7 @@ struct AddColumn {
 struct DropColumn {
   std::string name;
   bool if_exists = false;
+  bool is_cascading = false;
 };
 
 struct RenameColumn {
@@ -99,6 +137,22 @@ struct SetColumnDefault {
 
 struct DropNotNull {
   std::string name;
+};
+
+struct AddIdentity {
+  std::string name;
+  IdentitySpecification identity;
+};
+
+struct AlterIdentity {
+  std::string name;
+  std::optional<IdentityKind> kind;
+  SequenceOptions options;
+};
+
+struct DropIdentity {
+  std::string name;
+  bool if_exists = false;
 };
 
 struct RenameTable {
@@ -131,15 +185,29 @@ struct ExchangePartition {
   TableName other_table;
 };
 
-using AlterAction =
-    std::variant<AddColumn, DropColumn, RenameColumn, SetColumnDefault, DropNotNull, RenameTable,
-                 SetOwner, AddPartition, DropPartition, TruncatePartition, ExchangePartition>;
+using AlterAction = std::variant<AddColumn, DropColumn, RenameColumn, SetColumnDefault, DropNotNull,
+                                 AddIdentity, AlterIdentity, DropIdentity, RenameTable, SetOwner,
+                                 AddPartition, DropPartition, TruncatePartition, ExchangePartition>;
 
 struct AlterTable {
   TableName name;
   bool if_exists = false;
   bool has_only_keyword = false;
   std::vector<AlterAction> actions;
+  /// For ALTER SEQUENCE with RENAME TO or OWNER TO.
+  bool is_sequence = false;
+};
+
+struct CreateSequence {
+  TableName name;
+  bool if_not_exists = false;
+  SequenceOptions options;
+};
+
+struct AlterSequence {
+  TableName name;
+  bool if_exists = false;
+  SequenceOptions options;
 };
 
 struct CreateSchema {
@@ -169,9 +237,8 @@ struct DropUser {
   bool if_exists = false;
 };
 
-/// The privileges on schemas, which extend the `Privilege` flags of tables.
+/// A privilege on schemas, which extends the `Privilege` flags of tables.
 inline constexpr std::uint8_t kCreatePrivilege = 32;
-inline constexpr std::uint8_t kUsagePrivilege = 64;
 
 /// GRANT or REVOKE.
 struct ChangePrivileges {
@@ -181,14 +248,16 @@ struct ChangePrivileges {
   std::vector<TableName> tables;
   /// The target is each of `schemas` itself, instead of all its tables.
   bool is_on_schemas = false;
+  /// The targets are sequences. Otherwise `tables` may be of either kind.
+  bool is_on_sequences = false;
   std::vector<std::string> schemas;
   /// "public" stands for all users, and the empty name for CURRENT_USER.
   std::vector<std::string> users;
 };
 
-using Statement =
-    std::variant<CreateTable, DropTable, TruncateTable, CreateIndex, DropIndex, AlterTable,
-                 CreateSchema, DropSchema, DefineUser, DropUser, ChangePrivileges>;
+using Statement = std::variant<CreateTable, DropTable, TruncateTable, CreateIndex, DropIndex,
+                               AlterTable, CreateSequence, AlterSequence, CreateSchema, DropSchema,
+                               DefineUser, DropUser, ChangePrivileges>;
 
 /// True if `first_token` begins a statement for `parse_statement`.
 bool starts_statement(const Token& first_token);

@@ -1,4 +1,5 @@
 #include "sql/ddl/ddl_execution.h"
+#include "sql/ddl/sequence_ownership.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
@@ -12,6 +13,8 @@ namespace {
 struct TableKeys {
   std::vector<PrimaryKeyConstraint> primary_keys;
   std::vector<std::vector<std::string>> indexes;
+  /// These need the ID of the table.
+  std::vector<AddIdentity> sequences;
 };
 
 std::unexpected<Error> make_duplicate_relation_error(std::string_view name) {
@@ -48,19 +51,14 @@ Task<Result<std::string>> lock_target_schema(Environment& environment, const Tab
   co_return schema;
 }
 
-std::vector<std::string> get_column_names(const TableDefinition& definition,
-                                          const std::vector<ColumnId>& columns) {
-  std::vector<std::string> names;
-  for (const ColumnId id : columns) names.push_back(definition.get_column(id).name);
-  return names;
-}
-
 Task<Status> add_element(Environment& environment, TableEditor& editor, TableKeys& keys,
                          const ColumnSpecification& specification) {
   CO_ASSIGN_OR_RETURN(ColumnDefinition column, co_await make_column(environment, specification));
   column.initial_value = Null();
   if (specification.primary_key_name)
     keys.primary_keys.push_back({*specification.primary_key_name, {specification.name}});
+  for (const IdentitySpecification& sequence : specification.sequences)
+    keys.sequences.push_back({column.name, sequence});
   co_return editor.add_column(std::move(column));
 }
 
@@ -78,32 +76,56 @@ Task<Status> add_element(Environment& environment, TableEditor& editor, TableKey
   const TableDefinition& source = *version->definition;
   CO_RETURN_IF_ERROR(
       check_privileges(*context.authorization, source, like.source.name, kSelectPrivilege));
+  if (source.sequence)
+    co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", like.source);
   for (ColumnDefinition column : source.columns) {
     column.initial_value = Null();
-    if (!like.includes_defaults) column.default_expression.clear();
+    const bool is_identity = column.identity != IdentityKind::kNone;
+    if (is_identity && like.includes_identity) {
+      CO_ASSIGN_OR_RETURN(IdentitySpecification identity, co_await copy_identity(context, column));
+      keys.sequences.push_back({column.name, std::move(identity)});
+    }
+    column.identity = IdentityKind::kNone;
+    if (is_identity || !like.includes_defaults) column.default_expression.clear();
     CO_RETURN_IF_ERROR(editor.add_column(std::move(column)));
   }
   if (!like.includes_indexes) co_return Status();
   if (!source.primary_key.empty())
-    keys.primary_keys.push_back({"", get_column_names(source, source.primary_key)});
+    keys.primary_keys.push_back({"", source.get_column_names(source.primary_key)});
   for (const IndexDefinition& index : source.indexes)
-    keys.indexes.push_back(get_column_names(source, index.columns));
+    keys.indexes.push_back(source.get_column_names(index.columns));
   co_return Status();
 }
 
 }  // namespace
 
-Task<Status> execute(Environment& environment, const CreateTable& statement) {
-  StatementContext& context = environment.context;
-  QualifiedName name{.name = statement.name.name};
-  CO_ASSIGN_OR_RETURN(name.schema, co_await lock_target_schema(environment, statement.name));
+Task<Result<std::optional<TableEditor>>> start_relation(Environment& environment,
+                                                        const TableName& name, bool if_not_exists) {
+  QualifiedName full_name{.name = name.name};
+  CO_ASSIGN_OR_RETURN(full_name.schema, co_await lock_target_schema(environment, name));
   CO_ASSIGN_OR_RETURN(const UserId owner, co_await lock_referenced_user(environment, ""));
-  CO_ASSIGN_OR_RETURN(const bool is_unused, co_await lock_unused_name(context, name));
-  if (!is_unused)
-    co_return environment.skip_if(statement.if_not_exists,
-                                  make_duplicate_relation_error(name.name));
+  CO_ASSIGN_OR_RETURN(const bool is_unused,
+                      co_await lock_unused_name(environment.context, full_name));
+  if (is_unused) co_return TableEditor(environment.get_transaction(), full_name, owner);
+  CO_RETURN_IF_ERROR(environment.skip_if(if_not_exists, make_duplicate_relation_error(name.name)));
+  co_return std::nullopt;
+}
 
-  TableEditor editor(environment.get_transaction(), name, owner);
+Task<Result<TableState>> finish_relation(Environment& environment, TableEditor& editor) {
+  // CREATE may have been revoked during the waits for the names.
+  CO_RETURN_IF_ERROR(co_await renew_context(environment.context));
+  CO_RETURN_IF_ERROR(check_creator(*environment.context.authorization, editor.get_name().schema));
+  editor.finish();
+  CO_ASSIGN_OR_RETURN(auto relation,
+                      co_await environment.get_transaction().lock_relation(editor.get_name()));
+  co_return std::move(relation).value();
+}
+
+Task<Status> execute(Environment& environment, const CreateTable& statement) {
+  CO_ASSIGN_OR_RETURN(auto new_table, co_await start_relation(environment, statement.name,
+                                                              statement.if_not_exists));
+  if (!new_table) co_return Status();
+  TableEditor& editor = *new_table;
   TableKeys keys;
   const auto start_addition = [&](const auto& element) {
     return add_element(environment, editor, keys, element);
@@ -118,22 +140,25 @@ Task<Status> execute(Environment& environment, const CreateTable& statement) {
   }
   for (const std::vector<std::string>& columns : keys.indexes)
     CO_RETURN_IF_ERROR(co_await editor.add_index("", columns));
-  // CREATE may have been revoked during the waits for the names.
-  CO_RETURN_IF_ERROR(co_await renew_context(context));
-  CO_RETURN_IF_ERROR(check_creator(*context.authorization, name.schema));
-  editor.finish();
+  CO_ASSIGN_OR_RETURN(const TableState table, co_await finish_relation(environment, editor));
+  if (keys.sequences.empty()) co_return Status();
+  TableEditor owner(environment.get_transaction(), table);
+  for (const AddIdentity& sequence : keys.sequences)
+    CO_RETURN_IF_ERROR(co_await apply_action(environment, owner, sequence));
+  owner.finish();
   co_return Status();
 }
 
 Task<Status> execute(Environment& environment, const DropTable& statement) {
+  const RelationKinds kinds =
+      statement.is_sequence ? RelationKinds::kSequence : RelationKinds::kTable;
   std::set<TableId> tables;
   for (const TableName& name : statement.names) {
     CO_ASSIGN_OR_RETURN(const auto table,
-                        co_await environment.lock_owned_table(name, statement.if_exists));
+                        co_await environment.lock_owned_relation(name, kinds, statement.if_exists));
     if (table) tables.insert(table->entry.id);
   }
-  for (const TableId table : tables) environment.get_transaction().drop_table(table);
-  co_return Status();
+  co_return co_await drop_relations(environment, tables, statement.is_cascading);
 }
 
 Task<Status> execute(Environment& environment, const TruncateTable& statement) {
@@ -148,6 +173,8 @@ Task<Status> execute(Environment& environment, const TruncateTable& statement) {
     TableEditor editor(environment.get_transaction(), table);
     for (std::size_t index = 0; index < editor.get_partitions().size(); ++index)
       editor.truncate_partition(index);
+    if (statement.restarts_identity)
+      CO_RETURN_IF_ERROR(co_await restart_owned_sequences(environment, editor));
     editor.finish();
   }
   co_return Status();

@@ -48,6 +48,7 @@ Result<TranslatedStatement> translate_statement(const BoundStatement& statement,
   for (const auto& [column, printed] : std::views::zip(result.result_columns, query.columns))
     column.type = printed.type;
   result.reads_catalog = statement.reads_catalog;
+  result.sequences = statement.sequences;
   if (const BoundChange* change = statement.change) {
     result.has_conflict_clause = change->on_conflict.has_value();
     result.has_row_ids = statement.kind != RelationUse::kInsert ||

@@ -44,6 +44,8 @@ struct TranslatedStatement {
   /// For a SELECT from one relation, those among the terms of its WHERE. They do not apply to the
   /// relations of subqueries, and `duckdb_sql` still checks them.
   std::vector<RequiredValue> required_values;
+  /// See `BoundStatement::sequences`.
+  std::vector<SequenceReference> sequences;
 };
 
 /// Errors: kFeatureNotSupported for what DuckDB cannot compute as PostgreSQL does;

@@ -168,7 +168,8 @@ class DuckDbStream::Query {
     if (const auto& account = request_.state->context.memory)
       get_or_throw(account->check_overdraft());
     if (next_row_ < row_sizes_.size()) return Progress::kHasRows;
-    if (request_.state->is_large) workers_->start_workers(1);
+    // One thread gives the values of a sequence to the rows in their order.
+    if (request_.state->is_large && request_.state->sequences.empty()) workers_->start_workers(1);
     if (!result_) {
       const duckdb::PendingExecutionResult state = pending_->ExecuteTask();
       if (pending_->HasError()) pending_->ThrowError();

@@ -14,6 +14,7 @@
 #include "sql/engine/query_engine.h"
 #include "sql/engine/scan/row_estimator.h"
 #include "sql/engine/scan/scan_slots.h"
+#include "sql/query/sequence_access.h"
 
 namespace fenceline {
 
@@ -46,6 +47,10 @@ struct ExecutionState final : duckdb::ClientContextState {
   std::shared_ptr<const TableSummaries> summaries;
   /// Empty unless the statement reads fenceline.partitions or fenceline.cache.
   std::map<QualifiedName, std::shared_ptr<const TableVersion>> table_versions;
+  /// Indexed like `BoundStatement::sequences`. Absent where the name is computed.
+  std::vector<std::optional<AccessedSequence>> sequences;
+  /// By counter ID. Empty unless the statement reads pg_sequences.
+  std::map<std::string, SequencePosition> sequence_positions;
   /// Indexed by the argument of the scan function.
   std::vector<ScanSource> sources;
   /// Where a read continues after it has waited.

@@ -9,6 +9,7 @@
 #include "common/concurrency.h"
 #include "sql/engine/buffered_stream.h"
 #include "sql/engine/catalog/catalog_context.h"
+#include "sql/engine/catalog/sequence_catalogs.h"
 #include "sql/engine/duckdb_conversion.h"
 #include "sql/engine/duckdb_errors.h"
 #include "sql/engine/duckdb_instance.h"
@@ -121,6 +122,10 @@ Task<Result<ScanSource>> open_table(const StatementContext& context, const Table
   CO_ASSIGN_OR_RETURN(source.table, co_await load_version(context, *entry));
   for (const ColumnDefinition& column : source.table->definition->columns)
     source.column_types.push_back(column.type);
+  if (const auto& sequence = source.table->definition->sequence) {
+    CO_ASSIGN_OR_RETURN(source.view_rows, co_await read_sequence_row(context, *sequence));
+    source.table.reset();
+  }
   co_return source;
 }
 
@@ -214,6 +219,7 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
     state.objects = catalog->objects;
     state.summaries = catalog->summaries;
   }
+  CO_RETURN_IF_ERROR(co_await resolve_sequences(state, statement_.sequences));
   for (const auto& relation : relations_.sources) {
     if (const std::size_t* index = std::get_if<std::size_t>(&relation)) {
       CO_ASSIGN_OR_RETURN(ScanSource source,
@@ -229,6 +235,8 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
         CO_RETURN_IF_ERROR(co_await load_table_versions(
             state, catalog_context, std::move(table_name), duckdb_.get_executor()));
       }
+      if (view_name == QualifiedName{"pg_catalog", "pg_sequences"})
+        CO_RETURN_IF_ERROR(co_await load_sequence_positions(state));
       // A large catalog would delay the other connections of the I/O thread.
       const auto open = [&] { return open_view(state, *std::get<const SystemView*>(relation)); };
       ScanSource source = co_await run_on(duckdb_.get_executor(), open);

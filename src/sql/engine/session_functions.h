@@ -14,6 +14,7 @@ class DatabaseInstance;
 /// pg_is_in_recovery() and format_type().
 namespace fenceline {
 
+struct AccessedSequence;
 struct CatalogObjects;
 struct EngineServices;
 struct TableSummaries;
@@ -33,6 +34,7 @@ struct FunctionCall {
   /// Both may be null, except for the functions of `declare_catalog_functions`.
   const CatalogObjects* objects;
   const TableSummaries* summaries;
+  const std::vector<std::optional<AccessedSequence>>& sequences;
   std::vector<Value> arguments;
 };
 
@@ -52,6 +54,9 @@ struct SessionFunction {
 std::vector<SessionFunction> declare_catalog_functions();
 /// In pool_functions.cpp.
 std::vector<SessionFunction> declare_pool_functions();
+
+/// In sequence_functions.cpp.
+std::vector<SessionFunction> declare_sequence_functions();
 
 void register_session_functions(duckdb::DatabaseInstance& database);
 std::span<const FunctionSignature> get_session_functions();

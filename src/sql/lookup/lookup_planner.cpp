@@ -152,6 +152,9 @@ std::optional<lookup::StatementPlan> try_compile_plan(const dialect::BoundStatem
   if (statement.kind != RelationUse::kSelect || statement.locks_rows ||
       statement.cost > kMaxStatementCost)
     return std::nullopt;
+  for (const Relation* relation : statement.relations) {
+    if (relation->table && relation->table->definition->sequence) return std::nullopt;
+  }
   for (const dialect::BoundOutput& output : statement.query->get_columns()) {
     if (output.expression->type.is_array) return std::nullopt;
   }

@@ -10,7 +10,7 @@ bool has_ownership(const SessionAuthorization& user, const TableDefinition& tabl
 }  // namespace
 
 std::uint8_t get_privileges(const SessionAuthorization& user, const TableDefinition& table) {
-  if (has_ownership(user, table)) return kAllPrivileges;
+  if (has_ownership(user, table)) return get_all_privileges(table);
   std::uint8_t privileges = 0;
   for (const Grant& grant : table.grants) {
     if (grant.grantee == user.user_id || grant.grantee == kPublicUserId) {
@@ -27,6 +27,8 @@ Status check_privileges(const SessionAuthorization& user, const TableDefinition&
     return make_error(ErrorCode::kInsufficientPrivilege, "must be owner of table {}", table_name);
   }
   if ((get_privileges(user, table) & privileges) == privileges) return {};
+  if ((privileges & ~get_all_privileges(table)) != 0)
+    return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", table_name);
   return make_error(ErrorCode::kInsufficientPrivilege, "permission denied for table {}",
                     table_name);
 }

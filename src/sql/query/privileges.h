@@ -13,8 +13,16 @@ inline constexpr UserId kPublicUserId{0};
 inline constexpr std::uint8_t kAllPrivileges =
     kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege;
 
+/// For sequences and schemas. The value is stored.
+inline constexpr std::uint8_t kUsagePrivilege = 64;
+inline constexpr std::uint8_t kSequencePrivileges =
+    kUsagePrivilege | kSelectPrivilege | kUpdatePrivilege;
 /// May be required like a privilege, but cannot be granted.
 inline constexpr std::uint8_t kOwnership = 0x80;
+
+inline std::uint8_t get_all_privileges(const TableDefinition& relation) {
+  return relation.sequence ? kSequencePrivileges : kAllPrivileges;
+}
 
 /// Returns the user's `Privilege` flags. A superuser and the owner have all.
 std::uint8_t get_privileges(const SessionAuthorization& user, const TableDefinition& table);

@@ -18,8 +18,11 @@ namespace fenceline {
 class Catalog;
 class CatalogSnapshot;
 class MemoryAccount;
+class QueryPlanner;
+class SessionSequences;
 class SystemDefinitionCache;
 class Transaction;
+struct CheckedRows;
 struct SystemDefinition;
 
 struct SessionIdentity {
@@ -80,6 +83,12 @@ struct StatementContext {
   std::shared_ptr<Interruption> interruption;
   /// What work on other threads charges, with a `MemoryAccountScope`. Null during planning.
   std::shared_ptr<MemoryAccount> memory;
+  /// Shared by the statements of the session.
+  std::shared_ptr<SessionSequences> sequences;
+  /// Plans the queries that evaluate CHECK constraints.
+  QueryPlanner* planner = nullptr;
+  /// Null except in those queries.
+  std::shared_ptr<const CheckedRows> checked_rows;
 };
 
 }  // namespace fenceline

@@ -24,7 +24,7 @@ Task<Result<bool>> lock_unused_name(StatementContext& context, QualifiedName nam
 Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context, TableName name,
                                                       std::uint8_t privileges);
 
-/// Errors: kUndefinedTable too; kWrongObjectType for an index.
+/// Errors: kUndefinedTable too; kWrongObjectType for an index or a sequence.
 Task<Result<TableState>> lock_table(StatementContext& context, TableName name,
                                     std::uint8_t privileges);
 

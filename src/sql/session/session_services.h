@@ -12,6 +12,7 @@ class ObjectCache;
 class QueryPlanner;
 class ReplicationStatus;
 class Runtime;
+class SequenceAllocator;
 class TableJobRunner;
 class TransactionManager;
 
@@ -27,6 +28,8 @@ struct SessionServices {
   std::filesystem::path spill_directory;
   /// Null on a replica.
   TableJobRunner* table_jobs = nullptr;
+  /// Null on a replica.
+  SequenceAllocator* sequences = nullptr;
   std::shared_ptr<SystemDefinitionCache> system_cache = std::make_shared<SystemDefinitionCache>();
 };
 

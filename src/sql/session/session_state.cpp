@@ -7,6 +7,7 @@
 #include "common/interruptible_wait.h"
 #include "replication/replication_status.h"
 #include "sql/query/authorization.h"
+#include "sql/query/sequence_access.h"
 
 namespace fenceline {
 namespace {
@@ -32,6 +33,7 @@ SessionState::SessionState(const SessionServices& session_services,
     : services(session_services),
       identity(std::move(session_identity)),
       planner(*services.planner),
+      sequences(std::make_shared<SessionSequences>(services.sequences)),
       settings(make_initial_settings(identity)),
       statement_cache(kStatementCacheCapacity),
       statements(kStatementKind),
@@ -147,7 +149,8 @@ Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* qu
                            .last_commit_lsn = transaction.get_last_commit_lsn(),
                            .transaction_start_time = transaction.get_start_time(),
                            .statement_start_time = activity.get_start_time(),
-                           .interruption = activity.get_interruption()};
+                           .interruption = activity.get_interruption(),
+                           .sequences = sequences};
   // A slot that the stream delivered after the read of the log may have been discarded by a
   // restore.
   if (is_latest_read && context.snapshot->get_lsn() > latest_lsn_) {

@@ -42,6 +42,7 @@ struct SessionState {
   /// For what outlives a statement. It is the current account during construction.
   const std::shared_ptr<MemoryAccount> memory = MemoryAccountScope::get_current_account();
   const StatementPlanner planner;
+  const std::shared_ptr<SessionSequences> sequences;
   SettingsState settings;
   /// The settings that the client knows from ParameterStatus messages.
   SettingsState::Pointer reported_settings;

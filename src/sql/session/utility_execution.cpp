@@ -5,6 +5,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 
+#include "sql/query/sequence_access.h"
 #include "sql/query/setting_values.h"
 #include "sql/session/command_portal.h"
 #include "sql/session/fetch_portal.h"
@@ -174,7 +175,13 @@ Execution execute(SessionState& session, const utility::DiscardAll&) {
   session.transaction.get_portals().remove_all_named();
   session.statements.remove_all_named();
   session.settings.reset_all();
+  session.sequences->discard_values();
   co_return CommandResult{"DISCARD ALL"};
+}
+
+Execution execute(SessionState& session, const utility::DiscardSequences&) {
+  session.sequences->discard_values();
+  co_return CommandResult{"DISCARD SEQUENCES"};
 }
 
 Execution execute(SessionState&, const utility::NoOperation& operation) {

@@ -44,13 +44,13 @@ constexpr auto deallocate = build<Deallocate>("deallocate"_k >> -"prepare"_k >>
                                               ("all"_k | identifier[store(&Deallocate::name)]));
 
 constexpr auto no_operation = build<NoOperation>(
-    one_of(
-        "discard plans|discard sequences|discard temp|checkpoint")[store(&NoOperation::command)] |
+    one_of("discard plans|discard temp|checkpoint")[store(&NoOperation::command)] |
     (one_of("vacuum|analyze|unlisten")[store(&NoOperation::command)] >> -query));
 
-constexpr auto supported_statement = choose<Statement>(
-    make_terminal(consume_control_statement), declare_cursor, fetch, close_cursor, prepare, execute,
-    deallocate, build<DiscardAll>("discard all"_k), no_operation);
+constexpr auto supported_statement =
+    choose<Statement>(make_terminal(consume_control_statement), declare_cursor, fetch, close_cursor,
+                      prepare, execute, deallocate, build<DiscardAll>("discard all"_k),
+                      build<DiscardSequences>("discard sequences"_k), no_operation);
 
 constexpr auto statement = build<Statement>(
     supported_statement[store_node] |

@@ -94,6 +94,7 @@ struct Deallocate {
 };
 
 struct DiscardAll {};
+struct DiscardSequences {};
 
 /// A statement such as VACUUM, whose work is automatic or concerns objects that cannot exist.
 struct NoOperation {
@@ -101,9 +102,10 @@ struct NoOperation {
   std::string_view command;
 };
 
-using Statement = std::variant<Set, ResetAll, Show, Begin, EndTransaction, DefineSavepoint,
-                               ReleaseSavepoint, RollBackToSavepoint, DeclareCursor, Fetch,
-                               CloseCursor, Prepare, Execute, Deallocate, DiscardAll, NoOperation>;
+using Statement =
+    std::variant<Set, ResetAll, Show, Begin, EndTransaction, DefineSavepoint, ReleaseSavepoint,
+                 RollBackToSavepoint, DeclareCursor, Fetch, CloseCursor, Prepare, Execute,
+                 Deallocate, DiscardAll, DiscardSequences, NoOperation>;
 
 /// `tokens` are those of `sql`. Errors: kSyntaxError; kFeatureNotSupported.
 [[nodiscard]] Result<Statement> parse_statement(std::string_view sql,

@@ -40,6 +40,11 @@ Bound bind_json_operand(const Expression& expression, Scope& scope);
 /// Binds alternating keys and values of a JSON object.
 BoundList bind_json_members(std::span<const Expression> members, Scope& scope);
 
+// sequence_binding.cpp
+
+/// Binds nextval(), currval() or setval().
+Bound bind_sequence_call(const Expression& call, Scope& scope);
+
 // aggregate_binding.cpp
 /// Returns null unless `call` names an aggregate or a window function.
 Bound bind_aggregate_or_window_call(const Expression& call, Scope& scope);

@@ -49,6 +49,13 @@ enum class RelationUse : std::uint8_t { kSelect, kInsert, kUpdate, kDelete, kMer
 
 enum class ExplainMode : std::uint8_t { kNone, kPlan, kAnalyze };
 
+/// A sequence that a statement names by a literal.
+struct SequenceReference {
+  std::string name;
+  /// The default of an identity column needs no privilege.
+  bool is_identity = false;
+};
+
 /// One overload of a scalar function.
 struct FunctionSignature {
   std::string name;

@@ -321,6 +321,9 @@ struct BoundStatement {
   std::vector<Bound> datetime_literals;
   /// Each result of `BindingContext::resolve_relation`, in order.
   std::vector<const Relation*> relations;
+  /// The second argument of a bound sequence function is an index in this list. An empty name
+  /// stands for the value of the first argument.
+  std::vector<SequenceReference> sequences;
   SourceId source_count = 0;
   /// The work of binding, which is at least the number of nodes that a traversal visits.
   std::size_t cost = 0;

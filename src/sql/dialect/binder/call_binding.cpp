@@ -220,7 +220,8 @@ Bound bind_call(const Expression& call, Scope& scope) {
   const std::string_view name = call.text;
   if (const Bound aggregate = bind_aggregate_or_window_call(call, scope)) return aggregate;
   if (name == "grouping") return bind_grouping_call(call, scope);
-  Bound result = bind_json_call(call, scope);
+  Bound result =
+      takes_sequence(name) ? bind_sequence_call(call, scope) : bind_json_call(call, scope);
   if (result == nullptr)
     result = call_function(scope.binder, name, bind_call_arguments(call, scope));
   if (call.clauses != nullptr) {

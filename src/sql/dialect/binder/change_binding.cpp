@@ -122,6 +122,23 @@ class ChangeBinder {
     return coerce(binder_, value, column.type, CastContext::kAssignment);
   }
 
+  IdentityKind get_identity(std::size_t index) const {
+    return relation_.table ? relation_.table->definition->columns[index].identity
+                           : IdentityKind::kNone;
+  }
+
+  /// For a value other than DEFAULT in the column `index`. Returns false if the default replaces
+  /// it.
+  bool accepts_given_value(std::size_t index, IdentityOverride clause) const {
+    if (get_identity(index) == IdentityKind::kAlways && clause == IdentityOverride::kNone) {
+      throw_error(ErrorCode::kGeneratedAlways,
+                  "column \"{}\" is GENERATED ALWAYS AS IDENTITY; use DEFAULT, or INSERT with "
+                  "OVERRIDING SYSTEM VALUE",
+                  relation_.columns[index].name);
+    }
+    return get_identity(index) == IdentityKind::kNone || clause != IdentityOverride::kUserValue;
+  }
+
   Bound bind_default(std::size_t index) {
     const RelationColumn& column = relation_.columns[index];
     Bound& value = defaults_[index];
@@ -136,6 +153,8 @@ class ChangeBinder {
       const std::size_t earlier_count = literals.size();
       value = coerce_to_column(bind_expression(expression, scope), index);
       check_default_literals(column, expression, std::span(literals).subspan(earlier_count));
+      if (get_identity(index) != IdentityKind::kNone)
+        binder_.statement.sequences.back().is_identity = true;
     }
     binder_.add_cost(value->node_count);
     if (value->flags.is_volatile) ++binder_.volatile_call_count;
@@ -143,8 +162,10 @@ class ChangeBinder {
   }
 
   /// `expression` may be DEFAULT.
-  Bound bind_new_value(const Expression& expression, std::size_t index, Scope& scope) {
-    if (expression.kind == ExpressionKind::kDefault) return bind_default(index);
+  Bound bind_new_value(const Expression& expression, std::size_t index, Scope& scope,
+                       IdentityOverride clause = IdentityOverride::kNone) {
+    if (expression.kind == ExpressionKind::kDefault || !accepts_given_value(index, clause))
+      return bind_default(index);
     // For a long VALUES list, this saves the node that has the literal's own type.
     const DataType& type = relation_.columns[index].type;
     if (expression.kind == ExpressionKind::kString ||
@@ -218,17 +239,19 @@ class ChangeBinder {
     const Query& query = statement_.query;
     BoundQuery* rows = nullptr;
     std::vector<std::size_t> indexes;
-    if (query.kind == QueryForm::kValues && query.with.tables.empty() && query.order_by.empty() &&
-        !query.limit && !query.offset) {
+    const bool is_values_list = query.kind == QueryForm::kValues && query.with.tables.empty() &&
+                                query.order_by.empty() && !query.limit && !query.offset;
+    if (is_values_list) {
       // Unlike in a query, each value is cast to its column by itself.
       check_row_lengths(query);
       indexes = find_insert_columns(statement_.insert_columns, query.rows[0].size());
-      rows = bind_typed_values(query, outer_,
-                               [&](const Expression& cell, std::size_t position, Scope& scope) {
-                                 const Bound value = bind_new_value(cell, indexes[position], scope);
-                                 if (position + 1 == indexes.size()) coerce_untyped_values();
-                                 return value;
-                               });
+      rows = bind_typed_values(
+          query, outer_, [&](const Expression& cell, std::size_t position, Scope& scope) {
+            const Bound value =
+                bind_new_value(cell, indexes[position], scope, statement_.identity_override);
+            if (position + 1 == indexes.size()) coerce_untyped_values();
+            return value;
+          });
     } else {
       rows = bind_query(query, outer_, UntypedOutputs::kKeep);
       indexes = find_insert_columns(statement_.insert_columns, rows->column_count);
@@ -237,6 +260,8 @@ class ChangeBinder {
     const auto get_value = [&](std::size_t position) {
       Bound& output = rows->outputs[position].expression;
       if (is_unknown(output->type)) output = coerce_to_column(output, indexes[position]);
+      if (!is_values_list && !accepts_given_value(indexes[position], statement_.identity_override))
+        return bind_default(indexes[position]);
       const Bound column = binder_.create_column(change_.from[0]->source, position, output->type);
       return coerce_to_column(column, indexes[position]);
     };
@@ -272,7 +297,8 @@ class ChangeBinder {
       if (action.kind != RelationUse::kInsert) continue;
       const auto indexes = find_insert_columns(action.insert_columns, action.insert_values.size());
       bound.new_row = make_inserted_row(indexes, [&](std::size_t position) {
-        return bind_new_value(action.insert_values[position], indexes[position], scope);
+        return bind_new_value(action.insert_values[position], indexes[position], scope,
+                              action.identity_override);
       });
       coerce_untyped_values();
     }

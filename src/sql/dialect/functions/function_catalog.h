@@ -20,13 +20,17 @@ std::span<const FunctionSignature> find_builtin_functions(std::string_view name)
 const ScalarKernel* find_internal_function(std::string_view name,
                                            std::span<const DataType> argument_types);
 
+inline bool takes_sequence(std::string_view name) {
+  return name == "nextval" || name == "currval" || name == "setval";
+}
+
 /// Whether two calls of the built-in function `name` with equal arguments may differ.
 inline bool is_volatile_function(std::string_view name) {
   if (name.starts_with("pg_")) {
     return name.contains("_advisory_") || name.ends_with("_backend") || name.ends_with("_reset");
   }
   return name == "random" || name == "gen_random_uuid" || name == "uuidv4" || name == "uuidv7" ||
-         name == "clock_timestamp";
+         name == "clock_timestamp" || name == "lastval" || takes_sequence(name);
 }
 
 inline bool returns_set(std::string_view name) {

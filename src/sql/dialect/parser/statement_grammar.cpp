@@ -98,6 +98,12 @@ void parse_conflict_clause(QueryCursor& cursor, Statement& statement) {
   if (cursor.accept("where")) clause.update_condition = parse_expression(cursor);
 }
 
+IdentityOverride parse_identity_override(QueryCursor& cursor) {
+  if (cursor.accept("overriding", "system", "value")) return IdentityOverride::kSystemValue;
+  return cursor.accept("overriding", "user", "value") ? IdentityOverride::kUserValue
+                                                      : IdentityOverride::kNone;
+}
+
 void parse_insert(QueryCursor& cursor, Statement& statement) {
   statement.kind = RelationUse::kInsert;
   statement.target = parse_table_name(cursor);
@@ -105,7 +111,7 @@ void parse_insert(QueryCursor& cursor, Statement& statement) {
   if (cursor.matches("(") && !cursor.matches_any({"select", "with", "values", "table", "("}, 1)) {
     statement.insert_columns = parse_name_list(cursor);
   }
-  cursor.reject_keywords({"overriding"});
+  statement.identity_override = parse_identity_override(cursor);
   if (statement.insert_columns.empty() && cursor.accept("default", "values")) {
     statement.query.kind = QueryForm::kValues;
     statement.query.rows = cursor.arena.copy_range(std::array{ExpressionList()});
@@ -158,7 +164,7 @@ MergeAction parse_merge_action(QueryCursor& cursor) {
   action.kind = RelationUse::kInsert;
   if (cursor.accept("default", "values")) return action;
   if (cursor.matches("(")) action.insert_columns = parse_name_list(cursor);
-  cursor.reject_keywords({"overriding"});
+  action.identity_override = parse_identity_override(cursor);
   cursor.expect("values");
   action.insert_values = cursor.parse_in_parentheses(parse_expression_list);
   return action;

@@ -205,6 +205,9 @@ struct AssignedSubquery {
   std::size_t column_count = 0;
 };
 
+/// The OVERRIDING clause of an insertion.
+enum class IdentityOverride : std::uint8_t { kNone, kSystemValue, kUserValue };
+
 enum class MergeMatch : std::uint8_t { kBoth, kSourceOnly, kTargetOnly };
 
 /// A WHEN clause of MERGE.
@@ -215,6 +218,7 @@ struct MergeAction {
   std::optional<RelationUse> kind;
   std::span<const Assignment> assignments;
   NameList insert_columns;
+  IdentityOverride identity_override = IdentityOverride::kNone;
   ExpressionList insert_values;
 };
 
@@ -239,6 +243,7 @@ struct Statement {
   WithClause with;
   FromItem target;
   NameList insert_columns;
+  IdentityOverride identity_override = IdentityOverride::kNone;
   std::optional<ConflictClause> on_conflict;
   std::span<const Assignment> assignments;
   std::span<const AssignedSubquery> assigned_subqueries;

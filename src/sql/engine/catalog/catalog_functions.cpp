@@ -13,6 +13,7 @@
 #include "sql/query/lexer.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
+#include "sql/query/sequence_access.h"
 #include "sql/query/system_definition.h"
 #include "sql/query/token_cursor.h"
 
@@ -46,7 +47,7 @@ const CatalogRelation* resolve_relation(Call call, std::size_t index = 0) {
   const auto* text = std::get_if<std::string>(&call.arguments[index]);
   Oid oid = text == nullptr ? call.get_oid(index) : 0;
   if (text == nullptr || absl::SimpleAtoi(*text, &oid)) return call.objects->find_relation(oid);
-  const TableName name = get_or_throw(parse_name(*text, &TokenCursor::consume_table_name));
+  const TableName name = get_or_throw(parse_relation_name(*text));
   const CatalogRelation* relation = call.objects->find_relation(name);
   if (relation == nullptr) throw_error(make_undefined_table_error(name).error());
   return relation;
@@ -63,7 +64,7 @@ Value cast_to_regclass(Call call) {
 }
 
 Value find_regclass(Call call) {
-  const Result<TableName> name = parse_name(call.get_text(0), &TokenCursor::consume_table_name);
+  const Result<TableName> name = parse_relation_name(call.get_text(0));
   const CatalogRelation* relation = name ? call.objects->find_relation(*name) : nullptr;
   return relation != nullptr ? make_regclass(call, *relation) : Value();
 }
@@ -136,10 +137,9 @@ Value get_index_definition(Call call) {
                : "";
   }
   const CatalogRelation& table = *call.objects->find_relation(index->table);
-  const std::string table_name =
-      has_options && call.get_integer(2) != 0
-          ? call.objects->format_name(table)
-          : quote_identifier(table.name.schema) + "." + quote_identifier(table.name.name);
+  const std::string table_name = has_options && call.get_integer(2) != 0
+                                     ? call.objects->format_name(table)
+                                     : quote_qualified_name(table.name);
   return fmt::format("CREATE {}INDEX {} ON {} USING btree {}",
                      index->is_primary_key ? "UNIQUE " : "", quote_identifier(index->name.name),
                      table_name, format_key(*index));
@@ -161,17 +161,15 @@ Value find_user_name(Call call) {
   return name.empty() ? fmt::format("unknown (OID={})", call.get_oid(0)) : std::string(name);
 }
 
-std::uint8_t parse_privileges(std::string_view text) {
-  static const std::map<std::string, Privilege> kPrivileges = {{"SELECT", kSelectPrivilege},
-                                                               {"INSERT", kInsertPrivilege},
-                                                               {"UPDATE", kUpdatePrivilege},
-                                                               {"DELETE", kDeletePrivilege},
-                                                               {"TRUNCATE", kTruncatePrivilege}};
+std::uint8_t parse_privileges(std::string_view text, std::uint8_t valid_privileges) {
+  static const std::map<std::string, std::uint8_t> kPrivileges = {
+      {"USAGE", kUsagePrivilege},   {"SELECT", kSelectPrivilege}, {"INSERT", kInsertPrivilege},
+      {"UPDATE", kUpdatePrivilege}, {"DELETE", kDeletePrivilege}, {"TRUNCATE", kTruncatePrivilege}};
   std::uint8_t privileges = 0;
   for (const std::string_view word : absl::StrSplit(text, ',')) {
     const auto privilege =
         kPrivileges.find(absl::AsciiStrToUpper(absl::StripAsciiWhitespace(word)));
-    if (privilege == kPrivileges.end())
+    if (privilege == kPrivileges.end() || (privilege->second & valid_privileges) == 0)
       throw_error(ErrorCode::kInvalidParameterValue, "unrecognized privilege type: \"{}\"", word);
     privileges |= privilege->second;
   }
@@ -179,7 +177,8 @@ std::uint8_t parse_privileges(std::string_view text) {
 }
 
 /// The arguments are an optional user, the table and a list of privileges, of which one suffices.
-Value check_table_privilege(Call call) {
+template <std::uint8_t kValidPrivileges>
+Value check_privilege(Call call) {
   SessionAuthorization user = *call.context.authorization;
   const std::size_t table_index = call.arguments.size() - 2;
   if (table_index != 0) {
@@ -194,7 +193,8 @@ Value check_table_privilege(Call call) {
   std::uint8_t held = 0;
   if (relation->kind == RelationKind::kView) held = kSelectPrivilege;
   if (relation->definition) held = get_privileges(user, *relation->definition);
-  return make_boolean((held & parse_privileges(call.get_text(table_index + 1))) != 0);
+  return make_boolean((held & parse_privileges(call.get_text(table_index + 1), kValidPrivileges)) !=
+                      0);
 }
 
 /// Indexes are stored within the blocks of their table, so they have no size of their own.
@@ -217,7 +217,30 @@ Value format_size(Call call) {
   return fmt::format("{} {}", (halves + (size < 0 ? -1 : 1)) / 2, *unit);
 }
 
-Value get_first_argument(Call call) { return call.arguments[0]; }
+/// Expressions are stored as SQL text, in which the name of each sequence has its schema.
+Value format_expression(Call call) {
+  return replace_sequence_names(call.get_text(0), [&](const std::string& text) {
+    const Result<TableName> name = parse_relation_name(text);
+    const CatalogRelation* sequence = name ? call.objects->find_relation(*name) : nullptr;
+    return sequence != nullptr ? call.objects->format_name(*sequence) : text;
+  });
+}
+
+Value find_owned_sequence(Call call) {
+  const CatalogRelation* table = resolve_relation(call);
+  if (table == nullptr) return Null();
+  const auto column = std::ranges::find(table->columns, call.get_text(1), &ColumnDefinition::name);
+  if (column == table->columns.end()) {
+    throw_error(ErrorCode::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
+                call.get_text(1), table->name.name);
+  }
+  for (const auto& [name, relation] : call.objects->relations) {
+    if (relation.kind == RelationKind::kSequence && relation.table == table->oid &&
+        relation.definition->sequence->owning_column == column->id)
+      return quote_qualified_name(name);
+  }
+  return Null();
+}
 
 Value get_null(Call) { return Null(); }
 
@@ -236,9 +259,8 @@ std::vector<SessionFunction> declare_catalog_functions() {
       {"regproc(text) regproc", cast_to_regproc},
       {"regproc(oid) regproc", cast_to_regproc},
       {"format_type(oid, int4) text", format_type, /*is_strict=*/false},
-      // Expressions are stored as SQL text.
-      {"pg_get_expr(text, oid) text", get_first_argument},
-      {"pg_get_expr(text, oid, bool) text", get_first_argument},
+      {"pg_get_expr(text, oid) text", format_expression},
+      {"pg_get_expr(text, oid, bool) text", format_expression},
       {"pg_get_indexdef(oid) text", get_index_definition},
       {"pg_get_indexdef(oid, int4, bool) text", get_index_definition},
       {"pg_get_constraintdef(oid) text", get_constraint_definition},
@@ -252,10 +274,14 @@ std::vector<SessionFunction> declare_catalog_functions() {
          const Oid oid = call.get_oid(0);
          return oid == kDefaultCollationOid || oid == kCCollationOid ? make_boolean(true) : Value();
        }},
-      {"has_table_privilege(oid, text) bool", check_table_privilege},
-      {"has_table_privilege(text, text) bool", check_table_privilege},
-      {"has_table_privilege(name, oid, text) bool", check_table_privilege},
-      {"has_table_privilege(name, text, text) bool", check_table_privilege},
+      {"has_table_privilege(oid, text) bool", check_privilege<kAllPrivileges>},
+      {"has_table_privilege(text, text) bool", check_privilege<kAllPrivileges>},
+      {"has_table_privilege(name, oid, text) bool", check_privilege<kAllPrivileges>},
+      {"has_table_privilege(name, text, text) bool", check_privilege<kAllPrivileges>},
+      {"has_sequence_privilege(oid, text) bool", check_privilege<kSequencePrivileges>},
+      {"has_sequence_privilege(text, text) bool", check_privilege<kSequencePrivileges>},
+      {"has_sequence_privilege(name, oid, text) bool", check_privilege<kSequencePrivileges>},
+      {"has_sequence_privilege(name, text, text) bool", check_privilege<kSequencePrivileges>},
       {"pg_relation_size(oid) int8", get_table_size},
       {"pg_relation_size(text) int8", get_table_size},
       {"pg_table_size(oid) int8", get_table_size},
@@ -270,12 +296,13 @@ std::vector<SessionFunction> declare_catalog_functions() {
          throw_error(ErrorCode::kFeatureNotSupported, "encoding {} is not supported",
                      call.get_integer(0));
        }},
-      // Comments, sequences, statistics objects and publications cannot be created.
+      {"pg_get_serial_sequence(text, text) text", find_owned_sequence},
+      // Comments, statistics objects and publications cannot be created.
       {"obj_description(oid) text", get_null},
       {"obj_description(oid, name) text", get_null},
       {"shobj_description(oid, name) text", get_null},
       {"col_description(oid, int4) text", get_null},
-      {"pg_get_serial_sequence(text, text) text", get_null},
+
       {"pg_get_statisticsobjdef_columns(oid) text", get_null},
       {"pg_relation_is_publishable(oid) bool", [](Call) { return make_boolean(false); }},
       {"pg_partition_ancestors(oid) regclass[]", [](Call) -> Value { return "{}"; }},

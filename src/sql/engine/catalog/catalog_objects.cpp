@@ -59,11 +59,12 @@ class ObjectCollector {
     const TableEntry& entry = summary.entry;
     const TableDefinition& definition = *summary.definition;
     const auto owner = objects_->user_names.find(definition.owner);
-    const CatalogRelation& table = add_relation(
-        {assign_oid(fmt::format("table {}", entry.id.value)), entry.name, RelationKind::kTable,
-         owner == objects_->user_names.end() ? kFirstSuperuserOid
-                                             : objects_->users.at(owner->second),
-         definition.columns, summary.definition, summary_index});
+    const CatalogRelation& table =
+        add_relation({assign_oid(fmt::format("table {}", entry.id.value)), entry.name,
+                      definition.sequence ? RelationKind::kSequence : RelationKind::kTable,
+                      owner == objects_->user_names.end() ? kFirstSuperuserOid
+                                                          : objects_->users.at(owner->second),
+                      definition.columns, summary.definition, summary_index});
     if (!definition.primary_key.empty()) {
       add_index(entry.id, table, {definition.primary_key_name, definition.primary_key})
           .is_primary_key = true;
@@ -72,6 +73,22 @@ class ObjectCollector {
       add_index(entry.id, table, index).is_valid =
           !summary.unfinished_indexes.contains(index.columns.front());
     }
+  }
+
+  /// Follows `add_table` for all of `tables`, which are in the order of their IDs.
+  void link_sequence(const TableSummary& summary,
+                     std::span<const std::shared_ptr<const TableSummary>> tables) {
+    const SequenceDefinition& sequence = *summary.definition->sequence;
+    const auto owner = std::ranges::lower_bound(tables, sequence.owning_table, {},
+                                                [](const auto& table) { return table->entry.id; });
+    if (owner == tables.end() || (*owner)->entry.id != sequence.owning_table) return;
+    const CatalogRelation& table = objects_->relations.at((*owner)->entry.name);
+    const auto column =
+        std::ranges::find(table.columns, sequence.owning_column, &ColumnDefinition::id);
+    if (column == table.columns.end()) return;
+    CatalogRelation& relation = objects_->relations.at(summary.entry.name);
+    relation.table = table.oid;
+    relation.key = {static_cast<int>(column - table.columns.begin()) + 1};
   }
 
   std::shared_ptr<CatalogObjects> get_objects() const { return objects_; }
@@ -153,6 +170,9 @@ std::shared_ptr<CatalogObjects> collect_catalog_objects(const StatementContext& 
   // On a collision the older table keeps its OID.
   for (std::size_t index = 0; index < summaries.tables.size(); ++index)
     collector.add_table(*summaries.tables[index], index);
+  for (const auto& summary : summaries.tables) {
+    if (summary->definition->sequence) collector.link_sequence(*summary, summaries.tables);
+  }
   return collector.get_objects();
 }
 

@@ -23,7 +23,7 @@ inline constexpr Oid kCatalogSchemaOid = 11;
 inline constexpr Oid kFirstSuperuserOid = 10;
 
 /// PostgreSQL's `relkind`. A partitioned table is a kTable: its partitions are not relations.
-enum class RelationKind : char { kTable = 'r', kIndex = 'i', kView = 'v' };
+enum class RelationKind : char { kTable = 'r', kIndex = 'i', kView = 'v', kSequence = 'S' };
 
 struct SystemView;
 
@@ -56,12 +56,13 @@ struct CatalogRelation {
   /// The `attnum` of each is its index plus 1.
   std::vector<ColumnDefinition> columns;
 
-  /// Null unless this is a table.
+  /// Null unless this is a table or a sequence.
   std::shared_ptr<const TableDefinition> definition;
   /// Tables only. Its index in `TableSummaries::tables`.
   std::size_t summary_index = 0;
 
-  /// Indexes only. `key` has the `attnum` in the table of each column.
+  /// For an index, or a sequence that a column owns. `key` has the `attnum` in the table of each
+  /// column.
   Oid table = 0;
   std::vector<int> key;
   /// The constraint of a primary key has the same OID as its index.

@@ -12,7 +12,7 @@ SystemView declare_query(QualifiedName name, std::string query) {
 std::string select_from_accessible(std::string_view columns, std::string_view joins = "") {
   return fmt::format(R"(
       SELECT {} FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace {}
-      WHERE c.relkind <> 'i' AND has_table_privilege(
+      WHERE c.relkind NOT IN ('i', 'S') AND has_table_privilege(
         CASE WHEN n.nspname IS NOT NULL THEN c.oid END, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE'))",
                      columns, joins);
 }
@@ -25,7 +25,8 @@ constexpr std::string_view kConstraintName =
 
 // A type modifier is the length, or the precision times 65536 plus the scale, plus 4.
 constexpr std::string_view kColumnDescription = R"(
-    attname AS column_name, attnum::integer AS ordinal_position, adbin::varchar AS column_default,
+    attname AS column_name, attnum::integer AS ordinal_position,
+    pg_get_expr(adbin, adrelid)::varchar AS column_default,
     CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END::varchar AS is_nullable,
     CASE WHEN attndims > 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END::varchar AS data_type,
     CASE typname WHEN 'varchar' THEN nullif(atttypmod, -1) - 4 END AS character_maximum_length,
@@ -39,7 +40,10 @@ constexpr std::string_view kColumnDescription = R"(
     CASE WHEN typname = 'date' THEN 0
          WHEN typname IN ('timestamp', 'timestamptz') THEN 6 END AS datetime_precision,
     NULL::name AS collation_name, NULL::name AS domain_name, current_database() AS udt_catalog,
-    'pg_catalog'::name AS udt_schema, typname AS udt_name, 'NO'::varchar AS is_identity,
+    'pg_catalog'::name AS udt_schema, typname AS udt_name,
+    CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END::varchar AS is_identity,
+    CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar
+      AS identity_generation,
     'NEVER'::varchar AS is_generated, NULL::varchar AS generation_expression,
     CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable)";
 
@@ -69,6 +73,16 @@ std::vector<SystemView> declare_derived_views() {
           SELECT current_database() AS catalog_name, nspname AS schema_name,
                  pg_get_userbyid(nspowner) AS schema_owner
           FROM pg_namespace)"),
+      declare_query({"information_schema", "sequences"}, R"(
+          SELECT current_database() AS sequence_catalog, nspname AS sequence_schema,
+                 relname AS sequence_name, format_type(seqtypid, NULL)::varchar AS data_type,
+                 seqstart::varchar AS start_value, seqmin::varchar AS minimum_value,
+                 seqmax::varchar AS maximum_value, seqincrement::varchar AS increment,
+                 CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar AS cycle_option
+          FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
+               JOIN pg_namespace n ON n.oid = relnamespace
+          WHERE has_sequence_privilege(seqrelid, 'SELECT, UPDATE, USAGE')
+            AND seqrelid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'i'))"),
       declare_query({"information_schema", "tables"},
                     select_from_accessible(fmt::format(R"(
           {}, CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type,

@@ -22,11 +22,12 @@ auto list_relations(const ExecutionState& state) {
 /// Returns the privileges as an array of PostgreSQL's aclitem, or NULL if only the owner has any.
 Value format_access_list(const CatalogObjects& objects, const CatalogRelation& relation) {
   if (!relation.definition || relation.definition->grants.empty()) return Null();
-  constexpr std::array<std::pair<Privilege, char>, 5> kCodes = {{{kInsertPrivilege, 'a'},
-                                                                 {kSelectPrivilege, 'r'},
-                                                                 {kUpdatePrivilege, 'w'},
-                                                                 {kDeletePrivilege, 'd'},
-                                                                 {kTruncatePrivilege, 'D'}}};
+  constexpr std::array<std::pair<std::uint8_t, char>, 6> kCodes = {{{kInsertPrivilege, 'a'},
+                                                                    {kSelectPrivilege, 'r'},
+                                                                    {kUpdatePrivilege, 'w'},
+                                                                    {kDeletePrivilege, 'd'},
+                                                                    {kTruncatePrivilege, 'D'},
+                                                                    {kUsagePrivilege, 'U'}}};
   const std::string owner = quote_identifier(objects.find_user_name(relation.owner));
   std::vector<ArrayElement> items;
   const auto add_item = [&](std::string_view grantee, std::uint8_t privileges) {
@@ -36,7 +37,7 @@ Value format_access_list(const CatalogObjects& objects, const CatalogRelation& r
     }
     items.emplace_back(fmt::format("{}={}/{}", grantee, codes, owner));
   };
-  add_item(owner, kAllPrivileges);
+  add_item(owner, get_all_privileges(*relation.definition));
   for (const Grant& grant : relation.definition->grants) {
     const auto user = objects.user_names.find(grant.grantee);
     if (grant.grantee == kPublicUserId) add_item("", grant.privileges);
@@ -76,7 +77,12 @@ void set_tuple_counts(const ExecutionState& state, const SystemView& view, RowBa
   rows.columns[column - view.columns.begin()] = std::move(counts);
 }
 
+bool has_visible_default(const ColumnDefinition& column) {
+  return !column.default_expression.empty() && column.identity == IdentityKind::kNone;
+}
+
 void add_attribute_rows(const ExecutionState& state, ViewRows& rows) {
+  constexpr std::array kIdentityCodes{"", "a", "d"};
   for (const CatalogRelation& relation : list_relations(state)) {
     for (const auto& [index, column] : std::views::enumerate(relation.columns)) {
       const DataType& type = column.type;
@@ -89,7 +95,8 @@ void add_attribute_rows(const ExecutionState& state, ViewRows& rows) {
                     {"attndims", type.is_array},
                     {"attstorage", get_storage_code(type)},
                     {"attnotnull", !column.is_nullable},
-                    {"atthasdef", !column.default_expression.empty()},
+                    {"atthasdef", has_visible_default(column)},
+                    {"attidentity", kIdentityCodes[std::to_underlying(column.identity)]},
                     {"attcollation", get_collation_oid(type)}});
     }
   }
@@ -98,7 +105,7 @@ void add_attribute_rows(const ExecutionState& state, ViewRows& rows) {
 void add_default_rows(const ExecutionState& state, ViewRows& rows) {
   for (const CatalogRelation& relation : list_relations(state)) {
     for (const auto& [index, column] : std::views::enumerate(relation.columns)) {
-      if (column.default_expression.empty()) continue;
+      if (!has_visible_default(column)) continue;
       rows.add_row(
           {{"adrelid", relation.oid}, {"adnum", index + 1}, {"adbin", column.default_expression}});
     }

@@ -74,9 +74,6 @@ std::vector<SystemView> declare_empty_catalogs() {
                    "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
       declare_view({"pg_catalog", "pg_range"}, 3541,
                    "rngtypid oid, rngsubtype oid, rngmultitypid oid"),
-      declare_view({"pg_catalog", "pg_sequence"}, 2224,
-                   "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, "
-                   "seqmin int8, seqcache int8, seqcycle bool"),
       declare_view({"pg_catalog", "pg_tablespace"}, 1213, "oid oid, spcname name, spcowner oid"),
       declare_view({"pg_catalog", "pg_extension"}, 3079,
                    "oid oid, extname name, extowner oid, extnamespace oid, extversion text"),

@@ -1,0 +1,197 @@
+#include "sql/ddl/sequence_ownership.h"
+
+#include "common/concurrency.h"
+#include "sql/query/name_resolution.h"
+#include "sql/query/sequence_access.h"
+#include "sql/query/table_locking.h"
+
+namespace fenceline::ddl {
+namespace {
+
+constexpr std::size_t kMaxConcurrentLoads = 64;
+
+/// Results of `quote_qualified_name`.
+using SequenceNames = std::set<std::string>;
+using DefaultChange = std::function<Status(const QualifiedName& table, ColumnDefinition&)>;
+
+bool names_any_sequence(const ColumnDefinition& column, const SequenceNames& names) {
+  return column.default_expression.contains("::regclass") &&
+         std::ranges::any_of(list_sequence_names(column.default_expression),
+                             [&](const std::string& name) { return names.contains(name); });
+}
+
+Task<Status> add_if_dependent(const StatementContext& context, const TableEntry& entry,
+                              const SequenceNames& names, std::set<TableId>& dependents) {
+  CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, entry));
+  for (const ColumnDefinition& column : version->definition->columns) {
+    if (names_any_sequence(column, names)) dependents.insert(entry.id);
+  }
+  co_return Status();
+}
+
+Status change_table_defaults(TableEditor& table, const SequenceNames& names,
+                             const DefaultChange& change) {
+  for (ColumnDefinition& column : table.edit_definition().columns) {
+    if (names_any_sequence(column, names)) RETURN_IF_ERROR(change(table.get_name(), column));
+  }
+  return {};
+}
+
+/// Applies `change` to each column whose default has one of `names`. `edited` is null, or the
+/// editor that the statement has for one table.
+Task<Status> change_defaults(Environment& environment, const SequenceNames& names,
+                             const DefaultChange& change, TableEditor* edited) {
+  if (names.empty()) co_return Status();
+  const std::vector<const TableEntry*> tables = list_tables(environment.context);
+  std::set<TableId> dependents;
+  const auto start_check = [&](std::size_t index) {
+    return add_if_dependent(environment.context, *tables[index], names, dependents);
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(tables.size(), kMaxConcurrentLoads, start_check));
+  if (edited != nullptr) {
+    dependents.erase(edited->get_id());
+    CO_RETURN_IF_ERROR(change_table_defaults(*edited, names, change));
+  }
+  for (const TableId id : dependents) {
+    CO_ASSIGN_OR_RETURN(const auto table, co_await lock_relation_by_id(environment, id));
+    if (!table) continue;
+    TableEditor editor(environment.get_transaction(), *table);
+    CO_RETURN_IF_ERROR(change_table_defaults(editor, names, change));
+    editor.finish();
+  }
+  co_return Status();
+}
+
+Task<Status> drop_sequences(Environment& environment,
+                            const std::map<TableId, TableState>& sequences, bool is_cascading,
+                            TableEditor* edited) {
+  SequenceNames names;
+  for (const auto& [id, sequence] : sequences) {
+    names.insert(quote_qualified_name(sequence.entry.name));
+    environment.get_transaction().drop_table(id);
+  }
+  const DefaultChange drop_default = [&](const QualifiedName& table,
+                                         ColumnDefinition& column) -> Status {
+    if (!is_cascading) {
+      return make_error(
+          ErrorCode::kDependentObjectsStillExist,
+          "cannot drop a sequence because column {} of table {} has the default {}; use CASCADE",
+          column.name, table.name, column.default_expression);
+    }
+    column.default_expression.clear();
+    column.identity = IdentityKind::kNone;
+    return {};
+  };
+  co_return co_await change_defaults(environment, names, drop_default, edited);
+}
+
+}  // namespace
+
+Task<Result<std::optional<TableState>>> lock_relation_by_id(Environment& environment, TableId id) {
+  // The relation can be renamed during the wait.
+  while (true) {
+    const WriteSet& write_set = environment.get_transaction().get_write_set();
+    const TableEntry* entry = environment.context.snapshot->find_table(id);
+    if (write_set.is_open(id)) {
+      const std::optional<TableState>& current = write_set.get_tables().at(id).current;
+      entry = current ? &current->entry : nullptr;
+    }
+    if (entry == nullptr) co_return std::nullopt;
+    const TableName name{entry->name.schema, entry->name.name};
+    CO_ASSIGN_OR_RETURN(auto relation, co_await lock_relation(environment.context, name, 0));
+    if (relation && relation->entry.id == id) co_return relation;
+  }
+}
+
+Task<Result<std::vector<TableState>>> lock_owned_sequences(Environment& environment,
+                                                           const TableEditor& table) {
+  std::vector<TableState> sequences;
+  for (const TableId id : table.get_definition().owned_sequences) {
+    CO_ASSIGN_OR_RETURN(auto relation, co_await lock_relation_by_id(environment, id));
+    if (relation && relation->version->definition->sequence.value().owning_table == table.get_id())
+      sequences.push_back(*std::move(relation));
+  }
+  co_return sequences;
+}
+
+Task<Result<std::string>> qualify_sequence_names(const StatementContext& context,
+                                                 std::string expression) {
+  for (const std::string& name : list_sequence_names(expression))
+    CO_RETURN_IF_ERROR(co_await resolve_sequence(context, name));
+  co_return replace_sequence_names(expression, [&](const std::string& name) {
+    return quote_qualified_name(find_relation(context, parse_relation_name(name).value())->name);
+  });
+}
+
+Task<Status> drop_relations(Environment& environment, std::set<TableId> relations,
+                            bool is_cascading) {
+  std::map<TableId, TableState> sequences;
+  for (const TableId id : relations) {
+    CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment, id));
+    if (const auto& sequence = relation.value().version->definition->sequence) {
+      if (sequence->is_identity && !relations.contains(sequence->owning_table)) {
+        co_return make_error(ErrorCode::kDependentObjectsStillExist,
+                             "cannot drop sequence {} because an identity column requires it",
+                             relation->entry.name.name);
+      }
+      sequences.emplace(id, *relation);
+      continue;
+    }
+    const TableEditor table(environment.get_transaction(), *relation);
+    CO_ASSIGN_OR_RETURN(const auto owned, co_await lock_owned_sequences(environment, table));
+    for (const TableState& sequence : owned) sequences.emplace(sequence.entry.id, sequence);
+    environment.get_transaction().drop_table(id);
+  }
+  co_return co_await drop_sequences(environment, sequences, is_cascading, nullptr);
+}
+
+Task<Status> drop_unused_sequences(Environment& environment, TableEditor& table,
+                                   bool is_cascading) {
+  CO_ASSIGN_OR_RETURN(const auto owned, co_await lock_owned_sequences(environment, table));
+  const std::vector<ColumnDefinition>& columns = table.get_definition().columns;
+  std::map<TableId, TableState> unused;
+  for (const TableState& relation : owned) {
+    const SequenceDefinition& sequence = *relation.version->definition->sequence;
+    const auto column = std::ranges::find(columns, sequence.owning_column, &ColumnDefinition::id);
+    if (column != columns.end() &&
+        (!sequence.is_identity || column->identity != IdentityKind::kNone))
+      continue;
+    unused.emplace(relation.entry.id, relation);
+    std::erase(table.edit_definition().owned_sequences, relation.entry.id);
+  }
+  co_return co_await drop_sequences(environment, unused, is_cascading, &table);
+}
+
+Task<Status> rename_sequence_in_defaults(Environment& environment, const QualifiedName& old_name,
+                                         const QualifiedName& new_name) {
+  const SequenceNames names{quote_qualified_name(old_name)};
+  const DefaultChange rename = [&](const QualifiedName&, ColumnDefinition& column) {
+    column.default_expression =
+        replace_sequence_names(column.default_expression, [&](const std::string& name) {
+          return names.contains(name) ? quote_qualified_name(new_name) : name;
+        });
+    return Status();
+  };
+  co_return co_await change_defaults(environment, names, rename, nullptr);
+}
+
+Task<Status> set_owner_with_sequences(Environment& environment, TableEditor& relation,
+                                      UserId owner) {
+  const TableDefinition& definition = relation.get_definition();
+  if (definition.owner == owner) co_return Status();
+  if (definition.sequence && definition.sequence->owning_table != TableId()) {
+    co_return make_error(ErrorCode::kFeatureNotSupported,
+                         "cannot change owner of sequence \"{}\", which is linked to a table",
+                         relation.get_name().name);
+  }
+  relation.set_owner(owner);
+  CO_ASSIGN_OR_RETURN(const auto owned, co_await lock_owned_sequences(environment, relation));
+  for (const TableState& sequence : owned) {
+    TableEditor editor(environment.get_transaction(), sequence);
+    editor.set_owner(owner);
+    editor.finish();
+  }
+  co_return Status();
+}
+
+}  // namespace fenceline::ddl

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <set>
+
+#include "sql/ddl/ddl_execution.h"
+
+/// The two links between tables and sequences: a column owns a sequence, and a default names one.
+namespace fenceline::ddl {
+
+/// Locks a relation that a statement changes implicitly, without a check of privileges. Returns
+/// nothing if it has been dropped.
+Task<Result<std::optional<TableState>>> lock_relation_by_id(Environment& environment, TableId id);
+
+Task<Result<std::vector<TableState>>> lock_owned_sequences(Environment& environment,
+                                                           const TableEditor& table);
+
+/// Returns `expression` with the schema of each sequence that it names.
+Task<Result<std::string>> qualify_sequence_names(const StatementContext& context,
+                                                 std::string expression);
+
+/// Drops locked tables and sequences, and the sequences that those tables own. With
+/// `is_cascading`, other tables lose the defaults that name them.
+/// Errors: kDependentObjectsStillExist.
+Task<Status> drop_relations(Environment& environment, std::set<TableId> relations,
+                            bool is_cascading);
+
+/// Likewise drops the sequences whose column or identity `table` has lost.
+Task<Status> drop_unused_sequences(Environment& environment, TableEditor& table, bool is_cascading);
+
+Task<Status> rename_sequence_in_defaults(Environment& environment, const QualifiedName& old_name,
+                                         const QualifiedName& new_name);
+
+/// An owned sequence has the owner of its table.
+Task<Status> set_owner_with_sequences(Environment& environment, TableEditor& relation,
+                                      UserId owner);
+
+}  // namespace fenceline::ddl

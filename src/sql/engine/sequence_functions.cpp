@@ -1,0 +1,97 @@
+#include "common/concurrency.h"
+#include "common/interruptible_wait.h"
+#include "sql/dialect/sql_exception.h"
+#include "sql/engine/catalog/catalog_objects.h"
+#include "sql/engine/session_functions.h"
+#include "sql/query/name_resolution.h"
+#include "sql/query/privileges.h"
+#include "sql/query/sequence_access.h"
+
+namespace fenceline {
+namespace {
+
+using Call = const FunctionCall&;
+
+/// The first two arguments are the name, and the index in `call.sequences`.
+AccessedSequence get_sequence(Call call, std::uint8_t accepted_privileges) {
+  std::optional<AccessedSequence> sequence = call.sequences.at(call.get_integer(1));
+  if (!sequence) {
+    // The text of a regclass is a number if no relation has that OID.
+    const TableName name =
+        parse_relation_name(call.get_text(0)).value_or(TableName{"", call.get_text(0)});
+    const CatalogRelation* relation = call.objects->find_relation(name);
+    if (relation == nullptr) throw_error(make_undefined_table_error(name).error());
+    const TableId id =
+        relation->definition ? call.summaries->get_summary(*relation).entry.id : TableId();
+    sequence =
+        get_or_throw(access_sequence(call.context, id, name.name, relation->definition.get()));
+  }
+  get_or_throw(sequence->check_any_privilege(accepted_privileges));
+  return *std::move(sequence);
+}
+
+/// Blocks the query thread, as pg_sleep() does. The write needs none.
+void wait_for_write(Call call, const SequenceAllocator::PendingWrite& write) {
+  get_or_throw(
+      get_or_throw(run_to_completion(wait_interruptibly(write, *call.context.interruption))));
+}
+
+Value generate_value(Call call) {
+  const AccessedSequence sequence = get_sequence(call, kUsagePrivilege | kUpdatePrivilege);
+  SequenceAllocator& allocator = *get_or_throw(get_allocator(call.context, "nextval"));
+  while (true) {
+    const auto result = allocator.take_value(sequence);
+    if (const auto* value = std::get_if<std::int64_t>(&result)) {
+      call.context.sequences->record_value(sequence.id, *value, true);
+      return *value;
+    }
+    wait_for_write(call, std::get<SequenceAllocator::PendingWrite>(result));
+  }
+}
+
+Value set_value(Call call) {
+  const AccessedSequence sequence = get_sequence(call, kUpdatePrivilege);
+  SequenceAllocator& allocator = *get_or_throw(get_allocator(call.context, "setval"));
+  const SequencePosition position{call.get_integer(2),
+                                  call.arguments.size() == 3 || call.get_integer(3) != 0};
+  const SequenceDefinition& definition = sequence.definition;
+  if (position.value < definition.minimum || position.value > definition.maximum) {
+    throw_error(ErrorCode::kNumericValueOutOfRange,
+                "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", position.value,
+                sequence.name, definition.minimum, definition.maximum);
+  }
+  while (true) {
+    const auto [write, stores_position] = allocator.set_position(sequence, position);
+    wait_for_write(call, write);
+    if (stores_position) break;
+  }
+  if (position.is_called) call.context.sequences->record_value(sequence.id, position.value, false);
+  return position.value;
+}
+
+Value get_current_value(Call call) {
+  const AccessedSequence sequence = get_sequence(call, kUsagePrivilege | kSelectPrivilege);
+  if (const auto value = call.context.sequences->find_value(sequence.id)) return *value;
+  throw_error(ErrorCode::kObjectNotInPrerequisiteState,
+              "currval of sequence \"{}\" is not yet defined in this session", sequence.name);
+}
+
+Value get_last_value(Call call) {
+  if (const auto value = call.context.sequences->find_value(std::nullopt)) return *value;
+  throw_error(ErrorCode::kObjectNotInPrerequisiteState,
+              "lastval is not yet defined in this session");
+}
+
+}  // namespace
+
+std::vector<SessionFunction> declare_sequence_functions() {
+  std::vector<SessionFunction> functions{{"nextval(text, int4) int8", generate_value},
+                                         {"currval(text, int4) int8", get_current_value},
+                                         {"setval(text, int4, int8) int8", set_value},
+                                         {"setval(text, int4, int8, bool) int8", set_value},
+                                         {"lastval() int8", get_last_value}};
+  for (SessionFunction& function : functions) function.is_volatile = true;
+  return functions;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,149 @@
+#include "sql/query/sequence_access.h"
+
+#include <absl/strings/str_replace.h>
+
+#include "common/interruptible_wait.h"
+#include "sql/query/name_resolution.h"
+#include "sql/query/privileges.h"
+#include "sql/query/token_cursor.h"
+
+namespace fenceline {
+
+void SessionSequences::record_value(TableId sequence, std::int64_t value, bool is_generated) {
+  const std::scoped_lock lock(mutex_);
+  values_[sequence] = value;
+  if (is_generated) last_sequence_ = sequence;
+}
+
+std::optional<std::int64_t> SessionSequences::find_value(std::optional<TableId> sequence) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = values_.find(sequence.value_or(last_sequence_));
+  return entry == values_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void SessionSequences::discard_values() {
+  const std::scoped_lock lock(mutex_);
+  values_.clear();
+}
+
+Result<SequenceAllocator*> get_allocator(const StatementContext& context,
+                                         std::string_view function) {
+  SequenceAllocator* allocator = context.sequences->find_allocator();
+  if (allocator != nullptr && !context.settings->is_transaction_read_only()) return allocator;
+  return make_error(ErrorCode::kReadOnlyTransaction,
+                    "cannot execute {}() in a read-only transaction", function);
+}
+
+Status AccessedSequence::check_any_privilege(std::uint8_t accepted) const {
+  if ((privileges & accepted) != 0) return {};
+  return make_error(ErrorCode::kInsufficientPrivilege, "permission denied for sequence {}", name);
+}
+
+Result<AccessedSequence> access_sequence(const StatementContext& context, TableId id,
+                                         const std::string& name,
+                                         const TableDefinition* definition) {
+  if (definition == nullptr || !definition->sequence)
+    return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a sequence", name);
+  return AccessedSequence{{id, name, *definition->sequence},
+                          get_privileges(*context.authorization, *definition)};
+}
+
+Task<Result<AccessedSequence>> resolve_sequence(const StatementContext& context,
+                                                std::string_view text) {
+  CO_ASSIGN_OR_RETURN(const TableName name, parse_relation_name(text));
+  // Sequences are outside the snapshot of REPEATABLE READ.
+  StatementContext newest = context;
+  if (newest.latest_snapshot) newest.snapshot = newest.latest_snapshot;
+  const TableEntry* entry = find_relation(newest, name);
+  if (entry == nullptr) co_return make_undefined_table_error(name);
+  CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(newest, *entry));
+  co_return access_sequence(context, entry->id, name.name, version->definition.get());
+}
+
+Task<Result<SequencePosition>> read_position(const StatementContext& context,
+                                             const SequenceDefinition& sequence) {
+  if (SequenceAllocator* allocator = context.sequences->find_allocator()) {
+    if (const auto position = allocator->find_position(sequence)) co_return *position;
+  }
+  co_return co_await read_counter(context, sequence);
+}
+
+Task<Result<ColumnVector>> generate_values(const StatementContext& context,
+                                           const NamedSequence& sequence, std::size_t row_count) {
+  CO_ASSIGN_OR_RETURN(SequenceAllocator* const allocator, get_allocator(context, "nextval"));
+  ColumnVector values(PhysicalType::kInteger);
+  while (values.integers.size() < row_count) {
+    const auto result = allocator->take_value(sequence);
+    if (const auto* value = std::get_if<std::int64_t>(&result)) {
+      values.integers.push_back(*value);
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const Status status, co_await wait_interruptibly(
+                                                 std::get<SequenceAllocator::PendingWrite>(result),
+                                                 *context.interruption));
+    CO_RETURN_IF_ERROR(status);
+  }
+  if (row_count > 0) context.sequences->record_value(sequence.id, values.integers.back(), true);
+  co_return values;
+}
+
+Result<TableName> parse_relation_name(std::string_view text) {
+  const auto parse = [&]() -> Result<TableName> {
+    ASSIGN_OR_RETURN(const std::vector<Token> tokens, read_tokens(text));
+    TokenCursor cursor(text, tokens);
+    const std::optional<TableName> name = cursor.consume_table_name();
+    RETURN_IF_ERROR(cursor.finish(name.has_value()));
+    return name.value();
+  };
+  Result<TableName> name = parse();
+  if (!name) name.error().position = 0;
+  return name;
+}
+
+std::string quote_qualified_name(const QualifiedName& name) {
+  return quote_identifier(name.schema) + "." + quote_identifier(name.name);
+}
+
+std::string make_nextval_call(std::string_view name) {
+  return replace_sequence_names("nextval('')",
+                                [&](const std::string&) { return std::string(name); });
+}
+
+std::optional<std::string> parse_nextval_call(std::string_view expression) {
+  const std::vector<std::string> names = list_sequence_names(expression);
+  if (names.size() != 1 || make_nextval_call(names[0]) != expression) return std::nullopt;
+  return names[0];
+}
+
+std::string replace_sequence_names(std::string_view expression,
+                                   absl::FunctionRef<std::string(const std::string&)> replace) {
+  const std::vector<Token> tokens = read_tokens(expression).value_or(std::vector<Token>());
+  std::string text;
+  const char* copied_end = expression.begin();
+  for (const Token& token : tokens) {
+    TokenCursor cursor(expression, tokens);
+    cursor.position = &token;
+    const std::optional<std::string> function = cursor.consume_identifier();
+    if ((function != "nextval" && function != "currval" && function != "setval") ||
+        !cursor.accept("("))
+      continue;
+    const Token& literal = cursor.peek();
+    const std::optional<std::string> name = cursor.consume_string();
+    if (!name) continue;
+    cursor.consume_any_phrase(":: regclass|:: pg_catalog . regclass");
+    if (!cursor.matches_any({")", ","})) continue;
+    text.append(copied_end, literal.text.begin());
+    text += fmt::format("'{}'::regclass", absl::StrReplaceAll(replace(*name), {{"'", "''"}}));
+    copied_end = cursor.peek().text.begin();
+  }
+  return text.append(copied_end, expression.end());
+}
+
+std::vector<std::string> list_sequence_names(std::string_view expression) {
+  std::vector<std::string> names;
+  replace_sequence_names(expression,
+                         [&](const std::string& name) { return names.emplace_back(name); });
+  return names;
+}
+
+}  // namespace fenceline

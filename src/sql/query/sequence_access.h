@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "schema/column_vector.h"
+#include "sql/query/sequence_allocator.h"
+#include "sql/query/statement_context.h"
+#include "sql/query/table_name.h"
+
+/// How statements name and use sequences.
+namespace fenceline {
+
+/// The values of currval() and lastval() in one session. Thread-safe.
+class SessionSequences {
+ public:
+  /// `allocator` is null on a replica.
+  explicit SessionSequences(SequenceAllocator* allocator) : allocator_(allocator) {}
+
+  SequenceAllocator* find_allocator() const { return allocator_; }
+
+  /// `is_generated` is false for setval(), which does not select the sequence of lastval().
+  void record_value(TableId sequence, std::int64_t value, bool is_generated);
+  /// Without `sequence`, returns the value of lastval().
+  std::optional<std::int64_t> find_value(std::optional<TableId> sequence) const;
+  void discard_values();
+
+ private:
+  SequenceAllocator* const allocator_;
+  mutable std::mutex mutex_;
+  std::map<TableId, std::int64_t> values_;
+  TableId last_sequence_;
+};
+
+/// Errors: kReadOnlyTransaction, naming `function`.
+[[nodiscard]] Result<SequenceAllocator*> get_allocator(const StatementContext& context,
+                                                       std::string_view function);
+
+/// A sequence, and what the statement may do with it.
+struct AccessedSequence : NamedSequence {
+  /// Errors: kInsufficientPrivilege unless one of `accepted` is among `privileges`.
+  [[nodiscard]] Status check_any_privilege(std::uint8_t accepted) const;
+
+  std::uint8_t privileges = 0;
+};
+
+/// `definition` may be null. Errors: kWrongObjectType.
+[[nodiscard]] Result<AccessedSequence> access_sequence(const StatementContext& context, TableId id,
+                                                       const std::string& name,
+                                                       const TableDefinition* definition);
+
+/// `text` is a name as in SQL. Errors: kSyntaxError; kUndefinedTable; kWrongObjectType.
+Task<Result<AccessedSequence>> resolve_sequence(const StatementContext& context,
+                                                std::string_view text);
+
+/// On a server other than the primary, this is the end of the reserved range.
+Task<Result<SequencePosition>> read_position(const StatementContext& context,
+                                             const SequenceDefinition& sequence);
+
+/// Returns the result of `row_count` calls of nextval().
+Task<Result<ColumnVector>> generate_values(const StatementContext& context,
+                                           const NamedSequence& sequence, std::size_t row_count);
+
+[[nodiscard]] Result<TableName> parse_relation_name(std::string_view text);
+std::string quote_qualified_name(const QualifiedName& name);
+
+/// `name` is a name as in SQL.
+std::string make_nextval_call(std::string_view name);
+/// The inverse. Returns nothing for any other expression.
+std::optional<std::string> parse_nextval_call(std::string_view expression);
+
+/// Replaces the name in each call such as `nextval('name')` in `expression`, and casts it to
+/// regclass. A stored default has the results of `quote_qualified_name` there.
+std::string replace_sequence_names(std::string_view expression,
+                                   absl::FunctionRef<std::string(const std::string&)> replace);
+std::vector<std::string> list_sequence_names(std::string_view expression);
+
+}  // namespace fenceline

@@ -1,0 +1,148 @@
+#include "sql/query/sequence_allocator.h"
+
+#include "common/exceptions.h"
+#include "common/metrics.h"
+#include "transaction/lock_validator.h"
+#include "transaction/transaction.h"
+
+namespace fenceline {
+namespace {
+
+/// A range should last this long, and at most `kRangeFactor` times as long.
+constexpr Duration kMinRangeDuration = std::chrono::seconds(5);
+constexpr std::int64_t kRangeFactor = 8;
+/// A range has at most this fraction of the values of its sequence, since a takeover skips it.
+constexpr std::int64_t kMinRangeCount = 4096;
+constexpr std::int64_t kMaxRangeSize = 1 << 23;
+
+}  // namespace
+
+SequenceAllocator::Counter& SequenceAllocator::get_counter(const SequenceDefinition& sequence) {
+  Counter& counter = counters_[sequence.counter_id];
+  if (const Epoch epoch = validator_.get_log_epoch();
+      std::exchange(counter.epoch, epoch) != epoch) {
+    counter.stored.reset();
+    counter.available_count = 0;
+  }
+  return counter;
+}
+
+void SequenceAllocator::adapt_range_size(Counter& counter) {
+  const TimePoint now = Clock::now();
+  const Duration elapsed = now - std::exchange(counter.reservation_time, now);
+  std::int64_t size = counter.range_size;
+  if (counter.stored && !counter.has_failed && elapsed < kMinRangeDuration) size *= kRangeFactor;
+  if (elapsed > kRangeFactor * kMinRangeDuration) size /= kRangeFactor;
+  const SequenceDefinition& sequence = counter.definition;
+  Int128 value_count = (Int128{sequence.maximum} - sequence.minimum) / sequence.increment;
+  if (value_count < 0) value_count = -value_count;
+  size = std::min({size, kMaxRangeSize, static_cast<std::int64_t>(value_count / kMinRangeCount)});
+  counter.range_size = std::max(size, kMinRangeSize);
+}
+
+std::variant<std::int64_t, SequenceAllocator::PendingWrite> SequenceAllocator::take_value(
+    const NamedSequence& sequence) {
+  const std::scoped_lock lock(mutex_);
+  Counter& counter = get_counter(sequence.definition);
+  if (counter.definition != sequence.definition) {
+    if (counter.write) return *counter.write;
+    counter.definition = sequence.definition;
+    counter.available_count = 0;
+  }
+  const bool needs_range =
+      counter.available_count <= (counter.has_failed ? 0 : counter.range_size / 2);
+  if (needs_range && !counter.write) {
+    adapt_range_size(counter);
+    start_write(counter, sequence, std::nullopt);
+  }
+  if (counter.available_count == 0) return *counter.write;
+  const Result<SequenceRange> next =
+      compute_next_range(sequence.definition, sequence.name, counter.position, 1);
+  FENCELINE_ASSERT(next.has_value());
+  counter.position = next->end;
+  --counter.available_count;
+  FENCELINE_ASSERT(counter.available_count > 0 || counter.position == counter.stored);
+  return counter.position.value;
+}
+
+std::pair<SequenceAllocator::PendingWrite, bool> SequenceAllocator::set_position(
+    const NamedSequence& sequence, SequencePosition position) {
+  const std::scoped_lock lock(mutex_);
+  Counter& counter = get_counter(sequence.definition);
+  if (counter.write) return {*counter.write, false};
+  // Also after a failure: the commit may still appear, and store a position before these values.
+  counter.available_count = 0;
+  counter.range_size = kMinRangeSize / kRangeFactor;
+  start_write(counter, sequence, position);
+  return {*counter.write, true};
+}
+
+std::optional<SequencePosition> SequenceAllocator::find_position(
+    const SequenceDefinition& sequence) {
+  const std::scoped_lock lock(mutex_);
+  if (!counters_.contains(sequence.counter_id)) return std::nullopt;
+  const Counter& counter = get_counter(sequence);
+  return counter.stored ? std::optional(counter.position) : std::nullopt;
+}
+
+void SequenceAllocator::start_write(Counter& counter, const NamedSequence& sequence,
+                                    std::optional<SequencePosition> position) {
+  counter.write.emplace();
+  spawn_task(executor_, run_write(counter, sequence, position));
+}
+
+Task<> SequenceAllocator::run_write(Counter initial, NamedSequence sequence,
+                                    std::optional<SequencePosition> position) {
+  // On the thread of `executor_`, the task can start while its caller holds `mutex_`.
+  co_await yield_executor();
+  Status status = co_await await_without_exceptions(commit_write(initial, sequence, position));
+  // The outcome of the client's own transaction is known: it has not committed.
+  if (!status && status.error().code == ErrorCode::kCommitOutcomeUnknown) {
+    status = make_error(ErrorCode::kSerializationFailure,
+                        "cannot store the position of sequence \"{}\": {}; retry the statement",
+                        sequence.name, status.error().message);
+  }
+  {
+    const std::scoped_lock lock(mutex_);
+    Counter& counter = get_counter(sequence.definition);
+    counter.has_failed = !status;
+    counter.write.reset();
+  }
+  initial.write->set(std::move(status));
+}
+
+Task<Status> SequenceAllocator::commit_write(const Counter& initial, const NamedSequence& sequence,
+                                             std::optional<SequencePosition> position) {
+  static auto& write_count = fenceline::get_counter(
+      "fenceline_sequence_commits_total", "Commits that stored the position of a sequence");
+  CO_ASSIGN_OR_RETURN(const auto transaction,
+                      Transaction::begin(transactions_, nullptr, interruption_));
+  CO_ASSIGN_OR_RETURN(LockedCounter locked,
+                      co_await lock_counter(*transaction, sequence.definition));
+  const bool is_own_position = initial.stored == locked.position;
+  const bool is_extension = is_own_position && initial.available_count > 0;
+  const SequencePosition start =
+      position.value_or(is_own_position && !is_extension ? initial.position : locked.position);
+  SequenceRange range{0, start};
+  if (!position) {
+    CO_ASSIGN_OR_RETURN(
+        range, compute_next_range(sequence.definition, sequence.name, start, initial.range_size));
+  }
+  locked.position = range.end;
+  CO_RETURN_IF_ERROR(co_await store_counter(*transaction, sequence.definition, locked));
+  CO_RETURN_IF_ERROR(co_await transaction->commit());
+  write_count.Increment();
+
+  const std::scoped_lock lock(mutex_);
+  Counter& counter = get_counter(sequence.definition);
+  if (counter.epoch != initial.epoch) co_return Status();
+  if (!is_extension) {
+    counter.position = start;
+    counter.available_count = 0;
+  }
+  counter.available_count += range.value_count;
+  counter.stored = range.end;
+  co_return Status();
+}
+
+}  // namespace fenceline

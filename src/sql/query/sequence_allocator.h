@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+#include <variant>
+
+#include "common/event.h"
+#include "common/interruption.h"
+#include "sql/query/sequence_counters.h"
+
+/// Invariant: a value is returned only after a commit has stored a position at or beyond it.
+///
+/// The race: a primary keeps returning the values of its range after another one has taken over.
+/// The successor starts at the stored position, so the ranges are disjoint. Each reservation reads
+/// that position under the table's lock, and continues from memory only if it is the one that this
+/// server stored. See journal/sequences.md.
+namespace fenceline {
+
+class LockValidator;
+class TransactionManager;
+
+struct NamedSequence {
+  TableId id;
+  std::string name;
+  SequenceDefinition definition;
+};
+
+/// Returns values from ranges that it reserves in transactions of its own. Thread-safe.
+class SequenceAllocator {
+ public:
+  /// The caller awaits it, and repeats its call after a success.
+  using PendingWrite = AsyncValue<Status>;
+
+  /// `executor` has one thread, which stops before this object is destroyed.
+  SequenceAllocator(TransactionManager& transactions, const LockValidator& validator,
+                    Executor executor)
+      : transactions_(transactions), validator_(validator), executor_(std::move(executor)) {}
+
+  std::variant<std::int64_t, PendingWrite> take_value(const NamedSequence& sequence);
+
+  /// Returns the write that stores `position` and true, or else an earlier write and false.
+  std::pair<PendingWrite, bool> set_position(const NamedSequence& sequence,
+                                             SequencePosition position);
+
+  /// Returns nothing unless this server has used the counter since the last takeover.
+  std::optional<SequencePosition> find_position(const SequenceDefinition& sequence);
+
+ private:
+  static constexpr std::int64_t kMinRangeSize = 32;
+
+  struct Counter {
+    Epoch epoch;
+    /// What this server last stored in `epoch`. `position` is valid only with it.
+    std::optional<SequencePosition> stored;
+    SequencePosition position;
+    /// The values of `definition` after `position` and up to `stored`, or 0.
+    std::int64_t available_count = 0;
+    SequenceDefinition definition;
+    std::int64_t range_size = kMinRangeSize;
+    TimePoint reservation_time;
+    bool has_failed = false;
+    std::optional<PendingWrite> write;
+  };
+
+  /// These three require `mutex_`.
+  Counter& get_counter(const SequenceDefinition& sequence);
+  static void adapt_range_size(Counter& counter);
+  /// Stores `position`, or without one reserves the next range.
+  void start_write(Counter& counter, const NamedSequence& sequence,
+                   std::optional<SequencePosition> position);
+
+  /// `initial` is a copy of the counter from the start of the write.
+  Task<> run_write(Counter initial, NamedSequence sequence,
+                   std::optional<SequencePosition> position);
+  Task<Status> commit_write(const Counter& initial, const NamedSequence& sequence,
+                            std::optional<SequencePosition> position);
+
+  TransactionManager& transactions_;
+  const LockValidator& validator_;
+  const Executor executor_;
+  /// Never set: other statements may await the write that a canceled one has started.
+  const Interruption interruption_;
+  std::mutex mutex_;
+  std::map<std::string, Counter> counters_;
+};
+
+}  // namespace fenceline

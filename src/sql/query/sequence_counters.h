@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "common/result.h"
+#include "common/task.h"
+#include "schema/table_definition.h"
+
+/// The stored positions of all sequences, in a table that no statement can name or lock.
+namespace fenceline {
+
+class Transaction;
+struct StatementContext;
+
+struct SequencePosition {
+  std::int64_t value = 0;
+  /// If false, `value` is the next result of nextval(), and otherwise the last one.
+  bool is_called = false;
+
+  friend bool operator==(SequencePosition, SequencePosition) = default;
+};
+
+struct SequenceRange {
+  std::int64_t value_count = 0;
+  SequencePosition end;
+};
+
+/// Returns from 1 to `max_count` values that follow `position`. Only the first can start a cycle.
+/// Errors: kSequenceLimitExceeded, with `name`.
+[[nodiscard]] Result<SequenceRange> compute_next_range(const SequenceDefinition& sequence,
+                                                       std::string_view name,
+                                                       SequencePosition position,
+                                                       std::int64_t max_count);
+
+/// Reads the server's newest snapshot at every isolation level.
+Task<Result<SequencePosition>> read_counter(const StatementContext& context,
+                                            const SequenceDefinition& sequence);
+
+struct LockedCounter {
+  SequencePosition position;
+  /// Absent until the counter is first stored.
+  std::optional<std::int64_t> row_id;
+};
+
+/// Locks the table, which it creates if necessary.
+Task<Result<LockedCounter>> lock_counter(Transaction& transaction,
+                                         const SequenceDefinition& sequence);
+/// `counter` is the result of `lock_counter`, with another position.
+Task<Status> store_counter(Transaction& transaction, const SequenceDefinition& sequence,
+                           LockedCounter counter);
+
+}  // namespace fenceline

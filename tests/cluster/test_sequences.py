@@ -1,0 +1,95 @@
+"""What PostgreSQL cannot show of sequences. statement_scripts/sequences.sql compares the rest."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from support.statements import copy_in, expect_error
+from support.waiting import wait_until
+
+
+def fetch_values(connection, sequence, count):
+    query = f"SELECT nextval('{sequence}') FROM generate_series(1, {count})"
+    return [value for (value,) in connection.execute(query)]
+
+
+def fetch_lsn(connection):
+    return connection.execute("SELECT fenceline_replay_lsn()").fetchone()[0]
+
+
+def test_concurrent_sessions_share_few_commits_and_no_value(cluster):
+    def fetch_singly(_):
+        with cluster.connect() as session:
+            return [fetch_values(session, "shared", 1)[0] for _ in range(64)]
+
+    with cluster.connect() as connection, ThreadPoolExecutor(4) as pool:
+        connection.execute("CREATE SEQUENCE shared")
+        first_lsn = fetch_lsn(connection)
+        values = [value for part in pool.map(fetch_singly, range(4)) for value in part]
+        assert sorted(values) == list(range(1, 257))
+        # No range has fewer than 32 values, and one is reserved in advance.
+        assert fetch_lsn(connection) - first_lsn <= 256 // 32 + 1
+
+
+def test_copy_numbers_its_rows_in_order(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE copied (id smallint GENERATED ALWAYS AS IDENTITY, n int)")
+        data = "".join(f"{n}\n" for n in range(1, 20_001))
+        copy_in(connection, "COPY copied (n) FROM STDIN", data)
+        copy_in(connection, "COPY copied FROM STDIN", "0\t0\n")
+        with expect_error("2200H"):
+            copy_in(connection, "COPY copied (n) FROM STDIN", data)
+        query = "SELECT count(*), bool_and(id = n) FROM copied"
+        assert connection.execute(query).fetchone() == (20_001, True)
+
+
+def test_serial_needs_a_privilege_and_identity_does_not(cluster):
+    with cluster.connect() as admin:
+        admin.execute(
+            """CREATE USER clerk PASSWORD 'secret'; CREATE TABLE serials (id serial, n int);
+            CREATE TABLE identities (id int GENERATED ALWAYS AS IDENTITY, n int);
+            GRANT ALL ON ALL TABLES IN SCHEMA public TO clerk"""
+        )
+        with cluster.connect(user="clerk", password="secret") as clerk:
+            clerk.execute("INSERT INTO identities (n) VALUES (1)")
+            copy_in(clerk, "COPY identities (n) FROM STDIN", "2\n")
+            for sql in [
+                "INSERT INTO serials (n) VALUES (1)",
+                "INSERT INTO identities (n) VALUES (nextval('identities_id_seq'))",
+                "SELECT setval(pg_get_serial_sequence('serials', 'id'), 5)",
+                "SELECT * FROM serials_id_seq",
+            ]:
+                with expect_error("42501"):
+                    clerk.execute(sql)
+            with expect_error("42501"):
+                copy_in(clerk, "COPY serials (n) FROM STDIN", "2\n")
+            admin.execute("GRANT USAGE ON ALL SEQUENCES IN SCHEMA public TO clerk")
+            clerk.execute("INSERT INTO serials (n) VALUES (1)")
+            with expect_error("42501"):
+                clerk.execute("SELECT setval('serials_id_seq', 5)")
+            admin.execute("ALTER TABLE serials OWNER TO clerk")
+            clerk.execute("SELECT setval('serials_id_seq', 5)")
+
+
+def test_replica_shows_the_reserved_position_and_returns_no_value(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE SEQUENCE replicated; SELECT nextval('replicated')")
+        connection.execute("COMMENT ON SEQUENCE replicated IS 'follows the reservation'")
+        with cluster.connect_after(connection) as replica:
+            assert replica.execute("SELECT last_value FROM replicated").fetchone() == (32,)
+            with expect_error("25006"):
+                fetch_values(replica, "replicated", 1)
+
+
+def test_no_value_repeats_after_takeovers(start_cluster):
+    cluster = start_cluster(replicas=0, standbys=1)
+    with cluster.connect() as connection:
+        connection.execute("CREATE SEQUENCE numbers")
+    values = []
+    for count in (1, 5000, 1):
+        if values:
+            primary = cluster.wait_for_primary()
+            cluster.send_signal(primary)
+            wait_until(lambda old=primary: cluster.wait_for_primary() != old)
+            cluster.start_node(primary)
+        with cluster.connect() as connection, connection.transaction(force_rollback=True):
+            values += fetch_values(connection, "numbers", count)
+    assert values == sorted(set(values))
