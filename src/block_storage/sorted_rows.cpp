@@ -7,6 +7,7 @@
 #include <bit>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "schema/key_encoding.h"
@@ -50,23 +51,27 @@ std::vector<const ColumnVector*> select_key_columns(const TableDefinition& defin
 }  // namespace
 
 std::unexpected<Error> make_duplicate_error(const TableDefinition& definition,
+                                            const IndexDefinition& key,
+                                            std::span<const Value> values) {
+  std::vector<std::string> texts;
+  for (const auto& [id, value] : std::views::zip(key.columns, values))
+    texts.push_back(format_text(definition.get_column(id).type, value, {}));
+  Error error{ErrorCode::kUniqueViolation,
+              fmt::format("duplicate key value violates unique constraint \"{}\"", key.name),
+              fmt::format("Key ({})=({}) already exists.",
+                          fmt::join(definition.get_column_names(key.columns), ", "),
+                          fmt::join(texts, ", "))};
+  return add_subject(std::unexpected(std::move(error)), {.constraint = key.name});
+}
+
+std::unexpected<Error> make_duplicate_error(const TableDefinition& definition,
                                             std::span<const ColumnVector> columns,
                                             std::size_t row) {
-  std::vector<std::string> names;
-  std::vector<std::string> values;
-  for (const ColumnId id : definition.primary_key) {
-    const std::size_t index = definition.get_column_index(id);
-    names.push_back(definition.columns[index].name);
-    values.push_back(
-        format_text(definition.columns[index].type, columns[index].get_value(row), {}));
-  }
-  return add_subject(
-      std::unexpected(Error{ErrorCode::kUniqueViolation,
-                            fmt::format("duplicate key value violates unique constraint \"{}\"",
-                                        definition.primary_key_name),
-                            fmt::format("Key ({})=({}) already exists.", fmt::join(names, ", "),
-                                        fmt::join(values, ", "))}),
-      {.constraint = definition.primary_key_name});
+  std::vector<Value> values;
+  for (const ColumnId id : definition.primary_key)
+    values.push_back(columns[definition.get_column_index(id)].get_value(row));
+  return make_duplicate_error(definition, {definition.primary_key_name, definition.primary_key},
+                              values);
 }
 
 Result<ColumnVector> encode_primary_keys(const TableDefinition& definition,

@@ -37,6 +37,10 @@ std::vector<std::uint32_t> sort_keys(const ColumnVector& keys);
 /// The kUniqueViolation for the primary key of `row`.
 std::unexpected<Error> make_duplicate_error(const TableDefinition& definition,
                                             std::span<const ColumnVector> columns, std::size_t row);
+/// `values` has one for each column of `key`.
+std::unexpected<Error> make_duplicate_error(const TableDefinition& definition,
+                                            const IndexDefinition& key,
+                                            std::span<const Value> values);
 
 /// Errors: kUniqueViolation; kProgramLimitExceeded for a long key.
 [[nodiscard]] Result<SortedRows> sort_rows(const TableDefinition& definition,

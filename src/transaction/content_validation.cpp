@@ -84,4 +84,20 @@ Task<Status> check_partition_bounds(CacheReader cache, const TableDefinition& de
   co_return Status();
 }
 
+Status check_not_null(std::string_view table_name, const TableDefinition& table,
+                      const RowBatch& rows) {
+  for (const auto& [definition, column] : std::views::zip(table.columns, rows.columns)) {
+    const auto flags =
+        column->null_flags | std::views::drop(rows.offset) | std::views::take(rows.row_count);
+    if (!definition.is_nullable && std::ranges::any_of(flags, std::identity())) {
+      return add_subject(
+          make_error(ErrorCode::kNotNullViolation,
+                     "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+                     definition.name, table_name),
+          {.column = definition.name});
+    }
+  }
+  return {};
+}
+
 }  // namespace fenceline

@@ -15,4 +15,8 @@ Task<Status> check_partition_bounds(CacheReader cache, const TableDefinition& de
                                     const PartitionContent& content, ColumnId column,
                                     const Partition& partition);
 
+/// `rows` has every column of `table`. Errors: kNotNullViolation.
+[[nodiscard]] Status check_not_null(std::string_view table_name, const TableDefinition& table,
+                                    const RowBatch& rows);
+
 }  // namespace fenceline

@@ -61,7 +61,8 @@ Task<Status> InsertBuffer::insert_rows(TableState table, RowBatch rows) {
   if (!buffered) buffered = std::make_unique<TableRows>(transaction_, std::move(table));
   CO_RETURN_IF_ERROR(co_await buffered->changes.insert_rows(rows));
   // Most transactions have one statement, and its write checks the keys without further reads.
-  if (!std::exchange(has_inserted_, true)) co_return co_await flush_rows();
+  if (!std::exchange(has_inserted_, true) || buffered->version->definition->has_unique_index())
+    co_return co_await flush_rows();
 
   const TableDefinition& definition = *buffered->version->definition;
   std::vector<ColumnVector> columns = make_empty_columns(definition);

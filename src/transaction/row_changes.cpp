@@ -6,6 +6,7 @@
 
 #include "common/concurrency.h"
 #include "schema/text_format.h"
+#include "transaction/content_validation.h"
 #include "transaction/index_build_limit.h"
 
 namespace fenceline {
@@ -35,22 +36,6 @@ Status RowChanges::delete_row(RowId row) {
   deleted_rows_[id >> kRowOrdinalBitCount].push_back(id %
                                                      (std::uint64_t{1} << kRowOrdinalBitCount));
   return deletion_memory_.resize(++deleted_row_count_ * sizeof(id));
-}
-
-Status RowChanges::check_not_null(const RowBatch& rows) const {
-  for (const auto& [definition, column] :
-       std::views::zip(version_.definition->columns, rows.columns)) {
-    const auto flags =
-        column->null_flags | std::views::drop(rows.offset) | std::views::take(rows.row_count);
-    if (!definition.is_nullable && std::ranges::any_of(flags, std::identity())) {
-      return add_subject(
-          make_error(ErrorCode::kNotNullViolation,
-                     "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
-                     definition.name, entry_.name.name),
-          {.column = definition.name});
-    }
-  }
-  return {};
 }
 
 Status RowChanges::route_rows(const RowBatch& rows) {
@@ -168,10 +153,11 @@ Result<bool> RowChanges::check_buffer_order() {
 Task<Status> RowChanges::insert_rows(RowBatch rows) {
   CO_RETURN_IF_ERROR(transaction_.check_interrupts());
   const auto buffer_rows = [&]() -> Status {
-    RETURN_IF_ERROR(check_not_null(rows));
+    RETURN_IF_ERROR(check_not_null(entry_.name.name, *version_.definition, rows));
     const std::size_t first_row = buffer_->partitions.size();
     RETURN_IF_ERROR(route_rows(rows));
     observe_rows(first_row);
+    unique_check_.add_rows(*version_.definition, rows);
     return {};
   };
   const WriterServices services = transaction_.get_writer_services();
@@ -286,6 +272,8 @@ Task<Status> RowChanges::finish() {
   CO_RETURN_IF_ERROR(
       co_await run_concurrently(indexes.size(), kMaxConcurrentPartitions, start_deletion));
   CO_RETURN_IF_ERROR(co_await compact_loaded_indexes());
+  CO_RETURN_IF_ERROR(co_await unique_check_.check_table(transaction_.get_writer_services(),
+                                                        version_, inserted_row_counts_));
   if (!inserted_row_counts_.empty()) transaction_.update_table(entry_, version_, ChangeKind::kRows);
   co_return Status();
 }

@@ -10,13 +10,15 @@
 #include "transaction/external_sorter.h"
 #include "transaction/partition_directory.h"
 #include "transaction/partition_loader.h"
+#include "transaction/unique_check.h"
 
 namespace fenceline {
 
 /// Applies one statement's row changes to a locked table. It enforces NOT NULL, the partition
-/// bounds and the primary key. Rows that exceed its buffer are written at once if they arrive in
-/// order, and are otherwise sorted first. A *load*, which only inserts into one empty partition,
-/// goes through `PartitionLoader` instead for as long as its rows are in order and memory suffices.
+/// bounds, the primary key and the unique indexes. Rows that exceed its buffer are written at once
+/// if they arrive in order, and are otherwise sorted first. A *load*, which only inserts into one
+/// empty partition, goes through `PartitionLoader` instead for as long as its rows are in order and
+/// memory suffices.
 class RowChanges {
  public:
   /// A write would shift the row IDs, so with `may_delete` nothing is written before `finish`.
@@ -32,7 +34,6 @@ class RowChanges {
   Task<Status> finish();
 
  private:
-  Status check_not_null(const RowBatch& rows) const;
   Status route_rows(const RowBatch& rows);
   /// Updates `is_load_` and `is_ascending_` for the buffered rows from `first_row`.
   void observe_rows(std::size_t first_row);
@@ -66,6 +67,7 @@ class RowChanges {
   /// The last sort key that was written to each partition.
   absl::flat_hash_map<std::uint32_t, EncodedKey> last_keys_;
   std::optional<ExternalSorter> sorter_;
+  UniqueCheck unique_check_;
   bool is_load_;
   /// The partition of the first row.
   std::optional<std::uint32_t> load_partition_;

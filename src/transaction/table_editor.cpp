@@ -11,6 +11,7 @@
 #include "transaction/content_disposal.h"
 #include "transaction/content_validation.h"
 #include "transaction/index_build_limit.h"
+#include "transaction/unique_check.h"
 
 namespace fenceline {
 namespace {
@@ -125,6 +126,7 @@ Status TableEditor::drop_column(std::string_view name) {
     return std::ranges::contains(index.columns, id);
   };
   if (std::erase_if(definition_.indexes, has_column) > 0) discard_dropped_indexes();
+  std::erase_if(definition_.checks, has_column);
   std::erase_if(definition_.columns, [&](const auto& other) { return other.id == id; });
   return {};
 }
@@ -160,30 +162,8 @@ Task<Status> TableEditor::rename_table(std::string new_name) {
   co_return Status();
 }
 
-Task<Status> TableEditor::set_primary_key(std::string name, std::vector<std::string> column_names) {
-  if (!definition_.primary_key.empty()) {
-    co_return make_error(ErrorCode::kInvalidTableDefinition,
-                         "multiple primary keys for table \"{}\" are not allowed",
-                         entry_.name.name);
-  }
-  CO_ASSIGN_OR_RETURN(definition_.primary_key, find_columns(column_names));
-  CO_ASSIGN_OR_RETURN(definition_.primary_key_name,
-                      co_await reserve_name(std::move(name), "", "pkey"));
-  for (const ColumnId id : definition_.primary_key) {
-    definition_.columns[definition_.get_column_index(id)].is_nullable = false;
-  }
-  co_return Status();
-}
-
 Status TableEditor::set_partitioning(PartitionMethod method, std::string_view column_name) {
   ASSIGN_OR_RETURN(const ColumnDefinition* column, find_column(column_name));
-  if (!definition_.primary_key.empty() &&
-      !std::ranges::contains(definition_.primary_key, column->id)) {
-    return make_error(
-        ErrorCode::kFeatureNotSupported,
-        "the primary key of a partitioned table must include the partition column \"{}\"",
-        column_name);
-  }
   definition_.partition_method = method;
   definition_.partition_column = column->id;
   partitions_ = {};
@@ -191,17 +171,28 @@ Status TableEditor::set_partitioning(PartitionMethod method, std::string_view co
 }
 
 Task<Result<std::string>> TableEditor::define_index(std::string name,
-                                                    std::vector<std::string> column_names) {
-  IndexDefinition index;
+                                                    std::vector<std::string> column_names,
+                                                    IndexKind kind) {
+  IndexDefinition index{.kind = kind};
   CO_ASSIGN_OR_RETURN(index.columns, find_columns(column_names));
+  if (index.is_unique()) CO_RETURN_IF_ERROR(check_partition_column(index.columns));
   const std::string columns = fmt::to_string(fmt::join(column_names, "_"));
-  CO_ASSIGN_OR_RETURN(index.name, co_await reserve_name(std::move(name), columns, "idx"));
+  const std::string label = kind == IndexKind::kUniqueConstraint ? "key" : "idx";
+  CO_ASSIGN_OR_RETURN(index.name, co_await reserve_name(std::move(name), columns, label));
   definition_.indexes.push_back(std::move(index));
   co_return definition_.indexes.back().name;
 }
 
-Task<Status> TableEditor::add_index(std::string name, std::vector<std::string> column_names) {
-  CO_RETURN_IF_ERROR(co_await define_index(std::move(name), std::move(column_names)));
+Task<Status> TableEditor::add_index(std::string name, std::vector<std::string> column_names,
+                                    IndexKind kind) {
+  CO_RETURN_IF_ERROR(co_await define_index(std::move(name), std::move(column_names), kind));
+  if (const IndexDefinition& added = definition_.indexes.back(); added.is_unique()) {
+    const auto table = std::make_shared<const TableVersion>(make_version());
+    for (std::size_t index = 0; index < partitions_.size(); ++index) {
+      CO_RETURN_IF_ERROR(add_table_subject(co_await check_unique_partition(
+          transaction_.get_writer_services(), table, added, index)));
+    }
+  }
   const auto start_build = [&](std::size_t index) { return build_partition_indexes(index); };
   co_return co_await run_concurrently(partitions_.size(), kMaxConcurrentPartitions, start_build);
 }
@@ -238,14 +229,16 @@ Task<Status> TableEditor::build_partition_indexes(std::size_t index) {
 }
 
 Status TableEditor::drop_index(std::string_view name) {
-  if (name == definition_.primary_key_name) {
+  const auto index = std::ranges::find(definition_.indexes, name, &IndexDefinition::name);
+  const bool exists = index != definition_.indexes.end();
+  if (name == definition_.primary_key_name ||
+      (exists && index->kind == IndexKind::kUniqueConstraint)) {
     return make_error(ErrorCode::kDependentObjectsStillExist,
-                      "cannot drop index {} because the primary key of table {} requires it", name,
+                      "cannot drop index {} because a constraint of table {} requires it", name,
                       entry_.name.name);
   }
-  if (std::erase_if(definition_.indexes, [&](const auto& index) { return index.name == name; }) ==
-      0)
-    return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not an index", name);
+  if (!exists) return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not an index", name);
+  definition_.indexes.erase(index);
   discard_dropped_indexes();
   return {};
 }
@@ -323,6 +316,7 @@ Task<Result<PartitionContent>> TableEditor::install_partition_content(std::size_
   // A valid index stays valid. An unfinished one is left to the background.
   const bool needs_build = needs_indexes_beyond(source);
   partitions_.set_content(index, std::move(adopted));
+  CO_RETURN_IF_ERROR(add_table_subject(co_await check_installed_rows(index, source)));
   if (needs_build) CO_RETURN_IF_ERROR(co_await build_partition_indexes(index));
   co_return std::move(partition.content);
 }
@@ -359,8 +353,12 @@ void TableEditor::set_privileges(UserId grantee, std::uint8_t privileges, bool i
   std::erase_if(grants, [](const Grant& grant) { return grant.privileges == 0; });
 }
 
+TableVersion TableEditor::make_version() const {
+  return {std::make_shared<TableDefinition>(definition_), partitions_};
+}
+
 void TableEditor::finish() {
-  TableVersion version{std::make_shared<TableDefinition>(definition_), partitions_};
+  TableVersion version = make_version();
   if (entry_.id == TableId()) return transaction_.create_table(entry_.name, std::move(version));
   transaction_.update_table(entry_, std::move(version), ChangeKind::kStructure);
 }

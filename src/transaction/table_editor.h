@@ -49,21 +49,31 @@ class TableEditor {
   [[nodiscard]] Status rename_column(std::string_view name, std::string new_name);
   Task<Status> rename_table(std::string new_name);
 
-  /// Only for a new table. An empty `name` is generated.
+  /// Rewrites all rows, and so calls `finish` if there are any. An empty `name` is generated.
   Task<Status> set_primary_key(std::string name, std::vector<std::string> column_names);
-  /// Only for a new table, after its primary key.
+  /// Likewise.
+  Task<Status> drop_primary_key();
+  /// Only for a new table, before its keys.
   [[nodiscard]] Status set_partitioning(PartitionMethod method, std::string_view column_name);
 
   /// Adds an index that no partition has yet, and returns its name. An empty `name` is generated.
-  Task<Result<std::string>> define_index(std::string name, std::vector<std::string> column_names);
-  /// Like `define_index`, and builds the index in each partition.
-  Task<Status> add_index(std::string name, std::vector<std::string> column_names);
+  Task<Result<std::string>> define_index(std::string name, std::vector<std::string> column_names,
+                                         IndexKind kind = IndexKind::kPlain);
+  /// Like `define_index`, and builds and checks the index in each partition.
+  Task<Status> add_index(std::string name, std::vector<std::string> column_names,
+                         IndexKind kind = IndexKind::kPlain);
   /// Reads and writes no manifest.
   [[nodiscard]] Status drop_index(std::string_view name);
 
   [[nodiscard]] Status add_partition(const Partition& partition);
   void drop_partition(std::size_t index);
   void truncate_partition(std::size_t index);
+  /// Fails unless all rows of a version satisfy a constraint. This module has no evaluator.
+  using CheckValidator = std::function<Task<Status>(
+      const QualifiedName&, std::shared_ptr<const TableVersion>, const CheckDefinition&)>;
+  /// Without one, `install_partition_content` refuses a source that lacks a CHECK constraint.
+  void set_check_validator(CheckValidator validator) { check_validator_ = std::move(validator); }
+
   /// The only way into a partition for rows that no statement on this table has checked, so it must
   /// enforce each constraint that `RowChanges` does. `content` satisfies the constraints of
   /// `source`, and has unique primary keys. Builds the valid indexes that `source` lacks, and
@@ -82,12 +92,22 @@ class TableEditor {
   void set_owner(UserId owner) { definition_.owner = owner; }
   void set_privileges(UserId grantee, std::uint8_t privileges, bool is_granted);
 
+  /// Returns the table with the changes so far.
+  TableVersion make_version() const;
   void finish();
 
  private:
   Result<std::vector<ColumnId>> find_columns(const std::vector<std::string>& names);
 
   Task<Status> build_partition_indexes(std::size_t index);
+  /// Errors: kFeatureNotSupported unless the unique key `columns` includes the partition column.
+  Status check_partition_column(const std::vector<ColumnId>& columns) const;
+  /// Stores the rows of `source`, which has another primary key, in the order of the present one.
+  Task<Status> rewrite_rows(TableVersion source);
+  /// Checks the CHECK constraints and unique indexes that `source` does not prove for a partition.
+  Task<Status> check_installed_rows(std::size_t index, const TableDefinition& source);
+  /// Makes this table the subject of an error.
+  Status add_table_subject(Status status) const;
   /// Discards the index objects of each column that the definition no longer indexes.
   void discard_dropped_indexes();
   /// Whether `source` lacks an index that is finished in every partition of this table.
@@ -98,6 +118,7 @@ class TableEditor {
   TableDefinition definition_;
   PartitionMap partitions_;
   PartitionDirectory directory_;
+  CheckValidator check_validator_;
 };
 
 }  // namespace fenceline

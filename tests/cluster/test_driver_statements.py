@@ -1,6 +1,5 @@
 """What drivers and ORMs send when they connect, and the error fields that they read."""
 
-import psycopg
 import pytest
 from support.statements import copy_in, copy_out, expect_error
 
@@ -38,7 +37,7 @@ def test_duplicate_key_error_names_its_constraint(cluster):
     assert fields.constraint_name == "requests_pkey"
 
 
-# Each query has the catalog columns and joins of the driver's own, for types that both systems have.
+# Each query has the catalog columns and joins of the one that its driver sends.
 TYPE_QUERIES = {
     "active_record": """SELECT t.oid, t.typname, t.typelem, t.typdelim, t.typinput, r.rngsubtype,
         t.typtype, t.typbasetype FROM pg_type t LEFT JOIN pg_range r ON oid = rngtypid""",

@@ -3,6 +3,7 @@
 #include "fuzzer.h"
 #include "sql/copy/copy_statement.h"
 #include "sql/ddl/ddl_statement.h"
+#include "sql/query/sequence_access.h"
 #include "sql/query/setting_values.h"
 #include "sql/session/utility_statement.h"
 
@@ -37,6 +38,8 @@ void check_input(std::string_view input) {
     const Result<std::vector<Token>> tokens = read_tokens(sql);
     FENCELINE_ASSERT(tokens && !tokens->empty());
     for (const Token& token : *tokens) check_token(token);
+    for (const std::string& name : list_sequence_names(sql))
+      FENCELINE_ASSERT(parse_nextval_call(make_nextval_call(name)) == name);
     std::ignore = ddl::parse_statement(sql, *tokens);
     std::ignore = utility::parse_statement(sql, *tokens);
     std::ignore = parse_copy_statement(sql, *tokens);

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "common/exceptions.h"
+#include "sql/dialect/check_constraints.h"
 #include "sql/query/lexer.h"
 #include "sql/query/privileges.h"
 #include "sql/query/sequence_access.h"
@@ -178,6 +179,7 @@ Task<Status> CopyInput::insert_oldest_chunk() {
   for (std::size_t offset = 0; offset < chunk->row_count; offset += max_row_count) {
     const std::size_t row_count = std::min(max_row_count, chunk->row_count - offset);
     CO_ASSIGN_OR_RETURN(RowBatch rows, co_await complete_rows(*chunk, offset, row_count));
+    CO_RETURN_IF_ERROR(co_await check_new_rows(context_, table_name_, definition_, rows));
     CO_RETURN_IF_ERROR(co_await changes_->insert_rows(std::move(rows)));
   }
   co_return Status();

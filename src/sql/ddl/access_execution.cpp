@@ -72,7 +72,7 @@ Task<Status> drop_schema_tables(Environment& environment, const std::string& sch
     std::set<TableId> relations;
     for (const TableName& name : names) {
       CO_ASSIGN_OR_RETURN(const auto relation, co_await environment.lock_owned_relation(
-                                                   name, RelationKinds::kAny, true));
+                                                   name, RelationKinds::kTableOrSequence, true));
       if (relation) relations.insert(relation->entry.id);
     }
     CO_RETURN_IF_ERROR(co_await drop_relations(environment, relations, true));
@@ -201,7 +201,7 @@ Task<Status> change_table_privileges(Environment& environment, const ChangePrivi
     return table.second.version->definition->sequence.has_value() != statement.is_on_sequences;
   });
   const RelationKinds kinds =
-      statement.is_on_sequences ? RelationKinds::kSequence : RelationKinds::kAny;
+      statement.is_on_sequences ? RelationKinds::kSequence : RelationKinds::kTableOrSequence;
   for (const TableName& name : statement.tables) {
     CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_relation(name, kinds));
     tables.emplace(table->entry.id, *table);
@@ -268,6 +268,16 @@ Task<Status> execute(Environment& environment, const DropSchema& statement) {
     }
     CO_RETURN_IF_ERROR(co_await drop_schema_tables(environment, name, statement.is_cascading));
   }
+  co_return co_await store_system_definition(environment.get_transaction(), system);
+}
+
+Task<Status> set_schema_comment(Environment& environment, const std::string& name,
+                                const std::string& comment) {
+  CO_ASSIGN_OR_RETURN(SystemDefinition system,
+                      co_await lock_as_superuser(environment, "comment on a schema"));
+  const auto schema = system.schemas.find(name);
+  if (schema == system.schemas.end()) co_return make_undefined_schema_error(name);
+  schema->second.comment = comment;
   co_return co_await store_system_definition(environment.get_transaction(), system);
 }
 

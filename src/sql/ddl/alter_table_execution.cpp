@@ -17,11 +17,6 @@ Status skip_error(Environment& environment, Status status, ErrorCode code, bool 
   return environment.skip_if(is_skipped && has_code, std::unexpected(std::move(status).error()));
 }
 
-Status check_no_identity(const ColumnDefinition& column) {
-  if (column.identity == IdentityKind::kNone) return {};
-  return make_error(ErrorCode::kSyntaxError, "column \"{}\" is an identity column", column.name);
-}
-
 Task<Result<EncodedKey>> evaluate_bound(const Environment& environment,
                                         const TableDefinition& table,
                                         const std::string& expression) {
@@ -104,17 +99,13 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(action.name));
   CO_ASSIGN_OR_RETURN(const auto other_table,
                       co_await environment.lock_owned_table(action.other_table));
-  TableEditor other_editor(environment.get_transaction(), *other_table);
+  TableEditor other_editor = environment.make_editor(*other_table);
   CO_RETURN_IF_ERROR(co_await editor.exchange_partition(index, other_editor));
   other_editor.finish();
   co_return Status();
 }
 
 Task<Status> apply_action(Environment& environment, TableEditor& editor, const AddColumn& action) {
-  if (action.column.primary_key_name) {
-    co_return make_error(ErrorCode::kFeatureNotSupported,
-                         "adding a PRIMARY KEY to an existing table is not supported");
-  }
   CO_ASSIGN_OR_RETURN(ColumnDefinition column, co_await make_column(environment, action.column));
   const bool is_new = !editor.get_definition().find_column_index(column.name);
   const bool has_sequence = !action.column.sequences.empty();
@@ -132,6 +123,8 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const A
     const AddIdentity sequence{action.column.name, action.column.sequences[0]};
     CO_RETURN_IF_ERROR(co_await ddl::apply_action(environment, editor, sequence));
   }
+  for (const Constraint& constraint : action.column.constraints)
+    CO_RETURN_IF_ERROR(co_await ddl::apply_action(environment, editor, constraint));
   co_return Status();
 }
 
@@ -156,17 +149,6 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   co_return Status();
 }
 
-Task<Status> apply_action(Environment&, TableEditor& editor, const DropNotNull& action) {
-  CO_ASSIGN_OR_RETURN(ColumnDefinition* const column, editor.find_column(action.name));
-  if (std::ranges::contains(editor.get_definition().primary_key, column->id)) {
-    co_return make_error(ErrorCode::kInvalidTableDefinition, "column \"{}\" is in a primary key",
-                         action.name);
-  }
-  CO_RETURN_IF_ERROR(check_no_identity(*column));
-  column->is_nullable = true;
-  co_return Status();
-}
-
 Task<Status> apply_action(Environment& environment, TableEditor& editor,
                           const RenameTable& action) {
   const QualifiedName old_name = editor.get_name();
@@ -187,18 +169,20 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const S
 
 /// PostgreSQL applies the actions of one statement in these passes. kFixed is for those that it
 /// lacks or cannot combine with others.
-enum class Pass : std::uint8_t { kDrop, kAddColumn, kSet, kFixed };
+enum class Pass : std::uint8_t { kDrop, kAddColumn, kAddConstraint, kSet, kFixed };
+
+template <typename... Actions>
+bool holds_any(const AlterAction& action) {
+  return (std::holds_alternative<Actions>(action) || ...);
+}
 
 Pass get_pass(const AlterAction* action) {
   if (const auto* column_default = std::get_if<SetColumnDefault>(action))
     return column_default->expression.empty() ? Pass::kDrop : Pass::kSet;
-  if (std::holds_alternative<DropColumn>(*action) || std::holds_alternative<DropNotNull>(*action) ||
-      std::holds_alternative<DropIdentity>(*action))
-    return Pass::kDrop;
-  if (std::holds_alternative<AddColumn>(*action)) return Pass::kAddColumn;
-  return std::holds_alternative<SetOwner>(*action) ||
-                 std::holds_alternative<AddIdentity>(*action) ||
-                 std::holds_alternative<AlterIdentity>(*action)
+  if (holds_any<DropColumn, DropNotNull, DropIdentity, DropConstraint>(*action)) return Pass::kDrop;
+  if (holds_any<AddColumn>(*action)) return Pass::kAddColumn;
+  if (holds_any<Constraint>(*action)) return Pass::kAddConstraint;
+  return holds_any<SetOwner, AddIdentity, AlterIdentity, ValidateConstraint>(*action)
              ? Pass::kSet
              : Pass::kFixed;
 }
@@ -219,17 +203,20 @@ std::vector<const AlterAction*> sort_actions(std::span<const AlterAction> action
 /// Checks that `action` of ALTER TABLE ONLY has left the table with the columns of its partitions.
 /// Rows enter only through the table, so the default of a partition would never apply.
 Status check_partition_columns(const AlterAction& action, const TableEditor& editor,
-                               std::span<const ColumnDefinition> partition_columns) {
+                               const TableDefinition& partition) {
   const auto is_same = [](const ColumnDefinition& left, const ColumnDefinition& right) {
     return left.name == right.name && left.is_nullable == right.is_nullable;
   };
-  if (std::ranges::equal(editor.get_definition().columns, partition_columns, is_same)) return {};
-  // PostgreSQL accepts DROP NOT NULL, and its partitions keep the constraint.
-  return make_error(std::holds_alternative<DropNotNull>(action)
-                        ? ErrorCode::kFeatureNotSupported
-                        : ErrorCode::kInvalidTableDefinition,
-                    "cannot change a column of table \"{}\" without its partitions; omit ONLY",
-                    editor.get_name().name);
+  const TableDefinition& table = editor.get_definition();
+  if (std::ranges::equal(table.columns, partition.columns, is_same) &&
+      table.checks == partition.checks)
+    return {};
+  // PostgreSQL accepts these drops, and its partitions keep the constraint.
+  return make_error(
+      holds_any<DropNotNull, DropConstraint>(action) ? ErrorCode::kFeatureNotSupported
+                                                     : ErrorCode::kInvalidTableDefinition,
+      "cannot change a column or a constraint of table \"{}\" without its partitions; omit ONLY",
+      editor.get_name().name);
 }
 
 }  // namespace
@@ -240,26 +227,26 @@ Task<Status> execute(Environment& environment, const AlterTable& statement) {
         return std::holds_alternative<RenameTable>(action) ||
                std::holds_alternative<SetOwner>(action);
       });
-  RelationKinds kinds = applies_to_sequence ? RelationKinds::kAny : RelationKinds::kTable;
+  RelationKinds kinds =
+      applies_to_sequence ? RelationKinds::kTableOrSequence : RelationKinds::kTable;
   if (statement.is_sequence) kinds = RelationKinds::kSequence;
   CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_relation(
                                             statement.name, kinds, statement.if_exists));
   if (!table) co_return Status();
-  TableEditor editor(environment.get_transaction(), *table);
+  TableEditor editor = environment.make_editor(*table);
   const auto start_action = [&](const auto& action) {
     return apply_action(environment, editor, action);
   };
   for (const AlterAction* action : sort_actions(statement.actions)) {
     CO_RETURN_IF_ERROR(environment.context.check_interrupts());
-    std::optional<std::vector<ColumnDefinition>> partition_columns;
+    std::optional<TableDefinition> partition;
     if (statement.has_only_keyword &&
         editor.get_definition().partition_method != PartitionMethod::kNone &&
         editor.get_partitions().size() > 0) {
-      partition_columns = editor.get_definition().columns;
+      partition = editor.get_definition();
     }
     CO_RETURN_IF_ERROR(co_await std::visit(start_action, *action));
-    if (partition_columns)
-      CO_RETURN_IF_ERROR(check_partition_columns(*action, editor, *partition_columns));
+    if (partition) CO_RETURN_IF_ERROR(check_partition_columns(*action, editor, *partition));
   }
   editor.finish();
   co_return Status();

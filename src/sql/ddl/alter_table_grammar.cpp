@@ -46,11 +46,25 @@ constexpr auto rename_column =
 constexpr auto set_column_default = build<SetColumnDefault>(
     "alter"_k >> -"column"_k >> identifier[store(&SetColumnDefault::name)] >>
     ("drop default"_k | ("set default"_k >> expression[store(&SetColumnDefault::expression)]) |
-     unsupported("type|set data type|set not null|set statistics|set storage",
-                 "ALTER COLUMN ... {}")));
+     unsupported("type|set data type|set statistics|set storage", "ALTER COLUMN ... {}")));
 
 constexpr auto drop_not_null = build<DropNotNull>(
     "alter"_k >> -"column"_k >> identifier[store(&DropNotNull::name)] >> "drop not null"_k);
+
+constexpr auto add_constraint = build<Constraint>(
+    ("add"_k >> make_terminal(consume_table_constraint)[store_node]) |
+    ("alter"_k >> -"column"_k >> identifier[append(&Constraint::columns)] >> "set not null"_k));
+
+constexpr auto drop_constraint =
+    build<DropConstraint>("drop constraint"_k >> flag("if exists"_k, &DropConstraint::if_exists) >>
+                          identifier[store(&DropConstraint::name)] >> -"cascade|restrict"_k);
+
+constexpr auto validate_constraint = build<ValidateConstraint>(
+    "validate constraint"_k >> identifier[store(&ValidateConstraint::name)]);
+
+constexpr auto rename_constraint =
+    build<RenameConstraint>("rename constraint"_k >> identifier[store(&RenameConstraint::name)] >>
+                            "to"_k >> identifier[store(&RenameConstraint::new_name)]);
 
 constexpr auto add_identity =
     build<AddIdentity>("alter"_k >> -"column"_k >> identifier[store(&AddIdentity::name)] >>
@@ -74,12 +88,12 @@ constexpr auto set_owner =
 
 constexpr auto alter_action =
     choose<AlterAction>(add_partition, drop_partition, truncate_partition, exchange_partition,
+                        add_constraint, drop_constraint, validate_constraint, rename_constraint,
                         add_column, drop_column, rename_table, rename_column, set_column_default,
                         drop_not_null, add_identity, alter_identity, drop_identity, set_owner);
 
 constexpr auto unsupported_action = unsupported(
-    "add constraint|add primary key|add unique|add check|add foreign key|alter constraint|"
-    "drop constraint|rename constraint|validate constraint|attach partition|detach partition|"
+    "alter constraint|attach partition|detach partition|"
     "cluster on|disable|enable|force|inherit|no inherit|replica identity|reset|set schema|set",
     "ALTER TABLE ... {}");
 

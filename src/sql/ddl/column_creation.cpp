@@ -22,7 +22,9 @@ Task<Result<std::pair<std::string, Value>>> evaluate_default(const Environment& 
 
 Task<Result<ColumnDefinition>> make_column(const Environment& environment,
                                            const ColumnSpecification& specification) {
-  const bool is_not_null = specification.is_not_null || !specification.sequences.empty();
+  const bool is_not_null = std::ranges::contains(specification.constraints,
+                                                 Constraint::Kind::kNotNull, &Constraint::kind) ||
+                           !specification.sequences.empty();
   if (specification.default_expressions.size() + specification.sequences.size() > 1 ||
       (is_not_null && specification.is_explicitly_nullable)) {
     co_return make_error(ErrorCode::kSyntaxError,

@@ -7,10 +7,39 @@ namespace {
 using namespace grammar;
 
 constexpr auto constraint_name = build<std::string>(-("constraint"_k >> identifier[store_node]));
-constexpr auto key_options = -("not deferrable"_k | unsupported("deferrable|include|with|using"));
+constexpr auto make_constraint(auto phrase, Constraint::Kind kind) {
+  return phrase[store(&Constraint::kind, kind)];
+}
 
-constexpr auto column_primary_key =
-    build<std::string>(constraint_name[store_node] >> "primary key"_k >> key_options);
+constexpr auto key_kind = make_constraint("primary key"_k, Constraint::Kind::kPrimaryKey) |
+                          (make_constraint("unique"_k, Constraint::Kind::kUnique) >>
+                           -("nulls distinct"_k | unsupported("nulls not distinct")));
+
+constexpr auto check_clause = make_constraint("check"_k, Constraint::Kind::kCheck) >>
+                              parenthesized(query[store(&Constraint::expression)]) >> -"enforced"_k;
+
+constexpr auto constraint_option =
+    "not deferrable|initially immediate"_k |
+    unsupported("deferrable|initially deferred|include|with|using|no inherit|not enforced",
+                "a constraint with {}");
+
+constexpr auto column_constraint =
+    build<Constraint>(constraint_name[store(&Constraint::name)] >>
+                      ("not null"_k | key_kind | check_clause) >> *constraint_option);
+
+constexpr auto append_column_constraint = [](auto& context) {
+  ColumnSpecification& column = x3::_val(context);
+  column.constraints.emplace_back(std::move(x3::_attr(context))).columns = {column.name};
+};
+
+constexpr auto table_constraint =
+    build<Constraint>(constraint_name[store(&Constraint::name)] >>
+                      ((key_kind >> -unsupported("using index", "a constraint {}") >>
+                        parenthesized(comma_separated(identifier[append(&Constraint::columns)]) >>
+                                      -unsupported("without overlaps"))) |
+                       check_clause | ("not null"_k >> identifier[append(&Constraint::columns)]) |
+                       unsupported("foreign key|exclude using", "a {} constraint")) >>
+                      *(constraint_option | "not valid"_k[store(&Constraint::is_not_valid, true)]));
 
 constexpr auto make_serial_type(auto names, TypeId type) {
   return names[([type](auto& context) {
@@ -27,30 +56,26 @@ constexpr auto column_type = make_serial_type("smallserial|serial2"_k, TypeId::k
 
 constexpr auto column_specification = build<ColumnSpecification>(
     identifier[store(&ColumnSpecification::name)] >> column_type >>
-    *(column_primary_key[store(&ColumnSpecification::primary_key_name)] |
+    *(column_constraint[append_column_constraint] |
       (constraint_name >>
-       ("not null"_k[store(&ColumnSpecification::is_not_null, true)] |
-        "null"_k[store(&ColumnSpecification::is_explicitly_nullable, true)] |
+       ("null"_k[store(&ColumnSpecification::is_explicitly_nullable, true)] |
         ("default"_k >> expression[append(&ColumnSpecification::default_expressions)]) |
-        unsupported("unique|check", "a {} constraint") |
+
         unsupported("references", "a FOREIGN KEY constraint") |
         make_terminal(consume_identity)[append(&ColumnSpecification::sequences)] |
         unsupported("collate|compression|storage")))));
-
-constexpr auto primary_key_constraint = build<PrimaryKeyConstraint>(
-    constraint_name[store(&PrimaryKeyConstraint::name)] >>
-    ("primary key"_k | unsupported("unique|check|foreign key|exclude using", "a {} constraint")) >>
-    parenthesized(comma_separated(identifier[append(&PrimaryKeyConstraint::columns)])) >>
-    key_options);
 
 constexpr auto make_like_option(auto keyword, bool is_included) {
   const auto store_defaults = store(&LikeClause::includes_defaults, is_included);
   const auto store_indexes = store(&LikeClause::includes_indexes, is_included);
   const auto store_identity = store(&LikeClause::includes_identity, is_included);
-  return keyword >>
-         ("all"_k[store_defaults][store_indexes][store_identity] | "identity"_k[store_identity] |
-          "defaults"_k[store_defaults] | "indexes"_k[store_indexes] |
-          "comments|compression|constraints|generated|statistics|storage"_k);
+  const auto store_constraints = store(&LikeClause::includes_constraints, is_included);
+  const auto store_comments = store(&LikeClause::includes_comments, is_included);
+  return keyword >> ("all"_k[store_defaults][store_indexes][store_identity][store_constraints]
+                            [store_comments] |
+                     "constraints"_k[store_constraints] | "comments"_k[store_comments] |
+                     "identity"_k[store_identity] | "defaults"_k[store_defaults] |
+                     "indexes"_k[store_indexes] | "compression|generated|statistics|storage"_k);
 }
 
 constexpr auto like_clause = build<LikeClause>(
@@ -58,7 +83,7 @@ constexpr auto like_clause = build<LikeClause>(
     *(make_like_option("including"_k, true) | make_like_option("excluding"_k, false)));
 
 constexpr auto table_element =
-    choose<TableElement>(like_clause, primary_key_constraint, column_specification);
+    choose<TableElement>(like_clause, table_constraint, column_specification);
 
 constexpr auto partition_clause =
     "partition by"_k >> ("range"_k[store(&CreateTable::partition_method, PartitionMethod::kRange)] |
@@ -85,6 +110,10 @@ std::optional<ColumnSpecification> consume_column_specification(TokenCursor& cur
 
 std::optional<CreateTable> consume_create_table(TokenCursor& cursor) {
   return create_table.consume(cursor);
+}
+
+std::optional<Constraint> consume_table_constraint(TokenCursor& cursor) {
+  return table_constraint.consume(cursor);
 }
 
 }  // namespace fenceline::ddl

@@ -1,5 +1,6 @@
 #include "sql/ddl/ddl_execution.h"
 
+#include "sql/dialect/check_constraints.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
@@ -27,12 +28,19 @@ Task<Result<std::optional<TableState>>> Environment::lock_owned_relation(const T
     CO_RETURN_IF_ERROR(skip_if(if_exists, make_undefined_table_error(name)));
     co_return std::nullopt;
   }
-  const RelationKinds kind =
-      relation->version->definition->sequence ? RelationKinds::kSequence : RelationKinds::kTable;
-  if (relation->entry.name.name == name.name && (kinds == kind || kinds == RelationKinds::kAny))
-    co_return relation;
-  co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a {}", name,
-                       kinds == RelationKinds::kSequence ? "sequence" : "table");
+  using enum RelationKinds;
+  RelationKinds kind = relation->version->definition->sequence ? kSequence : kTable;
+  if (relation->entry.name.name != name.name) kind = kIndex;
+  if (kinds == kind || (kinds == kTableOrSequence && kind != kIndex)) co_return relation;
+  constexpr std::array kDescriptions{"a table", "a sequence", "an index", "a table"};
+  co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not {}", name,
+                       kDescriptions[std::to_underlying(kinds)]);
+}
+
+TableEditor Environment::make_editor(const TableState& table) const {
+  TableEditor editor(get_transaction(), table);
+  editor.set_check_validator(std::bind_front(validate_check, std::cref(context)));
+  return editor;
 }
 
 Task<Status> execute_statement(Environment& environment, const Statement& statement) {

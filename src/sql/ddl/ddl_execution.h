@@ -16,7 +16,7 @@ struct UnfinishedIndex {
   std::string name;
 };
 
-enum class RelationKinds : std::uint8_t { kTable, kSequence, kAny };
+enum class RelationKinds : std::uint8_t { kTable, kSequence, kIndex, kTableOrSequence };
 
 /// What the execution of one statement uses. `context.transaction` is set, and
 /// `context.snapshot` is the newest one at every isolation level.
@@ -33,6 +33,9 @@ struct Environment {
   Task<Result<std::optional<TableState>>> lock_owned_relation(const TableName& name,
                                                               RelationKinds kinds,
                                                               bool if_exists = false);
+
+  /// Returns an editor that can validate CHECK constraints.
+  TableEditor make_editor(const TableState& table) const;
 
   StatementContext context;
   const StatementPlanner& planner;
@@ -57,6 +60,7 @@ Task<Status> execute(Environment& environment, const DropTable& statement);
 Task<Status> execute(Environment& environment, const TruncateTable& statement);
 Task<Status> execute(Environment& environment, const CreateIndex& statement);
 Task<Status> execute(Environment& environment, const DropIndex& statement);
+Task<Status> execute(Environment& environment, const RenameIndex& statement);
 
 /// Locks the name and the schema of a new relation, and its owner. Returns an editor for it, or
 /// nothing if the name is in use and `if_not_exists` is set.
@@ -64,6 +68,25 @@ Task<Result<std::optional<TableEditor>>> start_relation(Environment& environment
                                                         const TableName& name, bool if_not_exists);
 /// Creates that relation.
 Task<Result<TableState>> finish_relation(Environment& environment, TableEditor& editor);
+
+// constraint_execution.cpp
+
+Task<Status> apply_action(Environment& environment, TableEditor& editor, const Constraint& action);
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const DropConstraint& action);
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const ValidateConstraint& action);
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const RenameConstraint& action);
+Task<Status> apply_action(Environment& environment, TableEditor& editor, const DropNotNull& action);
+/// Reads no row. Errors: kDuplicateObject.
+[[nodiscard]] Status add_check(TableEditor& editor, CheckDefinition check);
+/// `name` is that of an index or of the primary key.
+Task<Status> rename_index(TableEditor& editor, std::string name, std::string new_name);
+
+// comment_execution.cpp
+
+Task<Status> execute(Environment& environment, const SetComment& statement);
 
 // sequence_execution.cpp
 
@@ -78,6 +101,8 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
 /// Returns what gives another column an identity like that of `column`.
 Task<Result<IdentitySpecification>> copy_identity(const StatementContext& context,
                                                   const ColumnDefinition& column);
+/// Errors: kSyntaxError.
+[[nodiscard]] Status check_no_identity(const ColumnDefinition& column);
 Task<Status> restart_owned_sequences(Environment& environment, const TableEditor& table);
 
 // alter_table_execution.cpp
@@ -89,6 +114,8 @@ Task<Status> execute(Environment& environment, const DropSchema& statement);
 Task<Status> execute(Environment& environment, const DefineUser& statement);
 Task<Status> execute(Environment& environment, const DropUser& statement);
 Task<Status> execute(Environment& environment, const ChangePrivileges& statement);
+Task<Status> set_schema_comment(Environment& environment, const std::string& name,
+                                const std::string& comment);
 /// Returns the ID of a user, whom no other transaction can drop until this one ends. The empty name
 /// is the session's user. Errors: kUndefinedObject.
 Task<Result<UserId>> lock_referenced_user(Environment& environment, std::string name);

@@ -29,39 +29,64 @@ constexpr auto truncate_table =
                            "restart identity"_k[store(&TruncateTable::restarts_identity, true)]) >>
                          -"cascade|restrict"_k);
 
-// The order of an index does not affect any result.
+// The order of an index does not affect any result, and text is always compared bytewise.
 constexpr auto index_column = -unsupported("(", "an index on an expression") >>
                               identifier[append(&CreateIndex::columns)] >>
                               -(unsupported("(", "an index on an expression") |
                                 unsupported("collate")) >>
-                              -"asc|desc"_k >> -"nulls first|nulls last"_k;
+                              -"text_pattern_ops|varchar_pattern_ops"_k >> -"asc|desc"_k >>
+                              -"nulls first|nulls last"_k;
 
 constexpr auto create_index = build<CreateIndex>(
-    "create index"_k >> flag("concurrently"_k, &CreateIndex::is_concurrent) >>
+    ("create index"_k | ("create unique index"_k[store(&CreateIndex::is_unique, true)] >>
+                         -unsupported("concurrently", "CREATE UNIQUE INDEX {}"))) >>
+    flag("concurrently"_k, &CreateIndex::is_concurrent) >>
     -(flag("if not exists"_k, &CreateIndex::if_not_exists) >>
       identifier[store(&CreateIndex::name)]) >>
     "on"_k >> flag("only"_k, &CreateIndex::has_only_keyword) >>
     table_name[store(&CreateIndex::table)] >>
     -("using"_k >> ("btree"_k | unsupported("hash|gin|gist|spgist|brin", "the index method {}"))) >>
-    parenthesized(comma_separated(index_column)) >>
+    parenthesized(comma_separated(index_column)) >> -"nulls distinct"_k >>
     -unsupported("include|nulls|with|tablespace|where", "CREATE INDEX ... {}"));
 
 constexpr auto drop_index = build<DropIndex>(
     "drop index"_k >> -"concurrently"_k >> flag("if exists"_k, &DropIndex::if_exists) >>
     comma_separated(table_name[append(&DropIndex::names)]) >> -"cascade|restrict"_k);
 
+constexpr auto rename_index =
+    build<RenameIndex>("alter index"_k >> flag("if exists"_k, &RenameIndex::if_exists) >>
+                       table_name[store(&RenameIndex::name)] >> "rename to"_k >>
+                       identifier[store(&RenameIndex::new_name)]);
+
 constexpr std::string_view kUnsupportedObjects =
     "aggregate|cast|collation|constraint trigger|database|default privileges|domain|event trigger|"
     "extension|foreign table|function|global|group|index|language|local|materialized view|operator|"
     "or replace function|or replace procedure|or replace view|owned|policy|procedure|publication|"
     "recursive view|rule|schema|server|statistics|subscription|system|tablespace|"
-    "temp table|temporary table|temp|temporary|text search|trigger|type|unique index|"
+    "temp table|temporary table|temp|temporary|text search|trigger|type|"
     "unlogged table|unlogged sequence|view";
+
+constexpr auto make_comment_kind(auto keyword, SetComment::Kind kind) {
+  return keyword[store(&SetComment::kind, kind)];
+}
+
+constexpr auto set_comment = build<SetComment>(
+    "comment on"_k >>
+    (make_comment_kind("table"_k, SetComment::Kind::kTable) |
+     make_comment_kind("sequence"_k, SetComment::Kind::kSequence) |
+     make_comment_kind("index"_k, SetComment::Kind::kIndex) |
+     make_comment_kind("column"_k, SetComment::Kind::kColumn) |
+     make_comment_kind("schema"_k, SetComment::Kind::kSchema) |
+     (make_comment_kind("constraint"_k, SetComment::Kind::kConstraint) >>
+      identifier[store(&SetComment::constraint)] >> "on"_k) |
+     unsupported(kUnsupportedObjects, "COMMENT ON {}") | unsupported("role", "COMMENT ON {}")) >>
+    (label[append(&SetComment::names)] % "."_k) >> "is"_k >>
+    ("null"_k | string_literal[store(&SetComment::text)]));
 
 constexpr auto supported_statement = choose<Statement>(
     make_terminal(consume_alter_table), make_terminal(consume_create_table), drop_table,
-    truncate_table, create_index, drop_index, make_terminal(consume_sequence_statement),
-    make_terminal(consume_access_statement));
+    truncate_table, create_index, drop_index, rename_index, set_comment,
+    make_terminal(consume_sequence_statement), make_terminal(consume_access_statement));
 
 constexpr auto statement =
     build<Statement>(supported_statement[store_node] |
@@ -73,7 +98,8 @@ constexpr auto statement =
 }  // namespace
 
 bool starts_statement(const Token& first_token) {
-  constexpr std::array kKeywords{"alter", "create", "drop", "grant", "revoke", "truncate"};
+  constexpr std::array kKeywords{"alter", "comment", "create",  "drop",
+                                 "grant", "revoke",  "truncate"};
   return std::ranges::any_of(kKeywords,
                              [&](const char* keyword) { return first_token.is_keyword(keyword); });
 }
@@ -95,6 +121,8 @@ std::string_view get_command_tag(const Statement& statement) {
           },
           [](const CreateSequence&) { return "CREATE SEQUENCE"; },
           [](const AlterSequence&) { return "ALTER SEQUENCE"; },
+          [](const RenameIndex&) { return "ALTER INDEX"; },
+          [](const SetComment&) { return "COMMENT"; },
           [](const CreateSchema&) { return "CREATE SCHEMA"; },
           [](const DropSchema&) { return "DROP SCHEMA"; },
           [](const DefineUser& user) { return user.is_new ? "CREATE ROLE" : "ALTER ROLE"; },

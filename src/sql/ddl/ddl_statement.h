@@ -46,21 +46,27 @@ struct IdentitySpecification {
   SequenceOptions options;
 };
 
+struct Constraint {
+  enum class Kind : std::uint8_t { kNotNull, kCheck, kPrimaryKey, kUnique };
+
+  Kind kind = Kind::kNotNull;
+  /// Empty for a generated name.
+  std::string name;
+  /// Unused for kCheck.
+  std::vector<std::string> columns;
+  std::string expression;
+  bool is_not_valid = false;
+};
+
 struct ColumnSpecification {
   std::string name;
   DataType type;
-  bool is_not_null = false;
   bool is_explicitly_nullable = false;
   std::vector<std::string> default_expressions;
   /// One for a serial type, and one for each GENERATED clause.
   std::vector<IdentitySpecification> sequences;
-  /// The constraint's name, or empty, if the column is declared PRIMARY KEY.
-  std::optional<std::string> primary_key_name;
-};
-
-struct PrimaryKeyConstraint {
-  std::string name;
-  std::vector<std::string> columns;
+  /// Each has this column as its `columns`.
+  std::vector<Constraint> constraints;
 };
 
 struct LikeClause {
@@ -68,9 +74,11 @@ struct LikeClause {
   bool includes_defaults = false;
   bool includes_indexes = false;
   bool includes_identity = false;
+  bool includes_constraints = false;
+  bool includes_comments = false;
 };
 
-using TableElement = std::variant<ColumnSpecification, PrimaryKeyConstraint, LikeClause>;
+using TableElement = std::variant<ColumnSpecification, Constraint, LikeClause>;
 
 struct CreateTable {
   TableName name;
@@ -106,11 +114,18 @@ struct CreateIndex {
   bool has_only_keyword = false;
   TableName table;
   std::vector<std::string> columns;
+  bool is_unique = false;
 };
 
 struct DropIndex {
   std::vector<TableName> names;
   bool if_exists = false;
+};
+
+struct RenameIndex {
+  TableName name;
+  bool if_exists = false;
+  std::string new_name;
 };
 
 struct AddColumn {
@@ -137,6 +152,20 @@ struct SetColumnDefault {
 
 struct DropNotNull {
   std::string name;
+};
+
+struct DropConstraint {
+  std::string name;
+  bool if_exists = false;
+};
+
+struct ValidateConstraint {
+  std::string name;
+};
+
+struct RenameConstraint {
+  std::string name;
+  std::string new_name;
 };
 
 struct AddIdentity {
@@ -186,6 +215,7 @@ struct ExchangePartition {
 };
 
 using AlterAction = std::variant<AddColumn, DropColumn, RenameColumn, SetColumnDefault, DropNotNull,
+                                 Constraint, DropConstraint, ValidateConstraint, RenameConstraint,
                                  AddIdentity, AlterIdentity, DropIdentity, RenameTable, SetOwner,
                                  AddPartition, DropPartition, TruncatePartition, ExchangePartition>;
 
@@ -208,6 +238,17 @@ struct AlterSequence {
   TableName name;
   bool if_exists = false;
   SequenceOptions options;
+};
+
+struct SetComment {
+  enum class Kind : std::uint8_t { kTable, kSequence, kIndex, kColumn, kConstraint, kSchema };
+
+  Kind kind = Kind::kTable;
+  /// The parts of the dotted name. For kConstraint, that of its table.
+  std::vector<std::string> names;
+  std::string constraint;
+  /// Empty for NULL.
+  std::string text;
 };
 
 struct CreateSchema {
@@ -256,8 +297,8 @@ struct ChangePrivileges {
 };
 
 using Statement = std::variant<CreateTable, DropTable, TruncateTable, CreateIndex, DropIndex,
-                               AlterTable, CreateSequence, AlterSequence, CreateSchema, DropSchema,
-                               DefineUser, DropUser, ChangePrivileges>;
+                               AlterTable, CreateSequence, AlterSequence, RenameIndex, SetComment,
+                               CreateSchema, DropSchema, DefineUser, DropUser, ChangePrivileges>;
 
 /// True if `first_token` begins a statement for `parse_statement`.
 bool starts_statement(const Token& first_token);

@@ -250,4 +250,9 @@ Task<Status> restart_owned_sequences(Environment& environment, const TableEditor
   co_return Status();
 }
 
+Status check_no_identity(const ColumnDefinition& column) {
+  if (column.identity == IdentityKind::kNone) return {};
+  return make_error(ErrorCode::kSyntaxError, "column \"{}\" is an identity column", column.name);
+}
+
 }  // namespace fenceline::ddl

@@ -9,10 +9,10 @@
 namespace fenceline::ddl {
 namespace {
 
-/// The keys of a new table, which are added once it has all its columns.
-struct TableKeys {
-  std::vector<PrimaryKeyConstraint> primary_keys;
-  std::vector<std::vector<std::string>> indexes;
+/// What a new table receives once it has all its columns.
+struct TableAdditions {
+  std::vector<Constraint> constraints;
+  std::vector<std::pair<LikeClause, std::shared_ptr<const TableDefinition>>> sources;
   /// These need the ID of the table.
   std::vector<AddIdentity> sequences;
 };
@@ -51,24 +51,23 @@ Task<Result<std::string>> lock_target_schema(Environment& environment, const Tab
   co_return schema;
 }
 
-Task<Status> add_element(Environment& environment, TableEditor& editor, TableKeys& keys,
+Task<Status> add_element(Environment& environment, TableEditor& editor, TableAdditions& additions,
                          const ColumnSpecification& specification) {
   CO_ASSIGN_OR_RETURN(ColumnDefinition column, co_await make_column(environment, specification));
   column.initial_value = Null();
-  if (specification.primary_key_name)
-    keys.primary_keys.push_back({*specification.primary_key_name, {specification.name}});
+  std::ranges::copy(specification.constraints, std::back_inserter(additions.constraints));
   for (const IdentitySpecification& sequence : specification.sequences)
-    keys.sequences.push_back({column.name, sequence});
+    additions.sequences.push_back({column.name, sequence});
   co_return editor.add_column(std::move(column));
 }
 
-Task<Status> add_element(Environment&, TableEditor&, TableKeys& keys,
-                         const PrimaryKeyConstraint& key) {
-  keys.primary_keys.push_back(key);
+Task<Status> add_element(Environment&, TableEditor&, TableAdditions& additions,
+                         const Constraint& constraint) {
+  additions.constraints.push_back(constraint);
   co_return Status();
 }
 
-Task<Status> add_element(Environment& environment, TableEditor& editor, TableKeys& keys,
+Task<Status> add_element(Environment& environment, TableEditor& editor, TableAdditions& additions,
                          const LikeClause& like) {
   const StatementContext& context = environment.context;
   CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, like.source));
@@ -83,17 +82,54 @@ Task<Status> add_element(Environment& environment, TableEditor& editor, TableKey
     const bool is_identity = column.identity != IdentityKind::kNone;
     if (is_identity && like.includes_identity) {
       CO_ASSIGN_OR_RETURN(IdentitySpecification identity, co_await copy_identity(context, column));
-      keys.sequences.push_back({column.name, std::move(identity)});
+      additions.sequences.push_back({column.name, std::move(identity)});
     }
     column.identity = IdentityKind::kNone;
+    if (!like.includes_comments) column.comment.clear();
     if (is_identity || !like.includes_defaults) column.default_expression.clear();
     CO_RETURN_IF_ERROR(editor.add_column(std::move(column)));
   }
+  additions.sources.emplace_back(like, version->definition);
+  co_return Status();
+}
+
+Task<Status> add_constraints(Environment& environment, TableEditor& editor,
+                             std::vector<Constraint> constraints) {
+  std::ranges::stable_sort(constraints, {}, &Constraint::kind);
+  std::set<std::vector<std::string>> keys;
+  for (Constraint& constraint : constraints) {
+    const bool is_unique = constraint.kind == Constraint::Kind::kUnique;
+    const bool is_repeated = (is_unique || constraint.kind == Constraint::Kind::kPrimaryKey) &&
+                             !keys.insert(constraint.columns).second;
+    if (is_repeated && is_unique && constraint.name.empty()) continue;
+    if (constraint.kind == Constraint::Kind::kCheck) constraint.is_not_valid = false;
+    CO_RETURN_IF_ERROR(co_await apply_action(environment, editor, constraint));
+  }
+  co_return Status();
+}
+
+Task<Status> copy_constraints(TableEditor& editor, const LikeClause& like,
+                              const TableDefinition& source) {
+  TableDefinition& target = editor.edit_definition();
+  for (CheckDefinition check :
+       like.includes_constraints ? source.checks : std::vector<CheckDefinition>()) {
+    for (ColumnId& id : check.columns)
+      id = editor.find_column(source.get_column(id).name).value()->id;
+    if (!like.includes_comments) check.comment.clear();
+    CO_RETURN_IF_ERROR(add_check(editor, std::move(check)));
+  }
   if (!like.includes_indexes) co_return Status();
-  if (!source.primary_key.empty())
-    keys.primary_keys.push_back({"", source.get_column_names(source.primary_key)});
-  for (const IndexDefinition& index : source.indexes)
-    keys.indexes.push_back(source.get_column_names(index.columns));
+  if (!source.primary_key.empty()) {
+    CO_RETURN_IF_ERROR(
+        co_await editor.set_primary_key("", source.get_column_names(source.primary_key)));
+    if (like.includes_comments)
+      target.primary_key_comments.index = source.primary_key_comments.index;
+  }
+  for (const IndexDefinition& index : source.indexes) {
+    CO_RETURN_IF_ERROR(
+        co_await editor.add_index("", source.get_column_names(index.columns), index.kind));
+    if (like.includes_comments) target.indexes.back().comments.index = index.comments.index;
+  }
   co_return Status();
 }
 
@@ -126,24 +162,23 @@ Task<Status> execute(Environment& environment, const CreateTable& statement) {
                                                               statement.if_not_exists));
   if (!new_table) co_return Status();
   TableEditor& editor = *new_table;
-  TableKeys keys;
+  TableAdditions additions;
   const auto start_addition = [&](const auto& element) {
-    return add_element(environment, editor, keys, element);
+    return add_element(environment, editor, additions, element);
   };
   for (const TableElement& element : statement.elements)
     CO_RETURN_IF_ERROR(co_await std::visit(start_addition, element));
-  for (const PrimaryKeyConstraint& key : keys.primary_keys)
-    CO_RETURN_IF_ERROR(co_await editor.set_primary_key(key.name, key.columns));
   if (statement.partition_method != PartitionMethod::kNone) {
     CO_RETURN_IF_ERROR(
         editor.set_partitioning(statement.partition_method, statement.partition_column));
   }
-  for (const std::vector<std::string>& columns : keys.indexes)
-    CO_RETURN_IF_ERROR(co_await editor.add_index("", columns));
+  CO_RETURN_IF_ERROR(co_await add_constraints(environment, editor, additions.constraints));
+  for (const auto& [like, source] : additions.sources)
+    CO_RETURN_IF_ERROR(co_await copy_constraints(editor, like, *source));
   CO_ASSIGN_OR_RETURN(const TableState table, co_await finish_relation(environment, editor));
-  if (keys.sequences.empty()) co_return Status();
+  if (additions.sequences.empty()) co_return Status();
   TableEditor owner(environment.get_transaction(), table);
-  for (const AddIdentity& sequence : keys.sequences)
+  for (const AddIdentity& sequence : additions.sequences)
     CO_RETURN_IF_ERROR(co_await apply_action(environment, owner, sequence));
   owner.finish();
   co_return Status();
@@ -201,7 +236,8 @@ Task<Status> execute(Environment& environment, const CreateIndex& statement) {
                         co_await editor.define_index(statement.name, statement.columns));
     environment.unfinished_index = {table->entry.id, std::move(name)};
   } else {
-    CO_RETURN_IF_ERROR(co_await editor.add_index(statement.name, statement.columns));
+    const IndexKind kind = statement.is_unique ? IndexKind::kUniqueIndex : IndexKind::kPlain;
+    CO_RETURN_IF_ERROR(co_await editor.add_index(statement.name, statement.columns, kind));
   }
   editor.finish();
   co_return Status();
@@ -221,6 +257,17 @@ Task<Status> execute(Environment& environment, const DropIndex& statement) {
     CO_RETURN_IF_ERROR(editor.drop_index(name.name));
     editor.finish();
   }
+  co_return Status();
+}
+
+Task<Status> execute(Environment& environment, const RenameIndex& statement) {
+  CO_ASSIGN_OR_RETURN(const auto table,
+                      co_await environment.lock_owned_relation(
+                          statement.name, RelationKinds::kIndex, statement.if_exists));
+  if (!table) co_return Status();
+  TableEditor editor(environment.get_transaction(), *table);
+  CO_RETURN_IF_ERROR(co_await rename_index(editor, statement.name.name, statement.new_name));
+  editor.finish();
   co_return Status();
 }
 

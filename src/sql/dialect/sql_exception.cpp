@@ -9,6 +9,8 @@ SqlException::SqlException(Error error) : error_(std::move(error)) {
                               {"exception_message", error_.message},
                               {kCodeKey, std::to_string(std::to_underlying(error_.code))},
                               {kDetailKey, error_.detail},
+                              {kColumnKey, error_.subject ? error_.subject->column : ""},
+                              {kConstraintKey, error_.subject ? error_.subject->constraint : ""},
                               {kPositionKey, std::to_string(error_.position)}};
   json_ = fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }

@@ -23,6 +23,8 @@ class SqlException final : public std::exception {
   static constexpr const char* kCodeKey = "fenceline_code";
   static constexpr const char* kDetailKey = "fenceline_detail";
   static constexpr const char* kPositionKey = "fenceline_position";
+  static constexpr const char* kColumnKey = "fenceline_column";
+  static constexpr const char* kConstraintKey = "fenceline_constraint";
 
  private:
   Error error_;

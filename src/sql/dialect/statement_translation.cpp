@@ -51,6 +51,7 @@ Result<TranslatedStatement> translate_statement(const BoundStatement& statement,
   result.sequences = statement.sequences;
   if (const BoundChange* change = statement.change) {
     result.has_conflict_clause = change->on_conflict.has_value();
+    result.skips_conflicts = change->on_conflict && change->conflict_columns.empty();
     result.has_row_ids = statement.kind != RelationUse::kInsert ||
                          (change->on_conflict && change->on_conflict->kind);
   } else {

@@ -40,6 +40,8 @@ struct TranslatedStatement {
   /// True for UPDATE, DELETE, MERGE and INSERT with ON CONFLICT DO UPDATE.
   bool has_row_ids = false;
   bool has_conflict_clause = false;
+  /// Whether the caller must apply ON CONFLICT DO NOTHING, for all keys of the table.
+  bool skips_conflicts = false;
   bool reads_catalog = false;
   /// For a SELECT from one relation, those among the terms of its WHERE. They do not apply to the
   /// relations of subqueries, and `duckdb_sql` still checks them.

@@ -85,7 +85,9 @@ Error translate_exception(const duckdb::ErrorData& exception) {
   if (const auto& fields = exception.ExtraInfo(); fields.contains(SqlException::kCodeKey)) {
     return {static_cast<ErrorCode>(std::stoi(fields.at(SqlException::kCodeKey))), message,
             fields.at(SqlException::kDetailKey),
-            static_cast<std::uint32_t>(std::stoul(fields.at(SqlException::kPositionKey)))};
+            static_cast<std::uint32_t>(std::stoul(fields.at(SqlException::kPositionKey))),
+            std::make_shared<const ErrorSubject>("", "", fields.at(SqlException::kColumnKey),
+                                                 fields.at(SqlException::kConstraintKey))};
   }
   const auto* known = std::ranges::find_if(
       kKnownMessages, [&](const KnownMessage& entry) { return message.contains(entry.fragment); });

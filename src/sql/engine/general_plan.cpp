@@ -7,6 +7,7 @@
 
 #include "common/allocation_guard.h"
 #include "common/concurrency.h"
+#include "sql/dialect/check_constraints.h"
 #include "sql/engine/buffered_stream.h"
 #include "sql/engine/catalog/catalog_context.h"
 #include "sql/engine/catalog/sequence_catalogs.h"
@@ -14,6 +15,7 @@
 #include "sql/engine/duckdb_errors.h"
 #include "sql/engine/duckdb_instance.h"
 #include "sql/engine/session_functions.h"
+#include "sql/engine/write/conflict_filter.h"
 #include "sql/engine/write/row_modification.h"
 #include "sql/query/name_resolution.h"
 
@@ -129,6 +131,13 @@ Task<Result<ScanSource>> open_table(const StatementContext& context, const Table
   co_return source;
 }
 
+ScanSource open_checked_rows(const CheckedRows& rows) {
+  ScanSource source{kCheckedRowsName.name, {}, rows.stored_rows, rows.new_rows};
+  for (const ColumnDefinition& column : rows.definition->columns)
+    source.column_types.push_back(column.type);
+  return source;
+}
+
 /// DuckDB returns its plan as the second column of one row.
 Task<Result<std::unique_ptr<RowStream>>> format_explanation(RowStream& source) {
   CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> batch, co_await source.fetch_batch());
@@ -225,6 +234,8 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
       CO_ASSIGN_OR_RETURN(ScanSource source,
                           co_await open_table(context, relations_.dependencies[*index].name));
       state.sources.push_back(std::move(source));
+    } else if (std::holds_alternative<CheckedRowsSource>(relation)) {
+      state.sources.push_back(open_checked_rows(*context.checked_rows));
     } else {
       const QualifiedName& view_name = std::get<const SystemView*>(relation)->name;
       if (view_name == QualifiedName{"fenceline", "partitions"} ||
@@ -250,9 +261,15 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
 Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start(const StatementContext& context,
                                                             std::span<const Value> parameters) {
   CO_ASSIGN_OR_RETURN(DuckDbRequest request, co_await create_request(context, parameters));
-  auto stream = std::make_unique<DuckDbStream>(duckdb_, std::move(request), context);
+  std::unique_ptr<RowStream> stream =
+      std::make_unique<DuckDbStream>(duckdb_, std::move(request), context);
   if (kind_ == QueryKind::kSelect && !relations_.write_target) co_return stream;
   if (kind_ == QueryKind::kExplain) co_return co_await format_explanation(*stream);
+  if (statement_.skips_conflicts) {
+    CO_ASSIGN_OR_RETURN(const ScanSource target,
+                        co_await open_table(context, get_write_target()->name));
+    stream = skip_conflicting_rows(std::move(stream), target.name, target.table, context);
+  }
   co_return co_await modify_rows(*this, statement_.has_row_ids, *stream, context);
 }
 

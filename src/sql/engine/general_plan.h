@@ -11,11 +11,14 @@ namespace fenceline {
 
 struct DuckDbRequest;
 
+/// Stands for `StatementContext::checked_rows`.
+struct CheckedRowsSource {};
+
 /// The relations of a statement.
 struct PlanRelations {
   std::vector<TableDependency> dependencies;
   /// For each scan: the index of a dependency, or a view.
-  std::vector<std::variant<std::size_t, const SystemView*>> sources;
+  std::vector<std::variant<std::size_t, const SystemView*, CheckedRowsSource>> sources;
   /// The index of the dependency that the statement changes.
   std::optional<std::size_t> write_target;
 };

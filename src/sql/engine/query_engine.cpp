@@ -5,6 +5,7 @@
 
 #include "common/allocation_guard.h"
 #include "common/concurrency.h"
+#include "sql/dialect/check_constraints.h"
 #include "sql/engine/duckdb_instance.h"
 #include "sql/engine/general_plan.h"
 #include "sql/engine/partial/partial_requests.h"
@@ -54,6 +55,12 @@ class RelationResolver {
   Result<Relation> resolve_relation(const std::string& schema, const std::string& name,
                                     RelationUse use) {
     TableName table_name{schema, name};
+    if (context_.checked_rows && table_name == kCheckedRowsName) {
+      Relation relation{format_scan_call(scan_count_++)};
+      for (const ColumnDefinition& column : context_.checked_rows->definition->columns)
+        relation.columns.push_back({column.name, column.type});
+      return relation;
+    }
     if (const SystemView* view = find_visible_view(context_, table_name)) {
       if (use != RelationUse::kSelect) {
         return make_error(ErrorCode::kWrongObjectType, "cannot change the view \"{}\"", table_name);
@@ -102,6 +109,8 @@ PlanRelations list_relations(const dialect::BoundStatement& statement) {
         relations.write_target = relations.dependencies.size();
       relations.sources.emplace_back(relations.dependencies.size());
       relations.dependencies.push_back(*table);
+    } else if (relation->view_name == nullptr) {
+      relations.sources.emplace_back(CheckedRowsSource());
     } else if (relation->view_query.empty()) {
       relations.sources.emplace_back(
           find_system_view({relation->view_name->schema, relation->view_name->name}));

@@ -14,7 +14,7 @@ using Call = const FunctionCall&;
 
 /// The first two arguments are the name, and the index in `call.sequences`.
 AccessedSequence get_sequence(Call call, std::uint8_t accepted_privileges) {
-  std::optional<AccessedSequence> sequence = call.sequences.at(call.get_integer(1));
+  std::optional<AccessedSequence> sequence = call.sequences->at(call.get_integer(1));
   if (!sequence) {
     // The text of a regclass is a number if no relation has that OID.
     const TableName name =

@@ -118,6 +118,7 @@ const FunctionTable& get_function_table() {
     result.add_functions(kSessionFunctionPrefix, declare_pool_functions());
     result.add_functions(kSessionFunctionPrefix, declare_sequence_functions());
     result.add_functions(kCatalogFunctionPrefix, declare_catalog_functions());
+    result.add_functions(kCatalogFunctionPrefix, declare_constraint_functions());
     return result;
   }();
   return table;
@@ -129,8 +130,12 @@ void call_function(const SessionFunction& function, const FunctionSignature& sig
   const ExecutionState& execution = get_execution_state(state.GetContext());
   const bool is_constant = input.AllConstant() && !function.is_volatile;
   for (duckdb::idx_t row = 0; row < (is_constant ? 1 : input.size()); ++row) {
-    FunctionCall call{execution.context, execution.services, execution.objects.get(),
-                      execution.summaries.get(), execution.sequences};
+    FunctionCall call{execution.context,
+                      execution.services,
+                      execution.objects.get(),
+                      execution.summaries.get(),
+                      {},
+                      &execution.sequences};
     for (const DataType& type : signature.argument_types) {
       call.arguments.push_back(from_duckdb_value(type, input.GetValue(call.arguments.size(), row)));
     }

@@ -34,8 +34,9 @@ struct FunctionCall {
   /// Both may be null, except for the functions of `declare_catalog_functions`.
   const CatalogObjects* objects;
   const TableSummaries* summaries;
-  const std::vector<std::optional<AccessedSequence>>& sequences;
   std::vector<Value> arguments;
+  /// `ExecutionState::sequences`.
+  const std::vector<std::optional<AccessedSequence>>* sequences = nullptr;
 };
 
 struct SessionFunction {
@@ -52,6 +53,7 @@ struct SessionFunction {
 
 /// In catalog/.
 std::vector<SessionFunction> declare_catalog_functions();
+std::vector<SessionFunction> declare_constraint_functions();
 /// In pool_functions.cpp.
 std::vector<SessionFunction> declare_pool_functions();
 

@@ -36,9 +36,9 @@ std::vector<ResultColumn> find_query_columns(std::span<const SystemView> views,
 std::vector<SystemView> declare_views() {
   std::vector<SystemView> views;
   for (const auto declare :
-       {declare_fenceline_views, declare_relation_catalogs, declare_sequence_catalogs,
-        declare_type_catalogs, declare_server_catalogs, declare_progress_views,
-        declare_empty_catalogs, declare_derived_views}) {
+       {declare_fenceline_views, declare_relation_catalogs, declare_constraint_catalogs,
+        declare_sequence_catalogs, declare_type_catalogs, declare_server_catalogs,
+        declare_progress_views, declare_empty_catalogs, declare_derived_views}) {
     for (SystemView& view : declare()) {
       if (!view.query.empty()) view.columns = find_query_columns(views, view);
       views.push_back(std::move(view));

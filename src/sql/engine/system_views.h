@@ -77,6 +77,7 @@ Relation describe_view(const SystemView& view);
 // The declarations, in catalog/.
 std::vector<SystemView> declare_fenceline_views();
 std::vector<SystemView> declare_relation_catalogs();
+std::vector<SystemView> declare_constraint_catalogs();
 std::vector<SystemView> declare_sequence_catalogs();
 std::vector<SystemView> declare_type_catalogs();
 std::vector<SystemView> declare_server_catalogs();

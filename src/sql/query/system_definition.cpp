@@ -27,6 +27,7 @@ std::string encode_system_definition(const SystemDefinition& definition) {
     proto::SystemDefinition::Schema& encoded = *message.add_schemas();
     encoded.set_name(name);
     for (const UserId creator : schema.creators) encoded.add_creators(creator.value);
+    encoded.set_comment(schema.comment);
   }
   message.set_next_user_id(definition.next_user_id.value);
   return message.SerializeAsString();
@@ -48,9 +49,10 @@ Result<SystemDefinition> decode_system_definition(std::string_view bytes) {
   }
   auto& schemas = definition.schemas;
   for (const auto& schema : message.schemas()) {
-    std::set<UserId>& creators =
-        schemas.try_emplace(schemas.end(), std::string(schema.name()))->second.creators;
-    for (const std::uint32_t creator : schema.creators()) creators.insert({creator});
+    SchemaDefinition& decoded =
+        schemas.try_emplace(schemas.end(), std::string(schema.name()))->second;
+    decoded.comment = schema.comment();
+    for (const std::uint32_t creator : schema.creators()) decoded.creators.insert({creator});
   }
   return definition;
 }

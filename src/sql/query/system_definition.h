@@ -21,6 +21,7 @@ struct UserDefinition {
 struct SchemaDefinition {
   /// The users with the CREATE privilege.
   std::set<UserId> creators;
+  std::string comment;
 };
 
 /// The users and the schemas, by name. Immutable once shared.

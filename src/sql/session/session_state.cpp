@@ -150,7 +150,8 @@ Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* qu
                            .transaction_start_time = transaction.get_start_time(),
                            .statement_start_time = activity.get_start_time(),
                            .interruption = activity.get_interruption(),
-                           .sequences = sequences};
+                           .sequences = sequences,
+                           .planner = services.planner};
   // A slot that the stream delivered after the read of the log may have been discarded by a
   // restore.
   if (is_latest_read && context.snapshot->get_lsn() > latest_lsn_) {

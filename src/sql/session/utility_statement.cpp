@@ -54,7 +54,7 @@ constexpr auto supported_statement =
 
 constexpr auto statement = build<Statement>(
     supported_statement[store_node] |
-    unsupported("call|cluster|comment|do|import foreign schema|listen|load|lock|notify|"
+    unsupported("call|cluster|do|import foreign schema|listen|load|lock|notify|"
                 "reassign owned|refresh materialized view|reindex|security label"));
 
 struct SettingCall {

@@ -287,6 +287,10 @@ struct BoundChange {
   /// The action of ON CONFLICT, which reads the proposed row as `excluded_source`.
   std::optional<BoundAction> on_conflict;
   SourceId excluded_source = 0;
+  /// The indexes of the columns of the key that ON CONFLICT applies to. Empty for several keys.
+  std::vector<std::size_t> conflict_columns;
+  /// With `conflict_columns`, each CHECK constraint of the target, for the proposed row.
+  std::vector<Bound> proposed_row_checks;
   /// Names the row after the change, which `returning` reads.
   SourceId new_source = 0;
   std::vector<BoundOutput> returning;

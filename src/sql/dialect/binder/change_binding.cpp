@@ -1,8 +1,10 @@
 #include <algorithm>
 #include <numeric>
 #include <ranges>
+#include <set>
 
 #include "sql/dialect/binder/binding.h"
+#include "sql/dialect/check_constraints.h"
 #include "sql/dialect/parser/grammar.h"
 
 namespace fenceline::dialect {
@@ -304,27 +306,64 @@ class ChangeBinder {
     }
   }
 
-  /// The primary key is the only constraint that rows can conflict on.
-  void bind_conflict_clause(const ConflictClause& clause) {
-    std::vector<std::size_t> key;
+  /// Returns the column indexes of each key of the target that `clause` applies to.
+  std::set<std::set<std::size_t>> find_conflict_keys(const ConflictClause& clause) {
+    const auto named =
+        std::ranges::to<std::set>(find_columns(clause.key_columns, ErrorCode::kDuplicateColumn));
+    std::set<std::set<std::size_t>> keys;
+    const auto add_key = [&](std::string_view constraint, std::set<std::size_t> key) {
+      if (!key.empty() && (named.empty() || named == key) &&
+          (clause.constraint_name.empty() || clause.constraint_name == constraint))
+        keys.insert(std::move(key));
+    };
+    std::set<std::size_t> primary_key;
     for (std::size_t index = 0; index < relation_.columns.size(); ++index) {
-      if (relation_.columns[index].is_in_primary_key) key.push_back(index);
+      if (relation_.columns[index].is_in_primary_key) primary_key.insert(index);
     }
-    const std::string_view constraint = clause.constraint_name;
-    if (!constraint.empty() && (key.empty() || !relation_.table ||
-                                constraint != relation_.table->definition->primary_key_name)) {
+    const TableDefinition& table = get_definition();
+    add_key(table.primary_key_name, primary_key);
+    for (const IndexDefinition& index : table.indexes) {
+      std::set<std::size_t> key;
+      for (const ColumnId id : index.columns) key.insert(table.get_column_index(id));
+      if (index.is_unique())
+        add_key(index.kind == IndexKind::kUniqueConstraint ? index.name : "", std::move(key));
+    }
+    if (!keys.empty() || !clause.has_target()) return keys;
+    if (named.empty()) {
       throw_error(ErrorCode::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist",
-                  constraint, statement_.target.name);
+                  clause.constraint_name, statement_.target.name);
     }
-    const auto named = find_columns(clause.key_columns, ErrorCode::kDuplicateColumn);
-    if (!named.empty() && !std::ranges::is_permutation(named, key)) {
-      throw_error(ErrorCode::kInvalidColumnReference,
-                  "there is no unique constraint matching the ON CONFLICT specification");
+    throw_error(ErrorCode::kInvalidColumnReference,
+                "there is no unique constraint matching the ON CONFLICT specification");
+  }
+
+  const TableDefinition& get_definition() const {
+    static const TableDefinition kNoDefinition;
+    return relation_.table ? *relation_.table->definition : kNoDefinition;
+  }
+
+  /// A row that conflicts does not reach the check of the written rows.
+  void bind_proposed_row_checks() {
+    Scope scope = outer_.make_child(std::array{make_target_table(change_.excluded_source)},
+                                    Clause::kRowChange);
+    for (const CheckDefinition& check : get_definition().checks) {
+      const std::string_view text =
+          binder_.scratch.copy_text(format_check(get_definition(), check));
+      binder_.add_cost(text.size());
+      change_.proposed_row_checks.push_back(bind_condition(
+          parse_stored_expression(text, binder_.scratch), scope, Clause::kWhere, "CHECK"));
     }
-    if (key.empty()) return;
+  }
+
+  void bind_conflict_clause(const ConflictClause& clause) {
+    const auto keys = find_conflict_keys(clause);
+    if (keys.empty()) return;
     tables_[0]->is_read = clause.has_target();
     change_.excluded_source = binder_.create_source();
     BoundAction& action = change_.on_conflict.emplace();
+    if (keys.size() > 1) return;
+    change_.conflict_columns.assign(keys.begin()->begin(), keys.begin()->end());
+    bind_proposed_row_checks();
     if (statement_.assignments.empty()) return;
     resolve_relation(binder_, statement_.target, RelationUse::kUpdate);
     ScopeTable* excluded = make_target_table(change_.excluded_source);

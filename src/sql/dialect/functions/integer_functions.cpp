@@ -93,9 +93,13 @@ void add_integer_functions(FunctionRegistry& registry) {
   });
   // Returns `value`, or throws the error `code` if it is less than `minimum`.
   registry.add_internal("pg_check_minimum", [](std::int64_t value, std::int64_t minimum,
-                                               std::int32_t code, std::string_view message) {
-    if (value < minimum) throw_error(static_cast<ErrorCode>(code), "{}", message);
-    return value;
+                                               std::int32_t code, std::string_view message,
+                                               std::string_view column,
+                                               std::string_view constraint) {
+    if (value >= minimum) return value;
+    throw_error(add_subject(make_error(static_cast<ErrorCode>(code), "{}", message),
+                            {.column = std::string(column), .constraint = std::string(constraint)})
+                    .error());
   });
   // A condition that the optimizer cannot remove.
   registry.add_internal("pg_opaque_true", [] { return true; });

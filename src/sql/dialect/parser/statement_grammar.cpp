@@ -92,7 +92,7 @@ void parse_conflict_clause(QueryCursor& cursor, Statement& statement) {
   cursor.expect("do", "update");
   if (!clause.has_target()) {
     throw_error(ErrorCode::kSyntaxError,
-                "ON CONFLICT DO UPDATE requires the columns of the primary key");
+                "ON CONFLICT DO UPDATE requires the columns or the name of a key");
   }
   statement.assignments = parse_set_clause(cursor);
   if (cursor.accept("where")) clause.update_condition = parse_expression(cursor);

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/dialect/check_constraints.h"
 #include "sql/dialect/printer/printer.h"
 
 namespace fenceline::dialect {
@@ -74,7 +75,7 @@ class ChangePrinter {
     kind == RelationUse::kInsert  ? print_insert()
     : kind == RelationUse::kMerge ? print_merge()
                                   : print_update_or_delete();
-    if (change_.on_conflict) resolve_conflicts(*change_.on_conflict);
+    if (!change_.conflict_columns.empty()) resolve_conflicts(*change_.on_conflict);
     Row returned;
     if (!change_.returning.empty()) {
       // RETURNING reads the result of an inner query, so that a volatile value is computed once.
@@ -160,12 +161,10 @@ class ChangePrinter {
     new_row_ = print_expressions(change_.actions[0].new_row, printer_);
   }
 
-  /// Returns the columns of `row` that are in the primary key, with commas between them.
+  /// Returns the columns of `row` that ON CONFLICT compares, with commas between them.
   std::string format_key(const Row& row) const {
     std::vector<std::string_view> key;
-    for (const auto& [column, value] : std::views::zip(change_.target->relation->columns, row)) {
-      if (column.is_in_primary_key) key.emplace_back(value.sql);
-    }
+    for (const std::size_t index : change_.conflict_columns) key.emplace_back(row[index].sql);
     return fmt::format("{}", fmt::join(key, ", "));
   }
 
@@ -182,9 +181,9 @@ class ChangePrinter {
     return fmt::format(" AND {} IN ({})", get_stored_row()[index].sql, fmt::join(constants, ", "));
   }
 
-  /// Returns a WHERE clause that fails for a proposed row with NULL in a NOT NULL column. A row
+  /// Returns a WHERE clause that fails for a proposed row that violates NOT NULL or CHECK. A row
   /// that conflicts does not reach the check of the written rows.
-  std::string print_null_checks() const {
+  std::string print_row_checks() {
     const std::optional<TableDependency>& table = change_.target->relation->table;
     if (!table) return "";
     std::string branches;
@@ -195,7 +194,20 @@ class ChangePrinter {
           ErrorCode::kNotNullViolation,
           fmt::format("null value in column \"{}\" of relation \"{}\" violates not-null constraint",
                       column.name, table->name.name)};
-      branches += fmt::format(" WHEN {} = 0 THEN false", make_minimum_check(is_present, 1, error));
+      branches += fmt::format(
+          " WHEN {} = 0 THEN false",
+          make_minimum_check(is_present, 1,
+                             add_subject(std::unexpected(error), {.column = column.name}).error()));
+    }
+    printer_.sources[change_.excluded_source].columns = new_row_;
+    for (const auto& [check, condition] :
+         std::views::zip(table->definition->checks, change_.proposed_row_checks)) {
+      const TypedSql holds = make_duckdb_cast(
+          fmt::format("coalesce({}, true)", print_expression(condition, printer_).sql),
+          kBigintType);
+      branches += fmt::format(
+          " WHEN {} = 0 THEN false",
+          make_minimum_check(holds, 1, make_check_error(table->name.name, check).error()));
     }
     return branches.empty() ? "" : fmt::format(" WHERE CASE{} ELSE true END", branches);
   }
@@ -205,16 +217,21 @@ class ChangePrinter {
   std::string join_proposed_rows() {
     row_number_ = {{"row_number() OVER ()", kBigintType}};
     nest_source();
-    choice_ = {make_sql(kBigintType, "row_number() OVER (PARTITION BY {} ORDER BY {})",
-                        format_key(new_row_), row_number_[0].sql)};
-    source_sql_ += print_null_checks();
+    std::string has_null = "false";
+    for (const std::size_t index : change_.conflict_columns) {
+      if (!change_.target->relation->columns[index].is_in_primary_key)
+        has_null += fmt::format(" OR {} IS NULL", new_row_[index].sql);
+    }
+    choice_ = {make_sql(
+        kBigintType, "CASE WHEN {} THEN 1 ELSE row_number() OVER (PARTITION BY {} ORDER BY {}) END",
+        has_null, format_key(new_row_), row_number_[0].sql)};
+    source_sql_ += print_row_checks();
     nest_source();
     // Clients match the returned rows to the proposed ones by position, and the join reorders them.
     if (change_.returning.empty()) row_number_.clear();
     printer_.sources[change_.excluded_source].columns = new_row_;
     source_sql_ += fmt::format(" LEFT JOIN {} ON true", print_target());
-    for (std::size_t index = 0; index < new_row_.size(); ++index) {
-      if (!change_.target->relation->columns[index].is_in_primary_key) continue;
+    for (const std::size_t index : change_.conflict_columns) {
       source_sql_ += fmt::format(" AND {} = {}{}", get_stored_row()[index].sql, new_row_[index].sql,
                                  restrict_to_proposed_values(index));
     }

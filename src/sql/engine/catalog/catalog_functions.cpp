@@ -140,15 +140,8 @@ Value get_index_definition(Call call) {
   const std::string table_name = has_options && call.get_integer(2) != 0
                                      ? call.objects->format_name(table)
                                      : quote_qualified_name(table.name);
-  return fmt::format("CREATE {}INDEX {} ON {} USING btree {}",
-                     index->is_primary_key ? "UNIQUE " : "", quote_identifier(index->name.name),
-                     table_name, format_key(*index));
-}
-
-Value get_constraint_definition(Call call) {
-  const CatalogRelation* index = resolve_relation(call);
-  return index != nullptr && index->is_primary_key ? Value("PRIMARY KEY " + format_key(*index))
-                                                   : Value();
+  return fmt::format("CREATE {}INDEX {} ON {} USING btree {}", index->is_unique ? "UNIQUE " : "",
+                     quote_identifier(index->name.name), table_name, format_key(*index));
 }
 
 Value check_table_visibility(Call call) {
@@ -263,8 +256,6 @@ std::vector<SessionFunction> declare_catalog_functions() {
       {"pg_get_expr(text, oid, bool) text", format_expression},
       {"pg_get_indexdef(oid) text", get_index_definition},
       {"pg_get_indexdef(oid, int4, bool) text", get_index_definition},
-      {"pg_get_constraintdef(oid) text", get_constraint_definition},
-      {"pg_get_constraintdef(oid, bool) text", get_constraint_definition},
       {"pg_get_userbyid(oid) name", find_user_name},
       {"pg_table_is_visible(oid) bool", check_table_visibility},
       {"pg_type_is_visible(oid) bool",
@@ -297,11 +288,8 @@ std::vector<SessionFunction> declare_catalog_functions() {
                      call.get_integer(0));
        }},
       {"pg_get_serial_sequence(text, text) text", find_owned_sequence},
-      // Comments, statistics objects and publications cannot be created.
-      {"obj_description(oid) text", get_null},
-      {"obj_description(oid, name) text", get_null},
+      // Comments on roles, statistics objects and publications cannot be created.
       {"shobj_description(oid, name) text", get_null},
-      {"col_description(oid, int4) text", get_null},
 
       {"pg_get_statisticsobjdef_columns(oid) text", get_null},
       {"pg_relation_is_publishable(oid) bool", [](Call) { return make_boolean(false); }},

@@ -24,6 +24,13 @@ std::string_view find_name(const std::map<std::string, Oid, std::less<>>& object
   return object == objects.end() ? std::string_view() : object->first;
 }
 
+/// Returns the first OID from the hash of `identity` on for which `accept` returns true.
+Oid choose_oid(std::string_view identity, auto accept) {
+  Oid offset = static_cast<Oid>(absl::ComputeCrc32c(identity)) % kAssignedOidCount;
+  while (!accept(kFirstAssignedOid + offset)) offset = (offset + 1) % kAssignedOidCount;
+  return kFirstAssignedOid + offset;
+}
+
 class ObjectCollector {
  public:
   explicit ObjectCollector(const StatementContext& context) {
@@ -59,14 +66,17 @@ class ObjectCollector {
     const TableEntry& entry = summary.entry;
     const TableDefinition& definition = *summary.definition;
     const auto owner = objects_->user_names.find(definition.owner);
-    const CatalogRelation& table =
+    CatalogRelation& table =
         add_relation({assign_oid(fmt::format("table {}", entry.id.value)), entry.name,
                       definition.sequence ? RelationKind::kSequence : RelationKind::kTable,
                       owner == objects_->user_names.end() ? kFirstSuperuserOid
                                                           : objects_->users.at(owner->second),
                       definition.columns, summary.definition, summary_index});
+    table.comment = definition.comment;
     if (!definition.primary_key.empty()) {
-      add_index(entry.id, table, {definition.primary_key_name, definition.primary_key})
+      add_index(entry.id, table,
+                {definition.primary_key_name, definition.primary_key, IndexKind::kUniqueConstraint,
+                 definition.primary_key_comments})
           .is_primary_key = true;
     }
     for (const IndexDefinition& index : definition.indexes) {
@@ -95,9 +105,7 @@ class ObjectCollector {
 
  private:
   Oid assign_oid(std::string_view identity) {
-    Oid offset = static_cast<Oid>(absl::ComputeCrc32c(identity)) % kAssignedOidCount;
-    while (!used_offsets_.insert(offset).second) offset = (offset + 1) % kAssignedOidCount;
-    return kFirstAssignedOid + offset;
+    return choose_oid(identity, [&](Oid oid) { return used_oids_.insert(oid).second; });
   }
 
   CatalogRelation& add_relation(CatalogRelation relation) {
@@ -114,6 +122,8 @@ class ObjectCollector {
                              RelationKind::kIndex,
                              table.owner};
     relation.table = table.oid;
+    relation.is_unique = index.is_unique();
+    relation.comment = index.comments.index;
     for (const ColumnId id : index.columns) {
       const std::size_t column_index = table.definition->get_column_index(id);
       relation.key.push_back(static_cast<int>(column_index) + 1);
@@ -124,7 +134,7 @@ class ObjectCollector {
   }
 
   std::shared_ptr<CatalogObjects> objects_ = std::make_shared<CatalogObjects>();
-  absl::flat_hash_set<Oid> used_offsets_;
+  absl::flat_hash_set<Oid> used_oids_;
 };
 
 }  // namespace
@@ -141,6 +151,26 @@ const CatalogRelation* CatalogObjects::find_relation(const TableName& name) cons
     if (relation != relations.end()) return &relation->second;
   }
   return nullptr;
+}
+
+const std::map<Oid, CatalogConstraint>& CatalogObjects::get_constraints() const {
+  std::call_once(constraints_flag_, [&] {
+    const auto is_unused = [&](Oid oid) {
+      return !relations_by_oid.contains(oid) && !constraints_.contains(oid);
+    };
+    for (const auto& [name, table] : relations) {
+      if (!table.definition || table.definition->sequence) continue;
+      for (TableConstraint& constraint : list_constraints(name.name, *table.definition)) {
+        const Oid oid =
+            constraint.is_key()
+                ? relations.at({name.schema, constraint.name}).oid
+                : choose_oid(fmt::format("constraint {} {}", table.oid, constraint.name),
+                             is_unused);
+        constraints_[oid] = {std::move(constraint), &table};
+      }
+    }
+  });
+  return constraints_;
 }
 
 bool CatalogObjects::is_visible(const CatalogRelation& relation) const {

@@ -15,6 +15,7 @@
 #include "log/table_change.h"
 #include "schema/object_identifier.h"
 #include "sql/query/statement_context.h"
+#include "sql/query/table_constraints.h"
 #include "sql/query/table_name.h"
 
 namespace fenceline {
@@ -65,10 +66,16 @@ struct CatalogRelation {
   /// column.
   Oid table = 0;
   std::vector<int> key;
-  /// The constraint of a primary key has the same OID as its index.
+  /// The constraint of a key has the same OID as its index.
   bool is_primary_key = false;
+  bool is_unique = false;
   /// False while a partition lacks the index.
   bool is_valid = true;
+  std::string comment;
+};
+
+struct CatalogConstraint : TableConstraint {
+  const CatalogRelation* table = nullptr;
 };
 
 /// The part of the catalogs that changes with the rows of tables.
@@ -100,6 +107,9 @@ struct CatalogObjects {
   std::string_view find_schema_name(Oid oid) const;
   std::string_view find_user_name(Oid oid) const;
 
+  /// Collects them at the first call, since most statements read none. Thread-safe.
+  const std::map<Oid, CatalogConstraint>& get_constraints() const;
+
   std::map<std::string, Oid, std::less<>> schemas;
   std::map<std::string, Oid, std::less<>> users;
   std::map<UserId, std::string> user_names;
@@ -109,6 +119,10 @@ struct CatalogObjects {
   absl::flat_hash_map<Oid, const CatalogRelation*> relations_by_oid;
   /// For `RowLifetime::kDefinitions`. Shared by the objects of all search paths.
   std::shared_ptr<ViewRowCache> definition_rows;
+
+ private:
+  mutable std::once_flag constraints_flag_;
+  mutable std::map<Oid, CatalogConstraint> constraints_;
 };
 
 std::shared_ptr<CatalogObjects> collect_catalog_objects(const StatementContext& context,

@@ -95,7 +95,8 @@ std::vector<SystemView> declare_derived_views() {
               LEFT JOIN pg_attrdef ON adrelid = c.oid AND adnum = attnum)")),
       declare_query({"information_schema", "table_constraints"},
                     select_from_accessible(fmt::format(R"(
-              {}, {}, 'PRIMARY KEY'::varchar AS constraint_type, 'NO'::varchar AS is_deferrable,
+              {}, {}, CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' ELSE 'CHECK'
+              END::varchar AS constraint_type, 'NO'::varchar AS is_deferrable,
               'NO'::varchar AS initially_deferred, 'YES'::varchar AS enforced)",
                                                        kConstraintName, kTableName),
                                            "JOIN pg_constraint ON conrelid = c.oid")),
@@ -107,10 +108,19 @@ std::vector<SystemView> declare_derived_views() {
               NULL::integer AS position_in_unique_constraint)",
                           kConstraintName, kTableName),
               "JOIN pg_constraint ON conrelid = c.oid JOIN pg_attribute ON attrelid = conindid")),
-      declare_query({"information_schema", "constraint_column_usage"}, R"(
-          SELECT table_catalog, table_schema, table_name, column_name,
-                 constraint_catalog, constraint_schema, constraint_name
-          FROM information_schema.key_column_usage)"),
+      declare_query(
+          {"information_schema", "constraint_column_usage"},
+          select_from_accessible(
+              fmt::format("{}, attname AS column_name, {}", kTableName, kConstraintName), R"(
+              JOIN (SELECT conrelid, conname, unnest(conkey) AS number FROM pg_constraint) k
+              ON conrelid = c.oid JOIN pg_attribute ON attrelid = c.oid AND attnum = number)")),
+      declare_query({"information_schema", "check_constraints"},
+                    select_from_accessible(
+                        fmt::format(R"(
+              {}, coalesce(conbin, substr(pg_get_constraintdef(k.oid), 10) || ' IS NOT NULL')::varchar
+              AS check_clause)",
+                                    kConstraintName),
+                        "JOIN pg_constraint k ON conrelid = c.oid AND contype IN ('c', 'n')")),
       declare_query({"information_schema", "views"}, R"(
           SELECT table_catalog, table_schema, table_name, is_insertable_into
           FROM information_schema.tables WHERE table_type = 'VIEW')"),

@@ -60,6 +60,7 @@ void add_class_rows(const ExecutionState& state, ViewRows& rows) {
                    is_table && !state.summaries->get_summary(relation).entry.index_names.empty()},
                   {"relkind", std::string(1, std::to_underlying(relation.kind))},
                   {"relnatts", relation.columns.size()},
+                  {"relchecks", relation.definition ? relation.definition->checks.size() : 0},
                   {"relreplident", is_table ? "d" : "n"},
                   {"relacl", format_access_list(*state.objects, relation)}});
   }
@@ -123,25 +124,13 @@ void add_index_rows(const ExecutionState& state, ViewRows& rows) {
                   {"indrelid", index.table},
                   {"indnatts", index.key.size()},
                   {"indnkeyatts", index.key.size()},
-                  {"indisunique", index.is_primary_key},
+                  {"indisunique", index.is_unique},
                   {"indisprimary", index.is_primary_key},
                   {"indisvalid", index.is_valid},
                   {"indkey", fmt::to_string(fmt::join(index.key, " "))},
                   {"indcollation", format_vector(get_collation_oid)},
                   {"indclass", format_vector(get_operator_class_oid)},
                   {"indoption", format_vector([](const DataType&) { return 0; })}});
-  }
-}
-
-void add_constraint_rows(const ExecutionState& state, ViewRows& rows) {
-  for (const CatalogRelation& index : list_relations(state)) {
-    if (!index.is_primary_key) continue;
-    rows.add_row({{"oid", index.oid},
-                  {"conname", index.name.name},
-                  {"connamespace", state.objects->schemas.at(index.name.schema)},
-                  {"conrelid", index.table},
-                  {"conindid", index.oid},
-                  {"conkey", fmt::format("{{{}}}", fmt::join(index.key, ","))}});
   }
 }
 
@@ -181,14 +170,6 @@ std::vector<SystemView> declare_relation_catalogs() {
           "bool=t, indisreplident bool, indkey int2vector, indcollation oidvector, indclass "
           "oidvector, indoption int2vector, indexprs text, indpred text",
           add_index_rows),
-      declare_view(
-          {"pg_catalog", "pg_constraint"}, 2606,
-          "oid oid, conname name, connamespace oid, contype char=p, condeferrable bool, "
-          "condeferred bool, conenforced bool=t, convalidated bool=t, conrelid oid, contypid oid, "
-          "conindid oid, conparentid oid, confrelid oid, confupdtype char=, confdeltype char=, "
-          "confmatchtype char=, conislocal bool=t, coninhcount int2, connoinherit bool=t, "
-          "conperiod bool, conkey int2[], confkey int2[], conbin text",
-          add_constraint_rows),
       declare_view({"pg_catalog", "pg_am"}, 2601, "oid oid, amname name, amtype char",
                    add_access_method_rows),
   };

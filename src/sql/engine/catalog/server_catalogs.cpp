@@ -58,8 +58,6 @@ std::vector<SystemView> declare_server_catalogs() {
 /// These list objects of kinds that cannot be created.
 std::vector<SystemView> declare_empty_catalogs() {
   return {
-      declare_view({"pg_catalog", "pg_description"}, 2609,
-                   "objoid oid, classoid oid, objsubid int4, description text"),
       declare_view(
           {"information_schema", "referential_constraints"}, 0,
           "constraint_catalog name, constraint_schema name, constraint_name name, "

@@ -4,6 +4,7 @@
 
 #include <bitset>
 
+#include "sql/dialect/check_constraints.h"
 #include "sql/engine/buffered_stream.h"
 #include "sql/query/name_resolution.h"
 #include "transaction/row_changes.h"
@@ -115,6 +116,9 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan, bool
     RowBatch new_rows = select_columns(*batch, row_id_count, new_column_count);
     if (kind == QueryKind::kMerge)
       new_rows = select_flagged_rows(new_rows, *batch->columns[first_returned - 1]);
+    const TableDependency& target = *plan.get_write_target();
+    CO_RETURN_IF_ERROR(
+        co_await check_new_rows(context, target.name.name, target.definition, new_rows));
     if (plan.is_blind_insert() && result->affected_row_count <= kMaxBufferedRowCount) {
       CO_ASSIGN_OR_RETURN(TableState table, get_target(plan, context));
       CO_RETURN_IF_ERROR(co_await insert_buffer.insert_rows(std::move(table), std::move(new_rows)));

@@ -1,0 +1,147 @@
+// The catalogs and functions that show constraints and comments.
+
+#include <fmt/ranges.h>
+
+#include "sql/dialect/check_constraints.h"
+#include "sql/engine/catalog/catalog_objects.h"
+#include "sql/engine/execution_state.h"
+#include "sql/engine/session_functions.h"
+#include "sql/engine/system_views.h"
+#include "sql/query/setting_values.h"
+#include "sql/query/system_definition.h"
+
+namespace fenceline {
+namespace {
+
+using Call = const FunctionCall&;
+using enum ConstraintType;
+
+constexpr Oid kClassCatalogOid = 1259;
+constexpr Oid kConstraintCatalogOid = 2606;
+constexpr Oid kNamespaceCatalogOid = 2615;
+
+const CheckDefinition* find_check(const CatalogConstraint& constraint) {
+  return constraint.type == kCheck ? &constraint.table->definition->checks[constraint.index]
+                                   : nullptr;
+}
+
+void add_constraint_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const auto& [oid, constraint] : state.objects->get_constraints()) {
+    const TableDefinition& table = *constraint.table->definition;
+    const CheckDefinition* check = find_check(constraint);
+    const auto get_number = [&](ColumnId id) { return table.get_column_index(id) + 1; };
+    rows.add_row(
+        {{"oid", oid},
+         {"conname", constraint.name},
+         {"connamespace", state.objects->schemas.at(constraint.table->name.schema)},
+         {"contype", std::string(1, std::to_underlying(constraint.type))},
+         {"convalidated", check == nullptr || check->is_validated},
+         {"conrelid", constraint.table->oid},
+         {"conindid", constraint.is_key() ? oid : 0},
+         {"connoinherit", constraint.is_key()},
+         {"conkey", constraint.columns.empty()
+                        ? Value()
+                        : fmt::format("{{{}}}", fmt::join(constraint.columns |
+                                                              std::views::transform(get_number),
+                                                          ","))},
+         {"conbin",
+          check == nullptr ? Value() : fmt::format("({})", format_check(table, *check))}});
+  }
+}
+
+void add_description_rows(const ExecutionState& state, ViewRows& rows) {
+  const auto add_comment = [&](Oid oid, Oid catalog, std::int64_t column, const std::string* text) {
+    if (text != nullptr && !text->empty())
+      rows.add_row(
+          {{"objoid", oid}, {"classoid", catalog}, {"objsubid", column}, {"description", *text}});
+  };
+  for (const auto& [name, relation] : state.objects->relations) {
+    add_comment(relation.oid, kClassCatalogOid, 0, &relation.comment);
+    for (const auto& [index, column] : std::views::enumerate(relation.columns))
+      add_comment(relation.oid, kClassCatalogOid, index + 1, &column.comment);
+  }
+  for (const auto& [oid, constraint] : state.objects->get_constraints())
+    add_comment(oid, kConstraintCatalogOid, 0,
+                find_comment(*constraint.table->definition, constraint));
+  for (const auto& [name, schema] : state.context.authorization->system->schemas)
+    add_comment(state.objects->schemas.at(name), kNamespaceCatalogOid, 0, &schema.comment);
+}
+
+const CatalogConstraint* find_constraint(Call call) {
+  const auto entry = call.objects->get_constraints().find(call.get_oid(0));
+  return entry == call.objects->get_constraints().end() ? nullptr : &entry->second;
+}
+
+/// The optional argument omits the inner parentheses of CHECK.
+Value get_constraint_definition(Call call) {
+  const CatalogConstraint* constraint = find_constraint(call);
+  if (constraint == nullptr) return Null();
+  const TableDefinition& table = *constraint->table->definition;
+  if (const CheckDefinition* check = find_check(*constraint)) {
+    const bool is_pretty = call.arguments.size() > 1 && call.get_integer(1) != 0;
+    return fmt::format(fmt::runtime(is_pretty ? "CHECK ({}){}" : "CHECK (({})){}"),
+                       format_check(table, *check), check->is_validated ? "" : " NOT VALID");
+  }
+  const std::string columns = format_name_list(table.get_column_names(constraint->columns));
+  if (constraint->type == kNotNull) return "NOT NULL " + columns;
+  return fmt::format("{} ({})", constraint->type == kUnique ? "UNIQUE" : "PRIMARY KEY", columns);
+}
+
+Value make_comment(const std::string* text) {
+  return text == nullptr || text->empty() ? Value() : *text;
+}
+
+/// The optional argument is the name of the object's catalog.
+Value get_object_comment(Call call) {
+  const auto may_be_in = [&](std::string_view catalog) {
+    return call.arguments.size() == 1 || call.get_text(1) == catalog;
+  };
+  const CatalogRelation* relation = call.objects->find_relation(call.get_oid(0));
+  if (relation != nullptr && may_be_in("pg_class")) return make_comment(&relation->comment);
+  if (const CatalogConstraint* constraint =
+          may_be_in("pg_constraint") ? find_constraint(call) : nullptr)
+    return make_comment(find_comment(*constraint->table->definition, *constraint));
+  const auto& schemas = call.context.authorization->system->schemas;
+  const auto schema = schemas.find(call.objects->find_schema_name(call.get_oid(0)));
+  return make_comment(schema != schemas.end() && may_be_in("pg_namespace") ? &schema->second.comment
+                                                                           : nullptr);
+}
+
+Value get_column_comment(Call call) {
+  const CatalogRelation* relation = call.objects->find_relation(call.get_oid(0));
+  const std::int64_t number = call.get_integer(1);
+  if (relation == nullptr || number < 1 || number > std::ssize(relation->columns)) return Null();
+  return make_comment(&relation->columns[number - 1].comment);
+}
+
+}  // namespace
+
+std::vector<SystemView> declare_constraint_catalogs() {
+  std::vector<SystemView> views = {
+      declare_view(
+          {"pg_catalog", "pg_constraint"}, kConstraintCatalogOid,
+          "oid oid, conname name, connamespace oid, contype char=p, condeferrable bool, "
+          "condeferred bool, conenforced bool=t, convalidated bool=t, conrelid oid, contypid oid, "
+          "conindid oid, conparentid oid, confrelid oid, confupdtype char=, confdeltype char=, "
+          "confmatchtype char=, conislocal bool=t, coninhcount int2, connoinherit bool=t, "
+          "conperiod bool, conkey int2[], confkey int2[], conbin text",
+          add_constraint_rows),
+      declare_view({"pg_catalog", "pg_description"}, 2609,
+                   "objoid oid, classoid oid, objsubid int4, description text",
+                   add_description_rows),
+  };
+  for (SystemView& view : views) view.lifetime = RowLifetime::kDefinitions;
+  return views;
+}
+
+std::vector<SessionFunction> declare_constraint_functions() {
+  return {
+      {"pg_get_constraintdef(oid) text", get_constraint_definition},
+      {"pg_get_constraintdef(oid, bool) text", get_constraint_definition},
+      {"obj_description(oid) text", get_object_comment},
+      {"obj_description(oid, name) text", get_object_comment},
+      {"col_description(oid, int4) text", get_column_comment},
+  };
+}
+
+}  // namespace fenceline
