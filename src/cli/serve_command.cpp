@@ -57,6 +57,9 @@ void add_network_options(CLI::App& serve, ServerOptions& options) {
       serve.add_option("--tls-key", options.tls_key_file, "PEM private key")->needs(certificate));
   serve.add_option("--max-connections", options.max_connection_count, "Limit on SQL connections")
       ->check(CLI::PositiveNumber);
+  add_duration_option(serve, "--log-min-duration-statement", options.min_logged_duration,
+                      "Log each statement that takes this long; -1ms logs none",
+                      options.min_logged_duration);
 }
 
 void add_resource_options(CLI::App& serve, ServerOptions& options) {

@@ -231,6 +231,16 @@ void ClientSocket::close() {
   socket_.close(ignored);
 }
 
+void ClientSocket::shut_down_input() {
+  error_code ignored;
+  socket_.shutdown(TcpSocket::shutdown_receive, ignored);
+}
+
+asio::ip::tcp::endpoint ClientSocket::get_remote_endpoint() const {
+  error_code ignored;
+  return socket_.remote_endpoint(ignored);
+}
+
 Task<> ClientSocket::shut_down_tls() {
   if (tls_) co_await tls_->send_close_notify();
 }

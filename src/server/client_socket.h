@@ -80,6 +80,10 @@ class ClientSocket {
   /// Closes the socket at `deadline`, which makes `receive` and `flush` fail.
   void set_deadline(Deadline deadline);
   void close();
+  /// Makes `receive` fail instead of waiting, and `check_connected` fail. Output is still sent.
+  void shut_down_input();
+  Executor get_executor() { return socket_.get_executor(); }
+  asio::ip::tcp::endpoint get_remote_endpoint() const;
   /// Sends TLS's close_notify, without which libpq reports a cancel request as failed.
   Task<> shut_down_tls();
   bool is_open() const { return socket_.is_open(); }

@@ -1,5 +1,7 @@
 #include "server/query_handler.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/allocation_guard.h"
 #include "common/byte_order.h"
 #include "common/concurrency.h"
@@ -115,7 +117,7 @@ Task<Status> QueryHandler::run() {
     CO_ASSIGN_OR_RETURN(const Frame frame, received);
     // The remaining requests of a lost client do not run.
     if (is_time_slice_over()) co_await yield_time_slice();
-    if (frame.type == 'X' || !socket_.is_open()) co_return Status();
+    if (frame.type == 'X' || !socket_.is_open() || !activity_.begin_message()) co_return Status();
     monitor_.start_checks();
     // The rest of a COPY that has failed.
     if (std::string_view("dcf").contains(frame.type)) continue;
@@ -135,6 +137,9 @@ Task<Status> QueryHandler::run() {
     } catch (...) {
       status = translate_current_exception();
     }
+    status ? activity_.end_message(frame.type) : activity_.record_error(status.error());
+    if (!status && status.error().code == ErrorCode::kQueryCanceled && activity_.is_terminated())
+      co_return status;
     if (!status && (status.error().code == ErrorCode::kConnectionFailure ||
                     status.error().code == ErrorCode::kAdminShutdown)) {
       co_return status;
@@ -143,7 +148,9 @@ Task<Status> QueryHandler::run() {
     is_skipping_ = !status;
     if (frame.type == 'Q' || frame.type == 'S' || frame.type == 'F') {
       append_ready();
-      record_statement_latency(Clock::now() - request_start_time_);
+      const Duration latency = Clock::now() - request_start_time_;
+      record_statement_latency(latency);
+      activity_.end_request(latency);
       // Without further input, `read_frame` flushes at once.
       if (!socket_.get_input().empty()) socket_.schedule_flush();
     }
@@ -232,6 +239,7 @@ Task<Status> QueryHandler::handle_message(const Frame& frame) {
 Task<Status> QueryHandler::run_simple_query(std::string_view body) {
   SimpleQuery query;
   query.memory.set_account(session_.get_memory_account());
+  const absl::Cleanup keep_query = [&] { activity_.keep_query(std::move(query.sql)); };
   const auto parse = [&] { return query.parse_message(body); };
   if (body.size() > kMaxInlineMessageSize) {
     CO_RETURN_IF_ERROR(co_await run_on(runtime_.get_compute_executor(), parse));
@@ -239,6 +247,7 @@ Task<Status> QueryHandler::run_simple_query(std::string_view body) {
     CO_RETURN_IF_ERROR(parse());
   }
   const std::string_view sql = query.sql;
+  activity_.show_query(sql);
   const std::span<const std::string_view> statements = query.statements;
   session_.close_statement("");
   session_.close_portal("");
@@ -324,7 +333,9 @@ Task<Status> QueryHandler::parse_statement(std::string_view body) {
     types.push_back(*type);
   }
   if (message.statement_name.empty()) session_.close_statement("");
+  activity_.show_query(message.sql);
   CO_ASSIGN_OR_RETURN(auto statement, co_await session_.prepare(message.sql, std::move(types)));
+  activity_.show_statement(statement->label);
   CO_RETURN_IF_ERROR(session_.add_statement(message.statement_name, std::move(statement)));
   append_empty_message(output_, EmptyMessage::kParseComplete);
   co_return Status();
@@ -333,6 +344,7 @@ Task<Status> QueryHandler::parse_statement(std::string_view body) {
 Task<Status> QueryHandler::bind_portal(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const BindMessage message, decode_bind(body));
   CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(message.statement_name));
+  activity_.show_statement(statement->label);
   CO_RETURN_IF_ERROR(check_not_draining(*statement));
   if (message.parameters.size() != statement->parameter_types.size()) {
     co_return make_error(
@@ -432,6 +444,7 @@ Task<Status> QueryHandler::describe_target(std::string_view body) {
 Task<Status> QueryHandler::execute_portal(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const ExecuteMessage message, decode_execute(body));
   CO_ASSIGN_OR_RETURN(const auto portal, session_.find_portal(message.portal_name));
+  activity_.show_statement(portal->label);
   CO_RETURN_IF_ERROR(portal->description_status);
   const std::size_t max_row_count =
       message.max_row_count == 0 ? Portal::kAllRows : message.max_row_count;
@@ -455,15 +468,20 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
                                                                   std::size_t max_row_count) {
   static auto& statement_count = get_counter("fenceline_statements_total", "Statements executed");
   statement_count.Increment();
+  CO_RETURN_IF_ERROR(activity_.begin_execution(portal));
   const FormatCodes formats = get_result_formats(portal);
   std::size_t row_count = 0;
   while (true) {
     if (row_count == max_row_count) {
       portal.release_sent_rows();
+      activity_.end_execution(portal, row_count, "");
       co_return std::nullopt;
     }
     CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> batch,
                         co_await portal.fetch_batch(max_row_count - row_count));
+    if (activity_.has_deferred_lock()) {
+      CO_RETURN_IF_ERROR(co_await activity_.acquire_deferred_lock());
+    }
     if (!batch) break;
     row_count += batch->row_count;
     if (batch->get_memory_size() > kStepSize) {
@@ -482,7 +500,9 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
     Task<Status> copy = is_input ? receive_copy_data(*transfer) : send_copy_data(*transfer);
     CO_RETURN_IF_ERROR(co_await std::move(copy));
   }
-  co_return portal.get_command_tag(row_count);
+  std::string tag = portal.get_command_tag(row_count);
+  activity_.end_execution(portal, row_count, tag);
+  co_return tag;
 }
 
 Task<Status> QueryHandler::send_large_batch(Portal& portal, const FormatCodes& formats,
@@ -548,6 +568,7 @@ Task<Status> QueryHandler::encode_and_send(const Portal& portal, const FormatCod
 }
 
 Task<Status> QueryHandler::receive_copy_data(CopyTransfer& transfer) {
+  activity_.record_copy_input();
   const Interruption& interruption = session_.get_interruption();
   const Deadline deadline = get_transfer_deadline();
   while (true) {
@@ -626,8 +647,10 @@ void QueryHandler::append_completion(std::string_view tag) {
 
 void QueryHandler::append_notices() {
   for (const Notice& notice : session_.take_notices()) {
-    append_notice(output_, notice.severity == NoticeSeverity::kWarning ? "WARNING" : "NOTICE",
-                  notice.code ? get_sqlstate(*notice.code) : "00000", notice.message);
+    const bool is_warning = notice.severity == NoticeSeverity::kWarning;
+    const std::string_view default_sqlstate = is_warning ? "01000" : "00000";
+    append_notice(output_, is_warning ? "WARNING" : "NOTICE",
+                  notice.code ? get_sqlstate(*notice.code) : default_sqlstate, notice.message);
   }
 }
 

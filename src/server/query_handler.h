@@ -9,6 +9,7 @@
 #include "pgwire/frontend_messages.h"
 #include "server/client_monitor.h"
 #include "server/client_socket.h"
+#include "server/connection_activity.h"
 #include "server/retry_backoff.h"
 #include "server/statement_descriptions.h"
 #include "sql/session/session.h"
@@ -20,11 +21,12 @@ class QueryHandler {
  public:
   /// Once `is_draining` is set, a statement outside a transaction ends the connection, unless it
   /// `is_allowed_in_shutdown`.
-  QueryHandler(ClientSocket& socket, Session& session, const Runtime& runtime,
-               const std::atomic<bool>& is_draining)
+  QueryHandler(ClientSocket& socket, Session& session, ConnectionActivity& activity,
+               const Runtime& runtime, const std::atomic<bool>& is_draining)
       : socket_(socket),
         output_(socket.get_output()),
         session_(session),
+        activity_(activity),
         runtime_(runtime),
         is_draining_(is_draining) {}
 
@@ -82,6 +84,7 @@ class QueryHandler {
   ClientSocket& socket_;
   std::string& output_;
   Session& session_;
+  ConnectionActivity& activity_;
   const Runtime& runtime_;
   const std::atomic<bool>& is_draining_;
   /// After an error in the extended protocol, messages are ignored until Sync.

@@ -29,6 +29,7 @@
 #include "server/http_listener.h"
 #include "server/residency_service.h"
 #include "server/sql_listener.h"
+#include "sql/activity/activity_registry.h"
 #include "sql/engine/query_engine.h"
 #include "sql/lookup/lookup_planner.h"
 #include "sql/query/sequence_allocator.h"
@@ -311,14 +312,21 @@ class Server {
       table_jobs_.emplace(*catalog_, *cache_, *transactions_, *replication_,
                           std::vector{&get_index_job()}, options_.migration_interval);
     }
-    engine_.emplace(
-        EngineServices{*cache_, *replication_, get_pool_state_, residency_->get_pool_commands()},
-        EngineOptions{options_.compute_thread_count});
+    activity_.emplace(transactions_ ? &transactions_->get_lock_table() : nullptr, [this] {
+      const bool has_lease = replication_->get_role() == ServerRole::kPrimary;
+      return has_lease ? std::optional(lock_validator_.get_log_epoch()) : std::nullopt;
+    });
+    engine_.emplace(EngineServices{*cache_, *replication_, get_pool_state_,
+                                   residency_->get_pool_commands(), &*activity_},
+                    EngineOptions{options_.compute_thread_count});
     has_engine_.set();
     lookup_planner_.emplace(*cache_, *engine_);
     services_.emplace(*catalog_, *cache_, transactions_ ? &*transactions_ : nullptr, *replication_,
                       &*lookup_planner_, runtime_, options_.spill_directory,
                       table_jobs_ ? &*table_jobs_ : nullptr, sequences_ ? &*sequences_ : nullptr);
+    services_->activity = &*activity_;
+    if (const Duration duration = options_.min_logged_duration; duration >= 0s)
+      services_->min_logged_duration = std::chrono::ceil<std::chrono::milliseconds>(duration);
   }
 
   /// The first commit of a database creates its first user.
@@ -369,6 +377,7 @@ class Server {
   std::optional<TransactionManager> transactions_;
   std::optional<TableJobRunner> table_jobs_;
   std::optional<SequenceAllocator> sequences_;
+  std::optional<ActivityRegistry> activity_;
   std::optional<QueryEngine> engine_;
   Event has_engine_;
   std::optional<LookupPlanner> lookup_planner_;

@@ -34,6 +34,8 @@ struct ServerOptions {
   std::size_t query_memory_size = 0;
   std::string spill_directory = "/var/tmp";
   std::size_t max_connection_count = 10'000;
+  /// The initial value of log_min_duration_statement. A negative value disables it.
+  Duration min_logged_duration = std::chrono::milliseconds(-1);
   Duration migration_interval = std::chrono::seconds(10);
   /// See `PlannerOptions::grace_period`.
   Duration ownership_grace_period = std::chrono::minutes(5);

@@ -85,8 +85,10 @@ void negotiate_protocol(std::string& output, const StartupMessage& startup) {
     append_protocol_negotiation(output, unknown_options);
 }
 
-Task<Result<UserId>> authenticate_user(ClientSocket& socket, const SessionServices& services,
-                                       const std::string& user, const std::string& cluster_secret) {
+Task<Result<UserDefinition>> authenticate_user(ClientSocket& socket,
+                                               const SessionServices& services,
+                                               const std::string& user,
+                                               const std::string& cluster_secret) {
   const auto make_read_error = [](const Error& cause) {
     return make_error(ErrorCode::kCannotConnectNow, "cannot read the list of users: {}",
                       cause.message);
@@ -101,7 +103,7 @@ Task<Result<UserId>> authenticate_user(ClientSocket& socket, const SessionServic
   if (!current) co_return make_read_error(current.error());
   if (*current && (*current)->id == verified.id &&
       (*current)->scram_verifier == verified.scram_verifier) {
-    co_return verified.id;
+    co_return **current;
   }
   co_return make_error(ErrorCode::kInvalidAuthorization,
                        "role \"{}\" lost LOGIN or its password during the login", user);
@@ -186,8 +188,10 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
                            key.process_id};
   if (identity.database.empty()) identity.database = identity.user;
   negotiate_protocol(socket.get_output(), startup);
-  CO_ASSIGN_OR_RETURN(identity.login_id,
+  CO_ASSIGN_OR_RETURN(const UserDefinition user,
                       co_await authenticate_user(socket, services, identity.user, cluster_secret_));
+  identity.login_id = user.id;
+  identity.is_superuser_at_login = user.is_superuser;
   if (identity.database != kDatabaseName) {
     co_return make_error(ErrorCode::kInvalidCatalogName,
                          "database \"{}\" does not exist; connect to \"{}\"", identity.database,
@@ -199,7 +203,8 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
   Session session(services, identity);
   socket.set_memory_account(session.get_memory_account());
   CO_RETURN_IF_ERROR(apply_parameters(session, startup));
-  QueryHandler handler(socket, session, runtime_, is_draining_);
+  ConnectionActivity activity(socket, session, *services.activity);
+  QueryHandler handler(socket, session, activity, runtime_, is_draining_);
   {
     const std::scoped_lock lock(mutex_);
     CO_RETURN_IF_ERROR(check_session_limit());
@@ -210,7 +215,10 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
     sessions_.erase(key.process_id);
   };
   append_backend_key(socket.get_output(), key);
-  co_return co_await handler.run();
+  const Status status = co_await handler.run();
+  if (!activity.is_terminated()) co_return status;
+  activity.append_termination_error();
+  co_return Status();
 }
 
 Status SqlListener::check_session_limit() const {

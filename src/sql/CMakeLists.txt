@@ -1,5 +1,5 @@
 # Each part depends only on earlier ones.
-foreach(directory query dialect ddl copy engine lookup session)
+foreach(directory query activity dialect ddl copy engine lookup session)
   file(GLOB part CONFIGURE_DEPENDS "${directory}/CMakeLists.txt")
   if(part)
     add_subdirectory(${directory})

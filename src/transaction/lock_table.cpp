@@ -18,6 +18,7 @@ constexpr std::size_t kMaxNamedBlockerCount = 8;
 /// Omits a key, which the user may lack the privilege to read.
 std::string describe_target(const LockTarget& target) {
   const std::string& name = target.name.name;
+  if (target.kind == LockKind::kAdvisory) return fmt::format("advisory key ({})", target.element);
   if (target.kind == LockKind::kKey) return fmt::format("row in relation \"{}\"", name);
   if (target.kind == LockKind::kPartition && !target.element.empty())
     return fmt::format(R"(partition "{}" of relation "{}")", target.element, name);
@@ -123,6 +124,13 @@ Status LockTable::try_acquire_lock(LockOwner owner, const LockTarget& target, Lo
 Task<Status> LockTable::acquire_lock(LockOwner owner, const LockTarget& target, LockMode mode,
                                      const WaitLimits& limits) {
   std::unique_lock guard(mutex_);
+  // A query thread can request an advisory lock during another wait of its session.
+  while (owner.process_id != 0 && waiters_.contains(owner.get_session())) {
+    guard.unlock();
+    CO_RETURN_IF_ERROR(limits.interruption.check());
+    co_await sleep_for(std::chrono::milliseconds(10));
+    guard.lock();
+  }
   Waiter waiter = make_waiter(owner, target, mode);
   if (try_grant(waiter)) co_return Status();
   waiter.start_time = Clock::now();

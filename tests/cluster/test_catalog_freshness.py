@@ -23,7 +23,14 @@ FUNCTION_CALLS = [
     "SELECT * FROM fenceline.partitions WHERE table_name = 'months'",
 ]
 # Their rows depend on the connection or on the time, and on no definition.
-VOLATILE_VIEWS = {"pg_catalog.pg_settings", "fenceline.replicas", "fenceline.pending_changes"}
+VOLATILE_VIEWS = (
+    {"pg_catalog.pg_settings", "fenceline.replicas", "fenceline.pending_changes"}
+    | {
+        f"pg_catalog.pg_stat_{name}"
+        for name in ["activity", "database", "replication", "statements"]
+    }
+    | {"pg_catalog.pg_locks"}
+)
 
 
 def read_results(connection, queries):

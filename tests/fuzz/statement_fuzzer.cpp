@@ -1,6 +1,8 @@
 // Input: the text of a simple Query. Covers the lexer and every grammar except that of queries.
 
 #include "fuzzer.h"
+#include "schema/text_format.h"
+#include "sql/activity/statement_label.h"
 #include "sql/copy/copy_statement.h"
 #include "sql/ddl/ddl_statement.h"
 #include "sql/query/sequence_access.h"
@@ -32,6 +34,10 @@ void check_token(const Token& token) {
 }  // namespace
 
 void check_input(std::string_view input) {
+  FENCELINE_ASSERT(validate_text(redact_statement(input, input.size() / 2)).has_value());
+  const std::string normalized = normalize_statement(make_statement_label(input)->text);
+  FENCELINE_ASSERT(!validate_text(input) || validate_text(normalized));
+  std::ignore = is_sole_call(input, "pg_");
   const auto statements = split_statements(input);
   if (!statements) return;
   for (const std::string_view sql : *statements) {

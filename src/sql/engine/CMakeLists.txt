@@ -1,1 +1,1 @@
-fenceline_add_library(sql_engine PUBLIC fenceline_sql_query PRIVATE duckdb fenceline_residency fenceline_sql_dialect fenceline_transaction)
+fenceline_add_library(sql_engine PUBLIC fenceline_sql_query PRIVATE duckdb fenceline_residency fenceline_sql_activity fenceline_sql_dialect fenceline_transaction)

@@ -9,6 +9,7 @@
 #include "schema/array_text.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/sql_exception.h"
+#include "sql/engine/catalog/activity_access.h"
 #include "sql/engine/duckdb_conversion.h"
 #include "sql/engine/execution_state.h"
 #include "sql/engine/functions/interruption.h"
@@ -85,8 +86,6 @@ std::vector<SessionFunction> declare_session_functions() {
       {"current_setting(text) text", get_current_setting},
       {"current_setting(text, bool) text", get_current_setting},
       {.declaration = "pg_sleep(float8) void", .evaluate = sleep_for_seconds, .is_volatile = true},
-      // Connection pools call it to reset a session, which cannot hold an advisory lock.
-      {"pg_advisory_unlock_all() void", [](Call) -> Value { return ""; }},
   };
 }
 
@@ -114,6 +113,10 @@ struct FunctionTable {
 const FunctionTable& get_function_table() {
   static const FunctionTable table = [] {
     FunctionTable result;
+    for (const auto declare :
+         {declare_backend_functions, declare_advisory_functions, declare_statistics_functions}) {
+      result.add_functions(kSessionFunctionPrefix, declare());
+    }
     result.add_functions(kSessionFunctionPrefix, declare_session_functions());
     result.add_functions(kSessionFunctionPrefix, declare_pool_functions());
     result.add_functions(kSessionFunctionPrefix, declare_sequence_functions());
@@ -139,6 +142,7 @@ void call_function(const SessionFunction& function, const FunctionSignature& sig
     for (const DataType& type : signature.argument_types) {
       call.arguments.push_back(from_duckdb_value(type, input.GetValue(call.arguments.size(), row)));
     }
+    call.is_abandoned = &state.GetContext().interrupted;
     const bool is_null_result = function.is_strict && std::ranges::any_of(call.arguments, is_null);
     output.SetValue(row, to_duckdb_value(signature.result_type,
                                          is_null_result ? Value() : function.evaluate(call)));

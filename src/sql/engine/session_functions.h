@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <span>
 
 #include "schema/object_identifier.h"
@@ -37,6 +38,8 @@ struct FunctionCall {
   std::vector<Value> arguments;
   /// `ExecutionState::sequences`.
   const std::vector<std::optional<AccessedSequence>>* sequences = nullptr;
+  /// The session's thread sets it when the statement fails or its portal is closed.
+  const std::atomic<bool>* is_abandoned = nullptr;
 };
 
 struct SessionFunction {

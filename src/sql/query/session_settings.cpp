@@ -165,6 +165,21 @@ Accessor access_duration(std::chrono::milliseconds SessionSettings::* field) {
   return access_field(field, parse, format_duration_setting);
 }
 
+std::string read_logged_duration(const SessionSettings& settings) {
+  return settings.min_logged_duration.transform(format_duration_setting).value_or("-1");
+}
+
+Status write_logged_duration(SessionSettings& settings, std::string_view text) {
+  if (!settings.is_superuser) {
+    return make_error(ErrorCode::kInsufficientPrivilege,
+                      "permission denied to set parameter \"log_min_duration_statement\"");
+  }
+  const auto duration = parse_duration_setting(text);
+  if (text != "-1") RETURN_IF_ERROR(require_value(duration, "a duration such as 500ms, or -1"));
+  settings.min_logged_duration = duration;
+  return {};
+}
+
 SettingDefinition define_text(std::string_view name, std::string_view description,
                               std::string_view default_value, const Normalizer& normalize = {}) {
   const std::string key = absl::AsciiStrToLower(name);
@@ -268,6 +283,9 @@ std::vector<SettingDefinition> define_settings() {
       define_choice("lc_messages", "The language of messages.", "C|C.UTF-8|en_US.UTF-8"),
       {"lock_timeout", "The longest wait for a table lock.",
        access_duration(&Settings::lock_timeout)},
+      {"log_min_duration_statement",
+       "The duration from which a statement is logged, or -1.",
+       {read_logged_duration, write_logged_duration}},
       define_text("maintenance_work_mem", kIgnored, "64MB", keep_text),
       define_text("max_identifier_length", "The longest name, in bytes.", "63"),
       define_text("max_index_keys", "The most columns of an index.", "32"),
@@ -298,7 +316,8 @@ std::vector<SettingDefinition> define_settings() {
       {"transaction_read_only", "Whether the current transaction is read-only.",
        access_field(&Settings::is_read_only, &Settings::is_transaction_read_only, parse_flag,
                     format_flag)},
-      define_choice("transaction_timeout", "The longest duration of a transaction.", "0"),
+      {"transaction_timeout", "The longest duration of a transaction.",
+       access_duration(&Settings::transaction_timeout)},
       define_text("work_mem", kIgnored, "4MB", keep_text),
       define_choice("xmloption", kIgnored, "content|document"),
   };
@@ -385,6 +404,7 @@ Status apply_setting(SessionSettings& settings, std::string_view name, std::stri
                       "parameter \"{}\" cannot be changed", definition->name);
   }
   return definition->accessor.write(settings, value).transform_error([&](Error reason) {
+    if (reason.code == ErrorCode::kInsufficientPrivilege) return reason;
     const bool is_unsupported = reason.code == ErrorCode::kFeatureNotSupported;
     return Error{reason.code,
                  fmt::format("{} value for parameter \"{}\": \"{}\"",

@@ -1,1 +1,1 @@
-fenceline_add_library(sql_session PUBLIC fenceline_sql_dialect PRIVATE fenceline_maintenance fenceline_sql_copy fenceline_sql_ddl)
+fenceline_add_library(sql_session PUBLIC fenceline_sql_dialect PRIVATE fenceline_maintenance fenceline_sql_activity fenceline_sql_copy fenceline_sql_ddl)

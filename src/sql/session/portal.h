@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -17,6 +18,7 @@
 namespace fenceline {
 
 class StatementMemory;
+struct StatementLabel;
 
 enum class CopyDirection : std::uint8_t { kIn, kOut };
 
@@ -79,6 +81,10 @@ class Portal {
   /// The error of Execute while the client knows other result columns. The session does not read
   /// it.
   Status description_status;
+  /// That of its statement, or of the one that its EXECUTE names.
+  std::shared_ptr<const StatementLabel> label;
+  /// Whether pg_stat_statements has counted its call.
+  bool is_counted = false;
 
  private:
   bool is_runnable_ = true;

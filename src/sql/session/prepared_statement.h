@@ -9,6 +9,7 @@
 namespace fenceline {
 
 struct StatementBody;
+struct StatementLabel;
 
 /// A statement as it was described when it was prepared. It survives DDL: each execution plans it
 /// again if necessary, and a portal's columns may then differ from `result_columns`. It runs only
@@ -24,6 +25,7 @@ struct PreparedStatement {
   std::shared_ptr<StatementBody> body;
   /// Drivers and scripts send it after a commit, and would take its refusal for that of the commit.
   bool is_allowed_in_shutdown = false;
+  std::shared_ptr<const StatementLabel> label;
 };
 
 /// Whether to prepare `statement` again before converting values for it: its last use inferred

@@ -28,6 +28,20 @@ void Session::set_client_check(std::function<Status()> check) {
   state_->transaction.set_client_check(std::move(check));
 }
 
+void Session::set_backend(Backend* backend) { state_->transaction.set_backend(backend); }
+
+const SessionIdentity& Session::get_identity() const { return state_->identity; }
+
+const std::shared_ptr<const SessionSettings>& Session::get_settings() const {
+  return state_->settings.get_current();
+}
+
+void Session::add_notice(Notice notice) {
+  // A function can warn for each row.
+  constexpr std::size_t kMaxNoticeCount = 1000;
+  if (state_->notices.size() < kMaxNoticeCount) state_->notices.push_back(std::move(notice));
+}
+
 std::vector<ParameterChange> Session::take_parameter_changes() {
   state_->update_server_values();
   const SettingsState::Pointer& current = state_->settings.get_current();

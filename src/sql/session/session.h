@@ -17,6 +17,7 @@
 
 namespace fenceline {
 
+class Backend;
 struct SessionState;
 
 /// The values are those of the ReadyForQuery message.
@@ -46,6 +47,12 @@ class Session {
 
   /// A commit calls `check` last before its proposal, with all its locks, and fails if that does.
   void set_client_check(std::function<Status()> check);
+  /// Reports statements and transactions to `backend`, unless it is null.
+  void set_backend(Backend* backend);
+  const SessionIdentity& get_identity() const;
+  /// The reference stays valid, and follows each change.
+  const std::shared_ptr<const SessionSettings>& get_settings() const;
+  void add_notice(Notice notice);
 
   /// Returns the ParameterStatus messages to send before ReadyForQuery: all at the first call.
   std::vector<ParameterChange> take_parameter_changes();

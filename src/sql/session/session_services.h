@@ -1,12 +1,15 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "sql/query/system_table.h"
 
 namespace fenceline {
 
+class ActivityRegistry;
 class Catalog;
 class ObjectCache;
 class QueryPlanner;
@@ -31,6 +34,10 @@ struct SessionServices {
   /// Null on a replica.
   SequenceAllocator* sequences = nullptr;
   std::shared_ptr<SystemDefinitionCache> system_cache = std::make_shared<SystemDefinitionCache>();
+  /// Null outside a server.
+  ActivityRegistry* activity = nullptr;
+  /// The initial value of log_min_duration_statement.
+  std::optional<std::chrono::milliseconds> min_logged_duration;
 };
 
 }  // namespace fenceline

@@ -20,8 +20,11 @@ constexpr NamedObjectKind kStatementKind{"prepared statement",
                                          100'000,
                                          std::size_t{1024} << 20};
 
-SessionSettings make_initial_settings(const SessionIdentity& identity) {
+SessionSettings make_initial_settings(const SessionServices& services,
+                                      const SessionIdentity& identity) {
   SessionSettings settings;
+  settings.min_logged_duration = services.min_logged_duration;
+  settings.is_superuser = identity.is_superuser_at_login;
   settings.text_values["session_authorization"] = identity.user;
   return settings;
 }
@@ -34,7 +37,7 @@ SessionState::SessionState(const SessionServices& session_services,
       identity(std::move(session_identity)),
       planner(*services.planner),
       sequences(std::make_shared<SessionSequences>(services.sequences)),
-      settings(make_initial_settings(identity)),
+      settings(make_initial_settings(services, identity)),
       statement_cache(kStatementCacheCapacity),
       statements(kStatementKind),
       transaction(services, settings, *activity.get_interruption(), identity.process_id) {}
@@ -50,7 +53,8 @@ void SessionState::start_statement() {
 void SessionState::update_server_values() {
   const bool is_primary = services.replication.get_role() == ServerRole::kPrimary;
   was_primary_ |= is_primary;
-  settings.set_server_values(!is_primary, authorization_ ? authorization_->is_superuser : false);
+  settings.set_server_values(
+      !is_primary, authorization_ ? authorization_->is_superuser : identity.is_superuser_at_login);
 }
 
 Task<Status> SessionState::commit_transaction() {

@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "catalog/catalog.h"
+#include "sql/activity/advisory_locks.h"
+#include "sql/activity/backend.h"
 
 namespace fenceline {
 namespace {
@@ -40,6 +42,16 @@ Status SessionTransaction::check_in_block(std::string_view command) const {
 
 void SessionTransaction::record_statement_start(absl::Time time) {
   if (!start_time_) start_time_ = time;
+  if (backend_) backend_->begin_statement(time);
+}
+
+AdvisoryLocks* SessionTransaction::find_advisory_locks() const {
+  return backend_ ? backend_->find_advisory_locks() : nullptr;
+}
+
+void SessionTransaction::release_advisory_locks_after(const NamedSavepoint& savepoint) const {
+  if (AdvisoryLocks* locks = find_advisory_locks())
+    locks->release_transaction_locks(savepoint.advisory_lock_count);
 }
 
 std::shared_ptr<const CatalogSnapshot> SessionTransaction::take_snapshot(bool is_read) {
@@ -165,6 +177,8 @@ void SessionTransaction::abort() {
   close_portals_from(savepoints_.empty() ? first_portal_sequence_
                                          : savepoints_.back().next_portal_sequence);
   if (savepoints_.empty() || !savepoints_.back().changes) discard_writer();
+  if (!savepoints_.empty()) return release_advisory_locks_after(savepoints_.back());
+  if (backend_) backend_->end_transaction(false);
 }
 
 Status SessionTransaction::define_savepoint(std::string name) {
@@ -187,6 +201,8 @@ Status SessionTransaction::define_savepoint(std::string name) {
     if (previous.settings.current != savepoint.settings.current)
       savepoint.total_size += 2 * SettingsState::kMaxTextSize;
   }
+  if (const AdvisoryLocks* locks = find_advisory_locks())
+    savepoint.advisory_lock_count = locks->get_transaction_lock_count();
   RETURN_IF_ERROR(savepoint_memory_.resize(savepoint.total_size));
   savepoints_.push_back(std::move(savepoint));
   return {};
@@ -210,6 +226,7 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
     discard_writer();
   }
   settings_.restore(savepoint->settings);
+  release_advisory_locks_after(*savepoint);
   savepoints_.erase(savepoint + 1, savepoints_.end());
   status_ = TransactionStatus::kInBlock;
   return {};
@@ -249,6 +266,7 @@ void SessionTransaction::end(bool is_commit) {
   start_time_.reset();
   described_tables_.end_transaction(std::exchange(has_executed_ddl_, false) && is_commit);
   status_ = TransactionStatus::kIdle;
+  if (backend_) backend_->end_transaction(is_commit);
 }
 
 }  // namespace fenceline

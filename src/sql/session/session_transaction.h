@@ -19,6 +19,8 @@
 
 namespace fenceline {
 
+class AdvisoryLocks;
+
 /// A session's current transaction, implicit or explicit, with the portals that end with it.
 /// Only a transaction that writes has a `Transaction`.
 class SessionTransaction {
@@ -84,6 +86,9 @@ class SessionTransaction {
 
   /// See `Session::set_client_check`.
   void set_client_check(std::function<Status()> check) { check_client_ = std::move(check); }
+  void set_backend(Backend* backend) { backend_ = backend; }
+  /// Null until the session uses one.
+  AdvisoryLocks* find_advisory_locks() const;
   void begin_block() { status_ = TransactionStatus::kInBlock; }
   /// Ends the transaction, after an error too.
   Task<Status> commit();
@@ -109,6 +114,7 @@ class SessionTransaction {
     std::optional<Transaction::Savepoint> changes;
     /// The estimated memory of this savepoint and the earlier ones.
     std::size_t total_size = 0;
+    std::size_t advisory_lock_count = 0;
   };
 
   Result<std::vector<NamedSavepoint>::iterator> find_savepoint(std::string_view name);
@@ -119,6 +125,7 @@ class SessionTransaction {
   /// Called when a statement starts, which then is the only user of the unnamed portal.
   void release_replaced_objects();
   void close_portals_from(std::uint64_t sequence);
+  void release_advisory_locks_after(const NamedSavepoint& savepoint) const;
   void end(bool is_commit);
 
   const SessionServices& services_;
@@ -126,6 +133,7 @@ class SessionTransaction {
   const Interruption& interruption_;
   const std::int32_t process_id_;
   std::function<Status()> check_client_;
+  Backend* backend_ = nullptr;
   TransactionStatus status_ = TransactionStatus::kIdle;
   std::optional<absl::Time> start_time_;
   bool has_taken_snapshot_ = false;

@@ -53,8 +53,9 @@ Status SettingsState::set_initial(std::string_view name, std::string_view value)
 }
 
 Status SettingsState::set(std::string_view name, std::string_view value, bool is_local) {
-  const bool is_transaction_mode =
-      absl::StartsWithIgnoreCase(name, "transaction_") && !name.contains('.');
+  const bool is_transaction_mode = absl::StartsWithIgnoreCase(name, "transaction_") &&
+                                   !name.contains('.') &&
+                                   !absl::EqualsIgnoreCase(name, "transaction_timeout");
   RETURN_IF_ERROR(modify(is_local || is_transaction_mode, [&](SessionSettings& settings) {
     return apply_setting(settings, name, value);
   }));

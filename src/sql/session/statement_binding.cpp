@@ -5,6 +5,7 @@
 
 #include "common/concurrency.h"
 #include "common/runtime.h"
+#include "sql/activity/statement_label.h"
 #include "sql/ddl/ddl_execution.h"
 #include "sql/session/command_portal.h"
 #include "sql/session/copy_portal.h"
@@ -172,6 +173,7 @@ Task<Result<StatementPointer>> prepare_new_statement(SessionState& session, std:
   CO_RETURN_IF_ERROR(check_statement_allowed(session, body.get()));
   auto statement = std::make_shared<PreparedStatement>();
   statement->sql = sql;
+  statement->label = make_statement_label(sql);
   statement->declared_types = parameter_types;
   statement->parameter_types = parameter_types;
   statement->body = body;
@@ -265,11 +267,15 @@ Task<Result<std::vector<ResultColumn>>> describe_statement(SessionState& session
 Task<Result<PortalPointer>> bind_statement(SessionState& session, StatementPointer statement,
                                            std::vector<Value> parameters) {
   CO_RETURN_IF_ERROR(check_statement_allowed(session, statement->body.get()));
+  Result<PortalPointer> portal;
   if (auto* query = std::get_if<PlannedQuery>(statement->body.get())) {
     std::shared_ptr<PlannedQuery> shared_query(statement->body, query);
-    co_return co_await QueryPortal::bind(session, std::move(shared_query), std::move(parameters));
+    portal = co_await QueryPortal::bind(session, std::move(shared_query), std::move(parameters));
+  } else {
+    portal = co_await bind_command(session, statement, std::move(parameters));
   }
-  co_return co_await bind_command(session, std::move(statement), std::move(parameters));
+  if (portal && !(*portal)->label) (*portal)->label = statement->label;
+  co_return portal;
 }
 
 Task<Result<StatementPointer>> prepare_nested_query(SessionState& session, std::string_view sql,

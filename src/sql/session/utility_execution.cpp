@@ -5,6 +5,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 
+#include "sql/activity/advisory_locks.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/setting_values.h"
 #include "sql/session/command_portal.h"
@@ -172,6 +173,8 @@ Execution execute(SessionState& session, const utility::DiscardAll&) {
     co_return make_error(ErrorCode::kActiveTransaction,
                          "DISCARD ALL cannot run inside a transaction block");
   }
+  if (AdvisoryLocks* locks = session.transaction.find_advisory_locks())
+    locks->release_session_locks();
   session.transaction.get_portals().remove_all_named();
   session.statements.remove_all_named();
   session.settings.reset_all();

@@ -1,0 +1,1 @@
+fenceline_add_library(sql_activity PUBLIC fenceline_sql_query)

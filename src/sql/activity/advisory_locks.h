@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "common/memory_budget.h"
+#include "transaction/lock_table.h"
+
+namespace fenceline {
+
+class ActivityRegistry;
+
+enum class LockScope : std::uint8_t { kSession, kTransaction };
+
+struct AdvisoryLock {
+  /// See `LockKind::kAdvisory`. A comma separates two numbers.
+  std::string key;
+  /// kShared or kExclusive.
+  LockMode mode = LockMode::kExclusive;
+
+  friend auto operator<=>(const AdvisoryLock&, const AdvisoryLock&) = default;
+};
+
+struct AdvisoryRequest {
+  AdvisoryLock lock;
+  LockScope scope = LockScope::kSession;
+  /// Zero disables it.
+  Duration lock_timeout{};
+};
+
+/// The advisory locks of one session. Used only on its I/O thread.
+///
+/// Invariant: the locks are valid only while this server holds the lease of the epoch in which the
+/// first of them was requested. They exist only in its memory, so after a takeover the new primary
+/// grants the same keys again. A session for which `are_lost` must therefore run no statement.
+class AdvisoryLocks {
+ public:
+  AdvisoryLocks(const ActivityRegistry& registry, std::int32_t process_id,
+                const std::shared_ptr<MemoryAccount>& account);
+
+  /// Returns false if the request would have to wait.
+  /// Errors: kReadOnlyTransaction unless this server is the primary; kOutOfMemory.
+  [[nodiscard]] Result<bool> try_acquire_lock(const AdvisoryRequest& request);
+  /// For a query thread, which can outlive its statement: the wait ends at `cancel_waits`.
+  /// Errors: those of `try_acquire_lock` and `LockTable::acquire_lock`.
+  Task<Status> acquire_lock(AdvisoryRequest request);
+
+  /// Lets a statement that does nothing after `request` wait without a thread. The session calls
+  /// `acquire_deferred_lock` before it sends the row.
+  void defer_request(AdvisoryRequest request) { deferred_request_ = std::move(request); }
+  bool has_deferred_request() const { return deferred_request_.has_value(); }
+  Task<Status> acquire_deferred_lock(const Interruption& interruption);
+
+  /// Undoes one acquisition with `LockScope::kSession`. Returns false if there is none.
+  bool release_session_lock(const AdvisoryLock& lock);
+  void release_session_locks();
+
+  std::size_t get_transaction_lock_count() const { return transaction_locks_.size(); }
+  /// Releases the locks with `LockScope::kTransaction` that followed the first `kept_count`, and
+  /// cancels the waits.
+  void release_transaction_locks(std::size_t kept_count);
+
+  /// Whether the session holds and awaits no lock.
+  bool is_empty() const { return uses_.empty() && !deferred_request_; }
+  bool are_lost() const;
+
+ private:
+  /// The reasons to keep a lock in the `LockTable`.
+  struct Uses {
+    std::uint64_t session_count = 0;
+    bool is_held_by_transaction = false;
+    /// Another thread can grant a request before its waiter resumes.
+    std::uint32_t request_count = 0;
+    bool is_granted = false;
+  };
+  using Entry = std::map<AdvisoryLock, Uses>::iterator;
+
+  Result<Entry> begin_request(const AdvisoryLock& lock);
+  /// `status` is the answer of the `LockTable`.
+  Status end_request(Entry entry, LockScope scope, Status status);
+  Task<Status> wait_for_lock(AdvisoryRequest request, const Interruption& interruption);
+  void cancel_waits();
+  void release_if_unused(Entry entry);
+
+  const ActivityRegistry& registry_;
+  const LockOwner owner_;
+  /// Meaningful unless `uses_` is empty.
+  Epoch epoch_;
+  std::map<AdvisoryLock, Uses> uses_;
+  /// In the order of their acquisition.
+  std::vector<Entry> transaction_locks_;
+  std::optional<AdvisoryRequest> deferred_request_;
+  /// Null unless `acquire_lock` has followed `cancel_waits`.
+  std::shared_ptr<Interruption> wait_interruption_;
+  MemoryReservation memory_{"advisory locks"};
+};
+
+}  // namespace fenceline
