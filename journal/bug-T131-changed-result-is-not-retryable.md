@@ -1,9 +1,8 @@
 # T131: A newly parsed query fails with 0A000 after a concurrent ADD COLUMN
 
-- State: partly fixed
+- State: fixed
 - Test: `tests/cluster/test_lock_handover.py::test_newly_named_statement_runs_or_is_retryable_after_a_new_column`
-- Change: If concurrent DDL changes the result columns of a newly parsed unnamed statement, it fails with 40001 instead of 0A000 in a transaction block or with a named portal.
-- Known issue: If concurrent DDL changes the result columns of a named statement, it can fail with 0A000 even in the transaction that prepared it, as can an unnamed one outside a transaction block. asyncpg reports this inside a transaction as `InvalidCachedStatementError`. Retry the transaction.
+- Change: If concurrent DDL changes the result columns of a newly parsed statement, it fails with 40001 instead of 0A000 in a transaction block or with a named portal.
 
 **Found by** a model-run test of clients.
 
@@ -12,7 +11,7 @@
 **Cause.** The error for changed result columns did not depend on when the statement was parsed.
 
 **Fix.** An unnamed statement of the same transaction gets 40001 (`test_sqlstate_of_result_columns_that_change_between_parse_and_bind`).
-A named one keeps 0A000: asyncpg discards a statement only after
-that error, so a 40001 would merely precede it. So does an unnamed portal outside a block, where that driver retries by itself.
+So does a named one in the block that parsed it. A later block gets 0A000, as it does in PostgreSQL, because asyncpg discards
+a statement only after that error. An unnamed portal outside a block keeps 0A000, since that driver then retries by itself.
 
 **Cost.** None.

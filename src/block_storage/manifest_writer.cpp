@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "block_storage/block_builder.h"
+#include "block_storage/block_compaction.h"
 
 namespace fenceline {
 namespace {
@@ -58,7 +59,8 @@ std::string summarize_blocks(std::span<const ManifestBlock> blocks,
 
 void append_manifest_entry(const TableDefinition& definition, const ObjectReference& object,
                            std::span<const ManifestBlock> blocks, PartitionContent& content) {
-  const std::string summaries = summarize_blocks(blocks, definition.get_indexed_columns());
+  const std::string summaries = summarize_blocks(blocks, definition.get_indexed_columns()) +
+                                make_compaction_marker(definition, blocks);
   ManifestEntry entry{.object = object, .last_key = blocks.back().last_key, .summaries = summaries};
   for (const ManifestBlock& stored : blocks) {
     entry.row_count += stored.row_count;
@@ -67,44 +69,67 @@ void append_manifest_entry(const TableDefinition& definition, const ObjectRefere
   content.append_manifest(entry);
 }
 
-void ManifestWriter::narrow_selection(const RowDelta& delta) {
-  if (entries_.size() <= 1 || delta.is_empty()) return;
-  std::vector<std::size_t> indexes;
+std::vector<std::pair<RowDelta, std::uint64_t>> ManifestWriter::narrow_selection(RowDelta delta) {
+  if (entries_.size() <= 1 || delta.is_empty()) return {{delta, content_.row_count}};
   // The last manifest takes what follows all keys, and the rows without a key.
-  const std::span<const ManifestEntry> earlier = std::span(entries_).first(entries_.size() - 1);
-  const auto add_partition_point = [&](auto precedes) {
-    indexes.push_back(static_cast<std::size_t>(std::ranges::partition_point(earlier, precedes) -
-                                               earlier.begin()));
+  std::vector<RowDelta> deltas;
+  for (const ManifestEntry& entry : std::span(entries_).first(entries_.size() - 1)) {
+    const EncodedKey next_key = entry.last_key.empty() ? "" : EncodedKey(entry.last_key) + '\0';
+    deltas.push_back(delta.take_before(next_key, entry.first_row + entry.row_count));
+  }
+  deltas.push_back(delta);
+  const auto is_changed = [&](std::size_t index) {
+    return index < deltas.size() && !deltas[index].is_empty();
   };
-  if (!delta.inserted.empty()) {
-    for (const std::uint32_t row : {delta.inserted.front(), delta.inserted.back()}) {
-      const std::string_view key = delta.new_rows->keys.get_bytes(row);
-      add_partition_point(
-          [&](const ManifestEntry& entry) { return key.empty() || entry.last_key < key; });
+  std::vector<std::pair<RowDelta, std::uint64_t>> changes;
+  runs_.clear();
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    const ManifestEntry& entry = entries_[index];
+    const bool is_neighbour = (index > 0 && is_changed(index - 1)) || is_changed(index + 1);
+    if (!is_changed(index) && (!is_neighbour || entry.object.size >= kMinManifestSize)) continue;
+    if (runs_.empty() || runs_.back().end != index) {
+      runs_.push_back({index});
+      changes.emplace_back(deltas[index], 0);
     }
+    runs_.back().end = index + 1;
+    runs_.back().row_count +=
+        entry.row_count + deltas[index].inserted.size() - deltas[index].deleted.size();
+    changes.back().first.extend(deltas[index]);
+    changes.back().second = entry.first_row + entry.row_count;
   }
-  if (!delta.deleted.empty()) {
-    for (const std::uint64_t row : {delta.deleted.front(), delta.deleted.back()}) {
-      add_partition_point(
-          [&](const ManifestEntry& entry) { return entry.first_row + entry.row_count <= row; });
-    }
-  }
-  first_ = std::ranges::min(indexes);
-  end_ = std::ranges::max(indexes) + 1;
-  if (first_ > 0 && entries_[first_ - 1].object.size < kMinManifestSize) --first_;
-  if (end_ < entries_.size() && entries_[end_].object.size < kMinManifestSize) ++end_;
+  return changes;
+}
+
+void ManifestWriter::select_each_manifest(std::span<const std::size_t> indexes) {
+  FENCELINE_ASSERT(!indexes.empty());
+  runs_.clear();
+  for (const std::size_t index : indexes)
+    runs_.push_back({index, index + 1, entries_[index].row_count});
+}
+
+ManifestEntries ManifestWriter::list_selected_entries() const {
+  ManifestEntries entries;
+  for (const Run& run : runs_)
+    entries.insert(entries.end(), entries_.begin() + run.first, entries_.begin() + run.end);
+  return entries;
+}
+
+Task<Result<std::vector<ManifestBlock>>> ManifestWriter::load_blocks() const {
+  const ManifestEntries entries = list_selected_entries();
+  co_return co_await load_manifest_blocks(cache_, entries);
 }
 
 Task<Result<PartitionContent>> ManifestWriter::replace_blocks(
     std::vector<ManifestBlock> blocks) const {
-  for (const ManifestEntry& entry : get_selection()) {
+  const ManifestEntries selected = list_selected_entries();
+  for (const ManifestEntry& entry : selected) {
     if (!entry.is_inline()) sink_.discard_object({entry.object});
   }
   for (ManifestBlock& stored : blocks) prune_summaries(definition_, stored.block);
   const std::set<ColumnId> columns = list_summarized_columns(definition_);
   std::vector<std::string> summary_lists{summarize_blocks(blocks, columns)};
   PartitionContent content;
-  if (get_selection().size() < entries_.size()) {
+  if (selected.size() < entries_.size()) {
     summary_lists.emplace_back(content_.summaries);
   } else if (blocks.empty()) {
     co_return content;
@@ -113,8 +138,27 @@ Task<Result<PartitionContent>> ManifestWriter::replace_blocks(
   }
   content.summaries = pack_summaries(merge_summaries(summary_lists, columns));
 
-  for (const ManifestEntry& entry : std::span(entries_).first(first_))
-    content.append_manifest(entry);
+  std::span<const ManifestBlock> remaining = blocks;
+  std::size_t index = 0;
+  for (const Run& run : runs_) {
+    for (; index < run.first; ++index) content.append_manifest(entries_[index]);
+    std::size_t block_count = remaining.size();
+    if (&run != &runs_.back()) {
+      std::uint64_t row_count = 0;
+      for (block_count = 0; row_count < run.row_count; ++block_count)
+        row_count += remaining[block_count].row_count;
+      FENCELINE_ASSERT(row_count == run.row_count);
+    }
+    CO_RETURN_IF_ERROR(co_await append_manifests(remaining.first(block_count), content));
+    remaining = remaining.subspan(block_count);
+    index = run.end;
+  }
+  for (; index < entries_.size(); ++index) content.append_manifest(entries_[index]);
+  co_return content;
+}
+
+Task<Status> ManifestWriter::append_manifests(std::span<const ManifestBlock> blocks,
+                                              PartitionContent& content) const {
   // Each change also rewrites the manifest list, which smaller manifests would only lengthen.
   const std::size_t max_sliced_size =
       std::max(kMaxSlicedManifestSize, content_.manifest_list.size());
@@ -133,9 +177,7 @@ Task<Result<PartitionContent>> ManifestWriter::replace_blocks(
                         co_await sink_.add_object(ObjectKind::kManifest, std::move(bytes)));
     append_manifest_entry(definition_, object, part, content);
   }
-  for (const ManifestEntry& entry : std::span(entries_).subspan(end_))
-    content.append_manifest(entry);
-  co_return content;
+  co_return Status();
 }
 
 }  // namespace fenceline

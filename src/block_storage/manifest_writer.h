@@ -10,7 +10,7 @@
 
 namespace fenceline {
 
-/// Replaces adjacent manifests of one partition, and keeps the others without reading them. At
+/// Replaces some manifests of one partition, and keeps the others without reading them. At
 /// first all are selected. Its arguments must outlive it.
 class ManifestWriter {
  public:
@@ -21,37 +21,43 @@ class ManifestWriter {
         definition_(definition),
         content_(content),
         entries_(content.list_manifests()),
-        end_(entries_.size()) {}
+        runs_{{0, entries_.size()}} {}
 
-  /// Selects the manifests from the first to the last that `delta` changes, and a small neighbour
-  /// on each side, so that deletes leave no series of small manifests and blocks.
-  void narrow_selection(const RowDelta& delta);
+  /// Selects the manifests that `delta` changes, and a small neighbour on each side, so that
+  /// deletes leave no series of small manifests and blocks. Returns the changes of each run of
+  /// adjacent manifests, with the ordinal that follows its rows. No new block may span two runs.
+  std::vector<std::pair<RowDelta, std::uint64_t>> narrow_selection(RowDelta delta);
   /// Selects the manifests with indexes in [first, end).
-  void select_manifests(std::size_t first, std::size_t end) {
-    first_ = first;
-    end_ = end;
-  }
+  void select_manifests(std::size_t first, std::size_t end) { runs_ = {{first, end}}; }
+  /// Selects the manifests with the sorted `indexes`, each of which must keep its rows.
+  void select_each_manifest(std::span<const std::size_t> indexes);
 
   /// Returns the blocks of the selected manifests.
-  Task<Result<std::vector<ManifestBlock>>> load_blocks() const {
-    return load_manifest_blocks(cache_, get_selection());
-  }
+  Task<Result<std::vector<ManifestBlock>>> load_blocks() const;
 
   /// Discards the selected manifests, and returns the content that has `blocks` in their place.
   Task<Result<PartitionContent>> replace_blocks(std::vector<ManifestBlock> blocks) const;
 
  private:
-  std::span<const ManifestEntry> get_selection() const {
-    return std::span(entries_).subspan(first_, end_ - first_);
-  }
+  /// The manifests with indexes in [first, end).
+  struct Run {
+    std::size_t first = 0;
+    std::size_t end = 0;
+    /// That of its new blocks. The last run takes all that remain.
+    std::uint64_t row_count = 0;
+  };
+
+  ManifestEntries list_selected_entries() const;
+  Task<Status> append_manifests(std::span<const ManifestBlock> blocks,
+                                PartitionContent& content) const;
 
   CacheReader cache_;
   ObjectSink& sink_;
   const TableDefinition& definition_;
   ContentView content_;
   ManifestEntries entries_;
-  std::size_t first_ = 0;
-  std::size_t end_;
+  /// In order. Not empty.
+  std::vector<Run> runs_;
 };
 
 /// Returns the packed union of the summaries of `columns` in `blocks`.

@@ -11,6 +11,10 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxConcurrentRewrites = 4;
+/// A change of up to this many rows mostly patches blocks, and waits for the store rather than the
+/// CPU.
+constexpr std::size_t kMaxSmallChangeCount = 8192;
+constexpr std::size_t kMaxConcurrentPatches = 64;
 /// The old rows, the new rows, and their keys or their file.
 constexpr std::size_t kRewriteCopyCount = 3;
 
@@ -117,16 +121,25 @@ Task<Result<PartitionContent>> PartitionWriter::change_rows(
                       co_await services_.compute(get_decoded_size(inserted), sort));
   const RowDelta delta{&rows, rows.order, deleted_rows};
   ManifestWriter manifests = edit_manifests(content);
-  manifests.narrow_selection(delta);
+  const auto runs = manifests.narrow_selection(delta);
   CO_ASSIGN_OR_RETURN(const std::vector<ManifestBlock> old_blocks,
                       co_await manifests.load_blocks());
-  const std::vector<BlockRewrite> rewrites = plan_rewrites(old_blocks, delta);
+  std::vector<BlockRewrite> rewrites;
+  auto first_block = old_blocks.begin();
+  for (const auto& [run_delta, end_row] : runs) {
+    const auto end = std::ranges::lower_bound(old_blocks, end_row, {}, &ManifestBlock::first_row);
+    std::ranges::move(plan_rewrites({std::exchange(first_block, end), end}, run_delta),
+                      std::back_inserter(rewrites));
+  }
   IndexWriter indexes(services_, reader_, content.get_view());
   indexes.start_change(delta, old_blocks, rewrites);
   std::vector<Task<Result<std::vector<ManifestBlock>>>> tasks;
   tasks.reserve(rewrites.size());
+  const bool is_small = delta.inserted.size() + delta.deleted.size() <= kMaxSmallChangeCount;
   for (const BlockRewrite& rewrite : rewrites) tasks.push_back(rewrite_blocks(rewrite, indexes));
-  CO_ASSIGN_OR_RETURN(auto results, co_await await_all(std::move(tasks), kMaxConcurrentRewrites));
+  CO_ASSIGN_OR_RETURN(
+      auto results, co_await await_all(std::move(tasks),
+                                       is_small ? kMaxConcurrentPatches : kMaxConcurrentRewrites));
   std::vector<ManifestBlock> blocks;
   std::ranges::move(results | std::views::join, std::back_inserter(blocks));
   discard_replaced_objects(old_blocks, blocks);

@@ -27,7 +27,7 @@ class PartitionStep {
   /// Runs without the table's lock.
   virtual Task<Status> prepare_result(WriterServices services) = 0;
 
-  /// Runs under the table's lock, so it must read no block. Returns the successor of `current`, or
+  /// Delays the table's commits, so it must read no block. Returns the successor of `current`, or
   /// nothing if another commit has made the step obsolete.
   virtual Task<Result<std::optional<PartitionContent>>> install_result(
       WriterServices services, const TableDefinition& definition, PartitionContent current) = 0;
@@ -56,6 +56,8 @@ class TableJob {
   /// Returning false spares the load of the table's version.
   virtual bool may_have_work(const TableEntry& entry) const = 0;
   virtual bool needs_step(const TableDefinition& definition, const ContentView& content) const = 0;
+  /// Whether a step waits until its partition has had no change for several intervals.
+  virtual bool needs_idle_partition() const { return false; }
   /// `content` needs a step, which may take `max_memory_size` bytes. `definition` outlives it.
   virtual std::unique_ptr<PartitionStep> make_step(const TableDefinition& definition,
                                                    PartitionContent content,

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "maintenance/step_locking.h"
 #include "maintenance/step_sink.h"
 
 namespace fenceline {
@@ -24,6 +25,7 @@ constexpr Duration kFirstRetryDelay = std::chrono::seconds(1);
 constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
 /// A statement that waits for the job gets the error after about a minute.
 constexpr int kReportedFailureCount = 7;
+constexpr int kIdleIntervalCount = 3;
 
 /// For the steps of all tables.
 std::size_t get_job_memory_limit() { return get_memory_budget() / 4; }
@@ -36,15 +38,15 @@ WriterServices make_services(Transaction& transaction, StepSink& sink, RequestCl
 
 /// Returns the indexes of the partitions for the next commit. The last ones, which are usually the
 /// newest and the most read, come first.
-std::vector<std::size_t> select_partitions(const TableJob& job, const TableVersion& table,
-                                           absl::FunctionRef<bool(std::string_view)> is_eligible) {
+std::vector<std::size_t> select_partitions(
+    const TableJob& job, const TableVersion& table,
+    absl::FunctionRef<bool(const PartitionView&)> is_eligible) {
   std::vector<std::size_t> indexes;
   std::uint64_t byte_count = 0;
   for (const std::size_t index :
        std::views::iota(0UZ, table.partitions.size()) | std::views::reverse) {
     const PartitionView partition = table.partitions.get_view(index);
-    if (!job.needs_step(*table.definition, partition.content) || !is_eligible(partition.name))
-      continue;
+    if (!job.needs_step(*table.definition, partition.content) || !is_eligible(partition)) continue;
     indexes.push_back(index);
     byte_count += std::min(partition.content.byte_count, kMaxStepByteCount);
     if (indexes.size() == kMaxCommitStepCount || byte_count >= kMaxCommitByteCount) break;
@@ -91,6 +93,16 @@ void TableJobRunner::Backoff::record_failure(Error cause, Duration min_delay) {
   delay = std::clamp(2 * delay, min_delay, kMaxRetryDelay);
   retry_time = make_deadline(delay);
   error = std::move(cause);
+}
+
+Duration TableJobRunner::ChangeObserver::measure_idle_time(const TableState& table,
+                                                           const ContentView& content) {
+  const Checksum previous_identity = std::exchange(content_identity, content.compute_identity());
+  const ObjectId previous_origin =
+      std::exchange(origin, table.version->origin.value_or(table.entry.version).id);
+  if (previous_identity != content_identity && previous_origin != origin)
+    change_time = Clock::now();
+  return Clock::now() - change_time;
 }
 
 TableJobRunner::TableJobRunner(Catalog& catalog, ObjectCache& cache,
@@ -204,6 +216,7 @@ Task<Result<TableJobRunner::Outcome>> TableJobRunner::run_turn(TableId table, Ta
   if (is_deferred) co_return Outcome::kDeferred;
   work.examined_version = entry->version.id;
   work.backoffs.clear();
+  work.observers.clear();
   co_return Outcome::kFinished;
 }
 
@@ -213,9 +226,14 @@ Task<Result<TableJobRunner::Outcome>> TableJobRunner::run_steps(const TableJob& 
   auto& backoffs = work.backoffs[&job];
   Outcome idle_outcome = Outcome::kFinished;
   const std::vector<std::size_t> indexes =
-      select_partitions(job, *base.version, [&](std::string_view name) {
-        const auto backoff = backoffs.find(name);
-        if (backoff == backoffs.end() || Clock::now() >= backoff->second.retry_time) return true;
+      select_partitions(job, *base.version, [&](const PartitionView& partition) {
+        const auto backoff = backoffs.find(partition.name);
+        if ((backoff == backoffs.end() || Clock::now() >= backoff->second.retry_time) &&
+            (!job.needs_idle_partition() ||
+             work.observers[std::string(partition.name)].measure_idle_time(
+                 base, partition.content) >= kIdleIntervalCount * interval_)) {
+          return true;
+        }
         idle_outcome = Outcome::kDeferred;
         return false;
       });
@@ -300,20 +318,23 @@ Task<Status> TableJobRunner::prepare_step(PlannedStep& planned, Transaction& tra
   co_return Status();
 }
 
-Task<Result<std::optional<TableState>>> TableJobRunner::lock_table(const TableEntry& entry,
-                                                                   Transaction& transaction) {
+Task<Result<std::optional<TableState>>> TableJobRunner::lock_table(
+    const TableEntry& entry, Transaction& transaction, std::vector<std::string> partition_names) {
   ++lock_waiter_count_;
   start_worker();
-  Result<std::optional<TableState>> locked = co_await transaction.lock_relation(entry.name);
+  Result<std::optional<TableState>> locked =
+      co_await open_table_for_steps(transaction, entry, std::move(partition_names));
   --lock_waiter_count_;
-  if (locked && *locked && (*locked)->entry.id != entry.id) co_return std::nullopt;
   co_return locked;
 }
 
 Task<Result<bool>> TableJobRunner::commit_steps(const TableJob& job, const TableEntry& entry,
                                                 std::span<PlannedStep> steps,
                                                 Transaction& transaction) {
-  CO_ASSIGN_OR_RETURN(const auto current, co_await lock_table(entry, transaction));
+  auto names =
+      steps | std::views::transform(&PlannedStep::partition_name) | std::ranges::to<std::vector>();
+  CO_ASSIGN_OR_RETURN(const auto current,
+                      co_await lock_table(entry, transaction, std::move(names)));
   if (!current) co_return false;
   TableVersion version = *current->version;
   bool needs_commit = steps.empty();

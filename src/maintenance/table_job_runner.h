@@ -37,6 +37,16 @@ class TableJobRunner {
     Error error;
   };
 
+  /// Tells for how long no client has changed a partition.
+  struct ChangeObserver {
+    Duration measure_idle_time(const TableState& table, const ContentView& content);
+
+    Checksum content_identity;
+    /// Stays the same across the commits of jobs.
+    ObjectId origin;
+    TimePoint change_time;
+  };
+
   struct TableWork {
     /// Also while it has its turn.
     bool is_queued = false;
@@ -48,6 +58,8 @@ class TableJobRunner {
     DefinitionVersion definition_version;
     /// By job and partition name.
     std::map<const TableJob*, std::map<std::string, Backoff, std::less<>>> backoffs;
+    /// By partition name.
+    std::map<std::string, ChangeObserver> observers;
   };
 
   struct PlannedStep;
@@ -65,9 +77,10 @@ class TableJobRunner {
   Task<Result<Outcome>> run_table_step(const TableJob& job, const TableState& base);
   /// Reserves `memory_size` bytes for the duration of `preparation`.
   Task<Status> run_preparation(std::size_t memory_size, Task<Status> preparation);
-  /// Returns nothing if `entry` no longer names the same table.
+  /// See `open_table_for_steps`.
   Task<Result<std::optional<TableState>>> lock_table(const TableEntry& entry,
-                                                     Transaction& transaction);
+                                                     Transaction& transaction,
+                                                     std::vector<std::string> partition_names = {});
   /// Sets `planned.status`, and always succeeds, so that a partition cannot fail the others.
   Task<Status> prepare_step(PlannedStep& planned, Transaction& transaction);
   /// Locks the table, and returns false if all of `steps` have failed or are obsolete.

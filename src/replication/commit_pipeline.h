@@ -26,6 +26,8 @@ struct CommitProposal {
   /// Optional. Called when the commit is durable and applied, unless it is decided already. The
   /// decision is then success, once `lease` records the slot, or kCommitOutcomeUnknown.
   std::function<void()> on_durable;
+  /// The sessions whose transactions share this commit. The log does not store them.
+  std::vector<std::int32_t> process_ids;
 };
 
 /// Takes what the primary sends to its followers.

@@ -315,9 +315,11 @@ Task<Status> QueryHandler::run_statements(std::string_view sql,
 std::unexpected<Error> QueryHandler::make_changed_result_error(std::string_view statement_name,
                                                                std::string_view portal_name) const {
   // Only 0A000 makes a driver discard a named statement, or retry by itself outside a block.
+  // In PostgreSQL, Parse locks the table, so the same block never gets it.
   const bool is_retryable =
-      statement_name.empty() &&
-      (!portal_name.empty() || session_.get_transaction_status() != TransactionStatus::kIdle);
+      statement_name.empty()
+          ? !portal_name.empty() || session_.get_transaction_status() != TransactionStatus::kIdle
+          : block_statements_.contains(absl::HashOf(statement_name));
   if (is_retryable) return make_outdated_description_error();
   return make_error(ErrorCode::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
 }
@@ -337,6 +339,12 @@ Task<Status> QueryHandler::parse_statement(std::string_view body) {
   CO_ASSIGN_OR_RETURN(auto statement, co_await session_.prepare(message.sql, std::move(types)));
   activity_.show_statement(statement->label);
   CO_RETURN_IF_ERROR(session_.add_statement(message.statement_name, std::move(statement)));
+  constexpr std::size_t kMaxBlockStatementCount = 10'000;
+  if (!message.statement_name.empty() &&
+      session_.get_transaction_status() != TransactionStatus::kIdle &&
+      block_statements_.size() < kMaxBlockStatementCount) {
+    block_statements_.insert(absl::HashOf(message.statement_name));
+  }
   append_empty_message(output_, EmptyMessage::kParseComplete);
   co_return Status();
 }
@@ -659,6 +667,9 @@ void QueryHandler::append_ready() {
     append_parameter_status(output_, change.name, change.value);
   }
   append_ready_for_query(output_, std::to_underlying(session_.get_transaction_status()));
+  if (!block_statements_.empty() &&
+      session_.get_transaction_status() != TransactionStatus::kInBlock)
+    block_statements_.clear();
   is_skipping_ = false;
   is_awaiting_query_ = true;
   session_.set_implicit_block(false);

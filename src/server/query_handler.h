@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <atomic>
 #include <memory>
 #include <optional>
@@ -100,6 +102,8 @@ class QueryHandler {
   RetryBackoff retry_backoff_;
   std::atomic<bool> is_idle_ = false;
   ClientMonitor monitor_{socket_, session_, is_idle_};
+  /// The hashes of the names that the transaction block has parsed since its last error.
+  absl::flat_hash_set<std::size_t> block_statements_;
   StatementDescriptions descriptions_{session_.get_memory_account()};
 };
 

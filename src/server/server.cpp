@@ -20,6 +20,7 @@
 #include "common/resource_limits.h"
 #include "log/database_identity.h"
 #include "log/format_upgrade.h"
+#include "maintenance/compaction_job.h"
 #include "maintenance/index_job.h"
 #include "maintenance/table_job_runner.h"
 #include "object_store/store_checks.h"
@@ -310,7 +311,8 @@ class Server {
                             options_.spill_directory);
       sequences_.emplace(*transactions_, lock_validator_, runtime_.get_io_executor(0));
       table_jobs_.emplace(*catalog_, *cache_, *transactions_, *replication_,
-                          std::vector{&get_index_job()}, options_.migration_interval);
+                          std::vector{&get_index_job(), &get_compaction_job()},
+                          options_.migration_interval);
     }
     activity_.emplace(transactions_ ? &transactions_->get_lock_table() : nullptr, [this] {
       const bool has_lease = replication_->get_role() == ServerRole::kPrimary;

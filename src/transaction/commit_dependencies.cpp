@@ -7,24 +7,28 @@
 
 namespace fenceline {
 
-std::optional<TableState> CommitDependencies::add_predecessor(TableId table) {
-  if (std::optional<ProposedVersion> proposed = proposed_versions_.find_newest(table)) {
-    predecessors_[table].decision = proposed->decision;
-    predecessors_[table].upload_report = proposed->upload_report;
-    return std::move(proposed->state);
+Result<NewestVersion> CommitDependencies::add_predecessor(TableId table) {
+  NewestVersion newest = proposed_versions_.find_newest(table);
+  if (write_set_.is_open(table) && has_predecessor(table) &&
+      predecessors_[table].proposal->is_discarded) {
+    return make_failed_predecessor_error();
   }
-  // A durable version is visible before `lease` records its slot.
-  if (const auto decision = proposed_versions_.find_durable_decision(table))
-    predecessors_[table].decision = *decision;
-  return std::nullopt;
+  if (newest.proposal) predecessors_[table].proposal = newest.proposal;
+  return newest;
+}
+
+void CommitDependencies::add_visible_predecessor(TableId table) {
+  if (ProposalPointer proposal = proposed_versions_.find_durable_proposal(table))
+    predecessors_.try_emplace(table, std::move(proposal));
 }
 
 auto CommitDependencies::get_requirements(const reply::Rows& rows) const -> Requirements {
-  // The previous holder of any lock may have changed a table that this transaction has not opened.
-  const bool reads_only_open_tables =
+  // The previous holder of any lock may have changed a table that is not exclusive to this
+  // transaction.
+  const bool reads_only_own_tables =
       rows.tables &&
-      std::ranges::all_of(*rows.tables, std::bind_front(&WriteSet::is_open, &write_set_));
-  return {reads_only_open_tables ? Scope::kOpenTables : Scope::kLockedTables};
+      std::ranges::all_of(*rows.tables, std::bind_front(&WriteSet::is_exclusive, &write_set_));
+  return {reads_only_own_tables ? Scope::kOpenTables : Scope::kLockedTables};
 }
 
 auto CommitDependencies::get_requirements(reply::RowCount) -> Requirements {
@@ -39,6 +43,10 @@ auto CommitDependencies::get_requirements(reply::Failure failure) -> Requirement
   // A retry takes a duplicate key as the acknowledgment of its earlier attempt.
   return {.scope = Scope::kOpenTables,
           .awaits_unknown_outcomes = failure.code == ErrorCode::kUniqueViolation};
+}
+
+auto CommitDependencies::get_requirements(reply::HeldLocks locks) -> Requirements {
+  return {.scope = Scope::kOpenTables, .log_read_timeout = locks.log_read_timeout};
 }
 
 /// The log orders a commit after the predecessors of its changed tables, and fails it with them.
@@ -76,7 +84,7 @@ Task<Status> CommitDependencies::wait_before_reply(Reply reply) {
       continue;
     }
     CO_RETURN_IF_ERROR(
-        co_await wait_for_success(entry->second.decision, limits_.make_lock_deadline()));
+        co_await wait_for_success(entry->second.proposal->decision, limits_.make_lock_deadline()));
     entry = predecessors_.erase(entry);
   }
   CO_RETURN_IF_ERROR(locks_.check_validity());
@@ -96,28 +104,48 @@ Task<Status> CommitDependencies::wait_before_reply(Reply reply) {
   co_return locks_.check_validity();
 }
 
-Task<Status> CommitDependencies::wait_for_success(CommitDecision decision,
-                                                  Deadline deadline) const {
+Task<Result<bool>> CommitDependencies::wait_for_decision(CommitDecision decision,
+                                                         Deadline deadline) const {
   if (!decision.is_set()) record_transaction_wait("commit");
   while (true) {
     const Deadline check_time = std::min(deadline, get_next_check_time(limits_.interruption));
     const std::optional<Result<Lsn>> result = co_await decision.wait_until(check_time);
-    if (result && *result) co_return Status();
-    if (result) co_return make_failed_predecessor_error();
+    if (result) co_return result->has_value();
     CO_RETURN_IF_ERROR(limits_.interruption.check());
     if (Clock::now() >= deadline) co_return make_predecessor_timeout_error();
   }
 }
 
-std::vector<AsyncValue<Status>> CommitDependencies::list_upload_reports() const {
-  std::vector<AsyncValue<Status>> reports;
-  for (const auto& [table, predecessor] : predecessors_) {
-    if (!write_set_.is_open(table)) continue;
-    // `reply::Commit` has awaited the predecessors of the other open tables.
-    FENCELINE_ASSERT(write_set_.get_tables().at(table).is_changed());
-    if (predecessor.upload_report) reports.push_back(*predecessor.upload_report);
+Task<Status> CommitDependencies::wait_for_success(CommitDecision decision,
+                                                  Deadline deadline) const {
+  CO_ASSIGN_OR_RETURN(const bool has_succeeded, co_await wait_for_decision(decision, deadline));
+  co_return has_succeeded ? Status() : make_failed_predecessor_error();
+}
+
+Task<Status> CommitDependencies::wait_for_proposals(const TableEntry& table,
+                                                    LockWaitPolicy policy) const {
+  while (const ProposalPointer proposal = proposed_versions_.find_newest(table.id).proposal) {
+    if (policy != LockWaitPolicy::kWait) {
+      co_return make_error(ErrorCode::kLockNotAvailable, "could not obtain lock on relation \"{}\"",
+                           table.name.name);
+    }
+    CO_ASSIGN_OR_RETURN(const bool has_succeeded, co_await wait_for_decision(proposal->decision));
+    if (has_succeeded) break;
   }
-  return reports;
+  co_return Status();
+}
+
+std::function<Status()> CommitDependencies::make_validity_check() const {
+  std::vector<ProposalPointer> proposals;
+  for (const auto& [table, predecessor] : predecessors_) {
+    if (write_set_.is_open(table)) proposals.push_back(predecessor.proposal);
+  }
+  return [&locks = locks_, proposals = std::move(proposals)]() -> Status {
+    if (std::ranges::any_of(proposals,
+                            [](auto& proposal) { return proposal->is_discarded.load(); }))
+      return make_failed_predecessor_error();
+    return locks.check_validity();
+  };
 }
 
 Task<Result<Lsn>> fetch_latest_lsn(ReplicationStatus& replication, Deadline deadline,
@@ -129,6 +157,12 @@ Task<Result<Lsn>> fetch_latest_lsn(ReplicationStatus& replication, Deadline dead
   co_return make_error(ErrorCode::kSerializationFailure,
                        "cannot obtain the latest position: {}; retry the query",
                        lsn.error().message);
+}
+
+std::unexpected<Error> make_concurrent_update_error(const QualifiedName& table) {
+  return make_error(ErrorCode::kSerializationFailure,
+                    "could not serialize access due to concurrent update of table \"{}\"",
+                    table.name);
 }
 
 std::unexpected<Error> make_failed_predecessor_error() {

@@ -11,8 +11,8 @@
 
 /// Invariant: no reply that depends on an undecided commit reaches a client.
 ///
-/// The race: a commit that changes only rows releases the locks of its tables when it is proposed.
-/// The next holder of such a lock builds on the proposed version, whose commit is its
+/// The race: a commit that changes only rows releases the locks of its changes when it is proposed.
+/// The next holder of such a lock can build on the proposed version, whose commit is its
 /// *predecessor*. A predecessor can still fail, and its changes of other tables are in no snapshot
 /// yet. Definitions are never undecided: a commit that changes one keeps its locks.
 namespace fenceline {
@@ -39,6 +39,12 @@ struct Failure {
   ErrorCode code;
 };
 
+/// That the transaction has the locks that it has asked for.
+struct HeldLocks {
+  /// Limits the read of the log on a server that has lost the lease.
+  Duration log_read_timeout{};
+};
+
 /// The acknowledgment of a commit with changes. Await it before the proposal.
 struct Commit {};
 
@@ -52,7 +58,7 @@ struct EmptyCommit {
 }  // namespace reply
 
 using Reply = std::variant<reply::Rows, reply::RowCount, reply::ProvisionalSuccess, reply::Failure,
-                           reply::Commit, reply::EmptyCommit>;
+                           reply::HeldLocks, reply::Commit, reply::EmptyCommit>;
 
 /// The undecided commits on which one transaction depends.
 class CommitDependencies {
@@ -65,22 +71,31 @@ class CommitDependencies {
         write_set_(write_set),
         limits_(limits) {}
 
-  /// Records the predecessor of a table that the transaction has locked, if it has one. Returns the
-  /// proposed state, or nothing if the newest state is in each snapshot taken after this call.
-  [[nodiscard]] std::optional<TableState> add_predecessor(TableId table);
+  /// Makes the newest proposal of a locked table its predecessor, if there is one.
+  /// Errors: kSerializationFailure if that omits the previous predecessor of an open table.
+  [[nodiscard]] Result<NewestVersion> add_predecessor(TableId table);
+  /// Unless `table` has a predecessor, makes that an undecided commit that snapshots already have.
+  void add_visible_predecessor(TableId table);
+  bool has_predecessor(TableId table) const { return predecessors_.contains(table); }
 
   /// Returns once `reply` depends only on successful commits. Otherwise the client must receive the
   /// error in its place. Errors: kSerializationFailure; kQueryCanceled; kLockNotAvailable.
   Task<Status> wait_before_reply(Reply reply);
 
-  /// `ProposedVersion::upload_report` of the predecessor of each changed table.
-  std::vector<AsyncValue<Status>> list_upload_reports() const;
+  /// Returns whether another commit has succeeded. Errors: kQueryCanceled; kLockNotAvailable.
+  Task<Result<bool>> wait_for_decision(CommitDecision decision) const {
+    return wait_for_decision(std::move(decision), limits_.make_lock_deadline());
+  }
+  /// Returns once each proposal of `table` so far has succeeded, or its changes are discarded.
+  Task<Status> wait_for_proposals(const TableEntry& table, LockWaitPolicy policy) const;
+
+  /// Returns a thread-safe function that fails once the locks are invalid, or a predecessor of an
+  /// open table is discarded. It must not be called after the transaction's end.
+  std::function<Status()> make_validity_check() const;
 
  private:
   struct Predecessor {
-    CommitDecision decision;
-    /// Absent if the commit was already durable.
-    std::optional<AsyncValue<Status>> upload_report;
+    ProposalPointer proposal;
     /// Whether a statement has succeeded while the table was open. The client then knows that it
     /// has the lock, so its commit must follow this one, also after a rollback to a savepoint.
     bool is_lock_acknowledged = false;
@@ -104,8 +119,10 @@ class CommitDependencies {
   static Requirements get_requirements(reply::RowCount);
   static Requirements get_requirements(reply::ProvisionalSuccess);
   static Requirements get_requirements(reply::Failure failure);
+  static Requirements get_requirements(reply::HeldLocks locks);
   Requirements get_requirements(reply::Commit) const;
   Requirements get_requirements(reply::EmptyCommit commit) const;
+  Task<Result<bool>> wait_for_decision(CommitDecision decision, Deadline deadline) const;
   Task<Status> wait_for_success(CommitDecision decision, Deadline deadline) const;
 
   const ProposedVersions& proposed_versions_;
@@ -121,6 +138,7 @@ class CommitDependencies {
 Task<Result<Lsn>> fetch_latest_lsn(ReplicationStatus& replication, Deadline deadline,
                                    const Interruption& interruption);
 
+std::unexpected<Error> make_concurrent_update_error(const QualifiedName& table);
 std::unexpected<Error> make_failed_predecessor_error();
 std::unexpected<Error> make_predecessor_timeout_error();
 

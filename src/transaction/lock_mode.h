@@ -24,6 +24,12 @@ enum class LockMode : std::uint8_t {
 /// What a request does if another owner has the lock: wait, NOWAIT or SKIP LOCKED.
 enum class LockWaitPolicy : std::uint8_t { kWait, kFail, kSkip };
 
+/// FOR UPDATE or one of its variants.
+struct RowLockClause {
+  LockMode mode = LockMode::kAccessExclusive;
+  LockWaitPolicy wait_policy = LockWaitPolicy::kWait;
+};
+
 /// One bit for each `LockMode`.
 using LockModeSet = std::uint8_t;
 

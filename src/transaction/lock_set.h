@@ -27,6 +27,9 @@ class LockSet {
                             LockWaitPolicy policy = LockWaitPolicy::kWait);
   bool holds_lock(const LockTarget& target, LockMode mode) const;
 
+  LockOwner get_owner() const { return owner_; }
+  /// See `LockValidator`.
+  Lsn get_unordered_lsn() const { return validator_.get_unordered_lsn(); }
   /// Thread-safe. Errors: as for `LockValidator::check_locks`.
   [[nodiscard]] Status check_validity() const {
     return validator_.check_locks(owner_.transaction.epoch, begin_lsn_);

@@ -3,7 +3,7 @@
 namespace fenceline {
 
 void LockValidator::observe_slot(const LogState& state, std::span<const Commit> commits) {
-  log_epoch_ = state.get_epoch();
+  if (log_epoch_.exchange(state.get_epoch()) != state.get_epoch()) takeover_lsn_ = state.lsn;
   if (is_next_slot_late_.exchange(false) && !commits.empty()) late_commit_lsn_ = state.lsn;
 }
 

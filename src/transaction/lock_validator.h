@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <span>
 
@@ -24,8 +25,12 @@ class LockValidator {
   /// Errors: kSerializationFailure.
   [[nodiscard]] Status check_locks(Epoch epoch, Lsn begin_lsn) const;
 
+  /// The last position whose commit this server's locks may not have ordered.
+  Lsn get_unordered_lsn() const { return std::max<Lsn>(takeover_lsn_, late_commit_lsn_); }
+
  private:
   std::atomic<Epoch> log_epoch_;
+  std::atomic<Lsn> takeover_lsn_;
   std::atomic<Lsn> late_commit_lsn_;
   std::atomic<bool> is_next_slot_late_ = false;
 };

@@ -13,6 +13,12 @@ struct PreparedCommit {
   /// The changed tables that are not dropped. Each entry names its new version.
   std::vector<TableState> new_states;
   bool changes_definitions = false;
+
+  /// The caller sets these. The undecided proposals of the base versions.
+  std::vector<ProposalPointer> predecessors;
+  std::vector<LockUse> writes;
+  /// See `CommitProposal`.
+  std::vector<std::int32_t> process_ids;
 };
 
 /// Writes the map pages and the version object of each changed table, and discards those that they

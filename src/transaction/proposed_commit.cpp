@@ -8,17 +8,13 @@
 namespace fenceline {
 namespace {
 
-/// An interruption withdraws a proposal only if its uploads take longer, since that also fails the
-/// transactions that build on it.
-constexpr Duration kMinWithdrawalDelay = std::chrono::seconds(1);
-
 /// Reports the end of the uploads, unless the proposal was withdrawn by setting `report`.
 /// It cannot commit before its predecessors, so it stays withdrawable until they have reported.
 Task<> report_uploads(CommitLog& log, std::shared_ptr<Uploader> uploader, AsyncValue<Status> report,
-                      std::vector<AsyncValue<Status>> predecessor_reports) {
+                      std::vector<ProposalPointer> predecessors) {
   Status status = co_await uploader->wait_for_uploads();
-  for (const AsyncValue<Status>& predecessor_report : predecessor_reports) {
-    if (status) std::ignore = co_await predecessor_report.wait();
+  for (const ProposalPointer& predecessor : predecessors) {
+    if (status) std::ignore = co_await predecessor->upload_report.wait();
   }
   if (report.set(status)) log.finish_uploads(uploader->get_transaction_id(), std::move(status));
 }
@@ -29,67 +25,66 @@ Result<ProposedCommit> ProposedCommit::propose_changes(PreparedCommit prepared, 
                                                        ProposedVersions& proposed_versions,
                                                        LockValidator& lock_validator,
                                                        std::shared_ptr<Uploader> uploader,
-                                                       LockSet& locks) {
+                                                       const Executor& executor) {
   const std::vector<TableChange>& changes = prepared.changes;
   FENCELINE_ASSERT(!changes.empty());
-  ProposedCommit commit(log, proposed_versions, std::move(uploader), changes);
-  // Statements are planned and described without a wait for predecessors, so a change of names or
-  // definitions gets no proposed version.
-  std::vector<ProposedVersion> versions;
-  if (!prepared.changes_definitions) {
-    for (TableState& state : prepared.new_states)
-      versions.push_back({std::move(state), commit.decision_, commit.upload_report_});
+  ProposedCommit commit(log, proposed_versions, uploader->get_transaction_id(), prepared);
+  const ProposalPointer& own = commit.proposal_;
+  if (!proposed_versions.add_proposal(own, changes, prepared.new_states, prepared.writes))
+    return make_failed_predecessor_error();
+  if (prepared.changes_definitions) {
+    // Both lists are in the order of the tables.
+    const auto get_id = [](const TableState& state) { return state.entry.id; };
+    const auto change =
+        std::ranges::mismatch(changes, prepared.new_states, {}, &TableChange::id, get_id).in1;
+    if (change != changes.end()) proposed_versions.add_definition_change(*change, own->decision);
   }
-  if (!proposed_versions.add_proposal(changes, versions)) return make_failed_predecessor_error();
-  if (prepared.changes_definitions)
-    proposed_versions.add_definition_change(changes[0], commit.decision_);
 
   CommitProposal proposal{.changes = changes};
-  commit.uploader_->fill_proposal(proposal);
+  uploader->fill_proposal(proposal);
+  proposal.process_ids = std::move(prepared.process_ids);
   // Later proposals stay valid if the outcome of a durable commit is reported as unknown.
-  proposal.on_durable = [&proposed_versions, changes] {
-    proposed_versions.remove_proposal(changes, true);
+  proposal.on_durable = [&proposed_versions, own, changes] {
+    proposed_versions.remove_proposal(own, changes, true);
   };
-  proposal.on_decision = [&proposed_versions, &lock_validator, changes,
-                          decision = commit.decision_](const Result<Lsn>& result) {
+  proposal.on_decision = [&proposed_versions, &lock_validator, own,
+                          changes](const Result<Lsn>& result) {
     if (!result && result.error().code == ErrorCode::kCommitOutcomeUnknown)
       lock_validator.record_unknown_outcome();
-    proposed_versions.remove_proposal(changes, result.has_value());
-    decision.set(result);
+    proposed_versions.record_decision(own, changes, result);
+    own->decision.set(result);
   };
-  log.propose_commit(commit.uploader_->get_transaction_id(), std::move(proposal));
-  for (const ProposedVersion& version : versions) {
-    for (const QualifiedName& name : list_relation_names(version.state.entry))
-      locks.release_lock({LockKind::kRelation, name});
-  }
+  log.propose_commit(commit.transaction_, std::move(proposal));
+  spawn_task(executor,
+             report_uploads(log, std::move(uploader), own->upload_report, commit.predecessors_));
   return commit;
 }
 
-Task<Result<Lsn>> ProposedCommit::wait_for_decision(
-    std::vector<AsyncValue<Status>> predecessor_reports, const WaitLimits& limits,
-    const ClientCheck& check_client) && {
-  const Executor executor = co_await asio::this_coro::executor;
-  spawn_task(executor, report_uploads(log_, uploader_, upload_report_, predecessor_reports));
+Task<Result<Lsn>> ProposedCommit::wait_for_decision(const WaitLimits& limits,
+                                                    const ClientCheck& check_client) const {
+  const auto has_reported = [](const ProposalPointer& other) {
+    return other->upload_report.is_set();
+  };
   const Deadline lock_deadline = limits.make_lock_deadline();
   // The log appends no COMMIT before the uploads are reported, so until then a failure is certain.
-  for (Deadline check_time = make_deadline(kMinWithdrawalDelay); !upload_report_.is_set();
+  for (Deadline check_time = make_deadline(kMinWithdrawalDelay); !has_reported(proposal_);
        check_time = get_next_check_time(limits.interruption)) {
-    const std::optional<Result<Lsn>> result = co_await decision_.wait_until(check_time);
+    const std::optional<Result<Lsn>> result = co_await proposal_->decision.wait_until(check_time);
     if (result) co_return *result;
     // A withdrawal is of no use to a lost client, whose next session may already build on this.
     if (check_client && !check_client()) break;
     Status status = limits.interruption.check();
     if (status && Clock::now() >= lock_deadline &&
-        !std::ranges::all_of(predecessor_reports, &AsyncValue<Status>::is_set)) {
+        !std::ranges::all_of(predecessors_, has_reported)) {
       status = make_predecessor_timeout_error();
     }
-    if (!status && upload_report_.set(status)) {
-      log_.finish_uploads(uploader_->get_transaction_id(), status);
-      proposed_versions_.remove_proposal(changes_, false);
+    if (!status && proposal_->upload_report.set(status)) {
+      log_.finish_uploads(transaction_, status);
+      proposed_versions_.remove_proposal(proposal_, changes_, false);
       co_return std::unexpected(status.error());
     }
   }
-  co_return co_await decision_.wait();
+  co_return co_await proposal_->decision.wait();
 }
 
 }  // namespace fenceline

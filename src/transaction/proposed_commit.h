@@ -12,40 +12,42 @@ namespace fenceline {
 /// Fails if the connection of a transaction's client is closed. May be empty.
 using ClientCheck = std::function<Status()>;
 
-/// A commit between its proposal to the log and its decision.
-///
-/// Invariant: the next holder of each lock of the transaction sees this commit's outcome or has it
-/// as a predecessor. Only a proposed version makes it a predecessor, so the proposal releases only
-/// the locks of tables that get one. The next holder of any other lock would miss the commit.
+/// An interruption withdraws a commit only if it takes longer, since that also fails the
+/// transactions that share it or build on it.
+inline constexpr Duration kMinWithdrawalDelay = std::chrono::seconds(1);
+
+/// A commit between its proposal to the log and its decision. Each transaction that shares it has
+/// a copy.
 class ProposedCommit {
  public:
+  /// Reports the end of the uploads to the log from `executor`, which is that of `uploader`.
   /// Errors: kSerializationFailure if the predecessor of a changed table has already failed.
   static Result<ProposedCommit> propose_changes(PreparedCommit prepared, CommitLog& log,
                                                 ProposedVersions& proposed_versions,
                                                 LockValidator& lock_validator,
-                                                std::shared_ptr<Uploader> uploader, LockSet& locks);
+                                                std::shared_ptr<Uploader> uploader,
+                                                const Executor& executor);
 
-  /// Reports the end of the uploads to the log, after `predecessor_reports`. Until then `limits`
-  /// can withdraw the proposal.
+  /// Until the uploads are reported, `limits` can withdraw the proposal.
   /// Errors: those of `CommitProposal::on_decision`; kQueryCanceled; kLockNotAvailable.
-  Task<Result<Lsn>> wait_for_decision(std::vector<AsyncValue<Status>> predecessor_reports,
-                                      const WaitLimits& limits, const ClientCheck& check_client) &&;
+  Task<Result<Lsn>> wait_for_decision(const WaitLimits& limits,
+                                      const ClientCheck& check_client) const;
 
  private:
-  ProposedCommit(CommitLog& log, ProposedVersions& proposed_versions,
-                 std::shared_ptr<Uploader> uploader, std::vector<TableChange> changes)
+  ProposedCommit(CommitLog& log, ProposedVersions& proposed_versions, TransactionId transaction,
+                 const PreparedCommit& prepared)
       : log_(log),
         proposed_versions_(proposed_versions),
-        uploader_(std::move(uploader)),
-        changes_(std::move(changes)) {}
+        transaction_(transaction),
+        changes_(prepared.changes),
+        predecessors_(prepared.predecessors) {}
 
   CommitLog& log_;
   ProposedVersions& proposed_versions_;
-  std::shared_ptr<Uploader> uploader_;
+  TransactionId transaction_;
   std::vector<TableChange> changes_;
-  CommitDecision decision_;
-  /// See `ProposedVersion::upload_report`.
-  AsyncValue<Status> upload_report_;
+  std::vector<ProposalPointer> predecessors_;
+  ProposalPointer proposal_ = std::make_shared<Proposal>();
 };
 
 }  // namespace fenceline

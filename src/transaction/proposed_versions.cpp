@@ -4,17 +4,34 @@
 
 namespace fenceline {
 
-std::optional<ProposedVersion> ProposedVersions::find_newest(TableId table) const {
-  const std::scoped_lock lock(mutex_);
-  const auto chain = chains_.find(table);
-  return chain == chains_.end() ? std::nullopt : std::optional(chain->second.back());
+NewestVersion ProposedVersions::find_newest(TableId table) const {
+  std::unique_lock lock(mutex_);
+  const std::uint64_t proposal_count = history_.get_proposal_count();
+  if (const auto chain = chains_.find(table); chain != chains_.end())
+    return {chain->second.back().state, chain->second.back().proposal, proposal_count};
+  lock.unlock();
+  return {std::nullopt, find_durable_proposal(table), proposal_count};
 }
 
-std::optional<CommitDecision> ProposedVersions::find_durable_decision(TableId table) const {
+ProposalPointer ProposedVersions::find_durable_proposal(TableId table) const {
   const std::scoped_lock lock(mutex_);
-  const auto entry = durable_decisions_.find(table);
-  if (entry == durable_decisions_.end() || entry->second.is_set()) return std::nullopt;
+  // A slot can be applied before its write has an outcome.
+  if (const auto chain = chains_.find(table); chain != chains_.end()) {
+    const std::shared_ptr<const CatalogSnapshot> snapshot = catalog_.get_snapshot();
+    const TableEntry* visible = snapshot->find_table(table);
+    for (const auto& [state, proposal] : chain->second) {
+      if (visible != nullptr && state.entry.version == visible->version) return proposal;
+    }
+  }
+  const auto entry = durable_proposals_.find(table);
+  if (entry == durable_proposals_.end() || entry->second->decision.is_set()) return nullptr;
   return entry->second;
+}
+
+ConflictingWrites ProposedVersions::find_writes(std::span<const LockUse> locks,
+                                                ReadPosition position) const {
+  const std::scoped_lock lock(mutex_);
+  return history_.find_writes(locks, position);
 }
 
 bool ProposedVersions::has_newest_base(const TableChange& change) const {
@@ -25,13 +42,15 @@ bool ProposedVersions::has_newest_base(const TableChange& change) const {
   return committed == nullptr ? !change.base_version : change.base_version == committed->version;
 }
 
-bool ProposedVersions::add_proposal(std::span<const TableChange> changes,
-                                    std::span<const ProposedVersion> versions) {
+bool ProposedVersions::add_proposal(const ProposalPointer& proposal,
+                                    std::span<const TableChange> changes,
+                                    std::span<const TableState> states,
+                                    std::span<const LockUse> writes) {
   const std::scoped_lock lock(mutex_);
   if (!std::ranges::all_of(changes, std::bind_front(&ProposedVersions::has_newest_base, this)))
     return false;
-  for (const ProposedVersion& version : versions)
-    chains_[version.state.entry.id].push_back(version);
+  for (const TableState& state : states) chains_[state.entry.id].push_back({state, proposal});
+  history_.add_proposal(proposal, writes);
   return true;
 }
 
@@ -55,21 +74,48 @@ std::vector<CommitDecision> ProposedVersions::list_visible_definition_changes() 
   return decisions;
 }
 
-void ProposedVersions::remove_proposal(std::span<const TableChange> changes, bool is_committed) {
+void ProposedVersions::remove_proposal(const ProposalPointer& proposal,
+                                       std::span<const TableChange> changes, bool is_committed) {
   const std::scoped_lock lock(mutex_);
-  absl::erase_if(durable_decisions_, [](const auto& entry) { return entry.second.is_set(); });
+  remove_versions(proposal, changes, is_committed);
+}
+
+void ProposedVersions::remove_versions(const ProposalPointer& proposal,
+                                       std::span<const TableChange> changes, bool is_committed) {
+  absl::erase_if(durable_proposals_,
+                 [](const auto& entry) { return entry.second->decision.is_set(); });
+  if (is_committed) {
+    history_.record_position(proposal, catalog_.get_snapshot()->get_lsn());
+  } else {
+    proposal->is_discarded = true;
+  }
   for (const TableChange& change : changes) {
     const auto chain = chains_.find(change.id);
     if (chain == chains_.end()) continue;
     std::deque<ProposedVersion>& versions = chain->second;
-    const auto version = std::ranges::find_if(versions, [&](const ProposedVersion& proposed) {
-      return proposed.state.entry == change.new_entry;
-    });
+    const auto version = std::ranges::find(versions, proposal, &ProposedVersion::proposal);
     if (version == versions.end()) continue;
-    if (is_committed) durable_decisions_.insert_or_assign(change.id, version->decision);
+    if (is_committed) {
+      durable_proposals_.insert_or_assign(change.id, proposal);
+    } else {
+      for (auto later = version; later != versions.end(); ++later)
+        later->proposal->is_discarded = true;
+    }
     versions.erase(version, is_committed ? std::next(version) : versions.end());
     if (versions.empty()) chains_.erase(chain);
   }
+}
+
+void ProposedVersions::record_decision(const ProposalPointer& proposal,
+                                       std::span<const TableChange> changes,
+                                       const Result<Lsn>& result) {
+  const Lsn oldest_pinned_lsn = catalog_.get_oldest_pinned_lsn();
+  const std::scoped_lock lock(mutex_);
+  remove_versions(proposal, changes, result.has_value());
+  // One with an unknown outcome may be visible. `LockValidator` notices if it appears later.
+  if (result || result.error().code == ErrorCode::kCommitOutcomeUnknown)
+    history_.record_position(proposal, result.value_or(catalog_.get_snapshot()->get_lsn()));
+  history_.record_decision(proposal, oldest_pinned_lsn);
 }
 
 }  // namespace fenceline

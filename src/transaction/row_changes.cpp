@@ -8,6 +8,7 @@
 #include "schema/text_format.h"
 #include "transaction/content_validation.h"
 #include "transaction/index_build_limit.h"
+#include "transaction/key_changes.h"
 
 namespace fenceline {
 namespace {
@@ -19,23 +20,83 @@ constexpr std::size_t kMinAppendSize = std::size_t{8} << 20;
 constexpr std::size_t kMaxEntriesPerChange = 8;
 /// Less memory holds too few chunks for `PartitionLoader` to be faster.
 constexpr std::size_t kMinLoadMemorySize = 8 * PartitionLoader::kMinChunkSize;
+/// A statement with larger rows locks their partitions.
+constexpr std::size_t kMaxKeyChangeSize = 1 << 20;
+/// A transaction with more pending rows in a table locks their partitions, if they are free.
+constexpr std::size_t kMaxPendingSize = 8 << 20;
+/// Up to this many rows, a transaction that has key locks rather takes more than wait for a
+/// partition, because two such waits are a deadlock.
+constexpr std::size_t kMaxContendedKeyLockCount = 50'000;
 
 }  // namespace
 
-RowChanges::RowChanges(Transaction& transaction, TableState table, bool may_delete)
+RowChanges::RowChanges(Transaction& transaction, TableState table, bool may_delete,
+                       RowDependency dependency)
     : transaction_(transaction),
       entry_(std::move(table.entry)),
       version_(*table.version),
       may_delete_(may_delete),
+      dependency_(may_delete ? RowDependency::kTargetTable : dependency),
       buffer_(*version_.definition),
       is_load_(!may_delete && get_write_memory_size() >= kMinLoadMemorySize) {}
 
 Status RowChanges::delete_row(RowId row) {
   FENCELINE_ASSERT(may_delete_);
-  const auto id = static_cast<std::uint64_t>(row);
-  deleted_rows_[id >> kRowOrdinalBitCount].push_back(id %
-                                                     (std::uint64_t{1} << kRowOrdinalBitCount));
-  return deletion_memory_.resize(++deleted_row_count_ * sizeof(id));
+  std::vector<std::uint64_t>& ordinals = deleted_rows_[get_row_partition(row)];
+  if (ordinals.empty()) partitions_.insert(get_row_partition(row));
+  ordinals.push_back(get_row_ordinal(row));
+  if (deleted_row_count_ < kMaxContendedKeyLockCount) first_deleted_rows_.push_back(row);
+  return deletion_memory_.resize(++deleted_row_count_ * sizeof(row));
+}
+
+Task<Result<bool>> RowChanges::choose_pending_rows() {
+  const std::size_t row_count = std::max(buffer_->partitions.size(), deleted_row_count_);
+  // No key lock protects the values of a unique index.
+  if (version_.definition->has_unique_index() || open_partition_count_ > 0 || sorter_ ||
+      row_count > kMaxContendedKeyLockCount ||
+      (version_.definition->primary_key.empty() && may_delete_)) {
+    co_return false;
+  }
+  TableAccess& tables = transaction_.get_tables();
+  RowLocker& locker = transaction_.get_row_locker();
+  const bool is_small = row_count <= kMaxKeyLockCount && buffer_->get_size() <= kMaxKeyChangeSize;
+  const OpenTable& table = transaction_.get_write_set().get_table(entry_.id);
+  const auto partitions = std::ranges::to<std::vector>(partitions_);
+  if (std::ranges::all_of(partitions, std::bind_front(&OpenTable::owns_partition, &table))) {
+    // Each of a series of small INSERT statements would otherwise rewrite a block.
+    if (!is_small || dependency_ != RowDependency::kNoTable) co_return false;
+  } else if (!is_small && table.pending_rows.is_empty() &&
+             std::ranges::none_of(partitions,
+                                  std::bind_front(&RowLocker::holds_keys, &locker, entry_.id))) {
+    co_return false;
+  } else if (!is_small || tables.get_pending_size(entry_.id) > kMaxPendingSize) {
+    CO_ASSIGN_OR_RETURN(const bool is_locked,
+                        co_await locker.try_lock_partitions(entry_.id, partitions));
+    if (is_locked) co_return false;
+  }
+  const std::size_t row_size = PendingRows::kRowOverhead + buffer_->columns.size() * sizeof(Value);
+  const std::size_t size = buffer_->get_size() + row_count * row_size;
+  co_return tables.get_pending_size(entry_.id) < get_write_memory_size() / 4 &&
+      tables.reserve_pending_memory(size);
+}
+
+Task<Status> RowChanges::open_partitions() {
+  if (std::exchange(open_partition_count_, partitions_.size()) == partitions_.size())
+    co_return Status();
+  std::vector<std::uint32_t> indexes;
+  std::ranges::copy_if(partitions_, std::back_inserter(indexes),
+                       [&](std::uint32_t index) { return !inserted_row_counts_.contains(index); });
+  CO_RETURN_IF_ERROR(co_await transaction_.get_row_locker().lock_partitions(
+      entry_.id, indexes, LockMode::kExclusive, dependency_ == RowDependency::kTargetTable));
+  CO_ASSIGN_OR_RETURN(const auto opened,
+                      co_await transaction_.get_tables().open_partitions(entry_.id, indexes));
+  if (inserted_row_counts_.empty()) {
+    version_.partitions = opened->partitions;
+    co_return Status();
+  }
+  for (const std::uint32_t index : indexes)
+    version_.partitions.set_content(index, opened->partitions[index].content);
+  co_return Status();
 }
 
 Status RowChanges::route_rows(const RowBatch& rows) {
@@ -47,7 +108,10 @@ Status RowChanges::route_rows(const RowBatch& rows) {
       is_partitioned ? definition.get_column_index(definition.partition_column) : 0;
   const ColumnVector& values = *rows.columns[key_index];
   EncodedKey key;
-  if (!is_partitioned) buffer_->partitions.resize(buffer_->partitions.size() + rows.row_count);
+  if (!is_partitioned && rows.row_count > 0) {
+    buffer_->partitions.resize(buffer_->partitions.size() + rows.row_count);
+    partitions_.insert(0);
+  }
   for (std::size_t row = rows.offset; is_partitioned && row < rows.offset + rows.row_count; ++row) {
     const bool is_key_null = values.is_null(row);
     key.clear();
@@ -70,6 +134,7 @@ Status RowChanges::route_rows(const RowBatch& rows) {
       partition =
           *index == partition_index ? std::optional(version_.partitions[*index]) : std::nullopt;
       partition_index = static_cast<std::uint32_t>(*index);
+      partitions_.insert(partition_index);
     }
     buffer_->partitions.push_back(partition_index);
   }
@@ -105,7 +170,11 @@ Task<Result<bool>> RowChanges::continue_load() {
   load_chunk_size_ = co_await services.compute(size, choose_size);
   if (!loader_ && size < load_chunk_size_) co_return true;
   CO_RETURN_IF_ERROR(transaction_.check_interrupts());
-  if (!loader_) loader_.emplace(services, version_.definition);
+  if (!loader_) {
+    CO_RETURN_IF_ERROR(co_await open_partitions());
+    if (!version_.partitions.get_view(load_partition_.value()).content.is_empty()) co_return false;
+    loader_.emplace(services, version_.definition);
+  }
   RowBuffer chunk = take_buffer();
   buffer_->reserve_like(chunk);
   if (!chunk.make_memory_optional()) CO_RETURN_IF_ERROR(co_await loader_->store_pending_chunks());
@@ -211,6 +280,7 @@ Task<Status> RowChanges::write_sorted_rows() {
 
 Task<Status> RowChanges::write_rows(RowBuffer rows) {
   if (rows.partitions.empty()) co_return Status();
+  CO_RETURN_IF_ERROR(co_await open_partitions());
   const auto group = [&] { return rows.group_by_partition(); };
   const WriterServices services = transaction_.get_writer_services();
   const std::vector<PartitionRows> groups = co_await services.compute(rows.get_size(), group);
@@ -262,6 +332,14 @@ Task<Status> RowChanges::compact_loaded_indexes() {
 }
 
 Task<Status> RowChanges::finish() {
+  if (partitions_.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const bool is_by_key, co_await choose_pending_rows());
+  if (is_by_key) {
+    const TableState table{entry_, std::make_shared<TableVersion>(version_)};
+    co_return co_await change_rows_by_key(transaction_, table, first_deleted_rows_, *buffer_,
+                                          dependency_ == RowDependency::kTargetTable);
+  }
+  CO_RETURN_IF_ERROR(co_await open_partitions());
   Task<Status> writing = sorter_ ? write_sorted_rows() : write_last_rows();
   CO_RETURN_IF_ERROR(co_await std::move(writing));
   const auto remaining = std::views::keys(deleted_rows_);
@@ -274,7 +352,7 @@ Task<Status> RowChanges::finish() {
   CO_RETURN_IF_ERROR(co_await compact_loaded_indexes());
   CO_RETURN_IF_ERROR(co_await unique_check_.check_table(transaction_.get_writer_services(),
                                                         version_, inserted_row_counts_));
-  if (!inserted_row_counts_.empty()) transaction_.update_table(entry_, version_, ChangeKind::kRows);
+  transaction_.update_partitions(entry_.id, version_, std::ranges::to<std::vector>(partitions_));
   co_return Status();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
@@ -14,15 +15,25 @@
 
 namespace fenceline {
 
-/// Applies one statement's row changes to a locked table. It enforces NOT NULL, the partition
-/// bounds, the primary key and the unique indexes. Rows that exceed its buffer are written at once
-/// if they arrive in order, and are otherwise sorted first. A *load*, which only inserts into one
-/// empty partition, goes through `PartitionLoader` instead for as long as its rows are in order and
-/// memory suffices.
+/// A statement with more rows locks their partitions.
+inline constexpr std::size_t kMaxKeyLockCount = 2000;
+
+/// What the changes of a statement depend on.
+enum class RowDependency : std::uint8_t { kNoTable, kOtherTables, kTargetTable };
+
+/// Applies one statement's row changes to an open table. It enforces NOT NULL, the partition
+/// bounds, the primary key and the unique indexes. Few rows become pending rows, under the locks of
+/// their keys.
+///
+/// Otherwise it locks the partitions, as late as possible and in ascending order, and writes
+/// blocks. Rows that exceed its buffer are written at once if they arrive in order, and are
+/// otherwise sorted first. A *load*, which only inserts into one empty partition, goes through
+/// `PartitionLoader` instead for as long as its rows are in order and memory suffices.
 class RowChanges {
  public:
   /// A write would shift the row IDs, so with `may_delete` nothing is written before `finish`.
-  RowChanges(Transaction& transaction, TableState table, bool may_delete);
+  RowChanges(Transaction& transaction, TableState table, bool may_delete,
+             RowDependency dependency = RowDependency::kOtherTables);
 
   /// No row may be deleted twice. Errors: kOutOfMemory.
   [[nodiscard]] Status delete_row(RowId row);
@@ -34,6 +45,10 @@ class RowChanges {
   Task<Status> finish();
 
  private:
+  /// Returns false if the partitions are to be locked and written instead.
+  Task<Result<bool>> choose_pending_rows();
+  /// Precedes each write. Afterwards `version_` has the newest content of each partition so far.
+  Task<Status> open_partitions();
   Status route_rows(const RowBatch& rows);
   /// Updates `is_load_` and `is_ascending_` for the buffered rows from `first_row`.
   void observe_rows(std::size_t first_row);
@@ -59,6 +74,12 @@ class RowChanges {
   TableVersion version_;
   PartitionDirectory directory_;
   const bool may_delete_;
+  const RowDependency dependency_;
+  /// The indexes of the partitions of all rows so far, and how many of them are open.
+  absl::btree_set<std::uint32_t> partitions_;
+  std::size_t open_partition_count_ = 0;
+  /// In the order of their deletion. Incomplete once they are too many for key locks.
+  std::vector<RowId> first_deleted_rows_;
   std::optional<RowBuffer> buffer_;
   /// Ordinals by partition index. They are applied with the first write to their partition.
   std::map<std::size_t, std::vector<std::uint64_t>> deleted_rows_;

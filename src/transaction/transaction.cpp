@@ -30,13 +30,13 @@ Transaction::Transaction(TransactionManager& manager, std::shared_ptr<Transactio
       dependencies_(manager.proposed_versions_, manager.replication_, locks_, write_set_, limits_),
       throttle_(get_write_memory_size() / 2) {}
 
-Task<Status> Transaction::lock_name(const QualifiedName& name) {
-  FENCELINE_ASSERT(!is_committing_);
-  return locks_.acquire_lock({LockKind::kRelation, name}, LockMode::kAccessExclusive);
+Task<Status> Transaction::lock_name(const QualifiedName& name, RelationLock lock) {
+  FENCELINE_ASSERT(!is_committing_ && !ticket_);
+  return locks_.acquire_lock({LockKind::kRelation, name}, lock.mode, lock.wait_policy);
 }
 
-bool Transaction::holds_name(const QualifiedName& name) const {
-  return locks_.holds_lock({LockKind::kRelation, name}, LockMode::kAccessExclusive);
+bool Transaction::holds_name(const QualifiedName& name, RelationLock lock) const {
+  return locks_.holds_lock({LockKind::kRelation, name}, lock.mode);
 }
 
 bool Transaction::holds_added_names(const OpenTable& table) const {
@@ -48,19 +48,23 @@ bool Transaction::holds_added_names(const OpenTable& table) const {
   });
 }
 
-Task<Result<std::optional<TableState>>> Transaction::lock_relation(QualifiedName name) {
-  CO_RETURN_IF_ERROR(co_await lock_name(name));
+Task<Result<std::optional<TableState>>> Transaction::lock_relation(QualifiedName name,
+                                                                   RelationLock lock) {
+  CO_RETURN_IF_ERROR(co_await lock_name(name, lock));
   while (true) {
     const std::shared_ptr<const CatalogSnapshot> snapshot = manager_.catalog_.get_snapshot();
     const TableEntry* entry = write_set_.find_relation(*snapshot, name);
     if (entry == nullptr) co_return std::nullopt;
-    if (write_set_.is_open(entry->id)) co_return write_set_.get_tables().at(entry->id).current;
-    // `name` may be that of an index, whose table can change until its own name is locked.
-    if (holds_name(entry->name)) {
-      CO_RETURN_IF_ERROR(co_await open_table(entry->id));
-    } else {
-      CO_RETURN_IF_ERROR(co_await lock_name(entry->name));
+    const TableId id = entry->id;
+    if (lock.is_table_shared ? write_set_.is_open(id) : write_set_.is_exclusive(id)) {
+      if (!lock.is_table_shared) CO_RETURN_IF_ERROR(co_await tables_.flush_rows());
+      co_return write_set_.get_table(id).current;
     }
+    // `name` may be that of an index, whose table can change until its own name is locked.
+    Task<Status> step = !holds_name(entry->name, lock) ? lock_name(entry->name, lock)
+                        : lock.is_table_shared         ? open_shared_table(id)
+                                                       : open_exclusive_table(id);
+    CO_RETURN_IF_ERROR(co_await std::move(step));
   }
 }
 
@@ -73,19 +77,28 @@ Task<Result<bool>> Transaction::lock_unused_name(QualifiedName name) {
   co_return is_unused();
 }
 
-Task<Status> Transaction::open_table(TableId table) {
-  std::optional<TableState> state = dependencies_.add_predecessor(table);
-  if (!state) {
-    // A proposal may have been committed since the caller's snapshot.
-    const std::shared_ptr<const CatalogSnapshot> snapshot = manager_.catalog_.get_snapshot();
-    const TableEntry* entry = snapshot->find_table(table);
-    if (entry == nullptr) co_return Status();
-    state = TableState{*entry};
-    CO_ASSIGN_OR_RETURN(state->version,
-                        co_await manager_.catalog_.load_table(*entry, &limits_.interruption));
+Task<Status> Transaction::open_exclusive_table(TableId table) {
+  CO_ASSIGN_OR_RETURN(NewestVersion newest, dependencies_.add_predecessor(table));
+  CO_ASSIGN_OR_RETURN(TableState base, co_await tables_.load_state(table, std::move(newest.state)));
+  if (pinned_snapshot_) CO_RETURN_IF_ERROR(co_await check_pinned_version(base));
+  TableState current = base;
+  if (write_set_.is_open(table) && write_set_.get_table(table).is_changed()) {
+    CO_ASSIGN_OR_RETURN(current, co_await tables_.merge_changes(&write_set_.get_table(table), base,
+                                                                PendingRowList()));
   }
-  if (pinned_snapshot_) CO_RETURN_IF_ERROR(co_await check_pinned_version(*state));
-  write_set_.open_table(*std::move(state));
+  write_set_.open_table(std::move(base));
+  write_set_.set_state(table, std::move(current));
+  co_return Status();
+}
+
+Task<Status> Transaction::open_shared_table(TableId table) {
+  CO_ASSIGN_OR_RETURN(TableState base, co_await tables_.load_state(table, std::nullopt));
+  if (pinned_snapshot_) {
+    const TableEntry* pinned = pinned_snapshot_->find_table(table);
+    if (pinned == nullptr || pinned->definition_version != base.entry.definition_version)
+      co_return make_concurrent_update_error(base.entry.name);
+  }
+  write_set_.open_shared_table(std::move(base));
   co_return Status();
 }
 
@@ -99,9 +112,7 @@ Task<Status> Transaction::check_pinned_version(const TableState& state) const {
       if (version->origin.value_or(pinned->version) == state.version->origin) co_return Status();
     }
   }
-  co_return make_error(ErrorCode::kSerializationFailure,
-                       "could not serialize access due to concurrent update of table \"{}\"",
-                       state.entry.name.name);
+  co_return make_concurrent_update_error(state.entry.name);
 }
 
 void Transaction::create_table(const QualifiedName& name, TableVersion version) {
@@ -114,6 +125,7 @@ void Transaction::create_table(const QualifiedName& name, TableVersion version) 
 void Transaction::update_table(TableEntry entry, TableVersion version, ChangeKind kind) {
   const TableId id = entry.id;
   FENCELINE_ASSERT(!is_committing_);
+  FENCELINE_ASSERT(!write_set_.get_pending_tables().contains(id));
   FENCELINE_ASSERT(kind == ChangeKind::kStructure || write_set_.find_version(id) != nullptr);
   version.table_id = id;
   if (kind == ChangeKind::kStorageLayout) {
@@ -136,52 +148,38 @@ void Transaction::drop_table(TableId table) {
   write_set_.set_state(table, std::nullopt);
 }
 
+void Transaction::update_partitions(TableId table, const TableVersion& version,
+                                    std::span<const std::uint32_t> partitions) {
+  FENCELINE_ASSERT(!is_committing_);
+  const OpenTable& open = write_set_.get_table(table);
+  if (!open.shared) return update_table(open.current->entry, version, ChangeKind::kRows);
+  for (const std::uint32_t index : partitions) {
+    FENCELINE_ASSERT(open.owns_partition(index));
+    write_set_.set_partition(table, index, version.partitions[index].content);
+  }
+}
+
+void Transaction::add_pending_rows(TableId table, PendingRowList rows, bool changes_keys) {
+  FENCELINE_ASSERT(!is_committing_);
+  write_set_.add_pending_rows(table, std::move(rows), changes_keys);
+}
+
 Transaction::Savepoint Transaction::create_savepoint() const {
-  FENCELINE_ASSERT(insert_buffer_.is_empty());
-  return {write_set_, uploader_->get_mark(), deferred_change_};
+  return {write_set_, uploader_->get_mark(), deferred_change_, locks_.get_row_lock_count()};
 }
 
 void Transaction::roll_back_to(const Savepoint& savepoint) {
+  discard_changes_after(savepoint);
+  locks_.release_row_locks(savepoint.row_lock_count);
+}
+
+void Transaction::discard_changes_after(const Savepoint& savepoint) {
   FENCELINE_ASSERT(!is_committing_);
-  insert_buffer_.discard_rows();
   write_set_ = savepoint.write_set;
   deferred_change_ = savepoint.deferred_change;
   uploader_->roll_back(savepoint.mark);
 }
 
-void Transaction::release_replaced_objects() {
-  // The buffer checks keys in the version that preceded its own writes.
-  if (insert_buffer_.is_empty()) uploader_->release_replaced_objects();
-}
-
-Task<Result<Lsn>> Transaction::commit(CommitOptions options) {
-  FENCELINE_ASSERT(!is_committing_);
-  CO_RETURN_IF_ERROR(locks_.check_validity());
-  if (deferred_change_) CO_RETURN_IF_ERROR(co_await deferred_change_(*this));
-  CO_RETURN_IF_ERROR(co_await insert_buffer_.flush_rows());
-  is_committing_ = true;
-  // Also if no table changed: a cursor WITH HOLD can read a table that was created and dropped.
-  const Executor executor = co_await asio::this_coro::executor;
-  uploader_->start_deferred_uploads(executor, 0);
-
-  const auto tables = write_set_.get_tables() | std::views::values;
-  for (const OpenTable& table : tables) FENCELINE_ASSERT(holds_added_names(table));
-  if (std::ranges::none_of(tables, &OpenTable::is_changed)) {
-    CO_RETURN_IF_ERROR(co_await dependencies_.wait_before_reply(options.empty_commit));
-    co_return manager_.catalog_.get_snapshot()->get_lsn();
-  }
-  CO_RETURN_IF_ERROR(co_await dependencies_.wait_before_reply(reply::Commit()));
-  CO_ASSIGN_OR_RETURN(PreparedCommit prepared,
-                      co_await prepare_commit(write_set_, *uploader_, manager_.cache_));
-  prepared.changes_definitions |= keeps_locks_;
-  CO_RETURN_IF_ERROR(check_interrupts());
-  if (options.check_client) CO_RETURN_IF_ERROR(options.check_client());
-  CO_ASSIGN_OR_RETURN(ProposedCommit proposed,
-                      ProposedCommit::propose_changes(std::move(prepared), manager_.log_,
-                                                      manager_.proposed_versions_,
-                                                      manager_.lock_validator_, uploader_, locks_));
-  co_return co_await std::move(proposed).wait_for_decision(dependencies_.list_upload_reports(),
-                                                           limits_, options.check_client);
-}
+void Transaction::release_replaced_objects() { uploader_->release_replaced_objects(); }
 
 }  // namespace fenceline

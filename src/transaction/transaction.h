@@ -8,9 +8,10 @@
 #include "block_storage/partition_writer.h"
 #include "catalog/catalog.h"
 #include "transaction/commit_dependencies.h"
-#include "transaction/insert_buffer.h"
+#include "transaction/commit_queue.h"
 #include "transaction/lock_set.h"
-#include "transaction/proposed_commit.h"
+#include "transaction/row_locker.h"
+#include "transaction/table_access.h"
 #include "transaction/uploader.h"
 #include "transaction/write_set.h"
 
@@ -49,6 +50,7 @@ class TransactionManager {
   LockTable lock_table_;
   std::atomic<std::uint32_t> table_counter_ = 0;
   ProposedVersions proposed_versions_{catalog_};
+  CommitQueue commit_queue_;
 };
 
 enum class ChangeKind : std::uint8_t {
@@ -60,6 +62,15 @@ enum class ChangeKind : std::uint8_t {
   kStructure,
 };
 
+struct RelationLock {
+  LockMode mode = LockMode::kAccessExclusive;
+  /// See `SharedTable`. Only kAccessExclusive allows false.
+  bool is_table_shared = false;
+  LockWaitPolicy wait_policy = LockWaitPolicy::kWait;
+};
+
+inline constexpr RelationLock kRowChangeLock{LockMode::kRowExclusive, true};
+
 struct CommitOptions {
   /// Can fail the commit directly before its proposal.
   ClientCheck check_client;
@@ -67,12 +78,12 @@ struct CommitOptions {
   reply::EmptyCommit empty_commit;
 };
 
-/// The uncommitted changes of one session. It owns a `LockSet`, a `WriteSet`, `CommitDependencies`
-/// and an `Uploader`, and has the operations that involve several of them. Destroying it rolls the
-/// changes back. After an error, only `roll_back_to` makes it usable again. Used from one
-/// single-threaded executor.
+/// The uncommitted changes of one session. It owns the parts that docs/architecture.md lists, and
+/// has the operations that involve several of them. Destroying it rolls the changes back. After an
+/// error, only `roll_back_to` makes it usable again. Used from one single-threaded executor.
 ///
-/// Invariant: a table enters the write set only under its lock and with its predecessor recorded.
+/// Invariant: a table enters the write set only under its lock, and a proposed version only with
+/// its predecessor recorded.
 class Transaction {
  public:
   using DeferredChange = std::function<Task<Status>(Transaction&)>;
@@ -81,9 +92,10 @@ class Transaction {
     WriteSet write_set;
     Uploader::Mark mark;
     DeferredChange deferred_change;
+    std::size_t row_lock_count = 0;
   };
 
-  /// With `pinned_snapshot` (REPEATABLE READ), a table that changed since cannot be written.
+  /// With `pinned_snapshot` (REPEATABLE READ), rows that changed since cannot be written.
   /// Errors: kReadOnlyTransaction.
   static Result<std::unique_ptr<Transaction>> begin(
       TransactionManager& manager, std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
@@ -92,12 +104,17 @@ class Transaction {
   LockSet& get_locks() { return locks_; }
   const WriteSet& get_write_set() const { return write_set_; }
   CommitDependencies& get_dependencies() { return dependencies_; }
-  InsertBuffer& get_insert_buffer() { return insert_buffer_; }
+  RowLocker& get_row_locker() { return row_locker_; }
+  TableAccess& get_tables() { return tables_; }
   WriterServices get_writer_services() {
     return {{manager_.cache_, &limits_.interruption}, *uploader_, manager_.runtime_, throttle_};
   }
   const std::filesystem::path& get_spill_directory() const { return manager_.spill_directory_; }
 
+  /// For a transaction whose statements so far, such as LOCK TABLE, have needed no snapshot.
+  void pin_snapshot(std::shared_ptr<const CatalogSnapshot> snapshot) {
+    pinned_snapshot_ = std::move(snapshot);
+  }
   /// See `WaitLimits`.
   void set_lock_timeout(Duration timeout) { limits_.lock_timeout = timeout; }
   /// Errors: kQueryCanceled.
@@ -106,25 +123,37 @@ class Transaction {
   [[nodiscard]] Status check_locks() const { return locks_.check_validity(); }
 
   /// Locks `name`, and opens the table that has it or has an index of that name, if there is one.
-  Task<Result<std::optional<TableState>>> lock_relation(QualifiedName name);
+  /// Of a shared table, only the definition and the list of partitions are current.
+  Task<Result<std::optional<TableState>>> lock_relation(QualifiedName name, RelationLock lock = {});
+  /// Makes the only open table, which is shared, exclusive without a lock: its other writers cannot
+  /// commit until this transaction is proposed or ends. Only a kStorageLayout change may follow,
+  /// of no partition that another transaction can own.
+  Task<Result<TableState>> open_for_commit(TableId table);
   /// Locks `name` for a new relation. Returns false if a relation has it, whose lock it then does
   /// not wait for.
   Task<Result<bool>> lock_unused_name(QualifiedName name);
 
   /// The caller has locked each of the table's names.
   void create_table(const QualifiedName& name, TableVersion version);
-  /// Replaces an open table. The caller has locked each name that it adds.
+  /// Replaces an exclusive table. The caller has locked each name that it adds.
   void update_table(TableEntry entry, TableVersion version, ChangeKind kind);
   void drop_table(TableId table);
+  /// Replaces `partitions` of `table`, which the transaction owns, with those of `version`.
+  void update_partitions(TableId table, const TableVersion& version,
+                         std::span<const std::uint32_t> partitions);
+  /// See `WriteSet`. The transaction has locked `rows`.
+  void add_pending_rows(TableId table, PendingRowList rows, bool changes_keys);
   /// For a change of rows that statements read without a wait for predecessors, as for definitions.
   void keep_locks_until_decision() { keeps_locks_ = true; }
   /// Replaces the change that `commit` applies first, and whose locks are thus never held during a
   /// wait for the client. `change` may be empty.
   void set_deferred_change(DeferredChange change) { deferred_change_ = std::move(change); }
 
-  /// The insert buffer must be empty.
   Savepoint create_savepoint() const;
+  /// Also releases the later locks of partitions and keys.
   void roll_back_to(const Savepoint& savepoint);
+  /// Keeps all locks.
+  void discard_changes_after(const Savepoint& savepoint);
   /// Spares the upload of blocks that this transaction wrote and then replaced. Call it only
   /// between statements, and while no savepoint or cursor can read an earlier version of a table.
   void release_replaced_objects();
@@ -132,6 +161,9 @@ class Transaction {
   /// `release_replaced_objects` must not have been called.
   Task<Status> wait_for_uploads() { return uploader_->wait_for_uploads(); }
 
+  /// Orders the commit before those that begin later. No lock or change may follow. `commit` calls
+  /// it.
+  void enter_commit_queue();
   /// Returns a position that includes the changes, and all that the transaction has read. No lock
   /// or change may follow. Errors: kSerializationFailure; kCommitOutcomeUnknown; kQueryCanceled and
   /// kLockNotAvailable, but only until its uploads have ended.
@@ -143,12 +175,29 @@ class Transaction {
               std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
               const Interruption& interruption, std::int32_t process_id);
 
-  Task<Status> lock_name(const QualifiedName& name);
-  bool holds_name(const QualifiedName& name) const;
+  using MemberList = std::span<const std::shared_ptr<const SharedChanges>>;
+
+  Task<Status> lock_name(const QualifiedName& name, RelationLock lock = {});
+  bool holds_name(const QualifiedName& name, RelationLock lock = {}) const;
   bool holds_added_names(const OpenTable& table) const;
-  Task<Status> open_table(TableId table);
+  Task<Status> open_exclusive_table(TableId table);
+  Task<Status> open_shared_table(TableId table);
   /// Errors: kSerializationFailure if the rows or the definition differ from the pinned ones.
   Task<Status> check_pinned_version(const TableState& state) const;
+
+  // transaction_commit.cpp
+  /// Releases the locks that the proposal replaces.
+  Task<Result<ProposedCommit>> wait_for_proposal(const ClientCheck& check_client);
+  /// Returns null unless the transaction has only pending rows.
+  std::shared_ptr<const SharedChanges> make_shared_changes(
+      const std::vector<LockUse>& writes) const;
+  /// Proposes the own changes and, unless that fails, those of members.
+  Task<Result<ProposedCommit>> propose_changes(std::span<const LockUse> writes,
+                                               const ClientCheck& check_client);
+  Task<Result<PreparedCommit>> prepare_changes(std::span<const LockUse> writes, MemberList members);
+  /// Makes `table` exclusive in `merged`, with the newest version as its base.
+  Task<Status> merge_table(TableId table, PendingRowList member_rows, WriteSet& merged,
+                           std::vector<ProposalPointer>& predecessors);
 
   TransactionManager& manager_;
   WaitLimits limits_;
@@ -162,7 +211,12 @@ class Transaction {
   bool is_committing_ = false;
   DeferredChange deferred_change_;
   RewriteThrottle throttle_;
-  InsertBuffer insert_buffer_{*this};
+  RowLocker row_locker_{
+      manager_.catalog_, manager_.proposed_versions_, locks_, write_set_, dependencies_,
+      pinned_snapshot_};
+  TableAccess tables_{manager_.catalog_, locks_, write_set_, dependencies_, get_writer_services()};
+  /// The last member, because a leader can use `locks_` until it is destroyed.
+  std::optional<CommitQueue::Ticket> ticket_;
 };
 
 }  // namespace fenceline

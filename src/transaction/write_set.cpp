@@ -16,6 +16,12 @@ std::vector<std::string> list_index_names(const TableDefinition& definition) {
 
 }  // namespace
 
+bool OpenTable::is_changed() const {
+  if (!pending_rows.is_empty()) return true;
+  if (shared) return !shared->partitions.empty();
+  return (base ? base->version : nullptr) != (current ? current->version : nullptr);
+}
+
 const TableEntry* WriteSet::find_relation(const CatalogSnapshot& snapshot,
                                           const QualifiedName& name) const {
   if (const auto own = names_.find(name); own != names_.end())
@@ -40,26 +46,64 @@ std::shared_ptr<const TableVersion> WriteSet::find_version(TableId table) const 
 
 bool WriteSet::has_changed_definition(TableId table) const {
   if (!is_open(table)) return false;
-  const auto& [base, current] = tables_.at(table);
+  const auto& [base, current, shared, pending_rows] = tables_.at(table);
   return !base || !current || base->entry.definition_version != current->entry.definition_version;
 }
 
 bool WriteSet::has_changed_name_or_columns(TableId table) const {
   if (!has_changed_definition(table)) return false;
-  const auto& [base, current] = tables_.at(table);
+  const auto& [base, current, shared, pending_rows] = tables_.at(table);
   return !base || !current || base->entry.name != current->entry.name ||
          base->version->definition->columns != current->version->definition->columns;
 }
 
 void WriteSet::open_table(TableState base) {
   const TableId id = base.entry.id;
-  FENCELINE_ASSERT(!is_open(id));
-  tables_[id].base = base;
+  FENCELINE_ASSERT(!is_exclusive(id));
+  tables_[id] = {base};
+  pending_tables_.erase(id);
   set_state(id, std::move(base));
+}
+
+void WriteSet::open_shared_table(TableState base) {
+  const TableId id = base.entry.id;
+  FENCELINE_ASSERT(!is_open(id));
+  open_table(std::move(base));
+  tables_[id].shared.emplace();
+}
+
+void WriteSet::set_view(TableState base, ReadPosition position,
+                        std::shared_ptr<const TableVersion> view) {
+  OpenTable& table = tables_.at(base.entry.id);
+  FENCELINE_ASSERT(base.entry.definition_version == table.base->entry.definition_version);
+  table.shared.value().position = position;
+  table.current = {base.entry, std::move(view)};
+  table.base = std::move(base);
+}
+
+void WriteSet::set_partition(TableId table, std::uint32_t index, PartitionContent content) {
+  tables_.at(table).shared.value().partitions[index] =
+      std::make_shared<PartitionContent>(std::move(content));
+}
+
+void WriteSet::add_pending_rows(TableId id, PendingRowList rows, bool changes_keys) {
+  OpenTable& table = tables_.at(id);
+  table.pending_rows.add_rows(std::move(rows));
+  if (table.shared) table.shared->has_changed_keys |= changes_keys;
+  pending_tables_.insert(id);
+}
+
+PendingRowList WriteSet::take_owned_rows(TableId id) {
+  OpenTable& table = tables_.at(id);
+  PendingRowList rows =
+      table.pending_rows.take_rows(std::bind_front(&OpenTable::owns_partition, &table));
+  if (table.pending_rows.is_empty()) pending_tables_.erase(id);
+  return rows;
 }
 
 void WriteSet::set_state(TableId table, std::optional<TableState> state) {
   FENCELINE_ASSERT(state ? state->entry.id == table : is_open(table));
+  FENCELINE_ASSERT(!is_shared(table));
   std::optional<TableState>& current = tables_[table].current;
   if (current) {
     for (const QualifiedName& name : list_relation_names(current->entry)) names_.erase(name);

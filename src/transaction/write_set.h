@@ -3,10 +3,13 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "catalog/catalog_snapshot.h"
 #include "catalog/table_version.h"
+#include "transaction/pending_rows.h"
+#include "transaction/write_history.h"
 
 namespace fenceline {
 
@@ -17,16 +20,32 @@ struct TableState {
   std::shared_ptr<const TableVersion> version;
 };
 
+/// A table whose other rows other transactions can change. Its definition and its list of
+/// partitions are constant.
+struct SharedTable {
+  /// Of `OpenTable::base`.
+  ReadPosition position;
+  /// The contents of the partitions that the transaction has locked and written, by index.
+  std::map<std::uint32_t, std::shared_ptr<const PartitionContent>> partitions;
+  /// Whether an UPDATE has changed the primary key of a pending row.
+  bool has_changed_keys = false;
+};
+
 /// A table that a transaction has locked or created.
 struct OpenTable {
-  bool is_changed() const {
-    return (base ? base->version : nullptr) != (current ? current->version : nullptr);
+  bool is_changed() const;
+  bool owns_partition(std::uint32_t index) const {
+    return !shared || shared->partitions.contains(index);
   }
 
   /// Absent for a table that the transaction created.
   std::optional<TableState> base;
   /// Absent for a table that it dropped.
   std::optional<TableState> current;
+  /// If it is present, `base` and `current` are only what the last statement has read; see
+  /// `TableAccess::update_view`. Otherwise `current` lacks the pending rows.
+  std::optional<SharedTable> shared;
+  PendingRows pending_rows;
 };
 
 /// The open tables of one transaction, which replace their committed versions in its statements.
@@ -35,6 +54,12 @@ class WriteSet {
  public:
   const std::map<TableId, OpenTable>& get_tables() const { return tables_; }
   bool is_open(TableId table) const { return tables_.contains(table); }
+  /// The reference is valid until a rollback.
+  const OpenTable& get_table(TableId table) const { return tables_.at(table); }
+  bool is_shared(TableId table) const { return is_open(table) && get_table(table).shared; }
+  bool is_exclusive(TableId table) const { return is_open(table) && !get_table(table).shared; }
+  /// The tables that have pending rows.
+  const std::set<TableId>& get_pending_tables() const { return pending_tables_; }
 
   /// Like `CatalogSnapshot::find_relation`, with the changes applied.
   const TableEntry* find_relation(const CatalogSnapshot& snapshot, const QualifiedName& name) const;
@@ -48,15 +73,27 @@ class WriteSet {
   /// The same, except for changes that keep its name and columns.
   bool has_changed_name_or_columns(TableId table) const;
 
-  /// Adds a table that is not open.
+  /// Makes a table exclusive that is not. A shared one loses its changes.
   void open_table(TableState base);
-  /// Replaces an open table, creates a new one or, without `state`, drops it.
+  /// Adds a table that is not open.
+  void open_shared_table(TableState base);
+  /// Replaces an exclusive table, creates a new one or, without `state`, drops it.
   void set_state(TableId table, std::optional<TableState> state);
+
+  /// These two are for a shared table.
+  void set_view(TableState base, ReadPosition position, std::shared_ptr<const TableVersion> view);
+  void set_partition(TableId table, std::uint32_t index, PartitionContent content);
+
+  /// See `PendingRows::add_rows` and `SharedTable::has_changed_keys`.
+  void add_pending_rows(TableId table, PendingRowList rows, bool changes_keys);
+  /// Removes and returns the pending rows of the partitions that the transaction owns.
+  PendingRowList take_owned_rows(TableId table);
 
  private:
   std::map<TableId, OpenTable> tables_;
   /// The current names of `tables_`, and of their indexes.
   std::map<QualifiedName, TableId> names_;
+  std::set<TableId> pending_tables_;
 };
 
 }  // namespace fenceline

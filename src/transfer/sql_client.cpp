@@ -132,7 +132,8 @@ Result<std::uint64_t> SqlClient::fetch_integer(const std::string& sql) {
 
 Status SqlClient::commit() {
   constexpr std::string_view kUnknownOutcome =
-      "the outcome of the commit is unknown, and the rows may still appear; commit a change to the "
+      "the outcome of the commit is unknown, and the rows may still appear; run LOCK TABLE and "
+      "commit a change to the "
       "table, then query it on that connection, and retry only if the rows are absent";
   const TerminationGuard guard(
       {.message = fmt::format("fenceline: interrupted: {}\n", kUnknownOutcome)});

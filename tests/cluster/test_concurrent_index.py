@@ -120,6 +120,7 @@ def test_build_follows_changes_and_blocks_none(start_index_cluster, key, stateme
         wait_until(lambda: cluster.store.get_fault(hold)["held"])
         with writer.transaction():
             writer.execute("SET LOCAL lock_timeout = '3s'; INSERT INTO lines VALUES (0, 2, -1)")
+            writer.execute("LOCK lines")
             wait_count = count_lock_waits(cluster)
             cluster.store.remove_fault(hold)
             # The step has read its snapshot, and is installed directly after these changes.

@@ -32,6 +32,8 @@ def create_table(client, name):
 
 
 def increment_amount(client, statement_count, table="t"):
+    # After DDL, each statement writes blocks instead of pending rows.
+    client.execute(f"ALTER TABLE {table} ALTER amount DROP DEFAULT")
     for _ in range(statement_count):
         client.execute(f"UPDATE {table} SET amount = amount + 1 WHERE id = {ROW_COUNT}")
 

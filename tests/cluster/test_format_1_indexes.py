@@ -216,7 +216,7 @@ def change_during_migration(store, directory, statements):
         server.wait_until_ready()
         wait_until(lambda: store.admin.get_fault(hold)["held"])
         with psycopg.connect(server.dsn) as writer:
-            writer.execute("DELETE FROM events WHERE day = 3")
+            writer.execute("LOCK events; DELETE FROM events WHERE day = 3")
             store.admin.remove_fault(hold)
             wait_until(lambda: count_transaction_waits(server.http_url, "lock"))
             writer.execute(statements)
@@ -242,7 +242,9 @@ def test_migration_continues_after_a_partition_shrinks(store, tmp_path):
 
 @pytest.mark.uninstrumented("the commit of the migration must end within lock_timeout")
 def test_migration_reads_no_block_under_the_lock(store, tmp_path):
-    update = "UPDATE events SET code = 500 WHERE day = 0 AND id = 1"
+    # The DDL writes the pending row, so that the commit reads no block.
+    update = """UPDATE events SET code = 500 WHERE day = 0 AND id = 1;
+        ALTER TABLE events ALTER code DROP DEFAULT"""
     with change_during_migration(store, tmp_path / "server", update) as (_, writer):
         hold = store.admin.add_fault("hold_after", method="GET", key="*.parquet")
         writer.commit()

@@ -85,7 +85,7 @@ def test_rebuild_does_not_hide_an_earlier_change_from_repeatable_read(rebuild_cl
         connection.execute("DELETE FROM codes WHERE id <= 67000")
         wait_until(lambda: get_rebuild_count(cluster) == 1)
         with pytest.raises(psycopg.errors.SerializationFailure):
-            writer.execute("DELETE FROM codes WHERE id = 70000")
+            writer.execute("DELETE FROM codes WHERE id = 67000")
     check_lookups(connection)
 
 

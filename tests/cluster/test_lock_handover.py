@@ -84,9 +84,8 @@ def start_until_waiting(cluster, executor, function, *arguments):
         "SELECT * FROM parent FOR UPDATE",
         "SELECT * FROM parent FOR KEY SHARE",
         "EXPLAIN ANALYZE SELECT * FROM parent WHERE id = 1 FOR UPDATE",
-        "DELETE FROM parent WHERE id = 2",
-        "INSERT INTO parent VALUES (1) ON CONFLICT DO NOTHING",
-        "INSERT INTO child VALUES (0); SAVEPOINT s; DELETE FROM parent; ROLLBACK TO s",
+        "LOCK parent IN EXCLUSIVE MODE",
+        "INSERT INTO child VALUES (0); SAVEPOINT s; TRUNCATE parent; ROLLBACK TO s",
         "UPDATE parent SET memo = 'changed'",
     ],
 )
@@ -108,9 +107,9 @@ def test_next_lock_holder_sees_the_commit_of_the_previous_one(
 def test_lock_that_outlasts_a_rollback_orders_reads_of_other_tables(cluster, connect, executor):
     first, second = connect(), connect()
     second.execute("BEGIN; CREATE TABLE unrelated (id int); SAVEPOINT s")
-    first.execute("BEGIN; UPDATE parent SET memo = 'changed'; INSERT INTO child VALUES (1)")
+    first.execute("BEGIN; DELETE FROM parent; INSERT INTO child VALUES (1)")
     with hold_commit(cluster.store, first.execute, "COMMIT"):
-        second.execute("INSERT INTO parent VALUES (7); ROLLBACK TO s")
+        second.execute("INSERT INTO parent VALUES (1); ROLLBACK TO s")
         read = start_until_waiting(cluster, executor, second.execute, "TABLE child")
     assert read.result().fetchall() == [(1,)]
 
@@ -133,7 +132,7 @@ def test_write_follows_a_name_that_is_shadowed_during_its_lock_wait(
     cluster, connect, executor, schema, sql, expected_ids
 ):
     holder = connect()
-    holder.execute("BEGIN; SELECT * FROM parent FOR UPDATE")
+    holder.execute("BEGIN; LOCK parent")
     write = start_until_waiting(cluster, executor, run_write, connect(), sql)
     holder.execute(f"CREATE TABLE {schema}.parent (id int); INSERT INTO parent VALUES (1); COMMIT")
     write.result()
@@ -145,8 +144,9 @@ def test_write_follows_a_name_that_is_shadowed_during_its_wait_for_a_commit(
     cluster, connect, executor, schema
 ):
     first, second, creator = connect(), connect(), connect()
-    with hold_commit(cluster.store, first.execute, "INSERT INTO parent VALUES (2)", count=1):
-        sql = "INSERT INTO parent VALUES (3) RETURNING id"
+    with hold_commit(cluster.store, first.execute, "UPDATE parent SET id = 2", count=1):
+        second.execute("BEGIN; INSERT INTO parent VALUES (1)")
+        sql = "INSERT INTO parent VALUES (3) RETURNING id; COMMIT"
         write = start_until_waiting(cluster, executor, second.execute, sql)
         creator.execute(f"CREATE TABLE {schema}.parent (id int)")
     assert write.result().fetchall() == [(3,)]
@@ -214,22 +214,22 @@ def test_commit_follows_the_previous_writer_of_a_rolled_back_table(
     first, second = connect(), connect()
     second.execute("BEGIN; INSERT INTO child VALUES (1); SAVEPOINT s")
 
-    def commit_and_count_rows():
+    def commit_and_read_id():
         second.execute("ROLLBACK TO s; COMMIT")
-        return second.execute("SELECT count(*) FROM parent").fetchone()
+        return second.execute("SELECT id FROM parent").fetchone()
 
-    with hold_commit(cluster.store, first.execute, "INSERT INTO parent VALUES (6)", count=1):
+    with hold_commit(cluster.store, first.execute, "UPDATE parent SET id = 6", count=1):
         second.pgconn.prepare(b"add_parent", b"INSERT INTO parent VALUES ($1)")
         if parameter is None:
             with expect_error("42704"):
-                second.execute("INSERT INTO parent VALUES (7); SHOW missing")
+                second.execute("INSERT INTO parent VALUES (1); SHOW missing")
         else:
-            for value in (b"7", parameter):
+            for value in (b"1", parameter):
                 result = second.pgconn.exec_prepared(b"add_parent", [value])
                 sqlstate = result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
                 assert sqlstate == (None if value.isdigit() else b"22P02")
-        row_count = start_until_waiting(cluster, executor, commit_and_count_rows)
-    assert row_count.result() == (2,)
+        row = start_until_waiting(cluster, executor, commit_and_read_id)
+    assert row.result() == (6,)
 
 
 CHILD_ROW_COUNT = "SELECT row_count FROM fenceline.tables WHERE table_name = 'child'"
@@ -238,10 +238,13 @@ CHILD_ROW_COUNT = "SELECT row_count FROM fenceline.tables WHERE table_name = 'ch
 @pytest.mark.parametrize(
     ("script", "query"),
     [
-        (f"BEGIN; UPDATE parent SET id = 10 + ({CHILD_ROW_COUNT})", "SELECT id - 10 FROM parent"),
+        (
+            f"BEGIN; INSERT INTO parent VALUES (1); UPDATE parent SET id = 10 + ({CHILD_ROW_COUNT})",
+            "SELECT id - 10 FROM parent",
+        ),
         (
             """BEGIN; CREATE TABLE unrelated (id int); SAVEPOINT s;
-            INSERT INTO parent VALUES (7); ROLLBACK TO s""",
+            INSERT INTO parent VALUES (1); ROLLBACK TO s""",
             CHILD_ROW_COUNT,
         ),
     ],
@@ -256,7 +259,7 @@ def test_system_view_shows_the_commit_of_the_previous_lock_holder(
         second.execute(script)
         return second.execute(query).fetchone()
 
-    first.execute("BEGIN; UPDATE parent SET memo = 'changed'; INSERT INTO child VALUES (1)")
+    first.execute("BEGIN; DELETE FROM parent; INSERT INTO child VALUES (1)")
     with hold_commit(cluster.store, first.execute, "COMMIT"):
         row_count = start_until_waiting(cluster, executor, count_children)
     assert row_count.result() == (1,)
@@ -272,7 +275,7 @@ def test_next_writer_sees_a_change_of_its_user(
     holder, user = connect(), f"revoked_{next(numbers)}"
     holder.execute(f"CREATE USER {user} SUPERUSER PASSWORD 'p'")
     with cluster.connect(user=user, password="p") as writer:
-        holder.execute("BEGIN; INSERT INTO parent VALUES (2)")
+        holder.execute("BEGIN; INSERT INTO parent VALUES (2); SELECT * FROM parent FOR SHARE")
         write = start_blocked_statement(cluster, executor, writer, sql)
         with hold_commit(cluster.store, holder.execute, f"{revocation.format(user)}; COMMIT"):
             pass
@@ -284,7 +287,7 @@ def test_next_writer_sees_a_change_of_its_user(
 def test_read_uses_the_current_lock_timeout(cluster, connect):
     first, second = connect(), connect()
     with hold_commit(cluster.store, first.execute, "DELETE FROM parent"):
-        second.execute("BEGIN; INSERT INTO parent VALUES (7); SET LOCAL lock_timeout = '50ms'")
+        second.execute("BEGIN; INSERT INTO parent VALUES (1); SET LOCAL lock_timeout = '50ms'")
         with expect_error("55P03"):
             second.execute("TABLE parent")
 
@@ -460,7 +463,8 @@ def test_second_parse_needs_a_new_description_after_an_own_change(connect, schem
         ("BEGIN", "", "", b"40001"),
         ("SELECT 1", "", "cursor", b"40001"),
         ("SELECT 1", "", "", b"0A000"),
-        ("BEGIN", "named", "", b"0A000"),
+        ("BEGIN", "named", "", b"40001"),
+        ("SELECT 1", "named", "", b"0A000"),
     ],
 )
 def test_sqlstate_of_result_columns_that_change_between_parse_and_bind(
@@ -474,15 +478,15 @@ def test_sqlstate_of_result_columns_that_change_between_parse_and_bind(
         assert collect_sqlstates(client, execution) == [expected_sqlstate]
 
 
-@pytest.mark.xfail(reason="T131: the error is 0A000", raises=pytest.fail.Exception, strict=True)
 def test_newly_named_statement_runs_or_is_retryable_after_a_new_column(connect):
     with contextlib.closing(RawClient(connect())) as client:
         collect_sqlstates(client, make_run("BEGIN"))
         describe_statement(client, "TABLE child", "named")
         connect().execute("ALTER TABLE child ADD amount bigint")
         sqlstates = collect_sqlstates(client, [make_bind("named"), make_execute()])
-    if sqlstates == [b"0A000"]:
-        pytest.fail("sqlstate=0A000 is not retryable")
+        # As in PostgreSQL, this makes the driver discard the statement.
+        execution = [*make_run("ROLLBACK AND CHAIN"), make_bind("named"), make_execute()]
+        assert collect_sqlstates(client, execution) == [b"0A000"]
     assert sqlstates in ([], [b"40001"])
 
 
@@ -736,11 +740,11 @@ def test_binary_copy_refuses_the_type_of_a_replaced_column(
 def test_only_reads_of_a_rolled_back_table_wait_for_its_previous_writer(cluster, connect):
     first, second = connect(), connect()
     second.execute("CREATE TABLE locked (id int); SET lock_timeout = '50ms'")
-    with hold_commit(cluster.store, first.execute, "INSERT INTO parent VALUES (6)", count=1):
+    with hold_commit(cluster.store, first.execute, "DELETE FROM parent", count=1):
         second.execute("BEGIN; SELECT * FROM locked FOR UPDATE; INSERT INTO child VALUES (1)")
         second.execute("SAVEPOINT s")
         for statement in [
-            "UPDATE parent SET memo = 'a'",
+            "EXPLAIN ANALYZE SELECT * FROM parent FOR UPDATE",
             "TABLE parent",
             "INSERT INTO child SELECT id FROM parent",
         ]:

@@ -1,4 +1,4 @@
-"""A writer builds on the undecided commit of the previous writer of its table."""
+"""A writer builds on the undecided commit of the previous writer of its rows."""
 
 import contextlib
 import threading
@@ -53,13 +53,13 @@ def propose_commit(cluster, sql, is_failing):
 
 @pytest.mark.parametrize("is_failing", [False, True])
 def test_successor_shares_the_outcome_of_its_predecessor(cluster, connection, is_failing):
-    with propose_commit(cluster, "INSERT INTO t VALUES (1, 0)", is_failing) as pool:
-        successor = pool.submit(run_alone, cluster, "UPDATE t SET total = 5 WHERE id = 1")
+    with propose_commit(cluster, "UPDATE t SET total = 1", is_failing) as pool:
+        successor = pool.submit(run_alone, cluster, "UPDATE t SET total = total + 5")
         wait_until(lambda: count_pending_changes(connection) == 2)
         assert connection.execute("SELECT * FROM t").fetchall() == [(0, 0)]
     error = successor.exception()
     assert (error and error.sqlstate) == ("40001" if is_failing else None)
-    expected = [(0, 0)] if is_failing else [(0, 0), (1, 5)]
+    expected = [(0, 0)] if is_failing else [(0, 6)]
     assert connection.execute("SELECT * FROM t ORDER BY id").fetchall() == expected
 
 
@@ -74,8 +74,8 @@ def test_successor_shares_the_outcome_of_its_predecessor(cluster, connection, is
     ],
 )
 def test_client_learns_nothing_from_a_commit_that_fails(cluster, connection, sql):
-    with propose_commit(cluster, "INSERT INTO t VALUES (1, 0)", is_failing=True) as pool:
-        connection.execute("BEGIN; INSERT INTO t VALUES (2, 0)")
+    with propose_commit(cluster, "UPDATE t SET id = 1", is_failing=True) as pool:
+        connection.execute("BEGIN; INSERT INTO t VALUES (0, 0)")
         statement = pool.submit(connection.execute, sql)
         with contextlib.suppress(TimeoutError):
             statement.exception(timeout=0.3)
@@ -90,9 +90,9 @@ def test_repeatable_read_does_not_overwrite_an_undecided_commit(cluster, connect
 
 
 def test_savepoint_restores_the_version_of_the_predecessor(cluster, connection):
-    with propose_commit(cluster, "INSERT INTO t VALUES (1, 0)", is_failing=False):
+    with propose_commit(cluster, "UPDATE t SET id = 1", is_failing=False):
         connection.execute(
-            """BEGIN; INSERT INTO t VALUES (2, 0); SAVEPOINT s; INSERT INTO t VALUES (3, 0);
+            """BEGIN; INSERT INTO t VALUES (0, 0), (2, 0); SAVEPOINT s; INSERT INTO t VALUES (3, 0);
             ROLLBACK TO s; INSERT INTO t VALUES (4, 0)"""
         )
     connection.execute("COMMIT")
@@ -100,8 +100,8 @@ def test_savepoint_restores_the_version_of_the_predecessor(cluster, connection):
 
 
 def test_writer_does_not_build_on_a_proposal_whose_base_has_failed(cluster, connection):
-    with propose_commit(cluster, "INSERT INTO t VALUES (1, 0)", is_failing=True):
-        connection.execute("BEGIN; INSERT INTO t VALUES (2, 0)")
+    with propose_commit(cluster, "DELETE FROM t", is_failing=True):
+        connection.execute("BEGIN; INSERT INTO t VALUES (0, 0)")
     # If the commit were proposed, this would keep it undecided while the next writer starts.
     cluster.store.add_fault("hold_before", method="PUT", key="*/log/*", count=1, delay_ms=500)
     with ThreadPoolExecutor(1) as pool:

@@ -245,5 +245,5 @@ def test_migration_does_not_fail_a_repeatable_read_writer(format_1_store, tmp_pa
             assert first.execute("DELETE FROM lines WHERE month = 0").rowcount == 1988
             first.execute("COMMIT")
             with pytest.raises(psycopg.errors.SerializationFailure):
-                second.execute("DELETE FROM lines WHERE month = 1")
+                second.execute("DELETE FROM lines WHERE month = 0")
         wait_for_migration(store, old_keys)

@@ -151,5 +151,5 @@ def test_inserts_of_one_transaction_share_their_uploads(cluster, connections):
     with connection.transaction():
         connection.cursor().executemany("INSERT INTO t VALUES (%s)", [[n] for n in range(200)])
     assert (
-        sum(key.endswith(".parquet") for key in set(cluster.store.list_keys()) - initial_keys) == 2
+        sum(key.endswith(".parquet") for key in set(cluster.store.list_keys()) - initial_keys) == 1
     )

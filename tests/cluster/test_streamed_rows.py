@@ -85,23 +85,12 @@ def create_lines(client):
     "source",
     [
         "kinds",
-        pytest.param(
-            "generate_series(0, 4)",
-            marks=pytest.mark.xfail(
-                reason="M93: a join without a primary key holds all changed rows",
-                raises=AssertionError,
-                strict=True,
-            ),
-        ),
+        "generate_series(0, 4)",
     ],
 )
 def test_joined_update_exceeds_the_budget(client, source):
     create_lines(client)
-    client.execute("SAVEPOINT s")
-    try:
-        client.execute(f"UPDATE lines SET kind = kind + 10 FROM {source} k(n) WHERE kind = n")
-    except psycopg.errors.OutOfMemory:
-        client.execute("ROLLBACK TO s")
+    client.execute(f"UPDATE lines SET kind = kind + 10 FROM {source} k(n) WHERE kind = n")
     query = "SELECT count(*), bool_and(kind = id % 5 + 10) FROM lines"
     assert client.execute(query).fetchone() == (LINE_COUNT, True)
 

@@ -3,6 +3,9 @@ fenceline_add_library(transaction_simulator PUBLIC fenceline_pool_simulator
 # simulation.cpp replaces EventLoop::get_executor, so that no work leaves the simulation's thread.
 target_link_options(fenceline_transaction_simulator INTERFACE
                     "LINKER:--wrap=_ZNK9fenceline9EventLoop12get_executorEv")
+target_link_options(
+  fenceline_transaction_simulator INTERFACE
+  "LINKER:--wrap=_ZNK9fenceline11TableAccess16get_pending_sizeENS_10IdentifierINS_10TableIdTagEmEE")
 
 add_executable(fenceline-transaction-simulator main.cpp)
 target_link_libraries(fenceline-transaction-simulator PRIVATE fenceline_allocator

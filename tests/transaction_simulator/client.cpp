@@ -23,11 +23,12 @@ Workload Workload::generate_workload(simulator::Scheduler& scheduler) {
   using enum StatementKind;
   Workload workload{{kSelect, kSelect, kInsert, kInsert, kUpdate, kUpdate, kDelete}};
   for (const StatementKind kind :
-       {kSelect, kSelectForUpdate, kInsert, kInsertIfAbsent, kUpdate, kDelete, kCopy}) {
+       {kSelect, kSelectForUpdate, kInsert, kInsertIfAbsent, kUpdate, kUpdateKey, kDelete, kCopy}) {
     if (scheduler.draw_chance(0.5))
       workload.statement_kinds.insert(workload.statement_kinds.end(), 4, kind);
   }
-  for (const StatementKind kind : {kTruncate, kRecreateTable, kRecreateIndex, kExchange}) {
+  for (const StatementKind kind :
+       {kLockTable, kTruncate, kRecreateTable, kRecreateIndex, kExchange}) {
     if (scheduler.draw_chance(0.4)) workload.statement_kinds.push_back(kind);
   }
   workload.savepoint_probability = scheduler.draw_chance(0.7) ? 0.5 : 0;
@@ -98,6 +99,12 @@ void Client::handle_error(const TransactionRecord& transaction, const Error& err
 }
 
 Task<Status> Client::run_statement(TransactionRecord& transaction, Statement statement) {
+  if ((statement.kind == StatementKind::kInsertIfAbsent &&
+       statement.table_index == kKeylessTable) ||
+      (statement.kind == StatementKind::kLockTable &&
+       (transaction.mode == TransactionMode::kImplicit))) {
+    statement.kind = StatementKind::kInsert;
+  }
   if (transaction.mode != TransactionMode::kRepeatableRead)
     checker_.require_latest_state(transaction, server_.get_lsn());
   Result<StatementResult> result;
@@ -108,7 +115,8 @@ Task<Status> Client::run_statement(TransactionRecord& transaction, Statement sta
   }
   if (result || result.error().code == ErrorCode::kUniqueViolation ||
       result.error().code == ErrorCode::kCheckViolation) {
-    const Execution execution{statement, result ? *result : StatementResult{result.error().code}};
+    const Execution execution{statement, result ? *result : StatementResult{result.error().code},
+                              transaction.min_lsn};
     if (environment_.is_traced) {
       environment_.trace_event("transaction={} {}", transaction.index,
                                format_execution(statement, execution.result));
@@ -128,8 +136,7 @@ Task<Status> Client::run_block(TransactionRecord& transaction) {
   bool has_savepoint = false;
   bool follows_rollback = false;
   for (std::size_t count = 1 + scheduler.draw_index(5); count > 0; --count) {
-    // A lock outlasts an INSERT that is rolled back, and must order the next read. That sequence
-    // would otherwise be rare.
+    // A read after an INSERT that is rolled back with its predecessor would otherwise be rare.
     Statement statement = draw_statement();
     if (std::exchange(follows_rollback, false) && scheduler.draw_chance(0.7)) {
       statement.kind = StatementKind::kSelect;
@@ -176,16 +183,13 @@ Task<Status> Client::run_statements(TransactionRecord& transaction) {
 }
 
 Task<> Client::run_transaction(TransactionRecord& transaction) {
-  session_.set_client_check([this, &transaction] {
-    checker_.announce_proposal(transaction);
-    return Status();
-  });
   Status status = co_await run_statements(transaction);
   if (!status) co_return handle_error(transaction, status.error());
   // The end of the connection rolls back.
   if (environment_.is_stopping || environment_.scheduler.draw_chance(0.05)) co_return;
   environment_.trace_event("transaction={} sends COMMIT", transaction.index);
   checker_.require_latest_state(transaction, server_.get_lsn());
+  transaction.commit_time = Clock::now();
   Task<Status> commit = transaction.mode == TransactionMode::kImplicit
                             ? session_.finish_implicit_transaction()
                             : execute_command("COMMIT");

@@ -25,12 +25,13 @@ struct Workload {
 class Client {
  public:
   Client(Environment& environment, IsolationChecker& checker, const Workload& workload,
-         Server& server)
+         Server& server, std::int32_t process_id = 0)
       : environment_(environment),
         checker_(checker),
         workload_(workload),
         server_(server),
-        session_(server.get_services(), {std::string(kUserName)}) {}
+        session_(server.get_services(),
+                 {.user = std::string(kUserName), .process_id = process_id}) {}
 
   Task<Status> create_tables(bool has_primary_key);
   Task<> run_transaction(TransactionRecord& transaction);

@@ -41,6 +41,8 @@ struct Environment {
   simulator::SeedResult& result;
   const bool is_traced;
   Defect defect = Defect::kNone;
+  /// That a statement tries to lock its partitions, and otherwise that it waits for them.
+  double escalation_probability = 0;
   /// Once set, faults and clients end.
   bool is_workload_over = false;
   /// Once set, the servers' protocol stops.

@@ -5,27 +5,41 @@
 namespace fenceline::transaction_simulator {
 namespace {
 
-/// Applies `executions` to `state`. Returns false if the model gives another result for one.
-bool replay_executions(std::span<const Execution> executions, DatabaseState& state) {
+bool is_plain_insert(const Statement& statement) {
+  return statement.kind == StatementKind::kInsert || statement.kind == StatementKind::kCopy;
+}
+
+/// Applies the protected `executions` to `state`. Returns false if the model has another result.
+bool replay_protected(std::span<const Execution> executions, DatabaseState& state) {
   return std::ranges::all_of(executions, [&](const Execution& execution) {
-    return apply_statement(execution.statement, state) == execution.result;
+    if (!execution.is_protected()) return true;
+    const StatementResult result = apply_statement(execution.statement, state);
+    // Other transactions can add rows.
+    return execution.statement.kind == StatementKind::kSelectForUpdate
+               ? std::ranges::includes(result.rows, execution.result.rows)
+               : result == execution.result;
   });
 }
 
-/// The statements whose results hold until the transaction ends, because they lock their tables.
-std::vector<Execution> list_locking_executions(const TransactionRecord& transaction) {
-  std::vector<Execution> executions = transaction.executions;
-  std::erase_if(executions, [](const Execution& execution) {
-    return execution.statement.get_locked_tables().none();
+/// Applies all `executions` to the `state` of a REPEATABLE READ snapshot.
+bool replay_on_snapshot(std::span<const Execution> executions, DatabaseState& state) {
+  return std::ranges::all_of(executions, [&](const Execution& execution) {
+    const Statement& statement = execution.statement;
+    // The key may have been deleted after the snapshot.
+    if (is_plain_insert(statement) && statement.table_index != kKeylessTable) {
+      std::erase_if(state[statement.table_index],
+                    [&](const auto& row) { return row.first == statement.key; });
+    }
+    return apply_statement(statement, state) == execution.result;
   });
-  return executions;
 }
 
-TableSet get_open_tables(const TransactionRecord& transaction) {
-  TableSet tables;
-  for (const Execution& execution : transaction.executions)
-    tables |= execution.statement.get_locked_tables();
-  return tables;
+bool changes_table(const TransactionRecord& transaction, std::size_t table_index) {
+  return std::ranges::any_of(transaction.executions, [&](const Execution& execution) {
+    return (execution.result.changed_row_count > 0 ||
+            execution.statement.kind > StatementKind::kLockTable) &&
+           (execution.statement.get_keys() & make_table_key_set(table_index)).any();
+  });
 }
 
 /// Whether only the acknowledgment of the commit makes the result definite.
@@ -33,17 +47,25 @@ bool is_provisional(const Execution& execution, TransactionMode mode) {
   using enum StatementKind;
   const StatementKind kind = execution.statement.kind;
   if (execution.result.error || kind == kSelect || kind == kSelectForUpdate) return false;
-  return mode == TransactionMode::kImplicit ||
-         (kind != kInsertIfAbsent && kind != kUpdate && kind != kDelete);
+  return mode == TransactionMode::kImplicit || kind < kInsertIfAbsent || kind > kDelete;
 }
 
 }  // namespace
 
+KeySet Execution::get_locked_keys() const {
+  if (statement.kind >= StatementKind::kLockTable) return statement.get_keys();
+  if (statement.table_index == kKeylessTable && is_plain_insert(statement)) return {};
+  if (result.changed_row_count > 0) return statement.get_keys();
+  KeySet keys;
+  if (statement.kind != StatementKind::kSelectForUpdate) return keys;
+  for (const auto& [key, value] : result.rows) keys |= make_key_set(statement.table_index, key);
+  return keys;
+}
+
 void TransactionRecord::roll_back_to_savepoint() {
   executions.resize(savepoint.execution_count);
-  if (savepoint.keeps_locks) return;
-  locked_tables.reset();
-  previous_holders.clear();
+  previous_holders.resize(savepoint.holder_count);
+  locked_keys = savepoint.locked_keys;
 }
 
 TransactionRecord& IsolationChecker::begin_transaction(std::size_t server_index,
@@ -52,50 +74,57 @@ TransactionRecord& IsolationChecker::begin_transaction(std::size_t server_index,
       TransactionRecord{transactions_.size(), server_index, mode, acknowledged_lsn_});
 }
 
-std::optional<Lsn> IsolationChecker::find_read_position(const TransactionRecord& transaction,
-                                                        std::span<const Execution> executions,
-                                                        Lsn server_lsn) {
-  for (std::uint64_t end = server_lsn.value + 1; end > transaction.min_lsn.value; --end) {
-    DatabaseState state = positions_.at(end - 1).state;
-    if (replay_executions(executions, state)) return Lsn{end - 1};
+std::vector<Lsn> IsolationChecker::find_read_positions(const TransactionRecord& transaction,
+                                                       std::size_t earlier_count,
+                                                       const Execution& execution, Lsn server_lsn) {
+  const auto earlier = std::span(transaction.executions).first(earlier_count);
+  // A constraint applies to the newest rows at each isolation level.
+  const bool has_one_snapshot =
+      transaction.mode == TransactionMode::kRepeatableRead && !is_plain_insert(execution.statement);
+  std::vector<Lsn> positions;
+  for (Lsn lsn = execution.min_lsn; lsn <= server_lsn; lsn = lsn.get_next()) {
+    DatabaseState state = positions_.at(lsn.value).state;
+    if ((has_one_snapshot ? replay_on_snapshot(earlier, state)
+                          : replay_protected(earlier, state)) &&
+        apply_statement(execution.statement, state) == execution.result) {
+      positions.push_back(lsn);
+    }
   }
+  if (!positions.empty()) return positions;
   environment_.report_violation(
       "no committed state from lsn={} to lsn={} explains the replies to transaction={}, which end "
       "with {}",
-      transaction.min_lsn, server_lsn, transaction.index,
-      format_execution(executions.back().statement, executions.back().result));
-  return std::nullopt;
+      execution.min_lsn, server_lsn, transaction.index,
+      format_execution(execution.statement, execution.result));
+  return {};
 }
 
 void IsolationChecker::check_statement(TransactionRecord& transaction, const Execution& execution,
                                        Lsn server_lsn) {
-  const auto& [statement, result] = execution;
+  const auto& [statement, result, min_lsn] = execution;
   if (!is_provisional(execution, transaction.mode)) {
     environment_.count_event("checked_replies");
-    const bool has_one_snapshot = transaction.mode == TransactionMode::kRepeatableRead;
-    std::vector<Execution> executions =
-        has_one_snapshot ? transaction.executions : list_locking_executions(transaction);
-    executions.push_back(execution);
-    const std::optional<Lsn> lsn = find_read_position(transaction, executions, server_lsn);
-    if (lsn && result.error == ErrorCode::kUniqueViolation)
-      check_lease_record(transaction, statement.get_locked_tables(), *lsn);
-    if (lsn && statement.kind == StatementKind::kSelect && !has_one_snapshot &&
-        !get_open_tables(transaction).test(statement.table_index)) {
-      record_handovers(transaction, *lsn);
-    }
+    const std::vector<Lsn> positions =
+        find_read_positions(transaction, transaction.executions.size(), execution, server_lsn);
+    if (positions.empty()) return;
+    if (result.error == ErrorCode::kUniqueViolation)
+      check_lease_record(transaction, statement.get_keys(), positions.front());
+    if (statement.kind == StatementKind::kSelect &&
+        transaction.mode != TransactionMode::kRepeatableRead)
+      record_handovers(transaction, positions.back());
   }
   if (result.error) return;
   transaction.executions.push_back(execution);
-  record_locks(transaction, statement.get_locked_tables());
+  record_locks(transaction, execution.get_locked_keys());
 }
 
-void IsolationChecker::record_locks(TransactionRecord& transaction, TableSet tables) {
-  const TableSet added_tables = tables & ~transaction.locked_tables;
-  transaction.locked_tables |= tables;
+void IsolationChecker::record_locks(TransactionRecord& transaction, KeySet keys) {
+  const KeySet added_keys = keys & ~transaction.locked_keys;
+  transaction.locked_keys |= keys;
   for (const auto& [id, holder] : proposals_) {
     // `min_lsn` covers a holder that is already acknowledged.
     if (holder->server_index == transaction.server_index && !holder->is_acknowledged &&
-        !holder->is_refused && (holder->locked_tables & added_tables).any()) {
+        !holder->is_refused && (holder->locked_keys & added_keys).any()) {
       transaction.previous_holders.push_back(holder);
     }
   }
@@ -117,11 +146,11 @@ void IsolationChecker::check_lock_order() {
   }
 }
 
-void IsolationChecker::check_lease_record(const TransactionRecord& transaction, TableSet tables,
+void IsolationChecker::check_lease_record(const TransactionRecord& transaction, KeySet keys,
                                           Lsn lsn) {
-  for (std::size_t table_index = 0; table_index < kTableCount; ++table_index) {
-    const SlotIndex next_slot = positions_[lsn.value].next_slots[table_index];
-    if (!tables.test(table_index) || next_slot <= bucket_.recorded_next_slot) continue;
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const SlotIndex next_slot = positions_[lsn.value].next_slots[index];
+    if (!keys.test(index) || next_slot <= bucket_.recorded_next_slot) continue;
     environment_.report_violation(
         "the reply to transaction={} acknowledges slot={}, which `lease` does not record",
         transaction.index, next_slot - 1);
@@ -135,15 +164,25 @@ void IsolationChecker::check_refusal(const TransactionRecord& transaction) {
 }
 
 void IsolationChecker::check_empty_commit(const TransactionRecord& transaction, Lsn server_lsn) {
-  const std::vector<Execution> executions = list_locking_executions(transaction);
-  if (executions.empty()) return;
+  if (transaction.locked_keys.none()) return;
   environment_.count_event("empty_commits");
-  const std::optional<Lsn> lsn = find_read_position(transaction, executions, server_lsn);
-  if (!lsn) return;
-  DatabaseState state = positions_[lsn->value].state;
-  if (!replay_executions(executions, state) || state != positions_[lsn->value].state)
-    environment_.report_violation("the changes of transaction={} are lost", transaction.index);
-  check_lease_record(transaction, get_open_tables(transaction), *lsn);
+  // It has no effect in the model, so only the locked rows must be current.
+  const Execution commit{{StatementKind::kLockTable}, {}, transaction.min_lsn};
+  TransactionRecord unpinned = transaction;
+  unpinned.mode = TransactionMode::kReadCommitted;
+  const std::vector<Lsn> positions =
+      find_read_positions(unpinned, transaction.executions.size(), commit, server_lsn);
+  if (!positions.empty()) check_lease_record(transaction, transaction.locked_keys, positions[0]);
+}
+
+void IsolationChecker::check_commit_order(const TransactionRecord& transaction) {
+  for (std::size_t table_index = 0; table_index < kTableCount; ++table_index) {
+    if (!changes_table(transaction, table_index) ||
+        commit_times_[table_index] <= transaction.commit_time)
+      continue;
+    environment_.report_violation("a later COMMIT on {} has overtaken that of transaction={}",
+                                  format_table_name(table_index), transaction.index);
+  }
 }
 
 void IsolationChecker::check_commit_reply(TransactionRecord& transaction, const Status& status,
@@ -151,6 +190,18 @@ void IsolationChecker::check_commit_reply(TransactionRecord& transaction, const 
   if (!status) {
     transaction.is_refused = status.error().code != ErrorCode::kCommitOutcomeUnknown;
     return check_refusal(transaction);
+  }
+  for (std::size_t index = 0; index < transaction.executions.size(); ++index) {
+    const Execution& execution = transaction.executions[index];
+    if (execution.result.changed_row_count > 0 && !transaction.is_proposed)
+      environment_.report_violation("the changes of transaction={} are lost", transaction.index);
+    if (execution.is_protected() || execution.statement.kind <= StatementKind::kSelectForUpdate)
+      continue;
+    // A retry takes a write without effect as the acknowledgment of its earlier attempt.
+    const std::vector<Lsn> positions =
+        find_read_positions(transaction, index, execution, server_lsn);
+    if (!positions.empty())
+      check_lease_record(transaction, execution.statement.get_keys(), positions[0]);
   }
   if (!transaction.is_proposed) {
     record_handovers(transaction, server_lsn);
@@ -162,33 +213,49 @@ void IsolationChecker::check_commit_reply(TransactionRecord& transaction, const 
   }
   transaction.is_acknowledged = true;
   acknowledged_lsn_ = std::max(acknowledged_lsn_, *transaction.commit_lsn);
-  check_lease_record(transaction, get_open_tables(transaction), *transaction.commit_lsn);
+  check_lease_record(transaction, KeySet().set(), *transaction.commit_lsn);
 }
 
-void IsolationChecker::record_proposal(TransactionId id) {
-  // The proposals that create the user and the tables have no record.
-  if (proposer_ == nullptr) return;
-  proposer_->is_proposed = true;
-  proposals_[id] = std::exchange(proposer_, nullptr);
+void IsolationChecker::record_proposal(TransactionId id,
+                                       std::span<const std::int32_t> process_ids) {
+  for (const std::int32_t process_id : process_ids) {
+    // The proposals that create the user and the tables have no record.
+    if (process_id == 0) continue;
+    if (process_id != process_ids[0]) environment_.count_event("shared_commits");
+    TransactionRecord& transaction = transactions_.at(static_cast<std::size_t>(process_id - 1));
+    transaction.is_proposed = true;
+    proposals_.emplace(id, &transaction);
+  }
 }
 
 const DatabaseState& IsolationChecker::apply_commit(TransactionId id, SlotIndex slot) {
   environment_.count_event("commits");
   Position position = positions_.back();
-  if (const auto proposal = proposals_.find(id); proposal != proposals_.end()) {
+  auto commit_times = commit_times_;
+  for (auto [proposal, end] = proposals_.equal_range(id); proposal != end; ++proposal) {
     TransactionRecord& transaction = *proposal->second;
     transaction.commit_lsn = get_last_lsn().get_next();
     check_refusal(transaction);
+    check_commit_order(transaction);
     record_handovers(transaction, *transaction.commit_lsn);
-    if (!replay_executions(list_locking_executions(transaction), position.state)) {
+    if (!replay_protected(transaction.executions, position.state)) {
       environment_.report_violation(
           "the replies to transaction={} differ from a serial execution at lsn={}",
           transaction.index, *transaction.commit_lsn);
     }
+    for (std::size_t index = 0; index < kTableCount; ++index) {
+      if (changes_table(transaction, index))
+        commit_times[index] = std::max(commit_times[index], transaction.commit_time);
+    }
   }
-  for (std::size_t table_index = 0; table_index < kTableCount; ++table_index) {
-    if (position.state[table_index] != positions_.back().state[table_index])
-      position.next_slots[table_index] = slot + 1;
+  commit_times_ = commit_times;
+  for (std::size_t index = 0; index < position.next_slots.size(); ++index) {
+    const auto select_key = [&](const Position& source) {
+      return select_rows(source.state[index / kKeyCount],
+                         static_cast<std::int64_t>(index % kKeyCount));
+    };
+    if (select_key(position) != select_key(positions_.back()))
+      position.next_slots[index] = slot + 1;
   }
   return positions_.emplace_back(std::move(position)).state;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "log/log_state.h"
 #include "transaction_simulator/statement.h"
@@ -9,15 +10,23 @@
 namespace fenceline::transaction_simulator {
 
 struct Execution {
+  /// The keys that the client then knows to be locked.
+  KeySet get_locked_keys() const;
+  /// Whether the result holds until the transaction ends.
+  bool is_protected() const { return result.changed_row_count > 0 || get_locked_keys().any(); }
+
   Statement statement;
   StatementResult result;
+  /// The lowest position that it may have read.
+  Lsn min_lsn;
 };
 
 enum class TransactionMode : std::uint8_t { kImplicit, kReadCommitted, kRepeatableRead };
 
 /// What one client has sent and received in one transaction, and its fate in the log.
 struct TransactionRecord {
-  void define_savepoint() { savepoint = {executions.size(), locked_tables.any()}; }
+  void define_savepoint() { savepoint = {executions.size(), previous_holders.size(), locked_keys}; }
+  std::int32_t get_process_id() const { return static_cast<std::int32_t>(index + 1); }
   void roll_back_to_savepoint();
 
   std::size_t index = 0;
@@ -29,12 +38,15 @@ struct TransactionRecord {
   std::vector<Execution> executions;
   struct {
     std::size_t execution_count = 0;
-    bool keeps_locks = false;
+    std::size_t holder_count = 0;
+    KeySet locked_keys;
   } savepoint;
   /// The locks that the client knows it holds, and the proposals of their previous holders.
-  TableSet locked_tables;
+  KeySet locked_keys;
   std::vector<const TransactionRecord*> previous_holders;
 
+  /// When the server received its COMMIT.
+  TimePoint commit_time;
   bool is_proposed = false;
   std::optional<Lsn> commit_lsn;
   bool is_acknowledged = false;
@@ -58,9 +70,7 @@ class IsolationChecker {
   void check_statement(TransactionRecord& transaction, const Execution& execution, Lsn server_lsn);
   void check_commit_reply(TransactionRecord& transaction, const Status& status, Lsn server_lsn);
 
-  /// A client does not know its transaction's ID, so it calls the first directly before a proposal.
-  void announce_proposal(TransactionRecord& transaction) { proposer_ = &transaction; }
-  void record_proposal(TransactionId id);
+  void record_proposal(TransactionId id, std::span<const std::int32_t> process_ids);
   /// Adds the next commit of the log, and returns the expected state after it.
   const DatabaseState& apply_commit(TransactionId id, SlotIndex slot);
   Lsn get_last_lsn() const { return Lsn{positions_.size() - 1}; }
@@ -71,8 +81,8 @@ class IsolationChecker {
  private:
   struct Position {
     DatabaseState state;
-    /// For each table, the successor of the slot that last changed its rows.
-    std::array<SlotIndex, kTableCount> next_slots{};
+    /// For each key, the successor of the slot that last changed its rows.
+    std::array<SlotIndex, KeySet().size()> next_slots{};
   };
 
   /// `transaction` has read or committed at `lsn`, with a lock that `holder` had before.
@@ -82,21 +92,25 @@ class IsolationChecker {
     Lsn lsn;
   };
 
-  /// Returns the last position that explains the results of `executions`, or reports a violation.
-  std::optional<Lsn> find_read_position(const TransactionRecord& transaction,
-                                        std::span<const Execution> executions, Lsn server_lsn);
-  /// An acknowledgment of the rows of `tables` at `lsn` requires that `lease` records them.
-  void check_lease_record(const TransactionRecord& transaction, TableSet tables, Lsn lsn);
+  /// Returns the positions that explain `execution` after the first `earlier_count` ones of
+  /// `transaction`, in order. Reports a violation if there is none.
+  std::vector<Lsn> find_read_positions(const TransactionRecord& transaction,
+                                       std::size_t earlier_count, const Execution& execution,
+                                       Lsn server_lsn);
+  /// An acknowledgment of the rows of `keys` at `lsn` requires that `lease` records them.
+  void check_lease_record(const TransactionRecord& transaction, KeySet keys, Lsn lsn);
   void check_empty_commit(const TransactionRecord& transaction, Lsn server_lsn);
+  void check_commit_order(const TransactionRecord& transaction);
   void check_refusal(const TransactionRecord& transaction);
-  void record_locks(TransactionRecord& transaction, TableSet tables);
+  void record_locks(TransactionRecord& transaction, KeySet keys);
   void record_handovers(const TransactionRecord& transaction, Lsn lsn);
 
   Environment& environment_;
   const Bucket& bucket_;
   std::deque<TransactionRecord> transactions_;
-  TransactionRecord* proposer_ = nullptr;
-  std::map<TransactionId, TransactionRecord*> proposals_;
+  /// For each table, the latest `commit_time` of the changes up to the last position.
+  std::array<TimePoint, kTableCount> commit_times_{};
+  std::multimap<TransactionId, TransactionRecord*> proposals_;
   /// By LSN.
   std::vector<Position> positions_{Position()};
   Lsn acknowledged_lsn_;

@@ -2,6 +2,7 @@
 
 #include "catalog/catalog.h"
 #include "sql/engine/buffered_stream.h"
+#include "sql/engine/write/row_locking.h"
 #include "sql/engine/write/row_modification.h"
 #include "sql/query/name_resolution.h"
 #include "transaction_simulator/table_reading.h"
@@ -17,9 +18,11 @@ std::vector<std::vector<Value>> evaluate_statement(const Statement& statement,
   using enum StatementKind;
   std::vector<std::vector<Value>> rows;
   for (const auto& [id, key, value] : stored_rows) {
-    if (statement.kind <= kSelectForUpdate) rows.push_back({key, value});
+    if (statement.kind == kSelect) rows.push_back({key, value});
+    if (statement.kind == kSelectForUpdate) rows.push_back({key, value, id});
     if (key != statement.key) continue;
     if (statement.kind == kUpdate) rows.push_back({id, key, value + statement.value});
+    if (statement.kind == kUpdateKey) rows.push_back({id, statement.get_new_key(), value});
     if (statement.kind == kDelete) rows.push_back({id});
     if (statement.kind == kInsertIfAbsent) return {};
   }
@@ -70,7 +73,16 @@ class Plan final : public QueryPlan {
     if (const auto rows = evaluate_statement(statement, stored_rows); !rows.empty())
       source->batches.push_back(make_row_batch(std::vector(rows[0].size(), kBigint), rows));
     if (kind_ == StatementKind::kSelect) co_return source;
-    co_return co_await modify_rows(*this, kind_ >= StatementKind::kUpdate, *source, context);
+    if (kind_ == StatementKind::kSelectForUpdate) {
+      const LockingQuery query = [&](auto) {
+        return make_ready_task<Result<std::unique_ptr<RowStream>>>(std::move(source));
+      };
+      // With a limit, a restart returns all rows of its snapshot, as the model does.
+      co_return co_await lock_selected_rows(*this, RowLockClause(), true, query, context);
+    }
+    const ChangeSource description{kind_ >= StatementKind::kUpdate,
+                                   kind_ == StatementKind::kInsertIfAbsent};
+    co_return co_await modify_rows(*this, description, *source, context);
   }
 
  private:

@@ -113,7 +113,7 @@ void Server::plant_defect(CommitProposal& proposal) const {
 
 void Server::propose_commit(TransactionId id, CommitProposal proposal) {
   plant_defect(proposal);
-  isolation_checker_.record_proposal(id);
+  isolation_checker_.record_proposal(id, proposal.process_ids);
   storage_checker_.record_proposal(id, proposal.garbage);
   proposal.sequence = id.sequence;
   post_to_pipeline(id.epoch, [proposal = std::move(proposal)](CommitPipeline* pipeline) mutable {

@@ -15,7 +15,7 @@ constexpr Duration kPhaseTimeout = 300s;
 /// A timer of production code expires up to this late.
 constexpr Duration kTickInterval = 10ms;
 
-thread_local asio::io_context* current_context = nullptr;
+thread_local Environment* current_environment = nullptr;
 
 class Simulation {
  public:
@@ -136,8 +136,9 @@ class Simulation {
       TransactionRecord& transaction = isolation_checker_.begin_transaction(server_index, mode);
       environment_.trace_event("transaction={} connects to server{} mode={}", transaction.index,
                                server_index, std::to_underlying(mode));
-      const auto client = clients_.emplace(clients_.end(), environment_, isolation_checker_,
-                                           workload_, servers_[server_index]);
+      const auto client =
+          clients_.emplace(clients_.end(), environment_, isolation_checker_, workload_,
+                           servers_[server_index], transaction.get_process_id());
       co_await client->run_transaction(transaction);
       clients_.erase(client);
     }
@@ -189,16 +190,28 @@ class Simulation {
 /// The linker's --wrap redirects `EventLoop::get_executor` to this. See CMakeLists.txt.
 Executor get_simulation_executor(const EventLoop*) asm(
     "__wrap__ZNK9fenceline9EventLoop12get_executorEv");
-Executor get_simulation_executor(const EventLoop*) { return current_context->get_executor(); }
+Executor get_simulation_executor(const EventLoop*) {
+  return current_environment->context.get_executor();
+}
+
+/// Replaces `TableAccess::get_pending_size` likewise, so that few rows lock their partitions too.
+std::size_t draw_pending_size(const TableAccess*, TableId) asm(
+    "__wrap__ZNK9fenceline11TableAccess16get_pending_sizeENS_10IdentifierINS_10TableIdTagEmEE");
+std::size_t draw_pending_size(const TableAccess*, TableId) {
+  const bool is_large =
+      current_environment->scheduler.draw_chance(current_environment->escalation_probability);
+  return is_large ? std::size_t{1} << 40 : 0;
+}
 
 simulator::SeedResult run_simulation(std::uint64_t seed, Defect defect, bool is_traced) {
   simulator::Scheduler scheduler(seed);
   simulator::SeedResult result;
   pool_simulator::run_in_virtual_time(scheduler, [&] {
     Environment environment{scheduler, result, is_traced};
-    current_context = &environment.context;
+    environment.escalation_probability = scheduler.draw_chance(0.5) ? 0.2 : 0;
+    current_environment = &environment;
     Simulation(environment).run_phases(defect);
-    current_context = nullptr;
+    current_environment = nullptr;
   });
   return result;
 }

@@ -9,15 +9,16 @@ namespace {
 
 std::vector<std::string> format_recreation(std::size_t table_index, bool has_primary_key) {
   const std::string table = format_table_name(table_index);
-  std::vector sql{fmt::format("DROP TABLE IF EXISTS {}", table),
-                  fmt::format("CREATE TABLE {} (k bigint {}, v bigint)", table,
-                              has_primary_key ? "PRIMARY KEY" : "")};
-  if (table_index != 0) return sql;
+  std::vector sql{
+      fmt::format("DROP TABLE IF EXISTS {}", table),
+      fmt::format("CREATE TABLE {} (k bigint {}, v bigint)", table,
+                  has_primary_key && table_index != kKeylessTable ? "PRIMARY KEY" : "")};
+  if (table_index == 1) return sql;
   sql.back() += " PARTITION BY RANGE (k)";
   sql.push_back(
-      fmt::format("ALTER TABLE t0 ADD PARTITION p0 FOR VALUES FROM (0) TO ({0}), "
+      fmt::format("ALTER TABLE {1} ADD PARTITION p0 FOR VALUES FROM (0) TO ({0}), "
                   "ADD PARTITION p1 FOR VALUES FROM ({0}) TO (MAXVALUE)",
-                  kKeyCount - 1));
+                  kKeyCount - 1, table));
   return sql;
 }
 
@@ -38,6 +39,10 @@ std::vector<std::string> Statement::format_sql(bool has_primary_key) const {
       return {fmt::format("INSERT INTO {} VALUES ($1, $2) ON CONFLICT DO NOTHING", table)};
     case StatementKind::kUpdate:
       return {fmt::format("UPDATE {} SET v = v + $2 WHERE k = $1", table)};
+    case StatementKind::kUpdateKey:
+      return {fmt::format("UPDATE {} SET k = $2 % {} WHERE k = $1", table, kKeyCount)};
+    case StatementKind::kLockTable:
+      return {fmt::format("LOCK TABLE {}", table)};
     case StatementKind::kDelete:
       return {fmt::format("DELETE FROM {} WHERE k = $1", table)};
     case StatementKind::kCopy:
@@ -55,9 +60,25 @@ std::vector<std::string> Statement::format_sql(bool has_primary_key) const {
   std::unreachable();
 }
 
-TableSet Statement::get_locked_tables() const {
-  if (kind == StatementKind::kExchange) return TableSet().set(0).set(1);
-  return TableSet().set(table_index, kind != StatementKind::kSelect);
+KeySet make_key_set(std::size_t table_index, std::int64_t key) {
+  return KeySet().set(table_index * kKeyCount + static_cast<std::size_t>(key));
+}
+
+KeySet make_table_key_set(std::size_t table_index) {
+  return KeySet((1U << kKeyCount) - 1) << (table_index * kKeyCount);
+}
+
+Rows select_rows(const Rows& rows, std::int64_t key) {
+  return {rows.lower_bound({key, 0}), rows.lower_bound({key + 1, 0})};
+}
+
+KeySet Statement::get_keys() const {
+  using enum StatementKind;
+  if (kind == kSelect) return {};
+  if (kind == kExchange) return make_table_key_set(0) | make_table_key_set(1);
+  if (kind == kSelectForUpdate || kind >= kLockTable) return make_table_key_set(table_index);
+  return make_key_set(table_index, key) |
+         make_key_set(table_index, kind == kUpdateKey ? get_new_key() : key);
 }
 
 std::string format_execution(const Statement& statement, const StatementResult& result) {
@@ -68,34 +89,46 @@ std::string format_execution(const Statement& statement, const StatementResult& 
 
 StatementResult apply_statement(const Statement& statement, DatabaseState& state) {
   Rows& rows = state[statement.table_index];
-  const auto row = rows.find(statement.key);
+  const Rows matches = select_rows(rows, statement.key);
+  const bool has_key = statement.table_index != kKeylessTable;
   switch (statement.kind) {
     case StatementKind::kSelect:
     case StatementKind::kSelectForUpdate:
       return {.rows = rows};
     case StatementKind::kInsert:
     case StatementKind::kCopy:
-      if (row != rows.end()) return {ErrorCode::kUniqueViolation};
+      if (has_key && !matches.empty()) return {ErrorCode::kUniqueViolation};
       [[fallthrough]];
     case StatementKind::kInsertIfAbsent:
-      if (row != rows.end()) return {};
+      if (has_key && !matches.empty()) return {};
       rows.emplace(statement.key, statement.value);
       return {.changed_row_count = 1};
+    case StatementKind::kUpdateKey:
+      if (has_key && !matches.empty() && statement.get_new_key() != statement.key &&
+          !select_rows(rows, statement.get_new_key()).empty()) {
+        return {ErrorCode::kUniqueViolation};
+      }
+      [[fallthrough]];
     case StatementKind::kUpdate:
-      if (row == rows.end()) return {};
-      row->second += statement.value;
-      return {.changed_row_count = 1};
     case StatementKind::kDelete:
-      return {.changed_row_count = rows.erase(statement.key)};
+      for (const auto& row : matches) rows.erase(row);
+      for (const auto& [key, value] : matches) {
+        if (statement.kind == StatementKind::kUpdate) rows.emplace(key, value + statement.value);
+        if (statement.kind == StatementKind::kUpdateKey)
+          rows.emplace(statement.get_new_key(), value);
+      }
+      return {.changed_row_count = matches.size()};
     case StatementKind::kTruncate:
     case StatementKind::kRecreateTable:
       rows.clear();
       return {};
+    case StatementKind::kLockTable:
     case StatementKind::kRecreateIndex:
       return {};
     case StatementKind::kExchange:
-      if (state[1].contains(kKeyCount - 1)) return {ErrorCode::kCheckViolation};
-      state[1].insert(state[0].extract(kKeyCount - 1));
+      if (!select_rows(state[1], kKeyCount - 1).empty()) return {ErrorCode::kCheckViolation};
+      for (const auto& row : select_rows(state[0], kKeyCount - 1))
+        state[1].insert(state[0].extract(row));
       std::swap(state[0], state[1]);
       return {};
   }

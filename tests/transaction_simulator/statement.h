@@ -3,8 +3,8 @@
 #include <array>
 #include <bitset>
 #include <cstdint>
-#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,12 +15,15 @@ namespace fenceline::transaction_simulator {
 
 /// Each table has the columns (k, v). Table 0 is partitioned, and exchanges with table 1.
 inline constexpr std::size_t kTableCount = 3;
+/// It is partitioned too, and has no primary key.
+inline constexpr std::size_t kKeylessTable = 2;
 /// Only the last key lies outside the exchanged partition.
 inline constexpr std::int64_t kKeyCount = 5;
 
-using TableSet = std::bitset<kTableCount>;
-/// Values by key. It can represent a duplicate key, which the model never has.
-using Rows = std::multimap<std::int64_t, std::int64_t>;
+/// The keys of all tables.
+using KeySet = std::bitset<kTableCount * kKeyCount>;
+/// Pairs of key and value.
+using Rows = std::multiset<std::pair<std::int64_t, std::int64_t>>;
 using DatabaseState = std::array<Rows, kTableCount>;
 
 enum class StatementKind : std::uint8_t {
@@ -29,9 +32,12 @@ enum class StatementKind : std::uint8_t {
   kInsert,
   kInsertIfAbsent,
   kUpdate,
+  kUpdateKey,
   /// The last kind that needs a plan.
   kDelete,
   kCopy,
+  /// From here on, a statement locks whole tables.
+  kLockTable,
   kTruncate,
   kRecreateTable,
   kRecreateIndex,
@@ -41,7 +47,9 @@ enum class StatementKind : std::uint8_t {
 struct Statement {
   /// Returns SQL statements that run in one transaction. $1 is `key`, and $2 is `value`.
   std::vector<std::string> format_sql(bool has_primary_key = true) const;
-  TableSet get_locked_tables() const;
+  /// The keys whose rows it can change or lock.
+  KeySet get_keys() const;
+  std::int64_t get_new_key() const { return value % kKeyCount; }
 
   StatementKind kind = StatementKind::kSelect;
   std::size_t table_index = 0;
@@ -57,6 +65,10 @@ struct StatementResult {
   std::uint64_t changed_row_count = 0;
   Rows rows;
 };
+
+KeySet make_key_set(std::size_t table_index, std::int64_t key);
+KeySet make_table_key_set(std::size_t table_index);
+Rows select_rows(const Rows& rows, std::int64_t key);
 
 std::string format_table_name(std::size_t table_index);
 std::string format_execution(const Statement& statement, const StatementResult& result);

@@ -73,7 +73,7 @@ Task<Status> StorageChecker::check_rows(const Commit& commit, const DatabaseStat
       CO_ASSIGN_OR_RETURN(const auto stored_rows, co_await read_table_rows(cache_, table));
       Rows rows;
       for (const StoredRow& row : stored_rows) {
-        if (rows.contains(row.key))
+        if (table_index != kKeylessTable && !select_rows(rows, row.key).empty())
           co_return make_error(ErrorCode::kCorruptData, "{} has duplicate key={}", name, row.key);
         rows.emplace(row.key, row.value);
       }

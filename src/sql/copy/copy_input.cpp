@@ -54,8 +54,8 @@ CopyInput::~CopyInput() = default;
 
 Task<Status> CopyInput::start(const CopyStatement& statement) {
   table_name_ = statement.table.name;
-  CO_ASSIGN_OR_RETURN(TableState table,
-                      co_await lock_table(context_, statement.table, kInsertPrivilege));
+  CO_ASSIGN_OR_RETURN(TableState table, co_await lock_table(context_, statement.table,
+                                                            kInsertPrivilege, kRowChangeLock));
   definition_ = table.version->definition;
   CO_ASSIGN_OR_RETURN(const std::vector<ResultColumn> columns, select_columns(statement));
   CO_ASSIGN_OR_RETURN(CopyFormat format,

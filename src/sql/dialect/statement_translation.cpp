@@ -34,6 +34,7 @@ std::vector<RequiredValue> find_required_values(const BoundQuery& query) {
 Result<TranslatedStatement> translate_statement(const BoundStatement& statement,
                                                 std::size_t max_length) {
   PrintedQuery query;
+  std::optional<std::size_t> limit_position;
   RETURN_IF_ERROR(catch_errors(statement.text, [&] {
     Printer printer{
         statement,
@@ -42,11 +43,14 @@ Result<TranslatedStatement> translate_statement(const BoundStatement& statement,
     query = statement.query != nullptr ? print_query(*statement.query, printer)
                                        : print_change(*statement.change, printer);
     printer.count_printed_bytes(query.sql.size());
+    if (printer.limit_size) limit_position = query.sql.size() - *printer.limit_size;
   }));
   TranslatedStatement result{statement.kind, statement.explain_mode, std::move(query.sql),
                              statement.parameter_types, statement.get_result_columns()};
   for (const auto& [column, printed] : std::views::zip(result.result_columns, query.columns))
     column.type = printed.type;
+  result.limit_position = limit_position;
+  if (statement.locks_rows) result.row_lock = statement.row_lock;
   result.reads_catalog = statement.reads_catalog;
   result.sequences = statement.sequences;
   if (const BoundChange* change = statement.change) {

@@ -32,7 +32,8 @@ struct TranslatedStatement {
   /// if `has_row_ids`, the `rowid` of each replaced or deleted row, or NULL for a new row;
   /// for INSERT, UPDATE and MERGE, every column of the new row, cast to the column's type;
   /// for MERGE, a BOOLEAN that is false if the row is only deleted;
-  /// then `result_columns`. The join of an UPDATE, DELETE or MERGE can repeat a `rowid`.
+  /// then `result_columns`; with `row_lock`, the `rowid` of the locked table.
+  /// The join of an UPDATE, DELETE or MERGE can repeat a `rowid`.
   std::string duckdb_sql;
   std::vector<DataType> parameter_types;
   /// The select list, or the RETURNING list. An unconstrained numeric may have become a decimal.
@@ -42,6 +43,10 @@ struct TranslatedStatement {
   bool has_conflict_clause = false;
   /// Whether the caller must apply ON CONFLICT DO NOTHING, for all keys of the table.
   bool skips_conflicts = false;
+  std::optional<RowLockClause> row_lock;
+  /// Set for a SELECT with LIMIT or OFFSET. If it has only LIMIT, the count starts at this index of
+  /// `duckdb_sql`.
+  std::optional<std::size_t> limit_position;
   bool reads_catalog = false;
   /// For a SELECT from one relation, those among the terms of its WHERE. They do not apply to the
   /// relations of subqueries, and `duckdb_sql` still checks them.

@@ -16,6 +16,7 @@
 #include "sql/engine/duckdb_instance.h"
 #include "sql/engine/session_functions.h"
 #include "sql/engine/write/conflict_filter.h"
+#include "sql/engine/write/row_locking.h"
 #include "sql/engine/write/row_modification.h"
 #include "sql/query/name_resolution.h"
 
@@ -194,6 +195,7 @@ std::vector<DataType> GeneralPlan::get_output_types() const {
   }
   if (kind_ == QueryKind::kMerge) types.push_back({TypeId::kBoolean});
   for (const ResultColumn& column : statement_.result_columns) types.push_back(column.type);
+  if (statement_.row_lock) types.push_back({TypeId::kBigint});
   return types;
 }
 
@@ -258,19 +260,33 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
   co_return request;
 }
 
+Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start_query(
+    const StatementContext& context, std::span<const Value> parameters,
+    std::optional<std::uint64_t> limit) const {
+  CO_ASSIGN_OR_RETURN(DuckDbRequest request, co_await create_request(context, parameters));
+  if (limit)
+    request.sql = request.sql.substr(0, statement_.limit_position.value()) + std::to_string(*limit);
+  co_return std::make_unique<DuckDbStream>(duckdb_, std::move(request), context);
+}
+
 Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start(const StatementContext& context,
                                                             std::span<const Value> parameters) {
-  CO_ASSIGN_OR_RETURN(DuckDbRequest request, co_await create_request(context, parameters));
-  std::unique_ptr<RowStream> stream =
-      std::make_unique<DuckDbStream>(duckdb_, std::move(request), context);
-  if (kind_ == QueryKind::kSelect && !relations_.write_target) co_return stream;
+  if (kind_ == QueryKind::kSelect && statement_.row_lock) {
+    const LockingQuery query =
+        std::bind_front(&GeneralPlan::start_query, this, std::cref(context), parameters);
+    co_return co_await lock_selected_rows(*this, *statement_.row_lock,
+                                          statement_.limit_position.has_value(), query, context);
+  }
+  CO_ASSIGN_OR_RETURN(auto stream, co_await start_query(context, parameters, std::nullopt));
+  if (kind_ == QueryKind::kSelect) co_return stream;
   if (kind_ == QueryKind::kExplain) co_return co_await format_explanation(*stream);
   if (statement_.skips_conflicts) {
     CO_ASSIGN_OR_RETURN(const ScanSource target,
                         co_await open_table(context, get_write_target()->name));
     stream = skip_conflicting_rows(std::move(stream), target.name, target.table, context);
   }
-  co_return co_await modify_rows(*this, statement_.has_row_ids, *stream, context);
+  const ChangeSource description{statement_.has_row_ids, statement_.has_conflict_clause};
+  co_return co_await modify_rows(*this, description, *stream, context);
 }
 
 }  // namespace fenceline

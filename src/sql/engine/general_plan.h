@@ -53,6 +53,10 @@ class GeneralPlan final : public QueryPlan {
  private:
   Task<Result<DuckDbRequest>> create_request(const StatementContext& context,
                                              std::span<const Value> parameters) const;
+  /// See `LockingQuery`.
+  Task<Result<std::unique_ptr<RowStream>>> start_query(const StatementContext& context,
+                                                       std::span<const Value> parameters,
+                                                       std::optional<std::uint64_t> limit) const;
   std::vector<DataType> get_output_types() const;
 
   EngineServices services_;

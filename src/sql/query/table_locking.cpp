@@ -1,5 +1,7 @@
 #include "sql/query/table_locking.h"
 
+#include <ranges>
+
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
@@ -35,7 +37,7 @@ Task<Result<bool>> lock_unused_name(StatementContext& context, QualifiedName nam
 }
 
 Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context, TableName name,
-                                                      std::uint8_t privileges) {
+                                                      std::uint8_t privileges, RelationLock lock) {
   const auto check_access = [&](const TableEntry& entry, const TableVersion& version) {
     return check_privileges(*context.authorization, *version.definition, entry.name.name,
                             privileges);
@@ -49,7 +51,7 @@ Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context,
     const QualifiedName full_name{entry->name.schema, name.name};
     CO_ASSIGN_OR_RETURN(
         std::optional<TableState> table,
-        co_await wait_and_renew(context, context.transaction->lock_relation(full_name)));
+        co_await wait_and_renew(context, context.transaction->lock_relation(full_name, lock)));
     if (table) {
       if (!resolves_to_table(context, name, table->entry.id)) continue;
       CO_RETURN_IF_ERROR(check_access(table->entry, *table->version));
@@ -66,17 +68,31 @@ Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context,
 }
 
 Task<Result<TableState>> lock_table(StatementContext& context, TableName name,
-                                    std::uint8_t privileges) {
+                                    std::uint8_t privileges, RelationLock lock) {
   CO_ASSIGN_OR_RETURN(std::optional<TableState> table,
-                      co_await lock_relation(context, name, privileges));
+                      co_await lock_relation(context, name, privileges, lock));
   if (!table) co_return make_undefined_table_error(name);
   if (table->entry.name.name != name.name || table->version->definition->sequence)
     co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name);
   co_return *std::move(table);
 }
 
-Task<Status> wait_before_read(StatementContext& context, const reply::Rows& rows) {
-  return wait_and_renew(context, context.transaction->get_dependencies().wait_before_reply(rows));
+Task<Status> update_table_views(const StatementContext& context, const reply::Rows& rows) {
+  Transaction& transaction = *context.transaction;
+  const std::vector<TableId> tables = rows.tables ? *rows.tables
+                                                  : std::ranges::to<std::vector>(std::views::keys(
+                                                        transaction.get_write_set().get_tables()));
+  for (const TableId table : tables) {
+    CO_RETURN_IF_ERROR(co_await transaction.get_tables().update_view(
+        table, *context.snapshot, context.latest_snapshot != nullptr));
+  }
+  co_return Status();
+}
+
+Task<Status> wait_before_read(StatementContext& context, reply::Rows rows) {
+  CO_RETURN_IF_ERROR(co_await wait_and_renew(
+      context, context.transaction->get_dependencies().wait_before_reply(rows)));
+  co_return co_await update_table_views(context, rows);
 }
 
 }  // namespace fenceline

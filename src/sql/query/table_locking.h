@@ -22,13 +22,18 @@ Task<Result<bool>> lock_unused_name(StatementContext& context, QualifiedName nam
 /// Checks `privileges` after the wait, and also before it, so that a user without them cannot block
 /// the table's writers. Errors: kInsufficientPrivilege.
 Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context, TableName name,
-                                                      std::uint8_t privileges);
+                                                      std::uint8_t privileges,
+                                                      RelationLock lock = {});
 
 /// Errors: kUndefinedTable too; kWrongObjectType for an index or a sequence.
 Task<Result<TableState>> lock_table(StatementContext& context, TableName name,
-                                    std::uint8_t privileges);
+                                    std::uint8_t privileges, RelationLock lock = {});
+
+/// Makes `rows` readable at the snapshot of `context`. See `TableAccess::update_view`.
+Task<Status> update_table_views(const StatementContext& context, const reply::Rows& rows);
 
 /// Precedes a read whose result reaches the client. See `CommitDependencies::wait_before_reply`.
-Task<Status> wait_before_read(StatementContext& context, const reply::Rows& rows);
+/// Calls `update_table_views`.
+Task<Status> wait_before_read(StatementContext& context, reply::Rows rows);
 
 }  // namespace fenceline

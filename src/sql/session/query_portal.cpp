@@ -5,6 +5,7 @@
 
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/privileges.h"
 #include "sql/query/table_locking.h"
 #include "sql/session/row_size.h"
 #include "sql/session/session_state.h"
@@ -123,8 +124,10 @@ void QueryPortal::end_execution() {
 
 Task<Status> QueryPortal::start_read_of_own_changes() {
   CO_RETURN_IF_ERROR(co_await session_.transaction.flush_inserts());
-  CO_RETURN_IF_ERROR(co_await wait_for_read_tables());
+  CO_RETURN_IF_ERROR(co_await wait_before_read(context_, get_read_rows()));
   CO_RETURN_IF_ERROR(co_await update_plan());
+  if (plan_ != previous_plan_)
+    CO_RETURN_IF_ERROR(co_await update_table_views(context_, get_read_rows()));
   const StatementMemory::ActiveScope activity(memory_);
   memory_.allow_restart();
   Status status = co_await start_plan();
@@ -145,14 +148,14 @@ void QueryPortal::resume_read_of_own_changes() {
   memory_.forbid_restart();
 }
 
-Task<Status> QueryPortal::wait_for_read_tables() {
+reply::Rows QueryPortal::get_read_rows() const {
   reply::Rows rows;
   if (!plan_->reads_catalog()) {
     rows.tables.emplace();
     for (const TableDependency& table : plan_->get_table_dependencies())
       rows.tables->push_back(table.id);
   }
-  return wait_before_read(context_, rows);
+  return rows;
 }
 
 Task<Status> QueryPortal::lock_write_target() {
@@ -162,11 +165,18 @@ Task<Status> QueryPortal::lock_write_target() {
   const auto is_target = [&](const TableDependency& table) { return table.name == target.name; };
   const bool may_share_slot = get_result_columns().empty() && !plan_->reads_catalog() &&
                               std::ranges::all_of(plan_->get_table_dependencies(), is_target);
+  // In a block, a row count would await all proposals of the table instead of those of its rows.
+  writer_->get_row_locker().begin_statement(
+      may_share_slot &&
+      (plan_->is_blind_insert() || session_.transaction.get_status() == TransactionStatus::kIdle));
+  // EXPLAIN ANALYZE does not see the rows that it would have to lock.
+  RelationLock lock = plan_->get_kind() == QueryKind::kExplain ? RelationLock() : kRowChangeLock;
+  if (plan_->get_kind() == QueryKind::kSelect) lock.mode = LockMode::kRowShare;
   while (true) {
     CO_ASSIGN_OR_RETURN(const TableState table,
-                        co_await lock_table(context_, target.name, target.privileges));
+                        co_await lock_table(context_, target.name, target.privileges, lock));
     if (may_share_slot) co_return Status();
-    CO_RETURN_IF_ERROR(co_await wait_for_read_tables());
+    CO_RETURN_IF_ERROR(co_await wait_before_read(context_, get_read_rows()));
     if (resolves_to_table(context_, target.name, table.entry.id)) co_return Status();
   }
 }
@@ -183,16 +193,53 @@ Task<Status> QueryPortal::execute_write() {
   CO_RETURN_IF_ERROR(co_await update_plan());
   {
     const StatementMemory::ActiveScope activity(memory_);
-    const auto restart_point = session_.transaction.create_restart_point();
+    const auto restart_point = session_.transaction.create_restart_point(
+        !plan_->is_blind_insert() &&
+        writer_->get_write_set().is_shared(plan_->get_write_target()->id));
+    restart_point_ = restart_point ? &*restart_point : nullptr;
     if (restart_point) memory_.allow_restart();
-    Status status = co_await run_with_account(context_.memory, run_attempt());
+    Status status = co_await run_with_account(context_.memory, run_write_attempt());
     if (!status && restart_point)
-      status = co_await restart_after_refusal(std::move(status), &*restart_point);
+      status = co_await restart_after_refusal(std::move(status), restart_point_,
+                                              &QueryPortal::run_write_attempt);
+    restart_point_ = nullptr;
     status&& pending_rows_ ? memory_.forbid_restart() : memory_.release_grant();
     CO_RETURN_IF_ERROR(std::move(status));
   }
   affected_row_count_ = stream_->get_affected_row_count();
+  // The user may have changed during a wait for rows.
+  CO_RETURN_IF_ERROR(co_await renew_context(context_));
+  for (const TableDependency& table : plan_->get_table_dependencies())
+    CO_RETURN_IF_ERROR(check_privileges(*context_.authorization, *table.definition, table.name.name,
+                                        table.privileges));
+  CommitDependencies& dependencies = writer_->get_dependencies();
+  if (kind == QueryKind::kSelect)
+    co_return co_await dependencies.wait_before_reply(
+        reply::HeldLocks{context_.settings->replay_timeout});
+  // A retry changes nothing if its earlier attempt is visible, and takes that as its
+  // acknowledgment.
+  if (affected_row_count_ == 0) dependencies.add_visible_predecessor(plan_->get_write_target()->id);
   co_return Status();
+}
+
+Task<Status> QueryPortal::run_write_attempt() {
+  while (true) {
+    if (!plan_->is_blind_insert())
+      CO_RETURN_IF_ERROR(co_await update_table_views(context_, get_read_rows()));
+    Status status = co_await run_attempt();
+    if (!writer_->get_row_locker().take_restart()) co_return status;
+    FENCELINE_ASSERT(!status && !stream_ && restart_point_ != nullptr);
+    writer_->discard_changes_after(*restart_point_);
+    CO_RETURN_IF_ERROR(context_.check_interrupts());
+    CO_RETURN_IF_ERROR(co_await renew_context(context_));
+    const TableDependency target = *plan_->get_write_target();
+    CO_RETURN_IF_ERROR(co_await update_plan());
+    if (plan_->get_write_target()->id != target.id) {
+      co_return make_error(
+          ErrorCode::kSerializationFailure,
+          "the name \"{}\" refers to another table after a wait; retry the statement", target.name);
+    }
+  }
 }
 
 Task<Status> QueryPortal::start_plan() {
@@ -254,8 +301,9 @@ Task<Status> QueryPortal::update_plan() {
         ErrorCode::kSerializationFailure,
         "the result columns changed while the statement waited; retry the statement");
   }
-  // The caller may hold a reference to the columns of the previous plan.
-  previous_plan_ = std::exchange(plan_, query_->get_plan());
+  // The caller may hold a reference to the columns of the first plan.
+  if (!previous_plan_) previous_plan_ = plan_;
+  plan_ = query_->get_plan();
   co_return Status();
 }
 

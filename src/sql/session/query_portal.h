@@ -39,11 +39,12 @@ class QueryPortal final : public SessionPortal {
   Task<Status> start_read_of_own_changes();
   /// Precedes the first fetch after `start_read_of_own_changes`.
   void resume_read_of_own_changes();
-  /// Calls `wait_before_read` for the tables of the plan.
-  Task<Status> wait_for_read_tables();
+  reply::Rows get_read_rows() const;
   /// Afterwards, the target's name resolves to a locked table in the snapshot of `context_`.
   Task<Status> lock_write_target();
   Task<Status> execute_write();
+  /// Like `run_attempt`, and starts again for as long as it has read an outdated row.
+  Task<Status> run_write_attempt();
   Task<Status> start_plan();
   /// Starts the plan unless it is running, and fetches its first rows.
   Task<Status> run_attempt();
@@ -65,6 +66,8 @@ class QueryPortal final : public SessionPortal {
   std::shared_ptr<QueryPlan> plan_;
   std::shared_ptr<QueryPlan> previous_plan_;
   std::shared_ptr<Transaction> writer_;
+  /// Set during `execute_write`, unless the write cannot start again.
+  const Transaction::Savepoint* restart_point_ = nullptr;
   StatementMemory memory_;
   StatementContext context_;
   std::vector<Value> parameters_;

@@ -63,6 +63,7 @@ std::shared_ptr<const CatalogSnapshot> SessionTransaction::take_snapshot(bool is
   std::shared_ptr<const CatalogSnapshot> snapshot = services_.catalog.get_snapshot();
   if (settings_.get_current()->get_isolation_level() == IsolationLevel::kRepeatableRead) {
     pinned_snapshot_ = snapshot;
+    if (writer_) writer_->pin_snapshot(snapshot);
   }
   return snapshot;
 }
@@ -71,6 +72,11 @@ void SessionTransaction::release_unread_snapshot() {
   if (has_read_snapshot_) return;
   pinned_snapshot_.reset();
   is_snapshot_latest_ = false;
+}
+
+void SessionTransaction::forget_snapshot() {
+  pinned_snapshot_.reset();
+  has_taken_snapshot_ = has_read_snapshot_ = is_snapshot_latest_ = false;
 }
 
 Status SessionTransaction::check_writable(std::string_view command) const {
@@ -92,6 +98,7 @@ Result<std::shared_ptr<Transaction>> SessionTransaction::get_writer(std::string_
                                                  interruption_, process_id_));
   }
   writer_->set_lock_timeout(settings_.get_current()->lock_timeout);
+  writer_->get_row_locker().begin_statement(true);
   release_replaced_objects();
   ++change_sequence_;
   return writer_;
@@ -105,10 +112,9 @@ void SessionTransaction::discard_writer() {
   saved_table_count_ = 0;
 }
 
-std::optional<Transaction::Savepoint> SessionTransaction::create_restart_point() {
+std::optional<Transaction::Savepoint> SessionTransaction::create_restart_point(bool is_required) {
   constexpr std::size_t kMaxSavedTableCount = 256;
-  if (!writer_->get_insert_buffer().is_empty() || saved_table_count_ > kMaxSavedTableCount)
-    return std::nullopt;
+  if (!is_required && saved_table_count_ > kMaxSavedTableCount) return std::nullopt;
   Transaction::Savepoint savepoint = writer_->create_savepoint();
   saved_table_count_ = savepoint.write_set.get_tables().size();
   return savepoint;
@@ -121,7 +127,7 @@ void SessionTransaction::release_replaced_objects() {
 
 Task<Status> SessionTransaction::flush_inserts() {
   if (!writer_) co_return Status();
-  co_return co_await writer_->get_insert_buffer().flush_rows();
+  co_return co_await writer_->get_tables().flush_rows();
 }
 
 Task<Status> SessionTransaction::finish_write(Status status, Reply success) {
@@ -158,6 +164,7 @@ Task<Status> SessionTransaction::buffer_held_cursors() {
 }
 
 Task<Status> SessionTransaction::commit() {
+  if (writer_) writer_->enter_commit_queue();
   Status status = co_await buffer_held_cursors();
   if (status && writer_) {
     const Result<Lsn> lsn = co_await commit_writer();
@@ -176,7 +183,11 @@ void SessionTransaction::abort() {
   // Nothing can keep the changes after the last savepoint, so their locks are released early.
   close_portals_from(savepoints_.empty() ? first_portal_sequence_
                                          : savepoints_.back().next_portal_sequence);
-  if (savepoints_.empty() || !savepoints_.back().changes) discard_writer();
+  if (savepoints_.empty() || !savepoints_.back().changes) {
+    discard_writer();
+  } else {
+    writer_->roll_back_to(*savepoints_.back().changes);
+  }
   if (!savepoints_.empty()) return release_advisory_locks_after(savepoints_.back());
   if (backend_) backend_->end_transaction(false);
 }
@@ -261,8 +272,7 @@ void SessionTransaction::end(bool is_commit) {
   savepoints_ = std::vector<NamedSavepoint>();
   savepoint_memory_.shrink(0);
   discard_writer();
-  pinned_snapshot_.reset();
-  has_taken_snapshot_ = has_read_snapshot_ = is_snapshot_latest_ = false;
+  forget_snapshot();
   start_time_.reset();
   described_tables_.end_transaction(std::exchange(has_executed_ddl_, false) && is_commit);
   status_ = TransactionStatus::kIdle;

@@ -53,6 +53,8 @@ class SessionTransaction {
   std::shared_ptr<const CatalogSnapshot> take_snapshot(bool is_read);
   /// Lets the next statement pin a newer snapshot, unless a result depends on the pinned one.
   void release_unread_snapshot();
+  /// Undoes each `take_snapshot` of this transaction.
+  void forget_snapshot();
   /// Whether a statement has taken the pinned snapshot under fenceline.read_consistency = latest.
   bool is_snapshot_latest() const { return is_snapshot_latest_; }
   bool has_taken_snapshot() const { return has_taken_snapshot_; }
@@ -72,10 +74,10 @@ class SessionTransaction {
   [[nodiscard]] Result<std::shared_ptr<Transaction>> get_writer(std::string_view command);
 
   /// Requires a writer. Returns the state to which a statement can roll back in order to start
-  /// again, or nothing if saving it would be expensive.
-  std::optional<Transaction::Savepoint> create_restart_point();
+  /// again, or nothing if that is optional and would be expensive.
+  std::optional<Transaction::Savepoint> create_restart_point(bool is_required);
 
-  /// See `InsertBuffer`.
+  /// See `TableAccess::flush_rows`. It precedes each statement that reads a table.
   Task<Status> flush_inserts();
   /// Ends each statement that has called `get_writer`. Returns its `status` once that may reach the
   /// client. `success` is the reply unless `status` is an error.

@@ -11,6 +11,7 @@
 #include "sql/session/command_portal.h"
 #include "sql/session/fetch_portal.h"
 #include "sql/session/held_cursor.h"
+#include "sql/session/lock_execution.h"
 #include "sql/session/session_state.h"
 #include "sql/session/statement_binding.h"
 
@@ -124,8 +125,12 @@ Execution execute(SessionState& session, const utility::EndTransaction& end) {
   co_return CommandResult{is_commit ? "COMMIT" : "ROLLBACK"};
 }
 
+Execution execute(SessionState& session, const utility::LockTables& lock) {
+  CO_RETURN_IF_ERROR(co_await execute_lock(session, lock));
+  co_return CommandResult{"LOCK TABLE"};
+}
+
 Execution execute(SessionState& session, const utility::DefineSavepoint& savepoint) {
-  CO_RETURN_IF_ERROR(co_await session.transaction.flush_inserts());
   CO_RETURN_IF_ERROR(session.transaction.define_savepoint(savepoint.name));
   co_return CommandResult{"SAVEPOINT"};
 }

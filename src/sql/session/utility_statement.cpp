@@ -43,6 +43,22 @@ constexpr auto execute =
 constexpr auto deallocate = build<Deallocate>("deallocate"_k >> -"prepare"_k >>
                                               ("all"_k | identifier[store(&Deallocate::name)]));
 
+std::optional<LockMode> consume_lock_mode(TokenCursor& cursor) {
+  const Token* const start = cursor.position;
+  for (std::size_t mode = 0; mode < kLockModeNames.size(); ++mode) {
+    if (cursor.consume_phrase(kLockModeNames[mode]) && cursor.accept("mode"))
+      return static_cast<LockMode>(mode);
+    cursor.position = start;
+  }
+  return std::nullopt;
+}
+
+constexpr auto lock_tables =
+    build<LockTables>("lock"_k >> -"table"_k >>
+                      comma_separated(-"only"_k >> table_name[append(&LockTables::tables)]) >>
+                      -("in"_k >> make_terminal(consume_lock_mode)[store(&LockTables::mode)]) >>
+                      -"nowait"_k[store(&LockTables::wait_policy, LockWaitPolicy::kFail)]);
+
 constexpr auto no_operation = build<NoOperation>(
     one_of("discard plans|discard temp|checkpoint")[store(&NoOperation::command)] |
     (one_of("vacuum|analyze|unlisten")[store(&NoOperation::command)] >> -query));
@@ -50,11 +66,11 @@ constexpr auto no_operation = build<NoOperation>(
 constexpr auto supported_statement =
     choose<Statement>(make_terminal(consume_control_statement), declare_cursor, fetch, close_cursor,
                       prepare, execute, deallocate, build<DiscardAll>("discard all"_k),
-                      build<DiscardSequences>("discard sequences"_k), no_operation);
+                      build<DiscardSequences>("discard sequences"_k), lock_tables, no_operation);
 
 constexpr auto statement = build<Statement>(
     supported_statement[store_node] |
-    unsupported("call|cluster|do|import foreign schema|listen|load|lock|notify|"
+    unsupported("call|cluster|do|import foreign schema|listen|load|notify|"
                 "reassign owned|refresh materialized view|reindex|security label"));
 
 struct SettingCall {

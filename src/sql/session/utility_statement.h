@@ -12,6 +12,8 @@
 #include "schema/data_type.h"
 #include "schema/result_column.h"
 #include "sql/query/lexer.h"
+#include "sql/query/table_name.h"
+#include "transaction/lock_mode.h"
 
 /// The syntax trees of the statements that act on the session itself.
 namespace fenceline::utility {
@@ -96,6 +98,12 @@ struct Deallocate {
 struct DiscardAll {};
 struct DiscardSequences {};
 
+struct LockTables {
+  std::vector<TableName> tables;
+  LockMode mode = LockMode::kAccessExclusive;
+  LockWaitPolicy wait_policy = LockWaitPolicy::kWait;
+};
+
 /// A statement such as VACUUM, whose work is automatic or concerns objects that cannot exist.
 struct NoOperation {
   /// The command tag in lower case.
@@ -105,7 +113,7 @@ struct NoOperation {
 using Statement =
     std::variant<Set, ResetAll, Show, Begin, EndTransaction, DefineSavepoint, ReleaseSavepoint,
                  RollBackToSavepoint, DeclareCursor, Fetch, CloseCursor, Prepare, Execute,
-                 Deallocate, DiscardAll, DiscardSequences, NoOperation>;
+                 Deallocate, DiscardAll, DiscardSequences, LockTables, NoOperation>;
 
 /// `tokens` are those of `sql`. Errors: kSyntaxError; kFeatureNotSupported.
 [[nodiscard]] Result<Statement> parse_statement(std::string_view sql,

@@ -54,7 +54,7 @@ def block_import(cluster, database, start_transfer, *paths, commits=False, **opt
     """Yields an import that waits for the table's lock, in its first file or its exchange."""
     http_url = cluster.http_urls["candidate-1"]
     with database.transaction(force_rollback=not commits):
-        database.execute("INSERT INTO target VALUES (0)")
+        database.execute("LOCK target; INSERT INTO target VALUES (0)")
         wait_count = count_transaction_waits(http_url, "lock")
         process = start_transfer("import", *paths, **options)
         wait_until(lambda: count_transaction_waits(http_url, "lock") > wait_count)
@@ -121,7 +121,7 @@ def test_advises_a_commit_before_the_query_after_a_lost_connection(cluster, star
 
     with start_rewriting_proxy(cluster.dsns["candidate-1"], disconnect_at_commit) as dsn:
         message = wait_for_exit(start_transfer("import", "input.csv", dsn=dsn))[1]
-    assert "commit a change to the table, then query it" in message
+    assert "LOCK TABLE and commit a change to the table, then query it" in message
 
 
 @pytest.mark.parametrize(

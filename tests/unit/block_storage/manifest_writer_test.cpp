@@ -50,6 +50,29 @@ class ManifestWriterTest : public testing::Test, public ObjectSink {
     return row_counts;
   }
 
+  /// Deletes the blocks that begin with `first_rows`. Returns whether each manifest is still there.
+  std::vector<bool> delete_blocks(std::span<const std::uint64_t> first_rows) {
+    std::vector<std::uint64_t> rows;
+    for (const std::uint64_t first : first_rows) {
+      for (std::uint64_t row = first; row < first + 10; ++row) rows.push_back(row);
+    }
+    ManifestWriter writer(cache_, *this, definition_, content_.get_view());
+    writer.narrow_selection({.deleted = rows});
+    std::vector<ManifestBlock> blocks = expect_ok(run_to_completion(writer.load_blocks()));
+    std::erase_if(blocks, [&](const ManifestBlock& stored) {
+      return std::ranges::contains(first_rows, stored.first_row);
+    });
+    const PartitionContent result =
+        expect_ok(run_to_completion(writer.replace_blocks(std::move(blocks))));
+    EXPECT_EQ(result.row_count, content_.row_count - rows.size());
+    const ManifestEntries entries = result.get_view().list_manifests();
+    std::vector<bool> are_kept;
+    for (const ManifestEntry& entry : content_.get_view().list_manifests())
+      are_kept.push_back(std::ranges::contains(entries, entry.object, &ManifestEntry::object));
+    EXPECT_EQ(entries.size(), are_kept.size());
+    return are_kept;
+  }
+
  private:
   MemoryObjectStore store_;
   ObjectCache cache_{store_, nullptr, {}};
@@ -63,6 +86,12 @@ TEST_F(ManifestWriterTest, merges_small_neighbours_and_keeps_large_ones) {
   EXPECT_EQ(rewrite_manifests(20), (std::vector<std::uint64_t>{10, 420, 410}));
   EXPECT_EQ(rewrite_manifests(430), (std::vector<std::uint64_t>{10, 420, 410}));
   EXPECT_EQ(rewrite_manifests(429), (std::vector<std::uint64_t>{430, 410}));
+}
+
+TEST_F(ManifestWriterTest, keeps_the_manifests_between_changed_ones) {
+  for (int count = 0; count < 5; ++count) append_manifest(40);
+  EXPECT_EQ(delete_blocks(std::array<std::uint64_t, 3>{0, 1200, 1600}),
+            (std::vector{false, true, true, false, false}));
 }
 
 TEST_F(ManifestWriterTest, halves_only_the_parts_with_a_sliced_block) {

@@ -67,7 +67,7 @@ TEST_F(StatementTranslation, passes_on_no_name_and_quotes_each_string) {
 
 TEST_F(StatementTranslation, rejects_unsupported_features) {
   for (const char* sql :
-       {"SELECT * FROM lines FOR UPDATE NOWAIT", "SELECT * FROM lines FOR READ ONLY",
+       {"SELECT * FROM lines OFFSET 1 FOR UPDATE SKIP LOCKED", "SELECT * FROM lines FOR READ ONLY",
         "DELETE FROM lines RETURNING WITH (OLD AS o) o.*",
         "SELECT to_json(s) FROM generate_series(1, 2) s(n)", "SELECT 'NaN'::numeric",
         "SELECT 'a'::char(3)", "SELECT ARRAY[[1]]", "SELECT lines FROM lines",

@@ -317,6 +317,9 @@ struct BoundStatement {
   const BoundChange* change = nullptr;
   /// Whether a SELECT has FOR UPDATE or one of its variants.
   bool locks_rows = false;
+  RowLockClause row_lock;
+  /// The position of the locked table among the FROM items that are not joins.
+  std::size_t locked_item_index = 0;
   /// Whether it calls a function with `FunctionSignature::reads_catalog`.
   bool reads_catalog = false;
   std::vector<DataType> parameter_types;

@@ -18,11 +18,13 @@ void collect_items(std::span<const FromItem> from, std::vector<const FromItem*>&
 }
 
 /// Resolves the table that FOR UPDATE locks, as the target of the statement. `names` follow OF.
-void resolve_locked_table(const Query& query, NameList names, Binder& binder) {
+void resolve_locked_table(const Query& query, NameList names, RowLockClause clause,
+                          Binder& binder) {
   if (query.kind != QueryForm::kSelect || query.is_distinct || binder.statement.query->is_grouped)
     throw_unsupported("a row locking clause with DISTINCT, grouping or a set operation");
   std::vector<const FromItem*> items;
   collect_items(query.from, items);
+  const std::vector<const FromItem*> all_items = items;
   if (names.size() == 1) {
     std::erase_if(items, [&](const FromItem* item) {
       return (item->alias.empty() ? item->name : item->alias) != names[0];
@@ -42,7 +44,13 @@ void resolve_locked_table(const Query& query, NameList names, Binder& binder) {
     throw_unsupported("a row locking clause on anything but one table");
   }
   resolve_relation(binder, *items[0], RelationUse::kUpdate);
+  const BoundQuery& bound = *binder.statement.query;
+  if (clause.wait_policy == LockWaitPolicy::kSkip && (bound.offset != nullptr || bound.keeps_ties))
+    throw_unsupported("SKIP LOCKED with OFFSET or WITH TIES");
   binder.statement.locks_rows = true;
+  binder.statement.row_lock = clause;
+  binder.statement.locked_item_index =
+      static_cast<std::size_t>(std::ranges::find(all_items, items[0]) - all_items.begin());
 }
 
 void check_result_types(const BoundStatement& statement) {
@@ -98,7 +106,8 @@ void bind_text(std::string_view sql, const BindingContext& context, BoundStateme
   if (repeats_untyped_parameter(sql, bound.parameter_types)) infer_parameter_types(syntax, binder);
   bind_body(syntax, binder);
   if (bound.query != nullptr) {
-    if (syntax.locked_tables) resolve_locked_table(syntax.query, *syntax.locked_tables, binder);
+    if (syntax.locked_tables)
+      resolve_locked_table(syntax.query, *syntax.locked_tables, syntax.row_lock, binder);
     if (bound.query->column_count == 0) throw_unsupported("a result without columns");
   }
   check_result_types(bound);

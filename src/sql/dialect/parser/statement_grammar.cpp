@@ -192,16 +192,25 @@ void parse_merge(QueryCursor& cursor, Statement& statement) {
 }
 
 /// Returns the names that follow OF.
-NameList parse_locking_clause(QueryCursor& cursor) {
+NameList parse_locking_clause(QueryCursor& cursor, RowLockClause& clause) {
   cursor.reject_keywords({"read"});
-  if (!cursor.accept("share") && !cursor.accept("key", "share")) {
-    cursor.accept("no", "key");
+  if (cursor.accept("share")) {
+    clause.mode = LockMode::kRowShare;
+  } else if (cursor.accept("key", "share")) {
+    clause.mode = LockMode::kAccessShare;
+  } else {
+    if (cursor.accept("no", "key")) clause.mode = LockMode::kExclusive;
     cursor.expect("update");
   }
   NameList names;
   if (cursor.accept("of"))
     names = cursor.parse_list([](QueryCursor& inner) { return inner.take_identifier(); });
-  cursor.reject_keywords({"nowait", "skip", "for"});
+  if (cursor.accept("nowait")) {
+    clause.wait_policy = LockWaitPolicy::kFail;
+  } else if (cursor.accept("skip", "locked")) {
+    clause.wait_policy = LockWaitPolicy::kSkip;
+  }
+  cursor.reject_keywords({"for"});
   return names;
 }
 
@@ -238,7 +247,7 @@ Statement parse_statement(std::string_view sql, Arena& arena) {
   } else {
     statement.query = parse_query_after(cursor, std::exchange(statement.with, {}));
     if (cursor.accept("for")) {
-      statement.locked_tables = parse_locking_clause(cursor);
+      statement.locked_tables = parse_locking_clause(cursor, statement.row_lock);
       parse_row_limits(cursor, statement.query);
     }
   }

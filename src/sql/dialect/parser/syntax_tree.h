@@ -7,6 +7,7 @@
 
 #include "sql/dialect/binder/binding_context.h"
 #include "sql/query/type_syntax.h"
+#include "transaction/lock_mode.h"
 
 /// The syntax of queries and row changes. Identifiers are already folded to lower case. Each
 /// `position` is a one-based byte index in the statement text. The views, spans and pointers refer
@@ -239,6 +240,7 @@ struct Statement {
   Query query;
   /// For FOR UPDATE and its variants, the names that follow OF.
   std::optional<NameList> locked_tables;
+  RowLockClause row_lock;
 
   WithClause with;
   FromItem target;

@@ -16,53 +16,6 @@ std::string make_first_change_check(std::string_view number) {
   return fmt::format("({} = -1)", make_minimum_check({fmt::format("-{}", number)}, -1, error));
 }
 
-/// Whether `term` equates column `index` of `source` with a value that reads only `known_sources`.
-bool determines_column(Bound term, SourceId source, std::size_t index,
-                       std::span<const SourceId> known_sources) {
-  if (term->kind != BoundKind::kComparison || term->name != "=" || term->flags.has_subquery)
-    return false;
-  for (std::size_t side = 0; side < 2; ++side) {
-    const Bound column = strip_implicit_cast(term->arguments[side]);
-    bool is_determined =
-        column->kind == BoundKind::kColumn && column->source == source && column->index == index;
-    visit_columns(*term->arguments[1 - side], [&](Bound input) {
-      is_determined &= std::ranges::contains(known_sources, input->source);
-    });
-    if (is_determined) return true;
-  }
-  return false;
-}
-
-/// Whether `where` selects `item` by its whole primary key, with values of `known_sources`.
-bool determines_primary_key(Bound where, const BoundFrom& item,
-                            std::span<const SourceId> known_sources) {
-  if (item.kind != BoundFromKind::kTable) return false;
-  bool has_key = false;
-  for (std::size_t index = 0; index < item.relation->columns.size(); ++index) {
-    if (!item.relation->columns[index].is_in_primary_key) continue;
-    has_key = std::ranges::any_of(get_conjuncts(where), [&](Bound term) {
-      return determines_column(term, item.source, index, known_sources);
-    });
-    if (!has_key) break;
-  }
-  return has_key;
-}
-
-/// Whether WHERE selects each FROM item by its whole primary key. A cast or a volatile operand can
-/// still match several rows, whose repeated changes the writer skips.
-bool joins_by_primary_keys(const BoundChange& change) {
-  std::vector<SourceId> known_sources{change.target->source};
-  while (known_sources.size() <= change.from.size()) {
-    const auto next_item = std::ranges::find_if(change.from, [&](const BoundFrom* item) {
-      return !std::ranges::contains(known_sources, item->source) &&
-             determines_primary_key(change.where, *item, known_sources);
-    });
-    if (next_item == change.from.end()) return false;
-    known_sources.push_back((*next_item)->source);
-  }
-  return true;
-}
-
 /// Prints a row change as a SELECT of the columns that `TranslatedStatement::duckdb_sql` lists.
 class ChangePrinter {
  public:
@@ -97,9 +50,8 @@ class ChangePrinter {
   const Row& get_stored_row() const { return printer_.sources[change_.target->source].columns; }
 
   PrintedQuery select_columns(Row columns) const {
-    return {
-        fmt::format("SELECT {}{} FROM {}", distinct_sql_, format_select_list(columns), source_sql_),
-        std::move(columns)};
+    return {fmt::format("SELECT {} FROM {}", format_select_list(columns), source_sql_),
+            std::move(columns)};
   }
 
   /// Moves the source into an inner query, which computes each column of `live_rows_` once.
@@ -111,7 +63,6 @@ class ChangePrinter {
     for (Row* row : live_rows_) {
       for (TypedSql& column : *row) column = *nested++;
     }
-    distinct_sql_.clear();
     source_sql_ = source.sql;
   }
 
@@ -152,11 +103,15 @@ class ChangePrinter {
 
   void print_update_or_delete() {
     source_sql_ = print_target();
-    // DISTINCT holds all changed rows, but spares the later steps a copy for each match.
-    if (!joins_by_primary_keys(change_))
-      distinct_sql_ = fmt::format("DISTINCT ON ({}) ", row_id_[0].sql);
     if (!change_.from.empty()) source_sql_ += ", " + print_from(change_.from, printer_);
     source_sql_ += print_condition("WHERE", change_.where, printer_);
+    if (!change_.from.empty()) {
+      // The writer skips repetitions too, but this spares the later steps a copy for each match.
+      // DuckDB moves no filter below the projection of a volatile value.
+      choice_ = {make_sql(kBooleanType, "pg_is_first_match({})", row_id_[0].sql)};
+      nest_source();
+      source_sql_ += " WHERE " + std::exchange(choice_, {})[0].sql;
+    }
     for (const BoundFrom* item : change_.assigned_subqueries) print_assigned_subquery(*item);
     new_row_ = print_expressions(change_.actions[0].new_row, printer_);
   }
@@ -212,7 +167,7 @@ class ChangePrinter {
     return branches.empty() ? "" : fmt::format(" WHERE CASE{} ELSE true END", branches);
   }
 
-  /// Joins the proposed rows with the stored ones. The table is locked, so none can appear later.
+  /// Joins the proposed rows with the stored ones. If one appears later, the statement restarts.
   /// Returns the number of each row among those with its key, in the order of their insertion.
   std::string join_proposed_rows() {
     row_number_ = {{"row_number() OVER ()", kBigintType}};
@@ -309,7 +264,6 @@ class ChangePrinter {
 
   const BoundChange& change_;
   Printer& printer_;
-  std::string distinct_sql_;
   /// From FROM on.
   std::string source_sql_;
   Row new_row_;

@@ -90,6 +90,8 @@ struct Printer {
   QueryLevel* level = nullptr;
   /// Whether the innermost query or function in FROM reads outer columns.
   bool is_correlated = false;
+  /// The size of the SQL of the outermost LIMIT.
+  std::optional<std::size_t> limit_size;
   std::size_t alias_count = 0;
   std::size_t printed_byte_count = 0;
   /// Counts the volatile WITH queries and uncorrelated subqueries, which PostgreSQL runs only once.

@@ -36,6 +36,8 @@ class SelectPrinter {
     return index < query_.column_count && !needs_sort_key(outputs_[index].type);
   }
 
+  /// Makes the row ID the last column of the locked table, so that each projection keeps it.
+  void add_row_id_column();
   void project_grouping_inputs();
   std::string print_group_key(std::size_t index);
   std::string print_group_by();
@@ -63,7 +65,18 @@ class SelectPrinter {
   QueryLevel level_{query_};
   QueryLevel* outer_level_;
   std::vector<TypedSql> outputs_;
+  std::optional<SourceId> locked_source_;
 };
+
+void SelectPrinter::add_row_id_column() {
+  std::vector<const BoundFrom*> items;
+  visit_sources(query_.from, [&](const BoundFrom& item) { items.push_back(&item); });
+  const BoundFrom& item = *items.at(printer_.statement.locked_item_index);
+  if (item.kind != BoundFromKind::kTable) throw_unsupported("a row locking clause on a view");
+  locked_source_ = item.source;
+  PrintedSource& source = printer_.sources[item.source];
+  source.columns.push_back(make_sql(kBigintType, "{}.rowid", source.alias));
+}
 
 void SelectPrinter::project_grouping_inputs() {
   for (const Bound call : query_.aggregates) {
@@ -257,6 +270,7 @@ std::string SelectPrinter::print_limits(const std::string& order) {
     offset = fmt::format("least(coalesce({}, 0), {})", offset, max_row_count / 2);
     limit = fmt::format("least({}, {})", limit, max_row_count / 2);
   }
+  if (&query_ == printer_.statement.query) printer_.limit_size = limit.size();
   const std::string offset_clause = query_.offset != nullptr ? " OFFSET " + offset : "";
   if (query_.keeps_ties) {
     return fmt::format(" QUALIFY coalesce({0} > 0 AND {1} - coalesce({2}, 0) <= {0}, true){3}{4}",
@@ -277,6 +291,7 @@ PrintedQuery SelectPrinter::assemble_query(std::vector<SortKey> input_order, boo
     keys.push_back({get_sort_key(index), is_descending, has_nulls_first});
   PrintedQuery result{
       .columns = {outputs_.begin(), outputs_.begin() + std::ssize(query_.get_columns())}};
+  if (locked_source_) result.columns.push_back(printer_.sources[*locked_source_].columns.back());
   std::string select_list = print_distinct() + format_select_list(result.columns);
   // The rows of one set-returning call have equal keys, so another sort would reorder them.
   const bool exports_order = use == QueryUse::kOrderedRows && !has_set_returning_calls();
@@ -300,6 +315,7 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
   level_.can_end_early = (use == QueryUse::kExists || query_.limit != nullptr) &&
                          !query_.is_correlated() && !query_.is_grouped && query_.order_by.empty();
   if (!query_.from.empty()) level_.clauses = " FROM " + print_from(query_.from, printer_);
+  if (&query_ == printer_.statement.query && printer_.statement.locks_rows) add_row_id_column();
   const std::size_t alias_count = printer_.alias_count;
   level_.clauses += print_condition("WHERE", query_.where, printer_);
   project_grouping_inputs();

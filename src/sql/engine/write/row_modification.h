@@ -6,10 +6,16 @@
 
 namespace fenceline {
 
-/// Applies a row change to the locked target of `plan`. `source` yields the columns of
-/// `TranslatedStatement::duckdb_sql`. Returns the RETURNING list, or the rows of a locking SELECT.
-Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan, bool has_row_ids,
-                                                     RowStream& source,
+/// See `TranslatedStatement`.
+struct ChangeSource {
+  bool has_row_ids = false;
+  bool has_conflict_clause = false;
+};
+
+/// Applies a row change to the open target of `plan`. `source` yields the columns of
+/// `TranslatedStatement::duckdb_sql`. Returns the RETURNING list.
+Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan,
+                                                     ChangeSource description, RowStream& source,
                                                      const StatementContext& context);
 
 }  // namespace fenceline

@@ -41,7 +41,7 @@ class ValuesInsertPlan final : public QueryPlan {
     insert_count.Increment();
     BufferedStream source;
     source.batches.push_back(*std::move(rows));
-    co_return co_await modify_rows(*this, false, source, context);
+    co_return co_await modify_rows(*this, ChangeSource(), source, context);
   }
 
  private:

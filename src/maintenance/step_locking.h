@@ -1,0 +1,13 @@
+#pragma once
+
+#include "transaction/transaction.h"
+
+namespace fenceline {
+
+/// Opens the newest version of the table `entry` for a kStorageLayout change of `partition_names`.
+/// It awaits DDL and the owners of these partitions, but no holder of keys. Returns nothing if
+/// `entry` no longer names the same table.
+Task<Result<std::optional<TableState>>> open_table_for_steps(
+    Transaction& transaction, const TableEntry& entry, std::vector<std::string> partition_names);
+
+}  // namespace fenceline

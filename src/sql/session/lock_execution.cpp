@@ -1,0 +1,54 @@
+#include "sql/session/lock_execution.h"
+
+#include "sql/query/name_resolution.h"
+#include "sql/query/privileges.h"
+#include "sql/query/table_locking.h"
+#include "sql/session/session_state.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::string_view kCommand = "LOCK TABLE";
+
+/// Any one of them permits `mode`.
+std::uint8_t get_sufficient_privileges(LockMode mode) {
+  if (mode == LockMode::kAccessShare) return kAllPrivileges;
+  return kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege |
+         (mode <= LockMode::kRowExclusive ? kInsertPrivilege : 0);
+}
+
+Task<Status> lock_named_table(StatementContext& context, const TableName& name, RelationLock lock) {
+  CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, name));
+  CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
+  const std::uint8_t sufficient = get_sufficient_privileges(lock.mode);
+  const std::uint8_t held =
+      sufficient & get_privileges(*context.authorization, *version->definition);
+  CO_ASSIGN_OR_RETURN(const TableState table,
+                      co_await lock_table(context, name, held != 0 ? held : sufficient, lock));
+  if (!conflicts_with(lock.mode, make_mode_set(LockMode::kRowExclusive))) co_return Status();
+  // The previous writers have released their locks with their proposals.
+  co_return co_await context.transaction->get_dependencies().wait_for_proposals(table.entry,
+                                                                                lock.wait_policy);
+}
+
+}  // namespace
+
+Task<Status> execute_lock(SessionState& session, const utility::LockTables& statement) {
+  SessionTransaction& transaction = session.transaction;
+  if (!session.is_implicit_block) CO_RETURN_IF_ERROR(transaction.check_in_block(kCommand));
+  CO_RETURN_IF_ERROR(transaction.check_writable(kCommand));
+  const bool had_snapshot = transaction.has_taken_snapshot();
+  CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());
+  if (!had_snapshot) transaction.forget_snapshot();
+  if (!had_snapshot) context.latest_snapshot.reset();
+  CO_ASSIGN_OR_RETURN(const auto writer, transaction.get_writer(kCommand));
+  context.transaction = writer.get();
+  const RelationLock lock{statement.mode, true, statement.wait_policy};
+  for (const TableName& name : statement.tables)
+    CO_RETURN_IF_ERROR(co_await lock_named_table(context, name, lock));
+  // The lease may have ended during a wait, before this server has read the takeover.
+  co_return co_await writer->get_dependencies().wait_before_reply(
+      reply::HeldLocks{context.settings->replay_timeout});
+}
+
+}  // namespace fenceline

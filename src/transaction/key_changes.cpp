@@ -1,0 +1,97 @@
+#include "transaction/key_changes.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace fenceline {
+namespace {
+
+struct KeyChange {
+  bool has_old_row = false;
+  /// An index in the statement's new rows.
+  std::optional<std::size_t> new_row;
+};
+
+using KeyChanges = std::map<RowKey, KeyChange>;
+
+/// Returns the first new row whose locked key the table already has.
+Task<Result<std::optional<std::size_t>>> find_duplicate(Transaction& transaction, TableId table,
+                                                        const KeyChanges& changes) {
+  const PendingRows& pending_rows = transaction.get_write_set().get_table(table).pending_rows;
+  std::vector<std::size_t> duplicates;
+  std::vector<RowKey> keys;
+  for (const auto& [key, change] : changes) {
+    if (change.has_old_row) continue;
+    const PendingRow* pending = pending_rows.find_row(key);
+    if (pending == nullptr) keys.push_back(key);
+    if (pending != nullptr && !pending->is_deletion()) duplicates.push_back(change.new_row.value());
+  }
+  if (!keys.empty()) {
+    CO_ASSIGN_OR_RETURN(const auto version,
+                        co_await transaction.get_tables().load_written_version(table));
+    CO_ASSIGN_OR_RETURN(
+        const auto stored_rows,
+        co_await find_row_ids(transaction.get_writer_services().cache, version, keys));
+    for (const auto& [key, stored] : std::views::zip(keys, stored_rows)) {
+      if (stored) duplicates.push_back(changes.at(key).new_row.value());
+    }
+  }
+  if (duplicates.empty()) co_return std::nullopt;
+  co_return std::ranges::min(duplicates);
+}
+
+PendingRowList make_pending_rows(const KeyChanges& changes, const RowBuffer& new_rows) {
+  PendingRowList rows;
+  for (const auto& [key, change] : changes) {
+    PendingRow row{key};
+    if (change.new_row) {
+      row.values.reserve(new_rows.columns.size());
+      for (const ColumnVector& column : new_rows.columns)
+        row.values.push_back(column.get_value(*change.new_row));
+    }
+    rows.push_back(std::make_shared<PendingRow>(std::move(row)));
+  }
+  return rows;
+}
+
+}  // namespace
+
+Task<Status> change_rows_by_key(Transaction& transaction, const TableState& table,
+                                std::span<const RowId> deleted_rows, const RowBuffer& new_rows,
+                                bool reads_table) {
+  const TableId id = table.entry.id;
+  const TableDefinition& definition = *table.version->definition;
+  const bool has_key = !definition.primary_key.empty();
+  FENCELINE_ASSERT(has_key || deleted_rows.empty());
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<RowKey> old_keys,
+      co_await read_row_keys(transaction.get_writer_services().cache, table.version, deleted_rows));
+  CO_ASSIGN_OR_RETURN(const ColumnVector new_keys,
+                      encode_primary_keys(definition, new_rows.columns));
+  KeyChanges changes;
+  for (const RowKey& key : old_keys) changes[key].has_old_row = true;
+  std::optional<std::size_t> duplicate;
+  std::size_t kept_key_count = 0;
+  for (std::size_t row = 0; row < new_rows.partitions.size(); ++row) {
+    RowKey key{new_rows.partitions[row], has_key ? EncodedKey(new_keys.get_bytes(row))
+                                                 : transaction.get_tables().make_row_number()};
+    if (kept_key_count < old_keys.size() && key == old_keys[kept_key_count]) ++kept_key_count;
+    if (std::exchange(changes[std::move(key)].new_row, row) && !duplicate) duplicate = row;
+  }
+
+  std::vector<KeyLock> locks;
+  for (const auto& [key, change] : changes) {
+    const bool keeps_key = change.has_old_row && change.new_row;
+    locks.push_back({key, keeps_key ? LockMode::kExclusive : LockMode::kAccessExclusive});
+  }
+  CO_RETURN_IF_ERROR(co_await transaction.get_row_locker().lock_keys(id, locks, reads_table));
+  if (has_key && !duplicate) {
+    CO_ASSIGN_OR_RETURN(duplicate, co_await find_duplicate(transaction, id, changes));
+  }
+  if (duplicate) co_return make_duplicate_error(definition, new_rows.columns, *duplicate);
+  const bool changes_keys = !new_rows.partitions.empty() && kept_key_count < old_keys.size();
+  transaction.add_pending_rows(id, make_pending_rows(changes, new_rows), changes_keys);
+  co_return Status();
+}
+
+}  // namespace fenceline

@@ -1,0 +1,136 @@
+#include "transaction/row_search.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/concurrency.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxConcurrentReads = 64;
+
+/// Reads the key columns of the row groups that some items lie in, each row group once.
+class KeyReader {
+ public:
+  KeyReader(CacheReader cache, const std::shared_ptr<const TableVersion>& table,
+            std::size_t item_count)
+      : cache_(cache),
+        scan_(cache, table, table->definition->primary_key, exclude_partitions(*table->definition)),
+        locations_(item_count) {}
+
+  /// Finds the first row group of `partition` that `precedes(last_key, end_ordinal)` rejects.
+  Task<Status> locate_item(std::size_t item, std::uint32_t partition, auto precedes) {
+    const auto [listed, is_new] = manifest_entries_.try_emplace(partition);
+    ManifestEntries& entries = listed->second;
+    if (is_new) entries = scan_.get_table().partitions.get_view(partition).content.list_manifests();
+    const auto* entry = std::ranges::partition_point(entries, [&](const ManifestEntry& other) {
+      return !other.is_inline() && precedes(other.last_key, other.first_row + other.row_count);
+    });
+    if (entry == entries.end()) co_return Status();
+    CO_ASSIGN_OR_RETURN(const auto manifest, co_await load_manifest(cache_, *entry));
+    const auto part_precedes = [&](const auto& part) {
+      return precedes(part.last_key, entry->first_row + part.first_row + part.row_count);
+    };
+    const auto stored = std::ranges::partition_point(manifest->blocks, part_precedes);
+    if (stored == manifest->blocks.end()) co_return Status();
+    const auto block_index = static_cast<std::size_t>(stored - manifest->blocks.begin());
+    CO_ASSIGN_OR_RETURN(const auto block, open_block(*cache_, manifest, block_index));
+    const auto group = std::ranges::partition_point(block->row_groups, part_precedes);
+    FENCELINE_ASSERT(group != block->row_groups.end());
+    locations_[item] = {partition, block, &*group, entry->first_row};
+    co_return Status();
+  }
+
+  /// Calls `visit(item, location, batch)` for each item that has a row group.
+  Task<Status> visit_items(auto visit) const {
+    std::map<RowId, std::vector<std::size_t>> items_by_group;
+    for (std::size_t item = 0; item < locations_.size(); ++item) {
+      if (locations_[item].block) items_by_group[locations_[item].get_row_id(0)].push_back(item);
+    }
+    const auto start_read = [&](std::size_t) {
+      return read_row_group(std::move(items_by_group.extract(items_by_group.begin()).mapped()),
+                            visit);
+    };
+    co_return co_await run_concurrently(items_by_group.size(), kMaxConcurrentReads, start_read);
+  }
+
+ private:
+  /// Spares the scan its selection of partitions, which is not used.
+  static ScanConstraints exclude_partitions(const TableDefinition& definition) {
+    ScanConstraints constraints;
+    if (definition.partition_method != PartitionMethod::kNone)
+      constraints.intersect({definition.partition_column});
+    return constraints;
+  }
+
+  Task<Status> read_row_group(std::vector<std::size_t> items, const auto& visit) const {
+    const RowGroupLocation& location = locations_[items.front()];
+    const RequestOptions options{RequestClass::kUpload};
+    CO_ASSIGN_OR_RETURN(const RowBatch batch,
+                        co_await scan_.get_reader().read_row_group(
+                            *location.block, *location.row_group, scan_.compute_placement(location),
+                            scan_.get_table().definition->primary_key, options));
+    for (const std::size_t item : items) visit(item, location, batch);
+    co_return Status();
+  }
+
+  const CacheReader cache_;
+  const TableScan scan_;
+  std::vector<RowGroupLocation> locations_;
+  std::map<std::uint32_t, ManifestEntries> manifest_entries_;
+};
+
+EncodedKey encode_key(const RowBatch& batch, std::size_t row) {
+  EncodedKey key;
+  for (const auto& column : batch.columns) append_key_value(key, *column, row);
+  return key;
+}
+
+}  // namespace
+
+Task<Result<std::vector<std::optional<RowId>>>> find_row_ids(
+    CacheReader cache, std::shared_ptr<const TableVersion> table, std::span<const RowKey> keys) {
+  std::vector<std::optional<RowId>> rows(keys.size());
+  if (keys.empty()) co_return rows;
+  KeyReader reader(cache, table, keys.size());
+  const auto start_search = [&](std::size_t item) {
+    const auto precedes = [&key = keys[item].key](std::string_view last_key, std::uint64_t) {
+      return last_key < key;
+    };
+    return reader.locate_item(item, keys[item].partition, precedes);
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(keys.size(), kMaxConcurrentReads, start_search));
+  const auto search = [&](std::size_t item, const RowGroupLocation& group, const RowBatch& batch) {
+    const auto matches =
+        std::ranges::equal_range(std::views::iota(0U, group.row_group->row_count), keys[item].key,
+                                 {}, [&](std::size_t row) { return encode_key(batch, row); });
+    if (!matches.empty()) rows[item] = group.get_row_id(matches.front());
+  };
+  CO_RETURN_IF_ERROR(co_await reader.visit_items(search));
+  co_return rows;
+}
+
+Task<Result<std::vector<RowKey>>> read_row_keys(CacheReader cache,
+                                                std::shared_ptr<const TableVersion> table,
+                                                std::span<const RowId> rows) {
+  std::vector<RowKey> keys(rows.size());
+  if (rows.empty()) co_return keys;
+  KeyReader reader(cache, table, rows.size());
+  const auto start_search = [&](std::size_t item) {
+    const auto precedes = [row = rows[item]](std::string_view, std::uint64_t end_ordinal) {
+      return end_ordinal <= get_row_ordinal(row);
+    };
+    return reader.locate_item(item, get_row_partition(rows[item]), precedes);
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(rows.size(), kMaxConcurrentReads, start_search));
+  const auto read = [&](std::size_t item, const RowGroupLocation& group, const RowBatch& batch) {
+    const auto row = static_cast<std::size_t>(rows[item] - group.get_row_id(0));
+    keys[item] = {get_row_partition(rows[item]), encode_key(batch, row)};
+  };
+  CO_RETURN_IF_ERROR(co_await reader.visit_items(read));
+  FENCELINE_ASSERT(std::ranges::none_of(keys, &EncodedKey::empty, &RowKey::key));
+  co_return keys;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,113 @@
+#include "transaction/table_overlay.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/memory_budget.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxConcurrentPartitions = 16;
+
+}  // namespace
+
+/// One partition with its pending rows, and the sink that owns its private objects.
+class TableOverlay::Partition final : public ObjectSink {
+ public:
+  Partition(const WriterServices& services, std::uint32_t& next_counter)
+      : cache_(*services.cache),
+        transaction_(services.sink.get_transaction_id()),
+        next_counter_(next_counter) {}
+
+  TransactionId get_transaction_id() const override { return transaction_; }
+
+  Task<Result<ObjectReference>> add_object(ObjectKind kind, std::string bytes) override {
+    size += bytes.size();
+    CO_RETURN_IF_ERROR(memory_.resize(size));
+    const ObjectId id{transaction_, next_counter_++, kind};
+    const StoredObject object = make_stored_object(id, std::move(bytes));
+    pins.emplace(id, cache_.get_pinned_objects().pin_object(object));
+    co_return object.reference;
+  }
+
+  void discard_object(const Garbage& garbage) override {
+    if (pins.erase(garbage.object.id) != 0) size -= garbage.object.size;
+  }
+
+  /// The record of the stored partition.
+  std::string stored_record;
+  PendingRowList rows;
+  PartitionContent content;
+  absl::flat_hash_map<ObjectId, CachePin> pins;
+  std::size_t size = 0;
+
+ private:
+  ObjectCache& cache_;
+  const TransactionId transaction_;
+  std::uint32_t& next_counter_;
+  MemoryReservation memory_{"the uncommitted rows of a transaction"};
+};
+
+auto TableOverlay::apply_to_partition(WriterServices services,
+                                      std::shared_ptr<const TableVersion> stored,
+                                      PendingRowSpan rows, std::uint32_t& next_counter) const
+    -> Task<Result<PartitionPointer>> {
+  const std::uint32_t index = rows.front()->partition;
+  const auto partition = std::make_shared<Partition>(services, next_counter);
+  partition->stored_record = encode_partition(stored->partitions[index]);
+  partition->rows.assign(rows.begin(), rows.end());
+  PendingRowList further_rows;
+  const auto entry = partitions_.find(index);
+  if (entry != partitions_.end() && entry->second->stored_record == partition->stored_record &&
+      std::ranges::includes(rows, entry->second->rows, {}, get_row_key, get_row_key)) {
+    const Partition& previous = *entry->second;
+    std::ranges::copy_if(rows, std::back_inserter(further_rows), [&](const auto& row) {
+      const auto same = std::ranges::equal_range(previous.rows, get_row_key(row), {}, get_row_key);
+      return !std::ranges::contains(same, row);
+    });
+    if (further_rows.empty()) co_return entry->second;
+    rows = further_rows;
+    partition->pins = previous.pins;
+    partition->size = previous.size;
+    const auto base = std::make_shared<TableVersion>(*stored);
+    base->partitions.set_content(index, previous.content);
+    stored = base;
+  }
+  const WriterServices private_services{services.cache, *partition, services.runtime,
+                                        services.throttle};
+  CO_ASSIGN_OR_RETURN(const auto written,
+                      co_await write_pending_rows(private_services, std::move(stored), rows));
+  partition->content = written->partitions[index].content;
+  co_return partition;
+}
+
+Task<Result<std::shared_ptr<const TableVersion>>> TableOverlay::apply_rows(
+    WriterServices services, std::shared_ptr<const TableVersion> stored, const PendingRows& pending,
+    std::uint32_t& next_counter) {
+  if (pending.is_empty()) {
+    *this = {};
+    co_return stored;
+  }
+  struct OwningVersion {
+    TableVersion version;
+    std::vector<PartitionPointer> partitions;
+  };
+  const auto result = std::make_shared<OwningVersion>(*stored);
+  const PendingRowList rows = pending.list_rows();
+  std::vector<Task<Result<PartitionPointer>>> tasks;
+  for (const PendingRowSpan part : divide_by_partition(rows))
+    tasks.push_back(apply_to_partition(services, stored, part, next_counter));
+  CO_ASSIGN_OR_RETURN(result->partitions,
+                      co_await await_all(std::move(tasks), kMaxConcurrentPartitions));
+  *this = {};
+  for (const PartitionPointer& partition : result->partitions) {
+    const std::uint32_t index = partition->rows.front()->partition;
+    result->version.partitions.set_content(index, partition->content);
+    partitions_.emplace(index, partition);
+    memory_size_ += partition->size;
+  }
+  co_return std::shared_ptr<const TableVersion>(result, &result->version);
+}
+
+}  // namespace fenceline
