@@ -44,8 +44,10 @@ void add_group_entries(const RowGroup& group, const ColumnVector& keys, const Co
   for (const Occurrence& occurrence : list_occurrences(column, rows)) {
     const std::string_view first = keys.get_bytes(occurrence.first_row);
     const std::string_view last = keys.get_bytes(occurrence.last_row);
-    const std::size_t size = 1 + std::max(count_common_bytes(first, group.first_key),
-                                          count_common_bytes(last, group.last_key));
+    std::size_t size = 1 + std::max(count_common_bytes(first, group.first_key),
+                                    count_common_bytes(last, group.last_key));
+    // One more byte completes a leading integer column, whose rows are cheaper to find and cache.
+    if (size == sizeof(std::int64_t) - 1 && count_common_bytes(first, last) > size) ++size;
     entries.add_entry({occurrence.hash, first.substr(0, size), last.substr(0, size)});
   }
 }

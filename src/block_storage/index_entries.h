@@ -9,7 +9,7 @@
 #include "block_storage/sorted_rows.h"
 
 /// Derives index entries from rows: one for each distinct value of each row group. Its locator is
-/// the shortest pair of key prefixes that lies within the row group. NULL has no entry.
+/// a short pair of key prefixes that lies within the row group. NULL has no entry.
 namespace fenceline {
 
 /// Entries in memory.

@@ -304,6 +304,17 @@ TEST_P(KeyedIndexProbeTest, writes_no_index_object_for_most_single_row_inserts) 
   for (const std::int64_t code : codes) EXPECT_EQ(check_lookup(code), 1U);
 }
 
+TEST_P(KeyedIndexProbeTest, locates_a_value_by_its_whole_first_key_column) {
+  std::vector<Row> rows = draw_rows(20'000, true);
+  change_rows(rows);
+  for (const auto& [id, code] : rows | std::views::stride(499)) {
+    TableScan scan = make_scan(owner_, code);
+    apply_index(scan);
+    const std::vector<ManifestCandidate> manifests = scan.select_manifests(scan.get_partitions());
+    EXPECT_EQ(manifests.at(0).search_ranges.front().lower, encode_key_value(id));
+  }
+}
+
 TEST_P(IndexProbeTest, skips_the_index_while_bounds_locate_the_values) {
   std::vector<Row> rows;
   for (std::int64_t id = 0; id < 30'000; ++id) rows.emplace_back(id * 2, id);
