@@ -86,3 +86,25 @@ under each alias. Aliases share checksums, and therefore their owner in the pool
 The first run counted 10 to 16 requests for a partition change. A new primary reads every table version
 in the background, to check index summaries, and those reads were in the count. The profile now lets that
 finish first.
+
+## Full-size partitions and indexes
+
+The profile capped a partition at 8 GB and had no index, which hid that a [lookup by invoice](merged-index-segments.md) grew
+with its table.
+
+| Question | Option | Outcome |
+|---|---|---|
+| 900 manifests for each month | All of real size | 60 GB, because a manifest has its month in each key |
+| | **Only the first, which lookups read** | The other blocks have 5 accounts, and count as full |
+| Index entries | Random ones only | Lookups find nothing, so no answer is checked |
+| | A real shard for each value | 3 MB for each value |
+| | **One object as every shard of a segment** | A shard does not store the bits that select it, so each real entry is in all of them, at the real density |
+| Unique invoice numbers | A constant of each block | A lookup would return 145,000 rows |
+| | **A column that a manifest maps in one block of each file** | 217,000 real values in each table |
+
+A merge of aliased segments would write their 60 GB for real. So the generated merged segments also cover the staged month, and an
+exchange starts none.
+
+The first full run used default options. Its replicas took 14 to 42 ms of CPU time for each cold lookup, and 11.7 index requests for 4 pages and
+directories. The requests were hedges. The time was background work, since it fell to 3 to 5 ms with one table and no fill; its cause was not
+found. A replica then had 2.0 GB resident. The documented command now turns the fill and hedging off.

@@ -59,3 +59,15 @@ results, and every plan could be decoded.
   a plan that groups by that column, and so misses the cache for all blocks.
 - The speed-up on separate machines, the full load of `large-partitions` and the simulation of 250 TB
   were not measured.
+
+## Results of manifests and partitions
+
+With one cached result for each block, a repeated report still decoded every manifest and aggregated 54,000 results for a
+month of 215 GB: 20 ms of CPU time for each GB. Caching their concatenation for each manifest would save only the decoding. So the
+asking replica merges the results with the aggregates of the final step, and caches one for each manifest and one for
+each partition. A repetition takes 1 result at any size. After a correction it takes one for each other manifest, and 63 of the
+changed one. `test_archive_profile.py` asserts both on a partition of over 2,400 blocks.
+
+A cold report still reads whole blocks from the store. A row group has 1,024 rows, so the chunks of one column lie 29 KB
+apart, and reading only those would take 140 requests for each block instead of one. Requests are the scarcer resource, and a
+chunk has no checksum of its own. From the pool, a report receives only its columns or its groups.

@@ -98,8 +98,8 @@ The table index is better for lookups: it needs 1% of the metadata, and its firs
 of the index instead of 121 to 2,001. It loses on changes. Every new or exchanged partition rewrites all of it, which
 for one new month of 9,000 full-size tables is 6.9 TB, against 57 GB of partition indexes. An exchange
 must stay a change of metadata, so partition indexes would still be needed until that merge ends.
-They therefore stay. A table index over only the old, stable partitions would combine both, and is the
-option to build if the filters' size or the cold first lookup becomes the limit.
+They therefore stay. A table index over only the old, stable partitions would combine both.
+[Merged segments](merged-index-segments.md) later did that, and removed most of the limits below.
 
 ## The order of an upgrade
 
