@@ -106,5 +106,6 @@ A merge of aliased segments would write their 60 GB for real. So the generated m
 exchange starts none.
 
 The first full run used default options. Its replicas took 14 to 42 ms of CPU time for each cold lookup, and 11.7 index requests for 4 pages and
-directories. The requests were hedges. The time was background work, since it fell to 3 to 5 ms with one table and no fill; its cause was not
-found. A replica then had 2.0 GB resident. The documented command now turns the fill and hedging off.
+directories. The requests were hedges. The time was the fill thread's: three replicas own 6,000 tables each, and each new plan made them
+derive the resident indexes of those, although they had room for none. That also loaded all merged segments, and a replica had 2.0 GB
+resident. The filler now skips this for a table without planned copies. The documented command now turns the fill and hedging off.

@@ -169,7 +169,16 @@ Task<> Filler::update_table(TableId id) {
     if (const TableEntry* entry = snapshot->find_table(id)) reference = entry->version;
   }
   Result<std::shared_ptr<const TableVersion>> version;
-  if (reference) version = co_await load_resident_version(cache_, *reference);
+  if (reference) {
+    // A table without planned copies needs no merged segments. A new plan marks it again.
+    const auto has_copies = [](const ResidencyTarget& target) {
+      return target.copy_count + target.metadata_copy_count > 0;
+    };
+    auto load = std::ranges::any_of(plan_->get_table_plan(id)->targets, has_copies)
+                    ? load_resident_version(cache_, *reference)
+                    : load_table_version(cache_, *reference, RequestClass::kFill);
+    version = co_await std::move(load);
+  }
   std::shared_ptr<const TablePlan> plan = plan_->get_table_plan(id);
   if (!reference || !owns_any_range(*plan, own_id_)) {
     inventory_.remove_table(id);
