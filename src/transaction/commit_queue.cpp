@@ -35,7 +35,7 @@ void CommitQueue::remove_entry(const Entry& entry) {
     entries.erase(std::ranges::find(entries, &entry, &std::shared_ptr<Entry>::get));
     if (entries.empty()) {
       tables_.erase(table);
-    } else if (is_first(*entries.front())) {
+    } else if (!entries.front()->is_member && is_first(*entries.front())) {
       entries.front()->turn.set(std::nullopt);
     }
   }
@@ -127,7 +127,12 @@ void CommitQueue::Ticket::release_members(bool may_cause_error) {
   for (const std::shared_ptr<Entry>& member : std::exchange(members_, {})) {
     member->is_member = member->is_confirmed = false;
     if (may_cause_error) member->changes.reset();
-    if (member->has_left) queue_.remove_entry(*member);
+    if (member->has_left) {
+      queue_.remove_entry(*member);
+    } else if (queue_.is_first(*member)) {
+      // It shares no table with this leader, only with a member that has left.
+      member->turn.set(std::nullopt);
+    }
   }
 }
 
