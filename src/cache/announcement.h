@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "cache/placement.h"
 
 namespace fenceline {
@@ -10,8 +8,8 @@ namespace fenceline {
 /// committed. It is a hint: it may be lost, late or wrong.
 struct Announcement {
   ObjectReference object;
-  /// The replica that stages the object. Nothing selects the owner of its default placement.
-  std::optional<MemberId> owner;
+  /// The replicas that stage the object, in different zones if there are several.
+  MemberIds owners;
   /// The object belongs to a small change of existing rows, so the next one is likely to replace
   /// it.
   bool is_rewrite = false;

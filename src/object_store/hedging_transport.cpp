@@ -14,6 +14,8 @@ namespace {
 /// Bounds the duplicates that a period without slow reads can save up.
 constexpr double kMaxCredit = 10;
 constexpr std::size_t kMaxAttemptCount = 3;
+/// A larger read spends most of its time on the transfer.
+constexpr std::uint64_t kMaxHedgedSize = 2 << 20;
 
 bool is_success(const Result<HttpResponse>& response) {
   return response && response->status / 100 == 2;
@@ -29,8 +31,9 @@ class HedgingTransport final : public HttpTransport {
     const RequestClass request_class = request.options.request_class;
     const bool is_lookup =
         request_class == RequestClass::kMetadata || request_class == RequestClass::kLookup;
-    return is_lookup && request.method == "GET" ? send_hedged(request)
-                                                : inner_->send_request(request);
+    return is_lookup && request.method == "GET" && request.range_size <= kMaxHedgedSize
+               ? send_hedged(request)
+               : inner_->send_request(request);
   }
 
  private:

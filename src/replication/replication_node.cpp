@@ -344,6 +344,7 @@ void ReplicationNode::send_report() {
   report.set_writer_id(options_.protocol.writer_id);
   report.set_is_departing(node_->get_staleness_tracker().is_departing());
   report.set_can_stage(options_.can_stage);
+  if (services_.get_copied_lsn) report.set_copied_lsn(services_.get_copied_lsn().value);
   report.set_next_slot(node_->get_log().get_state().next_slot);
   report.set_replay_lsn(node_->get_log().get_state().lsn.value);
   report.set_oldest_pinned_lsn(oldest_pinned_lsn.value);
@@ -379,6 +380,7 @@ void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {
     return;
   node_->handle_heartbeat(heartbeat.next_slot(), heartbeat.server_count());
   services_.admission.set_quota(decode_quota(heartbeat), Clock::now());
+  if (services_.on_copied_lsn) services_.on_copied_lsn(Lsn{heartbeat.copied_lsn()});
   if (!heartbeat.has_membership()) return;
   std::vector<PoolMember> members;
   const proto::Membership& membership = heartbeat.membership();

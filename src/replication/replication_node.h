@@ -47,9 +47,12 @@ struct ReplicationServices {
   Catalog& catalog;
   AdmissionController& admission;
   std::function<void(const std::vector<PoolMember>&)> set_cache_members;
-  /// Both may be empty. They run on the protocol's thread, and must not block.
+  /// These may be empty. They run on the protocol's thread, and must not block.
   std::function<void(const Announcement&)> on_announcement;
   std::function<void(const LogState&, std::span<const Commit>)> on_slot;
+  /// Returns this replica's `FollowerReport::copied_lsn`, and receives the lowest of all.
+  std::function<Lsn()> get_copied_lsn;
+  std::function<void(Lsn)> on_copied_lsn;
 };
 
 /// Drives a `ProtocolNode` with the real store, network and clock. It has a thread of its own, so

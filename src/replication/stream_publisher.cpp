@@ -82,11 +82,11 @@ void StreamPublisher::publish_objects(SlotIndex index, const EncodedObjects& obj
 
 bool StreamPublisher::queue_announcement(const ObjectReference& object, bool is_rewrite) {
   const TimePoint now = Clock::now();
-  std::vector<MemberId> replicas;
+  std::vector<StagingReplica> replicas;
   for (const Follower& follower : followers_ | std::views::values) {
     if (follower.member_id && follower.report.can_stage() &&
         now < follower.report_time + kStagingTimeout)
-      replicas.push_back(*follower.member_id);
+      replicas.push_back({*follower.member_id, follower.report.zone()});
   }
   const auto announcement =
       announcement_policy_.make_announcement(object, is_rewrite, replicas, now);
@@ -170,13 +170,20 @@ StoreQuota StreamPublisher::send_heartbeats(SlotIndex next_slot, QuotaDivider& d
   const std::vector<StoreQuota> quotas =
       divider.divide_limit(demands, std::exchange(reported_activity_, {}), Clock::now());
   FENCELINE_ASSERT(quotas.size() == followers_.size() + 1);
+  const bool are_members_known = Clock::now() >= *membership_start_;
+  std::optional<std::uint64_t> copied_lsn;
+  for (const Follower& follower : followers_ | std::views::values) {
+    if (are_members_known && follower.report.can_stage())
+      copied_lsn = std::min(copied_lsn.value_or(UINT64_MAX), follower.report.copied_lsn());
+  }
   for (const auto& [entry, quota] : std::views::zip(followers_, quotas)) {
     proto::StreamMessage message;
     proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
     heartbeat.set_next_slot(next_slot);
     heartbeat.set_excludes_refill_pause(excludes_refill_pause);
     encode_quota(quota, heartbeat);
-    if (Clock::now() >= *membership_start_ && !std::exchange(entry.second.knows_membership, true)) {
+    heartbeat.set_copied_lsn(copied_lsn.value_or(0));
+    if (are_members_known && !std::exchange(entry.second.knows_membership, true)) {
       proto::Membership& membership = *heartbeat.mutable_membership();
       for (const auto& [address, zone] : members_) {
         membership.add_replica_addresses(address);

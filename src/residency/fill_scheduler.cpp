@@ -168,6 +168,7 @@ void FillScheduler::enqueue_piece(Piece& piece, State state, std::uint64_t order
   piece.entry = {order, next_sequence_++, &piece};
   get_queue(state).entries.insert(piece.entry);
   get_queue(state).size += piece.size;
+  if (state < State::kPlanned) ++missing_counts_[piece.id.object.transaction];
 }
 
 void FillScheduler::dequeue_piece(const Piece& piece) {
@@ -175,6 +176,9 @@ void FillScheduler::dequeue_piece(const Piece& piece) {
   const std::size_t erased_count = queue.entries.erase(piece.entry);
   FENCELINE_ASSERT(erased_count == 1 && queue.size >= piece.size);
   queue.size -= piece.size;
+  const TransactionId transaction = piece.id.object.transaction;
+  if (piece.state < State::kPlanned && --missing_counts_.at(transaction) == 0)
+    missing_counts_.erase(transaction);
 }
 
 void FillScheduler::classify_piece(Piece& piece, bool is_stored) {

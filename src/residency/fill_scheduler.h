@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
@@ -111,6 +112,10 @@ class FillScheduler {
   /// evicted for the next one, or found that writes keep failing.
   bool is_full() const { return is_full_; }
   bool is_stored(const PieceId& id) const;
+  /// Whether a piece of an object of `transaction` is planned, is not stored, and may still fit.
+  bool will_load_objects(TransactionId transaction) const {
+    return !is_full_ && missing_counts_.contains(transaction);
+  }
   /// Whether the planned piece `id` exceeds the capacity, or is missing or corrupt in the store.
   /// It is still retried, but nothing should wait for it.
   bool is_unloadable(const PieceId& id) const;
@@ -174,6 +179,8 @@ class FillScheduler {
   FillLimits limits_;
   absl::node_hash_map<PieceId, Piece> pieces_;
   std::array<Queue, kStateCount> queues_;
+  /// The planned pieces that are not stored, by the transaction of their object.
+  absl::btree_map<TransactionId, std::size_t> missing_counts_;
   std::uint64_t tick_ = 0;
   std::uint64_t resume_tick_ = 0;
   std::uint64_t next_sequence_ = 0;

@@ -36,7 +36,8 @@ bool indicates_damage(const Error& error) {
 }  // namespace
 
 Filler::Filler(ObjectReader& store, ObjectCache& cache, Catalog& catalog, Executor executor,
-               MemberId own_id, std::size_t memory_size, StagedOwnerLookup find_staged_owners)
+               MemberId own_id, std::size_t memory_size, StagedOwnerLookup find_staged_owners,
+               FillObserver on_progress)
     : cache_(cache),
       disk_(*cache.get_local_reader().get_disk()),
       catalog_(catalog),
@@ -45,6 +46,7 @@ Filler::Filler(ObjectReader& store, ObjectCache& cache, Catalog& catalog, Execut
       max_transfer_size_(
           std::clamp<std::uint64_t>(memory_size / 4, kMinTransferSize, kMaxTransferSize)),
       fetcher_(store, cache, disk_, std::move(find_staged_owners)),
+      on_progress_(std::move(on_progress)),
       progress_(std::make_shared<FillProgress>(disk_.get_capacity())) {}
 
 void Filler::start_filling() {
@@ -94,6 +96,7 @@ Task<> Filler::run_fill_loop() {
 
 Task<> Filler::follow_commits() {
   for (std::shared_ptr<const CatalogSnapshot> known = catalog_.get_snapshot();;) {
+    marked_lsn_ = known->get_lsn();
     co_await catalog_.wait_for_lsn(known->get_lsn().get_next(), kNoDeadline);
     std::shared_ptr<const CatalogSnapshot> current = catalog_.get_snapshot();
     for (const TableId id : current->list_changed_tables(*known)) mark_table(id);
@@ -137,6 +140,8 @@ void Filler::advance_tick() {
   }
   inventory_.set_full(scheduler_.is_full() && !is_discovering());
   publish_progress();
+  if (on_progress_ && !is_awaiting_plan && !is_discovering() && failed_tables_.empty())
+    on_progress_(marked_lsn_, std::bind_front(&FillScheduler::will_load_objects, &scheduler_));
 }
 
 bool Filler::is_discovering() const {

@@ -10,6 +10,10 @@
 
 namespace fenceline {
 
+/// Receives the last commit whose pieces the filler knows, and a function that tells whether it has
+/// yet to load a piece of a transaction's objects.
+using FillObserver = std::function<void(Lsn, const std::function<bool(TransactionId)>&)>;
+
 /// Makes a replica's disk hold what the residency plan assigns to it. It follows the catalog's
 /// commits and the pool's plan, and performs the I/O that a FillInventory and a FillScheduler ask
 /// for. Thread-safe. Stop the executor before destroying it.
@@ -18,7 +22,8 @@ class Filler {
   /// `cache` has a disk tier, and `executor` one thread. `memory_size` scales the memory for
   /// transfers.
   Filler(ObjectReader& store, ObjectCache& cache, Catalog& catalog, Executor executor,
-         MemberId own_id, std::size_t memory_size, StagedOwnerLookup find_staged_owners = {});
+         MemberId own_id, std::size_t memory_size, StagedOwnerLookup find_staged_owners = {},
+         FillObserver on_progress = {});
 
   /// Call it once, when the catalog has caught up.
   void start_filling();
@@ -50,6 +55,7 @@ class Filler {
   const MemberId own_id_;
   const std::uint64_t max_transfer_size_;
   FillFetcher fetcher_;
+  const FillObserver on_progress_;
 
   /// Only the thread of `executor_` uses the members up to the mutex.
   FillScheduler scheduler_;
@@ -61,6 +67,8 @@ class Filler {
   absl::btree_set<TableId> changed_tables_;
   absl::btree_set<TableId> updating_tables_;
   absl::btree_set<TableId> failed_tables_;
+  /// The last commit whose tables have been marked.
+  Lsn marked_lsn_;
   std::size_t running_listing_count_ = 0;
   std::uint64_t tick_count_ = 0;
   TimePoint next_warning_time_;

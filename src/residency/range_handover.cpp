@@ -77,6 +77,14 @@ void keep_present_owners(const HandoverInputs& inputs,
   }
 }
 
+/// Whether a range of `plan` depends on its second owner, because the first one is absent.
+bool lacks_first_owner(const TablePlan& plan, const MemberStates& members) {
+  return std::ranges::any_of(plan.ranges, [&](const OwnedRange& range) {
+    return range.owners.size() > 1 && !members.contains(range.owners[0]) &&
+           members.contains(range.owners[1]);
+  });
+}
+
 class JoinDetector {
  public:
   void add_table(const TablePlan& plan) {
@@ -136,6 +144,12 @@ std::shared_ptr<const ResidencyPlan> advance_handovers(
   for (auto& [id, table] : plan->tables) {
     const std::shared_ptr<const TablePlan> previous = published->get_table_plan(id);
     if (previous == table || !published->tables.contains(id)) continue;
+    // Targets with fewer copies would evict the only copies of the absent owner's ranges.
+    if (lacks_first_owner(*table, inputs.members)) {
+      TablePlan kept = *previous;
+      kept.ranges = table->ranges;
+      table = std::make_shared<const TablePlan>(std::move(kept));
+    }
     if (defers_growth && previous->targets != table->targets)
       table = std::make_shared<const TablePlan>(table->ranges, limit_targets(*table, *previous));
     if (*previous == *table) table = previous;

@@ -4,6 +4,7 @@
 
 #include "cache/extent_request.h"
 #include "catalog/table_version.h"
+#include "common/checksum.h"
 #include "common/metrics.h"
 #include "object_store/transfer_time.h"
 #include "residency/fill_fetcher.h"
@@ -15,11 +16,13 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 500ms;
 constexpr Duration kStoreTimeout = 30s;
+/// About the p99 of a block's GET. A reader then asks the store for its own extent.
+constexpr Duration kMaxLoadWait = 200ms;
 /// A full disk has room once the filler has seen the reservation, which it does at its next tick.
 constexpr Duration kWriteRetryDelay = 100ms;
 constexpr int kMaxWriteAttempts = 20;
 /// Staged objects take at most the disk's capacity divided by this.
-constexpr std::uint64_t kCapacityFraction = 5;
+constexpr std::uint64_t kCapacityFraction = 4;
 /// An object takes 50 to 300 bytes, so this is a few percent of the memory at most.
 constexpr std::size_t kMemorySizePerObject = 8 << 10;
 constexpr std::size_t kMinObjectCount = 8192;
@@ -82,15 +85,19 @@ StagedLoader::StagedLoader(ObjectReader& store, ObjectCache& cache, Executor exe
 }
 
 void StagedLoader::handle_announcement(const Announcement& announcement) {
-  const ObjectReference& object = announcement.object;
-  // Readers find the owner of a default placement without the inventory.
-  if (!announcement.owner &&
-      !cache_.get_pool().is_owner(get_default_placement(object.get_extent())))
-    return;
-  const MemberId owner = announcement.owner.value_or(own_id_);
   const std::scoped_lock lock(mutex_);
-  inventory_.add_object(object, owner, announcement.is_rewrite, Clock::now());
-  if (owner == own_id_) notify_loop();
+  inventory_.add_object(announcement, Clock::now());
+  if (std::ranges::contains(announcement.owners, own_id_)) notify_loop();
+}
+
+void StagedLoader::record_fill(Lsn known_lsn, const std::function<bool(TransactionId)>& is_needed) {
+  const std::scoped_lock lock(mutex_);
+  copied_lsn_ = inventory_.compute_copied_lsn(known_lsn, is_needed);
+}
+
+void StagedLoader::confirm_copies(Lsn copied_lsn) {
+  const std::scoped_lock lock(mutex_);
+  inventory_.confirm_copies(copied_lsn);
 }
 
 void StagedLoader::handle_slot(const LogState& state, std::span<const Commit> commits) {
@@ -99,7 +106,8 @@ void StagedLoader::handle_slot(const LogState& state, std::span<const Commit> co
   if (inventory_.get_object_count() == 0 || state.epochs.empty()) return;
   for (const Commit& commit : commits) apply_commit(commit);
   const auto& [epoch, epoch_state] = *state.epochs.rbegin();
-  inventory_.close_transactions({epoch, epoch_state.lowest_open_sequence}, Clock::now());
+  inventory_.close_transactions({epoch, epoch_state.lowest_open_sequence},
+                                {state.lsn, Clock::now()});
 }
 
 void StagedLoader::apply_commit(const Commit& commit) {
@@ -107,7 +115,8 @@ void StagedLoader::apply_commit(const Commit& commit) {
   for (const TableChange& change : commit.changes) {
     if (change.new_entry) transaction = change.new_entry->version.id.transaction;
   }
-  inventory_.apply_commit(transaction, classify_changes(commit, cache_.get_memory()), Clock::now());
+  inventory_.apply_commit(transaction, classify_changes(commit, cache_.get_memory()),
+                          {commit.lsn, Clock::now()});
 }
 
 void StagedLoader::apply_new_garbage(const GarbageQueue& garbage) {
@@ -145,27 +154,29 @@ Task<> StagedLoader::run_loop() {
     for (const ObjectReference& object : actions.erasures)
       pieces.push_back(make_piece_id(object.get_extent(), PieceKind::kStaged));
     if (!pieces.empty()) co_await disk_->erase_pieces(std::move(pieces));
-    for (const ObjectReference& object : actions.loads) spawn_task(executor_, run_load(object));
+    for (const StagingLoad& load : actions.loads) spawn_task(executor_, run_load(load));
     if (disk_ != nullptr)
       size_gauge.Set(static_cast<double>(disk_->get_resident_store().get_staged_size()));
     co_await wakeup_->wait(tick_time);
   }
 }
 
-Task<> StagedLoader::run_load(ObjectReference object) {
+Task<> StagedLoader::run_load(StagingLoad load) {
   static auto& load_count =
       get_counter("fenceline_staged_objects_total", "Announced objects that were stored");
-  const bool is_stored = co_await load_object(object);
+  const bool is_stored = co_await load_object(load);
   if (is_stored) load_count.Increment();
   const std::scoped_lock lock(mutex_);
-  inventory_.finish_load(object.id, is_stored);
+  inventory_.finish_load(load.object.id, is_stored);
+  std::exchange(load_end_, std::make_shared<Event>())->set();
   notify_loop();
 }
 
 /// An object is absent if its transaction has aborted, which is no error.
-Task<bool> StagedLoader::load_object(ObjectReference object) {
+Task<bool> StagedLoader::load_object(StagingLoad load) {
+  const ObjectReference& object = load.object;
   const Extent extent = object.get_extent();
-  const RequestOptions options{RequestClass::kFill,
+  const RequestOptions options{load.is_demanded ? RequestClass::kMetadata : RequestClass::kFill,
                                make_transfer_deadline(kStoreTimeout, object.size)};
   const ByteRange range{0, object.size};
   const Result<SharedBytes> bytes =
@@ -179,42 +190,89 @@ Task<bool> StagedLoader::load_object(ObjectReference object) {
   }
 }
 
-MemberIds StagedLoader::find_owners(const ObjectId& object) const {
+std::optional<Placement> StagedLoader::find_placement(const ObjectId& object) const {
   const std::scoped_lock lock(mutex_);
-  const std::optional<MemberId> owner = inventory_.find_owner(object);
-  return owner && *owner != own_id_ ? MemberIds{*owner} : MemberIds();
+  const MemberIds owners = inventory_.find_owners(object);
+  if (owners.empty()) return std::nullopt;
+  return Placement{compute_checksum(format_object_key(object)).value, owners, owners.size()};
+}
+
+MemberIds StagedLoader::find_owners(const ObjectId& object) const {
+  const std::optional<Placement> placement = find_placement(object);
+  const auto nearest = placement ? cache_.get_pool().find_owner(*placement) : std::nullopt;
+  if (!nearest) return {};
+  MemberIds owners{*nearest};
+  std::ranges::remove_copy(placement.value().owners, std::back_inserter(owners), *nearest);
+  return owners;
+}
+
+Task<bool> StagedLoader::wait_for_load(ObjectId object) {
+  for (const Deadline deadline = make_deadline(kMaxLoadWait);;) {
+    std::shared_ptr<Event> load_end;
+    {
+      const std::scoped_lock lock(mutex_);
+      if (!inventory_.demand_object(object)) co_return true;
+      notify_loop();
+      load_end = load_end_;
+    }
+    if (Clock::now() >= deadline) co_return false;
+    co_await load_end->wait(deadline);
+  }
 }
 
 Task<std::optional<SharedBytes>> StagedLoader::read_staged_extent(Extent extent,
                                                                   RequestClass request_class) {
   static auto& read_count = get_cache_read_counter("staged");
-  for (const MemberId owner : find_owners(extent.object)) {
-    PeerRequest request{PeerRequestKind::kResidentRange, request_class,
-                        encode_extent_request(extent)};
-    const PeerReply reply = co_await cache_.get_pool().ask_member(owner, std::move(request));
-    if (!reply || !*reply) continue;
-    if (verify_extent(extent, (*reply)->get_view())) {
-      read_count.Increment();
-      co_return **reply;
+  const auto has_extent = [&](const PeerReply& reply) {
+    const bool is_valid = reply && *reply && verify_extent(extent, (*reply)->get_view());
+    if (is_valid) read_count.Increment();
+    return is_valid;
+  };
+  const CachePool& pool = cache_.get_pool();
+  if (const std::optional<Placement> placement = find_placement(extent.object)) {
+    const PeerRequest request{PeerRequestKind::kResidentRange, request_class,
+                              encode_extent_request(extent)};
+    // This races a late owner with the other one, but does not tell which has answered.
+    PeerReply reply = co_await pool.ask_owner(*placement, request);
+    if (has_extent(reply)) co_return *reply.value();
+    if (reply && !*reply) co_return std::nullopt;
+    for (const MemberId owner : find_owners(extent.object)) {
+      reply = co_await pool.ask_member(owner, request);
+      if (has_extent(reply)) co_return *reply.value();
+      if (!reply || !*reply) continue;
+      const std::scoped_lock lock(mutex_);
+      inventory_.record_absence(extent.object, owner);
     }
-    const std::scoped_lock lock(mutex_);
-    inventory_.record_absence(extent.object);
+    if (!find_owners(extent.object).empty()) co_return std::nullopt;
   }
-  co_return std::nullopt;
+  co_await wait_for_load(extent.object);
+  if (disk_ == nullptr || !disk_->contains(extent)) co_return std::nullopt;
+  co_return co_await disk_->read(extent);
+}
+
+Task<Result<SharedBytes>> StagedLoader::read_own_extent(Extent extent, RequestClass request_class) {
+  if (request_class == RequestClass::kFill)
+    co_return co_await answer_range_request(*disk_, encode_extent_request(extent), {});
+  // A statement must not wait for the low-priority threads that read ranges.
+  std::optional<SharedBytes> bytes = disk_->find_in_page_cache(extent);
+  if (!bytes) bytes = co_await disk_->read(extent);
+  co_return std::move(bytes).value_or(SharedBytes());
 }
 
 Task<Result<SharedBytes>> StagedLoader::answer_request(std::string body, RequestOptions options) {
   CO_ASSIGN_OR_RETURN(const Extent extent, decode_extent_request(body));
-  if (options.request_class != RequestClass::kFill) {
-    // A statement must not wait for the low-priority threads that read ranges.
-    std::optional<SharedBytes> bytes = disk_->find_in_page_cache(extent);
-    if (!bytes) bytes = co_await disk_->read(extent);
-    co_return std::move(bytes).value_or(SharedBytes());
-  }
-  CO_ASSIGN_OR_RETURN(SharedBytes bytes, co_await answer_range_request(*disk_, body, options));
-  const std::scoped_lock lock(mutex_);
-  inventory_.record_copy(extent.object, bytes.size(), Clock::now());
-  co_return bytes;
+  CO_ASSIGN_OR_RETURN(const SharedBytes bytes,
+                      co_await read_own_extent(extent, options.request_class));
+  if (bytes.size() > 0) co_return bytes;
+  // A fill also asks the other owners of its range, which must not load the whole object.
+  const std::optional<Placement> placement = find_placement(extent.object);
+  if (placement && !cache_.get_pool().is_owner(*placement) &&
+      options.request_class == RequestClass::kFill)
+    co_return bytes;
+  const bool has_load_ended = co_await wait_for_load(extent.object);
+  if (has_load_ended) co_return co_await read_own_extent(extent, options.request_class);
+  co_return make_error(ErrorCode::kThrottled, "{} is still being loaded",
+                       format_object_key(extent.object));
 }
 
 }  // namespace fenceline

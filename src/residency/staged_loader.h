@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "cache/announcement.h"
@@ -25,7 +26,13 @@ class StagedLoader {
   void handle_announcement(const Announcement& announcement);
   void handle_slot(const LogState& state, std::span<const Commit> commits);
 
-  /// Returns the other replica that stages `object`, if there is one.
+  /// A `FillObserver`, and its result. See `StagedInventory::compute_copied_lsn`.
+  void record_fill(Lsn known_lsn, const std::function<bool(TransactionId)>& is_needed);
+  Lsn get_copied_lsn() const { return copied_lsn_; }
+  void confirm_copies(Lsn copied_lsn);
+
+  /// Returns the other replicas that stage `object`, the nearest first. If none is available, the
+  /// first is the one that replaces them.
   MemberIds find_owners(const ObjectId& object) const;
   /// The handler of PeerRequestKind::kResidentRange. Requires a disk tier.
   Task<Result<SharedBytes>> answer_request(std::string body, RequestOptions options);
@@ -39,11 +46,17 @@ class StagedLoader {
   void apply_new_garbage(const GarbageQueue& garbage);
   void notify_loop() { wakeup_->set(); }
 
+  std::optional<Placement> find_placement(const ObjectId& object) const;
+  /// Waits briefly if this replica loads `object` for a reader. Returns false if that load has not
+  /// ended. See `StagedInventory::demand_object`.
+  Task<bool> wait_for_load(ObjectId object);
+  /// Returns empty bytes unless the disk has them.
+  Task<Result<SharedBytes>> read_own_extent(Extent extent, RequestClass request_class);
   /// See `LocalReader::StagedSource`.
   Task<std::optional<SharedBytes>> read_staged_extent(Extent extent, RequestClass request_class);
   Task<> run_loop();
-  Task<> run_load(ObjectReference object);
-  Task<bool> load_object(ObjectReference object);
+  Task<> run_load(StagingLoad load);
+  Task<bool> load_object(StagingLoad load);
 
   ObjectReader& store_;
   ObjectCache& cache_;
@@ -52,9 +65,13 @@ class StagedLoader {
   const Executor executor_;
   const MemberId own_id_;
 
+  std::atomic<Lsn> copied_lsn_;
+
   mutable std::mutex mutex_;
   StagedInventory inventory_;
   BatchIdentity last_batch_;
+  /// Set and replaced when any load ends.
+  std::shared_ptr<Event> load_end_ = std::make_shared<Event>();
   /// Set when `inventory_` may have actions. Only `run_loop` replaces it, and awaits it.
   std::optional<Event> wakeup_{std::in_place};
 };

@@ -271,7 +271,8 @@ class Server {
       options.can_stage = true;
       filler_.emplace(*store_, *cache_, *catalog_, fill_loop_.get_executor(), own_id,
                       options_.cache.memory_size,
-                      std::bind_front(&StagedLoader::find_owners, &*staged_loader_));
+                      std::bind_front(&StagedLoader::find_owners, &*staged_loader_),
+                      std::bind_front(&StagedLoader::record_fill, &*staged_loader_));
       handlers[PeerRequestKind::kResidentRange] =
           std::bind_front(&StagedLoader::answer_request, &*staged_loader_);
       handlers[PeerRequestKind::kDerivedPiece] = std::bind_front(
@@ -292,6 +293,8 @@ class Server {
       services.on_announcement =
           std::bind_front(&StagedLoader::handle_announcement, &*staged_loader_);
       services.on_slot = std::bind_front(&StagedLoader::handle_slot, &*staged_loader_);
+      services.get_copied_lsn = std::bind_front(&StagedLoader::get_copied_lsn, &*staged_loader_);
+      services.on_copied_lsn = std::bind_front(&StagedLoader::confirm_copies, &*staged_loader_);
     } else if (options.protocol.is_candidate) {
       services.on_slot = std::bind_front(&LockValidator::observe_slot, &lock_validator_);
     }

@@ -17,6 +17,7 @@ ALLOCATION_UNIT = 4096
 STORE_READS = 'fenceline_cache_reads_total{tier="store"}'
 STORE_FILLS = 'fenceline_fill_requests_total{source="store"}'
 PEER_FILLS = 'fenceline_fill_requests_total{source="peer"}'
+DISK_FILLS = 'fenceline_fill_requests_total{source="disk"}'
 LOST_PIECES = "fenceline_cache_lost_pieces_total"
 
 
@@ -117,7 +118,8 @@ def test_answers_planned_and_added_partitions_without_the_store(pool):
     pool.add_month(2)
     wait_until(pool.is_filled)
     assert pool.count_store_reads_of_lookups() == 0
-    assert pool.get_metric(PEER_FILLS) > 0
+    # Both replicas stage each object, so a fill can copy from its own disk.
+    assert pool.get_metric(PEER_FILLS) + pool.get_metric(DISK_FILLS) > 0
 
 
 def overwrite_files(directory):

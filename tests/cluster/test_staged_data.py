@@ -43,7 +43,7 @@ def list_data_keys(cluster):
 
 
 def load_until_staged(cluster, primary):
-    """Loads the staging table, and returns once each of its objects is at a replica."""
+    """Loads the staging table, and returns once each of its objects is at two replicas."""
     earlier_keys = list_data_keys(cluster)
     earlier_count = sum_metric(cluster, "fenceline_staged_objects_total")
     primary.execute(LOAD)
@@ -56,7 +56,7 @@ def load_until_staged(cluster, primary):
         is_uploaded = {".manifest", ".index"} <= {path.suffix for path in paths} and all(
             int(path.stem, 16) < len(paths) for path in paths
         )
-        return is_uploaded and staged_count >= len(keys)
+        return is_uploaded and staged_count >= 2 * len(keys)
 
     wait_until(is_staged)
     assert sum(key.endswith(".parquet") for key in list_data_keys(cluster) - earlier_keys) >= 3
@@ -113,7 +113,6 @@ def test_frozen_provisional_owner_delays_no_change(cluster):
 
 
 @pytest.mark.uninstrumented("counts store requests of a known limit")
-@pytest.mark.xfail(reason="S01: staged data has one copy", raises=AssertionError, strict=False)
 def test_lost_replica_causes_no_store_reads_of_exchanged_data(cluster):
     with cluster.connect(autocommit=False) as primary:
         load_until_staged(cluster, primary)

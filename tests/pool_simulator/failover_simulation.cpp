@@ -209,9 +209,9 @@ class FailoverSimulation {
     for (std::uint32_t block = first_block; block < next_block_; ++block) {
       const MemberId owner = draw_server(replicas).get_id();
       for (PlannedServer* replica : replicas) {
-        Announcement announcement{make_block(block).reference, owner};
+        Announcement announcement{make_block(block).reference, {owner}};
         if (draw_fault())
-          announcement.owner =
+          announcement.owners[0] =
               compute_member_id(make_address(scheduler_.draw_index(kMaxServerCount)));
         if (draw_fault()) announcement.object.checksum.value ^= 1;
         if (!draw_fault()) replica->handle_announcement(announcement);

@@ -171,10 +171,9 @@ Task<> PlannedServer::copy_block(std::uint32_t block, MemberIds sources) {
 }
 
 void PlannedServer::handle_announcement(const Announcement& announcement) {
-  staged_objects_.add_object(announcement.object, announcement.owner.value_or(id_), false,
-                             Clock::now());
-  for (const ObjectReference& object : staged_objects_.take_actions(Clock::now()).loads)
-    spawn_task(server_.get_executor(), stage_object(object));
+  staged_objects_.add_object(announcement, Clock::now());
+  for (const StagingLoad& load : staged_objects_.take_actions(Clock::now()).loads)
+    spawn_task(server_.get_executor(), stage_object(load.object));
 }
 
 Task<> PlannedServer::stage_object(ObjectReference object) {
@@ -270,12 +269,13 @@ Task<std::optional<SharedBytes>> PlannedServer::read_resident_block(std::uint32_
     environment_.report_violation(
         fmt::format("miss: server={} block={} owners={}", get_index(), block,
                     list_owner_indexes(*get_pool().get_plan(), block / kBlocksPerTable)));
-  const std::optional<MemberId> owner = staged_objects_.find_owner(get_extent(block).object);
-  if (!owner) co_return std::nullopt;
-  std::optional<SharedBytes> bytes =
-      co_await read_from_disk_of(*owner, block, options.request_class);
-  ++environment_.statistics[bytes ? "staged_reads" : "staged_misses"];
-  co_return bytes;
+  for (const MemberId owner : staged_objects_.find_owners(get_extent(block).object)) {
+    std::optional<SharedBytes> bytes =
+        co_await read_from_disk_of(owner, block, options.request_class);
+    ++environment_.statistics[bytes ? "staged_reads" : "staged_misses"];
+    if (bytes) co_return bytes;
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace fenceline::pool_simulator

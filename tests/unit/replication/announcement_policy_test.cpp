@@ -12,7 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr TimePoint kStartTime = TimePoint() + 1h;
-constexpr std::array kReplicas{MemberId{1}, MemberId{2}};
+constexpr std::array<StagingReplica, 6> kReplicas{
+    {{{0}, "a"}, {{1}, "a"}, {{2}, "b"}, {{3}, "b"}, {{4}, "c"}, {{5}, "c"}}};
 
 ObjectReference make_object(ObjectKind kind, std::uint64_t size) {
   return {{{Epoch{1}, 2}, 3, kind}, size, Checksum{4}};
@@ -27,20 +28,33 @@ int count_announcements(AnnouncementPolicy& policy, int count, const ObjectRefer
   return announced_count;
 }
 
-TEST(AnnouncementPolicy, spreads_blocks_evenly_and_leaves_manifests_to_their_placement) {
+TEST(AnnouncementPolicy, spreads_objects_evenly_with_owners_in_two_zones) {
   AnnouncementPolicy policy;
   const auto announce_object = [&](ObjectKind kind) {
     return policy.make_announcement(make_object(kind, 4 << 20), false, kReplicas, kStartTime);
   };
-  std::map<MemberId, int> block_counts;
-  for (int index = 0; index < 10; ++index) {
-    ++block_counts[announce_object(ObjectKind::kBlock).value().owner.value()];
-    EXPECT_TRUE(announce_object(ObjectKind::kIndex).value().owner);
+  std::map<MemberId, int> object_counts;
+  for (int index = 0; index < 30; ++index) {
+    const ObjectKind kind = index % 10 == 0  ? ObjectKind::kManifest
+                            : index % 2 == 0 ? ObjectKind::kBlock
+                                             : ObjectKind::kIndex;
+    const MemberIds owners = announce_object(kind).value().owners;
+    ASSERT_EQ(owners.size(), 2);
+    EXPECT_NE(kReplicas[owners[0].value].zone, kReplicas[owners[1].value].zone);
+    for (const MemberId owner : owners) ++object_counts[owner];
   }
-  EXPECT_EQ(block_counts, (std::map<MemberId, int>{{kReplicas[0], 5}, {kReplicas[1], 5}}));
-  EXPECT_FALSE(announce_object(ObjectKind::kManifest).value().owner);
+  for (const StagingReplica& replica : kReplicas) EXPECT_NEAR(object_counts[replica.id], 10, 1);
   EXPECT_FALSE(announce_object(ObjectKind::kTableVersion));
   EXPECT_FALSE(policy.make_announcement(make_object(ObjectKind::kBlock, 1), false, {}, kStartTime));
+}
+
+TEST(AnnouncementPolicy, uses_the_replicas_of_a_single_zone) {
+  for (const std::size_t count : {1, 2}) {
+    const auto announcement = AnnouncementPolicy().make_announcement(
+        make_object(ObjectKind::kBlock, 1), false, std::span(kReplicas).first(count), kStartTime);
+    EXPECT_EQ(announcement.value().owners,
+              (count == 1 ? MemberIds{MemberId{0}} : MemberIds{MemberId{0}, MemberId{1}}));
+  }
 }
 
 TEST(AnnouncementPolicy, limits_rewrites_and_small_objects_but_not_large_ones) {
@@ -54,14 +68,14 @@ TEST(AnnouncementPolicy, limits_rewrites_and_small_objects_but_not_large_ones) {
 }
 
 TEST(AnnouncementPolicy, announcements_round_trip) {
-  for (const std::optional<MemberId> owner : {std::optional(MemberId{0}), {}}) {
-    const Announcement announcement{make_object(ObjectKind::kBlock, 5), owner, !owner};
+  for (const MemberIds& owners : {MemberIds{MemberId{0}, MemberId{7}}, MemberIds()}) {
+    const Announcement announcement{make_object(ObjectKind::kBlock, 5), owners, owners.empty()};
     proto::Announcement message;
     encode_announcement(announcement, message);
     const Announcement decoded = expect_ok(decode_announcement(message));
     EXPECT_EQ(decoded.object, announcement.object);
-    EXPECT_EQ(decoded.owner, owner);
-    EXPECT_EQ(decoded.is_rewrite, !owner);
+    EXPECT_EQ(decoded.owners, owners);
+    EXPECT_EQ(decoded.is_rewrite, owners.empty());
   }
   EXPECT_EQ(get_error_code(decode_announcement({})), ErrorCode::kCorruptData);
 }

@@ -52,6 +52,16 @@ class RangeHandoverTest : public testing::Test {
   bool is_refill_paused_ = false;
 };
 
+TEST_F(RangeHandoverTest, keeps_the_second_copies_while_the_first_owner_is_absent) {
+  set_target({kA, kB}, 2);
+  members_.erase(kA);
+  set_target({kA, kB}, 1);
+  EXPECT_EQ(get_table().targets[0].copy_count, 2);
+  report_progress(kA, 100);
+  advance();
+  EXPECT_EQ(get_table().targets[0].copy_count, 1);
+}
+
 TEST_F(RangeHandoverTest, keeps_the_present_owners_until_the_next_one_has_its_copy) {
   set_target({kC, kB});
   EXPECT_EQ(get_range(), (OwnedRange{"", 0, {kA, kB}, {kC, kB}}));

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cache/peer_server.h"
+#include "common/checksum.h"
 #include "common/concurrency.h"
 #include "support/memory_network.h"
 #include "support/memory_object_store.h"
@@ -32,8 +33,8 @@ class StagedLoaderTest : public testing::Test {
   ~StagedLoaderTest() override { loop_.stop(); }
 
   void announce_object(const ObjectReference& object) {
-    owner_.handle_announcement({object, compute_member_id(kOwnerAddress)});
-    reader_.handle_announcement({object, compute_member_id(kOwnerAddress)});
+    owner_.handle_announcement({object, {compute_member_id(kOwnerAddress)}});
+    reader_.handle_announcement({object, {compute_member_id(kOwnerAddress)}});
   }
 
   bool is_staged(const StoredObject& block) {
@@ -78,10 +79,10 @@ TEST_F(StagedLoaderTest, lost_stale_and_corrupt_announcements_cost_one_store_rea
     reader_store_.put_object(block);
     if (block.reference != absent.reference) owner_store_.put_object(block);
   }
-  reader_.handle_announcement({lost.reference, compute_member_id(kOwnerAddress)});
+  reader_.handle_announcement({lost.reference, {compute_member_id(kOwnerAddress)}});
   announce_object(absent.reference);
   announce_object({corrupt.reference.id, corrupt.reference.size, Checksum{1}});
-  reader_.handle_announcement({misplaced.reference, MemberId{1}});
+  reader_.handle_announcement({misplaced.reference, {MemberId{1}}});
   announce_object(valid.reference);
   wait_until([&] { return is_staged(valid); });
   EXPECT_EQ(owner_store_.get_read_count(), 3);
@@ -91,6 +92,43 @@ TEST_F(StagedLoaderTest, lost_stale_and_corrupt_announcements_cost_one_store_rea
     EXPECT_FALSE(is_staged(block));
     EXPECT_EQ(count_store_reads(block), 1);
   }
+}
+
+TEST_F(StagedLoaderTest, reads_the_second_copy_if_the_first_owner_is_lost) {
+  const StoredObject block = make_block(1);
+  owner_store_.put_object(block);
+  for (StagedLoader* loader : {&owner_, &reader_})
+    loader->handle_announcement({block.reference, {MemberId{1}, compute_member_id(kOwnerAddress)}});
+  wait_until([&] { return is_staged(block); });
+  EXPECT_EQ(count_store_reads(block), 0);
+}
+
+TEST_F(StagedLoaderTest, another_replica_loads_the_whole_block_if_both_owners_are_lost) {
+  const StoredObject block = make_block(1);
+  owner_store_.put_object(block);
+  reader_store_.put_object(block);
+  reader_cache_.get_pool().set_members(std::array{PoolMember{kOwnerAddress}}, {kReaderAddress});
+  // A takeover publishes the transactions of earlier epochs.
+  LogState state;
+  state.lsn = Lsn{1};
+  state.epochs[Epoch{2}] = {};
+  for (StagedLoader* loader : {&owner_, &reader_}) {
+    loader->handle_announcement({block.reference, {MemberId{1}, MemberId{2}}});
+    loader->handle_slot(state, {});
+  }
+  const auto read_byte = [&](std::uint64_t offset) {
+    const std::string_view expected = block.bytes.get_view().substr(offset, 1);
+    const Extent extent{block.reference.id, offset, 1, compute_checksum(expected)};
+    auto read = reader_cache_.get_local_reader().read_extent(extent, {});
+    EXPECT_EQ(expect_ok(block_on(loop_.get_executor(), std::move(read))).get_view(), expected);
+  };
+  read_byte(0);
+  wait_until([&] { return is_staged(block); });
+  // The first reader asks the store too if the load is late.
+  const std::size_t earlier_count = reader_store_.get_read_count();
+  for (std::uint64_t offset = 1; offset < block.bytes.size(); ++offset) read_byte(offset);
+  EXPECT_EQ(reader_store_.get_read_count(), earlier_count);
+  EXPECT_EQ(owner_store_.get_read_count(), 1);
 }
 
 TEST_F(StagedLoaderTest, ignores_an_object_with_the_same_id_and_other_bytes) {
