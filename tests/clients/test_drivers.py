@@ -10,12 +10,12 @@ import pytest
 from psycopg.conninfo import conninfo_to_dict
 from support.client_schema import create_schema
 from support.cluster import Cluster
+from support.programs import JDBC_DRIVER
 from support.transaction_waits import count_transaction_waits
 from support.waiting import wait_until
 
 DIRECTORY = Path(__file__).parent
 PYTHON = DIRECTORY.parents[1] / ".deps/python-clients/bin/python"
-JDBC_DRIVER = os.environ.get("JDBC_DRIVER", "/usr/share/java/postgresql.jar")
 MIGRATED_VALUES = {"2026-01-31 14:30:00", "2026-02-01 14:30:00"}
 
 

@@ -1,20 +1,27 @@
-"""Runs the examples of docs/load-balancing.md with a killed and a stale replica."""
+"""Runs the examples of docs/load-balancing.md with killed, frozen and stale replicas."""
 
 import contextlib
 import re
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 from faults.deployment import PASSWORD, SQL_PORT, Deployment
 from support.certificates import create_certificate
-from support.programs import REFERENCE_BIN_DIRECTORY, ROOT_DIRECTORY, choose_loopback_host
+from support.programs import (
+    JDBC_DRIVER,
+    REFERENCE_BIN_DIRECTORY,
+    ROOT_DIRECTORY,
+    choose_loopback_host,
+)
 from support.waiting import wait_until
 
 PAGE = (ROOT_DIRECTORY / "docs/load-balancing.md").read_text()
 EXAMPLES = dict(re.findall(r"```(\w+)\n(.*?)```", PAGE, re.DOTALL))
 READ_PORT, WRITE_PORT = 6433, 6432
+ZONE_PORTS = (6441, 6442)
 CREDENTIALS = f"user=admin password={PASSWORD}"
 
 
@@ -169,6 +176,65 @@ def test_haproxy_avoids_killed_and_stale_replicas(site, haproxy):
         for candidate in site.deployment.candidates:
             candidate.proxy.restore_traffic()
         wait_until(lambda: haproxy("replica3") == "UP")
+
+
+def list_zone_addresses(site, request, route):
+    if route == "direct":
+        return [(site.servers[name].host, SQL_PORT) for name in ("replica1", "replica2")]
+    request.getfixturevalue("haproxy")
+    return [(site.balancer_host, port) for port in ZONE_PORTS]
+
+
+@pytest.mark.parametrize("route", ["direct", "haproxy"])
+def test_psycopg_resends_past_a_frozen_and_a_killed_zone(site, request, route):
+    example = {}
+    exec(EXAMPLES["python"], example)
+    with contextlib.ExitStack() as stack:
+        zones = []
+        for host, port in list_zone_addresses(site, request, route):
+            dsn = f"host={host} port={port} dbname=fenceline {CREDENTIALS}"
+            connection = stack.enter_context(psycopg.connect(dsn, autocommit=True))
+            executor = stack.enter_context(ThreadPoolExecutor(1))
+            zones.append((executor, lambda lent=connection: contextlib.nullcontext(lent)))
+        nearest = site.servers["replica1"]
+        nearest.pause_process()
+        try:
+            for value in range(3):
+                assert example["query_with_resend"](zones, "SELECT %s", [value]) == [(value,)]
+        finally:
+            nearest.kill()
+        assert example["query_with_resend"](zones, "SELECT %s", [3]) == [(3,)]
+        site.servers["replica2"].kill()
+        with pytest.raises(psycopg.OperationalError):
+            example["query_with_resend"](zones, "SELECT %s", [4])
+
+
+@pytest.mark.parametrize("route", ["direct", "haproxy"])
+def test_jdbc_resends_past_a_frozen_and_a_killed_zone(site, request, route):
+    (site.directory / "Resend.java").write_text(EXAMPLES["java"])
+    sources = ["Resend.java", ROOT_DIRECTORY / "tests/clients/JdbcResendClient.java"]
+    compiler = ["java", "-m", "jdk.compiler/com.sun.tools.javac.Main"]
+    subprocess.run([*compiler, "-d", ".", *sources], cwd=site.directory, check=True)
+    urls = [
+        f"jdbc:postgresql://{host}:{port}/fenceline?user=admin&password={PASSWORD}"
+        for host, port in list_zone_addresses(site, request, route)
+    ]
+    command = ["java", "-cp", f"{JDBC_DRIVER}:{site.directory}", "JdbcResendClient", *urls]
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as client:
+
+        def query_value(value):
+            print(value, file=client.stdin, flush=True)
+            return client.stdout.readline().strip()
+
+        assert query_value("healthy") == "healthy"
+        site.servers["replica1"].pause_process()
+        assert [query_value(value) for value in "abc"] == list("abc")
+        site.servers["replica1"].kill()
+        assert query_value("killed") == "killed"
+        site.servers["replica2"].kill()
+        assert query_value("lost") == "failed"
 
 
 def test_haproxy_follows_the_primary(site, haproxy):

@@ -10,6 +10,7 @@ from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 BIN_DIRECTORY = Path(os.environ.get("FENCELINE_BIN_DIRECTORY", ROOT_DIRECTORY / "build/bin"))
+JDBC_DRIVER = os.environ.get("JDBC_DRIVER", "/usr/share/java/postgresql.jar")
 REFERENCE_BIN_DIRECTORY = (ROOT_DIRECTORY / ".deps/reference/bin").resolve()
 
 # The programs inherit the environment, where the user's settings describe another store.
