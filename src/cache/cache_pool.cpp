@@ -21,6 +21,11 @@ bool has_several_copies(const Placement& placement) {
   return std::min(placement.copy_count, placement.owners.size()) > 1;
 }
 
+/// `client` is null for this server.
+bool is_member_loading(const CachePool& pool, const PeerClient* client, TimePoint now) {
+  return client != nullptr ? client->is_loading(now) : pool.is_loading();
+}
+
 }  // namespace
 
 /// The attempts of one request. The first result wins, and the other attempt runs to its end.
@@ -183,6 +188,8 @@ auto CachePool::admit_hedge(const Member& first, const Placement& placement,
   if (second.id == first.id || (!second.client && !can_evaluate(request))) return std::nullopt;
   // A member without a copy reads the store, which is no faster unless only the first is stalled.
   const bool has_copy =
+      (is_member_loading(*this, first.client.get(), now) ||
+       !is_member_loading(*this, second.client.get(), now)) &&
       std::ranges::contains(placement.owners | std::views::take(placement.copy_count), second.id);
   if (!has_copy && (!is_first_stalled || is_stalled(second, now))) return std::nullopt;
   const std::scoped_lock lock(mutex_);
@@ -271,12 +278,12 @@ auto CachePool::choose_listed_owner(const Placement& placement, std::optional<Me
                                     TimePoint now) const -> const Member* {
   // Servers outside the zones of all copies divide among them by their own ID.
   const auto compute_preference = [&](const Member& member) {
-    const bool is_slow =
-        is_stalled(member, now) || (member.client && member.client->is_demoted(now));
+    const bool is_demoted = member.client && member.client->is_demoted(now);
     // Of two owners that are loading, the first one has the data sooner.
-    const bool has_data = !(member.client ? member.client->is_loading(now) : is_loading());
-    return std::tuple(!is_slow, has_data, !has_data && member.id == placement.owners[0],
-                      !member.client, member.is_in_own_zone,
+    const bool has_data = !is_member_loading(*this, member.client.get(), now);
+    return std::tuple(!is_stalled(member, now), has_data, !is_demoted,
+                      !has_data && member.id == placement.owners[0], !member.client,
+                      member.is_in_own_zone,
                       compute_rendezvous_score(member.id, own_id_.value + placement.hash));
   };
   const Member* best = nullptr;

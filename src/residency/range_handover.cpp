@@ -85,6 +85,18 @@ bool lacks_first_owner(const TablePlan& plan, const MemberStates& members) {
   });
 }
 
+/// Whether `plan` lacks a second copy that `published` has.
+bool drops_second_copies(const TablePlan& plan, const TablePlan& published) {
+  const auto drops_copy = [&](const ResidencyTarget& bound) {
+    const ResidencyTarget& target = plan.find_target(bound.lower_bound);
+    const ResidencyTarget& previous = published.find_target(bound.lower_bound);
+    return (previous.copy_count > 1 && target.copy_count <= 1) ||
+           (previous.metadata_copy_count > 1 && target.metadata_copy_count <= 1);
+  };
+  return std::ranges::any_of(plan.targets, drops_copy) ||
+         std::ranges::any_of(published.targets, drops_copy);
+}
+
 class JoinDetector {
  public:
   void add_table(const TablePlan& plan) {
@@ -145,7 +157,7 @@ std::shared_ptr<const ResidencyPlan> advance_handovers(
     const std::shared_ptr<const TablePlan> previous = published->get_table_plan(id);
     if (previous == table || !published->tables.contains(id)) continue;
     // Targets with fewer copies would evict the only copies of the absent owner's ranges.
-    if (lacks_first_owner(*table, inputs.members)) {
+    if (lacks_first_owner(*table, inputs.members) && drops_second_copies(*table, *previous)) {
       TablePlan kept = *previous;
       kept.ranges = table->ranges;
       table = std::make_shared<const TablePlan>(std::move(kept));

@@ -1,9 +1,11 @@
 """New data is in the pool before it is visible, and no replica can delay a change."""
 
+import contextlib
 import hashlib
 import signal
 from pathlib import PurePosixPath
 
+import psycopg
 import pytest
 from support.server import fetch_metrics
 from support.waiting import wait_until
@@ -42,6 +44,16 @@ def list_data_keys(cluster):
     return {key for key in cluster.store.list_keys() if key.endswith(suffixes)}
 
 
+def make_partition_resident(cluster):
+    """An empty partition has no copies, so its exchange would race the next plan."""
+    with cluster.connect() as primary:
+        primary.execute("INSERT INTO lines VALUES (0, 1, 0, '')")
+        query = (
+            "SELECT target_copies, cached_fraction FROM fenceline.cache WHERE table_name = 'lines'"
+        )
+        wait_until(lambda: primary.execute(query).fetchall() == [(2, 1)])
+
+
 def load_until_staged(cluster, primary):
     """Loads the staging table, and returns once each of its objects is at two replicas."""
     earlier_keys = list_data_keys(cluster)
@@ -74,6 +86,7 @@ def check_lookups(cluster, primary, replicas=REPLICAS):
 
 @pytest.mark.parametrize("is_one_transaction", [False, True])
 def test_first_lookups_after_an_exchange_need_no_store(cluster, is_one_transaction):
+    make_partition_resident(cluster)
     with cluster.connect(autocommit=not is_one_transaction) as primary:
         load_until_staged(cluster, primary)
         cluster.store.add_fault("disconnect", key=DATA_KEYS, access_key="replica*")
@@ -112,21 +125,32 @@ def test_frozen_provisional_owner_delays_no_change(cluster):
             cluster.send_signal(REPLICAS[2], signal.SIGCONT)
 
 
-@pytest.mark.uninstrumented("counts store requests of a known limit")
-def test_lost_replica_causes_no_store_reads_of_exchanged_data(cluster):
-    with cluster.connect(autocommit=False) as primary:
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "freeze"])
+def test_lost_replica_causes_no_store_reads_of_exchanged_data(cluster, signal_number):
+    make_partition_resident(cluster)
+    with cluster.connect() as primary:
+        primary.execute("BEGIN")
         load_until_staged(cluster, primary)
         *survivors, lost = sorted(
             REPLICAS, key=lambda name: sum_metric(cluster, "fenceline_staged_bytes", [name])
         )
-        cluster.send_signal(lost)
-        counter = cluster.store.add_fault(
-            "hold_before", delay_ms=1, key=DATA_KEYS, access_key="replica*"
-        )
-        primary.execute(EXCHANGE)
-        primary.commit()
-        check_lookups(cluster, primary, survivors)
-    assert cluster.store.get_fault(counter)["injected"] == 0
+        cluster.store.add_fault("disconnect", key=DATA_KEYS, access_key="replica*")
+        cluster.send_signal(lost, signal_number)
+
+        def are_lookups_answered():
+            # A survivor that stalls is bypassed for a moment.
+            with contextlib.suppress(psycopg.errors.SerializationFailure):
+                check_lookups(cluster, primary, survivors)
+                return True
+
+        try:
+            primary.execute(f"{EXCHANGE}; COMMIT")
+            wait_until(are_lookups_answered)
+            wait_until(lambda: sum_metric(cluster, "fenceline_staged_bytes", survivors) == 0)
+            wait_until(are_lookups_answered)
+        finally:
+            if signal_number == signal.SIGSTOP:
+                cluster.send_signal(lost, signal.SIGCONT)
 
 
 def test_corrupt_staged_reads_cost_only_time(cluster):
