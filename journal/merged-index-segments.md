@@ -83,7 +83,8 @@ inserts of one row from 100 index objects to 1.
 ## Limits
 
 - A merge runs on one thread, at about 3 million entries a second. After an exchange of 215 GB, lookups search 48 more
-  segments for about 5 minutes, and one more for another 45.
+  segments for about 5 minutes, and one more for another 45. More threads would delay the writers that share their pool, and
+  250 TB with 90 GB of new rows an hour need a third of a core on average.
 - A staging table's merged segment stays behind in an exchange.
 - A partition's own segments grew by 16%, through their longer hashes.
 - The plan counts merged segments towards the table's last partition with rows, not by their own reads.

@@ -119,6 +119,23 @@ def test_merge_blocks_no_change_and_hides_no_row(start_cluster):
     cluster.wait_for_collection()
 
 
+def test_next_primary_repeats_an_interrupted_merge(start_cluster):
+    cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, standbys=1)
+    hold = cluster.store.add_fault(
+        "hold_after", method="PUT", key="*.summary", access_key="candidate-1"
+    )
+    with cluster.connect() as writer:
+        lsn = create_lines(writer, 3)
+    wait_until(lambda: cluster.store.get_fault(hold)["held"])
+    cluster.send_signal("candidate-1")
+    with cluster.connect("replica-1") as reader:
+        wait_until(lambda: get_lsn(reader) > lsn)
+        for month in range(3):
+            assert find_lines(reader, 5, month) == [(5, month)]
+    result = cluster.run_offline_command("verify")
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
 @pytest.mark.parametrize("is_concurrent", [False, True])
 @pytest.mark.parametrize(
     "statement", ["DROP INDEX lines_invoice", "TRUNCATE lines", "DROP TABLE lines"]
