@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "block_storage/page_decoder.h"
 #include "block_storage/row_group_slice.h"
 #include "common/allocation_guard.h"
 #include "common/memory_queue.h"
@@ -16,12 +17,12 @@ std::optional<std::uint32_t> find_position(const Block& block, ColumnId column) 
   return position - block.column_ids.begin();
 }
 
-Result<std::size_t> read_decoded_size(const RowGroup& row_group, std::string_view row_group_bytes,
-                                      const ChunkLocation& chunk) {
+/// The text of packed pages is small, and is not known before it is decoded.
+Result<std::size_t> estimate_decoded_size(const RowGroup& row_group, const ColumnPage& first_page,
+                                          std::size_t index, ChunkType type) {
   const std::size_t fixed_size = row_group.row_count * sizeof(std::int64_t);
-  if (chunk.type != ChunkType::kByteArray) return fixed_size;
-  ASSIGN_OR_RETURN(const ChunkPages pages,
-                   read_chunk_pages(row_group_bytes.substr(chunk.offset, chunk.size)));
+  if (type != ChunkType::kByteArray || first_page.is_packed) return fixed_size;
+  ASSIGN_OR_RETURN(const ChunkPages pages, read_chunk_pages(first_page.columns[index]));
   return fixed_size + pages.uncompressed_size;
 }
 
@@ -133,25 +134,38 @@ Task<Result<RowBatch>> BlockReader::read_row_group(const Block& block, const Row
     return memory->add_size(size);
   };
   if (memory != nullptr) CO_RETURN_IF_ERROR(reserve_size(row_group.extent.size));
-  std::optional<SharedBytes> bytes = find_in_written_block(*cache_, block, row_group.extent);
-  if (!bytes) {
-    CO_ASSIGN_OR_RETURN(bytes,
-                        co_await cache_.read_placed_extent(row_group.extent, placement, options));
-  }
   DecodedRowGroup decoded = copy_cached_columns(block, row_group);
-  for (const ColumnId column : columns) {
-    const std::optional<std::uint32_t> position = find_position(block, column);
-    if (!position || decoded.columns[*position]) continue;
+  ChunkRead read{.extent = row_group.extent, .row_count = row_group.row_count};
+  for (const auto& [column, values] : std::views::zip(block.column_ids, decoded.columns)) {
+    if (values || !std::ranges::contains(columns, column)) continue;
+    const ChunkType type = get_chunk_type(definition_.get_column(column).type);
+    add_chunk(read, locate_chunk(block, row_group, column, type));
+  }
+  RowGroupPages group;
+  if (auto bytes = find_in_written_block(*cache_, block, row_group.extent)) {
+    group = read.select_chunks(*std::move(bytes));
+  } else {
+    CO_ASSIGN_OR_RETURN(group, co_await cache_.read_pages(read, placement, options));
+  }
+  // Another statement may have decoded columns during the read.
+  const DecodedRowGroup cached = copy_cached_columns(block, row_group);
+  for (const auto& [values, cached_values] : std::views::zip(decoded.columns, cached.columns)) {
+    if (cached_values) values = cached_values;
+  }
+  for (std::size_t index = 0; index < read.columns.size(); ++index) {
+    const std::uint32_t position = read.columns[index].position;
+    if (decoded.columns[position]) continue;
+    const auto type = static_cast<ChunkType>(read.columns[index].type);
     if (memory != nullptr) {
-      const ChunkLocation chunk = locate_chunk(block, row_group, column,
-                                               get_chunk_type(definition_.get_column(column).type));
       CO_ASSIGN_OR_RETURN(const std::size_t size,
-                          read_decoded_size(row_group, bytes->get_view(), chunk));
+                          estimate_decoded_size(row_group, group.pages.front(), index, type));
       CO_RETURN_IF_ERROR(reserve_size(size));
     }
     CO_ASSIGN_OR_RETURN(ColumnVector values,
-                        decode_column(block, row_group, column, bytes->get_view()));
-    decoded.columns[*position] = std::make_shared<ColumnVector>(std::move(values));
+                        decode_page_column(group, index, type, row_group.row_count));
+    if (memory != nullptr && group.pages.front().is_packed)
+      CO_RETURN_IF_ERROR(reserve_size(values.bytes.size()));
+    decoded.columns[position] = std::make_shared<ColumnVector>(std::move(values));
   }
   const auto extended = cache_->get_memory().insert_decoded(row_group.extent, std::move(decoded));
   co_return *select_columns(block, row_group, extended.get(), columns);

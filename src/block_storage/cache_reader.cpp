@@ -1,12 +1,21 @@
 #include "block_storage/cache_reader.h"
 
+#include "cache/row_group_reads.h"
+
 namespace fenceline {
 namespace {
 
-Task<Result<SharedBytes>> make_retryable(Task<Result<SharedBytes>> read) {
-  Result<SharedBytes> result = co_await std::move(read);
+template <typename T>
+Task<Result<T>> make_retryable(Task<Result<T>> read) {
+  Result<T> result = co_await std::move(read);
   if (result) co_return result;
   co_return std::unexpected(make_retryable_error(result.error()));
+}
+
+template <typename T>
+Task<Result<T>> await_for_statement(Task<Result<T>> read, const Interruption* interruption) {
+  if (interruption == nullptr) return make_retryable(std::move(read));
+  return run_interruptibly(make_retryable(std::move(read)), *interruption);
 }
 
 }  // namespace
@@ -16,14 +25,14 @@ Error make_retryable_error(const Error& cause) {
       .error();
 }
 
-Task<Result<SharedBytes>> CacheReader::read_placed_extent(Extent extent, Placement placement,
-                                                          RequestOptions options) const {
-  return await_read(cache_->read_extent(extent, std::move(placement), options));
+Task<Result<RowGroupPages>> CacheReader::read_pages(ChunkRead read, Placement placement,
+                                                    RequestOptions options) const {
+  return await_for_statement(
+      read_row_group_pages(*cache_, std::move(read), std::move(placement), options), interruption_);
 }
 
 Task<Result<SharedBytes>> CacheReader::await_read(Task<Result<SharedBytes>> read) const {
-  if (interruption_ == nullptr) return make_retryable(std::move(read));
-  return run_interruptibly(make_retryable(std::move(read)), *interruption_);
+  return await_for_statement(std::move(read), interruption_);
 }
 
 }  // namespace fenceline

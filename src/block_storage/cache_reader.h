@@ -3,7 +3,7 @@
 #include <memory>
 #include <utility>
 
-#include "cache/object_cache.h"
+#include "cache/chunk_reads.h"
 #include "common/interruptible_wait.h"
 
 namespace fenceline {
@@ -28,10 +28,11 @@ class CacheReader {
   const Interruption* find_interruption() const { return interruption_; }
 
   Task<Result<SharedBytes>> read_extent(const Extent& extent, RequestOptions options) const {
-    return read_placed_extent(extent, get_default_placement(extent), options);
+    return await_read(cache_->read_extent(extent, get_default_placement(extent), options));
   }
-  Task<Result<SharedBytes>> read_placed_extent(Extent extent, Placement placement,
-                                               RequestOptions options) const;
+  /// See `read_row_group_pages`.
+  Task<Result<RowGroupPages>> read_pages(ChunkRead read, Placement placement,
+                                         RequestOptions options) const;
 
   /// Reads a whole object that is about to be replaced, without caching it.
   Task<Result<SharedBytes>> read_uncached(const ObjectReference& object,

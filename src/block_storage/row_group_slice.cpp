@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "block_storage/byte_reader.h"
+#include "block_storage/page_decoder.h"
 #include "common/record_codec.h"
 
 namespace fenceline {
@@ -89,52 +90,28 @@ void reset_column(ColumnVector& column, PhysicalType type) {
   column.null_flags.clear();
 }
 
-/// Decodes the columns that select rows before the selected rows of the rest. Throws
-/// MalformedInput.
+/// Decodes the columns that select rows before the selected rows of the rest.
 class SliceEvaluator {
  public:
-  SliceEvaluator(std::string_view row_group_bytes, std::size_t row_count,
-                 std::span<const ChunkLocation> chunks, const RowSelector& selector)
-      : row_count_(row_count), selector_(selector), whole_columns_(chunks.size()) {
-    chunks_.reserve(chunks.size());
-    for (const ChunkLocation& chunk : chunks) {
-      ByteReader row_group(row_group_bytes);
-      row_group.read_bytes(chunk.offset);
-      chunks_.push_back({row_group.read_bytes(chunk.size), chunk.type});
-    }
+  SliceEvaluator(std::span<const std::optional<ChunkType>> types, const RowSelector& selector)
+      : types_(types), selector_(selector) {
+    for (std::size_t index = 0; const std::optional<ChunkType>& type : types)
+      page_indexes_.push_back(type ? index++ : 0);
   }
 
-  Result<std::string> encode_slice() {
-    for (const std::size_t position : selector_.key_positions)
-      RETURN_IF_ERROR(decode_whole_column(position));
-    RowRange rows =
-        selector_.limit.clip_rows(find_key_range(selector_, whole_columns_, row_count_));
-    // Relative to `rows`. Empty if they all match.
-    std::vector<std::uint32_t> matches;
-    if (!selector_.filter_values.empty()) {
-      RETURN_IF_ERROR(decode_whole_column(selector_.filter_position));
-      matches = find_matching_rows(*whole_columns_[selector_.filter_position], rows,
-                                   selector_.filter_values);
-      rows = matches.empty() ? RowRange() : RowRange{matches.front(), matches.back() + 1};
-      if (matches.size() == rows.size()) matches.clear();
-      for (std::uint32_t& row : matches) row -= static_cast<std::uint32_t>(rows.first);
-    }
+  Result<std::string> encode_slice(std::span<const ColumnPage> pages) {
+    for (std::size_t step = 0; step < pages.size() && row_count_ < selector_.limit.count; ++step)
+      RETURN_IF_ERROR(select_rows(pages[selector_.limit.get_scan_index(step, pages.size())]));
+    if (selector_.limit.is_backward) std::ranges::reverse(selections_);
     std::string slice;
     slice.reserve(kInitialSliceCapacity);
-    append_varint(slice, matches.empty() ? rows.size() : matches.size());
+    append_varint(slice, row_count_);
     ColumnVector column(PhysicalType::kInteger);
-    for (std::size_t position = 0; position < chunks_.size(); ++position) {
-      const auto& [bytes, type] = chunks_[position];
-      if (bytes.empty()) continue;
-      reset_column(column, get_physical_type(type));
-      if (const auto& whole = whole_columns_[position]) {
-        column.append_range(*whole, rows.first, rows.size());
-      } else {
-        RETURN_IF_ERROR(append_column_chunk(bytes, type, rows, column));
-      }
-      if (!matches.empty()) {
-        column.append_rows(std::exchange(column, ColumnVector(column.physical_type)), matches);
-      }
+    for (std::size_t position = 0; position < types_.size(); ++position) {
+      if (!types_[position]) continue;
+      reset_column(column, get_physical_type(*types_[position]));
+      for (const Selection& selection : selections_)
+        RETURN_IF_ERROR(append_selection(selection, position, column));
       append_column(slice, column);
       if (slice.size() >= kMaxSliceSize) return "";
     }
@@ -142,25 +119,71 @@ class SliceEvaluator {
   }
 
  private:
-  struct Chunk {
-    std::string_view bytes;
-    ChunkType type = ChunkType::kBoolean;
+  struct Selection {
+    const ColumnPage* page = nullptr;
+    RowRange rows;
+    /// Relative to `rows`. Empty if they all match.
+    std::vector<std::uint32_t> matches;
+    /// By position. Null for a column that selects no rows.
+    absl::InlinedVector<std::shared_ptr<const ColumnVector>, kInlineColumnCount> whole_columns;
   };
 
-  Status decode_whole_column(std::size_t position) {
-    if (whole_columns_[position]) return {};
-    ASSIGN_OR_RETURN(
-        ColumnVector column,
-        decode_column_chunk(chunks_[position].bytes, chunks_[position].type, {0, row_count_}));
-    whole_columns_[position] = std::make_shared<ColumnVector>(std::move(column));
+  Status select_rows(const ColumnPage& page) {
+    Selection& selection = selections_.emplace_back(&page);
+    RowRange& rows = selection.rows;
+    std::vector<std::uint32_t>& matches = selection.matches;
+    selection.whole_columns.resize(types_.size());
+    for (const std::size_t position : selector_.key_positions)
+      RETURN_IF_ERROR(decode_whole_column(selection, position));
+    const MatchLimit limit{selector_.limit.count - row_count_, selector_.limit.is_backward};
+    rows = limit.clip_rows(find_key_range(selector_, selection.whole_columns, page.row_count));
+    if (!selector_.filter_values.empty()) {
+      RETURN_IF_ERROR(decode_whole_column(selection, selector_.filter_position));
+      matches = find_matching_rows(*selection.whole_columns[selector_.filter_position], rows,
+                                   selector_.filter_values);
+      rows = matches.empty() ? RowRange() : RowRange{matches.front(), matches.back() + 1};
+      if (matches.size() == rows.size()) matches.clear();
+      for (std::uint32_t& row : matches) row -= static_cast<std::uint32_t>(rows.first);
+    }
+    row_count_ += matches.empty() ? rows.size() : matches.size();
+    if (rows.size() == 0) selections_.pop_back();
     return {};
   }
 
-  std::size_t row_count_;
-  absl::InlinedVector<Chunk, kInlineColumnCount> chunks_;
-  RowSelector selector_;
-  /// Null for a column that selects no rows.
-  absl::InlinedVector<std::shared_ptr<const ColumnVector>, kInlineColumnCount> whole_columns_;
+  Status append_rows(const Selection& selection, std::size_t position, RowRange rows,
+                     ColumnVector& column) const {
+    if (const auto& whole = selection.whole_columns[position]) {
+      column.append_range(*whole, rows.first, rows.size());
+      return {};
+    }
+    return append_page_rows(*selection.page, page_indexes_[position], *types_[position], rows,
+                            column);
+  }
+
+  Status append_selection(const Selection& selection, std::size_t position,
+                          ColumnVector& column) const {
+    if (selection.matches.empty()) return append_rows(selection, position, selection.rows, column);
+    ColumnVector candidates(column.physical_type);
+    RETURN_IF_ERROR(append_rows(selection, position, selection.rows, candidates));
+    column.append_rows(candidates, selection.matches);
+    return {};
+  }
+
+  Status decode_whole_column(Selection& selection, std::size_t position) const {
+    if (selection.whole_columns[position]) return {};
+    auto column = std::make_shared<ColumnVector>(get_physical_type(*types_[position]));
+    RETURN_IF_ERROR(append_rows(selection, position, {0, selection.page->row_count}, *column));
+    selection.whole_columns[position] = std::move(column);
+    return {};
+  }
+
+  std::span<const std::optional<ChunkType>> types_;
+  const RowSelector& selector_;
+  /// By position: the index in `ColumnPage::columns`.
+  absl::InlinedVector<std::size_t, kInlineColumnCount> page_indexes_;
+  /// Of the pages that have matches.
+  absl::InlinedVector<Selection, 2> selections_;
+  std::size_t row_count_ = 0;
 };
 
 }  // namespace
@@ -168,8 +191,10 @@ class SliceEvaluator {
 ChunkLocation locate_chunk(const Block& block, const RowGroup& row_group, ColumnId column,
                            ChunkType type) {
   std::size_t offset = 0;
+  std::uint32_t position = 0;
   for (const auto& [id, size] : std::views::zip(block.column_ids, row_group.chunk_sizes)) {
-    if (id == column) return {offset, size, type};
+    if (id == column) return {offset, size, type, position};
+    ++position;
     offset += size;
   }
   return {};
@@ -179,10 +204,25 @@ Result<std::string> evaluate_slice(std::string_view row_group_bytes, std::size_t
                                    std::span<const ChunkLocation> chunks,
                                    const RowSelector& selector) {
   try {
-    return SliceEvaluator(row_group_bytes, row_count, chunks, selector).encode_slice();
+    ColumnPage page{static_cast<std::uint32_t>(row_count)};
+    SliceTypes types(chunks.size());
+    for (const auto& [chunk, type] : std::views::zip(chunks, types)) {
+      if (chunk.size == 0) continue;
+      ByteReader row_group(row_group_bytes);
+      row_group.read_bytes(chunk.offset);
+      page.columns.push_back(row_group.read_bytes(chunk.size));
+      type = chunk.type;
+    }
+    return evaluate_slice({&page, 1}, types, selector);
   } catch (const MalformedInput& error) {
     return make_error(ErrorCode::kCorruptData, "malformed row group: {}", error.what());
   }
+}
+
+Result<std::string> evaluate_slice(std::span<const ColumnPage> pages,
+                                   std::span<const std::optional<ChunkType>> types,
+                                   const RowSelector& selector) {
+  return SliceEvaluator(types, selector).encode_slice(pages);
 }
 
 std::size_t get_slice_row_count(std::string_view slice) { return ByteReader(slice).read_varint(); }

@@ -20,6 +20,8 @@ struct ChunkLocation {
   /// 0 for a column that the row group does not store, and that the slice omits.
   std::size_t size = 0;
   ChunkType type = ChunkType::kBoolean;
+  /// Of the column in the file.
+  std::uint32_t position = 0;
 };
 
 /// Returns an empty chunk if `block` does not store `column`.
@@ -32,6 +34,13 @@ ChunkLocation locate_chunk(const Block& block, const RowGroup& row_group, Column
                                                  std::size_t row_count,
                                                  std::span<const ChunkLocation> chunks,
                                                  const RowSelector& selector);
+
+/// The same for adjacent `pages`, which have a column for each of `types` that is set.
+[[nodiscard]] Result<std::string> evaluate_slice(std::span<const ColumnPage> pages,
+                                                 std::span<const std::optional<ChunkType>> types,
+                                                 const RowSelector& selector);
+
+using SliceTypes = absl::InlinedVector<std::optional<ChunkType>, 32>;
 
 /// `slice` is a result of `evaluate_slice`, and not empty.
 std::size_t get_slice_row_count(std::string_view slice);

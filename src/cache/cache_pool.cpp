@@ -113,8 +113,10 @@ Task<PeerReply> CachePool::ask_owner(Placement placement, PeerRequest request) c
   const Member first = choose_member(placement);
   const Deadline deadline = make_deadline(timeouts_.request_timeout);
   const bool is_foreground = !is_background(request.request_class);
-  if (!first.client && (request.kind != PeerRequestKind::kExtent || !is_foreground ||
-                        !can_evaluate(request) || !is_stalled())) {
+  const bool is_plain_read =
+      request.kind == PeerRequestKind::kExtent || request.kind == PeerRequestKind::kRowGroup;
+  if (!first.client &&
+      (!is_plain_read || !is_foreground || !can_evaluate(request) || !is_stalled())) {
     co_return std::nullopt;
   }
   if (!first.client || !is_foreground) {

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "cache/chunk_request.pb.h"
+#include "cache/piece_reader.h"
 #include "common/concurrency.h"
 #include "common/memory_budget.h"
 #include "common/metrics.h"
@@ -31,32 +32,26 @@ prometheus::Counter& get_byte_counter(const std::string& source) {
 
 std::uint64_t get_end(const Extent& extent) { return extent.offset + extent.size; }
 
-void append_chunks(const ChunkRead& read, std::string_view bytes, std::string& output) {
-  for (const ByteRange& chunk : read.chunks) output += bytes.substr(chunk.offset, chunk.length);
-}
-
 std::string encode_request(const ReadList& reads) {
   proto::ChunkRequest request;
   for (const ChunkRead* read : reads) encode_chunk_source(*read, *request.add_sources());
   return request.SerializeAsString();
 }
 
-/// Returns false, and sets no result, if `reply` does not have the size that its flags imply.
+/// Returns false if `reply` is malformed.
 bool decode_reply(const SharedBytes& reply, const ReadList& reads) {
   static auto& read_count = get_cache_read_counter("peer");
-  const auto flagged_reads = std::views::zip(reads, reply.get_view());
-  std::uint64_t expected_size = reads.size();
-  for (const auto& [read, is_cached] : flagged_reads)
-    expected_size += is_cached != 0 ? read->get_chunks_size() : 0;
-  if (reply.size() != expected_size) return false;
-  std::size_t offset = reads.size();
-  for (const auto& [read, is_cached] : flagged_reads) {
-    if (is_cached == 0) continue;
-    read->result = reply.slice(offset, read->get_chunks_size());
-    offset += read->result->size();
+  RecordReader fields(reply.get_view());
+  for (ChunkRead* read : reads) {
+    if (fields.is_at_end()) return false;
+    const std::size_t size = fields.read_sized_bytes().size();
+    if (size == 0) continue;
+    SharedBytes pages = reply.slice(reply.size() - fields.get_remainder().size() - size, size);
+    if (!parse_pages(pages, read->chunks.size())) return false;
+    read->result = std::move(pages);
     read_count.Increment();
   }
-  return true;
+  return fields.is_at_end();
 }
 
 std::vector<ReadList> divide_into_requests(const ReadList& reads) {
@@ -102,7 +97,7 @@ Task<Status> read_stored_range(LocalReader& local_reader, const ReadList& reads)
       CO_ASSIGN_OR_RETURN(part,
                           co_await local_reader.read_uncached(read->extent, RequestClass::kScan));
     }
-    read->extract_chunks(part.get_view());
+    read->extract_chunks(std::move(part));
   }
   co_return Status();
 }
@@ -115,11 +110,16 @@ std::uint64_t ChunkRead::get_chunks_size() const {
   return size;
 }
 
-void ChunkRead::extract_chunks(std::string_view bytes) {
-  std::string output;
-  output.reserve(get_chunks_size());
-  append_chunks(*this, bytes, output);
-  result = SharedBytes(std::move(output));
+RowGroupPages ChunkRead::select_chunks(SharedBytes bytes) const {
+  RowGroupPages group{std::move(bytes)};
+  ColumnPage& page = group.pages.emplace_back(row_count);
+  for (const ByteRange& chunk : chunks)
+    page.columns.push_back(group.storage.get_view().substr(chunk.offset, chunk.length));
+  return group;
+}
+
+void ChunkRead::extract_chunks(SharedBytes bytes) {
+  result = encode_pages(select_chunks(std::move(bytes)).pages);
 }
 
 void encode_chunk_source(const ChunkRead& read, proto::ChunkSource& source) {
@@ -130,6 +130,11 @@ void encode_chunk_source(const ChunkRead& read, proto::ChunkSource& source) {
     source.add_chunk_offsets(chunk.offset);
     source.add_chunk_sizes(chunk.length);
   }
+  for (const FileColumn& column : read.columns) {
+    source.add_column_positions(column.position);
+    source.add_column_types(column.type);
+  }
+  source.set_row_count(read.row_count);
 }
 
 Result<ChunkRead> decode_chunk_source(const proto::ChunkSource& source) {
@@ -143,14 +148,23 @@ Result<ChunkRead> decode_chunk_source(const proto::ChunkSource& source) {
     }
     read.chunks.push_back({offset, size});
   }
+  for (const auto [position, type] :
+       std::views::zip(source.column_positions(), source.column_types()))
+    read.columns.push_back({position, type});
+  read.row_count = source.row_count();
   return read;
 }
 
 void read_local_chunks(LocalReader& local_reader, std::span<ChunkRead> reads) {
   for (ChunkRead& read : reads) {
     if (read.result) continue;
-    if (const std::optional<SharedBytes> bytes = local_reader.read_cached(read.extent))
-      read.extract_chunks(bytes->get_view());
+    PieceReader reader(local_reader, /*may_block=*/true);
+    if (const std::optional<RowGroupPages> group =
+            reader.read_row_group(read.extent, read.columns)) {
+      read.result = encode_pages(group->pages);
+    } else if (std::optional<SharedBytes> bytes = local_reader.read_cached(read.extent)) {
+      read.extract_chunks(*std::move(bytes));
+    }
   }
 }
 
@@ -196,14 +210,12 @@ Task<Result<SharedBytes>> answer_chunk_request(LocalReader& local_reader, std::s
                          "the chunk request is malformed, or has more than {} sources",
                          kMaxSourceCount);
   }
-  std::string reply(static_cast<std::size_t>(request.sources_size()), '\0');
-  for (int index = 0; index < request.sources_size(); ++index) {
-    CO_ASSIGN_OR_RETURN(const ChunkRead read, decode_chunk_source(request.sources(index)));
-    if (read.get_chunks_size() > kMaxReplySize - reply.size()) continue;
-    const std::optional<SharedBytes> bytes = local_reader.read_cached(read.extent);
-    if (!bytes) continue;
-    reply[static_cast<std::size_t>(index)] = 1;
-    append_chunks(read, bytes->get_view(), reply);
+  std::string reply;
+  for (const proto::ChunkSource& source : request.sources()) {
+    CO_ASSIGN_OR_RETURN(ChunkRead read, decode_chunk_source(source));
+    if (read.get_chunks_size() <= kMaxReplySize - std::min(kMaxReplySize, reply.size()))
+      read_local_chunks(local_reader, {&read, 1});
+    append_sized_bytes(reply, read.result ? read.result->get_view() : "");
   }
   co_return SharedBytes(std::move(reply));
 }

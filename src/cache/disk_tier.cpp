@@ -43,6 +43,11 @@ Task<std::optional<SharedBytes>> DiskTier::read_derived(PieceId id) {
   co_return co_await run_on(read_loop_.get_executor(), read_piece);
 }
 
+Task<std::optional<SharedBytes>> DiskTier::read_piece(StoredPiece piece, ByteRange range) {
+  const auto read_range = [&] { return pieces_.read_piece(piece, range, true); };
+  co_return co_await run_on(read_loop_.get_executor(), read_range);
+}
+
 void DiskTier::start_write(const Extent& extent, SharedBytes bytes) {
   if (queued_write_size_ >= kMaxQueuedWriteSize) return;
   queued_write_size_ += bytes.size();

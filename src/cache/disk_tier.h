@@ -20,6 +20,7 @@ class DiskTier {
   std::optional<SharedBytes> find_in_page_cache(const Extent& extent);
   Task<std::optional<SharedBytes>> read(Extent extent);
   Task<std::optional<SharedBytes>> read_derived(PieceId id);
+  Task<std::optional<SharedBytes>> read_piece(StoredPiece piece, ByteRange range);
   /// For background work, which must not occupy the threads that read for lookups.
   std::optional<SharedBytes> read_blocking(const Extent& extent) {
     return read_extent(extent, true);
@@ -37,6 +38,8 @@ class DiskTier {
   Task<bool> write_piece(PieceId id, SharedBytes bytes);
   Task<> erase_pieces(std::vector<PieceId> ids);
   Task<std::optional<SharedBytes>> read_resident_range(ObjectId object, ByteRange range);
+  /// Those threads, for other work on whole pieces.
+  Executor get_fill_executor() const { return fill_loop_.get_executor(); }
 
   /// For its methods that do not block.
   ResidentStore& get_resident_store() { return pieces_; }

@@ -91,6 +91,11 @@ Task<std::optional<SharedBytes>> LocalReader::read_derived(PieceId id) {
   co_return bytes;
 }
 
+Task<std::optional<SharedBytes>> LocalReader::read_piece(const StoredPiece& piece,
+                                                         ByteRange range) {
+  return time_disk_read(disk_->read_piece(piece, range));
+}
+
 bool LocalReader::is_stalled() const {
   const TimePoint now = Clock::now();
   const std::scoped_lock lock(stall_mutex_);

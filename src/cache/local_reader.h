@@ -50,12 +50,15 @@ class LocalReader {
                                                   RequestClass request_class);
   /// Returns nothing unless the derived piece `id` is resident.
   Task<std::optional<SharedBytes>> read_derived(PieceId id);
+  /// Returns unverified bytes. See PieceReader.
+  Task<std::optional<SharedBytes>> read_piece(const StoredPiece& piece, ByteRange range);
 
   /// Whether statements' reads of the disk or of the store are slow, fail or do not end.
   bool is_stalled() const;
 
   /// Returns null without a disk tier.
   DiskTier* get_disk() { return disk_.get(); }
+  MemoryTier& get_memory() { return memory_; }
 
  private:
   TimePoint record_read_start(StallDetector& detector);

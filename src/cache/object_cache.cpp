@@ -14,15 +14,22 @@ Task<Result<SharedBytes>> ObjectCache::read_extent(Extent extent, Placement plac
                                                    RequestOptions options) {
   if (std::optional<SharedBytes> bytes = local_reader_.find_extent(extent))
     co_return *std::move(bytes);
-  if (extent.size > kMaxLookupExtentSize) {
-    if (options.request_class == RequestClass::kLookup) options.request_class = RequestClass::kScan;
-    co_return co_await local_reader_.read_extent(extent, options);
-  }
-  if (local_reader_.has_on_disk(extent) || (pool_.is_owner(placement) && !pool_.is_stalled()))
-    co_return co_await local_reader_.read_extent(extent, options);
+  if (!should_ask_owner(extent, placement)) co_return co_await read_local_extent(extent, options);
   const SharedReads::StartRead start_read = std::bind_front(
       &ObjectCache::read_from_owner, this, extent, placement, options.request_class);
   co_return co_await peer_reads_.join_read(extent, options, start_read);
+}
+
+bool ObjectCache::should_ask_owner(const Extent& extent, const Placement& placement) {
+  return extent.size <= kMaxLookupExtentSize && !local_reader_.has_on_disk(extent) &&
+         (!pool_.is_owner(placement) || pool_.is_stalled());
+}
+
+Task<Result<SharedBytes>> ObjectCache::read_local_extent(const Extent& extent,
+                                                         RequestOptions options) {
+  if (extent.size > kMaxLookupExtentSize && options.request_class == RequestClass::kLookup)
+    options.request_class = RequestClass::kScan;
+  return local_reader_.read_extent(extent, options);
 }
 
 /// Keeps no copy of an owner's bytes: the caller caches what it decodes from them.

@@ -31,6 +31,10 @@ class ObjectCache {
 
   /// Returns the verified bytes of `extent`. Concurrent misses share one request.
   Task<Result<SharedBytes>> read_extent(Extent extent, Placement placement, RequestOptions options);
+  /// The parts of `read_extent`, for a reader that asks the owner in another way.
+  bool should_ask_owner(const Extent& extent, const Placement& placement);
+  SharedReads& get_peer_reads() { return peer_reads_; }
+  Task<Result<SharedBytes>> read_local_extent(const Extent& extent, RequestOptions options);
 
   /// The handler of PeerRequestKind::kExtent. Asks no peer.
   Task<Result<SharedBytes>> answer_extent_request(std::string body, RequestOptions options);

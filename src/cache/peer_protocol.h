@@ -21,7 +21,9 @@ enum class PeerRequestKind : char {
   kDerivedPiece = 'D',  ///< proto::ExtentRequest with the fields of a PieceId; see fill_fetcher.h
   kExtent = 'E',        ///< proto::ExtentRequest; returns the bytes of the extent
   kFragment = 'F',      ///< proto::FragmentRequest; see catalog/fragment.h
+  kRowGroup = 'G',      ///< proto::ChunkSource; see cache/row_group_reads.h
   kIndexProbe = 'I',    ///< proto::IndexProbeRequest; see catalog/index_probe.h
+  kPackedPiece = 'K',   ///< See residency/fill_fetcher.h
   kPartialAggregate = 'P',  ///< See sql/engine/partial/partial_requests.h
   kResidentRange = 'R',     ///< proto::ExtentRequest; see residency/fill_fetcher.h
   kSection = 'S',           ///< See block_storage/manifest_section.h

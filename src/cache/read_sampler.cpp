@@ -19,9 +19,10 @@ std::uint64_t ReadSampler::draw_sample() const {
   return (generator() & (period - 1)) == 0 ? period : 0;
 }
 
-void ReadSampler::add_sample(TableId table, std::string_view lower_bound, double read_count) {
+void ReadSampler::add_sample(TableId table, std::string_view lower_bound, ColumnMask columns,
+                             double read_count) {
   const std::scoped_lock lock(mutex_);
-  counts_[table][lower_bound] += read_count;
+  counts_[table][std::pair(std::string(lower_bound), columns)] += read_count;
   if (++sample_count_ % kSamplesPerRate == 0) period_ = std::min(period_ * 2, kMaxPeriod);
 }
 

@@ -7,12 +7,13 @@
 #include <string>
 #include <string_view>
 
-#include "common/identifiers.h"
+#include "cache/column_mask.h"
 
 namespace fenceline {
 
-/// Estimated numbers of reads, by table and by the lower bound of the partition.
-using ReadCounts = absl::flat_hash_map<TableId, absl::flat_hash_map<std::string, double>>;
+/// Estimated numbers of reads: by table, and then by the partition's lower bound and the columns.
+using ReadCounts =
+    absl::flat_hash_map<TableId, absl::flat_hash_map<std::pair<std::string, ColumnMask>, double>>;
 
 /// Counts a random sample of the reads of partitions. The sampling rate halves after each
 /// `kSamplesPerRate` samples, so that the cost and the size of the counts grow only with the
@@ -24,7 +25,8 @@ class ReadSampler {
   /// Returns the number of statements that the calling one represents, or 0 if it is not sampled.
   /// Takes no lock.
   std::uint64_t draw_sample() const;
-  void add_sample(TableId table, std::string_view lower_bound, double read_count);
+  void add_sample(TableId table, std::string_view lower_bound, ColumnMask columns,
+                  double read_count);
 
   /// Returns the counts since the last call, and raises the sampling rate if the load has fallen.
   ReadCounts take_counts();

@@ -53,6 +53,11 @@ const ResidencyTarget& TablePlan::find_target(std::string_view partition_lower_b
   return targets[find_interval(targets, partition_lower_bound, &ResidencyTarget::lower_bound)];
 }
 
+std::size_t TablePlan::count_copies(const ResidencyTarget& target, ColumnMask columns) const {
+  return is_subset(columns, narrow_columns) ? std::max(target.copy_count, target.narrow_copy_count)
+                                            : target.copy_count;
+}
+
 Placement TablePlan::make_placement(TableId table, std::size_t range_index,
                                     std::size_t copy_count) const {
   const OwnedRange& range = ranges[range_index];

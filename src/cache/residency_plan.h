@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "cache/column_mask.h"
 #include "cache/placement.h"
 #include "schema/key_encoding.h"
 
@@ -30,14 +31,25 @@ struct OwnedRange {
 struct ResidencyTarget {
   /// An encoded value of the partition column.
   EncodedKey lower_bound;
-  /// Of the blocks. With 0, their row groups are cached on demand.
+  /// Of all columns of the blocks. With 0, their row groups are cached on demand.
   std::uint8_t copy_count = 0;
-  /// Of the manifests and the indexes. At least `copy_count`.
+  /// Of the manifests and the indexes. At least both other counts.
   std::uint8_t metadata_copy_count = 0;
   /// Increases with the reads for each byte. Comparable among the tables of one plan.
   std::uint8_t priority = 0;
+  /// Of `TablePlan::narrow_columns`. Each is 0 unless it exceeds the value for all columns.
+  std::uint8_t narrow_copy_count = 0;
+  std::uint8_t narrow_priority = 0;
 
   friend bool operator==(const ResidencyTarget&, const ResidencyTarget&) = default;
+};
+
+/// The resident size of a column, as a fraction of the stored size of its table's blocks.
+struct ColumnSize {
+  ColumnId column;
+  float fraction = 0;
+
+  friend bool operator==(const ColumnSize&, const ColumnSize&) = default;
 };
 
 struct TablePlan {
@@ -51,12 +63,18 @@ struct TablePlan {
   std::uint64_t compute_copy_id(std::size_t range_index, std::size_t owner_rank) const;
   KeyRange get_key_bounds(std::size_t range_index) const;
   const ResidencyTarget& find_target(std::string_view partition_lower_bound) const;
+  /// Returns how many owners hold `columns` of the partitions of `target`.
+  std::size_t count_copies(const ResidencyTarget& target, ColumnMask columns) const;
   Placement make_placement(TableId table, std::size_t range_index, std::size_t copy_count) const;
 
   friend bool operator==(const TablePlan&, const TablePlan&) = default;
 
   std::vector<OwnedRange> ranges = {{}};
   std::vector<ResidencyTarget> targets = {{}};
+  /// The columns that many reads need by themselves, and that can be resident without the others.
+  ColumnMask narrow_columns = 0;
+  /// Empty unless the planner has needed them.
+  std::vector<ColumnSize> column_sizes;
 };
 
 /// Immutable once shared. Successive plans share their unchanged tables.

@@ -48,6 +48,7 @@ std::optional<PieceId> parse_file_name(const std::string& name) {
 /// Whether a file of `file_size` bytes can be the piece `id` of an earlier process.
 bool is_recoverable(const PieceId& id, std::uint64_t file_size) {
   if (id.kind == PieceKind::kDerived) return file_size >= kDerivedHeaderSize;
+  if (id.kind == PieceKind::kPacked) return file_size > 0;
   return id.kind == PieceKind::kPlanned && file_size == id.size;
 }
 
@@ -77,7 +78,8 @@ ResidentStore::ResidentStore(std::filesystem::path directory, std::uint64_t capa
 }
 
 bool ResidentStore::write_piece(const PieceId& id, std::string_view bytes) {
-  FENCELINE_ASSERT(id.kind == PieceKind::kDerived || bytes.size() == id.size);
+  FENCELINE_ASSERT(id.kind == PieceKind::kDerived || id.kind == PieceKind::kPacked ||
+                   bytes.size() == id.size);
   if (contains(id)) return true;
   std::string header;
   if (id.kind == PieceKind::kDerived)
@@ -112,9 +114,9 @@ std::optional<SharedBytes> ResidentStore::read_extent(const Extent& extent, bool
 
 std::optional<SharedBytes> ResidentStore::read_derived(const PieceId& id, bool may_block) {
   std::unique_lock lock(mutex_);
-  const auto entry = file_sizes_.find(id);
-  if (entry == file_sizes_.end()) return std::nullopt;
-  const std::uint64_t file_size = entry->second;
+  const auto entry = pieces_.find(id);
+  if (entry == pieces_.end()) return std::nullopt;
+  const std::uint64_t file_size = entry->second.size;
   lock.unlock();
   if (auto content = File::open_existing(get_path(id), may_block).read(0, file_size, may_block)) {
     const auto checksum = load_big_endian<std::uint64_t>(content->data());
@@ -132,9 +134,34 @@ std::optional<SharedBytes> ResidentStore::read_range(const ObjectId& object, Byt
   return SharedBytes(*std::move(bytes));
 }
 
+std::optional<SharedBytes> ResidentStore::read_piece(const StoredPiece& piece, ByteRange range,
+                                                     bool may_block) {
+  const File file = File::open_existing(get_path(piece.id), may_block);
+  if (auto bytes = file.read(range.offset, range.length, may_block))
+    return SharedBytes(*std::move(bytes));
+  if (may_block) record_loss(piece);
+  return std::nullopt;
+}
+
+void ResidentStore::record_loss(const StoredPiece& piece) {
+  if (std::ranges::contains(list_packed_pieces(piece.id.object), piece.generation,
+                            &StoredPiece::generation))
+    record_loss(piece.id);
+}
+
+absl::InlinedVector<StoredPiece, 2> ResidentStore::list_packed_pieces(
+    const ObjectId& object) const {
+  absl::InlinedVector<StoredPiece, 2> pieces;
+  const std::scoped_lock lock(mutex_);
+  for (auto entry = pieces_.lower_bound({object, PieceKind::kPacked});
+       entry != pieces_.end() && entry->first.object == object; ++entry)
+    pieces.push_back(entry->second);
+  return pieces;
+}
+
 bool ResidentStore::contains(const PieceId& id) const {
   const std::scoped_lock lock(mutex_);
-  return file_sizes_.contains(id);
+  return pieces_.contains(id);
 }
 
 bool ResidentStore::contains_range(const ObjectId& object, ByteRange range) const {
@@ -144,9 +171,8 @@ bool ResidentStore::contains_range(const ObjectId& object, ByteRange range) cons
 auto ResidentStore::list_pieces() const -> std::vector<StoredPiece> {
   const std::scoped_lock lock(mutex_);
   std::vector<StoredPiece> pieces;
-  pieces.reserve(file_sizes_.size());
-  for (const auto& [id, file_size] : file_sizes_)
-    pieces.push_back({id, compute_allocated_size(file_size)});
+  pieces.reserve(pieces_.size());
+  for (const auto& [id, piece] : pieces_) pieces.push_back(piece);
   return pieces;
 }
 
@@ -162,13 +188,13 @@ std::filesystem::path ResidentStore::get_path(const PieceId& id) const {
 auto ResidentStore::find_parts(const ObjectId& object, ByteRange range) const -> std::vector<Part> {
   std::vector<Part> parts;
   const std::scoped_lock lock(mutex_);
-  const auto first = file_sizes_.lower_bound({.object = object});
+  const auto first = pieces_.lower_bound({.object = object});
   while (range.length > 0) {
     Part longest;
-    for (auto entry = first; entry != file_sizes_.end() && entry->first.object == object; ++entry) {
+    for (auto entry = first; entry != pieces_.end() && entry->first.object == object; ++entry) {
       const PieceId& id = entry->first;
-      if (id.kind == PieceKind::kDerived || range.offset < id.offset ||
-          range.offset - id.offset >= id.size) {
+      if (id.kind == PieceKind::kDerived || id.kind == PieceKind::kPacked ||
+          range.offset < id.offset || range.offset - id.offset >= id.size) {
         continue;
       }
       const std::uint64_t length = std::min(range.length, id.size - (range.offset - id.offset));
@@ -209,7 +235,7 @@ bool ResidentStore::reserve_space(std::uint64_t allocated_size) {
 
 void ResidentStore::index_piece(const PieceId& id, std::uint64_t file_size) {
   const std::scoped_lock lock(mutex_);
-  if (!file_sizes_.emplace(id, file_size).second) {
+  if (!pieces_.emplace(id, StoredPiece{id, file_size, next_generation_++}).second) {
     size_ -= compute_allocated_size(file_size);
   } else if (id.kind == PieceKind::kStaged) {
     staged_size_ += compute_allocated_size(file_size);
@@ -218,12 +244,12 @@ void ResidentStore::index_piece(const PieceId& id, std::uint64_t file_size) {
 
 bool ResidentStore::remove_piece(const PieceId& id) {
   std::unique_lock lock(mutex_);
-  const auto entry = file_sizes_.extract(id);
+  const auto entry = pieces_.extract(id);
   lock.unlock();
   if (entry.empty()) return false;
   std::error_code ignored;
   std::filesystem::remove(get_path(id), ignored);
-  const std::uint64_t allocated_size = compute_allocated_size(entry.mapped());
+  const std::uint64_t allocated_size = compute_allocated_size(entry.mapped().size);
   FENCELINE_ASSERT(allocated_size <= size_);
   size_ -= allocated_size;
   if (id.kind == PieceKind::kStaged) staged_size_ -= allocated_size;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <atomic>
 #include <filesystem>
@@ -22,17 +23,12 @@ PieceId make_derived_piece_id(const Extent& source, std::string_view parameter);
 /// See journal/resident-store.md. Thread-safe; calls block unless they say otherwise.
 class ResidentStore {
  public:
-  struct StoredPiece {
-    PieceId id;
-    std::uint64_t allocated_size = 0;
-  };
-
   /// Indexes the files of `directory`. Deletes staged and truncated pieces, and those beyond
   /// `capacity`.
   ResidentStore(std::filesystem::path directory, std::uint64_t capacity);
 
   /// Returns whether the piece is stored afterwards: not if it would exceed the capacity, or if the
-  /// disk is full or fails. Unless the piece is derived, `bytes` has `id.size` bytes. Writes and
+  /// disk is full or fails. If the piece is a byte range, `bytes` has `id.size` bytes. Writes and
   /// erasures of one piece must not be concurrent.
   [[nodiscard]] bool write_piece(const PieceId& id, std::string_view bytes);
   void erase_piece(const PieceId& id);
@@ -43,11 +39,15 @@ class ResidentStore {
   std::optional<SharedBytes> read_derived(const PieceId& id, bool may_block = true);
   /// Returns unverified bytes, if one or several pieces cover `range`.
   std::optional<SharedBytes> read_range(const ObjectId& object, ByteRange range);
+  /// Returns unverified bytes. A caller that finds them corrupt calls `record_loss`.
+  std::optional<SharedBytes> read_piece(const StoredPiece& piece, ByteRange range, bool may_block);
+  void record_loss(const StoredPiece& piece);
 
   /// The remaining methods do not block.
   bool contains(const PieceId& id) const;
   bool contains_range(const ObjectId& object, ByteRange range) const;
   std::vector<StoredPiece> list_pieces() const;
+  absl::InlinedVector<StoredPiece, 2> list_packed_pieces(const ObjectId& object) const;
   /// Returns the planned and derived pieces that reads have found lost since the last call.
   std::vector<PieceId> take_lost_pieces();
   /// The allocated size of all pieces, and of the staged ones among them.
@@ -79,7 +79,8 @@ class ResidentStore {
 
   mutable std::mutex mutex_;
   /// The pieces of one object are adjacent.
-  absl::btree_map<PieceId, std::uint64_t> file_sizes_;
+  absl::btree_map<PieceId, StoredPiece> pieces_;
+  std::uint64_t next_generation_ = 0;
   std::vector<PieceId> lost_pieces_;
 };
 

@@ -22,7 +22,7 @@ Task<Result<SharedBytes>> SharedReads::join_read(Extent extent, RequestOptions o
 
 Task<> SharedReads::run_read(ReadKey key, Task<Result<SharedBytes>> read) {
   Result<SharedBytes> bytes = co_await await_without_exceptions(std::move(read));
-  FENCELINE_ASSERT(!bytes || bytes->size() == key.first.size);
+  FENCELINE_ASSERT(!bytes || key.first.size == 0 || bytes->size() == key.first.size);
   std::unique_lock lock(mutex_);
   const auto entry = reads_.extract(key);
   lock.unlock();

@@ -18,6 +18,7 @@ class SharedReads {
 
   /// Calls `start_read` unless a read of `extent` is in progress. The read is a task of its own, so
   /// each caller's deadline ends only its own wait. Errors: those of the read; kTimeout.
+  /// `extent.size` is that of the result, or 0 if that is unknown.
   Task<Result<SharedBytes>> join_read(Extent extent, RequestOptions options, StartRead start_read);
 
  private:

@@ -199,7 +199,9 @@ class FragmentDispatcher {
       encode_reference(source.entry.object, *input.mutable_manifest());
       input.set_inline_bytes(source.entry.inline_bytes);
       copy_count = std::min<std::size_t>(
-          copy_count, find_residency_target(*plan_, table_, source.partition_index).copy_count);
+          copy_count,
+          plan_->count_copies(find_residency_target(*plan_, table_, source.partition_index),
+                              make_column_mask(query_.columns)));
     }
     placement = plan_->make_placement(table_.table_id, request.range_index, copy_count);
     message.set_placement_hash(placement.hash);

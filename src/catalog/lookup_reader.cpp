@@ -107,7 +107,7 @@ class LookupReader {
       if (!remaining.empty() && is_time_slice_over()) co_await yield_time_slice();
     }
     record_partition_reads(scan_.get_cache(), scan_.get_table(), read_partitions_,
-                           RequestClass::kLookup);
+                           scan_.get_columns(), RequestClass::kLookup);
     std::ranges::sort_heap(leaders_, KeyOrder{limit_.is_backward}, &KeyedRow::key);
     for (const KeyedRow& leader : leaders_) result_.rows.push_back(leader.row);
     co_return Status();

@@ -5,10 +5,14 @@
 
 #include "block_storage/manifest_section.h"
 #include "block_storage/row_group_slice.h"
+#include "cache/disk_tier.h"
+#include "cache/piece_reader.h"
 #include "catalog/cached_slice.h"
 #include "catalog/fragment.pb.h"
+#include "catalog/resident_pages.h"
 #include "catalog/scan_constraint.h"
 #include "common/concurrency.h"
+#include "common/metrics.h"
 #include "common/record_codec.h"
 
 namespace fenceline {
@@ -18,6 +22,13 @@ constexpr std::size_t kMaxConcurrentReads = 32;
 /// These two bound the time for which one request occupies an I/O thread.
 constexpr std::size_t kMaxRowGroupSize = 1 << 20;
 constexpr std::size_t kMaxReadSize = 16 << 20;
+/// Beyond this, the summaries and key counts of the manifest are worth their decoding.
+constexpr std::size_t kMaxDirectGroupCount = 2;
+
+/// Differs from the key of the manifest's section, which has the same parameter.
+Extent get_runs_key(const ManifestEntry& manifest) {
+  return {manifest.object.id, 1, manifest.object.size, manifest.object.checksum};
+}
 
 }  // namespace
 
@@ -26,16 +37,131 @@ ManifestRowReader::ManifestRowReader(ObjectCache& cache, const RowRequest& reque
     : cache_(cache),
       request_(request),
       query_(request.query),
+      encoded_bounds_(encode_section_bounds(request.bounds)),
       // A limit selects a second row group, which is read only if the first has too few matches.
       max_row_group_count_(manifest_count * (request.query.limit.is_limited() ? 2 : 1) +
                            kMaxExtraRowGroupCount) {}
 
+std::optional<std::size_t> ManifestRowReader::find_rows(const ManifestEntry& manifest,
+                                                        MatchLimit limit, std::string& output) {
+  PieceReader reader(cache_.get_local_reader());
+  return read_resident_rows(reader, manifest, limit, output);
+}
+
+std::optional<std::size_t> ManifestRowReader::read_resident_rows(PieceReader& reader,
+                                                                 const ManifestEntry& manifest,
+                                                                 MatchLimit limit,
+                                                                 std::string& output) {
+  static auto& direct_count =
+      get_counter("fenceline_cache_direct_lookups_total",
+                  "Slices read from resident pages without a decoded manifest");
+  // If several owners share the searched keys, they divide the row groups by the manifest.
+  if (get_searched_ranges().size() != 1 || query_.key_ranges.size() != 1) return std::nullopt;
+  const KeyRange& searched = get_searched_ranges().front();
+  const KeyRange& bounds = request_.bounds;
+  if (searched.lower < bounds.lower ||
+      (bounds.upper && (!searched.upper || *searched.upper > *bounds.upper)))
+    return std::nullopt;
+  const auto all_runs =
+      cache_.get_memory().find_derived<ManifestRuns>(get_runs_key(manifest), encoded_bounds_);
+  if (!all_runs) return std::nullopt;
+  const std::span<const RowGroupRun> runs = all_runs->find_runs(searched);
+  if (runs.empty()) return 0;
+  if (runs.size() > 1) return std::nullopt;
+
+  const RowGroupRun& run = runs.front();
+  const Block& block = all_runs->blocks[run.block_index];
+  FileColumns columns;
+  SliceTypes types(query_.columns.size());
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    const std::optional<std::size_t> position = block.find_column_position(query_.columns[index]);
+    if (!position) continue;
+    types[index] = request_.types[index];
+    columns.push_back(
+        {static_cast<std::uint32_t>(*position), std::to_underlying(request_.types[index])});
+  }
+  const auto is_absent = [&](std::size_t position) { return !types[position]; };
+  if (std::ranges::any_of(query_.key_positions, is_absent) ||
+      (!query_.filter_values.empty() && is_absent(query_.filter_position)))
+    return std::nullopt;
+  const auto has_key_order = [&](const PieceLayout& layout) {
+    const auto is_same = [&](std::size_t position, const FileColumn& column) {
+      return block.find_column_position(query_.columns[position]) == column.position;
+    };
+    return std::ranges::mismatch(query_.key_positions, layout.key_columns, is_same).in1 ==
+           query_.key_positions.end();
+  };
+
+  for (const PieceReader::OpenPiece& piece : reader.open_pieces(run.file.id, columns)) {
+    const PieceDirectory& directory = *piece.directory;
+    const std::optional<RowRange> groups = find_run_groups(directory, run, searched);
+    if (!groups || !has_key_order(directory.get_layout())) continue;
+    // An index locates whole row groups, and the directory has only their first keys.
+    if (groups->size() > (request_.search_ranges.empty() ? kMaxDirectGroupCount : 1)) break;
+    const PageRange pages = narrow_pages(
+        directory,
+        {directory.get_pages(groups->first).first, directory.get_pages(groups->end - 1).end},
+        searched);
+    const std::uint64_t size =
+        directory.get_page_offset(pages.end) - directory.get_page_offset(pages.first);
+    if (size > kMaxRowGroupSize || read_size_ + size > kMaxReadSize) break;
+    const std::optional<RowGroupPages> group = reader.read_pages(piece, pages);
+    if (!group) break;
+    RowSelector selector = query_.make_selector(run.first_key, run.last_key);
+    selector.limit = limit;
+    const Result<std::string> slice = compute_slice(*group, types, selector);
+    if (!slice || slice->empty()) break;
+    direct_count.Increment();
+    read_size_ += size;
+    append_sized_bytes(output, *slice);
+    append_sized_bytes(output, columns.size() < types.size() ? encode_absent_columns(block) : "");
+    return get_slice_row_count(*slice);
+  }
+  return std::nullopt;
+}
+
+Status ManifestRowReader::cache_runs(const ManifestEntry& manifest, const Manifest& section,
+                                     const SelectedGroups& groups) {
+  DiskTier* disk = cache_.get_local_reader().get_disk();
+  MemoryTier& memory = cache_.get_memory();
+  const auto is_resident = [&](const SelectedGroup& group) {
+    return !disk->get_resident_store().list_packed_pieces(group.row_group->extent.object).empty();
+  };
+  if (disk == nullptr || std::ranges::none_of(groups, is_resident) ||
+      memory.find_derived<ManifestRuns>(get_runs_key(manifest), encoded_bounds_))
+    return {};
+  ASSIGN_OR_RETURN(ManifestRuns runs, ManifestRuns::list_runs(section));
+  memory.insert_derived(get_runs_key(manifest), encoded_bounds_, std::move(runs));
+  return {};
+}
+
+std::string ManifestRowReader::encode_absent_columns(const Block& block) const {
+  proto::AbsentColumns absent;
+  for (const auto& [position, column] : std::views::enumerate(query_.columns)) {
+    if (block.find_column_position(column)) continue;
+    absent.add_positions(static_cast<std::uint32_t>(position));
+    if (const auto value = block.constants.find(column); value != block.constants.end()) {
+      proto::ConstantColumn& constant = *absent.add_constants();
+      constant.set_column_id(column.value);
+      encode_value(value->second, *constant.mutable_value());
+    }
+  }
+  return absent.SerializeAsString();
+}
+
 Task<Result<std::size_t>> ManifestRowReader::read_rows(const ManifestEntry& manifest,
                                                        MatchLimit limit, std::string& output) {
+  PieceReader reader(cache_.get_local_reader());
+  while (true) {
+    if (const auto count = read_resident_rows(reader, manifest, limit, output)) co_return *count;
+    if (!reader.has_pending_reads()) break;
+    co_await reader.complete_reads();
+  }
   CO_ASSIGN_OR_RETURN(const auto section,
                       co_await load_manifest_section(cache_, manifest, request_.bounds));
   CO_ASSIGN_OR_RETURN(SelectedGroups groups, select_row_groups(section, limit));
   if (is_declined_) co_return 0;
+  CO_RETURN_IF_ERROR(cache_runs(manifest, *section, groups));
   std::size_t match_count = 0;
   const auto read_group = [&](std::size_t ordinal) {
     if (match_count >= limit.count) return make_ready_task(Status());
@@ -90,19 +216,10 @@ Task<Status> ManifestRowReader::read_slice(SelectedGroup& group, MatchLimit limi
   const Block& block = *group.block;
   const RowGroup& row_group = *group.row_group;
   absl::InlinedVector<ChunkLocation, 16> chunks;
-  std::optional<proto::AbsentColumns> absent;
-  for (const auto& [column, type] : std::views::zip(query_.columns, request_.types)) {
+  for (const auto& [column, type] : std::views::zip(query_.columns, request_.types))
     chunks.push_back(locate_chunk(block, row_group, column, type));
-    if (chunks.back().size > 0) continue;
-    if (!absent) absent.emplace();
-    absent->add_positions(static_cast<std::uint32_t>(chunks.size() - 1));
-    if (const auto value = block.constants.find(column); value != block.constants.end()) {
-      proto::ConstantColumn& constant = *absent->add_constants();
-      constant.set_column_id(column.value);
-      encode_value(value->second, *constant.mutable_value());
-    }
-  }
-  if (absent) group.absent_columns = absent->SerializeAsString();
+  if (std::ranges::contains(chunks, 0UZ, &ChunkLocation::size))
+    group.absent_columns = encode_absent_columns(block);
   // A column that the block does not store selects no rows here. The asking server applies it.
   RowSelector selector = query_.make_selector(row_group.first_key, row_group.last_key);
   selector.limit = limit;

@@ -12,6 +12,8 @@
 /// How an owner reads the rows of a `RowQuery` in one manifest.
 namespace fenceline {
 
+class PieceReader;
+
 /// The arguments of `encode_fragment`, which all manifests of a request share.
 struct RowRequest {
   RowQuery query;
@@ -34,7 +36,12 @@ class ManifestRowReader {
  public:
   ManifestRowReader(ObjectCache& cache, const RowRequest& request, std::size_t manifest_count);
 
-  /// Asks peers only for extents. Keeps the code of an error. The task refers to its arguments.
+  /// Appends nothing and returns nothing, unless the rows are in a few resident pages that can be
+  /// read without waiting. `read_rows` tries this too.
+  std::optional<std::size_t> find_rows(const ManifestEntry& manifest, MatchLimit limit,
+                                       std::string& output);
+
+  /// Asks peers only for row groups. Keeps the code of an error. The task refers to its arguments.
   Task<Result<std::size_t>> read_rows(const ManifestEntry& manifest, MatchLimit limit,
                                       std::string& output);
 
@@ -52,6 +59,16 @@ class ManifestRowReader {
 
   using SelectedGroups = absl::InlinedVector<SelectedGroup, 1>;
 
+  std::optional<std::size_t> read_resident_rows(PieceReader& reader, const ManifestEntry& manifest,
+                                                MatchLimit limit, std::string& output);
+  /// Enables `read_resident_rows` for `manifest`, if one of `groups` is resident.
+  Status cache_runs(const ManifestEntry& manifest, const Manifest& section,
+                    const SelectedGroups& groups);
+  /// Returns a proto::AbsentColumns, or no bytes if `block` stores all columns of the query.
+  std::string encode_absent_columns(const Block& block) const;
+  std::span<const KeyRange> get_searched_ranges() const {
+    return request_.search_ranges.empty() ? query_.key_ranges : request_.search_ranges;
+  }
   bool may_match_filter(const auto& summaries) const;
   /// Returns them in the direction of `limit`.
   Result<SelectedGroups> select_row_groups(const std::shared_ptr<const Manifest>& section,
@@ -62,6 +79,7 @@ class ManifestRowReader {
   ObjectCache& cache_;
   const RowRequest& request_;
   const RowQuery& query_;
+  std::string encoded_bounds_;
   std::size_t max_row_group_count_;
   std::size_t row_group_count_ = 0;
   std::size_t read_size_ = 0;

@@ -6,10 +6,11 @@
 
 namespace fenceline {
 
-/// Counts one statement's reads of `partitions`, which are indexes into those of `table`, towards
-/// their popularity. A read of a background class counts little, so that reports cannot displace
-/// the data of lookups.
+/// Counts one statement's reads of `columns` in `partitions`, which are indexes into those of
+/// `table`, towards their popularity. A read of a background class counts little, so that reports
+/// cannot displace the data of lookups.
 void record_partition_reads(ObjectCache& cache, const TableVersion& table,
-                            std::span<const std::size_t> partitions, RequestClass request_class);
+                            std::span<const std::size_t> partitions,
+                            std::span<const ColumnId> columns, RequestClass request_class);
 
 }  // namespace fenceline

@@ -377,7 +377,8 @@ Placement TableScan::compute_placement(const RowGroupLocation& location) const {
   const auto plan = cache_->get_pool().get_plan()->get_table_plan(table_->table_id);
   return plan->make_placement(
       table_->table_id, plan->find_key_range(location.row_group->first_key),
-      find_residency_target(*plan, *table_, location.partition_index).copy_count);
+      plan->count_copies(find_residency_target(*plan, *table_, location.partition_index),
+                         make_column_mask(query_.columns)));
 }
 
 bool TableScan::prefers_slices(bool has_limit) const {

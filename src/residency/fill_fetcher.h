@@ -38,9 +38,12 @@ class FillFetcher {
   Task<Result<SharedBytes>> derive_section(const FillSource& source);
   /// Returns the piece if this replica's disk has it, in other pieces or as demand-filled extents.
   Task<std::optional<SharedBytes>> read_own_range(PieceId piece, std::span<const Extent> extents);
-  /// `extents` are the checksummed parts of the piece.
-  Task<Result<SharedBytes>> fetch_range(FillTransfer transfer, const AssignedRange& range,
-                                        std::span<const Extent> extents);
+  /// Returns the verified range of the object that `piece` is made of.
+  Task<Result<SharedBytes>> read_stored_range(const BlockPiece& piece);
+  /// Returns the piece, given that range.
+  Task<Result<SharedBytes>> convert_range(const BlockPiece& piece, SharedBytes bytes);
+  Task<Result<SharedBytes>> fetch_listed_piece(const BlockPiece& piece, const AssignedRange& range,
+                                               std::uint32_t failure_count);
 
   ObjectReader& store_;
   ObjectCache& cache_;
@@ -51,6 +54,11 @@ class FillFetcher {
 /// The handler of PeerRequestKind::kDerivedPiece. Returns empty bytes unless `disk` has the piece.
 Task<Result<SharedBytes>> answer_derived_piece_request(DiskTier& disk, std::string body,
                                                        RequestOptions options);
+
+/// The handler of PeerRequestKind::kPackedPiece, whose body is a PieceLayout and then a
+/// proto::ExtentRequest. See `PieceReader::assemble_piece`. Requires a disk tier.
+Task<Result<SharedBytes>> answer_packed_piece_request(LocalReader& local_reader, std::string body,
+                                                      RequestOptions options);
 
 /// The handler of PeerRequestKind::kResidentRange. Reads only the pieces on `disk`, and returns
 /// empty bytes unless they cover the range.

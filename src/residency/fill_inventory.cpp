@@ -26,20 +26,28 @@ void FillInventory::visit_demands(const Entry& entry, const auto& visit) {
   if (const std::optional<PieceId> piece = source.find_metadata_piece())
     visit(*piece, source.estimated_metadata_size, make_priority(true));
   if (!source.holds_blocks || !entry.block_pieces) return;
-  for (const PieceId& piece : *entry.block_pieces)
-    visit(piece, piece.size, make_priority(source.page_hashes.has_value()));
+  for (const ListedPiece& piece : *entry.block_pieces)
+    visit(piece.id, piece.estimated_size, make_priority(source.page_hashes.has_value()));
 }
 
-void FillInventory::update_table(TableId id, const PartitionMap& partitions,
+void FillInventory::update_table(TableId id, const TableVersion& version,
                                  std::shared_ptr<const TablePlan> plan,
                                  const TablePlan& previous_plan) {
   ++revision_;
   Table& table = tables_[id];
-  const bool has_same_plan = table.plan && (table.plan == plan || *table.plan == *plan);
+  bool has_same_plan = table.plan && (table.plan == plan || *table.plan == *plan);
   if (!has_same_plan) table.ranges = list_assigned_ranges(*plan, previous_plan, own_id_);
   table.plan = std::move(plan);
+  const auto update_columns = [&](std::shared_ptr<const PieceColumns>& columns, ColumnMask mask) {
+    PieceColumns updated(*version.definition, mask);
+    if (columns && *columns == updated) return;
+    columns = std::make_shared<const PieceColumns>(std::move(updated));
+    has_same_plan = false;
+  };
+  update_columns(table.all_columns, kAllColumns);
+  update_columns(table.narrow_columns, table.plan->narrow_columns);
   auto old_pages = std::exchange(table.pages, {});
-  for (const auto& page : partitions.get_pages()) {
+  for (const auto& page : version.partitions.get_pages()) {
     const Checksum checksum = compute_page_checksum(*page);
     if (has_same_plan && old_pages.contains(checksum)) {
       table.pages.insert(old_pages.extract(checksum));
@@ -75,9 +83,9 @@ auto FillInventory::take_listing() -> std::optional<Listing> {
   return std::nullopt;
 }
 
-void FillInventory::complete_listing(const Listing& listing, std::vector<PieceId> pieces) {
+void FillInventory::complete_listing(const Listing& listing, std::vector<ListedPiece> pieces) {
   Entry* entry = find_unlisted_entry(listing.table, listing.source.compute_key());
-  if (entry == nullptr) return;
+  if (entry == nullptr || entry->source.columns != listing.source.columns) return;
   remove_demands(*entry);
   entry->block_pieces = std::move(pieces);
   add_demands(*entry);
@@ -118,7 +126,7 @@ std::vector<PieceId> FillInventory::add_page(TableId id, Table& table, const Par
                                              bool is_refill) {
   std::vector<PieceId> keys;
   visit_resident_partitions(page, [&](const PartitionView& partition) {
-    for (FillSource& source : list_fill_sources(partition, *table.plan, table.ranges)) {
+    for (FillSource& source : list_fill_sources(partition, table)) {
       Entry& entry = table.entries[keys.emplace_back(source.compute_key())];
       entry.table = id;
       const bool is_demanded =
@@ -133,15 +141,18 @@ std::vector<PieceId> FillInventory::add_page(TableId id, Table& table, const Par
 void FillInventory::set_source(Entry& entry, FillSource source) {
   const bool is_new = std::exchange(entry.revision, revision_) == 0;
   const auto get_demand_inputs = [](const FillSource& value) {
-    return std::tuple(value.range->owner_rank, value.priority, value.holds_blocks);
+    return std::tuple(value.range->owner_rank, value.priority, value.holds_blocks,
+                      value.columns.get());
   };
   const bool has_same_demands =
       !is_new && get_demand_inputs(entry.source) == get_demand_inputs(source);
   if (!is_new && !has_same_demands) remove_demands(entry);
+  if (entry.source.columns != source.columns) entry.block_pieces.reset();
   entry.source = std::move(source);
   if (has_same_demands) return;
-  if (is_new && !entry.source.inline_bytes.empty())
-    entry.block_pieces = get_piece_ids(list_block_pieces(entry.source, entry.source.inline_bytes));
+  if (!entry.block_pieces && !entry.source.inline_bytes.empty())
+    entry.block_pieces =
+        summarize_pieces(list_block_pieces(entry.source, entry.source.inline_bytes));
   add_demands(entry);
   queue_listing(entry);
 }

@@ -6,7 +6,7 @@
 #include <deque>
 #include <map>
 
-#include "catalog/partition_map.h"
+#include "catalog/table_version.h"
 #include "residency/fill_progress.h"
 #include "residency/fill_scheduler.h"
 #include "residency/fill_source.h"
@@ -27,15 +27,15 @@ class FillInventory {
   FillInventory(MemberId own_id, FillScheduler& scheduler)
       : own_id_(own_id), scheduler_(scheduler) {}
 
-  /// Visits only the pages of `partitions` that have changed, or all if `plan` has.
-  void update_table(TableId id, const PartitionMap& partitions,
-                    std::shared_ptr<const TablePlan> plan, const TablePlan& previous_plan);
+  /// Visits only the partition pages that have changed, or all if `plan` or the columns have.
+  void update_table(TableId id, const TableVersion& version, std::shared_ptr<const TablePlan> plan,
+                    const TablePlan& previous_plan);
   void remove_table(TableId id);
 
   std::optional<Listing> take_listing();
   bool has_listings() const { return !listings_.empty(); }
   /// `pieces` is the result of `list_block_pieces`. Ignores a manifest that is no longer planned.
-  void complete_listing(const Listing& listing, std::vector<PieceId> pieces);
+  void complete_listing(const Listing& listing, std::vector<ListedPiece> pieces);
 
   /// Returns a source that demands `piece`, which is planned.
   const FillSource& get_source(const PieceId& piece) const;
@@ -52,14 +52,12 @@ class FillInventory {
     TableId table;
     FillSource source;
     /// Nothing until they are listed.
-    std::optional<std::vector<PieceId>> block_pieces;
+    std::optional<std::vector<ListedPiece>> block_pieces;
     /// The value of `revision_` when a page last named it.
     std::uint64_t revision = 0;
   };
 
-  struct Table {
-    std::shared_ptr<const TablePlan> plan;
-    AssignedRanges ranges;
+  struct Table : TableAssignment {
     /// By `FillSource::compute_key`.
     absl::node_hash_map<PieceId, Entry> entries;
     /// The keys of the entries of each page, by the checksum of the page.

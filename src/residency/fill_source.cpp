@@ -4,9 +4,11 @@
 #include <limits>
 #include <ranges>
 
+#include "block_storage/chunk_decoder.h"
 #include "block_storage/index_shard.h"
 #include "block_storage/manifest_section.h"
 #include "cache/resident_store.h"
+#include "residency/read_priority.h"
 
 namespace fenceline {
 namespace {
@@ -20,17 +22,27 @@ std::size_t find_rank(const MemberIds& owners, MemberId member) {
   return entry == owners.end() ? kNoRank : static_cast<std::size_t>(entry - owners.begin());
 }
 
-/// Returns one list for each file of the block.
-std::vector<std::vector<Extent>> list_row_group_extents(const ManifestBlock& stored,
-                                                        const KeyRange& bounds) {
-  std::vector<std::vector<Extent>> extents(stored.block.get_file_count());
+/// Returns one list for each file of the block, in the order of the file.
+std::vector<std::vector<RowGroup>> list_row_groups(const ManifestBlock& stored,
+                                                   const KeyRange& bounds) {
+  std::vector<std::vector<RowGroup>> groups(stored.block.get_file_count());
   if (stored.last_key < bounds.lower || (bounds.upper && stored.first_key >= *bounds.upper))
-    return extents;
+    return groups;
   const Result<Block> block = decompress_block(stored);
-  if (!block) return extents;
+  if (!block) return groups;
   for (const RowGroup& group : find_row_groups(*block, {&bounds, 1}))
-    extents[block->get_file_index(group.extent)].push_back(group.extent);
-  return extents;
+    groups[block->get_file_index(group.extent)].push_back(group);
+  for (std::vector<RowGroup>& file_groups : groups)
+    std::ranges::sort(file_groups, {}, [](const RowGroup& group) { return group.extent.offset; });
+  return groups;
+}
+
+/// Returns the priority of the pieces that the owner with `owner_rank` holds for `target`.
+std::uint8_t compute_piece_priority(const ResidencyTarget& target, std::size_t owner_rank) {
+  // A piece with all columns is also a copy of the narrow ones.
+  return std::max(target.priority, owner_rank < target.copy_count
+                                       ? std::min(target.narrow_priority, kPopularPriority)
+                                       : target.narrow_priority);
 }
 
 }  // namespace
@@ -62,6 +74,32 @@ AssignedRanges list_assigned_ranges(const TablePlan& plan, const TablePlan& prev
   return ranges;
 }
 
+PieceColumns::PieceColumns(const TableDefinition& definition, ColumnMask mask) {
+  const auto add_column = [&](TypedColumns& list, ColumnId id) {
+    list.emplace_back(id, std::to_underlying(get_chunk_type(definition.get_column(id).type)));
+  };
+  for (const ColumnDefinition& column : definition.columns) {
+    if (is_subset(get_column_bit(column.id), mask)) add_column(columns, column.id);
+  }
+  for (const ColumnId id : definition.primary_key) add_column(key_columns, id);
+}
+
+PieceLayout PieceColumns::make_layout(const Block& block, const ObjectReference& file) const {
+  const auto locate_columns = [&](const TypedColumns& list) {
+    FileColumns stored;
+    for (const auto& [id, type] : list) {
+      if (const std::optional<std::size_t> position = block.find_column_position(id))
+        stored.push_back({static_cast<std::uint32_t>(*position), type});
+    }
+    return stored;
+  };
+  PieceLayout layout{file.checksum, locate_columns(columns), locate_columns(key_columns)};
+  if (layout.key_columns.size() < key_columns.size()) layout.key_columns.clear();
+  // Two tables that share the file then share the piece, whatever the order of their columns.
+  std::ranges::sort(layout.columns, {}, &FileColumn::position);
+  return layout;
+}
+
 PieceId FillSource::compute_key() const {
   return make_derived_piece_id(extent, encode_section_bounds(range->bounds));
 }
@@ -73,18 +111,21 @@ std::optional<PieceId> FillSource::find_metadata_piece() const {
   return make_piece_id(extent, PieceKind::kPlanned);
 }
 
-std::vector<FillSource> list_fill_sources(const PartitionView& partition, const TablePlan& plan,
-                                          const AssignedRanges& ranges) {
+std::vector<FillSource> list_fill_sources(const PartitionView& partition,
+                                          const TableAssignment& assignment) {
+  const TablePlan& plan = *assignment.plan;
+  const AssignedRanges& ranges = assignment.ranges;
   std::vector<FillSource> sources;
   const ResidencyTarget& target = plan.find_target(partition.lower_bound);
   const std::size_t metadata_copy_count = std::max(target.metadata_copy_count, target.copy_count);
   if (metadata_copy_count == 0) return sources;
   const auto add_source = [&](const Extent& extent, const auto& range) -> FillSource& {
-    return sources.emplace_back(FillSource{.extent = extent,
-                                           .range = range,
-                                           .partition_bound = EncodedKey(partition.lower_bound),
-                                           .priority = target.priority,
-                                           .estimated_metadata_size = extent.size});
+    return sources.emplace_back(
+        FillSource{.extent = extent,
+                   .range = range,
+                   .partition_bound = EncodedKey(partition.lower_bound),
+                   .priority = compute_piece_priority(target, range->owner_rank),
+                   .estimated_metadata_size = extent.size});
   };
   std::string_view previous_key;
   for (const ManifestEntry& entry : partition.content.list_manifests()) {
@@ -93,7 +134,7 @@ std::vector<FillSource> list_fill_sources(const PartitionView& partition, const 
         entry.last_key.empty() ? plan.ranges.size() - 1 : plan.find_key_range(entry.last_key);
     previous_key = entry.last_key;
     for (const auto& range : ranges) {
-      const bool holds_blocks = range->owner_rank < target.copy_count;
+      const bool holds_blocks = range->owner_rank < plan.count_copies(target, plan.narrow_columns);
       if (range->range_index < first_index || range->range_index > last_index ||
           range->owner_rank >= metadata_copy_count || (entry.is_inline() && !holds_blocks)) {
         continue;
@@ -102,6 +143,9 @@ std::vector<FillSource> list_fill_sources(const PartitionView& partition, const 
       FillSource& source = add_source(entry.object.get_extent(), range);
       source.inline_bytes = entry.inline_bytes;
       source.holds_blocks = holds_blocks;
+      if (holds_blocks)
+        source.columns = range->owner_rank < target.copy_count ? assignment.all_columns
+                                                               : assignment.narrow_columns;
       source.estimated_metadata_size = entry.object.size / range_count + 1;
       source.estimated_block_size = entry.byte_count / range_count + 1;
     }
@@ -140,20 +184,36 @@ std::vector<BlockPiece> list_block_pieces(const FillSource& source, std::string_
   const Result<Manifest> section = decode_manifest_section(source.extent.object, metadata);
   if (!section) return pieces;
   for (const ManifestBlock& stored : section->blocks) {
-    std::optional<std::vector<std::vector<Extent>>> extents_by_file;
+    std::optional<std::vector<std::vector<RowGroup>>> groups_by_file;
     for (std::size_t index = 0; index < stored.block.get_file_count(); ++index) {
       const ObjectReference& file = stored.block.get_file(index);
       if (file.id != selected_object.value_or(file.id)) continue;
-      if (!extents_by_file) extents_by_file = list_row_group_extents(stored, source.range->bounds);
+      if (!groups_by_file) groups_by_file = list_row_groups(stored, source.range->bounds);
+      std::vector<RowGroup>& groups = (*groups_by_file)[index];
+      if (groups.empty()) continue;
+      PieceLayout layout = source.columns->make_layout(stored.block, file);
       // A piece spans the gaps between a file's slices, so a replaced row group leaves it valid.
-      add_piece(std::move((*extents_by_file)[index]), file.checksum);
+      add_piece(groups | std::views::transform(&RowGroup::extent) | std::ranges::to<std::vector>(),
+                layout.compute_fingerprint());
+      pieces.back().id.kind = PieceKind::kPacked;
+      pieces.back().layout = std::move(layout);
+      pieces.back().row_groups = std::move(groups);
     }
   }
   return pieces;
 }
 
-std::vector<PieceId> get_piece_ids(std::span<const BlockPiece> pieces) {
-  return pieces | std::views::transform(&BlockPiece::id) | std::ranges::to<std::vector>();
+std::vector<ListedPiece> summarize_pieces(std::span<const BlockPiece> pieces) {
+  std::vector<ListedPiece> listed;
+  for (const BlockPiece& piece : pieces) {
+    std::uint64_t size = piece.row_groups.empty() ? piece.id.size : 1;
+    for (const RowGroup& group : piece.row_groups) {
+      for (const FileColumn& column : piece.layout.columns)
+        size += group.chunk_sizes.at(column.position);
+    }
+    listed.push_back({piece.id, size});
+  }
+  return listed;
 }
 
 }  // namespace fenceline

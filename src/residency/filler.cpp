@@ -68,8 +68,9 @@ std::shared_ptr<const FillProgress> Filler::get_progress() const {
 Task<> Filler::run_fill_loop() {
   static auto& eviction_count =
       get_counter("fenceline_fill_evictions_total", "Pieces that the fill evicted");
-  for (const auto& [id, size] : disk_.get_resident_store().list_pieces()) {
-    if (id.kind != PieceKind::kStaged) scheduler_.add_stored_piece(id, size);
+  for (const StoredPiece& piece : disk_.get_resident_store().list_pieces()) {
+    if (piece.id.kind != PieceKind::kStaged)
+      scheduler_.add_stored_piece(piece.id, compute_allocated_size(piece.size));
   }
   for (TimePoint tick_time = make_deadline(kTickInterval);;) {
     const std::shared_ptr<Event> wakeup = wakeup_ = std::make_shared<Event>();
@@ -188,8 +189,7 @@ Task<> Filler::update_table(TableId id) {
   if (!reference || !owns_any_range(*plan, own_id_)) {
     inventory_.remove_table(id);
   } else if (version) {
-    inventory_.update_table(id, (*version)->partitions, std::move(plan),
-                            *previous_plan_.get_table_plan(id));
+    inventory_.update_table(id, **version, std::move(plan), *previous_plan_.get_table_plan(id));
   } else {
     failed_tables_.insert(id);
   }
@@ -201,7 +201,7 @@ Task<> Filler::update_table(TableId id) {
 Task<> Filler::list_blocks(FillInventory::Listing listing) {
   if (const auto metadata = co_await fetcher_.read_stored_metadata(listing.source))
     inventory_.complete_listing(
-        listing, get_piece_ids(list_block_pieces(listing.source, metadata->get_view())));
+        listing, summarize_pieces(list_block_pieces(listing.source, metadata->get_view())));
   --running_listing_count_;
   wakeup_->set();
 }
@@ -266,7 +266,7 @@ void Filler::publish_progress() {
 
 Task<> erase_all_pieces(DiskTier& disk) {
   std::vector<PieceId> ids;
-  for (const auto& [id, size] : disk.get_resident_store().list_pieces()) ids.push_back(id);
+  for (const StoredPiece& piece : disk.get_resident_store().list_pieces()) ids.push_back(piece.id);
   return disk.erase_pieces(std::move(ids));
 }
 

@@ -5,6 +5,7 @@
 
 #include "common/concurrency.h"
 #include "common/metrics.h"
+#include "residency/column_sampling.h"
 #include "residency/key_sampling.h"
 #include "residency/range_handover.h"
 
@@ -152,8 +153,7 @@ void PlanController::update_plan(const MemberStates& members) {
   std::vector<PlannerMember> owners;
   for (const auto& state : members | std::views::values) owners.push_back(state->member);
   Duration interval = term.has_new_reads ? kTrafficPlanInterval : kIdlePlanInterval;
-  if (layouts != term.planned_layouts || owners != term.planned_members ||
-      term.has_new_key_samples) {
+  if (layouts != term.planned_layouts || owners != term.planned_members || term.has_new_samples) {
     interval = {};
   }
   if (term.planned_layouts &&
@@ -167,9 +167,10 @@ void PlanController::update_plan(const MemberStates& members) {
   PlanningResult result = term.planner.make_plan(*layouts, term.popularity, owners, now);
   term.target_plan = std::move(result.plan);
   term.key_sample_requests = std::move(result.key_sample_requests);
+  term.column_size_requests = std::move(result.column_size_requests);
   term.planned_layouts = layouts;
   term.planned_members = std::move(owners);
-  term.has_new_reads = term.has_new_key_samples = false;
+  term.has_new_reads = term.has_new_samples = false;
   term.planning_time = now;
   term.planning_duration = Clock::now() - now;
   duration_gauge.Set(std::chrono::duration<double>(term.planning_duration).count());
@@ -210,22 +211,42 @@ Task<> PlanController::run_table_reads() {
     std::ignore = co_await run_concurrently(
         std::min(requests.size(), kMaxSampleRequestCount), kMaxConcurrentSampleRequests,
         [&](std::size_t index) { return answer_sample_request(std::move(requests[index])); });
+    if (!term_) continue;
+    const std::vector<TableId> tables = std::exchange(term_->column_size_requests, {});
+    std::ignore = co_await run_concurrently(
+        std::min(tables.size(), kMaxSampleRequestCount), kMaxConcurrentSampleRequests,
+        [&](std::size_t index) { return answer_column_size_request(tables[index]); });
   }
+}
+
+std::optional<ObjectReference> PlanController::find_table_version(TableId id) const {
+  const std::shared_ptr<const CatalogSnapshot> snapshot = services_.catalog.get_snapshot();
+  const TableEntry* entry = snapshot->find_table(id);
+  return entry != nullptr ? std::optional(entry->version) : std::nullopt;
+}
+
+/// Ignores a failed read: the next plan repeats the request.
+Task<Status> PlanController::answer_column_size_request(TableId id) {
+  const std::optional<ObjectReference> version = find_table_version(id);
+  if (!version) co_return Status();
+  auto sizes = co_await measure_column_sizes(services_.cache, *version);
+  if (!sizes || !term_) co_return Status();
+  term_->planner.set_column_sizes(id, *std::move(sizes));
+  std::erase(term_->column_size_requests, id);
+  term_->has_new_samples = true;
+  co_return Status();
 }
 
 /// Ignores a failed read: the next plan repeats the request.
 Task<Status> PlanController::answer_sample_request(KeySampleRequest request) {
   const TableId id = request.table;
-  std::shared_ptr<const CatalogSnapshot> snapshot = services_.catalog.get_snapshot();
-  const TableEntry* entry = snapshot->find_table(id);
-  if (entry == nullptr) co_return Status();
-  const ObjectReference version = entry->version;
-  snapshot = nullptr;
-  auto samples = co_await read_key_samples(services_.cache, version, std::move(request));
+  const std::optional<ObjectReference> version = find_table_version(id);
+  if (!version) co_return Status();
+  auto samples = co_await read_key_samples(services_.cache, *version, std::move(request));
   if (!samples || !term_) co_return Status();
   term_->planner.set_key_samples(id, *std::move(samples));
   std::erase_if(term_->key_sample_requests, [&](const auto& other) { return other.table == id; });
-  term_->has_new_key_samples = true;
+  term_->has_new_samples = true;
   co_return Status();
 }
 

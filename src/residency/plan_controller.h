@@ -61,11 +61,12 @@ class PlanController {
     PopularityModel popularity;
     bool is_popularity_seeded = false;
     std::vector<KeySampleRequest> key_sample_requests;
+    std::vector<TableId> column_size_requests;
     /// What the last plan was made from.
     std::shared_ptr<const TableLayouts> planned_layouts;
     std::vector<PlannerMember> planned_members;
     bool has_new_reads = false;
-    bool has_new_key_samples = false;
+    bool has_new_samples = false;
     TimePoint planning_time;
     Duration planning_duration{};
   };
@@ -81,6 +82,8 @@ class PlanController {
   void install_plan(std::shared_ptr<const ResidencyPlan> plan);
   void publish_state(MemberStates members, TimePoint listing_time);
   Task<Status> answer_sample_request(KeySampleRequest request);
+  Task<Status> answer_column_size_request(TableId id);
+  std::optional<ObjectReference> find_table_version(TableId id) const;
 
   const Executor executor_;
   const PlanControllerServices services_;

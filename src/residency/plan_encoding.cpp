@@ -1,6 +1,8 @@
 #include "residency/plan_encoding.h"
 
 #include <algorithm>
+#include <cmath>
+#include <ranges>
 
 #include "common/compression.h"
 #include "common/envelope.h"
@@ -11,6 +13,8 @@ namespace {
 constexpr StoredFormat kPlanFormat{"FLRP", "residency plan"};
 /// Bounds the memory that a malformed update allocates. A million targets take 20 MB.
 constexpr std::uint64_t kMaxChangesSize = 512 << 20;
+/// Keeps the planner's sizes finite.
+constexpr float kMaxColumnFraction = 1000;
 
 void encode_table_plan(TableId id, const TablePlan& table, proto::TablePlan& message) {
   message.set_table_id(id.value);
@@ -27,6 +31,13 @@ void encode_table_plan(TableId id, const TablePlan& table, proto::TablePlan& mes
     encoded.set_copy_count(target.copy_count);
     encoded.set_metadata_copy_count(target.metadata_copy_count);
     encoded.set_priority(target.priority);
+    encoded.set_narrow_copy_count(target.narrow_copy_count);
+    encoded.set_narrow_priority(target.narrow_priority);
+  }
+  message.set_narrow_columns(table.narrow_columns);
+  for (const ColumnSize& size : table.column_sizes) {
+    message.add_column_ids(size.column.value);
+    message.add_column_fractions(size.fraction);
   }
 }
 
@@ -51,13 +62,22 @@ std::optional<TablePlan> decode_table_plan(const proto::TablePlan& message) {
     }
   }
   for (const proto::ResidencyTarget& target : message.targets()) {
-    if (target.copy_count() > target.metadata_copy_count() ||
-        std::max(target.metadata_copy_count(), target.priority()) > UINT8_MAX) {
+    if (std::max(target.copy_count(), target.narrow_copy_count()) > target.metadata_copy_count() ||
+        std::max({target.metadata_copy_count(), target.priority(), target.narrow_priority()}) >
+            UINT8_MAX) {
       return std::nullopt;
     }
     table.targets.push_back({target.lower_bound(), static_cast<std::uint8_t>(target.copy_count()),
                              static_cast<std::uint8_t>(target.metadata_copy_count()),
-                             static_cast<std::uint8_t>(target.priority())});
+                             static_cast<std::uint8_t>(target.priority()),
+                             static_cast<std::uint8_t>(target.narrow_copy_count()),
+                             static_cast<std::uint8_t>(target.narrow_priority())});
+  }
+  table.narrow_columns = message.narrow_columns();
+  for (const auto [id, fraction] :
+       std::views::zip(message.column_ids(), message.column_fractions())) {
+    if (std::isnan(fraction) || fraction < 0) return std::nullopt;
+    table.column_sizes.push_back({ColumnId{id}, std::min(fraction, kMaxColumnFraction)});
   }
   if (!table.is_valid()) return std::nullopt;
   return table;

@@ -64,7 +64,8 @@ void PlanPublisher::add_reads(const proto::ResidencyReport& report) {
   for (const proto::TableReads& table : report.reads()) {
     for (const auto& partition : table.partitions()) {
       if (!std::isfinite(partition.read_count()) || partition.read_count() <= 0) continue;
-      read_counts_[TableId{table.table_id()}][partition.lower_bound()] += partition.read_count();
+      read_counts_[TableId{table.table_id()}][{partition.lower_bound(), partition.columns()}] +=
+          partition.read_count();
       total += partition.read_count();
     }
   }
@@ -156,12 +157,12 @@ std::optional<bool> PlanPublisher::is_refill_paused() const {
 std::vector<PartitionReadCount> PlanPublisher::take_read_counts() {
   std::vector<PartitionReadCount> counts;
   for (const auto& [table, partitions] : std::exchange(read_counts_, {})) {
-    for (const auto& [lower_bound, read_count] : partitions) {
+    for (const auto& [key, read_count] : partitions) {
       double whole_count = 0;
       sample_remainder_ = std::modf(
           sample_remainder_ + read_count * (sample_count_ / total_read_count_), &whole_count);
       if (whole_count > 0)
-        counts.push_back({table, lower_bound, static_cast<std::uint64_t>(whole_count)});
+        counts.push_back({table, key.first, static_cast<std::uint64_t>(whole_count), key.second});
     }
   }
   total_read_count_ = sample_count_ = 0;

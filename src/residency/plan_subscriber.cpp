@@ -131,9 +131,10 @@ proto::ResidencyReport PlanSubscriber::make_report(const ReadCounts& counts) {
   for (const auto& [table, partitions] : counts) {
     proto::TableReads& reads = *report.add_reads();
     reads.set_table_id(table.value);
-    for (const auto& [lower_bound, read_count] : partitions) {
+    for (const auto& [key, read_count] : partitions) {
       auto& partition = *reads.add_partitions();
-      partition.set_lower_bound(lower_bound);
+      partition.set_lower_bound(key.first);
+      partition.set_columns(key.second);
       partition.set_read_count(static_cast<float>(read_count));
     }
   }

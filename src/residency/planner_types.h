@@ -79,6 +79,13 @@ struct PartitionDraft {
   std::uint8_t metadata_copy_count = 0;
   std::uint8_t previous_copy_count = 0;
   std::uint8_t previous_metadata_copy_count = 0;
+  /// The part of `block_bytes` and of `read_share` that belongs to the table's narrow columns.
+  float narrow_bytes = 0;
+  float narrow_read_share = 0;
+  /// At least the values for all columns.
+  std::uint8_t narrow_priority = 0;
+  std::uint8_t narrow_copy_count = 0;
+  std::uint8_t previous_narrow_copy_count = 0;
 };
 
 /// What an owner holds and serves.
@@ -102,6 +109,8 @@ struct TableDraft {
   bool is_split = false;
   /// Of the first owners and of the second owners of all ranges.
   std::array<OwnerLoad, kMaxCopyCount> loads;
+  ColumnMask narrow_columns = 0;
+  std::vector<ColumnSize> column_sizes;
 };
 
 struct PlanDraft {

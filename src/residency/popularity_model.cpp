@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "residency/column_selection.h"
 #include "residency/read_priority.h"
 
 namespace fenceline {
@@ -14,6 +15,9 @@ namespace {
 constexpr double kAgePriorWeight = 50;
 constexpr double kTablePriorWeight = 24;
 constexpr double kPartitionPriorWeight = 8;
+constexpr double kColumnPriorWeight = 2;
+/// A further set of a table replaces its least read one.
+constexpr std::size_t kMaxColumnSetCount = 16;
 /// Decay visits every count, so it runs only this often in a half-life.
 constexpr int kDecayStepCount = 32;
 
@@ -40,7 +44,7 @@ double shrink_count(double count, double expected, double prior_weight) {
 void PopularityModel::record_reads(const TableLayouts& tables,
                                    std::span<const PartitionReadCount> counts, TimePoint now) {
   decay_counts(tables, now);
-  for (const auto& [table, lower_bound, sample_count] : counts) {
+  for (const auto& [table, lower_bound, sample_count, columns] : counts) {
     const auto entry = tables.find(table);
     if (entry == tables.end()) continue;
     const TableLayout& layout = *entry->second;
@@ -48,11 +52,27 @@ void PopularityModel::record_reads(const TableLayouts& tables,
         std::ranges::lower_bound(layout, lower_bound, {}, &PartitionSize::lower_bound);
     if (partition == layout.end() || partition->lower_bound != lower_bound) continue;
     const auto age = static_cast<std::size_t>(layout.end() - partition) - 1;
-    std::vector<double>& table_counts = counts_[table];
-    if (table_counts.size() <= age) table_counts.resize(age + 1);
-    table_counts[age] += static_cast<double>(sample_count);
+    add_count(table, age, columns, static_cast<double>(sample_count));
     added_total_ += static_cast<double>(sample_count);
   }
+}
+
+void PopularityModel::add_count(TableId table, std::size_t age, ColumnMask columns, double count) {
+  auto& sets = column_counts_[table];
+  if (sets.size() == kMaxColumnSetCount && !sets.contains(columns)) {
+    sets.erase(
+        std::ranges::min_element(sets, {}, [](const auto& set) { return sum_values(set.second); }));
+  }
+  for (std::vector<double>* counts : {&counts_[table], &sets[columns]}) {
+    if (counts->size() <= age) counts->resize(age + 1);
+    (*counts)[age] += count;
+  }
+}
+
+void PopularityModel::scale_counts(double factor) {
+  using std::views::join, std::views::values;
+  for (double& count : counts_ | values | join) count *= factor;
+  for (double& count : column_counts_ | values | join | values | join) count *= factor;
 }
 
 void PopularityModel::decay_counts(const TableLayouts& tables, TimePoint now) {
@@ -66,30 +86,72 @@ void PopularityModel::decay_counts(const TableLayouts& tables, TimePoint now) {
   const double factor = std::max(std::exp2(-std::chrono::duration<double>(elapsed) / half_life_),
                                  retained_total / total);
   decayed_total_ *= factor;
-  absl::erase_if(counts_, [&](const auto& entry) { return !tables.contains(entry.first); });
-  for (std::vector<double>& table_counts : counts_ | std::views::values) {
-    for (double& count : table_counts) count *= factor;
-  }
+  const auto is_dropped = [&](const auto& entry) { return !tables.contains(entry.first); };
+  absl::erase_if(counts_, is_dropped);
+  absl::erase_if(column_counts_, is_dropped);
+  scale_counts(factor);
 }
 
 void PopularityModel::seed_from_plan(const TableLayouts& tables, const ResidencyPlan& plan) {
   counts_.clear();
+  column_counts_.clear();
   double total = 0;
   for (const auto& [table, layout] : tables) {
     const auto table_plan = plan.tables.find(table);
     if (table_plan == plan.tables.end()) continue;
-    std::vector<double>& table_counts = counts_[table];
-    for (const PartitionSize& partition : *layout | std::views::reverse) {
-      const std::uint8_t priority = table_plan->second->find_target(partition.lower_bound).priority;
-      total += table_counts.emplace_back(get_read_density(priority) *
-                                         static_cast<double>(partition.get_total_bytes() + 1));
+    const TablePlan& planned = *table_plan->second;
+    const double total_size = sum_column_sizes(planned.column_sizes, kAllColumns);
+    const double narrow_share =
+        total_size > 0 ? sum_column_sizes(planned.column_sizes, planned.narrow_columns) / total_size
+                       : 0;
+    for (std::size_t age = 0; const PartitionSize& partition : *layout | std::views::reverse) {
+      const ResidencyTarget& target = planned.find_target(partition.lower_bound);
+      const auto add_reads = [&](ColumnMask columns, std::uint8_t priority, double share) {
+        const double count = get_read_density(priority) * share *
+                             static_cast<double>(partition.get_total_bytes() + 1);
+        add_count(table, age, columns, count);
+        total += count;
+      };
+      add_reads(kAllColumns, target.priority, 1 - narrow_share);
+      if (narrow_share > 0)
+        add_reads(planned.narrow_columns, std::max(target.priority, target.narrow_priority),
+                  narrow_share);
+      ++age;
     }
   }
   added_total_ = 0;
   decayed_total_ = total == 0 ? 0 : compute_retained_total(tables);
-  for (std::vector<double>& table_counts : counts_ | std::views::values) {
-    for (double& count : table_counts) count *= decayed_total_ / total;
+  if (total > 0) scale_counts(decayed_total_ / total);
+}
+
+std::map<ColumnMask, double> PopularityModel::estimate_column_shares(TableId table) const {
+  std::map<ColumnMask, double> shares;
+  const auto sets = column_counts_.find(table);
+  if (sets == column_counts_.end()) return shares;
+  const double total = sum_values(counts_.at(table)) + kTablePriorWeight;
+  for (const auto& [columns, counts] : sets->second) shares[columns] = sum_values(counts) / total;
+  return shares;
+}
+
+std::vector<float> PopularityModel::estimate_narrow_fractions(TableId table,
+                                                              std::size_t partition_count,
+                                                              ColumnMask columns) const {
+  std::vector<float> fractions(partition_count);
+  const auto sets = column_counts_.find(table);
+  if (sets == column_counts_.end() || columns == 0) return fractions;
+  const std::span<const double> totals = get_counts(table, partition_count);
+  // The prior of each age is the estimate of the next newer one.
+  double fraction = 0;
+  for (std::size_t age = 0; age < partition_count; ++age) {
+    double count = fraction * kColumnPriorWeight;
+    for (const auto& [read_columns, counts] : sets->second) {
+      if (age < counts.size() && is_subset(read_columns, columns)) count += counts[age];
+    }
+    fraction =
+        std::min(1.0, count / ((age < totals.size() ? totals[age] : 0) + kColumnPriorWeight));
+    fractions[age] = static_cast<float>(fraction);
   }
+  return fractions;
 }
 
 std::span<const double> PopularityModel::get_counts(TableId table,

@@ -18,6 +18,7 @@ struct PartitionReadCount {
   /// The number of sampled statements that read the partition, not scaled by the sampling rate,
   /// which must be the same for all partitions.
   std::uint64_t sample_count = 0;
+  ColumnMask columns = kAllColumns;
 };
 
 /// Estimates how the reads divide among partitions. Counts belong to an age, not to a partition, so
@@ -39,7 +40,15 @@ class PopularityModel {
   /// Without any counts, the shares are proportional to a table's size, and fall with age.
   std::vector<float> estimate_read_shares(const TableLayouts& tables) const;
 
+  /// Returns the share of the reads of `table` that need exactly each frequent set of columns.
+  std::map<ColumnMask, double> estimate_column_shares(TableId table) const;
+  /// Returns, by age, the fraction of a partition's reads that need only `columns`.
+  std::vector<float> estimate_narrow_fractions(TableId table, std::size_t partition_count,
+                                               ColumnMask columns) const;
+
  private:
+  void add_count(TableId table, std::size_t age, ColumnMask columns, double count);
+  void scale_counts(double factor);
   void decay_counts(const TableLayouts& tables, TimePoint now);
   std::span<const double> get_counts(TableId table, std::size_t partition_count) const;
   /// Returns the relative number of reads for each age, within a table.
@@ -48,6 +57,8 @@ class PopularityModel {
   Duration half_life_;
   /// Indexed by age.
   absl::flat_hash_map<TableId, std::vector<double>> counts_;
+  /// The part of `counts_` that belongs to each frequent set of columns.
+  absl::flat_hash_map<TableId, std::map<ColumnMask, std::vector<double>>> column_counts_;
   std::optional<TimePoint> decay_time_;
   /// The sum of `counts_` at `decay_time_`, and the samples that were added since.
   double decayed_total_ = 0;

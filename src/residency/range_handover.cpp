@@ -90,7 +90,11 @@ bool drops_second_copies(const TablePlan& plan, const TablePlan& published) {
   const auto drops_copy = [&](const ResidencyTarget& bound) {
     const ResidencyTarget& target = plan.find_target(bound.lower_bound);
     const ResidencyTarget& previous = published.find_target(bound.lower_bound);
-    return (previous.copy_count > 1 && target.copy_count <= 1) ||
+    const auto drops_columns = [&](ColumnMask columns) {
+      return published.count_copies(previous, columns) > 1 &&
+             plan.count_copies(target, columns) <= 1;
+    };
+    return drops_columns(kAllColumns) || drops_columns(published.narrow_columns) ||
            (previous.metadata_copy_count > 1 && target.metadata_copy_count <= 1);
   };
   return std::ranges::any_of(plan.targets, drops_copy) ||
@@ -125,7 +129,11 @@ std::vector<ResidencyTarget> limit_targets(const TablePlan& plan, const TablePla
   for (EncodedKey& bound : bounds) {
     ResidencyTarget target = plan.find_target(bound);
     const ResidencyTarget& limit = published.find_target(bound);
+    const std::uint8_t narrow_count =
+        std::min(std::max(target.copy_count, target.narrow_copy_count),
+                 std::max(limit.copy_count, limit.narrow_copy_count));
     target.copy_count = std::min(target.copy_count, limit.copy_count);
+    target.narrow_copy_count = narrow_count > target.copy_count ? narrow_count : 0;
     target.metadata_copy_count = std::min(target.metadata_copy_count, limit.metadata_copy_count);
     if (!targets.empty()) target.lower_bound = targets.back().lower_bound;
     if (!targets.empty() && target == targets.back()) continue;
@@ -162,8 +170,10 @@ std::shared_ptr<const ResidencyPlan> advance_handovers(
       kept.ranges = table->ranges;
       table = std::make_shared<const TablePlan>(std::move(kept));
     }
-    if (defers_growth && previous->targets != table->targets)
-      table = std::make_shared<const TablePlan>(table->ranges, limit_targets(*table, *previous));
+    if (defers_growth && previous->targets != table->targets) {
+      table = std::make_shared<const TablePlan>(table->ranges, limit_targets(*table, *previous),
+                                                table->narrow_columns, table->column_sizes);
+    }
     if (*previous == *table) table = previous;
   }
   const bool is_unchanged =

@@ -6,6 +6,7 @@
 
 #include "cache/piece_id.h"
 #include "common/assertion.h"
+#include "residency/column_selection.h"
 #include "residency/range_assignment.h"
 #include "residency/read_priority.h"
 #include "residency/target_selection.h"
@@ -23,6 +24,10 @@ constexpr double kSampleCountPerRange = 16;
 constexpr double kResamplingFactor = 1.5;
 /// One plan may start the moves of this period.
 constexpr Duration kMoveBurstPeriod = std::chrono::seconds(30);
+/// Columns are measured only if the data exceeds this share of the pool, and so may not fit twice,
+/// and only in tables that have a partition of this size.
+constexpr double kMinMeasuredPoolShare = 0.35;
+constexpr std::uint64_t kMinMeasuredPartitionBytes = 64 << 10;
 
 float estimate_disk_bytes(std::uint64_t bytes, std::size_t file_count) {
   return static_cast<float>(compute_allocated_size((bytes + file_count - 1) / file_count) *
@@ -38,38 +43,24 @@ float estimate_metadata_bytes(const PartitionSize& size, std::size_t range_count
                              file_count);
 }
 
-/// Returns a draft with the ranges of `previous`, priorities, and no copies.
-PlanDraft make_draft(const TableLayouts& tables, std::span<const float> read_shares,
-                     const ResidencyPlan& previous) {
-  double total_bytes = 0;
-  for (const auto& layout : tables | std::views::values) total_bytes += sum_bytes(*layout);
-  PlanDraft draft;
-  draft.partitions.reserve(read_shares.size());
-  for (const auto& [id, layout] : tables) {
-    const std::shared_ptr<const TablePlan> plan = previous.get_table_plan(id);
-    const std::uint64_t duplicate_bytes = (plan->ranges.size() - 1) * kRowGroupBytes;
-    auto target = plan->targets.begin();
-    for (const PartitionSize& size : *layout) {
-      while (target + 1 != plan->targets.end() && target[1].lower_bound <= size.lower_bound)
-        ++target;
-      const float read_share = read_shares[draft.partitions.size()];
-      const double density =
-          read_share * (total_bytes + 1) / static_cast<double>(size.get_total_bytes() + 1);
-      draft.partitions.push_back({
-          .block_bytes = estimate_disk_bytes(
-              size.block_bytes + std::min(size.block_bytes, duplicate_bytes), plan->ranges.size()),
-          .metadata_bytes = estimate_metadata_bytes(size, plan->ranges.size()),
-          .read_share = read_share,
-          .table_index = static_cast<std::uint32_t>(draft.tables.size()),
-          .priority = compute_priority(density, target->priority),
-          .previous_copy_count = target->copy_count,
-          .previous_metadata_copy_count = target->metadata_copy_count,
-      });
-    }
-    draft.tables.emplace_back(id, layout.get(), std::span(draft.partitions).last(layout->size()),
-                              plan->ranges);
+double sum_table_bytes(const TableLayouts& tables) {
+  double bytes = 0;
+  for (const auto& layout : tables | std::views::values) bytes += sum_bytes(*layout);
+  return bytes;
+}
+
+/// `density` is that of the whole partition. The narrow columns get a priority of their own if they
+/// have a larger share of its reads than of its bytes.
+void set_priorities(PartitionDraft& partition, double density, double narrow_read_fraction,
+                    double narrow_size_fraction, const ResidencyTarget& previous) {
+  if (narrow_read_fraction > narrow_size_fraction && narrow_size_fraction > 0) {
+    partition.narrow_priority =
+        compute_priority(density * narrow_read_fraction / narrow_size_fraction,
+                         std::max(previous.priority, previous.narrow_priority));
+    density *= (1 - narrow_read_fraction) / (1 - narrow_size_fraction);
   }
-  return draft;
+  partition.priority = compute_priority(density, previous.priority);
+  partition.narrow_priority = std::max(partition.narrow_priority, partition.priority);
 }
 
 /// Asks for partitions that are spread evenly over those that the owners hold or mostly read.
@@ -92,13 +83,16 @@ KeySampleRequest make_sample_request(const TableDraft& table, double range_count
 
 std::vector<ResidencyTarget> make_targets(const TableDraft& table) {
   std::vector<ResidencyTarget> targets;
-  const auto get_fields = [](const auto& value) {
-    return std::tuple(value.copy_count, value.metadata_copy_count, value.priority);
-  };
   for (const auto& [partition, size] : std::views::zip(table.partitions, *table.layout)) {
-    if (!targets.empty() && get_fields(targets.back()) == get_fields(partition)) continue;
-    targets.push_back({targets.empty() ? EncodedKey() : size.lower_bound, partition.copy_count,
-                       partition.metadata_copy_count, partition.priority});
+    ResidencyTarget target{targets.empty() ? EncodedKey() : targets.back().lower_bound,
+                           partition.copy_count, partition.metadata_copy_count, partition.priority};
+    if (partition.narrow_copy_count > partition.copy_count)
+      target.narrow_copy_count = partition.narrow_copy_count;
+    if (partition.narrow_priority > partition.priority)
+      target.narrow_priority = partition.narrow_priority;
+    if (!targets.empty() && targets.back() == target) continue;
+    if (!targets.empty()) target.lower_bound = size.lower_bound;
+    targets.push_back(std::move(target));
   }
   if (targets.empty()) targets.emplace_back();
   return targets;
@@ -110,10 +104,96 @@ void ResidencyPlanner::restore_plan(std::shared_ptr<const ResidencyPlan> plan) {
   FENCELINE_ASSERT(plan != nullptr);
   plan_ = std::move(plan);
   is_plan_restored_ = true;
+  for (const auto& [id, table] : plan_->tables) {
+    if (!table->column_sizes.empty()) measured_columns_.try_emplace(id, table->column_sizes);
+  }
 }
 
 void ResidencyPlanner::set_key_samples(TableId table, std::vector<KeySample> samples) {
   sampled_keys_.insert_or_assign(table, SampledKeys{KeyDistribution(std::move(samples))});
+}
+
+void ResidencyPlanner::set_column_sizes(TableId table, std::vector<ColumnSize> sizes) {
+  measured_columns_.insert_or_assign(table, MeasuredColumns{std::move(sizes)});
+}
+
+PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
+                                       const PopularityModel& popularity) const {
+  const std::vector<float> read_shares = popularity.estimate_read_shares(tables);
+  const double total_bytes = sum_table_bytes(tables);
+  PlanDraft draft;
+  draft.partitions.reserve(read_shares.size());
+  for (const auto& [id, layout] : tables) {
+    const std::shared_ptr<const TablePlan> plan = plan_->get_table_plan(id);
+    TableDraft table{.id = id, .layout = layout.get(), .ranges = plan->ranges};
+    if (const auto measured = measured_columns_.find(id); measured != measured_columns_.end()) {
+      table.column_sizes = measured->second.sizes;
+      table.narrow_columns = select_narrow_columns(popularity.estimate_column_shares(id),
+                                                   table.column_sizes, plan->narrow_columns);
+    }
+    const double packed_fraction =
+        table.column_sizes.empty() ? 1 : sum_column_sizes(table.column_sizes, kAllColumns);
+    const double narrow_fraction = sum_column_sizes(table.column_sizes, table.narrow_columns);
+    const std::vector<float> narrow_read_fractions =
+        popularity.estimate_narrow_fractions(id, layout->size(), table.narrow_columns);
+    const std::uint64_t duplicate_bytes = (plan->ranges.size() - 1) * kRowGroupBytes;
+    auto target = plan->targets.begin();
+    for (const auto& [size, narrow_read_fraction] :
+         std::views::zip(*layout, std::views::reverse(narrow_read_fractions))) {
+      while (target + 1 != plan->targets.end() && target[1].lower_bound <= size.lower_bound)
+        ++target;
+      const auto stored_bytes =
+          static_cast<double>(size.block_bytes + std::min(size.block_bytes, duplicate_bytes));
+      const auto estimate_bytes = [&](double fraction) {
+        return estimate_disk_bytes(static_cast<std::uint64_t>(fraction * stored_bytes),
+                                   plan->ranges.size());
+      };
+      const float read_share = read_shares[draft.partitions.size()];
+      draft.partitions.push_back({
+          .block_bytes = estimate_bytes(packed_fraction),
+          .metadata_bytes = estimate_metadata_bytes(size, plan->ranges.size()),
+          .read_share = read_share,
+          .table_index = static_cast<std::uint32_t>(draft.tables.size()),
+          .previous_copy_count = target->copy_count,
+          .previous_metadata_copy_count = target->metadata_copy_count,
+          .narrow_bytes = estimate_bytes(narrow_fraction),
+          .narrow_read_share = read_share * narrow_read_fraction,
+          .previous_narrow_copy_count = std::max(target->copy_count, target->narrow_copy_count),
+      });
+      const double density =
+          read_share * (total_bytes + 1) / static_cast<double>(size.get_total_bytes() + 1);
+      set_priorities(draft.partitions.back(), density, narrow_read_fraction,
+                     narrow_fraction > 0 ? narrow_fraction / packed_fraction : 0, *target);
+    }
+    table.partitions = std::span(draft.partitions).last(layout->size());
+    draft.tables.push_back(std::move(table));
+  }
+  return draft;
+}
+
+std::vector<TableId> ResidencyPlanner::list_unmeasured_tables(const TableLayouts& tables,
+                                                              double capacity_bytes) {
+  std::erase_if(measured_columns_,
+                [&](const auto& entry) { return !tables.contains(entry.first); });
+  std::vector<TableId> ids;
+  if (sum_table_bytes(tables) < kMinMeasuredPoolShare * capacity_bytes || capacity_bytes == 0)
+    return ids;
+  for (const auto& [id, layout] : tables) {
+    if (std::ranges::none_of(*layout, [](const PartitionSize& size) {
+          return size.block_bytes >= kMinMeasuredPartitionBytes;
+        }))
+      continue;
+    const SamplingState state{.table_bytes = sum_bytes(*layout),
+                              .newest_partition = layout->back().lower_bound};
+    const auto entry = measured_columns_.find(id);
+    MeasuredColumns* measured = entry == measured_columns_.end() ? nullptr : &entry->second;
+    if (measured != nullptr && !measured->state) measured->state = state;
+    if (measured == nullptr ||
+        state.table_bytes > kResamplingFactor * measured->state->table_bytes ||
+        state.newest_partition != measured->state->newest_partition)
+      ids.push_back(id);
+  }
+  return ids;
 }
 
 PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
@@ -128,7 +208,7 @@ PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
     std::ranges::sort(owners, {}, &PlannerMember::id);
   }
   std::erase_if(sampled_keys_, [&](const auto& entry) { return !tables.contains(entry.first); });
-  PlanDraft draft = make_draft(tables, popularity.estimate_read_shares(tables), *plan_);
+  PlanDraft draft = make_draft(tables, popularity);
   TargetSelection selection(draft, owners, options_);
   selection.select_for_pool();
   std::vector<KeySampleRequest> requests;
@@ -141,7 +221,7 @@ PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
   move_end_time_ += std::chrono::round<Duration>(Seconds(moved_bytes / move_rate));
   selection.select_for_owners();
   publish_draft(draft);
-  return {plan_, std::move(requests)};
+  return {plan_, std::move(requests), list_unmeasured_tables(tables, sum_capacities(owners))};
 }
 
 std::vector<PlannerMember> ResidencyPlanner::update_members(
@@ -193,7 +273,8 @@ void ResidencyPlanner::publish_draft(PlanDraft& draft) {
   plan->tables.reserve(draft.tables.size());
   bool has_changed = draft.tables.size() != plan_->tables.size();
   for (TableDraft& table : draft.tables) {
-    TablePlan updated{std::move(table.ranges), make_targets(table)};
+    TablePlan updated{std::move(table.ranges), make_targets(table), table.narrow_columns,
+                      std::move(table.column_sizes)};
     FENCELINE_ASSERT(updated.is_valid());
     std::shared_ptr<const TablePlan> table_plan = plan_->get_table_plan(table.id);
     if (*table_plan != updated) {

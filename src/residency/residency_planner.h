@@ -26,6 +26,8 @@ struct PlanningResult {
   /// The tables that stay in too few ranges until `set_key_samples` is called. Each result repeats
   /// the unanswered requests.
   std::vector<KeySampleRequest> key_sample_requests;
+  /// Likewise for `set_column_sizes`. Until then a table is planned by its stored size.
+  std::vector<TableId> column_size_requests;
 };
 
 /// Decides which replicas own each key range, and how many copies of each partition they hold.
@@ -40,6 +42,7 @@ class ResidencyPlanner {
 
   /// Answers a KeySampleRequest. `samples` may be in any order, and fewer than requested.
   void set_key_samples(TableId table, std::vector<KeySample> samples);
+  void set_column_sizes(TableId table, std::vector<ColumnSize> sizes);
 
   /// `members` are the replicas that are connected now. Without any that is not draining, the plan
   /// stays unchanged until the grace period of the others ends, and then uses the draining ones.
@@ -65,6 +68,15 @@ class ResidencyPlanner {
     std::optional<SamplingState> state;
   };
 
+  struct MeasuredColumns {
+    std::vector<ColumnSize> sizes;
+    /// Set by the first plan that uses `sizes`.
+    std::optional<SamplingState> state;
+  };
+
+  /// Returns a draft with the ranges of `plan_`, priorities, and no copies.
+  PlanDraft make_draft(const TableLayouts& tables, const PopularityModel& popularity) const;
+  std::vector<TableId> list_unmeasured_tables(const TableLayouts& tables, double capacity_bytes);
   /// Returns `connected` and the members in their grace period, except those that drain, sorted by
   /// ID.
   std::vector<PlannerMember> update_members(std::span<const PlannerMember> connected,
@@ -82,6 +94,7 @@ class ResidencyPlanner {
   TimePoint move_end_time_;
   std::map<MemberId, KnownMember> members_;
   std::map<TableId, SampledKeys> sampled_keys_;
+  std::map<TableId, MeasuredColumns> measured_columns_;
 };
 
 }  // namespace fenceline

@@ -17,6 +17,13 @@ constexpr double kHysteresisShare = 0.02;
 /// groups. A whole partition is better only if its priority exceeds by this much that of the
 /// partition at which the pool would be full.
 constexpr int kSmallPoolPriorityMargin = 2;
+/// A statement that reads several partitions needs all of them after a zone is lost, so second
+/// copies are worth their space only if they cover this share of the reads of popular groups.
+constexpr double kMinReplicatedReadShare = 0.95;
+
+double sum_groups(const auto& groups, auto get_value) {
+  return std::ranges::fold_left(groups | std::views::transform(get_value), 0.0, std::plus());
+}
 
 }  // namespace
 
@@ -29,22 +36,30 @@ TargetSelection::TargetSelection(PlanDraft& draft, std::span<const PlannerMember
   for (const PlannerMember& member : members) {
     if (member.capacity_bytes > 0 && max_copy_count_ < kMaxCopyCount) ++max_copy_count_;
   }
-  // 8 bits of inverted priority, 24 of age and 32 of the partition's index.
+  // 8 bits of inverted priority, 24 of age, 31 of the partition's index, and whether it is narrow.
   std::vector<std::uint64_t> sort_keys;
   sort_keys.reserve(draft.partitions.size());
-  for (const TableDraft& table : draft.tables) {
+  for (std::uint64_t index = 0; const TableDraft& table : draft.tables) {
     std::uint64_t age = table.partitions.size();
     for (const PartitionDraft& partition : table.partitions) {
-      sort_keys.push_back((std::uint64_t{255} - partition.priority) << 56 |
-                          std::min<std::uint64_t>(--age, 0xffffff) << 32 | sort_keys.size());
+      const std::uint64_t key = std::min<std::uint64_t>(--age, 0xffffff) << 32 | index++ << 1;
+      sort_keys.push_back((std::uint64_t{255} - partition.priority) << 56 | key);
+      if (partition.narrow_priority > partition.priority)
+        sort_keys.push_back((std::uint64_t{255} - partition.narrow_priority) << 56 | key | 1);
     }
   }
   std::ranges::sort(sort_keys);
   order_.reserve(sort_keys.size());
-  for (const std::uint64_t key : sort_keys) order_.push_back(&draft.partitions[key & 0xffffffff]);
-  popular_ = {order_.begin(), std::ranges::partition_point(order_, [](const auto* partition) {
-                return partition->priority >= kPopularPriority;
-              })};
+  for (const std::uint64_t key : sort_keys)
+    order_.push_back({&draft.partitions[(key & 0xffffffff) >> 1], (key & 1) != 0});
+  popular_ = list_groups(kPopularPriority);
+}
+
+auto TargetSelection::list_groups(int min_priority) const -> ColumnGroups {
+  const auto is_included = [&](const ColumnGroup& group) {
+    return group.get_priority() >= min_priority;
+  };
+  return {order_.begin(), std::ranges::partition_point(order_, is_included)};
 }
 
 void TargetSelection::select_for_pool() {
@@ -72,64 +87,70 @@ void TargetSelection::select_for_owners() {
 void TargetSelection::select_copies() {
   planned_bytes_ = 0;
   double metadata_bytes = 0;
-  double popular_block_bytes = 0;
-  double popular_metadata_bytes = 0;
   for (PartitionDraft& partition : draft_.partitions) {
-    partition.copy_count = partition.metadata_copy_count = 0;
+    partition.copy_count = partition.narrow_copy_count = partition.metadata_copy_count = 0;
     metadata_bytes += partition.metadata_bytes;
-    if (partition.priority < kPopularPriority) continue;
-    popular_block_bytes += partition.block_bytes;
-    popular_metadata_bytes += partition.metadata_bytes;
   }
   const double limit = options_.resident_share;
-  const double single_bytes = metadata_bytes + popular_block_bytes;
-  const double single_limit = had_popular_copies(1) ? limit : limit - kHysteresisShare;
+  const double single_bytes = metadata_bytes + sum_groups(popular_, &ColumnGroup::get_block_bytes);
+  const double single_limit = had_copies(popular_, 1) ? limit : limit - kHysteresisShare;
   if (single_bytes > single_limit * capacity_bytes_) return select_for_small_pool();
 
   // Both fit in the pool. If one member is full, it must lack other metadata, not a popular block.
   add_copies(popular_, Content::kAll, 0, limit);
   add_copies(order_, Content::kMetadata, 0, limit);
-  // A statement that reads several partitions needs all of them after a zone is lost, so second
-  // copies of only some popular partitions would not be worth their space.
-  const double replicated_limit = had_popular_copies(2) ? limit : options_.replicated_share;
-  if (single_bytes + popular_block_bytes + popular_metadata_bytes <=
-      replicated_limit * capacity_bytes_) {
-    add_copies(popular_, Content::kAll, 1, limit);
-    add_copies(order_, Content::kMetadata, 1, options_.replicated_share);
-  }
+  replicate_popular_groups(single_bytes);
   if (add_copies(order_, Content::kAll, 0, limit)) add_copies(order_, Content::kAll, 1, limit);
+}
+
+void TargetSelection::replicate_popular_groups(double single_bytes) {
+  const double min_read_share =
+      kMinReplicatedReadShare * sum_groups(popular_, &ColumnGroup::get_read_share);
+  for (ColumnGroups groups = popular_;
+       !groups.empty() && sum_groups(groups, &ColumnGroup::get_read_share) >= min_read_share;
+       groups = list_groups(groups.back().get_priority() + 1)) {
+    const double limit =
+        had_copies(groups, 2) ? options_.resident_share : options_.replicated_share;
+    const double copy_bytes = sum_groups(groups, &ColumnGroup::get_block_bytes) +
+                              sum_groups(groups, &ColumnGroup::get_metadata_bytes);
+    if (single_bytes + copy_bytes > limit * capacity_bytes_) continue;
+    add_copies(groups, Content::kAll, 1, options_.resident_share);
+    add_copies(order_, Content::kMetadata, 1, options_.replicated_share);
+    return;
+  }
 }
 
 void TargetSelection::select_for_small_pool() {
   add_copies(popular_, Content::kMetadata, 0, options_.small_pool_metadata_share);
   double bytes = 0;
   int marginal_priority = 0;
-  for (const PartitionDraft* partition : order_) {
-    marginal_priority = partition->priority;
-    bytes += partition->block_bytes + partition->metadata_bytes;
+  for (const ColumnGroup& group : order_) {
+    marginal_priority = group.get_priority();
+    bytes += group.get_block_bytes() + group.get_metadata_bytes();
     if (bytes > capacity_bytes_) break;
   }
-  const auto end = std::ranges::partition_point(order_, [&](const PartitionDraft* partition) {
-    return partition->priority >= marginal_priority + kSmallPoolPriorityMargin;
-  });
-  add_copies({order_.begin(), end}, Content::kAll, 0, options_.resident_share);
+  add_copies(list_groups(marginal_priority + kSmallPoolPriorityMargin), Content::kAll, 0,
+             options_.resident_share);
 }
 
-bool TargetSelection::add_copies(std::span<PartitionDraft* const> partitions, Content content,
-                                 std::size_t copy_index, double limit_share) {
+bool TargetSelection::add_copies(ColumnGroups groups, Content content, std::size_t copy_index,
+                                 double limit_share) {
   if (copy_index >= max_copy_count_) return false;
   const bool has_blocks = content == Content::kAll;
   const double limit_bytes = limit_share * capacity_bytes_;
   const double admission_bytes = limit_bytes - kHysteresisShare * capacity_bytes_;
   bool is_complete = true;
-  for (PartitionDraft* partition : partitions) {
-    std::uint8_t& count = has_blocks ? partition->copy_count : partition->metadata_copy_count;
+  for (const ColumnGroup& group : groups) {
+    PartitionDraft* partition = group.partition;
+    std::uint8_t& block_count =
+        group.is_narrow ? partition->narrow_copy_count : partition->copy_count;
+    std::uint8_t& count = has_blocks ? block_count : partition->metadata_copy_count;
     if (count > copy_index) continue;
-    const bool is_held = copy_index < (has_blocks ? partition->previous_copy_count
+    const bool is_held = copy_index < (has_blocks ? group.get_previous_copy_count()
                                                   : partition->previous_metadata_copy_count);
-    const bool has_metadata = partition->metadata_copy_count <= copy_index;
-    const double bytes =
-        (has_blocks ? partition->block_bytes : 0) + (has_metadata ? partition->metadata_bytes : 0);
+    double bytes = partition->metadata_copy_count <= copy_index ? partition->metadata_bytes : 0;
+    if (has_blocks && partition->narrow_copy_count <= copy_index) bytes += partition->narrow_bytes;
+    if (has_blocks && !group.is_narrow) bytes += partition->block_bytes - partition->narrow_bytes;
     if (count < copy_index || planned_bytes_ + bytes > limit_bytes ||
         (!is_held && planned_bytes_ > admission_bytes) ||
         (!owner_shares_.empty() &&
@@ -139,6 +160,7 @@ bool TargetSelection::add_copies(std::span<PartitionDraft* const> partitions, Co
     }
     planned_bytes_ += bytes;
     ++count;
+    partition->narrow_copy_count = std::max(partition->narrow_copy_count, partition->copy_count);
     partition->metadata_copy_count = std::max(partition->metadata_copy_count, count);
   }
   return is_complete;
@@ -155,17 +177,24 @@ bool TargetSelection::reserve_at_owners(std::span<const MemberShare> owners, dou
   return true;
 }
 
-bool TargetSelection::had_popular_copies(std::size_t copy_count) const {
+bool TargetSelection::had_copies(ColumnGroups groups, std::size_t copy_count) {
   double balance = 0;
-  for (const PartitionDraft* partition : popular_)
-    balance += (partition->previous_copy_count >= copy_count ? 1.0 : -1.0) * partition->read_share;
+  for (const ColumnGroup& group : groups)
+    balance += (group.get_previous_copy_count() >= copy_count ? 1 : -1) * group.get_read_share();
   return balance > 0;
 }
 
 void TargetSelection::compute_loads() {
+  // Returns the load of the columns that have the partition's `copy_count`.
+  const auto get_main_load = [](const PartitionDraft& partition) -> OwnerLoad {
+    if (partition.narrow_copy_count == partition.copy_count)
+      return {partition.block_bytes, partition.read_share};
+    return {partition.block_bytes - partition.narrow_bytes,
+            partition.read_share - partition.narrow_read_share};
+  };
   double demand_read_share = 0;
   for (const PartitionDraft& partition : draft_.partitions) {
-    if (partition.copy_count == 0) demand_read_share += partition.read_share;
+    if (partition.copy_count == 0) demand_read_share += get_main_load(partition).read_share;
   }
   // The space beyond `resident_share` is not counted, because every member must keep it free, also
   // one that is only a second owner.
@@ -175,17 +204,20 @@ void TargetSelection::compute_loads() {
   for (TableDraft& table : draft_.tables) {
     table.loads = {};
     for (const PartitionDraft& partition : table.partitions) {
-      for (std::size_t copy = 0; copy < partition.metadata_copy_count; ++copy)
-        table.loads[copy].bytes += partition.metadata_bytes;
-      for (std::size_t copy = 0; copy < partition.copy_count; ++copy) {
-        table.loads[copy].bytes += partition.block_bytes;
-        table.loads[copy].read_share +=
-            static_cast<double>(partition.read_share) / partition.copy_count;
-      }
-      if (partition.copy_count > 0) continue;
-      table.loads[0].bytes +=
-          std::min<double>(partition.block_bytes, partition.read_share * demand_bytes_per_read);
-      table.loads[0].read_share += partition.read_share;
+      const auto add_load = [&](std::size_t copy_count, OwnerLoad load) {
+        for (std::size_t copy = 0; copy < copy_count; ++copy) {
+          table.loads[copy].bytes += load.bytes;
+          table.loads[copy].read_share += load.read_share / static_cast<double>(copy_count);
+        }
+      };
+      add_load(partition.metadata_copy_count, {partition.metadata_bytes});
+      if (partition.narrow_copy_count > partition.copy_count)
+        add_load(partition.narrow_copy_count,
+                 {partition.narrow_bytes, partition.narrow_read_share});
+      OwnerLoad load = get_main_load(partition);
+      if (partition.copy_count == 0)
+        load.bytes = std::min(load.bytes, load.read_share * demand_bytes_per_read);
+      add_load(std::max<std::size_t>(partition.copy_count, 1), load);
     }
   }
 }

@@ -8,6 +8,7 @@
 #include "block_storage/manifest_section.h"
 #include "cache/chunk_reads.h"
 #include "cache/peer_server.h"
+#include "cache/row_group_reads.h"
 #include "catalog/fragment.h"
 #include "catalog/index_probe.h"
 #include "catalog/table_loader.h"
@@ -254,6 +255,8 @@ class Server {
         {PeerRequestKind::kExtent, std::bind_front(&ObjectCache::answer_extent_request, &*cache_)},
         {PeerRequestKind::kChunks,
          std::bind_front(answer_chunk_request, std::ref(cache_->get_local_reader()))},
+        {PeerRequestKind::kRowGroup,
+         std::bind_front(answer_row_group_request, std::ref(cache_->get_local_reader()))},
         {PeerRequestKind::kSection,
          std::bind_front(answer_section_request, std::ref(cache_->get_local_reader()))},
         {PeerRequestKind::kIndexProbe, std::bind_front(answer_index_probe, std::ref(*cache_))},
@@ -275,6 +278,8 @@ class Server {
                       std::bind_front(&StagedLoader::record_fill, &*staged_loader_));
       handlers[PeerRequestKind::kResidentRange] =
           std::bind_front(&StagedLoader::answer_request, &*staged_loader_);
+      handlers[PeerRequestKind::kPackedPiece] =
+          std::bind_front(answer_packed_piece_request, std::ref(cache_->get_local_reader()));
       handlers[PeerRequestKind::kDerivedPiece] = std::bind_front(
           answer_derived_piece_request, std::ref(*cache_->get_local_reader().get_disk()));
     } else if (DiskTier* disk = cache_->get_local_reader().get_disk()) {

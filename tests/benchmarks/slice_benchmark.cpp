@@ -1,9 +1,11 @@
 // For three row group sizes, prints the stored size of billing lines and the CPU time of each way
-// to get one account's rows from a row group.
+// to get one account's rows from a row group, and from packed pages.
 
 #include <numeric>
 #include <random>
 
+#include "block_storage/packed_column.h"
+#include "block_storage/page_packer.h"
 #include "block_storage/parquet_codec.h"
 #include "block_storage/row_group_slice.h"
 #include "throughput.h"
@@ -69,6 +71,7 @@ struct Lookup {
   EncodedKey lower;
   EncodedKey upper;
   std::string slice;
+  std::size_t group_index = 0;
 };
 
 Lookup make_lookup(const ParquetFile& file, std::size_t group_size, std::size_t row) {
@@ -84,6 +87,7 @@ Lookup make_lookup(const ParquetFile& file, std::size_t group_size, std::size_t 
   lookup.lower = encode_key_value(account) + encode_key_value(std::int64_t{0});
   lookup.upper = encode_key_value(account + 1);
   lookup.slice = lookup.compute_slice(lookup.chunks);
+  lookup.group_index = row / group_size;
   return lookup;
 }
 
@@ -95,6 +99,54 @@ void measure_lookups(std::string_view name, std::span<const Lookup> lookups, aut
   fmt::println("  {}: {:.1f} us, {} bytes", name,
                (measure_process_usage().cpu_time_us - start_time) / kLookupCount,
                size / kLookupCount);
+}
+
+/// `function` returns the packed bytes of all rows.
+std::string measure_packing(std::string_view name, auto function) {
+  const double start_time = measure_process_usage().cpu_time_us;
+  std::string bytes = function();
+  const auto size = static_cast<double>(bytes.size());
+  fmt::println("  {}: {:.2f} bytes per row, {:.0f} MB/s of output", name, size / kRowCount,
+               size / (measure_process_usage().cpu_time_us - start_time));
+  return bytes;
+}
+
+void measure_packed_pages(std::span<const ColumnVector> columns, const ParquetFile& file,
+                          std::span<const Lookup> lookups) {
+  measure_packing("pack decoded columns", [&] {
+    std::string bytes;
+    for (const ColumnVector& column : columns) {
+      for (std::size_t row = 0; row < kRowCount; row += 256)
+        pack_column(column, {row, row + 256}, bytes);
+    }
+    return bytes;
+  });
+  PieceLayout layout;
+  for (std::uint32_t position = 0; const ChunkLocation& chunk : lookups.front().chunks)
+    layout.columns.push_back({position++, std::to_underlying(chunk.type)});
+  layout.key_columns = {layout.columns[0]};
+  const std::string piece = measure_packing("pack Parquet", [&] {
+    const std::size_t offset = file.row_groups.front().extent.offset;
+    return pack_piece(layout, file.row_groups, std::string_view(file.bytes).substr(offset)).value();
+  });
+  const auto directory =
+      PieceDirectory::parse_directory(piece, layout.compute_fingerprint()).value();
+  for (const ColumnIndexes& indexes :
+       {directory.find_columns(layout.columns).value(), ColumnIndexes{0, 1, kAmountPosition}}) {
+    SliceTypes types;
+    for (const std::uint32_t index : indexes) types.push_back(lookups.front().types[index]);
+    const auto read_page = [&](const Lookup& lookup) {
+      auto [page, end] = directory.get_pages(lookup.group_index);
+      while (page + 1 < end && directory.get_lower_key(page + 1) <= lookup.lower) ++page;
+      const std::string_view bytes(piece.data() + directory.get_page_offset(page),
+                                   piece.data() + directory.get_page_offset(page + 1));
+      ColumnPages pages;
+      FENCELINE_ASSERT(directory.verify_pages({page, page + 1}, bytes, indexes, pages));
+      return evaluate_slice(pages, types, {kKeyPositions, lookup.lower, lookup.upper})->size();
+    };
+    measure_lookups(fmt::format("verify a page and evaluate {} columns", indexes.size()), lookups,
+                    read_page);
+  }
 }
 
 void measure_group_size(std::span<const ColumnVector> columns, std::size_t group_size) {
@@ -140,6 +192,7 @@ void measure_group_size(std::span<const ColumnVector> columns, std::size_t group
     for (const auto& column : batch->columns) size += column->get_memory_size();
     return size;
   });
+  measure_packed_pages(columns, file, lookups);
 }
 
 }  // namespace

@@ -30,7 +30,6 @@ def test_random_lookups_match_across_key_ranges(start_cluster, postgres, account
         tables.copy_rows(
             [row | {"padding": generator.random.randbytes(PADDING_SIZE)} for row in rows]
         )
-        tables.execute_on_both("ALTER TABLE split_lines DROP COLUMN padding")
         tables.execute_on_both(f"CREATE INDEX ON split_lines ({generator.indexed_columns[1]})")
 
         def is_split():
@@ -41,6 +40,8 @@ def test_random_lookups_match_across_key_ranges(start_cluster, postgres, account
             return all(get_metric(cluster, name, metric) > 1 << 20 for name in REPLICAS)
 
         wait_until(is_split)
+        # A dropped column is not resident, so it would not count in `is_split`.
+        tables.execute_on_both("ALTER TABLE split_lines DROP COLUMN padding")
         for name in REPLICAS:
             wait_until(lambda n=name: get_metric(cluster, n, MEMBERS_METRIC) == len(REPLICAS))
         tables.check_lookups()

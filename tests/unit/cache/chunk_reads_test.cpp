@@ -45,7 +45,7 @@ TEST_F(ChunkReadsTest, owner_returns_the_chunks_of_cached_extents_and_never_read
   cache_.get_memory().insert_bytes(make_extent(5000), SharedBytes(get_bytes(5000, kExtentSize)),
                                    false);
   const SharedBytes reply = expect_ok(request_chunks({make_extent(0), make_extent(5000)}, {7, 20}));
-  EXPECT_EQ(reply.get_view(), std::string({0, 1}) + get_bytes(5007, 20));
+  EXPECT_EQ(reply.get_view(), std::string({0, 22, 0, 20}) + get_bytes(5007, 20));
   EXPECT_EQ(store_.get_read_count(), 0);
 }
 
@@ -64,7 +64,9 @@ TEST_F(ChunkReadsTest, nearby_extents_share_a_store_request_and_enter_no_cache) 
   EXPECT_EQ(store_.get_read_count(), 2);
   for (const ChunkRead& read : reads) {
     const std::uint64_t offset = read.extent.offset;
-    EXPECT_EQ(read.result, SharedBytes(get_bytes(offset + 500, 10) + get_bytes(offset + 3, 4)));
+    const RowGroupPages group = parse_pages(read.result.value(), 2).value();
+    EXPECT_EQ(group.pages.at(0).columns[0], get_bytes(offset + 500, 10));
+    EXPECT_EQ(group.pages.at(0).columns[1], get_bytes(offset + 3, 4));
     EXPECT_FALSE(reader_.read_cached(read.extent));
   }
 }

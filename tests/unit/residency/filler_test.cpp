@@ -4,10 +4,13 @@
 
 #include <random>
 
+#include "block_storage/chunk_decoder.h"
 #include "block_storage/index_shard.h"
 #include "block_storage/manifest_section.h"
 #include "block_storage/partition_writer.h"
 #include "cache/peer_server.h"
+#include "cache/piece_reader.h"
+#include "cache/row_group_reads.h"
 #include "common/concurrency.h"
 #include "support/memory_network.h"
 #include "support/memory_object_store.h"
@@ -29,6 +32,9 @@ const MemberId kFirstId = compute_member_id(kFirstMember.address);
 const MemberId kSecondId = compute_member_id(kSecondMember.address);
 const KeyRange kLowerKeys{"", encode_key_value(kRowCount / 2)};
 const KeyRange kUpperKeys{*kLowerKeys.upper};
+
+constexpr auto kIntegerType = std::to_underlying(ChunkType::kInt64);
+const FileColumns kBothColumns = {{0, kIntegerType}, {1, kIntegerType}};
 
 /// Counts the block reads of one replica.
 class CountingReader final : public ObjectReader {
@@ -65,6 +71,9 @@ struct Replica {
   ~Replica() { loop.stop(); }
 
   DiskTier& get_disk() { return *cache.get_local_reader().get_disk(); }
+  bool holds_row_group(const Extent& extent, std::span<const FileColumn> columns = kBothColumns) {
+    return PieceReader(cache.get_local_reader(), true).read_row_group(extent, columns).has_value();
+  }
 
   EventLoop loop{"fill"};
   MemoryNetwork network{loop.get_executor()};
@@ -134,11 +143,14 @@ class FillerTest : public testing::Test {
                     std::move(find_staged_owners));
     const auto answer = [this](std::string body, RequestOptions options) {
       ++range_request_count_;
-      return answer_range_request(first_->get_disk(), std::move(body), options);
+      return answer_packed_piece_request(first_->cache.get_local_reader(), std::move(body),
+                                         options);
     };
     serve_peers(
         second_->network,
-        {{PeerRequestKind::kResidentRange, answer},
+        {{PeerRequestKind::kPackedPiece, answer},
+         {PeerRequestKind::kResidentRange,
+          std::bind_front(answer_range_request, std::ref(first_->get_disk()))},
          {PeerRequestKind::kSection,
           std::bind_front(answer_section_request, std::ref(first_->cache.get_local_reader()))}},
         second_->cache.get_pool());
@@ -183,9 +195,8 @@ class FillerTest : public testing::Test {
     wait_until([&] {
       const auto progress = replica.filler.get_progress();
       return progress->tables.size() == 1 && progress->tables[0].incomplete_partitions.empty() &&
-             std::ranges::all_of(extents, [&](const Extent& extent) {
-               return replica.get_disk().get_resident_store().read_extent(extent).has_value();
-             });
+             std::ranges::all_of(
+                 extents, [&](const Extent& extent) { return replica.holds_row_group(extent); });
     });
   }
 
@@ -234,8 +245,8 @@ TEST_F(FillerTest, loads_the_owned_range_with_one_request_and_keeps_it_across_a_
   wait_until_filled(*first_, 1, kLowerKeys);
   ASSERT_GT(list_row_groups(1, kLowerKeys).size(), 2);
   EXPECT_EQ(first_->reader.block_read_count, 1);
-  EXPECT_FALSE(first_->get_disk().contains(list_row_groups(1, kUpperKeys).back()));
-  EXPECT_FALSE(first_->get_disk().contains(list_row_groups(0, kLowerKeys).front()));
+  EXPECT_FALSE(first_->holds_row_group(list_row_groups(1, kUpperKeys).back()));
+  EXPECT_FALSE(first_->holds_row_group(list_row_groups(0, kLowerKeys).front()));
 
   // Only the pieces remain, not the whole manifests of the demand-filled cache.
   first_.reset();
@@ -251,7 +262,7 @@ TEST_F(FillerTest, loads_the_owned_range_with_one_request_and_keeps_it_across_a_
     run_task(load_manifest_section(first_->cache, entry, kLowerKeys));
   }
   for (const Extent& extent : list_row_groups(1, kLowerKeys))
-    run_task(first_->cache.read_extent(extent, {}, {}));
+    run_task(read_row_group_pages(first_->cache, {extent, {}, kBothColumns}, {}, {}));
   EXPECT_EQ(first_->reader.block_read_count + first_->reader.manifest_read_count, 0);
 }
 
@@ -306,6 +317,26 @@ TEST_F(FillerTest, builds_the_pieces_of_new_ranges_from_its_own_disk) {
   EXPECT_EQ(first_->reader.block_read_count, 2);
 }
 
+TEST_F(FillerTest, takes_narrow_columns_from_its_own_disk_or_from_the_store) {
+  set_plan(*first_, {{.owners = {kFirstId}}});
+  wait_until_filled(*first_, 1, {});
+  const TablePlan plan{{{.owners = {kFirstId}}},
+                       {{.metadata_copy_count = 1, .narrow_copy_count = 1}},
+                       get_column_bit(ColumnId{1})};
+  first_->cache.get_pool().set_plan(std::make_shared<ResidencyPlan>(
+      ResidencyPlan{{{kTableId, std::make_shared<TablePlan>(plan)}}}));
+  const ResidentStore& store = first_->get_disk().get_resident_store();
+  const Extent old_group = list_row_groups(0, {}).back();
+  const Extent new_group = list_row_groups(1, {}).back();
+  wait_until([&] {
+    return store.list_packed_pieces(new_group.object).size() == 2 &&
+           first_->holds_row_group(old_group, std::span(kBothColumns).first(1));
+  });
+  EXPECT_FALSE(first_->holds_row_group(old_group));
+  EXPECT_LT(store.list_packed_pieces(old_group.object).at(0).size, kRowCount);
+  EXPECT_EQ(first_->reader.block_read_count, 2);
+}
+
 TEST_F(FillerTest, builds_pieces_from_the_row_groups_that_lookups_have_read) {
   const std::vector<Extent> extents = list_row_groups(1, kLowerKeys);
   for (const Extent& extent : extents) {
@@ -313,10 +344,7 @@ TEST_F(FillerTest, builds_pieces_from_the_row_groups_that_lookups_have_read) {
     wait_until([&] { return first_->get_disk().contains(extent); });
   }
   set_plan(*first_, make_ranges({kFirstId}, {kSecondId}));
-  wait_until([&] {
-    return first_->get_disk().get_resident_store().contains_range(
-        extents[0].object, {extents[0].offset, extents[0].size});
-  });
+  wait_until([&] { return first_->holds_row_group(extents[0]); });
   EXPECT_EQ(first_->reader.block_read_count, extents.size());
 }
 

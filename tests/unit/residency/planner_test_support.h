@@ -11,6 +11,8 @@
 namespace fenceline {
 
 inline constexpr int kMonthCount = 120;
+/// The columns 1 and 2.
+inline constexpr ColumnMask kTotalsColumns = 0b110;
 
 inline EncodedKey make_month_bound(int month) { return fmt::format("{:04}", month); }
 
@@ -37,10 +39,11 @@ inline std::vector<PartitionReadCount> sample_billing_reads(const TableLayouts& 
     for (std::size_t age = 0; age < layout->size(); ++age) {
       const double share = 0.49 / static_cast<double>((age + 1) * (age + 1)) + 0.05 / kMonthCount;
       const std::uint64_t count =
-          std::poisson_distribution<std::uint64_t>(share * table_count)(generator) +
-          (age < 12 ? totals_count : 0);
-      if (count > 0)
-        counts.emplace_back(id, layout->rbegin()[static_cast<int>(age)].lower_bound, count);
+          std::poisson_distribution<std::uint64_t>(share * table_count)(generator);
+      const EncodedKey& bound = layout->rbegin()[static_cast<int>(age)].lower_bound;
+      if (age < 12 && totals_count > 0)
+        counts.emplace_back(id, bound, totals_count, kTotalsColumns);
+      if (count > 0) counts.emplace_back(id, bound, count);
     }
   }
   return counts;

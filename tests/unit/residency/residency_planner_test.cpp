@@ -411,5 +411,32 @@ TEST_F(ResidencyPlannerTest, merges_the_ranges_of_a_table_that_has_shrunk_one_at
   EXPECT_EQ(get_ranges().front().owners.size(), 2);
 }
 
+TEST_F(ResidencyPlannerTest, ReplicatesNarrowColumnsOfPartitionsThatDoNotFitWhole) {
+  tables_ = {{kTable, make_monthly_layout(130'000'000)}};
+  set_members(15);
+  model_.record_reads(tables_, sample_billing_reads(tables_, 300'000, generator_), now_);
+  ASSERT_EQ(planner_.make_plan(tables_, model_, members_, now_).column_size_requests,
+            std::vector{kTable});
+  planner_.set_column_sizes(kTable,
+                            {{ColumnId{1}, 0.02F}, {ColumnId{2}, 0.1F}, {ColumnId{3}, 0.7F}});
+  const auto check_plan = [&] {
+    EXPECT_EQ(plan_->tables.at(kTable)->narrow_columns, kTotalsColumns);
+    for (int age = 0; age < 12; ++age)
+      EXPECT_EQ(plan_->tables.at(kTable)->count_copies(get_target(age), kTotalsColumns), 2) << age;
+    EXPECT_EQ(get_target(0).copy_count, 2);
+    EXPECT_EQ(get_target(11).copy_count, 0);
+  };
+  run_traffic();
+  check_plan();
+
+  // A new primary needs neither reads nor measurements.
+  planner_ = ResidencyPlanner();
+  planner_.restore_plan(plan_);
+  model_.seed_from_plan(tables_, *plan_);
+  update_plan();
+  check_plan();
+  EXPECT_TRUE(planner_.make_plan(tables_, model_, members_, now_).column_size_requests.empty());
+}
+
 }  // namespace
 }  // namespace fenceline

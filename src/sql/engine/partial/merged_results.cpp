@@ -102,7 +102,7 @@ auto MergedResults::load_cached_results(RowGroupQueue& queue)
     if (auto cached = memory.find_derived<CachedResult>(extent, parameter)) {
       results.push_back(std::move(cached));
       queue.skip_partition(index);
-      record_partition_reads(scan_.get_cache(), scan_.get_table(), {&index, 1},
+      record_partition_reads(scan_.get_cache(), scan_.get_table(), {&index, 1}, scan_.get_columns(),
                              RequestClass::kScan);
       continue;
     }

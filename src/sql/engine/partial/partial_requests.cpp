@@ -4,7 +4,7 @@
 #include <duckdb/main/database.hpp>
 
 #include "block_storage/block_reader.h"
-#include "block_storage/chunk_decoder.h"
+#include "block_storage/page_decoder.h"
 #include "common/cryptography.h"
 #include "common/metrics.h"
 #include "sql/dialect/sql_exception.h"
@@ -27,21 +27,20 @@ struct CachedReply {
   SharedBytes bytes;
 };
 
-/// `bytes` are those of the extent of `read`. Throws.
+/// `read` has a result. Throws.
 RowBatch decode_row_group(const PartialPlan& plan, const proto::PartialRequest& request,
-                          const ChunkRead& read, std::string_view bytes, std::uint32_t row_count) {
+                          const ChunkRead& read) {
+  const RowGroupPages pages = parse_pages(*read.result, read.chunks.size()).value();
+  const std::uint32_t row_count = read.row_count;
   RowBatch batch{.row_count = row_count};
   std::size_t chunk_index = 0;
   for (const proto::PartialColumn& column : request.columns()) {
     const DataType& type = plan.column_types.at(batch.columns.size());
-    const auto decode_chunk = [&](const ByteRange& chunk) {
-      return get_or_throw(decode_column_chunk(bytes.substr(chunk.offset, chunk.length),
-                                              get_chunk_type(type), {0, row_count}));
-    };
     batch.columns.push_back(std::make_shared<ColumnVector>(
         column.has_constant()
             ? repeat_value({.type = type}, decode_value(column.constant()), row_count)
-            : decode_chunk(read.chunks.at(chunk_index++))));
+            : get_or_throw(
+                  decode_page_column(pages, chunk_index++, get_chunk_type(type), row_count))));
   }
   if (batch.columns.size() != plan.column_types.size())
     throw_error(ErrorCode::kCorruptData, "the request describes too few columns for its plan");
@@ -60,15 +59,14 @@ proto::PartialReply evaluate_request(LocalReader& reader, duckdb::DuckDB& databa
   PartialAggregator aggregator(plan, context);
   proto::PartialReply reply;
   std::uint64_t chunks_size = 0;
-  for (const proto::PartialRowGroup& row_group : request.row_groups()) {
+  for (const proto::ChunkSource& source : request.row_groups()) {
     get_or_throw(interruption.check());
-    const ChunkRead read = get_or_throw(decode_chunk_source(row_group.source()));
-    const std::optional<SharedBytes> bytes = reader.read_cached(read.extent);
-    reply.add_is_included(bytes.has_value());
-    if (!bytes) continue;
+    ChunkRead read = get_or_throw(decode_chunk_source(source));
+    read_local_chunks(reader, {&read, 1});
+    reply.add_is_included(read.result.has_value());
+    if (!read.result) continue;
     chunks_size += read.get_chunks_size();
-    aggregator.add_rows(
-        decode_row_group(plan, request, read, bytes->get_view(), row_group.row_count()));
+    aggregator.add_rows(decode_row_group(plan, request, read));
   }
   PartialResult result;
   aggregator.append_result(result);
@@ -99,7 +97,7 @@ proto::PartialReply try_to_evaluate(LocalReader& reader, duckdb::DuckDB& databas
 
 Task<Result<std::optional<PartialAnswer>>> ask_for_partial_result(
     const CachePool& pool, MemberId owner, std::string_view plan,
-    std::span<const std::optional<Value>> constants, std::vector<PartialInput> inputs) {
+    std::span<const std::optional<Value>> constants, std::vector<const ChunkRead*> inputs) {
   static auto& byte_count = get_counter("fenceline_partial_result_bytes_total",
                                         "Bytes of partial aggregates received from owners");
   proto::PartialRequest request;
@@ -108,11 +106,7 @@ Task<Result<std::optional<PartialAnswer>>> ask_for_partial_result(
     proto::PartialColumn& column = *request.add_columns();
     if (constant) encode_value(*constant, *column.mutable_constant());
   }
-  for (const PartialInput& input : inputs) {
-    proto::PartialRowGroup& row_group = *request.add_row_groups();
-    encode_chunk_source(*input.read, *row_group.mutable_source());
-    row_group.set_row_count(input.row_count);
-  }
+  for (const ChunkRead* read : inputs) encode_chunk_source(*read, *request.add_row_groups());
   PeerRequest message{PeerRequestKind::kPartialAggregate, RequestClass::kScan,
                       request.SerializeAsString()};
   const PeerReply bytes = co_await pool.ask_member(owner, std::move(message));
@@ -134,7 +128,7 @@ Result<SharedBytes> compute_partial_reply(ObjectCache& cache, duckdb::DuckDB& da
   proto::PartialRequest request;
   if (!request.ParseFromString(body) || request.row_groups().empty())
     return make_error(ErrorCode::kCorruptData, "the partial request is malformed, or has no rows");
-  ASSIGN_OR_RETURN(const ChunkRead first, decode_chunk_source(request.row_groups(0).source()));
+  ASSIGN_OR_RETURN(const ChunkRead first, decode_chunk_source(request.row_groups(0)));
   const std::string digest = compute_sha256(body);
   MemoryTier& memory = cache.get_memory();
   if (const auto cached = memory.find_derived<CachedReply>(first.extent, digest))

@@ -15,11 +15,6 @@ class DuckDB;
 /// neither a catalog nor a manifest. It reads only its own cache.
 namespace fenceline {
 
-struct PartialInput {
-  const ChunkRead* read = nullptr;
-  std::uint32_t row_count = 0;
-};
-
 struct PartialAnswer {
   /// For each input, whether `result` includes its rows.
   std::vector<bool> is_included;
@@ -33,7 +28,7 @@ struct PartialAnswer {
 /// answer, and never an error.
 Task<Result<std::optional<PartialAnswer>>> ask_for_partial_result(
     const CachePool& pool, MemberId owner, std::string_view plan,
-    std::span<const std::optional<Value>> constants, std::vector<PartialInput> inputs);
+    std::span<const std::optional<Value>> constants, std::vector<const ChunkRead*> inputs);
 
 /// Returns a proto::PartialReply, which declines if the evaluation has not ended by
 /// `deadline`. Blocks on the disk. Errors: kCorruptData.

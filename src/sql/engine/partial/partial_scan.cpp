@@ -233,10 +233,9 @@ Task<bool> PartialScan::ask_owners(PartialWork& work) {
   const Constants constants = list_constants(*fetch.get_locations().front().block);
   std::vector<Task<Result<std::optional<PartialAnswer>>>> requests;
   for (const auto& [owner, indexes] : indexes_by_owner) {
-    std::vector<PartialInput> inputs;
-    for (const std::size_t index : indexes)
-      inputs.push_back(
-          {&fetch.get_reads()[index], fetch.get_locations()[index].row_group->row_count});
+    std::vector<const ChunkRead*> inputs;
+    inputs.reserve(indexes.size());
+    for (const std::size_t index : indexes) inputs.push_back(&fetch.get_reads()[index]);
     requests.push_back(ask_for_partial_result(scan_.get_cache().get_pool(), owner, encoded_plan_,
                                               constants, std::move(inputs)));
   }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "block_storage/row_group_slice.h"
+#include "block_storage/page_decoder.h"
 #include "common/allocation_guard.h"
 #include "common/exceptions.h"
 
@@ -18,11 +18,8 @@ std::vector<ColumnId> list_stored_columns(const Block& block, std::span<const Co
   return stored;
 }
 
-/// The size is 0 if the block does not store `column`.
-ChunkLocation locate_column(const TableScan& scan, const RowGroupLocation& location,
-                            ColumnId column) {
-  const DataType& type = scan.get_reader().get_definition().get_column(column).type;
-  return locate_chunk(*location.block, *location.row_group, column, get_chunk_type(type));
+ChunkType get_column_type(const TableScan& scan, ColumnId column) {
+  return get_chunk_type(scan.get_reader().get_definition().get_column(column).type);
 }
 
 }  // namespace
@@ -40,10 +37,9 @@ BlockFetch::BlockFetch(const TableScan& scan, std::vector<RowGroupLocation> loca
       continue;
     }
     read.extent = group.extent;
-    for (const ColumnId column : columns) {
-      const ChunkLocation chunk = locate_column(scan, location, column);
-      read.chunks.push_back({chunk.offset, chunk.size});
-    }
+    read.row_count = group.row_count;
+    for (const ColumnId column : columns)
+      add_chunk(read, locate_chunk(*block, group, column, get_column_type(scan, column)));
   }
   if (std::ranges::all_of(reads_, [](const ChunkRead& read) { return read.result.has_value(); })) {
     has_asked_owners_.set();
@@ -65,7 +61,7 @@ Task<Status> BlockFetch::read_chunks(std::shared_ptr<BlockFetch> previous) {
   for (auto&& [location, read] : std::views::zip(locations_, reads_)) {
     if (read.result) continue;
     if (const auto bytes = find_in_written_block(cache, *location.block, read.extent))
-      read.extract_chunks(bytes->get_view());
+      read.extract_chunks(*bytes);
   }
   read_local_chunks(cache.get_local_reader(), reads_);
 
@@ -121,22 +117,23 @@ Result<RowBatch> BlockFetch::decode_row_group(std::size_t index,
   if (cached && cached->columns.size() == columns.size()) return *cached;
 
   const BlockReader& reader = scan_.get_reader();
-  std::string_view chunks = reads_[index].result->get_view();
+  const std::optional<RowGroupPages> pages =
+      parse_pages(*reads_[index].result, reads_[index].chunks.size());
+  FENCELINE_ASSERT(cached || pages);
   RowBatch batch{.row_count = group.row_count};
-  std::size_t cached_position = 0;
+  std::size_t stored_index = 0;
   for (const ColumnId column : columns) {
     RETURN_IF_ERROR(check_allocation());
-    const ChunkLocation chunk = locate_column(scan_, locations_[index], column);
     if (!std::ranges::contains(block.column_ids, column)) {
       batch.columns.push_back(std::make_shared<ColumnVector>(
           reader.make_constant_column(block, column, group.row_count)));
     } else if (cached) {
-      batch.columns.push_back(cached->columns[cached_position++]);
+      batch.columns.push_back(cached->columns[stored_index++]);
     } else {
-      ASSIGN_OR_RETURN(ColumnVector values, decode_column_chunk(chunks.substr(0, chunk.size),
-                                                                chunk.type, {0, group.row_count}));
+      ASSIGN_OR_RETURN(ColumnVector values,
+                       decode_page_column(*pages, stored_index++, get_column_type(scan_, column),
+                                          group.row_count));
       batch.columns.push_back(std::make_shared<ColumnVector>(std::move(values)));
-      chunks.remove_prefix(chunk.size);
     }
   }
   const std::uint64_t row_size = 1 + batch.get_memory_size() / std::max(group.row_count, 1U);

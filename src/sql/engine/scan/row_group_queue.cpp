@@ -128,7 +128,8 @@ void RowGroupQueue::take_next(std::vector<RowGroupLocation>& locations) {
   ++taken_row_group_count_;
   const std::size_t partition_index = locations.back().partition_index;
   if (read_partitions_.insert(partition_index).second)
-    record_partition_reads(cache_, *table_, {&partition_index, 1}, get_request_class());
+    record_partition_reads(cache_, *table_, {&partition_index, 1}, scan_.get_columns(),
+                           get_request_class());
   discard_excluded_rows();
 }
 
