@@ -171,7 +171,7 @@ void measure_group_size(std::span<const ColumnVector> columns, std::size_t group
 
   measure_lookups("decode the row group", lookups, [](const Lookup& lookup) {
     std::size_t size = 0;
-    for (const auto& [offset, chunk_size, type] : lookup.chunks) {
+    for (const auto& [offset, chunk_size, type, position] : lookup.chunks) {
       size +=
           decode_column_chunk(lookup.bytes.substr(offset, chunk_size), type, {0, lookup.row_count})
               ->get_memory_size();
