@@ -5,7 +5,8 @@ target_link_options(fenceline_transaction_simulator INTERFACE
                     "LINKER:--wrap=_ZNK9fenceline9EventLoop12get_executorEv")
 target_link_options(
   fenceline_transaction_simulator INTERFACE
-  "LINKER:--wrap=_ZNK9fenceline11TableAccess16get_pending_sizeENS_10IdentifierINS_10TableIdTagEmEE")
+  "LINKER:--wrap=_ZNK9fenceline11TableAccess16get_pending_sizeENS_10IdentifierINS_10TableIdTagEmEE"
+  "LINKER:--wrap=_ZN9fenceline14prepare_commitERKNS_8WriteSetERNS_8UploaderERNS_11ObjectCacheE")
 
 add_executable(fenceline-transaction-simulator main.cpp)
 target_link_libraries(fenceline-transaction-simulator PRIVATE fenceline_allocator

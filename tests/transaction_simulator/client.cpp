@@ -19,7 +19,8 @@ const std::map<ErrorCode, std::string_view> kExpectedErrors{
 
 }  // namespace
 
-Workload Workload::generate_workload(simulator::Scheduler& scheduler) {
+Workload Workload::generate_workload(Environment& environment) {
+  simulator::Scheduler& scheduler = environment.scheduler;
   using enum StatementKind;
   Workload workload{{kSelect, kSelect, kInsert, kInsert, kUpdate, kUpdate, kDelete}};
   for (const StatementKind kind :
@@ -31,6 +32,10 @@ Workload Workload::generate_workload(simulator::Scheduler& scheduler) {
        {kLockTable, kTruncate, kRecreateTable, kRecreateIndex, kExchange}) {
     if (scheduler.draw_chance(0.4)) workload.statement_kinds.push_back(kind);
   }
+  // Few of these wait for each other, so many commits meet in the queue.
+  if (environment.has_slow_commits && scheduler.draw_chance(0.6))
+    workload.statement_kinds = {kInsert, kInsertIfAbsent, kInsertIfAbsent, kUpdate,
+                                kUpdate, kUpdate,         kDelete};
   workload.savepoint_probability = scheduler.draw_chance(0.7) ? 0.5 : 0;
   workload.timeout_probability = scheduler.draw_chance(0.5) ? 0.3 : 0;
   workload.idle_probability = scheduler.draw_chance(0.4) ? 0.02 : 0;
@@ -105,6 +110,9 @@ Task<Status> Client::run_statement(TransactionRecord& transaction, Statement sta
        (transaction.mode == TransactionMode::kImplicit))) {
     statement.kind = StatementKind::kInsert;
   }
+  if (environment_.has_slow_commits && statement.table_index == kKeylessTable &&
+      environment_.scheduler.draw_chance(0.9))
+    statement.kind = StatementKind::kInsert;
   if (transaction.mode != TransactionMode::kRepeatableRead)
     checker_.require_latest_state(transaction, server_.get_lsn());
   Result<StatementResult> result;

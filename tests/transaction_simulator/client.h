@@ -10,7 +10,7 @@ inline constexpr std::string_view kUserName = "admin";
 /// What the clients of one simulation send.
 struct Workload {
   /// Omits a random subset of the features, so that the others meet more often.
-  static Workload generate_workload(simulator::Scheduler& scheduler);
+  static Workload generate_workload(Environment& environment);
 
   /// Each element is equally likely.
   std::vector<StatementKind> statement_kinds;

@@ -43,6 +43,7 @@ struct Environment {
   Defect defect = Defect::kNone;
   /// That a statement tries to lock its partitions, and otherwise that it waits for them.
   double escalation_probability = 0;
+  bool has_slow_commits = false;
   /// Once set, faults and clients end.
   bool is_workload_over = false;
   /// Once set, the servers' protocol stops.

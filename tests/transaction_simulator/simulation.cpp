@@ -17,6 +17,13 @@ constexpr Duration kTickInterval = 10ms;
 
 thread_local Environment* current_environment = nullptr;
 
+Task<Result<PreparedCommit>> delay_preparation(Task<Result<PreparedCommit>> preparation) {
+  Environment& environment = *current_environment;
+  if (environment.has_slow_commits)
+    co_await environment.wait_for_delay(environment.scheduler.draw_duration(200ms));
+  co_return co_await std::move(preparation);
+}
+
 class Simulation {
  public:
   explicit Simulation(Environment& environment) : environment_(environment) {
@@ -45,7 +52,8 @@ class Simulation {
     wait_for_tasks("the creation of the tables");
     environment_.defect = defect;
     start_task(inject_faults());
-    for (std::size_t count = 2 + scheduler_.draw_index(7); count > 0; --count)
+    for (std::size_t count = 2 + scheduler_.draw_index(environment_.has_slow_commits ? 20 : 7);
+         count > 0; --count)
       start_task(run_clients());
     run_until(kWorkloadDuration, [&] { return environment_.result.violation.has_value(); });
     environment_.is_workload_over = true;
@@ -175,7 +183,7 @@ class Simulation {
 
   Environment& environment_;
   simulator::Scheduler& scheduler_ = environment_.scheduler;
-  const Workload workload_ = Workload::generate_workload(scheduler_);
+  const Workload workload_ = Workload::generate_workload(environment_);
   Runtime runtime_{0, 1};
   Bucket bucket_;
   IsolationChecker isolation_checker_{environment_, bucket_};
@@ -203,12 +211,23 @@ std::size_t draw_pending_size(const TableAccess*, TableId) {
   return is_large ? std::size_t{1} << 40 : 0;
 }
 
+Task<Result<PreparedCommit>> prepare_without_delay(const WriteSet&, Uploader&, ObjectCache&) asm(
+    "__real__ZN9fenceline14prepare_commitERKNS_8WriteSetERNS_8UploaderERNS_11ObjectCacheE");
+/// Replaces `prepare_commit`, so that commits queue behind it and are shared.
+Task<Result<PreparedCommit>> prepare_with_delay(const WriteSet&, Uploader&, ObjectCache&) asm(
+    "__wrap__ZN9fenceline14prepare_commitERKNS_8WriteSetERNS_8UploaderERNS_11ObjectCacheE");
+Task<Result<PreparedCommit>> prepare_with_delay(const WriteSet& write_set, Uploader& uploader,
+                                                ObjectCache& cache) {
+  return delay_preparation(prepare_without_delay(write_set, uploader, cache));
+}
+
 simulator::SeedResult run_simulation(std::uint64_t seed, Defect defect, bool is_traced) {
   simulator::Scheduler scheduler(seed);
   simulator::SeedResult result;
   pool_simulator::run_in_virtual_time(scheduler, [&] {
     Environment environment{scheduler, result, is_traced};
     environment.escalation_probability = scheduler.draw_chance(0.5) ? 0.2 : 0;
+    environment.has_slow_commits = scheduler.draw_chance(0.4);
     current_environment = &environment;
     Simulation(environment).run_phases(defect);
     current_environment = nullptr;
