@@ -239,7 +239,8 @@ CHILD_ROW_COUNT = "SELECT row_count FROM fenceline.tables WHERE table_name = 'ch
     ("script", "query"),
     [
         (
-            f"BEGIN; INSERT INTO parent VALUES (1); UPDATE parent SET id = 10 + ({CHILD_ROW_COUNT})",
+            f"""BEGIN; INSERT INTO parent VALUES (1);
+            UPDATE parent SET id = 10 + ({CHILD_ROW_COUNT})""",
             "SELECT id - 10 FROM parent",
         ),
         (

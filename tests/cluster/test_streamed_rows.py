@@ -2,7 +2,6 @@
 
 import contextlib
 
-import psycopg
 import pytest
 from support.cluster import Cluster
 
