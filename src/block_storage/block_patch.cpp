@@ -83,14 +83,12 @@ Task<Status> read_input_groups(CacheReader cache, const Block& block,
                                PatchInput& input) {
   Extent source = block.row_groups[ordinals.front()].extent;
   if (ordinals.size() > 1) source = block.get_file(block.get_file_index(source)).get_extent();
-  std::optional<SharedBytes> bytes = find_in_written_block(*cache, block, source);
-  if (!bytes) {
-    CO_ASSIGN_OR_RETURN(bytes, co_await cache.await_read(
-                                   cache->get_local_reader().read_uncached(source, request_class)));
-  }
+  CO_ASSIGN_OR_RETURN(
+      const SharedBytes bytes,
+      co_await cache.await_read(cache->get_local_reader().read_uncached(source, request_class)));
   for (const std::size_t ordinal : ordinals) {
     const Extent& extent = block.row_groups[ordinal].extent;
-    input.emplace(ordinal, bytes->slice(extent.offset - source.offset, extent.size));
+    input.emplace(ordinal, bytes.slice(extent.offset - source.offset, extent.size));
   }
   co_return Status();
 }
@@ -205,8 +203,18 @@ bool can_patch_block(const TableDefinition& definition, const Block& block, cons
 
 Task<Result<PatchInput>> read_patch_input(CacheReader cache, const Block& block, RowDelta delta,
                                           RequestClass request_class) {
-  const std::vector<std::vector<std::size_t>> selected = select_input_groups(block, delta);
+  std::vector<std::vector<std::size_t>> selected = select_input_groups(block, delta);
   PatchInput input;
+  // The statements have just read the changed row groups, and the table's commits await each
+  // request.
+  for (std::vector<std::size_t>& ordinals : selected) {
+    std::erase_if(ordinals, [&](std::size_t ordinal) {
+      const Extent& extent = block.row_groups[ordinal].extent;
+      std::optional<SharedBytes> bytes = find_in_written_block(*cache, block, extent);
+      if (!bytes) bytes = cache->get_memory().find_bytes(extent);
+      return bytes && input.emplace(ordinal, *std::move(bytes)).second;
+    });
+  }
   std::vector<std::span<const std::size_t>> reads;
   for (const std::span<const std::size_t> ordinals : selected) {
     const std::size_t step = ordinals.size() > kMaxRangedReadCount ? ordinals.size() : 1;

@@ -55,7 +55,7 @@ void WriteHistory::remove_writes(const Record& record) {
 void WriteHistory::record_decision(const ProposalPointer& proposal, Lsn oldest_pinned_lsn) {
   const auto entry = undecided_.extract(proposal);
   if (!entry) return;
-  const std::shared_ptr<Record> record = entry.mapped();
+  const std::shared_ptr<Record>& record = entry.mapped();
   record->proposal.reset();
   if (!record->lsn) return remove_writes(*record);
   for (const std::size_t hash : record->target_hashes) {

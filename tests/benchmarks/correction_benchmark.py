@@ -56,10 +56,12 @@ def measure_run(cluster, directory, arguments, session_count):
         before["bytes"], "uploaded"
     )
     put_count = sum_counters(after["requests"], "PUT") - sum_counters(before["requests"], "PUT")
+    get_count = sum_counters(after["requests"], "GET") - sum_counters(before["requests"], "GET")
     print(
         f"sessions={session_count} transactions_per_s={count / arguments.seconds:.0f} "
         f"p50_ms={percentiles[49]:.0f} p99_ms={percentiles[98]:.0f} "
-        f"uploaded_kb_each={uploaded_size / count / 1000:.0f} puts_each={put_count / count:.2f}",
+        f"uploaded_kb_each={uploaded_size / count / 1000:.0f} puts_each={put_count / count:.2f} "
+        f"gets_each={get_count / count:.2f}",
         flush=True,
     )
     return count

@@ -4,6 +4,7 @@ import os
 import random
 
 import pytest
+from support.cluster import Cluster
 from support.interleavings import SESSION_COUNT, record_steps, replay_steps
 
 SETUP = """DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, v int);
@@ -50,6 +51,12 @@ SCRIPTS = {
     "waiting_table_lock_precedes_later_writers": """0 DELETE FROM t WHERE id = 1
         | 1 LOCK t IN SHARE MODE | 2 LOCK t IN ROW EXCLUSIVE MODE NOWAIT""",
 }
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), "--lease-period=60s", replicas=0) as running:
+        yield running
 
 
 def compare_steps(cluster, postgres, isolation_level, steps):

@@ -99,6 +99,25 @@ def test_writers_with_key_locks_do_not_deadlock_in_large_writes(connect):
     assert fetch_sums(writers[0]) == [6002, 0]
 
 
+def test_unique_index_holds_for_writers_of_different_keys(cluster, connect, executor):
+    first = connect()
+    first.execute("DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE)")
+    first.execute("BEGIN; INSERT INTO t VALUES (1, 7)")
+    second = start_blocked_statement(cluster, executor, connect(), "INSERT INTO t VALUES (2, 7)")
+    sql = "INSERT INTO t VALUES (3, 7) ON CONFLICT DO NOTHING"
+    third = start_blocked_statement(cluster, executor, connect(), sql)
+    first.execute("COMMIT")
+    assert (second.exception().sqlstate, third.result().rowcount) == ("23505", 0)
+
+
+def test_table_lock_needs_a_privilege_for_its_mode(cluster, connect):
+    connect().execute("CREATE USER inserter PASSWORD 'p'; GRANT INSERT ON t TO inserter")
+    with cluster.connect(user="inserter", password="p") as client:
+        client.execute("BEGIN; LOCK t IN ROW EXCLUSIVE MODE")
+        with expect_error("42501"):
+            client.execute("LOCK t IN SHARE MODE")
+
+
 def test_deadlock_of_keys_fails_the_last_request(cluster, connect, executor):
     first, second = connect(), connect()
     first.execute(f"BEGIN; {format_correction(1)}")
@@ -181,10 +200,7 @@ def test_compaction_restores_the_size_beside_an_open_transaction(cluster, connec
         return metrics["fenceline_compacted_partitions_total"]
 
     compaction_count = count_compactions()
-    for first in (0, 5000, 10000):
-        client.execute(
-            f"UPDATE t SET v = 1 WHERE id % 1000 = 0 AND id - {first} BETWEEN 0 AND 4999"
-        )
+    client.execute("UPDATE t SET v = 1 WHERE id % 1000 = 0 AND id < 15000")
     wait_until(lambda: client.execute(query).fetchone()[0] < 1.01 * fresh_size)
     wait_until(lambda: count_compactions() > compaction_count)
     holder.execute("COMMIT")
