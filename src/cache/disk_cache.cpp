@@ -213,6 +213,15 @@ void DiskCache::write_derived(const Extent& source, std::string_view parameter,
   enforce_limits();
 }
 
+void DiskCache::erase_all_entries() {
+  const std::scoped_lock lock(write_mutex_);
+  while (!segments_.empty()) {
+    // An eviction would otherwise append the used entries again.
+    index_.erase_segment(segments_.front()->id);
+    evict_segment();
+  }
+}
+
 void DiskCache::reserve_space(std::uint64_t size) {
   const std::scoped_lock lock(write_mutex_);
   reserved_size_ = std::min(size, capacity_);

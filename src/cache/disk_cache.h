@@ -43,6 +43,8 @@ class DiskCache {
                                           bool may_block = true);
   void write_derived(const Extent& source, std::string_view parameter, std::string_view value);
 
+  void erase_all_entries();
+
   /// Leaves `size` bytes of the capacity to another user of the disk, and evicts what exceeds the
   /// rest.
   void reserve_space(std::uint64_t size);

@@ -21,6 +21,14 @@ DiskTier::DiskTier(const std::filesystem::path& directory, std::uint64_t capacit
   resize_demand_cache();
 }
 
+Task<> DiskTier::erase_demand_cache() {
+  const auto erase_entries = [this] {
+    cache_.erase_all_entries();
+    return true;
+  };
+  co_await run_on(write_loop_.get_executor(), erase_entries);
+}
+
 bool DiskTier::contains(const Extent& extent) const {
   return pieces_.contains_range(extent.object, {extent.offset, extent.size}) ||
          cache_.contains(extent);

@@ -41,6 +41,9 @@ class DiskTier {
   /// Those threads, for other work on whole pieces.
   Executor get_fill_executor() const { return fill_loop_.get_executor(); }
 
+  /// Deletes the files of the demand-filled cache, after the writes that have been offered.
+  Task<> erase_demand_cache();
+
   /// For its methods that do not block.
   ResidentStore& get_resident_store() { return pieces_; }
   std::uint64_t get_capacity() const { return capacity_; }

@@ -22,6 +22,17 @@ void Catalog::reset_tables(Lsn lsn, std::span<const TableChange> tables) {
   install_snapshot(CatalogSnapshot().apply_changes(lsn, tables));
 }
 
+std::shared_ptr<const HistoryState> Catalog::get_history() const {
+  const std::scoped_lock lock(mutex_);
+  return history_;
+}
+
+void Catalog::set_history(HistoryState history) {
+  std::shared_ptr<const HistoryState> other = std::make_shared<HistoryState>(std::move(history));
+  const std::scoped_lock lock(mutex_);
+  history_.swap(other);
+}
+
 void Catalog::install_snapshot(CatalogSnapshot snapshot) {
   // Not make_shared: a weak pointer would keep its memory allocated.
   std::shared_ptr<const CatalogSnapshot> other(new CatalogSnapshot(std::move(snapshot)));

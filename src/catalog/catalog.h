@@ -7,6 +7,7 @@
 
 #include "catalog/catalog_snapshot.h"
 #include "catalog/table_version.h"
+#include "log/history_state.h"
 
 namespace fenceline {
 
@@ -21,6 +22,11 @@ class Catalog {
   void apply_commit(Lsn lsn, std::span<const TableChange> changes);
   /// Replaces all tables with those of a checkpoint.
   void reset_tables(Lsn lsn, std::span<const TableChange> tables);
+
+  /// Includes each commit of a snapshot that was taken before the call.
+  std::shared_ptr<const HistoryState> get_history() const;
+  /// Precedes `apply_commit` and `reset_tables` for the commits that `history` includes.
+  void set_history(HistoryState history);
 
   /// Returns false if `deadline` expires before the snapshot reaches `lsn`.
   Task<bool> wait_for_lsn(Lsn lsn, Deadline deadline);
@@ -50,6 +56,7 @@ class Catalog {
   ObjectCache& cache_;
   mutable std::mutex mutex_;
   std::shared_ptr<const CatalogSnapshot> snapshot_ = std::make_shared<CatalogSnapshot>();
+  std::shared_ptr<const HistoryState> history_ = std::make_shared<HistoryState>();
   /// Set when `snapshot_` is replaced.
   std::shared_ptr<Event> replaced_ = std::make_shared<Event>();
   std::deque<std::pair<Lsn, std::weak_ptr<const CatalogSnapshot>>> earlier_snapshots_;

@@ -51,8 +51,7 @@ Result<std::vector<ObjectReference>> list_child_objects(const ObjectReference& o
 Task<Result<std::vector<ObjectReference>>> read_child_objects(ObjectReader& reader,
                                                               ObjectReference object,
                                                               RequestOptions options) {
-  if (object.id.kind == ObjectKind::kBlock || object.id.kind == ObjectKind::kIndex)
-    co_return std::vector<ObjectReference>();
+  if (!has_child_objects(object.id.kind)) co_return std::vector<ObjectReference>();
   CO_ASSIGN_OR_RETURN(const ObjectContent content,
                       co_await reader.read_object(format_object_key(object.id), options));
   co_return list_child_objects(object, content.bytes.get_view());

@@ -12,6 +12,10 @@ struct Manifest;
 /// Receives the object if it is a manifest, and otherwise each of its inline manifests.
 using ManifestVisitor = std::function<void(const Manifest&)>;
 
+constexpr bool has_child_objects(ObjectKind kind) {
+  return kind != ObjectKind::kBlock && kind != ObjectKind::kIndex;
+}
+
 /// Returns the objects that `object`, whose content is `bytes`, references directly.
 [[nodiscard]] Result<std::vector<ObjectReference>> list_child_objects(
     const ObjectReference& object, std::string_view bytes,

@@ -133,6 +133,9 @@ void add_protocol_options(CLI::App& serve, ReplicationOptions& options) {
                       "Refuse queries after being cut off for this long; 0 is unlimited");
   add_duration_option(serve, "--retention", protocol.retention,
                       "How long unreferenced objects are kept");
+  protocol.history_retention = std::chrono::days(7);
+  add_duration_option(serve, "--history-retention", protocol.history_retention,
+                      "How long former table versions can be read and restored; 0 keeps none");
   serve
       .add_option("--checkpoint-interval", protocol.checkpoint_interval,
                   "Log slots between checkpoints")

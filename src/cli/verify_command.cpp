@@ -20,6 +20,10 @@ Status print_verification(const VerifyOptions& options) {
   for (const std::string& problem : report.problems) fmt::println("damaged: {}", problem);
   if (report.unrecorded_end) fmt::println("unconfirmed: {}", *report.unrecorded_end);
   for (const std::string& key : report.orphan_keys) fmt::println("orphan: {}", key);
+  if (report.history_object_count > 0) {
+    fmt::println("history: history_objects={} history_bytes={}", report.history_object_count,
+                 report.history_byte_count);
+  }
   fmt::println(
       "lsn={} tables={} objects={} bytes={} damaged={} uncommitted={} awaiting_collection={} "
       "orphans={}",

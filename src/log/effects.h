@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/time/time.h>
+
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -78,6 +80,8 @@ class EffectQueue {
  public:
   /// The driver calls this before each event.
   void set_time(TimePoint now) { now_ = now; }
+  /// The wall clock only dates commits.
+  void set_wall_time(absl::Time now) { wall_time_ = now; }
   /// Declares that the driver performs listings, which omit a new object for at most `delay`.
   void set_listing_delay(Duration delay) { listing_delay_ = delay; }
   std::vector<std::pair<EffectId, Effect>> take_effects() { return std::exchange(queued_, {}); }
@@ -91,6 +95,7 @@ class EffectQueue {
 
   std::optional<std::string> stop_reason_;
   TimePoint now_;
+  absl::Time wall_time_;
   std::optional<Duration> listing_delay_;
   EffectId last_id_ = 0;
   std::vector<std::pair<EffectId, Effect>> queued_;
@@ -105,6 +110,7 @@ class Effects {
   Effects(const Effects&) = delete;
 
   TimePoint get_time() const { return queue_.now_; }
+  absl::Time get_wall_time() const { return queue_.wall_time_; }
   /// See `EffectQueue::set_listing_delay`.
   std::optional<Duration> get_listing_delay() const { return queue_.listing_delay_; }
   void request_effect(Effect effect, Continuation continuation);

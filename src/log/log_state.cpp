@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "common/checksum.h"
+#include "log/history_format.pb.h"
 
 namespace fenceline {
 namespace {
@@ -21,10 +22,70 @@ Status apply_change(LogState& state, const TableChange& change) {
   return {};
 }
 
+/// Precedes the changes of `record`. Leaves in `garbage` only what no table version has referenced.
+Status append_history(LogState& state, const proto::LogRecord& record,
+                      proto::GarbageBatch& garbage) {
+  proto::HistoryCommit commit;
+  commit.set_lsn(state.lsn.get_next().value);
+  commit.set_time(record.time());
+  if (!commit.mutable_description()->ParseFromString(record.description())) {
+    return make_error(ErrorCode::kCorruptData, "log slot={} has a malformed commit description",
+                      state.next_slot);
+  }
+  for (const proto::TableChange& change : record.changes()) {
+    TableChange undo_change{TableId{change.table_id()}};
+    if (const auto entry = state.tables.find(undo_change.id); entry != state.tables.end())
+      undo_change.new_entry = entry->second;
+    proto::TableChange& message = *commit.add_undo_changes();
+    encode_change(undo_change, message);
+    if (change.has_new_entry()) *message.mutable_base_version() = change.new_entry().version();
+  }
+  for (const proto::Garbage& unlinked : record.garbage()) {
+    if (unlinked.object().epoch() != state.get_epoch().value ||
+        unlinked.object().transaction_sequence() != record.transaction_sequence()) {
+      *commit.add_unlinked_objects() = unlinked;
+    } else if (unlinked.is_recursive()) {
+      *commit.add_unused_trees() = unlinked.object();
+    } else {
+      *garbage.add_objects() = unlinked;
+    }
+  }
+  state.history.append_commit(std::move(commit));
+  return {};
+}
+
+void finish_transaction(LogState& state, std::uint64_t sequence, proto::GarbageBatch garbage) {
+  state.epochs[state.get_epoch()].committed_sequences.insert(sequence);
+  garbage.set_lsn(state.lsn.value);
+  if (garbage.objects_size() > 0) state.garbage.append_batch(garbage);
+}
+
+Status apply_history_update(LogState& state, const proto::LogRecord& record) {
+  proto::HistoryUpdate update;
+  if (!update.ParseFromString(record.history_update()) || !state.history.check_update(update) ||
+      Lsn{update.horizon_lsn()} > state.lsn ||
+      Lsn{update.released_lsn()} > state.history.horizon_lsn) {
+    return make_error(ErrorCode::kCorruptData, "log slot={} has an invalid update of the history",
+                      state.next_slot);
+  }
+  state.history.apply_update(update);
+  proto::GarbageBatch garbage;
+  *garbage.mutable_objects() = record.garbage();
+  finish_transaction(state, record.transaction_sequence(), std::move(garbage));
+  return {};
+}
+
 Result<Commit> apply_commit(LogState& state, const proto::LogRecord& record) {
   if (state.pending_intents.erase(record.transaction_sequence()) == 0) {
     return make_error(ErrorCode::kCorruptData, "log slot={} commits sequence={} without an intent",
                       state.next_slot, record.transaction_sequence());
+  }
+  proto::GarbageBatch garbage;
+  if (record.has_description() || state.history.is_active(state.lsn)) {
+    RETURN_IF_ERROR(append_history(state, record, garbage));
+  } else {
+    state.history.skip_commit(state.lsn.get_next(), absl::FromUnixMicros(record.time()));
+    *garbage.mutable_objects() = record.garbage();
   }
   state.lsn = state.lsn.get_next();
   Commit commit{state.lsn};
@@ -32,13 +93,7 @@ Result<Commit> apply_commit(LogState& state, const proto::LogRecord& record) {
     ASSIGN_OR_RETURN(commit.changes.emplace_back(), decode_change(message));
     RETURN_IF_ERROR(apply_change(state, commit.changes.back()));
   }
-  state.epochs[state.get_epoch()].committed_sequences.insert(record.transaction_sequence());
-  if (record.garbage_size() > 0) {
-    proto::GarbageBatch batch;
-    batch.set_lsn(state.lsn.value);
-    *batch.mutable_objects() = record.garbage();
-    state.garbage.append_batch(batch);
-  }
+  finish_transaction(state, record.transaction_sequence(), std::move(garbage));
   return commit;
 }
 
@@ -83,6 +138,9 @@ Result<std::vector<Commit>> LogState::apply_slot(const proto::LogSlot& slot,
       case proto::LogRecord::COLLECTED:
         garbage.remove_batches(record.collected_count());
         for (const auto& batch : record.deferred_batches()) garbage.append_batch(batch);
+        break;
+      case proto::LogRecord::HISTORY:
+        RETURN_IF_ERROR(apply_history_update(*this, record));
         break;
       default:
         return make_error(ErrorCode::kCorruptData, "log slot={} has a record of unknown type={}",
@@ -142,6 +200,7 @@ Checkpoint encode_checkpoint(const LogState& state) {
   for (const auto& [sequence, intent] : state.pending_intents)
     *snapshot.add_pending_intents() = intent;
   state.garbage.encode_batches(snapshot);
+  snapshot.set_history(state.history.encode_state());
   for (const auto& [epoch, epoch_state] : state.epochs) {
     proto::EpochState& message = *snapshot.add_epochs();
     message.set_epoch(epoch.value);
@@ -175,6 +234,7 @@ Result<LogState> decode_checkpoint(const Checkpoint& checkpoint) {
     state.pending_intents.emplace(intent.transaction_sequence(), intent);
   }
   ASSIGN_OR_RETURN(state.garbage, GarbageQueue::decode_batches(snapshot));
+  ASSIGN_OR_RETURN(state.history, HistoryState::decode_state(snapshot.history(), state.lsn));
   for (const proto::EpochState& epoch : snapshot.epochs()) {
     state.epochs[Epoch{epoch.epoch()}] = {
         epoch.takeover_slot(),

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "log/garbage_queue.h"
+#include "log/history_state.h"
 #include "log/log_format.h"
 
 namespace fenceline {
@@ -57,6 +58,7 @@ struct LogState {
   std::map<std::uint64_t, proto::LogRecord> pending_intents;
   GarbageQueue garbage;
   std::map<Epoch, EpochState> epochs;
+  HistoryState history;
 };
 
 struct Checkpoint {

@@ -45,6 +45,8 @@ std::string format_loss_id(const VerificationReport& losses, Lsn lsn) {
 /// Names the damaged tables, and the option that accepts `losses`.
 std::string format_acceptance(const VerificationReport& losses, const LogState& state) {
   std::string text;
+  if (losses.intact_history_lsn)
+    text += fmt::format(" and end the history before lsn={}", *losses.intact_history_lsn);
   for (const TableId table : losses.damaged_tables) {
     text += fmt::format(" and {} table {}",
                         losses.lost_tables.contains(table) ? "drop" : "lose a part of",
@@ -245,6 +247,11 @@ class Reincarnation {
     for (const TableId table : losses.lost_tables) {
       spdlog::warn("dropping table {}", format_table_name(log.state, table));
       log.state.tables.erase(table);
+    }
+    if (losses.intact_history_lsn) {
+      // A restore would not notice a missing block. No time is known at which that commit was last.
+      log.state.history.horizon_lsn = *losses.intact_history_lsn;
+      log.state.history.horizon_time = absl::Now();
     }
     CO_ASSIGN_OR_RETURN(const auto unlogged_epochs, co_await find_unlogged_epochs(log.state));
     // Without a lease its period is unknown, so a primary can be between two renewals. Only a fence

@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "block_storage/manifest.h"
 #include "catalog/object_graph.h"
 #include "common/concurrency.h"
+#include "history/history_inventory.h"
 #include "object_store/store_checks.h"
 #include "object_store/transfer_time.h"
 
@@ -70,6 +72,54 @@ class Verifier {
     co_return Status();
   }
 
+  /// Follows `verify_tables`. An object counts for the newest version that references it.
+  Task<Status> verify_history() {
+    const ObjectLoader load_object = make_store_loader(reader_);
+    const auto load_with_retries = [&](ObjectReference object) {
+      return retry_after_corruption(std::bind_front(load_object, object));
+    };
+    const HistoryReader history(
+        load_with_retries,
+        std::make_shared<CatalogSnapshot>(CatalogSnapshot().apply_changes(state_.lsn, {})),
+        std::make_shared<HistoryState>(state_.history));
+    CO_ASSIGN_OR_RETURN(HistoryInventory inventory, co_await list_history_objects(history));
+    unlinked_objects_ = std::move(inventory.unlinked_objects);
+    // By kind, so that each object follows all its parents.
+    std::map<ObjectKind, std::map<ObjectId, std::pair<Lsn, ObjectReference>>> pending;
+    const auto add_object = [&](Lsn lsn, const ObjectReference& object) {
+      if (referenced_.contains(object.id)) return;
+      const ObjectKind kind =
+          has_child_objects(object.id.kind) ? object.id.kind : ObjectKind::kHistory;
+      auto& entry = pending[kind][object.id];
+      entry = {std::max(entry.first, lsn), object};
+    };
+    for (const auto& [lsn, object] : inventory.former_versions) add_object(lsn, object);
+    for (const auto& [lsn, object] : inventory.segment_objects) {
+      lsn > state_.history.horizon_lsn ? add_object(lsn, object)
+                                       : unlinked_objects_.push_back({object});
+    }
+    while (!pending.empty()) {
+      const auto level =
+          pending.begin()->second | std::views::values | std::ranges::to<std::vector>();
+      pending.erase(pending.begin());
+      const auto verify_entry = [&](std::size_t index) -> Task<Status> {
+        const auto& [lsn, object] = level[index];
+        ++report.history_object_count;
+        report.history_byte_count += object.size;
+        CO_ASSIGN_OR_RETURN(const ObjectResult children, co_await check_object(object));
+        if (children.objects) {
+          for (const ObjectReference& child : *children.objects) add_object(lsn, child);
+        } else {
+          report.intact_history_lsn = std::max(report.intact_history_lsn.value_or(lsn), lsn);
+        }
+        co_return Status();
+      };
+      CO_RETURN_IF_ERROR(
+          co_await run_concurrently(level.size(), kMaxConcurrentReads, verify_entry));
+    }
+    co_return Status();
+  }
+
   /// Reads each fence, because a listing can include deleted objects.
   Task<Status> verify_fences() {
     std::vector<Epoch> epochs;
@@ -88,6 +138,11 @@ class Verifier {
         garbage_.insert(object.id);
         if (garbage.is_recursive()) roots.push_back(object);
       }
+    }
+    for (const Garbage& unlinked : unlinked_objects_) {
+      if (referenced_.contains(unlinked.object.id)) continue;
+      garbage_.insert(unlinked.object.id);
+      if (unlinked.is_recursive) roots.push_back(unlinked.object);
     }
     const auto start_tree = [&](std::size_t index) { return add_garbage_tree(roots[index]); };
     co_return co_await run_concurrently(roots.size(), kMaxConcurrentReads, start_tree);
@@ -123,6 +178,11 @@ class Verifier {
   VerificationReport report;
 
  private:
+  struct ObjectResult {
+    /// Its children, or why it is missing or damaged.
+    Result<std::vector<ObjectReference>> objects;
+  };
+
   Task<Result<bool>> check_existence(std::string key) {
     const ByteRange first_byte{0, 1};
     const auto bytes = co_await reader_.read_range(std::move(key), first_byte, make_options());
@@ -188,10 +248,10 @@ class Verifier {
       report.intact_row_counts[table] += block->second;
   }
 
-  Task<Status> verify_object(TableId table, ObjectReference object) {
-    referenced_.insert(object.id);
-    ++report.object_count;
-    report.byte_count += object.size;
+  /// Records `object` as referenced, and its problem if it has one. Errors: those of the store.
+  Task<Result<ObjectResult>> check_object(ObjectReference object) {
+    // Clones share objects.
+    const bool is_first_reference = referenced_.insert(object.id).second;
     const std::string key = format_object_key(object.id);
     const bool is_data =
         object.id.kind == ObjectKind::kBlock || object.id.kind == ObjectKind::kIndex;
@@ -201,9 +261,8 @@ class Verifier {
       const ByteRange last_byte{object.size - 1, 1};
       const auto bytes = co_await reader_.read_range(key, last_byte, make_options());
       if (bytes) {
-        ++report.unverified_count;
-        count_intact_rows(table, object.id);
-        co_return Status();
+        report.unverified_count += is_first_reference ? 1 : 0;
+        co_return ObjectResult();
       }
     }
     if (!results_.contains(object.id)) {
@@ -214,13 +273,23 @@ class Verifier {
       results_.emplace(object.id, std::move(result));
     }
     const auto& children = results_.at(object.id);
+    if (!children && is_first_reference) report.problems.push_back(children.error().message);
+    has_unknown_references_ |= !children && !is_data;
+    co_return ObjectResult{children};
+  }
+
+  Task<Status> verify_object(TableId table, ObjectReference object) {
+    if (!referenced_.contains(object.id)) {
+      ++report.object_count;
+      report.byte_count += object.size;
+    }
+    CO_ASSIGN_OR_RETURN(const ObjectResult result, co_await check_object(object));
+    const auto& children = result.objects;
     if (children) {
       count_intact_rows(table, object.id);
       for (const ObjectReference& child : *children) next_level_.emplace_back(table, child);
       co_return Status();
     }
-    report.problems.push_back(children.error().message);
-    has_unknown_references_ |= !is_data;
     if (children.error().code == ErrorCode::kUnsupportedFormatVersion) co_return Status();
     report.damaged_tables.insert(table);
     report.damaged_objects.emplace(object.id, table);
@@ -252,6 +321,7 @@ class Verifier {
   std::vector<std::pair<TableId, ObjectReference>> next_level_;
   absl::flat_hash_map<ObjectId, std::uint64_t> block_row_counts_;
   absl::flat_hash_set<ObjectId> referenced_;
+  std::vector<Garbage> unlinked_objects_;
   absl::flat_hash_set<ObjectId> garbage_;
   absl::flat_hash_set<TransactionId> abandoned_;
 };
@@ -270,6 +340,7 @@ Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWri
                         co_await audit_stored_log(reader, &lister, incarnation));
     Verifier verifier(reader, log, objects, true, results);
     CO_RETURN_IF_ERROR(co_await verifier.verify_tables());
+    CO_RETURN_IF_ERROR(co_await verifier.verify_history());
     if (verifier.has_unconfirmed_loss()) continue;
     CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
     CO_RETURN_IF_ERROR(co_await verifier.find_garbage());
@@ -305,6 +376,7 @@ Task<Result<VerificationReport>> find_missing_objects(ObjectReader& reader, Obje
   verifier.counts_rows = true;
   CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
   CO_RETURN_IF_ERROR(co_await verifier.verify_tables());
+  CO_RETURN_IF_ERROR(co_await verifier.verify_history());
   co_return std::move(verifier.report);
 }
 

@@ -14,6 +14,11 @@ struct VerificationReport {
   std::size_t table_count = 0;
   std::size_t object_count = 0;
   std::uint64_t byte_count = 0;
+  /// The further objects that only the history references.
+  std::size_t history_object_count = 0;
+  std::uint64_t history_byte_count = 0;
+  /// The first position from which none of those is missing or damaged, if one is.
+  std::optional<Lsn> intact_history_lsn;
   /// One for each referenced object that is missing or does not match its checksum, for each
   /// missing fence, and for a log that lacks slots.
   std::vector<std::string> problems;

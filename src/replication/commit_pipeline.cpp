@@ -6,6 +6,7 @@
 
 #include "common/assertion.h"
 #include "common/checksum.h"
+#include "log/history_format.pb.h"
 
 namespace fenceline {
 namespace {
@@ -37,8 +38,34 @@ proto::LogRecord& add_record(proto::LogSlot& slot, proto::LogRecord::Type type,
   return record;
 }
 
-void add_commit_record(proto::LogSlot& slot, const CommitProposal& proposal) {
+template <typename Message>
+Message parse_proposed_message(const std::string& bytes) {
+  Message message;
+  FENCELINE_ASSERT(message.ParseFromString(bytes));
+  return message;
+}
+
+bool is_history_update(const CommitProposal& proposal) { return !proposal.history_update.empty(); }
+
+Status check_history(const HistoryState& history, const CommitProposal& proposal) {
+  if (is_history_update(proposal)) {
+    return history.check_update(
+        parse_proposed_message<proto::HistoryUpdate>(proposal.history_update));
+  }
+  return history.check_commit(
+      parse_proposed_message<proto::CommitDescription>(proposal.description));
+}
+
+void add_commit_record(proto::LogSlot& slot, const CommitProposal& proposal, absl::Time time,
+                       bool enters_history) {
   proto::LogRecord& record = add_record(slot, proto::LogRecord::COMMIT, proposal);
+  if (is_history_update(proposal)) {
+    record.set_type(proto::LogRecord::HISTORY);
+    record.set_history_update(proposal.history_update);
+  } else {
+    record.set_time(absl::ToUnixMicros(time));
+    if (enters_history) record.set_description(proposal.description);
+  }
   for (const Garbage& garbage : proposal.garbage) {
     proto::Garbage& message = *record.add_garbage();
     encode_reference(garbage.object, *message.mutable_object());
@@ -90,8 +117,13 @@ void CommitPipeline::propose_commit(CommitProposal proposal) {
   FENCELINE_ASSERT(!open_transactions_.at(proposal.sequence).is_proposed);
   open_transactions_.at(proposal.sequence).is_proposed = true;
   pending_.push_back({std::move(proposal), effects_.get_time() + options_.commit_timeout});
+  const bool is_update = is_history_update(pending_.back().proposal);
+  pending_.back().depends_on_history =
+      is_update || has_restore(parse_proposed_message<proto::CommitDescription>(
+                       pending_.back().proposal.description));
   if (const GarbageQueue& garbage = log_.get_state().garbage;
-      garbage.get_byte_count() >= options_.max_garbage_queue_size) {
+      !is_update && garbage.get_byte_count() + log_.get_state().history.recent_byte_count >=
+                        options_.max_garbage_queue_size) {
     reject_proposal(pending_.back(),
                     make_error(ErrorCode::kProgramLimitExceeded,
                                "the transaction was not committed: the garbage of {} transactions "
@@ -213,15 +245,26 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
                .first->second == change.base_version;
   };
   Lsn lsn = log_.get_state().lsn;
+  // A slot has one record that depends on the history, which the applied state can thus validate.
+  bool has_history_dependent = false;
+  bool has_restore_record = false;
+  // It must not follow a commit that skips the history either, since that advances the horizon.
+  const bool skips_history = options_.history_retention == Duration() &&
+                             !log_.get_state().history.is_active(log_.get_state().lsn);
   for (Pending& pending : pending_) {
     CommitProposal& proposal = pending.proposal;
     FENCELINE_ASSERT(pending.phase != Phase::kDecisionSent && !pending.lsn);
     FENCELINE_ASSERT((pending.phase == Phase::kIntentSent) ==
                      log_.get_state().pending_intents.contains(proposal.sequence));
     const bool has_failed = pending.upload_status && !*pending.upload_status;
-    const bool is_ready = pending.phase == Phase::kIntentSent && pending.upload_status &&
-                          std::ranges::none_of(proposal.changes, is_blocked);
+    const bool is_update = is_history_update(proposal);
+    const bool is_ready =
+        (pending.phase == Phase::kIntentSent || is_update) && pending.upload_status &&
+        std::ranges::none_of(proposal.changes, is_blocked) &&
+        !(pending.depends_on_history &&
+          (has_history_dependent || (skips_history && lsn > log_.get_state().lsn)));
     if (!has_failed && !is_ready) {
+      if (is_update) continue;
       if (pending.phase == Phase::kQueued) add_record(slot, proto::LogRecord::INTENT, proposal);
       pending.phase = Phase::kIntentSent;
       for (const TableChange& change : proposal.changes) blocked_tables.insert(change.id);
@@ -237,10 +280,19 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
       add_abort_record(slot, proposal, "a concurrent change failed or timed out");
       continue;
     }
-    add_commit_record(slot, proposal);
+    if (pending.depends_on_history) {
+      if (const Status status = check_history(log_.get_state().history, proposal); !status) {
+        add_abort_record(slot, proposal, status.error().message);
+        continue;
+      }
+      has_history_dependent = true;
+      has_restore_record = !is_update;
+    }
+    add_commit_record(slot, proposal, effects_.get_wall_time(),
+                      !skips_history || has_restore_record);
     FENCELINE_ASSERT(proposal.on_decision != nullptr);
     open_transactions_.erase(proposal.sequence);
-    pending.lsn = lsn = lsn.get_next();
+    pending.lsn = lsn = is_update ? lsn : lsn.get_next();
     for (const TableChange& change : proposal.changes) {
       versions[change.id] =
           change.new_entry.transform([](const auto& entry) { return entry.version; });
@@ -289,10 +341,12 @@ void CommitPipeline::handle_outcome(SlotIndex index, const SharedBytes& bytes,
   for (Pending& pending : pending_) {
     if (!pending.lsn) continue;
     FENCELINE_ASSERT(pending.phase == Phase::kDecisionSent);
-    FENCELINE_ASSERT(late_commit_lsn_ < *pending.lsn && *pending.lsn <= log_.get_state().lsn);
+    const bool is_update = is_history_update(pending.proposal);
+    FENCELINE_ASSERT(is_update || late_commit_lsn_ < *pending.lsn);
+    FENCELINE_ASSERT(*pending.lsn <= log_.get_state().lsn);
     if (pending.proposal.on_decision) {
       acknowledge_commit(index, pending);
-    } else {
+    } else if (!is_update) {
       late_commit_lsn_ = *pending.lsn;
       lease_.record_unknown_outcomes();
     }

@@ -28,6 +28,11 @@ struct CommitProposal {
   std::function<void()> on_durable;
   /// The sessions whose transactions share this commit. The log does not store them.
   std::vector<std::int32_t> process_ids;
+  /// A serialized `proto::CommitDescription`.
+  std::string description;
+  /// A serialized `proto::HistoryUpdate`, in place of `changes`. The proposal then gets a HISTORY
+  /// record instead of an INTENT and a COMMIT.
+  std::string history_update;
 };
 
 /// Takes what the primary sends to its followers.
@@ -96,6 +101,8 @@ class CommitPipeline {
     std::optional<Status> upload_status;
     /// Set while its COMMIT is in the slot being written.
     std::optional<Lsn> lsn;
+    /// Whether it is a restore or an update of the history, which the history's state must allow.
+    bool depends_on_history = false;
   };
 
   struct OpenTransaction {

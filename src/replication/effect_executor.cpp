@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "catalog/object_graph.h"
 #include "common/concurrency.h"
 #include "log/log_format.h"
@@ -12,7 +14,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kBulkTimeout = 60s;
-constexpr std::size_t kMaxConcurrentSubtrees = 4;
+constexpr std::size_t kMaxConcurrentSubtrees = 16;
+/// An interrupted deletion repeats the work on at most this many children of an object.
+constexpr std::size_t kMaxChildBatchSize = 1000;
 
 RequestOptions make_collection_options() {
   return {RequestClass::kCollection, make_deadline(kBulkTimeout)};
@@ -96,13 +100,17 @@ struct EffectExecutor {
     if (!children) co_return std::unexpected(children.error());
     // A child that fails must not keep its siblings.
     Status status;
-    DeleteEffect deletion;
-    const auto descend = [&](std::size_t index) {
-      return add_emptied_child((*children)[index], deletes_corrupt_objects, deletion, status);
-    };
-    CO_RETURN_IF_ERROR(
-        co_await run_concurrently(children->size(), kMaxConcurrentSubtrees, descend));
-    CO_RETURN_IF_ERROR(co_await (*this)(deletion));
+    for (const auto batch : *children | std::views::chunk(kMaxChildBatchSize)) {
+      DeleteEffect deletion;
+      const auto descend = [&](std::size_t index) {
+        return add_emptied_child(std::span(batch)[index], deletes_corrupt_objects, deletion,
+                                 status);
+      };
+      CO_RETURN_IF_ERROR(co_await run_concurrently(batch.size(), kMaxConcurrentSubtrees, descend));
+      if (!deletion.keys.empty() && has_lease && !has_lease())
+        co_return make_error(ErrorCode::kTimeout, "the lease has expired");
+      CO_RETURN_IF_ERROR(co_await (*this)(deletion));
+    }
     co_return status;
   }
 
@@ -122,13 +130,14 @@ struct EffectExecutor {
   ObjectReader& reader;
   ObjectWriter* writer;
   Duration timeout;
+  std::function<bool()> has_lease;
 };
 
 }  // namespace
 
 Task<EffectResult> perform_effect(Effect effect, ObjectReader& reader, ObjectWriter* writer,
-                                  Duration timeout) {
-  const EffectExecutor executor{reader, writer, timeout};
+                                  Duration timeout, std::function<bool()> has_lease) {
+  const EffectExecutor executor{reader, writer, timeout, std::move(has_lease)};
   co_return co_await std::visit(executor, effect);
 }
 

@@ -15,6 +15,9 @@ constexpr std::size_t kMaxBytesPerRound = 1 << 20;
 constexpr std::size_t kDeferredPartCount = 16;
 constexpr Duration kMinRetryDelay = std::chrono::seconds(1);
 constexpr std::size_t kMaxRunningSteps = 8;
+/// The deletion of a table continues after its step has ended, and its batch is deferred.
+constexpr Duration kMaxTableStepDuration = std::chrono::seconds(2);
+constexpr std::size_t kMaxRunningTreeCount = 32;
 constexpr Duration kMinCorruptionPeriod = std::chrono::seconds(10);
 
 }  // namespace
@@ -186,14 +189,25 @@ bool GarbageCollector::is_tree_damaged(const ObjectId& root) const {
 
 GarbageCollector::Step GarbageCollector::make_tree_step(const ObjectReference& root) {
   return [=, this](const std::function<void(bool)>& finish) {
+    const auto is_finished = std::make_shared<bool>();
+    const auto finish_once = [=](bool has_succeeded) {
+      if (!std::exchange(*is_finished, true)) finish(has_succeeded);
+    };
+    const bool is_table = root.id.kind == ObjectKind::kTableVersion;
+    if ((is_table && running_trees_.size() >= kMaxRunningTreeCount) ||
+        !running_trees_.insert(root.id).second) {
+      return effects_.start_timer(Duration(), std::bind_front(finish_once, false));
+    }
+    if (is_table) effects_.start_timer(kMaxTableStepDuration, std::bind_front(finish_once, false));
     request_deletion(DeleteTreeEffect{root, is_tree_damaged(root.id)},
                      [=, this](const EffectResult& result) {
+                       running_trees_.erase(root.id);
                        if (result) {
                          corruption_times_.erase(root.id);
                        } else if (result.error().code == ErrorCode::kCorruptData) {
                          corruption_times_.try_emplace(root.id, waited_time_);
                        }
-                       finish(result.has_value());
+                       finish_once(result.has_value());
                      });
   };
 }

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "replication/checkpointer.h"
@@ -14,7 +15,7 @@ namespace fenceline {
 /// no I/O.
 ///
 /// Invariant: an object stays in the garbage queue until it is deleted, and no object blocks the
-/// queue: a failed step returns to its end as a deferred batch.
+/// queue: a failed or long step returns to its end as a deferred batch.
 ///
 /// Race: a deletion can land after a takeover. That is safe, because no commit makes garbage live
 /// again. A restore does, so a deletion is sent only while the lease is valid.
@@ -60,6 +61,8 @@ class GarbageCollector {
   std::deque<Duration> batch_times_;
   /// The `waited_time_` at which the deletion of each remaining tree first met a corrupt object.
   std::map<ObjectId, Duration> corruption_times_;
+  /// The trees whose deletion is in progress. That of a table can outlast its round.
+  std::set<ObjectId> running_trees_;
   std::map<Epoch, SweepSchedule> epoch_sweeps_;
 
   std::deque<Step> steps_;

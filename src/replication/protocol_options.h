@@ -33,6 +33,8 @@ struct ProtocolOptions {
   Duration commit_timeout = std::chrono::seconds(30);
   /// How long an unreferenced object stays in the store.
   Duration retention = std::chrono::minutes(10);
+  /// How long a replaced table version stays readable. `serve` has another default.
+  Duration history_retention{};
   /// How much longer a statement or a lagging replica can keep such an object.
   Duration max_retention_extension = std::chrono::hours(1);
   /// Commits are refused while the serialized garbage queue has this many bytes. Each server holds

@@ -101,6 +101,7 @@ void ReplicationNode::post_event(std::function<void()> event) {
 void ReplicationNode::apply_event(const std::function<void()>& event) {
   const auto [now, suspension] = staleness_clock_.start_event();
   queue_.set_time(now);
+  queue_.set_wall_time(absl::FromChrono(std::chrono::system_clock::now()));
   if (suspension && node_) node_->get_staleness_tracker().add_suspension(*suspension);
   event();
   if (const auto& reason = queue_.get_stop_reason()) exit_on_foreign_history(*reason);
@@ -127,7 +128,8 @@ Task<> ReplicationNode::run_effect(EffectId id, Effect effect) {
                                 (write != nullptr && write->key.starts_with(kSnapshotPrefix));
   const SuspensionGuard::ClockReadings send_time = SuspensionGuard::read_clocks();
   Task<EffectResult> task =
-      perform_effect(effect, services_.reader, services_.writer, options_.protocol.lease_period);
+      perform_effect(effect, services_.reader, services_.writer, options_.protocol.lease_period,
+                     [this] { return get_role() == ServerRole::kPrimary; });
   if (is_snapshot_work) task = await_on(get_snapshot_executor(), std::move(task));
   const EffectResult result = co_await std::move(task);
   if (const Status status = check_effect_result(effect, result); !status)
@@ -394,6 +396,7 @@ void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {
 void ReplicationNode::handle_slot(const LogState& state, std::span<const Commit> commits) {
   static auto& replay_lsn = get_gauge("fenceline_replay_lsn", "The last commit that is visible");
   if (services_.on_slot) services_.on_slot(state, commits);
+  services_.catalog.set_history(state.history);
   for (const Commit& commit : commits) services_.catalog.apply_commit(commit.lsn, commit.changes);
   FENCELINE_ASSERT(services_.catalog.get_snapshot()->get_lsn() == state.lsn);
   replay_lsn.Set(static_cast<double>(state.lsn.value));
@@ -416,6 +419,7 @@ void ReplicationNode::handle_reset(const LogState& state) {
   for (const auto& [id, entry] : state.tables) tables.push_back({id, {}, entry});
   // As in `handle_slot`, the observer runs before the catalog changes.
   if (services_.on_slot) services_.on_slot(state, {});
+  services_.catalog.set_history(state.history);
   services_.catalog.reset_tables(state.lsn, tables);
   handle_slot(state, {});
 }

@@ -60,6 +60,12 @@ void Filler::notify_plan_change() {
   asio::post(executor_, [this] { wakeup_->set(); });
 }
 
+Task<> Filler::evict_unplanned_pieces() {
+  // A piece is evicted in the tick after its grace period.
+  eviction_tick_count_ = FillScheduler::kGraceTickCount + 2;
+  while (eviction_tick_count_ > 0) co_await sleep_for(kTickInterval);
+}
+
 std::shared_ptr<const FillProgress> Filler::get_progress() const {
   const std::scoped_lock lock(mutex_);
   return progress_;
@@ -135,7 +141,10 @@ void Filler::advance_tick() {
   }
   // Stopping the scheduler's clock extends the grace period of unplanned pieces.
   const bool is_awaiting_plan = plan_->tables.empty() && tick_count_ < kPlanWaitTickCount;
-  if (!is_awaiting_plan && !is_discovering()) scheduler_.advance_tick();
+  if (!is_awaiting_plan && !is_discovering()) {
+    scheduler_.advance_tick();
+    if (eviction_tick_count_ > 0) --eviction_tick_count_;
+  }
   if (tick_count_ % kTableRetryTickCount == 0) {
     for (const TableId id : std::exchange(failed_tables_, {})) mark_table(id);
   }
@@ -210,7 +219,8 @@ FillLimits Filler::compute_limits() const {
   const std::uint64_t usable_size = disk_.get_capacity() - disk_.get_capacity() / kHeadroomFraction;
   const std::uint64_t capacity = usable_size - std::min(usable_size, disk_.get_staged_space());
   return {.capacity = capacity,
-          .retention_size = capacity - std::min(capacity, disk_.get_demand_size()),
+          .retention_size =
+              eviction_tick_count_ > 0 ? 0 : capacity - std::min(capacity, disk_.get_demand_size()),
           .max_transfer_size = max_transfer_size_};
 }
 

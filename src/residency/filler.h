@@ -29,6 +29,9 @@ class Filler {
   void start_filling();
   /// Call it after `CachePool::set_plan`. Otherwise the new plan is noticed at the next tick.
   void notify_plan_change();
+  /// Returns once the pieces that the current tables and plan do not need are off the disk. One
+  /// call at a time.
+  Task<> evict_unplanned_pieces();
 
   /// At most one tick old.
   std::shared_ptr<const FillProgress> get_progress() const;
@@ -71,6 +74,8 @@ class Filler {
   Lsn marked_lsn_;
   std::size_t running_listing_count_ = 0;
   std::uint64_t tick_count_ = 0;
+  /// While positive, no unplanned piece is retained. Any thread may set it.
+  std::atomic<std::uint64_t> eviction_tick_count_ = 0;
   TimePoint next_warning_time_;
   /// Set when the fill loop has work.
   std::shared_ptr<Event> wakeup_ = std::make_shared<Event>();

@@ -6,6 +6,7 @@
 #include "catalog/table_version.h"
 #include "common/checksum.h"
 #include "common/metrics.h"
+#include "log/history_format.pb.h"
 #include "object_store/transfer_time.h"
 #include "residency/fill_fetcher.h"
 
@@ -103,8 +104,19 @@ void StagedLoader::confirm_copies(Lsn copied_lsn) {
 void StagedLoader::handle_slot(const LogState& state, std::span<const Commit> commits) {
   const std::scoped_lock lock(mutex_);
   apply_new_garbage(state.garbage);
+  // A purge need not list each of its objects.
+  const std::uint64_t purge_count = state.history.index->purge_count();
+  if (std::exchange(purge_count_, purge_count) != purge_count)
+    inventory_.expire_objects(TimePoint::max());
   if (inventory_.get_object_count() == 0 || state.epochs.empty()) return;
   for (const Commit& commit : commits) apply_commit(commit);
+  for (const auto& commit :
+       state.history.recent_commits | std::views::reverse | std::views::take(commits.size())) {
+    for (const proto::Garbage& replaced : commit->unlinked_objects()) {
+      if (const Result<ObjectReference> object = decode_reference(replaced.object()))
+        inventory_.remove_object(object->id);
+    }
+  }
   const auto& [epoch, epoch_state] = *state.epochs.rbegin();
   inventory_.close_transactions({epoch, epoch_state.lowest_open_sequence},
                                 {state.lsn, Clock::now()});

@@ -70,6 +70,7 @@ class StagedLoader {
   mutable std::mutex mutex_;
   StagedInventory inventory_;
   BatchIdentity last_batch_;
+  std::uint64_t purge_count_ = 0;
   /// Set and replaced when any load ends.
   std::shared_ptr<Event> load_end_ = std::make_shared<Event>();
   /// Set when `inventory_` may have actions. Only `run_loop` replaces it, and awaits it.

@@ -19,6 +19,8 @@
 #include "common/memory_budget.h"
 #include "common/resident_limit.h"
 #include "common/resource_limits.h"
+#include "history/history_keeper.h"
+#include "history/history_service.h"
 #include "log/database_identity.h"
 #include "log/format_upgrade.h"
 #include "maintenance/compaction_job.h"
@@ -28,6 +30,7 @@
 #include "object_store/store_url.h"
 #include "residency/filler.h"
 #include "residency/staged_loader.h"
+#include "server/cache_eraser.h"
 #include "server/http_listener.h"
 #include "server/residency_service.h"
 #include "server/sql_listener.h"
@@ -118,6 +121,12 @@ class Server {
         "read the log", [&] { return replication_->wait_until_caught_up(make_deadline(1s)); }));
     if (identity.has_earlier_format) RETURN_IF_ERROR(exclude_earlier_release());
     if (filler_) filler_->start_filling();
+    if (DiskTier* disk = cache_->get_local_reader().get_disk()) {
+      cache_eraser_.emplace(*catalog_, *disk, filler_ ? &*filler_ : nullptr,
+                            options_.cache.directory, options_.replication.protocol.retention);
+      run_task(cache_eraser_->erase_after_missed_purge());
+      spawn_task(control_loop_.get_executor(), cache_eraser_->follow_purges());
+    }
     // The members can arrive before the tables.
     if (table_loader_ && has_members_) table_loader_->start_loading_tables();
     RETURN_IF_ERROR(retry_step("find a user", [&] { return wait_for_first_user(); }));
@@ -321,7 +330,15 @@ class Server {
       table_jobs_.emplace(*catalog_, *cache_, *transactions_, *replication_,
                           std::vector{&get_index_job(), &get_compaction_job()},
                           options_.migration_interval);
+      const ProtocolOptions& protocol = options_.replication.protocol;
+      history_keeper_.emplace(
+          *catalog_, *store_, *writer_, *replication_, *replication_,
+          HistoryOptions{.retention = protocol.history_retention,
+                         .damage_timeout = std::max<Duration>(protocol.retention, 10s),
+                         .read_wall_clock = read_wall_clock});
     }
+    history_.emplace(*catalog_, *replication_, history_keeper_ ? &*history_keeper_ : nullptr,
+                     history_loop_.get_executor());
     activity_.emplace(transactions_ ? &transactions_->get_lock_table() : nullptr, [this] {
       const bool has_lease = replication_->get_role() == ServerRole::kPrimary;
       return has_lease ? std::optional(lock_validator_.get_log_epoch()) : std::nullopt;
@@ -334,6 +351,7 @@ class Server {
     services_.emplace(*catalog_, *cache_, transactions_ ? &*transactions_ : nullptr, *replication_,
                       &*lookup_planner_, runtime_, options_.spill_directory,
                       table_jobs_ ? &*table_jobs_ : nullptr, sequences_ ? &*sequences_ : nullptr);
+    services_->history = &*history_;
     services_->activity = &*activity_;
     if (const Duration duration = options_.min_logged_duration; duration >= 0s)
       services_->min_logged_duration = std::chrono::ceil<std::chrono::milliseconds>(duration);
@@ -365,6 +383,7 @@ class Server {
   EventLoopGroup background_loops_{"background", options_.io_thread_count, kBackgroundNiceness};
   EventLoop residency_loop_{"residency", 1, kBackgroundNiceness};
   EventLoop fill_loop_{"fill", 1, kBackgroundNiceness};
+  EventLoop history_loop_{"history"};
   AdmissionController admission_{options_.replication.request_limit};
   std::unique_ptr<TlsIdentity> tls_;
   std::optional<SqlListener> sql_listener_;
@@ -376,6 +395,7 @@ class Server {
   std::optional<Catalog> catalog_;
   std::optional<StagedLoader> staged_loader_;
   std::optional<Filler> filler_;
+  std::optional<CacheEraser> cache_eraser_;
   std::optional<TableLoader> table_loader_;
   std::atomic<bool> has_members_ = false;
   std::optional<ReplicationNode> replication_;
@@ -388,6 +408,8 @@ class Server {
   std::optional<TableJobRunner> table_jobs_;
   std::optional<SequenceAllocator> sequences_;
   std::optional<ActivityRegistry> activity_;
+  std::optional<HistoryKeeper> history_keeper_;
+  std::optional<HistoryService> history_;
   std::optional<QueryEngine> engine_;
   Event has_engine_;
   std::optional<LookupPlanner> lookup_planner_;

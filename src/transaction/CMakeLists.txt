@@ -1,1 +1,1 @@
-fenceline_add_library(transaction PUBLIC fenceline_replication)
+fenceline_add_library(transaction PUBLIC fenceline_history)

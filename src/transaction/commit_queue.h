@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 
+#include "transaction/change_recorder.h"
 #include "transaction/proposed_commit.h"
 
 /// Invariant: two commits that change one table are proposed in the order in which they began, or
@@ -22,6 +23,7 @@ struct SharedChanges {
   std::vector<LockUse> writes;
   /// Fails if the transaction has lost its locks or a predecessor. Any thread may call it.
   std::function<Status()> check_validity;
+  ChangeRecorder recorder;
 };
 
 /// A commit that is the first of each of its tables is a *leader*. It proposes its changes together

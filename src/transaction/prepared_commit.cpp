@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/index_summary.h"
+#include "transaction/content_disposal.h"
 
 namespace fenceline {
 namespace {
@@ -63,6 +64,18 @@ void discard_replaced_metadata(const TableState& base, const TableVersion* succe
 
 }  // namespace
 
+void discard_table(const OpenTable& table, Uploader& uploader) {
+  const PartitionMap& partitions = table.current->version->partitions;
+  // The few entries of a small staging table spare the collector a read.
+  const bool is_small =
+      partitions.size() == 1 && partitions.get_view(0).content.list_manifests().size() <= 1;
+  if (!table.is_changed() && !is_small)
+    return uploader.discard_object({table.base->entry.version, true});
+  for (std::size_t index = 0; index < partitions.size(); ++index)
+    discard_content(uploader, partitions.get_view(index).content);
+  if (table.base) discard_replaced_metadata(*table.base, nullptr, uploader);
+}
+
 Task<Result<PreparedCommit>> prepare_commit(const WriteSet& write_set, Uploader& uploader,
                                             ObjectCache& cache) {
   PreparedCommit commit;
@@ -77,7 +90,7 @@ Task<Result<PreparedCommit>> prepare_commit(const WriteSet& write_set, Uploader&
     }
     if (table.base) {
       change.base_version = table.base->entry.version;
-      discard_replaced_metadata(*table.base, successor, uploader);
+      if (successor != nullptr) discard_replaced_metadata(*table.base, successor, uploader);
     }
     commit.changes.push_back(std::move(change));
     commit.changes_definitions |= write_set.has_changed_definition(id);

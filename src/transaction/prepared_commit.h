@@ -19,7 +19,12 @@ struct PreparedCommit {
   std::vector<LockUse> writes;
   /// See `CommitProposal`.
   std::vector<std::int32_t> process_ids;
+  std::string description;
 };
+
+/// Makes garbage of every object of `table`, which is about to be dropped. That is one entry,
+/// unless the table is small or the transaction has changed it.
+void discard_table(const OpenTable& table, Uploader& uploader);
 
 /// Writes the map pages and the version object of each changed table, and discards those that they
 /// replace. Errors: those of `Uploader::add_object`.

@@ -43,6 +43,7 @@ Result<ProposedCommit> ProposedCommit::propose_changes(PreparedCommit prepared, 
   CommitProposal proposal{.changes = changes};
   uploader->fill_proposal(proposal);
   proposal.process_ids = std::move(prepared.process_ids);
+  proposal.description = std::move(prepared.description);
   // Later proposals stay valid if the outcome of a durable commit is reported as unknown.
   proposal.on_durable = [&proposed_versions, own, changes] {
     proposed_versions.remove_proposal(own, changes, true);

@@ -298,6 +298,7 @@ void TableEditor::truncate_partition(std::size_t index) {
 Task<Result<PartitionContent>> TableEditor::install_partition_content(std::size_t index,
                                                                       PartitionContent content,
                                                                       const TableDefinition& source,
+                                                                      ChangeRecorder::Source origin,
                                                                       std::string_view operation) {
   // This proves the types and NOT NULL. The primary key includes the partition column, so within
   // the bounds no key can collide with one of another partition.
@@ -310,6 +311,7 @@ Task<Result<PartitionContent>> TableEditor::install_partition_content(std::size_
     CO_RETURN_IF_ERROR(
         co_await check_partition_bounds(services.cache, source, content, column, partition));
   }
+  if (!std::ranges::contains(origins_, origin) && !content.is_empty()) origins_.push_back(origin);
   const PartitionWriter writer(services, definition_);
   CO_ASSIGN_OR_RETURN(PartitionContent adopted,
                       co_await writer.adopt_content(std::move(content), source));
@@ -328,12 +330,17 @@ Task<Status> TableEditor::exchange_partition(std::size_t index, TableEditor& oth
                          other.entry_.name.name);
   }
   constexpr std::string_view kOperation = "exchange";
+  const ChangeRecorder::Source origin{entry_.id};
+  const ChangeRecorder::Source other_origin{other.entry_.id};
   const PartitionContent incoming = other.partitions_[0].content;
-  CO_ASSIGN_OR_RETURN(
-      PartitionContent outgoing,
-      co_await install_partition_content(index, incoming, other.definition_, kOperation));
-  CO_RETURN_IF_ERROR(
-      co_await other.install_partition_content(0, std::move(outgoing), definition_, kOperation));
+  CO_ASSIGN_OR_RETURN(PartitionContent outgoing,
+                      co_await install_partition_content(index, incoming, other.definition_,
+                                                         other_origin, kOperation));
+  CO_RETURN_IF_ERROR(co_await other.install_partition_content(0, std::move(outgoing), definition_,
+                                                              origin, kOperation));
+  ChangeRecorder& recorder = transaction_.get_recorder();
+  recorder.record_command(entry_.id, "EXCHANGE PARTITION", partitions_[index].name);
+  recorder.record_command(other.entry_.id, "EXCHANGE PARTITION", "");
   co_return Status();
 }
 
@@ -359,8 +366,15 @@ TableVersion TableEditor::make_version() const {
 
 void TableEditor::finish() {
   TableVersion version = make_version();
-  if (entry_.id == TableId()) return transaction_.create_table(entry_.name, std::move(version));
-  transaction_.update_table(entry_, std::move(version), ChangeKind::kStructure);
+  TableId id = entry_.id;
+  if (id == TableId()) {
+    id = transaction_.create_table(entry_.name, std::move(version));
+  } else {
+    transaction_.update_table(entry_, std::move(version), ChangeKind::kStructure);
+  }
+  ChangeRecorder& recorder = transaction_.get_recorder();
+  recorder.record_structure_change(id);
+  for (const ChangeRecorder::Source& origin : origins_) recorder.record_transfer(origin, id);
 }
 
 }  // namespace fenceline

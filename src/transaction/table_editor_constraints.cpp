@@ -80,10 +80,13 @@ Task<Status> TableEditor::drop_primary_key() {
   co_return co_await rewrite_rows(std::move(source));
 }
 
-Task<Status> TableEditor::rewrite_rows(TableVersion source) {
+Task<Status> TableEditor::rewrite_rows(TableVersion source,
+                                       std::optional<std::size_t> only_partition) {
   if (!has_rows()) co_return Status();
   // The discarded objects stay readable until the end of the statement.
-  for (std::size_t index = 0; index < partitions_.size(); ++index) truncate_partition(index);
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    if (only_partition.value_or(index) == index) truncate_partition(index);
+  }
   finish();
   const auto columns = definition_.columns | std::views::transform(&ColumnDefinition::id) |
                        std::ranges::to<std::vector>();
@@ -93,6 +96,7 @@ Task<Status> TableEditor::rewrite_rows(TableVersion source) {
     return transaction_.get_write_set().get_tables().at(entry_.id).current.value();
   };
   for (const std::size_t partition : scan.get_partitions()) {
+    if (only_partition.value_or(partition) != partition) continue;
     RowChanges changes(transaction_, get_table(), false);
     const std::function<Task<Status>(std::span<const RowBatch>)> insert =
         std::bind_front(insert_batches, std::ref(changes));

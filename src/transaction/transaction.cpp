@@ -4,7 +4,6 @@
 #include <ranges>
 #include <set>
 
-#include "transaction/content_disposal.h"
 #include "transaction/row_buffer.h"
 
 namespace fenceline {
@@ -115,11 +114,12 @@ Task<Status> Transaction::check_pinned_version(const TableState& state) const {
   co_return make_concurrent_update_error(state.entry.name);
 }
 
-void Transaction::create_table(const QualifiedName& name, TableVersion version) {
+TableId Transaction::create_table(const QualifiedName& name, TableVersion version) {
   // An epoch belongs to one process, so the pair is never reused.
   const TableId id{std::uint64_t{uploader_->get_transaction_id().epoch.value} << 32 |
                    ++manager_.table_counter_};
   update_table({id, name}, std::move(version), ChangeKind::kStructure);
+  return id;
 }
 
 void Transaction::update_table(TableEntry entry, TableVersion version, ChangeKind kind) {
@@ -143,8 +143,7 @@ void Transaction::update_table(TableEntry entry, TableVersion version, ChangeKin
 void Transaction::drop_table(TableId table) {
   const std::shared_ptr<const TableVersion> version = write_set_.find_version(table);
   FENCELINE_ASSERT(!is_committing_ && version != nullptr);
-  for (std::size_t index = 0; index < version->partitions.size(); ++index)
-    discard_content(*uploader_, version->partitions.get_view(index).content);
+  discard_table(write_set_.get_tables().at(table), *uploader_);
   write_set_.set_state(table, std::nullopt);
 }
 
@@ -165,7 +164,8 @@ void Transaction::add_pending_rows(TableId table, PendingRowList rows, bool chan
 }
 
 Transaction::Savepoint Transaction::create_savepoint() const {
-  return {write_set_, uploader_->get_mark(), deferred_change_, locks_.get_row_lock_count()};
+  return {write_set_, uploader_->get_mark(), deferred_change_, locks_.get_row_lock_count(),
+          recorder_.get_mark()};
 }
 
 void Transaction::roll_back_to(const Savepoint& savepoint) {
@@ -178,6 +178,7 @@ void Transaction::discard_changes_after(const Savepoint& savepoint) {
   write_set_ = savepoint.write_set;
   deferred_change_ = savepoint.deferred_change;
   uploader_->roll_back(savepoint.mark);
+  recorder_.roll_back(savepoint.recorder_mark);
 }
 
 void Transaction::release_replaced_objects() { uploader_->release_replaced_objects(); }

@@ -7,6 +7,7 @@
 
 #include "block_storage/partition_writer.h"
 #include "catalog/catalog.h"
+#include "transaction/change_recorder.h"
 #include "transaction/commit_dependencies.h"
 #include "transaction/commit_queue.h"
 #include "transaction/lock_set.h"
@@ -93,6 +94,7 @@ class Transaction {
     Uploader::Mark mark;
     DeferredChange deferred_change;
     std::size_t row_lock_count = 0;
+    ChangeRecorder::Mark recorder_mark;
   };
 
   /// With `pinned_snapshot` (REPEATABLE READ), rows that changed since cannot be written.
@@ -106,6 +108,7 @@ class Transaction {
   CommitDependencies& get_dependencies() { return dependencies_; }
   RowLocker& get_row_locker() { return row_locker_; }
   TableAccess& get_tables() { return tables_; }
+  ChangeRecorder& get_recorder() { return recorder_; }
   WriterServices get_writer_services() {
     return {{manager_.cache_, &limits_.interruption}, *uploader_, manager_.runtime_, throttle_};
   }
@@ -134,7 +137,7 @@ class Transaction {
   Task<Result<bool>> lock_unused_name(QualifiedName name);
 
   /// The caller has locked each of the table's names.
-  void create_table(const QualifiedName& name, TableVersion version);
+  TableId create_table(const QualifiedName& name, TableVersion version);
   /// Replaces an exclusive table. The caller has locked each name that it adds.
   void update_table(TableEntry entry, TableVersion version, ChangeKind kind);
   void drop_table(TableId table);
@@ -206,6 +209,7 @@ class Transaction {
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
   WriteSet write_set_;
   CommitDependencies dependencies_;
+  ChangeRecorder recorder_;
   bool keeps_locks_ = false;
   /// Set once `commit` has applied the last change.
   bool is_committing_ = false;

@@ -49,6 +49,7 @@ std::shared_ptr<const SharedChanges> Transaction::make_shared_changes(
     changes->rows.emplace(id, table.pending_rows);
   }
   changes->writes = writes;
+  changes->recorder = recorder_;
   changes->check_validity = dependencies_.make_validity_check();
   return changes;
 }
@@ -101,7 +102,9 @@ Task<Result<PreparedCommit>> Transaction::prepare_changes(std::span<const LockUs
   prepared.predecessors = std::move(predecessors);
   prepared.writes.assign(writes.begin(), writes.end());
   prepared.process_ids = {locks_.get_owner().process_id};
+  prepared.description = recorder_.describe_changes(merged);
   for (const auto& member : members) {
+    prepared.description += member->recorder.describe_changes(merged);
     std::ranges::copy(member->writes, std::back_inserter(prepared.writes));
     prepared.process_ids.push_back(member->process_id);
   }
@@ -189,6 +192,7 @@ Task<Result<Lsn>> Transaction::commit(CommitOptions options) {
     CO_RETURN_IF_ERROR(co_await dependencies_.wait_before_reply(options.empty_commit));
     co_return manager_.catalog_.get_snapshot()->get_lsn();
   }
+  recorder_.record_scope(write_set_);
   const Result<ProposedCommit> proposed = co_await wait_for_proposal(options.check_client);
   ticket_.reset();
   CO_RETURN_IF_ERROR(proposed);

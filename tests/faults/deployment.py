@@ -12,7 +12,7 @@ import subprocess
 
 import psycopg
 from faults.tcp_proxy import TcpProxy
-from support.programs import BIN_DIRECTORY, choose_loopback_host
+from support.programs import BIN_DIRECTORY, choose_loopback_host, make_history_environment
 from support.store_admin import StoreAdmin
 from support.waiting import wait_until
 
@@ -89,6 +89,7 @@ class Server(Process):
         self.cache_directory = directory / "cache"
         self.proxy = TcpProxy((self.host, PROXY_PORT), (self.host, PEER_PORT))
         self.environment = {**make_credentials(self.name), "FENCELINE_ADMIN_PASSWORD": PASSWORD}
+        self.environment |= make_history_environment(options)
         self.command = [
             *(BIN_DIRECTORY / "fenceline", "serve", f"--name={self.name}"),
             *(f"--role={self.name.split('-')[0]}", f"--cache-dir={self.cache_directory}"),

@@ -8,7 +8,9 @@
 #include "catalog/table_version.h"
 #include "catalog/table_version.pb.h"
 #include "common/checksum.h"
+#include "common/compression.h"
 #include "fuzzer.h"
+#include "history/history_segment.h"
 #include "log/log_state.h"
 #include "sql/query/system_definition.h"
 #include "sql/query/system_definition.pb.h"
@@ -49,11 +51,17 @@ std::string encode_page_records(const PartitionPage& page) {
 void check_log(FuzzedDataProvider& provider) {
   auto snapshot = make_message<proto::LogSnapshot>(provider);
   snapshot.add_garbage(make_message<proto::GarbageBatch>(provider).SerializeAsString());
+  if (provider.ConsumeBool())
+    snapshot.set_history(make_message<proto::HistoryState>(provider).SerializeAsString());
   Checkpoint checkpoint{.snapshot = encode_log_object(snapshot)};
   checkpoint.pointer.set_snapshot_checksum(compute_checksum(checkpoint.snapshot.get_view()).value);
   Result<LogState> state = decode_checkpoint(checkpoint);
   while (state && provider.remaining_bytes() > 0) {
-    const auto slot = make_message<proto::LogSlot>(provider);
+    auto slot = make_message<proto::LogSlot>(provider);
+    for (proto::LogRecord& record : *slot.mutable_records()) {
+      if (record.type() == proto::LogRecord::HISTORY)
+        record.set_history_update(make_message<proto::HistoryUpdate>(provider).SerializeAsString());
+    }
     if (!state->apply_slot(slot, encode_log_object(slot))) return;
     const Result<LogState> restored = decode_checkpoint(encode_checkpoint(*state));
     FENCELINE_ASSERT(restored && restored->tables == state->tables);
@@ -96,6 +104,11 @@ void check_hash_filter(FuzzedDataProvider& provider) {
 
 void check_unstructured_bytes(const std::string& bytes) {
   std::ignore = decode_log_object<proto::Lease>(SharedBytes(bytes));
+  proto::HistoryObject object;
+  object.set_size(bytes.size());
+  object.set_compressed_message(compress_bytes(bytes));
+  std::ignore = decode_history_segment(encode_envelope({"FLHS", ""}, object));
+  std::ignore = decode_history_catalog(encode_envelope({"FLHC", ""}, object));
   parse_slot_index(bytes);
   parse_object_key(bytes);
 }

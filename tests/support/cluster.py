@@ -10,7 +10,12 @@ import sys
 
 import psycopg
 from support.minio import KEYS, run_minio
-from support.programs import BIN_DIRECTORY, REFERENCE_BIN_DIRECTORY, choose_loopback_host
+from support.programs import (
+    BIN_DIRECTORY,
+    REFERENCE_BIN_DIRECTORY,
+    choose_loopback_host,
+    make_history_environment,
+)
 from support.server import REPLICA_KEYS, get_store_arguments
 from support.store_emulator import StoreAdmin
 from support.waiting import wait_until
@@ -48,6 +53,7 @@ class Cluster:
         # Both by process ID, for every process that the cluster has had.
         self.process_names = {}
         self.expected_exit_statuses = {}
+        self.history_environment = make_history_environment(serve_options)
         self.store_arguments = ["--store-profile", store_profile]
         self.up_arguments = [
             *("--detach", "--host", choose_loopback_host()),
@@ -108,7 +114,10 @@ class Cluster:
         command = [BIN_DIRECTORY / "fenceline", "cluster", name, "--dir", self.directory]
         previous_processes = self.read_process_names()
         result = subprocess.run(
-            [*command, *arguments], env=ENVIRONMENT, capture_output=True, text=True
+            [*command, *arguments],
+            env=ENVIRONMENT | self.history_environment,
+            capture_output=True,
+            text=True,
         )
         if name in ("up", "start-node", "add-replica"):
             self.process_names.update(

@@ -47,3 +47,9 @@ def choose_loopback_host():
     """Returns a loopback address of its own, so that parallel tests never compete for a port."""
     with LOOPBACK_HOSTS_LOCK:
         return next(LOOPBACK_HOSTS)
+
+
+def make_history_environment(serve_options):
+    """A test that sets --retention awaits collection, so by default its servers keep no history."""
+    sets_retention = any(str(option).startswith("--retention") for option in serve_options)
+    return {"FENCELINE_HISTORY_RETENTION": "0"} if sets_retention else {}

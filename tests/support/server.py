@@ -7,7 +7,7 @@ import sys
 import urllib.error
 import urllib.request
 
-from support.programs import BIN_DIRECTORY, choose_loopback_host
+from support.programs import BIN_DIRECTORY, choose_loopback_host, make_history_environment
 from support.waiting import wait_until
 
 PASSWORD = "admin-password"
@@ -50,6 +50,7 @@ class Server:
             "HOME": directory,
             "AWS_EC2_METADATA_DISABLED": "true",
             "FENCELINE_ADMIN_PASSWORD": PASSWORD,
+            **make_history_environment(arguments),
             **variables,
         }
         with self.log_path.open("w") as log:

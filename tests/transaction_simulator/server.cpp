@@ -37,6 +37,7 @@ Server::Server(Environment& environment, Bucket& bucket, IsolationChecker& isola
 
 void Server::apply_event(const std::function<void()>& event) {
   queue_.set_time(Clock::now());
+  queue_.set_wall_time(absl::UnixEpoch() + absl::FromChrono(environment_.scheduler.get_time()));
   event();
   if (const auto& reason = queue_.get_stop_reason())
     return environment_.report_violation("{} has stopped: {}", options_.peer_address, *reason);
@@ -97,6 +98,8 @@ Result<std::shared_ptr<TransactionTicket>> Server::begin_transaction() {
 void Server::plant_defect(CommitProposal& proposal) const {
   const Defect defect = environment_.defect;
   if (defect == Defect::kOmitsGarbage) proposal.garbage.clear();
+  if (defect == Defect::kOmitsTransfers) proposal.description.clear();
+  if (proposal.changes.empty()) return;
   if (const auto& entry = proposal.changes[0].new_entry;
       entry && defect == Defect::kDiscardsReferencedObject) {
     proposal.garbage.push_back({entry->version});
@@ -113,7 +116,7 @@ void Server::plant_defect(CommitProposal& proposal) const {
 
 void Server::propose_commit(TransactionId id, CommitProposal proposal) {
   plant_defect(proposal);
-  isolation_checker_.record_proposal(id, proposal.process_ids);
+  if (!check_slot_) isolation_checker_.record_proposal(id, proposal.process_ids);
   storage_checker_.record_proposal(id, proposal.garbage);
   proposal.sequence = id.sequence;
   post_to_pipeline(id.epoch, [proposal = std::move(proposal)](CommitPipeline* pipeline) mutable {
@@ -161,9 +164,11 @@ void Server::handle_slot(const LogState& state, std::span<const Commit> commits)
                            state.next_slot - 1, state.get_epoch(), state.lsn);
   if (environment_.defect != Defect::kSkipsLockValidation)
     lock_validator_.observe_slot(state, commits);
+  if (check_slot_) check_slot_(state, commits);
+  catalog_.set_history(state.history);
   for (const Commit& commit : commits) {
     catalog_.apply_commit(commit.lsn, commit.changes);
-    if (commit.lsn <= isolation_checker_.get_last_lsn()) continue;
+    if (check_slot_ || commit.lsn <= isolation_checker_.get_last_lsn()) continue;
     const TransactionId id = get_transaction_id(commit);
     storage_checker_.check_commit(id, commit,
                                   isolation_checker_.apply_commit(id, state.next_slot - 1));

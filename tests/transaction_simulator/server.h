@@ -15,6 +15,8 @@ namespace fenceline::transaction_simulator {
 /// follows the other candidate through the store.
 class Server final : public CommitLog, public ReplicationStatus, private ProtocolObserver {
  public:
+  using SlotChecker = std::function<void(const LogState&, std::span<const Commit>)>;
+
   Server(Environment& environment, Bucket& bucket, IsolationChecker& isolation_checker,
          StorageChecker& storage_checker, Runtime& runtime, ProtocolOptions options,
          const CacheOptions& cache_options);
@@ -23,6 +25,8 @@ class Server final : public CommitLog, public ReplicationStatus, private Protoco
   FaultyStore& get_store() { return store_; }
   Lsn get_lsn() const { return catalog_.get_snapshot()->get_lsn(); }
   void step_down();
+  /// For a workload that the checkers of the constructor do not model.
+  void replace_checkers(SlotChecker check_slot) { check_slot_ = std::move(check_slot); }
 
   Result<std::shared_ptr<TransactionTicket>> begin_transaction() override;
   void propose_commit(TransactionId id, CommitProposal proposal) override;
@@ -60,6 +64,7 @@ class Server final : public CommitLog, public ReplicationStatus, private Protoco
   Environment& environment_;
   IsolationChecker& isolation_checker_;
   StorageChecker& storage_checker_;
+  SlotChecker check_slot_;
   const ProtocolOptions options_;
   FaultyStore store_;
   ObjectCache cache_;

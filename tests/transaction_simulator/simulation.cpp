@@ -4,6 +4,7 @@
 
 #include "pool_simulator/virtual_time.h"
 #include "transaction_simulator/client.h"
+#include "transaction_simulator/history_workload.h"
 
 namespace fenceline::transaction_simulator {
 namespace {
@@ -26,11 +27,12 @@ Task<Result<PreparedCommit>> delay_preparation(Task<Result<PreparedCommit>> prep
 
 class Simulation {
  public:
-  explicit Simulation(Environment& environment) : environment_(environment) {
+  Simulation(Environment& environment, Duration history_retention) : environment_(environment) {
     runtime_.stop();
     ProtocolOptions options{.is_candidate = true};
     options.commit_timeout = 1s + scheduler_.draw_duration(3s);
     options.retention = 4s;
+    options.history_retention = history_retention;
     options.max_retention_extension = 1s;
     options.listing_delay = 100ms;
     options.max_staleness = {};
@@ -65,12 +67,31 @@ class Simulation {
       for (Client& client : clients_) client.cancel_statement();
       return clients_.empty();
     });
+    stop_servers();
+  }
+
+  void run_history_phases(Defect defect, Duration retention) {
+    HistoryWorkload workload(environment_, bucket_, servers_, retention);
+    environment_.defect = defect;
+    start_task(inject_faults());
+    start_task(workload.run_purges());
+    for (std::size_t count = 1 + scheduler_.draw_index(3); count > 0; --count)
+      start_task(workload.run_writer());
+    run_until(kWorkloadDuration, [&] { return environment_.result.violation.has_value(); });
+    environment_.is_workload_over = true;
+    wait_for_tasks("a transaction");
+    start_task(workload.wait_for_collection());
+    wait_for_tasks("the collection");
+    stop_servers();
+  }
+
+ private:
+  void stop_servers() {
     environment_.is_stopping = true;
     run_until(kPhaseTimeout, [&] { return environment_.context.stopped(); });
     FENCELINE_ASSERT(environment_.context.stopped());
   }
 
- private:
   void schedule_tick() {
     scheduler_.schedule_action(kTickInterval, [this] { schedule_tick(); });
   }
@@ -193,6 +214,19 @@ class Simulation {
   std::size_t task_count_ = 0;
 };
 
+simulator::SeedResult run_in_environment(std::uint64_t seed, bool is_traced,
+                                         const std::function<void(Environment&)>& run_phases) {
+  simulator::Scheduler scheduler(seed);
+  simulator::SeedResult result;
+  pool_simulator::run_in_virtual_time(scheduler, [&] {
+    Environment environment{scheduler, result, is_traced};
+    current_environment = &environment;
+    run_phases(environment);
+    current_environment = nullptr;
+  });
+  return result;
+}
+
 }  // namespace
 
 /// The linker's --wrap redirects `EventLoop::get_executor` to this. See CMakeLists.txt.
@@ -222,17 +256,19 @@ Task<Result<PreparedCommit>> prepare_with_delay(const WriteSet& write_set, Uploa
 }
 
 simulator::SeedResult run_simulation(std::uint64_t seed, Defect defect, bool is_traced) {
-  simulator::Scheduler scheduler(seed);
-  simulator::SeedResult result;
-  pool_simulator::run_in_virtual_time(scheduler, [&] {
-    Environment environment{scheduler, result, is_traced};
-    environment.escalation_probability = scheduler.draw_chance(0.5) ? 0.2 : 0;
-    environment.has_slow_commits = scheduler.draw_chance(0.4);
-    current_environment = &environment;
-    Simulation(environment).run_phases(defect);
-    current_environment = nullptr;
+  return run_in_environment(seed, is_traced, [&](Environment& environment) {
+    environment.escalation_probability = environment.scheduler.draw_chance(0.5) ? 0.2 : 0;
+    environment.has_slow_commits = environment.scheduler.draw_chance(0.4);
+    Simulation(environment, Duration()).run_phases(defect);
   });
-  return result;
+}
+
+simulator::SeedResult run_history_simulation(std::uint64_t seed, Defect defect, bool is_traced) {
+  return run_in_environment(seed, is_traced, [&](Environment& environment) {
+    static constexpr std::array<Duration, 5> kRetentions{0s, 500ms, 2s, 6s, 168h};
+    const Duration retention = kRetentions[environment.scheduler.draw_index(kRetentions.size())];
+    Simulation(environment, retention).run_history_phases(defect, retention);
+  });
 }
 
 }  // namespace fenceline::transaction_simulator

@@ -22,6 +22,7 @@ enum class Defect : std::uint8_t {
   kIgnoresUploadFailure,
   kDiscardsReferencedObject,
   kOmitsGarbage,
+  kOmitsTransfers,
   /// One client never ends its transaction, as in a deadlock that is not detected.
   kKeepsLocksForever,
 };
@@ -29,5 +30,7 @@ enum class Defect : std::uint8_t {
 /// Runs two candidates with the production sessions, transactions, protocol and storage on one
 /// thread in virtual time. `seed` determines the workload, the faults and the result.
 simulator::SeedResult run_simulation(std::uint64_t seed, Defect defect, bool is_traced);
+/// Likewise, with `HistoryWorkload` in place of the sessions.
+simulator::SeedResult run_history_simulation(std::uint64_t seed, Defect defect, bool is_traced);
 
 }  // namespace fenceline::transaction_simulator

@@ -88,9 +88,12 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   co_return Status();
 }
 
-Task<Status> apply_action(Environment&, TableEditor& editor, const TruncatePartition& action) {
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const TruncatePartition& action) {
   CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(action.name));
   editor.truncate_partition(index);
+  environment.get_transaction().get_recorder().record_command(editor.get_id(), "TRUNCATE PARTITION",
+                                                              action.name);
   co_return Status();
 }
 

@@ -108,6 +108,11 @@ Task<Status> restart_owned_sequences(Environment& environment, const TableEditor
 // alter_table_execution.cpp
 Task<Status> execute(Environment& environment, const AlterTable& statement);
 
+// history_execution.cpp
+Task<Status> execute(Environment& environment, const RestoreTable& statement);
+/// Takes effect before the commit, so it must be its transaction's only statement.
+Task<Status> execute(Environment& environment, const PurgeHistory& statement);
+
 // access_execution.cpp
 Task<Status> execute(Environment& environment, const CreateSchema& statement);
 Task<Status> execute(Environment& environment, const DropSchema& statement);

@@ -84,9 +84,10 @@ constexpr auto set_comment = build<SetComment>(
     ("null"_k | string_literal[store(&SetComment::text)]));
 
 constexpr auto supported_statement = choose<Statement>(
-    make_terminal(consume_alter_table), make_terminal(consume_create_table), drop_table,
-    truncate_table, create_index, drop_index, rename_index, set_comment,
-    make_terminal(consume_sequence_statement), make_terminal(consume_access_statement));
+    make_terminal(consume_history_statement), make_terminal(consume_alter_table),
+    make_terminal(consume_create_table), drop_table, truncate_table, create_index, drop_index,
+    rename_index, set_comment, make_terminal(consume_sequence_statement),
+    make_terminal(consume_access_statement));
 
 constexpr auto statement =
     build<Statement>(supported_statement[store_node] |
@@ -98,8 +99,8 @@ constexpr auto statement =
 }  // namespace
 
 bool starts_statement(const Token& first_token) {
-  constexpr std::array kKeywords{"alter", "comment", "create",  "drop",
-                                 "grant", "revoke",  "truncate"};
+  constexpr std::array kKeywords{"alter", "comment", "create", "drop",
+                                 "grant", "restore", "revoke", "truncate"};
   return std::ranges::any_of(kKeywords,
                              [&](const char* keyword) { return first_token.is_keyword(keyword); });
 }
@@ -123,6 +124,8 @@ std::string_view get_command_tag(const Statement& statement) {
           [](const AlterSequence&) { return "ALTER SEQUENCE"; },
           [](const RenameIndex&) { return "ALTER INDEX"; },
           [](const SetComment&) { return "COMMENT"; },
+          [](const RestoreTable&) { return "RESTORE TABLE"; },
+          [](const PurgeHistory&) { return "ALTER TABLE"; },
           [](const CreateSchema&) { return "CREATE SCHEMA"; },
           [](const DropSchema&) { return "DROP SCHEMA"; },
           [](const DefineUser& user) { return user.is_new ? "CREATE ROLE" : "ALTER ROLE"; },

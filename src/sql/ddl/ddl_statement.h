@@ -251,6 +251,19 @@ struct SetComment {
   std::string text;
 };
 
+struct RestoreTable {
+  TableName name;
+  std::optional<std::string> partition_name;
+  /// The text of the AS OF clause.
+  std::string as_of;
+  std::optional<TableName> clone_name;
+};
+
+struct PurgeHistory {
+  TableName name;
+  bool if_exists = false;
+};
+
 struct CreateSchema {
   std::string name;
   bool if_not_exists = false;
@@ -296,9 +309,10 @@ struct ChangePrivileges {
   std::vector<std::string> users;
 };
 
-using Statement = std::variant<CreateTable, DropTable, TruncateTable, CreateIndex, DropIndex,
-                               AlterTable, CreateSequence, AlterSequence, RenameIndex, SetComment,
-                               CreateSchema, DropSchema, DefineUser, DropUser, ChangePrivileges>;
+using Statement =
+    std::variant<CreateTable, DropTable, TruncateTable, CreateIndex, DropIndex, AlterTable,
+                 CreateSequence, AlterSequence, RenameIndex, SetComment, CreateSchema, DropSchema,
+                 DefineUser, DropUser, ChangePrivileges, RestoreTable, PurgeHistory>;
 
 /// True if `first_token` begins a statement for `parse_statement`.
 bool starts_statement(const Token& first_token);

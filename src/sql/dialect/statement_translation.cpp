@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "sql/dialect/binder/type_rules.h"
 #include "sql/dialect/printer/printer.h"
 
 namespace fenceline {
@@ -27,6 +28,34 @@ std::vector<RequiredValue> find_required_values(const BoundQuery& query) {
       values.push_back({name, std::get<std::string>(*operand->value)});
   }
   return values;
+}
+
+std::vector<RequiredBound> find_required_bounds(const BoundQuery& query) {
+  std::vector<RequiredBound> bounds;
+  if (query.from.size() != 1 || query.from[0]->relation == nullptr) return bounds;
+  for (const Bound term : get_conjuncts(query.where)) {
+    if (term->kind != BoundKind::kComparison) continue;
+    const Bound column = term->arguments[0];
+    const Bound operand = strip_implicit_cast(term->arguments[1]);
+    const bool is_comparable =
+        column->type.id == TypeId::kBigint
+            ? is_integer(operand->type)
+            : column->type.id == TypeId::kTimestampTz && operand->type.id == TypeId::kTimestampTz;
+    if (column->kind != BoundKind::kColumn || !is_comparable) continue;
+    RequiredBound bound{std::string(query.from[0]->relation->columns[column->index].name),
+                        term->name == "=" || term->name == ">" || term->name == ">=",
+                        term->name == "=" || term->name == "<" || term->name == "<="};
+    if (operand->kind == BoundKind::kParameter) {
+      bound.value = std::size_t{operand->index};
+    } else if (operand->kind == BoundKind::kConstant &&
+               std::holds_alternative<std::int64_t>(*operand->value)) {
+      bound.value = std::get<std::int64_t>(*operand->value);
+    } else {
+      continue;
+    }
+    bounds.push_back(std::move(bound));
+  }
+  return bounds;
 }
 
 }  // namespace
@@ -60,6 +89,7 @@ Result<TranslatedStatement> translate_statement(const BoundStatement& statement,
                          (change->on_conflict && change->on_conflict->kind);
   } else {
     result.required_values = find_required_values(*statement.query);
+    result.required_bounds = find_required_bounds(*statement.query);
   }
   return result;
 }

@@ -25,6 +25,15 @@ struct RequiredValue {
   std::variant<std::string, std::size_t> value;
 };
 
+/// Likewise, an inclusive bound of a bigint or timestamptz column.
+struct RequiredBound {
+  std::string column;
+  bool is_minimum = false;
+  bool is_maximum = false;
+  /// A literal, or the index of a parameter.
+  std::variant<std::int64_t, std::size_t> value;
+};
+
 struct TranslatedStatement {
   RelationUse kind = RelationUse::kSelect;
   ExplainMode explain_mode = ExplainMode::kNone;
@@ -53,6 +62,7 @@ struct TranslatedStatement {
   std::vector<RequiredValue> required_values;
   /// See `BoundStatement::sequences`.
   std::vector<SequenceReference> sequences;
+  std::vector<RequiredBound> required_bounds;
 };
 
 /// Errors: kFeatureNotSupported for what DuckDB cannot compute as PostgreSQL does;

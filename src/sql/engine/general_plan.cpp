@@ -10,6 +10,7 @@
 #include "sql/dialect/check_constraints.h"
 #include "sql/engine/buffered_stream.h"
 #include "sql/engine/catalog/catalog_context.h"
+#include "sql/engine/catalog/history_view.h"
 #include "sql/engine/catalog/sequence_catalogs.h"
 #include "sql/engine/duckdb_conversion.h"
 #include "sql/engine/duckdb_errors.h"
@@ -253,6 +254,16 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
       // A large catalog would delay the other connections of the I/O thread.
       const auto open = [&] { return open_view(state, *std::get<const SystemView*>(relation)); };
       ScanSource source = co_await run_on(duckdb_.get_executor(), open);
+      if (view_name == QualifiedName{"fenceline", "history"}) {
+        HistoryFilter filter;
+        if (relations_.sources.size() == 1) {
+          filter = {find_required_string(statement_, parameters, "table_name"),
+                    statement_.required_bounds, parameters};
+        }
+        CO_ASSIGN_OR_RETURN(
+            source.view_rows,
+            co_await load_history_rows(*std::get<const SystemView*>(relation), context, filter));
+      }
       CO_RETURN_IF_ERROR(source.view_memory.resize(source.view_rows.get_memory_size()));
       state.sources.push_back(std::move(source));
     }

@@ -23,7 +23,7 @@ constexpr std::size_t kMaxInlineStatementSize = 2048;
 constexpr std::size_t kMaxInlineBindingCost = 4096;
 constexpr std::size_t kMaxInlineSqlLength = std::size_t{32} << 10;
 
-using LoadedDefinitions = std::map<TableId, std::shared_ptr<const TableDefinition>>;
+using LoadedDefinitions = std::map<const TableEntry*, std::shared_ptr<const TableDefinition>>;
 
 Privilege get_required_privilege(RelationUse use) {
   constexpr std::array kPrivileges = {kSelectPrivilege, kInsertPrivilege, kUpdatePrivilege,
@@ -52,9 +52,7 @@ class RelationResolver {
   RelationResolver(const StatementContext& context, const LoadedDefinitions& definitions)
       : context_(context), definitions_(definitions) {}
 
-  Result<Relation> resolve_relation(const std::string& schema, const std::string& name,
-                                    RelationUse use) {
-    TableName table_name{schema, name};
+  Result<Relation> resolve_relation(TableName table_name, RelationUse use) {
     if (context_.checked_rows && table_name == kCheckedRowsName) {
       Relation relation{format_scan_call(scan_count_++)};
       for (const ColumnDefinition& column : context_.checked_rows->definition->columns)
@@ -62,6 +60,9 @@ class RelationResolver {
       return relation;
     }
     if (const SystemView* view = find_visible_view(context_, table_name)) {
+      if (!table_name.as_of.empty())
+        return make_error(ErrorCode::kWrongObjectType, "the view \"{}\" has no history",
+                          table_name);
       if (use != RelationUse::kSelect) {
         return make_error(ErrorCode::kWrongObjectType, "cannot change the view \"{}\"", table_name);
       }
@@ -89,7 +90,7 @@ class RelationResolver {
 
  private:
   std::shared_ptr<const TableDefinition> find_definition(const TableEntry& entry) const {
-    if (const auto loaded = definitions_.find(entry.id); loaded != definitions_.end())
+    if (const auto loaded = definitions_.find(&entry); loaded != definitions_.end())
       return loaded->second;
     const std::shared_ptr<const TableVersion> version = find_loaded_version(context_, entry);
     return version ? version->definition : nullptr;
@@ -158,9 +159,16 @@ Task<Result<BoundStatementPointer>> QueryEngine::bind_statement(
   while (true) {
     RelationResolver resolver(context, definitions);
     const BindingContext binding{
-        [&](const auto&... arguments) { return resolver.resolve_relation(arguments...); },
-        get_session_functions(), parameter_types, context.settings->format_options,
-        is_inline ? kMaxInlineBindingCost : kMaxBindingCost};
+        [&](const std::string& schema, const std::string& name, RelationUse use) {
+          return resolver.resolve_relation({schema, name}, use);
+        },
+        get_session_functions(),
+        parameter_types,
+        context.settings->format_options,
+        is_inline ? kMaxInlineBindingCost : kMaxBindingCost,
+        [&](TableName name) {
+          return resolver.resolve_relation(std::move(name), RelationUse::kSelect);
+        }};
     const auto bind = [&] { return dialect::bind_statement(sql, binding); };
     const auto bind_guarded = [&] {
       return call_guarded("planning", context.interruption.get(), bind);
@@ -173,7 +181,7 @@ Task<Result<BoundStatementPointer>> QueryEngine::bind_statement(
     }
     if (const TableEntry* entry = resolver.unloaded_table) {
       CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
-      definitions[entry->id] = version->definition;
+      definitions[entry] = version->definition;
     } else if (!std::exchange(is_inline, false) || !exceeds_bounds(statement)) {
       co_return statement;
     }

@@ -1,5 +1,6 @@
 #include "sql/query/name_resolution.h"
 
+#include "sql/query/past_tables.h"
 #include "sql/query/system_definition.h"
 #include "transaction/transaction.h"
 
@@ -11,12 +12,28 @@ const std::string& expand_schema(const StatementContext& context, const std::str
 }
 
 const TableEntry* find_in_schema(const StatementContext& context, const std::string& schema,
-                                 const std::string& name) {
+                                 const std::string& name, const CatalogSnapshot* past) {
   if (is_system_schema(schema)) return nullptr;
   const QualifiedName full_name{schema, name};
+  if (past != nullptr) return past->find_relation(full_name);
   return context.transaction
              ? context.transaction->get_write_set().find_relation(*context.snapshot, full_name)
              : context.snapshot->find_relation(full_name);
+}
+
+/// `past` is null for today's tables.
+const TableEntry* search_schemas(const StatementContext& context, const TableName& name,
+                                 const CatalogSnapshot* past) {
+  if (!name.schema.empty()) return find_in_schema(context, name.schema, name.name, past);
+  for (const std::string& item : context.settings->search_path) {
+    if (const auto* entry = find_in_schema(context, expand_schema(context, item), name.name, past))
+      return entry;
+  }
+  return nullptr;
+}
+
+const CatalogSnapshot* find_past_snapshot(const StatementContext& context, const TableName& name) {
+  return context.past_tables ? context.past_tables->find_snapshot(name) : nullptr;
 }
 
 }  // namespace
@@ -35,12 +52,12 @@ std::vector<std::string> get_search_schemas(const StatementContext& context) {
 }
 
 const TableEntry* find_relation(const StatementContext& context, const TableName& name) {
-  if (!name.schema.empty()) return find_in_schema(context, name.schema, name.name);
-  for (const std::string& item : context.settings->search_path) {
-    if (const TableEntry* entry = find_in_schema(context, expand_schema(context, item), name.name))
-      return entry;
-  }
-  return nullptr;
+  const CatalogSnapshot* past = find_past_snapshot(context, name);
+  if (past == nullptr) return name.as_of.empty() ? search_schemas(context, name, nullptr) : nullptr;
+  if (const TableEntry* entry = search_schemas(context, name, past)) return entry;
+  // The table has been renamed since.
+  const TableEntry* current = search_schemas(context, name, nullptr);
+  return current && current->name.name == name.name ? past->find_table(current->id) : nullptr;
 }
 
 bool resolves_to_table(const StatementContext& context, const TableName& name, TableId table) {
@@ -50,12 +67,18 @@ bool resolves_to_table(const StatementContext& context, const TableName& name, T
 
 const TableEntry* find_table(const StatementContext& context, const TableName& name) {
   const TableEntry* entry = find_relation(context, name);
-  return entry && entry->name.name == name.name ? entry : nullptr;
+  if (entry == nullptr || entry->name.name == name.name) return entry;
+  return std::ranges::contains(entry->index_names, name.name) ? nullptr : entry;
 }
 
 Result<const TableEntry*> resolve_table(const StatementContext& context, const TableName& name) {
   if (const TableEntry* entry = find_table(context, name)) return entry;
-  return make_undefined_table_error(name);
+  if (const CatalogSnapshot* past = find_past_snapshot(context, name)) {
+    return make_error(ErrorCode::kUndefinedTable, "relation \"{}\" did not exist at lsn={}", name,
+                      past->get_lsn());
+  }
+  if (name.as_of.empty()) return make_undefined_table_error(name);
+  return make_error(ErrorCode::kFeatureNotSupported, "AS OF is not supported in a stored query");
 }
 
 std::unexpected<Error> make_undefined_table_error(const TableName& name) {
@@ -73,6 +96,8 @@ std::vector<const TableEntry*> list_tables(const StatementContext& context) {
 
 std::shared_ptr<const TableVersion> find_loaded_version(const StatementContext& context,
                                                         const TableEntry& entry) {
+  if (context.past_tables && context.past_tables->find_position(entry))
+    return context.past_tables->find_loaded_version(context, entry);
   if (context.transaction) {
     if (auto version = context.transaction->get_write_set().find_version(entry.id)) return version;
   }
@@ -82,6 +107,8 @@ std::shared_ptr<const TableVersion> find_loaded_version(const StatementContext& 
 Task<Result<std::shared_ptr<const TableVersion>>> load_version(const StatementContext& context,
                                                                const TableEntry& entry) {
   if (auto version = find_loaded_version(context, entry)) co_return version;
+  if (context.past_tables && context.past_tables->find_position(entry))
+    co_return co_await context.past_tables->load_version(context, entry);
   co_return co_await context.catalog->load_table(entry, context.interruption.get());
 }
 

@@ -50,6 +50,28 @@ Result<bool> parse_flag(std::string_view text) {
 
 std::string format_flag(bool flag) { return flag ? "on" : "off"; }
 
+std::string format_as_of(const SessionSettings& settings) {
+  if (!settings.as_of) return "";
+  if (const Lsn* lsn = std::get_if<Lsn>(&*settings.as_of)) return fmt::to_string(*lsn);
+  return format_text({TypeId::kTimestampTz},
+                     absl::ToUnixMicros(std::get<absl::Time>(*settings.as_of)),
+                     settings.format_options);
+}
+
+Status assign_as_of(SessionSettings& settings, std::string_view text) {
+  if (Lsn lsn; absl::SimpleAtoi(text, &lsn.value)) {
+    settings.as_of = lsn;
+  } else if (text.empty()) {
+    settings.as_of.reset();
+  } else if (const auto time = parse_text({TypeId::kTimestampTz}, text, settings.format_options)) {
+    settings.as_of = absl::FromUnixMicros(std::get<std::int64_t>(*time));
+  } else {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "Expected a timestamp, a log position, or the empty string.");
+  }
+  return {};
+}
+
 Result<IsolationLevel> parse_isolation_level(std::string_view text) {
   const std::string level = absl::AsciiStrToLower(text);
   if (level == "read committed" || level == "read uncommitted")
@@ -258,6 +280,9 @@ std::vector<SettingDefinition> define_settings() {
                     "off|false=off"),
       define_text("escape_string_warning", kIgnored, "on", normalize_flag),
       define_choice("extra_float_digits", "Each value selects the shortest exact text.", "1|2|3"),
+      {"fenceline.as_of",
+       "The time or log position at which statements read tables.",
+       {format_as_of, assign_as_of}},
       {"fenceline.enable_lookups", "Whether key-driven queries run without the general engine.",
        access_field(&Settings::enables_lookups, parse_flag, format_flag)},
       {"fenceline.min_lsn", "The log position that each statement waits for.",

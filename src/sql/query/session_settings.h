@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 #include "common/identifiers.h"
@@ -24,6 +25,8 @@ struct SessionSettings {
   std::string time_zone_name = "UTC";
   FormatOptions format_options;
   Lsn min_lsn;
+  /// The position at which statements read tables. The session is then read-only.
+  std::optional<std::variant<Lsn, absl::Time>> as_of;
   ReadConsistency read_consistency = ReadConsistency::kLocal;
   /// How long a statement waits for `min_lsn` or the latest position.
   std::chrono::milliseconds replay_timeout{1000};

@@ -17,9 +17,11 @@ namespace fenceline {
 
 class Catalog;
 class CatalogSnapshot;
+class HistoryService;
 class MemoryAccount;
 class QueryPlanner;
 class SessionSequences;
+class PastTables;
 class SystemDefinitionCache;
 class Transaction;
 struct CheckedRows;
@@ -64,6 +66,9 @@ struct StatementContext {
 
   Catalog* catalog = nullptr;
   SystemDefinitionCache* system_cache = nullptr;
+  HistoryService* history = nullptr;
+  /// Null unless the statement has an AS OF clause, or fenceline.as_of is set.
+  std::shared_ptr<const PastTables> past_tables;
   /// The committed state. The functions of name_resolution.h add the changes of `transaction`.
   std::shared_ptr<const CatalogSnapshot> snapshot;
   /// Null unless REPEATABLE READ has pinned `snapshot`. The server's newest position, which

@@ -9,6 +9,8 @@ struct TableName {
   /// Empty if the name is resolved through search_path.
   std::string schema;
   std::string name;
+  /// The text of its AS OF clause, or empty. See past_tables.h.
+  std::string as_of;
 
   friend bool operator==(const TableName&, const TableName&) = default;
   friend std::string format_as(const TableName& table) {

@@ -80,6 +80,7 @@ class TokenCursor {
   std::nullopt_t fail(Error error, const Token& token);
   /// Fails with kFeatureNotSupported at the last token that was consumed.
   std::nullopt_t fail_as_unsupported(std::string_view feature);
+  std::string_view get_sql() const { return sql_; }
   bool has_failed() const { return error_.has_value(); }
 
   /// Returns the error of `fail`, or else a syntax error at the furthest token that did not match
@@ -90,7 +91,6 @@ class TokenCursor {
   const Token* const end;
 
  protected:
-  std::string_view get_sql() const { return sql_; }
   /// The token of the error that `finish(false)` returns.
   const Token& get_error_token() const;
   /// Makes the next token a candidate for the syntax error. Returns false.

@@ -113,12 +113,13 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     CO_RETURN_IF_ERROR(session_.transaction.check_writable(kCommand));
     CO_ASSIGN_OR_RETURN(context_, co_await session_.make_context());
     CO_ASSIGN_OR_RETURN(const auto initial_definition, co_await load_definition());
-    CO_ASSIGN_OR_RETURN(writer_, session_.transaction.get_writer(kCommand));
+    CO_ASSIGN_OR_RETURN(writer_, session_.get_writer(kCommand));
     context_.transaction = writer_.get();
     // `finish_write` needs the privileges as of the end of the wait for the lock.
     CO_ASSIGN_OR_RETURN(
         const TableState table,
         co_await lock_table(context_, copy_.table, kInsertPrivilege, kRowChangeLock));
+    writer_->get_recorder().record_command(table.entry.id, "COPY");
     input_ = std::make_unique<CopyInput>(context_, session_.planner, session_.services.runtime);
     CO_RETURN_IF_ERROR(co_await input_->start(copy_));
     if (!is_binary()) co_return Status();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/catalog_snapshot.h"
+#include "sql/dialect/parser/as_of_grammar.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
@@ -15,9 +16,17 @@ std::unexpected<Error> make_outdated_types_error() {
                     "a change of a table has changed the parameter types; retry the statement");
 }
 
+PlannedQuery::PlannedQuery(std::string sql, std::vector<DataType> parameter_types,
+                           SnapshotUse snapshot_use)
+    : sql_(std::move(sql)),
+      declared_types_(std::move(parameter_types)),
+      snapshot_use_(snapshot_use),
+      may_have_as_of_clause_(dialect::may_have_as_of_clause(sql_)) {}
+
 bool PlannedQuery::is_current(const StatementContext& context) const {
   return validated_lsn_ == context.snapshot->get_lsn() && !context.transaction &&
-         !context.latest_snapshot && search_path_ == context.settings->search_path;
+         !context.latest_snapshot && !context.past_tables &&
+         search_path_ == context.settings->search_path;
 }
 
 bool PlannedQuery::matches_new_statement(const SessionSettings& settings) const {
@@ -43,7 +52,7 @@ Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementCon
     CO_RETURN_IF_ERROR(check_privileges(*context.authorization, *table.definition, table.name.name,
                                         table.privileges));
   }
-  if (!context.transaction) validated_lsn_ = context.snapshot->get_lsn();
+  if (!context.transaction && !context.past_tables) validated_lsn_ = context.snapshot->get_lsn();
   co_return Status();
 }
 

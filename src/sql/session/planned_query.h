@@ -20,13 +20,11 @@ std::unexpected<Error> make_outdated_types_error();
 class PlannedQuery {
  public:
   /// Parameter types that are kUnknown or missing are inferred.
-  PlannedQuery(std::string sql, std::vector<DataType> parameter_types, SnapshotUse snapshot_use)
-      : sql_(std::move(sql)),
-        declared_types_(std::move(parameter_types)),
-        snapshot_use_(snapshot_use) {}
+  PlannedQuery(std::string sql, std::vector<DataType> parameter_types, SnapshotUse snapshot_use);
 
   const std::string& get_sql() const { return sql_; }
   SnapshotUse get_snapshot_use() const { return snapshot_use_; }
+  bool may_have_as_of_clause() const { return may_have_as_of_clause_; }
 
   /// True if an earlier `update_plan` has done the work for `context`. This is the fast path.
   bool is_current(const StatementContext& context) const;
@@ -54,6 +52,7 @@ class PlannedQuery {
   std::vector<DataType> declared_types_;
   bool has_outdated_types_ = false;
   SnapshotUse snapshot_use_;
+  bool may_have_as_of_clause_;
   std::shared_ptr<QueryPlan> plan_;
   std::size_t plan_count_ = 0;
   /// The settings with which `plan_` was made.

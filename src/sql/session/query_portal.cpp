@@ -27,7 +27,8 @@ std::string_view get_command_name(QueryKind kind) {
 Task<Result<std::shared_ptr<QueryPortal>>> QueryPortal::bind(SessionState& session,
                                                              std::shared_ptr<PlannedQuery> query,
                                                              std::vector<Value> parameters) {
-  CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context(query.get()));
+  CO_ASSIGN_OR_RETURN(StatementContext context,
+                      co_await session.make_context(query.get(), parameters));
   if (!query->is_current(context))
     CO_RETURN_IF_ERROR(co_await query->update_plan(session, context));
   auto portal = std::make_shared<QueryPortal>(session, std::move(query), std::move(context),
@@ -120,6 +121,7 @@ void QueryPortal::end_execution() {
   writer_.reset();
   context_.snapshot.reset();
   context_.latest_snapshot.reset();
+  context_.past_tables.reset();
 }
 
 Task<Status> QueryPortal::start_read_of_own_changes() {
@@ -184,9 +186,9 @@ Task<Status> QueryPortal::lock_write_target() {
 Task<Status> QueryPortal::execute_write() {
   has_started_ = true;
   const QueryKind kind = plan_->get_kind();
-  CO_ASSIGN_OR_RETURN(writer_, session_.transaction.get_writer(kind == QueryKind::kSelect
-                                                                   ? "SELECT FOR UPDATE"
-                                                                   : get_command_name(kind)));
+  CO_ASSIGN_OR_RETURN(writer_,
+                      session_.get_writer(kind == QueryKind::kSelect ? "SELECT FOR UPDATE"
+                                                                     : get_command_name(kind)));
   context_.transaction = writer_.get();
   if (!plan_->is_blind_insert()) CO_RETURN_IF_ERROR(co_await session_.transaction.flush_inserts());
   CO_RETURN_IF_ERROR(co_await lock_write_target());
@@ -207,6 +209,8 @@ Task<Status> QueryPortal::execute_write() {
     CO_RETURN_IF_ERROR(std::move(status));
   }
   affected_row_count_ = stream_->get_affected_row_count();
+  if (affected_row_count_ > 0 && kind != QueryKind::kSelect)
+    writer_->get_recorder().record_command(plan_->get_write_target()->id, get_command_name(kind));
   // The user may have changed during a wait for rows.
   CO_RETURN_IF_ERROR(co_await renew_context(context_));
   for (const TableDependency& table : plan_->get_table_dependencies())

@@ -11,6 +11,7 @@ namespace fenceline {
 
 class ActivityRegistry;
 class Catalog;
+class HistoryService;
 class ObjectCache;
 class QueryPlanner;
 class ReplicationStatus;
@@ -33,6 +34,7 @@ struct SessionServices {
   TableJobRunner* table_jobs = nullptr;
   /// Null on a replica.
   SequenceAllocator* sequences = nullptr;
+  HistoryService* history = nullptr;
   std::shared_ptr<SystemDefinitionCache> system_cache = std::make_shared<SystemDefinitionCache>();
   /// Null outside a server.
   ActivityRegistry* activity = nullptr;

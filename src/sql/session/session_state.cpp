@@ -6,6 +6,7 @@
 #include "common/exceptions.h"
 #include "common/interruptible_wait.h"
 #include "replication/replication_status.h"
+#include "sql/dialect/as_of_evaluation.h"
 #include "sql/query/authorization.h"
 #include "sql/query/sequence_access.h"
 
@@ -127,7 +128,18 @@ Task<Status> SessionState::wait_for_freshness() {
                                        *activity.get_interruption());
 }
 
-Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* query) {
+Result<std::shared_ptr<Transaction>> SessionState::get_writer(std::string_view command) {
+  ASSIGN_OR_RETURN(auto writer, transaction.get_writer(command));
+  const auto& values = settings.get_current()->text_values;
+  const auto application = values.find("application_name");
+  ChangeRecorder& recorder = writer->get_recorder();
+  recorder.set_author(identity.user, application == values.end() ? "" : application->second);
+  recorder.set_statement_command(command);
+  return writer;
+}
+
+Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* query,
+                                                          std::span<const Value> parameters) {
   const SnapshotUse use = query ? query->get_snapshot_use() : SnapshotUse::kRead;
   // A retryable error directly after COMMIT would make a script repeat its transaction.
   const bool needs_snapshot = use != SnapshotUse::kCommitLsn || transaction.find_writer();
@@ -144,6 +156,7 @@ Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* qu
 
   StatementContext context{.catalog = &services.catalog,
                            .system_cache = services.system_cache.get(),
+                           .history = services.history,
                            .snapshot = needs_snapshot
                                            ? transaction.take_snapshot(use == SnapshotUse::kRead)
                                            : services.catalog.get_snapshot(),
@@ -169,6 +182,16 @@ Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* qu
     CO_RETURN_IF_ERROR(co_await update_authorization(context, identity));
     authorization_ = context.authorization;
     authorization_lsn_ = context.transaction ? std::nullopt : std::optional(newest_lsn);
+  }
+  const bool has_clause = query != nullptr && query->may_have_as_of_clause();
+  // set_config() must be able to replace a position that has expired.
+  if (use == SnapshotUse::kRead && (has_clause || context.settings->as_of)) {
+    // The evaluation can suspend, so the types must not belong to a plan that is replaced.
+    const std::shared_ptr<const QueryPlan> plan = parameters.empty() ? nullptr : query->get_plan();
+    StatementParameters bound{.values = parameters};
+    if (plan) bound.types = plan->get_parameter_types();
+    const std::string_view sql = has_clause ? std::string_view(query->get_sql()) : "";
+    CO_RETURN_IF_ERROR(co_await load_past_tables(context, planner, sql, bound));
   }
   co_return context;
 }

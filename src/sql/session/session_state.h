@@ -27,7 +27,11 @@ struct SessionState {
   /// Returns the context of a statement that reads from now on, after the wait that the settings
   /// require. `query` is null for any other statement. Errors: kSerializationFailure if this server
   /// does not catch up in time, or else kReadOnlyTransaction if it would refuse `query` anyway.
-  Task<Result<StatementContext>> make_context(const PlannedQuery* query = nullptr);
+  Task<Result<StatementContext>> make_context(const PlannedQuery* query = nullptr,
+                                              std::span<const Value> parameters = {});
+
+  /// Like `SessionTransaction::get_writer`, and names this session and `command` for the history.
+  [[nodiscard]] Result<std::shared_ptr<Transaction>> get_writer(std::string_view command);
 
   /// Calls `transaction.commit`, and ends the transaction after an exception too.
   Task<Status> commit_transaction();

@@ -86,6 +86,11 @@ Status SessionTransaction::check_writable(std::string_view command) const {
         ErrorCode::kReadOnlyTransaction,
         "cannot execute {} in a read-only transaction: this server is not the primary", command);
   }
+  if (settings.as_of) {
+    return make_error(ErrorCode::kReadOnlyTransaction,
+                      "cannot execute {} in a read-only transaction: fenceline.as_of is set",
+                      command);
+  }
   if (!settings.is_transaction_read_only()) return {};
   return make_error(ErrorCode::kReadOnlyTransaction, "cannot execute {} in a read-only transaction",
                     command);

@@ -126,9 +126,14 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
     co_return make_error(ErrorCode::kActiveTransaction,
                          "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
   }
+  if (std::holds_alternative<ddl::PurgeHistory>(statement) &&
+      (session.transaction.is_open() || session.is_implicit_block)) {
+    co_return make_error(ErrorCode::kActiveTransaction,
+                         "PURGE HISTORY cannot run inside a transaction block");
+  }
   CO_RETURN_IF_ERROR(co_await session.transaction.flush_inserts());
   CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());
-  CO_ASSIGN_OR_RETURN(auto writer, session.transaction.get_writer(tag));
+  CO_ASSIGN_OR_RETURN(auto writer, session.get_writer(tag));
   context.transaction = writer.get();
   session.transaction.record_ddl();
   // DDL reads only definitions. `writer` refuses a table that changed after a pinned snapshot.
@@ -150,7 +155,7 @@ Task<Result<CommandResult>> execute_empty_statement() { co_return CommandResult(
 void record_tables(SessionState& session, const PlannedQuery& query,
                    const StatementContext& context) {
   // A replica runs no COPY FROM.
-  if (session.services.transactions)
+  if (session.services.transactions && !context.past_tables)
     session.transaction.get_described_tables().record_plan(*query.get_plan(), context);
 }
 

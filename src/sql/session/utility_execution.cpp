@@ -14,6 +14,7 @@
 #include "sql/session/lock_execution.h"
 #include "sql/session/session_state.h"
 #include "sql/session/statement_binding.h"
+#include "sql/session/vacuum_execution.h"
 
 namespace fenceline {
 namespace {
@@ -190,6 +191,11 @@ Execution execute(SessionState& session, const utility::DiscardAll&) {
 Execution execute(SessionState& session, const utility::DiscardSequences&) {
   session.sequences->discard_values();
   co_return CommandResult{"DISCARD SEQUENCES"};
+}
+
+Execution execute(SessionState& session, const utility::Vacuum& vacuum) {
+  if (vacuum.is_full) CO_RETURN_IF_ERROR(co_await rewrite_tables(session, vacuum.tables));
+  co_return CommandResult{"VACUUM"};
 }
 
 Execution execute(SessionState&, const utility::NoOperation& operation) {

@@ -59,14 +59,26 @@ constexpr auto lock_tables =
                       -("in"_k >> make_terminal(consume_lock_mode)[store(&LockTables::mode)]) >>
                       -"nowait"_k[store(&LockTables::wait_policy, LockWaitPolicy::kFail)]);
 
+constexpr auto vacuum_option = ("full"_k[store(&Vacuum::is_full, true)] >>
+                                -("true|on"_k | "false|off"_k[store(&Vacuum::is_full, false)] |
+                                  integer[store(&Vacuum::is_full)])) |
+                               x3::omit[label >> -(label | number | string_literal)];
+
+constexpr auto vacuum = build<Vacuum>(
+    "vacuum"_k >>
+    (parenthesized(comma_separated(vacuum_option)) |
+     (flag("full"_k, &Vacuum::is_full) >> -"freeze"_k >> -"verbose"_k >> -"analyze|analyse"_k)) >>
+    -comma_separated(table_name[append(&Vacuum::tables)] >>
+                     -parenthesized(comma_separated(x3::omit[identifier]))));
+
 constexpr auto no_operation = build<NoOperation>(
     one_of("discard plans|discard temp|checkpoint")[store(&NoOperation::command)] |
-    (one_of("vacuum|analyze|unlisten")[store(&NoOperation::command)] >> -query));
+    (one_of("analyze|unlisten")[store(&NoOperation::command)] >> -query));
 
-constexpr auto supported_statement =
-    choose<Statement>(make_terminal(consume_control_statement), declare_cursor, fetch, close_cursor,
-                      prepare, execute, deallocate, build<DiscardAll>("discard all"_k),
-                      build<DiscardSequences>("discard sequences"_k), lock_tables, no_operation);
+constexpr auto supported_statement = choose<Statement>(
+    make_terminal(consume_control_statement), declare_cursor, fetch, close_cursor, prepare, execute,
+    deallocate, build<DiscardAll>("discard all"_k), build<DiscardSequences>("discard sequences"_k),
+    lock_tables, vacuum, no_operation);
 
 constexpr auto statement = build<Statement>(
     supported_statement[store_node] |

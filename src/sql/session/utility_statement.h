@@ -104,7 +104,13 @@ struct LockTables {
   LockWaitPolicy wait_policy = LockWaitPolicy::kWait;
 };
 
-/// A statement such as VACUUM, whose work is automatic or concerns objects that cannot exist.
+struct Vacuum {
+  /// Without FULL, the statement does nothing.
+  bool is_full = false;
+  std::vector<TableName> tables;
+};
+
+/// A statement such as ANALYZE, whose work is automatic or concerns objects that cannot exist.
 struct NoOperation {
   /// The command tag in lower case.
   std::string_view command;
@@ -113,7 +119,7 @@ struct NoOperation {
 using Statement =
     std::variant<Set, ResetAll, Show, Begin, EndTransaction, DefineSavepoint, ReleaseSavepoint,
                  RollBackToSavepoint, DeclareCursor, Fetch, CloseCursor, Prepare, Execute,
-                 Deallocate, DiscardAll, DiscardSequences, LockTables, NoOperation>;
+                 Deallocate, DiscardAll, DiscardSequences, LockTables, Vacuum, NoOperation>;
 
 /// `tokens` are those of `sql`. Errors: kSyntaxError; kFeatureNotSupported.
 [[nodiscard]] Result<Statement> parse_statement(std::string_view sql,

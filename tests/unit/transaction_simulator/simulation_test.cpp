@@ -6,13 +6,12 @@ namespace fenceline::transaction_simulator {
 namespace {
 
 /// Requires that some seed reports a violation with `expected_text`, but none without `defect`.
-void expect_detection(Defect defect, std::string_view expected_text) {
+void expect_detection(Defect defect, std::string_view expected_text,
+                      decltype(&run_simulation) run_seed = run_simulation) {
   constexpr std::uint64_t kMaxSeed = 300;
   for (std::uint64_t seed = 1; seed <= kMaxSeed; ++seed) {
-    if (!run_simulation(seed, defect, false).violation.value_or("").contains(expected_text))
-      continue;
-    EXPECT_EQ(run_simulation(seed, Defect::kNone, false).violation, std::nullopt)
-        << "seed=" << seed;
+    if (!run_seed(seed, defect, false).violation.value_or("").contains(expected_text)) continue;
+    EXPECT_EQ(run_seed(seed, Defect::kNone, false).violation, std::nullopt) << "seed=" << seed;
     return;
   }
   ADD_FAILURE() << "no seed reports: " << expected_text;
@@ -69,6 +68,14 @@ TEST(transaction_simulation, detects_referenced_garbage) {
 
 TEST(transaction_simulation, detects_a_leaked_object) {
   expect_detection(Defect::kOmitsGarbage, "neither referenced nor garbage");
+}
+
+TEST(history_simulation, detects_the_release_of_a_shared_object) {
+  expect_detection(Defect::kOmitsTransfers, "is readable, but garbage", run_history_simulation);
+}
+
+TEST(history_simulation, detects_a_leaked_object) {
+  expect_detection(Defect::kOmitsGarbage, "is never collected", run_history_simulation);
 }
 
 }  // namespace

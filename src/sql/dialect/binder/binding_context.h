@@ -88,6 +88,8 @@ struct BindingContext {
   FormatOptions format_options;
   /// Binding fails with kStatementTooComplex once its cost exceeds this.
   std::size_t max_cost = kMaxBindingCost;
+  /// Like `resolve_relation`, for a name with an AS OF clause. May be empty.
+  std::function<Result<Relation>(TableName)> resolve_past_relation;
 };
 
 }  // namespace fenceline

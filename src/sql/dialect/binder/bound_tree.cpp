@@ -70,7 +70,8 @@ class TreeComparer {
   static bool is_equal(const Value& left, const Value& right) { return are_identical(left, right); }
 
   static bool is_equal(const Relation& left, const Relation& right) {
-    return left.table && right.table ? left.table->id == right.table->id
+    return left.table && right.table ? left.table->id == right.table->id &&
+                                           left.table->name.as_of == right.table->name.as_of
                                      : left.view_name == right.view_name;
   }
 

@@ -4,6 +4,7 @@
 
 #include "sql/dialect/binder/binding.h"
 #include "sql/dialect/functions/function_catalog.h"
+#include "sql/dialect/parser/as_of_grammar.h"
 #include "sql/dialect/parser/grammar.h"
 
 namespace fenceline::dialect {
@@ -35,6 +36,20 @@ BoundItem define_item(Binder& binder, BoundFrom from, std::span<const BoundOutpu
   return {binder.arena.create_object(std::move(from)), {table}};
 }
 
+Result<Relation> resolve_past_relation(Binder& binder, const FromItem& item, RelationUse use) {
+  if (use != RelationUse::kSelect)
+    throw_unsupported("a row locking clause with AS OF", item.position);
+  if (!binder.context.resolve_past_relation) throw_unsupported("AS OF", item.position);
+  if (item.as_of->has_parameter) {
+    // The session evaluates the operand. This only infers the types of its parameters.
+    Scope root{binder};
+    coerce(binder, bind_in_clause(item.as_of->operand, root, Clause::kFrom), item.as_of->type,
+           CastContext::kAssignment);
+  }
+  return binder.context.resolve_past_relation(
+      {std::string(item.schema), std::string(item.name), std::string(item.as_of->text)});
+}
+
 BoundItem bind_relation(const FromItem& item, Binder& binder) {
   const Relation* relation = resolve_relation(binder, item, RelationUse::kSelect);
   if (relation->view_query.empty()) {
@@ -51,7 +66,8 @@ BoundItem bind_relation(const FromItem& item, Binder& binder) {
 }
 
 BoundItem bind_table(const FromItem& item, Scope& outer) {
-  NamedQuery* named = item.schema.empty() ? outer.find_named_query(item.name) : nullptr;
+  NamedQuery* named =
+      item.schema.empty() && item.as_of == nullptr ? outer.find_named_query(item.name) : nullptr;
   if (named == nullptr) return bind_relation(item, outer.binder);
   if (!named->columns) {
     throw_error_at(item.position, ErrorCode::kInvalidRecursion,
@@ -238,7 +254,9 @@ const Relation* resolve_relation(Binder& binder, const FromItem& item, RelationU
   const auto resolved = binder.resolved_relations.find({&item, use});
   if (resolved != binder.resolved_relations.end()) return resolved->second;
   Result<Relation> result =
-      binder.context.resolve_relation(std::string(item.schema), std::string(item.name), use);
+      item.as_of != nullptr
+          ? resolve_past_relation(binder, item, use)
+          : binder.context.resolve_relation(std::string(item.schema), std::string(item.name), use);
   if (!result) result.error().position = item.position;
   const Relation* relation = binder.arena.create_object(get_or_throw(std::move(result)));
   // In PostgreSQL, ONLY excludes the partitions, and so every row.

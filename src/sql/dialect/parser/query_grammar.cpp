@@ -1,3 +1,4 @@
+#include "sql/dialect/parser/as_of_grammar.h"
 #include "sql/dialect/parser/grammar.h"
 #include "sql/dialect/statement_error.h"
 
@@ -79,6 +80,7 @@ FromItem parse_from_primary(QueryCursor& cursor) {
   } else {
     if (cursor.matches("rows") && cursor.matches("from", 1)) cursor.reject_keywords({"rows"});
     item = parse_table_name(cursor);
+    item.as_of = parse_as_of_clause(cursor);
   }
   parse_alias(cursor, item);
   cursor.reject_keywords({"tablesample"});

@@ -110,6 +110,8 @@ struct CallClauses {
 enum class FromKind : std::uint8_t { kTable, kSubquery, kFunction, kJoin };
 enum class JoinKind : std::uint8_t { kInner, kLeft, kRight, kFull };
 
+struct AsOfClause;
+
 struct FromItem {
   FromKind kind = FromKind::kTable;
   std::uint32_t position = 0;
@@ -119,6 +121,7 @@ struct FromItem {
   std::string_view schema;
   std::string_view name;
   bool has_only_keyword = false;
+  const AsOfClause* as_of = nullptr;
 
   const Query* subquery = nullptr;
   bool is_lateral = false;

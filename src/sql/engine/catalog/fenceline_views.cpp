@@ -7,6 +7,7 @@
 #include "catalog/catalog.h"
 #include "replication/replication_status.h"
 #include "residency/pool_state.h"
+#include "sql/engine/catalog/history_view.h"
 #include "sql/engine/execution_state.h"
 #include "sql/engine/system_views.h"
 
@@ -132,6 +133,7 @@ std::vector<SystemView> declare_fenceline_views() {
                    "schema_name text, table_name text, table_id int8, definition_version int8, "
                    "partition_count int8, row_count int8, byte_count int8, version_key text",
                    add_table_rows),
+      declare_history_view(),
       omit_catalog_objects(declare_view(
           {"fenceline", "partitions"}, 0,
           "schema_name text, table_name text, partition_name text, bounds text, row_count "

@@ -1,0 +1,59 @@
+# History, restores and clones
+
+**Problem.** A wrong DROP or EXCHANGE was permanent after 10 minutes. Raising `--retention` fails: the garbage
+queue is in each server's memory and each checkpoint, stops commits at 3 million entries (5 commits/s for 7 days),
+and its ages restart at each takeover.
+
+## Where the history lives
+
+Commits collect in the log's state, and the primary moves each 512 to a segment. With it goes the whole catalog after
+its last commit. A position is that catalog with some commits undone, so a read costs the same at any age.
+
+| Alternative, not built | Why not |
+|---|---|
+| An index of commits by table name | A dropped or renamed table needs a search of all later segments, and `fenceline.as_of` needs every name |
+| A flat list of segments in the checkpoint | 24,000 references at 20 corrections/s. Each 33rd segment adopts the previous 32 instead |
+| A directory object with all references | Each new segment would rewrite 1 MB |
+| Segments written by `Checkpointer` | It runs every 64 slots, and its objects have no owner that the orphan sweep knows. A segment is an upload of an ordinary transaction |
+
+## What may be deleted
+
+With one horizon, a commit's own list of unlinked objects stays exact until a restore gives an object a second
+reference. So `diff_versions` is not needed for collection, and would add reads to each of 12 million commits.
+
+| Option for shared objects | Result |
+|---|---|
+| Reference counts | 6 million entries for a clone of 25 TB, and one double discard loses data |
+| Mark the whole database | A million manifests for each release |
+| Group the tables at the restore | Wrong: after a mistaken exchange, the staging table holds the restored objects, and the restore does not name it |
+| Group all tables of each commit | One hourly transaction would join 9,000 tables |
+| **Start the group at the source's position, and follow the exchanges as they are released** | Built. No state without a restore |
+
+A live clone of the 25 TB table makes each release that includes one of its commits read about 100,000 manifests
+(computed), at the lowest priority.
+
+## What the checks found
+
+| Found by | Mistake | Rule now |
+|---|---|---|
+| The model, at once | A purged version cannot be marked, so the release marked the table as of the purge. An exchange in between had moved the shared object to another table, and it was deleted | The tables of a purge join the group |
+| The simulator, 2 of 60 seeds | A purge deleted the root of a dropped table, while another table's history kept its blocks. They were never deleted | The purge lists those blocks for its own release |
+| The simulator, 3 of 300 seeds | A release listed a tree as one entry although a purge had queued its root alone | Later commits select their garbage first |
+| The simulator, 1 of 300 seeds | Without retention, a commit advanced the horizon in the slot of a restore, which was validated before it. Data was lost | Such a restore waits for the next slot |
+| The simulator, 1 of 300 seeds | Two purges each listed a different version as the tree with a shared block, and the other version alone | Only trees of at least 256 children stay one entry |
+| An existing test | With every dropped table as one entry, one refused block kept its manifest and version too | A table of one manifest still lists its objects |
+
+The model has 7.7 million states with 2 tables, 3 commits and 2 keepers. With one keeper, it has 6.1 million with a fourth
+commit, and 8.5 million with a third table. Before it forgot released commits, 4 commits exceeded 3 GB.
+
+## Time
+
+A version expires when both the wall clock and the logged sum of the primaries' one-second waits have advanced by the
+period. A wall clock that was ahead would then retain versions for ever, so twice the period of waits suffices.
+Commit times are not forced to increase: after one jump, that would misdate every later commit.
+
+## For a backup
+
+Segments and catalogs are ordinary objects, and a `HISTORY` record names each new segment. A copier that follows the log
+therefore needs `diff_versions` for a COMMIT, the last root segment for a `HISTORY`, and `list_history_objects` for its
+first copy. A restore links only objects that it already has. A purge reaches it as garbage.

@@ -1,0 +1,1 @@
+fenceline_add_library(history PUBLIC fenceline_replication)

@@ -1,0 +1,125 @@
+#include "history/history_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/metrics.h"
+#include "history/history_step.h"
+
+namespace fenceline {
+namespace {
+
+constexpr Duration kUploadTimeout = std::chrono::seconds(20);
+constexpr Duration kWarningInterval = std::chrono::minutes(1);
+
+}  // namespace
+
+Task<> HistoryKeeper::run_round() {
+  static auto& failure_count = get_counter("fenceline_history_failures_total",
+                                           "Failed attempts to store or expire the history");
+  const Duration poll_interval = get_history_poll_interval(options_.retention);
+  const bool was_primary = replication_.get_role() == ServerRole::kPrimary;
+  const bool has_request = co_await purge_requested_->wait(make_deadline(poll_interval));
+  if (has_request) {
+    const PurgeRequest request = std::move(purge_requests_.front());
+    purge_requests_.pop_front();
+    if (purge_requests_.empty()) purge_requested_ = std::make_shared<Event>();
+    auto result = co_await run_purge(request.names);
+    request.result.set(std::move(result));
+  } else if (was_primary) {
+    waited_time_ += poll_interval;
+    if (damage_duration_) *damage_duration_ += poll_interval;
+  }
+  if (replication_.get_role() != ServerRole::kPrimary) {
+    waited_time_ = {};
+    damage_duration_.reset();
+    co_return;
+  }
+  const Status status = co_await run_due_steps();
+  if (status || replication_.get_role() != ServerRole::kPrimary) co_return;
+  failure_count.Increment();
+  if (Clock::now() < next_warning_time_) co_return;
+  next_warning_time_ = make_deadline(kWarningInterval);
+  spdlog::warn("cannot store or expire the history: {}", status.error().message);
+}
+
+Task<Status> HistoryKeeper::run_due_steps() {
+  while (is_segment_due(*catalog_.get_history(), options_.segment_commit_count)) {
+    CO_ASSIGN_OR_RETURN(const auto ticket, log_.begin_transaction());
+    const HistoryReader reader(make_store_loader(reader_), catalog_);
+    CO_ASSIGN_OR_RETURN(HistoryStep step, co_await plan_segment(reader, ticket->id));
+    CO_RETURN_IF_ERROR(co_await commit_step(std::move(step), ticket));
+    // The commits that have arrived meanwhile must not keep the other steps from running.
+    const std::shared_ptr<const HistoryState> state = catalog_.get_history();
+    if (!state->recent_commits.empty() &&
+        Lsn{state->recent_commits[0]->lsn()} > reader.get_snapshot().get_lsn()) {
+      break;
+    }
+  }
+  if (waited_time_ >= get_expiry_interval(options_.retention)) {
+    // After a failure the record can still appear, so its time is never added again.
+    const Duration waited_time = std::exchange(waited_time_, {});
+    const Lsn lsn = catalog_.get_snapshot()->get_lsn();
+    if (const auto state = catalog_.get_history(); state->horizon_lsn < lsn) {
+      HistoryStep step =
+          plan_expiry(*state, lsn, waited_time, options_.read_wall_clock(), options_.retention);
+      CO_RETURN_IF_ERROR(co_await commit_step(std::move(step), nullptr));
+    }
+  }
+  const HistoryReader reader(make_store_loader(reader_), catalog_);
+  if (reader.get_state().released_lsn == reader.get_state().horizon_lsn) co_return Status();
+  Result<HistoryStep> step =
+      co_await plan_release(reader, damage_duration_ >= options_.damage_timeout);
+  if (!step) {
+    if (!damage_duration_ && is_object_damage(step.error())) damage_duration_.emplace();
+    co_return std::unexpected(step.error());
+  }
+  damage_duration_.reset();
+  co_return co_await commit_step(*std::move(step), nullptr);
+}
+
+Task<Result<std::vector<QualifiedName>>> HistoryKeeper::purge_history(
+    std::vector<QualifiedName> names) {
+  const auto result = purge_requests_.emplace_back(std::move(names)).result;
+  purge_requested_->set();
+  co_return co_await result.wait();
+}
+
+Task<Result<std::vector<QualifiedName>>> HistoryKeeper::run_purge(
+    std::vector<QualifiedName> names) {
+  const HistoryReader reader(make_store_loader(reader_), catalog_);
+  CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await plan_purge(reader, std::move(names)));
+  // The first record ends the versions. Children precede their parents, so that a repetition of an
+  // interrupted purge finds the objects that remain.
+  const std::vector<Garbage> garbage = std::exchange(plan.step.garbage, {});
+  for (std::span remaining(garbage);; plan.step = HistoryStep(*catalog_.get_history())) {
+    const std::span part = remaining.first(std::min(remaining.size(), kMaxStepGarbageCount));
+    plan.step.garbage.assign(part.begin(), part.end());
+    CO_RETURN_IF_ERROR(co_await commit_step(plan.step, nullptr));
+    remaining = remaining.subspan(part.size());
+    if (remaining.empty()) co_return plan.other_tables;
+  }
+}
+
+Task<Status> HistoryKeeper::commit_step(HistoryStep step,
+                                        std::shared_ptr<TransactionTicket> ticket) {
+  if (!ticket) {
+    CO_ASSIGN_OR_RETURN(ticket, log_.begin_transaction());
+  }
+  for (const StoredObject& object : step.objects) {
+    ticket->has_objects = true;
+    const RequestOptions options{RequestClass::kUpload, make_deadline(kUploadTimeout)};
+    const WriteCondition unconditional;
+    CO_RETURN_IF_ERROR(co_await writer_.write_object(format_object_key(object.reference.id),
+                                                     object.bytes, unconditional, options));
+  }
+  const AsyncValue<Result<Lsn>> decision;
+  CommitProposal proposal{.garbage = std::move(step.garbage)};
+  proposal.on_decision = [decision](const Result<Lsn>& result) { decision.set(result); };
+  proposal.history_update = step.update.SerializeAsString();
+  log_.propose_commit(ticket->id, std::move(proposal));
+  log_.finish_uploads(ticket->id, {});
+  CO_RETURN_IF_ERROR(co_await decision.wait());
+  co_return Status();
+}
+
+}  // namespace fenceline

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <deque>
+#include <functional>
+
+#include "catalog/catalog.h"
+#include "common/event.h"
+#include "replication/commit_log.h"
+#include "replication/replication_status.h"
+
+namespace fenceline {
+
+struct HistoryStep;
+
+struct HistoryOptions {
+  Duration retention{};
+  /// An object counts as lost once it has been missing or corrupt for this long.
+  Duration damage_timeout = std::chrono::minutes(10);
+  std::size_t segment_commit_count = 512;
+  std::function<absl::Time()> read_wall_clock;
+};
+
+/// Runs the steps of history_step.h, one at a time, while this server is the primary. It keeps no
+/// progress but in the log, so any primary continues. Used from one single-threaded executor.
+class HistoryKeeper {
+ public:
+  HistoryKeeper(const Catalog& catalog, ObjectReader& reader, ObjectWriter& writer, CommitLog& log,
+                const ReplicationStatus& replication, HistoryOptions options)
+      : catalog_(catalog),
+        reader_(reader),
+        writer_(writer),
+        log_(log),
+        replication_(replication),
+        options_(std::move(options)) {}
+
+  /// Waits for the poll interval or a purge, and runs the steps that are due. Call it in a loop.
+  Task<> run_round();
+
+  /// See `plan_purge`. Returns its other tables, once the log has all its garbage.
+  /// Errors: also those of a commit.
+  Task<Result<std::vector<QualifiedName>>> purge_history(std::vector<QualifiedName> names);
+
+ private:
+  struct PurgeRequest {
+    std::vector<QualifiedName> names;
+    AsyncValue<Result<std::vector<QualifiedName>>> result;
+  };
+
+  Task<Status> run_due_steps();
+  Task<Result<std::vector<QualifiedName>>> run_purge(std::vector<QualifiedName> names);
+  /// `ticket` has named the objects of `step`, or is null if there are none.
+  Task<Status> commit_step(HistoryStep step, std::shared_ptr<TransactionTicket> ticket);
+
+  const Catalog& catalog_;
+  ObjectReader& reader_;
+  ObjectWriter& writer_;
+  CommitLog& log_;
+  const ReplicationStatus& replication_;
+  const HistoryOptions options_;
+  /// The completed waits as the primary that the history's clock does not include yet.
+  Duration waited_time_{};
+  /// The waits since a release first met the damage that still prevents it.
+  std::optional<Duration> damage_duration_;
+  TimePoint next_warning_time_;
+  std::deque<PurgeRequest> purge_requests_;
+  std::shared_ptr<Event> purge_requested_ = std::make_shared<Event>();
+};
+
+}  // namespace fenceline

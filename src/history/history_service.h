@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <deque>
+#include <memory>
+#include <variant>
+#include <vector>
+
+#include "common/interruption.h"
+#include "common/task.h"
+#include "schema/table_definition.h"
+
+namespace fenceline {
+
+class Catalog;
+class CatalogSnapshot;
+class HistoryKeeper;
+class ReplicationStatus;
+struct CommitScan;
+
+/// A time stands for the last commit at or before it.
+using HistoryPosition = std::variant<Lsn, absl::Time>;
+
+/// What statements use of one server's history. Thread-safe: it works on `executor`, which is
+/// single-threaded, so that no I/O thread decodes a catalog.
+class HistoryService {
+ public:
+  /// `keeper` is null on a replica, and is otherwise run on `executor` from now on.
+  HistoryService(Catalog& catalog, ReplicationStatus& replication, HistoryKeeper* keeper,
+                 Executor executor);
+
+  /// Returns the tables at `position`, after this server has replayed it. No entry belongs to a
+  /// snapshot of `Catalog`. Errors: kInvalidParameterValue, which names the available range;
+  /// kSerializationFailure; kQueryCanceled.
+  Task<Result<std::shared_ptr<const CatalogSnapshot>>> load_snapshot(
+      HistoryPosition position, Duration replay_timeout, const Interruption& interruption);
+
+  /// See `HistoryReader::scan_commits`. The functions of `scan` run while the caller is suspended.
+  Task<Status> scan_commits(const CommitScan& scan, const Interruption& interruption);
+
+  /// See `HistoryKeeper::purge_history`. The purge continues after an interruption.
+  Task<Result<std::vector<QualifiedName>>> purge_history(std::vector<QualifiedName> names,
+                                                         const Interruption& interruption);
+
+ private:
+  Task<Result<std::shared_ptr<const CatalogSnapshot>>> resolve_position(HistoryPosition position,
+                                                                        Deadline replay_deadline);
+  Task<Status> wait_for_replay(HistoryPosition position, Deadline deadline);
+
+  Catalog& catalog_;
+  ReplicationStatus& replication_;
+  HistoryKeeper* const keeper_;
+  const Executor executor_;
+  /// This server has each commit that was acknowledged before this time.
+  absl::Time replayed_time_;
+  /// The most recently used first.
+  std::deque<std::shared_ptr<const CatalogSnapshot>> snapshots_;
+};
+
+absl::Time read_wall_clock();
+
+}  // namespace fenceline

@@ -1,0 +1,253 @@
+/// Invariant: the garbage of a purge is referenced by no version that stays readable. Only tables
+/// that transfers or a sharing group connect can have a common object, and all of those are marked.
+///
+/// Race: a restore links an object of a former version after the marking. The log then rejects the
+/// purge, or else the restore.
+
+#include <algorithm>
+#include <ranges>
+
+#include "catalog/object_graph.h"
+#include "history/history_step.h"
+#include "history/object_marks.h"
+
+namespace fenceline {
+namespace {
+
+/// Half of the garbage queue's limit, at about 30 bytes for each entry.
+constexpr std::size_t kMaxPurgedObjectCount = 4'000'000;
+
+std::unexpected<Error> make_size_error() {
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "cannot purge a history of more than {} objects; lower --history-retention "
+                    "until enough of it has expired",
+                    kMaxPurgedObjectCount);
+}
+
+class PurgePlanner {
+ public:
+  explicit PurgePlanner(const HistoryReader& reader)
+      : reader_(reader), state_(reader.get_state()), snapshot_(reader.get_snapshot()) {}
+
+  Task<Result<PurgePlan>> plan_step(const std::vector<QualifiedName>& names) {
+    CO_ASSIGN_OR_RETURN(const std::set<TableId> named_tables, co_await find_tables(names));
+    CO_RETURN_IF_ERROR(co_await read_former_versions());
+    for (auto& [id, table] : tables_) CO_RETURN_IF_ERROR(co_await mark_table(id, table));
+    for (const TableId id : named_tables) add_purged_table(tables_.at(id));
+    for (const auto& [id, table] : tables_) {
+      if (table.is_purged || !purged_objects_.has_common_object(table.current_objects)) continue;
+      co_return make_error(ErrorCode::kDependentObjectsStillExist,
+                           "cannot purge the history of table \"{}\" because table \"{}\" shares "
+                           "its objects; drop that table, or run VACUUM FULL on it",
+                           names[0].name, snapshot_.find_table(id)->name.name);
+    }
+    // `plan_release` cannot mark a purged version, so none may lead to a shared object's next
+    // table.
+    while (add_sharing_tables() && has_sharing_group_) {
+    }
+    PurgePlan plan{HistoryStep(state_)};
+    CO_ASSIGN_OR_RETURN(plan.step.garbage, co_await select_garbage());
+    if (plan.step.garbage.size() > kMaxPurgedObjectCount) co_return make_size_error();
+    plan.step.update.set_max_restore_lsn(snapshot_.get_lsn().value);
+    proto::HistoryIndex& index = *plan.step.update.mutable_index();
+    index.set_purge_count(index.purge_count() + 1);
+    if (snapshot_.get_lsn() <= state_.released_lsn) co_return plan;
+    proto::HistoryPurge& purge = *index.add_purges();
+    purge.set_lsn(snapshot_.get_lsn().value);
+    CO_RETURN_IF_ERROR(co_await add_unlinked_objects(purge));
+    for (const auto& [id, table] : tables_) {
+      if (!table.is_purged) continue;
+      proto::TableRoot& root = *purge.add_tables();
+      root.set_table_id(id.value);
+      const TableEntry* entry = snapshot_.find_table(id);
+      if (entry == nullptr) continue;
+      encode_reference(entry->version, *root.mutable_version());
+      if (!named_tables.contains(id)) plan.other_tables.push_back(entry->name);
+    }
+    co_return plan;
+  }
+
+ private:
+  struct ConnectedTable {
+    explicit ConnectedTable(const ObjectLoader& loader)
+        : current_objects(loader), readable_objects(loader) {}
+
+    /// With the commit that replaced each, in log order.
+    std::vector<std::pair<Lsn, ObjectReference>> former_versions;
+    std::vector<ObjectReference> unused_trees;
+    ObjectMarks current_objects;
+    /// Also those of the former versions that no earlier purge has ended.
+    ObjectMarks readable_objects;
+    bool is_purged = false;
+  };
+
+  /// Returns the named tables, and fills `tables_` with the tables that are connected to them.
+  Task<Result<std::set<TableId>>> find_tables(const std::vector<QualifiedName>& names) {
+    TableGroups links;
+    std::set<TableId> sharing_tables;
+    for (const proto::SharingGroup& group : state_.index->sharing_groups()) {
+      links.add_group(group);
+      for (const std::uint64_t id : group.table_ids()) sharing_tables.insert(TableId{id});
+    }
+    std::map<QualifiedName, std::set<TableId>> named_tables;
+    for (const QualifiedName& name : names) {
+      const TableEntry* entry = snapshot_.find_relation(name);
+      if (entry != nullptr && entry->name == name) named_tables[name].insert(entry->id);
+    }
+    CommitScan scan;
+    scan.visit_commit = [&](const proto::HistoryCommit& commit) {
+      for (const proto::ContentTransfer& transfer : commit.description().transfers()) {
+        links.add_transfer(transfer);
+        if (transfer.has_source_lsn()) sharing_tables.insert(TableId{transfer.source_table_id()});
+      }
+      for (const proto::TableChange& change : commit.undo_changes()) {
+        if (change.has_base_version()) continue;
+        const QualifiedName name{change.new_entry().schema(), change.new_entry().name()};
+        if (std::ranges::contains(names, name))
+          named_tables[name].insert(TableId{change.table_id()});
+      }
+      return true;
+    };
+    CO_RETURN_IF_ERROR(co_await reader_.scan_commits(scan));
+    for (const QualifiedName& name : names) {
+      if (!named_tables.contains(name)) continue;
+      for (const std::set<TableId>& group : links.list_groups(named_tables.at(name))) {
+        has_sharing_group_ |= contains_any(group, sharing_tables);
+        for (const TableId id : group) tables_.try_emplace(id, reader_.get_loader());
+      }
+      co_return named_tables.at(name);
+    }
+    co_return make_error(ErrorCode::kUndefinedTable,
+                         "relation \"{}\" does not exist, and has no history", names[0].name);
+  }
+
+  Task<Status> read_former_versions() {
+    std::size_t version_count = 0;
+    CommitScan scan;
+    scan.visit_commit = [&](const proto::HistoryCommit& commit) {
+      for (const proto::TableChange& change : commit.undo_changes()) {
+        const auto table = tables_.find(TableId{change.table_id()});
+        if (table == tables_.end()) continue;
+        // The commit that creates a table replaces no version.
+        if (const auto version = decode_reference(change.new_entry().version()))
+          table->second.former_versions.emplace_back(Lsn{commit.lsn()}, *version);
+        for (const proto::ObjectReference& message : commit.unused_trees()) {
+          if (const auto root = decode_reference(message))
+            table->second.unused_trees.push_back(*root);
+        }
+        ++version_count;
+      }
+      return version_count <= kMaxPurgedObjectCount;
+    };
+    CO_RETURN_IF_ERROR(co_await reader_.scan_commits(scan));
+    if (version_count > kMaxPurgedObjectCount) co_return make_size_error();
+    co_return Status();
+  }
+
+  Task<Status> mark_table(TableId id, ConnectedTable& table) const {
+    std::vector<TableObject> roots;
+    if (const TableEntry* entry = snapshot_.find_table(id)) roots.push_back({id, entry->version});
+    CO_RETURN_IF_ERROR(co_await table.current_objects.mark_trees(roots));
+    table.readable_objects.add_marks(table.current_objects);
+    const Lsn purge_lsn = state_.get_purge_lsn(id);
+    for (const auto& [lsn, version] : table.former_versions) {
+      if (lsn > purge_lsn) roots.push_back({id, version});
+    }
+    co_return co_await table.readable_objects.mark_trees(std::move(roots));
+  }
+
+  void add_purged_table(ConnectedTable& table) {
+    table.is_purged = true;
+    purged_objects_.add_marks(table.readable_objects);
+  }
+
+  /// Purges the tables that have referenced an object of a purged one. Returns whether any has.
+  bool add_sharing_tables() {
+    std::vector<ConnectedTable*> sharing_tables;
+    for (ConnectedTable& table : tables_ | std::views::values) {
+      if (!table.is_purged && purged_objects_.has_common_object(table.readable_objects))
+        sharing_tables.push_back(&table);
+    }
+    for (ConnectedTable* table : sharing_tables) add_purged_table(*table);
+    return !sharing_tables.empty();
+  }
+
+  /// The transaction of an unused tree can also have changed a table that is not marked.
+  Task<Result<bool>> has_only_purged_children(ObjectReference root) const {
+    const auto children = co_await load_child_objects(reader_.get_loader(), root);
+    if (!children && children.error().code != ErrorCode::kNotFound)
+      co_return std::unexpected(children.error());
+    co_return children.has_value() &&
+        std::ranges::all_of(*children, [&](const ObjectReference& child) {
+          return child.id.transaction == root.id.transaction || purged_objects_.is_marked(child.id);
+        });
+  }
+
+  /// Includes the versions of an earlier purge, whose garbage may not have been logged completely.
+  Task<Result<std::vector<Garbage>>> select_garbage() {
+    std::vector<Garbage> candidates;
+    // These go last, since an earlier purge may have made garbage of a root without its children.
+    std::vector<Garbage> older_candidates;
+    for (const auto& [id, table] : tables_) {
+      retained_objects_.add_marks(table.is_purged ? table.current_objects : table.readable_objects);
+      if (!table.is_purged) continue;
+      const Lsn purge_lsn = state_.get_purge_lsn(id);
+      for (const auto& [lsn, version] : table.former_versions | std::views::reverse)
+        (lsn > purge_lsn ? candidates : older_candidates).push_back({version, true});
+      for (const ObjectReference& root : table.unused_trees) {
+        CO_ASSIGN_OR_RETURN(const bool is_purged, co_await has_only_purged_children(root));
+        if (is_purged) older_candidates.push_back({root, true});
+      }
+    }
+    CO_ASSIGN_OR_RETURN(auto garbage, co_await retained_objects_.select_garbage(candidates));
+    CO_ASSIGN_OR_RETURN(const auto older_garbage,
+                        co_await retained_objects_.select_garbage(older_candidates));
+    garbage.insert(garbage.end(), older_garbage.begin(), older_garbage.end());
+    co_return garbage;
+  }
+
+  /// Follows `select_garbage`.
+  Task<Status> add_unlinked_objects(proto::HistoryPurge& purge) const {
+    ObjectMarks marks(reader_.get_loader());
+    for (const auto& [id, table] : tables_) marks.add_marks(table.current_objects);
+    // Leaves go first, because a release can delete a parent by itself before this list's turn.
+    std::array<std::vector<Garbage>, 2> leaves_and_trees;
+    for (const auto& [id, root] : retained_objects_.get_retained_roots()) {
+      if (marks.is_marked(id)) continue;
+      const bool is_tree = has_child_objects(id.kind);
+      leaves_and_trees[is_tree ? 1 : 0].push_back({root.object, is_tree});
+    }
+    for (const std::vector<Garbage>& candidates : leaves_and_trees) {
+      CO_ASSIGN_OR_RETURN(const auto objects, co_await marks.select_garbage(candidates));
+      for (const auto& [object, is_recursive] : objects) {
+        proto::Garbage& message = *purge.add_unlinked_objects();
+        encode_reference(object, *message.mutable_object());
+        message.set_is_recursive(is_recursive);
+      }
+    }
+    for (const auto& [id, table] : tables_) {
+      if (!table.is_purged && !purge.unlinked_objects().empty())
+        purge.add_retaining_table_ids(id.value);
+    }
+    co_return Status();
+  }
+
+  const HistoryReader& reader_;
+  const HistoryState& state_;
+  const CatalogSnapshot& snapshot_;
+  std::map<TableId, ConnectedTable> tables_;
+  /// Whether one of `tables_` is in a sharing group, or will be.
+  bool has_sharing_group_ = false;
+  /// The objects of the purged tables, those of their current versions too.
+  ObjectMarks purged_objects_{reader_.get_loader()};
+  ObjectMarks retained_objects_{reader_.get_loader()};
+};
+
+}  // namespace
+
+Task<Result<PurgePlan>> plan_purge(const HistoryReader& reader, std::vector<QualifiedName> names) {
+  PurgePlanner planner(reader);
+  co_return co_await planner.plan_step(names);
+}
+
+}  // namespace fenceline

@@ -1,0 +1,228 @@
+/// Invariant: two references to one object, at the released position or before a restore that is
+/// not yet released, belong to tables of one sharing group. So what a commit has unlinked is
+/// garbage unless one of its tables is in a group, and then unless that group references it later.
+///
+/// Race: a restore commits while the groups are marked. Its source is at or after the horizon, so
+/// each object that it links is marked already, or is newer than the released commits.
+
+#include <spdlog/spdlog.h>
+
+#include "common/assertion.h"
+#include "history/history_step.h"
+#include "history/object_marks.h"
+
+namespace fenceline {
+namespace {
+
+class ReleasePlanner {
+ public:
+  ReleasePlanner(const HistoryReader& reader, bool tolerates_damage)
+      : reader_(reader), state_(reader.get_state()), tolerates_damage_(tolerates_damage) {}
+
+  Task<Result<HistoryStep>> plan_step() {
+    CO_RETURN_IF_ERROR(co_await read_commits());
+    for (int index = 0; index < state_.index->purges_size(); ++index) {
+      const proto::HistoryPurge& purge = state_.index->purges(index);
+      if (purge.lsn() <= end_lsn_.value) add_purge(purge, index + 1);
+    }
+    std::vector<std::set<TableId>> groups = find_groups();
+    if (has_lost_commits_ && !groups.empty()) {
+      // Their transfers can have moved a shared object to any table.
+      CO_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot, co_await reader_.load_snapshot(end_lsn_));
+      for (const TableEntry* entry : snapshot.list_tables()) groups[0].insert(entry->id);
+      for (; groups.size() > 1; groups.pop_back()) groups[0].merge(groups.back());
+    }
+    std::set<TableId> marked_tables;
+    for (const std::set<TableId>& group : groups) {
+      if (contains_any(changed_tables_, group)) marked_tables.insert(group.begin(), group.end());
+    }
+    CandidateLists candidates;
+    for (const ReleasedCommit& commit : commits_) {
+      auto& objects = contains_any(marked_tables, commit.tables) ? candidates[commit.purge_count]
+                                                                 : step_.garbage;
+      objects.insert(objects.end(), commit.unlinked_objects.begin(), commit.unlinked_objects.end());
+    }
+    if (!marked_tables.empty()) {
+      const Status status = co_await add_unmarked_garbage(marked_tables, std::move(candidates));
+      if (status) {
+        groups = divide_groups(groups);
+      } else if (tolerates_damage_ && is_object_damage(status.error())) {
+        report_damage(status.error());
+      } else {
+        co_return std::unexpected(status.error());
+      }
+    }
+    update_index(groups);
+    co_return std::move(step_);
+  }
+
+ private:
+  struct ReleasedCommit {
+    std::set<TableId> tables;
+    std::vector<Garbage> unlinked_objects;
+    /// The unreleased purges before it.
+    std::ptrdiff_t purge_count = 0;
+  };
+
+  /// By `purge_count`, newest first. A purge may have made garbage of the root of an older tree
+  /// without its children, so that tree must not stand for an object that a later commit unlinks.
+  using CandidateLists = std::map<std::ptrdiff_t, std::vector<Garbage>, std::greater<>>;
+
+  static void report_damage(const Error& error) {
+    spdlog::error(
+        "keeping objects of the expired history: {}; `fenceline verify` lists them as orphans",
+        error.message);
+  }
+
+  /// Returns whether the step has room for another commit.
+  bool add_commit(const proto::HistoryCommit& commit) {
+    const auto purge_count = std::ranges::count_if(
+        state_.index->purges(), [&](const auto& purge) { return purge.lsn() < commit.lsn(); });
+    const ReleasedCommit& released = commits_.emplace_back(
+        list_commit_tables(commit), list_unlinked_objects(commit), purge_count);
+    changed_tables_.insert(released.tables.begin(), released.tables.end());
+    for (const auto& transfer : commit.description().transfers()) links_.add_transfer(transfer);
+    entry_count_ += std::max<std::size_t>(released.unlinked_objects.size(), 1);
+    if (entry_count_ >= kMaxStepGarbageCount) end_lsn_ = Lsn{commit.lsn()};
+    return entry_count_ < kMaxStepGarbageCount;
+  }
+
+  void add_purge(const proto::HistoryPurge& purge, int purge_count) {
+    ReleasedCommit& released = commits_.emplace_back();
+    for (const std::uint64_t id : purge.retaining_table_ids()) released.tables.insert(TableId{id});
+    changed_tables_.insert(released.tables.begin(), released.tables.end());
+    released.purge_count = purge_count;
+    released.unlinked_objects = decode_garbage(purge.unlinked_objects());
+  }
+
+  Task<Status> read_commits() {
+    // With the last commit of each.
+    std::vector<std::pair<Lsn, proto::ObjectReference>> segment_objects;
+    CommitScan scan{.last_lsn = end_lsn_,
+                    .visit_commit = std::bind_front(&ReleasePlanner::add_commit, this)};
+    scan.visit_segment = [&](const auto& reference, const proto::HistorySegment& segment) {
+      segment_objects.emplace_back(Lsn{reference.last_lsn()}, reference.object());
+      segment_objects.emplace_back(Lsn{reference.last_lsn()}, segment.catalog());
+    };
+    if (tolerates_damage_) {
+      scan.handle_damage = [&](const auto& reference, const Error& error) {
+        report_damage(error);
+        has_lost_commits_ = true;
+        segment_objects.emplace_back(Lsn{reference.last_lsn()}, reference.object());
+      };
+    }
+    CO_RETURN_IF_ERROR(co_await reader_.scan_commits(scan));
+    for (const auto& [last_lsn, message] : segment_objects) {
+      const auto object = decode_reference(message);
+      if (object && last_lsn <= end_lsn_) step_.garbage.push_back({*object});
+    }
+    co_return Status();
+  }
+
+  /// Extends the groups by the restores whose source is released, and along the transfers.
+  std::vector<std::set<TableId>> find_groups() {
+    std::set<TableId> members;
+    for (const proto::SharingGroup& group : state_.index->sharing_groups()) {
+      links_.add_group(group);
+      for (const std::uint64_t id : group.table_ids()) members.insert(TableId{id});
+    }
+    for (const auto& restore : state_.restores) {
+      for (const proto::ContentTransfer& transfer : restore->transfers()) {
+        links_.add_transfer(transfer);
+        if (!transfer.has_source_lsn() || transfer.source_lsn() >= end_lsn_.value) continue;
+        members.insert(TableId{transfer.source_table_id()});
+        if (restore->lsn() > end_lsn_.value)
+          pending_tables_.insert(TableId{transfer.source_table_id()});
+      }
+    }
+    // A purged version is marked as of its purge, by when any of these tables can have its objects.
+    for (const proto::HistoryPurge& purge : state_.index->purges()) {
+      for (const proto::TableRoot& root : purge.tables())
+        links_.join_tables(TableId{purge.tables(0).table_id()}, TableId{root.table_id()});
+    }
+    return links_.list_groups(members);
+  }
+
+  Task<Status> add_unmarked_garbage(const std::set<TableId>& tables, CandidateLists candidates) {
+    CO_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot, co_await reader_.load_snapshot(end_lsn_));
+    std::vector<TableObject> roots;
+    for (const TableId table : tables) {
+      if (state_.is_purged(table, end_lsn_)) {
+        pending_tables_.insert(table);
+      } else if (const TableEntry* entry = snapshot.find_table(table)) {
+        roots.push_back({table, entry->version});
+      }
+    }
+    const auto add_later_roots = [&](const auto& event) -> Status {
+      for (const proto::TableRoot& root : event.tables()) {
+        const TableId table{root.table_id()};
+        if (event.lsn() <= end_lsn_.value || !root.has_version() || !tables.contains(table) ||
+            state_.is_purged(table, Lsn{event.lsn()})) {
+          continue;
+        }
+        ASSIGN_OR_RETURN(const ObjectReference version, decode_reference(root.version()));
+        roots.push_back({table, version});
+      }
+      return {};
+    };
+    for (const auto& restore : state_.restores) CO_RETURN_IF_ERROR(add_later_roots(*restore));
+    for (const auto& purge : state_.index->purges()) CO_RETURN_IF_ERROR(add_later_roots(purge));
+    CO_RETURN_IF_ERROR(co_await marks_.mark_trees(std::move(roots)));
+    for (auto& [purge_count, objects] : candidates) {
+      CO_ASSIGN_OR_RETURN(const auto garbage, co_await marks_.select_garbage(std::move(objects)));
+      step_.garbage.insert(step_.garbage.end(), garbage.begin(), garbage.end());
+    }
+    co_return Status();
+  }
+
+  /// Reduces each marked group to the tables that still share objects.
+  std::vector<std::set<TableId>> divide_groups(const std::vector<std::set<TableId>>& groups) const {
+    TableGroups divided = marks_.get_sharing_tables();
+    for (const std::set<TableId>& group : groups) {
+      if (contains_any(changed_tables_, group) && !contains_any(pending_tables_, group)) continue;
+      for (const TableId table : group) divided.join_tables(*group.begin(), table);
+    }
+    return divided.list_joined_groups();
+  }
+
+  void update_index(const std::vector<std::set<TableId>>& groups) {
+    step_.update.set_released_lsn(end_lsn_.value);
+    proto::HistoryIndex& index = *step_.update.mutable_index();
+    index.clear_sharing_groups();
+    for (const std::set<TableId>& group : groups) {
+      proto::SharingGroup& message = *index.add_sharing_groups();
+      for (const TableId table : group) message.add_table_ids(table.value);
+    }
+    const auto erase_released = [&](auto& messages, auto get_lsn) {
+      messages.erase(messages.begin(),
+                     std::ranges::upper_bound(messages, end_lsn_.value, {}, get_lsn));
+    };
+    erase_released(*index.mutable_segments(), &proto::HistorySegmentReference::last_lsn);
+    erase_released(*index.mutable_purges(), &proto::HistoryPurge::lsn);
+  }
+
+  const HistoryReader& reader_;
+  const HistoryState& state_;
+  const bool tolerates_damage_;
+  HistoryStep step_{state_};
+  /// The last commit that this step releases.
+  Lsn end_lsn_ = std::min(state_.horizon_lsn, reader_.get_snapshot().get_lsn());
+  std::vector<ReleasedCommit> commits_;
+  std::size_t entry_count_ = 0;
+  bool has_lost_commits_ = false;
+  std::set<TableId> changed_tables_;
+  TableGroups links_;
+  /// The groups of these tables stay whole until a later restore or purge is released.
+  std::set<TableId> pending_tables_;
+  ObjectMarks marks_{reader_.get_loader()};
+};
+
+}  // namespace
+
+Task<Result<HistoryStep>> plan_release(const HistoryReader& reader, bool tolerates_damage) {
+  FENCELINE_ASSERT(reader.get_state().released_lsn < reader.get_state().horizon_lsn);
+  ReleasePlanner planner(reader, tolerates_damage);
+  co_return co_await planner.plan_step();
+}
+
+}  // namespace fenceline

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/identifiers.h"
+#include "common/result.h"
+
+namespace fenceline {
+
+namespace proto {
+class CommitDescription;
+class HistoryCommit;
+class HistoryIndex;
+class HistoryRestore;
+class HistoryUpdate;
+}  // namespace proto
+
+/// What the log says about former table versions. Its size does not grow with their number: the
+/// commits move to segments in the bucket. Performs no I/O. Copies share their messages, and may be
+/// used on other threads.
+///
+/// Invariant: no object of a readable version is garbage. A version is readable from `horizon_lsn`
+/// on, unless it is purged, and only commits up to `released_lsn <= horizon_lsn` have made garbage.
+///
+/// Race: a restore reads a version that expires or is purged before the restore commits. The log
+/// orders the two, and the `check_` functions reject the later one. See models/history.pml.
+struct HistoryState {
+  HistoryState();
+
+  /// Whether the commit after `lsn` must enter the history, even if no version is to be retained.
+  bool is_active(Lsn lsn) const;
+  /// Whether a purge has ended the version that `table` had at `lsn`.
+  bool is_purged(TableId table, Lsn lsn) const { return lsn < get_purge_lsn(table); }
+  /// Returns 0 if `table` has no purge after `released_lsn`.
+  Lsn get_purge_lsn(TableId table) const;
+
+  /// Errors: kSerializationFailure if the commit restores a version that is no longer readable.
+  [[nodiscard]] Status check_commit(const proto::CommitDescription& description) const;
+  /// Errors: kSerializationFailure if `update` is derived from an outdated state.
+  [[nodiscard]] Status check_update(const proto::HistoryUpdate& update) const;
+
+  void append_commit(proto::HistoryCommit commit);
+  /// For a commit whose unlinked objects are garbage at once.
+  void skip_commit(Lsn lsn, absl::Time time);
+  void apply_update(const proto::HistoryUpdate& update);
+
+  std::string encode_state() const;
+  /// Empty `bytes` stand for no history before `lsn`. Errors: kCorruptData.
+  [[nodiscard]] static Result<HistoryState> decode_state(std::string_view bytes, Lsn lsn);
+
+  /// The oldest readable position.
+  Lsn horizon_lsn;
+  /// A time at which `horizon_lsn` was current. The Unix epoch if no commit has recorded its time.
+  absl::Time horizon_time;
+  Lsn released_lsn;
+  /// Never null.
+  std::shared_ptr<const proto::HistoryIndex> index;
+  /// The unreleased commits after the last segment, in log order.
+  std::vector<std::shared_ptr<const proto::HistoryCommit>> recent_commits;
+  /// Of the serialized `recent_commits`.
+  std::size_t recent_byte_count = 0;
+  /// The unreleased commits with a restore, in log order.
+  std::vector<std::shared_ptr<const proto::HistoryRestore>> restores;
+};
+
+bool has_restore(const proto::CommitDescription& description);
+
+}  // namespace fenceline

@@ -1,0 +1,123 @@
+#include "history/history_service.h"
+#include "sql/ddl/ddl_execution.h"
+#include "sql/ddl/sequence_ownership.h"
+#include "sql/dialect/as_of_evaluation.h"
+#include "sql/query/name_resolution.h"
+#include "sql/query/past_tables.h"
+#include "sql/query/privileges.h"
+#include "sql/query/table_locking.h"
+
+namespace fenceline::ddl {
+namespace {
+
+/// Errors: kInsufficientPrivilege unless the user owns the table of the past `entry` today.
+Task<Result<TableState>> load_owned_version(const StatementContext& context,
+                                            const TableEntry& entry) {
+  CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, entry));
+  CO_RETURN_IF_ERROR(
+      check_privileges(*context.authorization, *version->definition, entry.name.name, kOwnership));
+  if (version->definition->sequence)
+    co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", entry.name.name);
+  co_return TableState{entry, version};
+}
+
+/// Returns `table` without partitions.
+TableState remove_partitions(TableState table) {
+  table.version = std::make_shared<TableVersion>(table.version->definition);
+  return table;
+}
+
+Task<Status> restore_as_new_table(Environment& environment, const RestoreTable& statement,
+                                  const TableState& past, const CatalogSnapshot& past_snapshot) {
+  const Lsn lsn = past_snapshot.get_lsn();
+  const TableName name =
+      statement.clone_name.value_or(TableName{past.entry.name.schema, statement.name.name});
+  CO_ASSIGN_OR_RETURN(auto editor, co_await start_relation(environment, name, false));
+  const TableState restored = statement.partition_name ? remove_partitions(past) : past;
+  CO_RETURN_IF_ERROR(co_await editor->restore_table(restored, lsn));
+  if (statement.partition_name)
+    CO_RETURN_IF_ERROR(co_await editor->restore_partition(past, lsn, *statement.partition_name));
+  CO_ASSIGN_OR_RETURN(const TableState table, co_await finish_relation(environment, *editor));
+  TableEditor owner = environment.make_editor(table);
+  CO_RETURN_IF_ERROR(co_await restore_owned_sequences(environment, owner, past, past_snapshot));
+  owner.finish();
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> execute(Environment& environment, const RestoreTable& statement) {
+  StatementContext& context = environment.context;
+  Lexer lexer(statement.as_of);
+  for (Token token = lexer.read_token(); token.kind != TokenKind::kEnd;
+       token = lexer.read_token()) {
+    if (token.kind == TokenKind::kParameter)
+      co_return make_error(ErrorCode::kFeatureNotSupported, "RESTORE TABLE takes no parameter");
+  }
+  const StatementParameters no_parameters;
+  CO_RETURN_IF_ERROR(
+      co_await load_past_tables(context, environment.planner, statement.as_of, no_parameters));
+  const TableName past_name{statement.name.schema, statement.name.name, statement.as_of};
+  CO_ASSIGN_OR_RETURN(const TableEntry* const entry, resolve_table(context, past_name));
+  const CatalogSnapshot& past_snapshot = *context.past_tables->find_snapshot(past_name);
+  const Lsn lsn = past_snapshot.get_lsn();
+  CO_ASSIGN_OR_RETURN(const TableState past, co_await load_owned_version(context, *entry));
+  // A dropped table must not replace a table of its name in another schema of search_path.
+  TableName target_name = statement.name;
+  if (!resolves_to_table(context, target_name, entry->id)) target_name.schema = entry->name.schema;
+  if (statement.clone_name || find_relation(context, target_name) == nullptr) {
+    CO_RETURN_IF_ERROR(co_await restore_as_new_table(environment, statement, past, past_snapshot));
+  } else {
+    CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_table(target_name));
+    TableEditor editor = environment.make_editor(*table);
+    Task<Status> restore = statement.partition_name
+                               ? editor.restore_partition(past, lsn, *statement.partition_name)
+                               : editor.restore_table(past, lsn);
+    CO_RETURN_IF_ERROR(co_await std::move(restore));
+    if (!statement.partition_name)
+      CO_RETURN_IF_ERROR(
+          co_await restore_owned_sequences(environment, editor, past, past_snapshot));
+    editor.finish();
+  }
+  // The source may have got another owner during the waits.
+  CO_RETURN_IF_ERROR(co_await load_owned_version(context, *entry));
+  co_return Status();
+}
+
+Task<Status> execute(Environment& environment, const PurgeHistory& statement) {
+  StatementContext& context = environment.context;
+  if (!context.authorization->is_superuser)
+    co_return make_error(ErrorCode::kInsufficientPrivilege, "must be superuser to purge history");
+  std::vector<QualifiedName> names;
+  for (const std::string& schema : statement.name.schema.empty()
+                                       ? get_search_schemas(context)
+                                       : std::vector{statement.name.schema}) {
+    if (!is_system_schema(schema)) names.push_back({schema, statement.name.name});
+  }
+  Result<std::vector<QualifiedName>> other_tables = make_undefined_table_error(statement.name);
+  if (!names.empty())
+    other_tables = co_await context.history->purge_history(names, *context.interruption);
+  if (!other_tables) {
+    co_return environment.skip_if(
+        statement.if_exists && other_tables.error().code == ErrorCode::kUndefinedTable,
+        std::unexpected(other_tables.error()));
+  }
+  for (const QualifiedName& name : *other_tables) {
+    environment.notices.push_back(
+        {.message = fmt::format("also purged the history of table \"{}\", which has held rows of "
+                                "\"{}\"",
+                                name.name, statement.name)});
+  }
+  // The commit records the purge in fenceline.history, and gives fenceline.min_lsn a position.
+  Transaction& transaction = environment.get_transaction();
+  transaction.get_recorder().set_statement_command("PURGE HISTORY");
+  if (find_table(context, statement.name) != nullptr) {
+    CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_table(statement.name));
+    TableEditor(transaction, *table).finish();
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const SystemDefinition system, co_await lock_system_definition(transaction));
+  co_return co_await store_system_definition(transaction, system);
+}
+
+}  // namespace fenceline::ddl

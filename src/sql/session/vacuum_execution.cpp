@@ -1,0 +1,94 @@
+#include "sql/session/vacuum_execution.h"
+
+#include "sql/ddl/ddl_execution.h"
+#include "sql/query/name_resolution.h"
+#include "sql/query/privileges.h"
+#include "sql/session/session_state.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::string_view kCommand = "VACUUM FULL";
+
+using TableRewrite = std::function<Task<Status>(Transaction&, const TableState&)>;
+
+Task<Result<std::vector<TableName>>> list_owned_tables(SessionState& session) {
+  CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context());
+  std::vector<TableName> names;
+  for (const TableEntry* entry : list_tables(context)) {
+    CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
+    const auto has_rows = [](const auto& page) {
+      return std::ranges::any_of(page->list_views(), [](const PartitionView& partition) {
+        return !partition.content.is_empty();
+      });
+    };
+    // A sequence has no rows.
+    if (check_privileges(*context.authorization, *version->definition, "", kOwnership) &&
+        (std::ranges::any_of(version->partitions.get_pages(), has_rows) ||
+         !version->merged_segments.empty())) {
+      names.push_back({entry->name.schema, entry->name.name});
+    }
+  }
+  co_return names;
+}
+
+Task<Status> commit_rewrite(SessionState& session, const TableName& name, TableRewrite rewrite) {
+  CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());
+  CO_ASSIGN_OR_RETURN(const auto writer, session.get_writer(kCommand));
+  context.transaction = writer.get();
+  ddl::Environment environment{std::move(context), session.planner, session.notices};
+  CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_table(name));
+  CO_RETURN_IF_ERROR(co_await rewrite(*writer, *table));
+  co_return co_await session.commit_transaction();
+}
+
+/// Rewrites the first partition with rows whose lower bound is at least `next_bound`, and advances
+/// that. Resets it if there is none.
+Task<Status> rewrite_next_partition(std::optional<EncodedKey>& next_bound, Transaction& transaction,
+                                    const TableState& table) {
+  const PartitionMap& partitions = table.version->partitions;
+  const auto indexes = std::views::iota(std::size_t{0}, partitions.size());
+  const auto get_bound = [&](std::size_t index) { return partitions.get_view(index).lower_bound; };
+  std::size_t index =
+      std::ranges::lower_bound(indexes, std::string_view(*next_bound), {}, get_bound) -
+      indexes.begin();
+  while (index < partitions.size() && partitions.get_view(index).content.is_empty()) ++index;
+  next_bound.reset();
+  if (index == partitions.size()) co_return Status();
+  next_bound = std::string(get_bound(index)) + '\0';
+  TableEditor editor(transaction, table);
+  co_return co_await editor.rewrite_partition(index);
+}
+
+/// Their locators hold the keys of deleted rows. The index job merges the new segments again.
+Task<Status> drop_merged_segments(Transaction& transaction, const TableState& table) {
+  if (table.version->merged_segments.empty()) co_return Status();
+  TableVersion version = *table.version;
+  for (const MergedSegmentReference& merged : std::exchange(version.merged_segments, {}))
+    transaction.get_writer_services().sink.discard_object({merged.object, true});
+  transaction.update_table(table.entry, std::move(version), ChangeKind::kStorageLayout);
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> rewrite_tables(SessionState& session, std::vector<TableName> tables) {
+  CO_RETURN_IF_ERROR(session.transaction.check_writable(kCommand));
+  if (session.transaction.is_open() || session.is_implicit_block) {
+    co_return make_error(ErrorCode::kActiveTransaction,
+                         "VACUUM cannot run inside a transaction block");
+  }
+  if (tables.empty()) {
+    CO_ASSIGN_OR_RETURN(tables, co_await list_owned_tables(session));
+  }
+  for (const TableName& name : tables) {
+    for (std::optional<EncodedKey> next_bound = ""; next_bound;) {
+      const TableRewrite rewrite = std::bind_front(rewrite_next_partition, std::ref(next_bound));
+      CO_RETURN_IF_ERROR(co_await commit_rewrite(session, name, rewrite));
+    }
+    CO_RETURN_IF_ERROR(co_await commit_rewrite(session, name, drop_merged_segments));
+  }
+  co_return Status();
+}
+
+}  // namespace fenceline

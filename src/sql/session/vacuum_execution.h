@@ -1,0 +1,18 @@
+#pragma once
+
+#include <vector>
+
+#include "common/result.h"
+#include "common/task.h"
+#include "sql/query/table_name.h"
+
+namespace fenceline {
+
+struct SessionState;
+
+/// Runs VACUUM FULL on `tables` or, without any, on all that the user owns. Afterwards their
+/// current versions hold no deleted value and no dropped column. Each partition is one transaction,
+/// so a writer waits for at most one. Errors: kActiveTransaction; those of DDL and of a commit.
+Task<Status> rewrite_tables(SessionState& session, std::vector<TableName> tables);
+
+}  // namespace fenceline

@@ -1,0 +1,140 @@
+#include "transaction/change_recorder.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "log/history_format.pb.h"
+
+namespace fenceline {
+namespace {
+
+/// Of a commit that no statement has made, such as a step of an index build.
+constexpr std::string_view kMaintenanceOperation = "MAINTENANCE";
+
+std::uint64_t count_rows(const std::optional<TableState>& table) {
+  std::uint64_t row_count = 0;
+  if (!table) return row_count;
+  for (const auto& page : table->version->partitions.get_pages()) {
+    for (const PartitionView& partition : page->list_views())
+      row_count += partition.content.row_count;
+  }
+  return row_count;
+}
+
+/// Returns the contents in the pages of `partitions` that `other` lacks, by partition name.
+std::map<std::string_view, ContentView> list_unshared_contents(const PartitionMap& partitions,
+                                                               const PartitionMap& other) {
+  std::set<const PartitionPage*> other_pages;
+  for (const auto& page : other.get_pages()) other_pages.insert(page.get());
+  std::map<std::string_view, ContentView> contents;
+  for (const auto& page : partitions.get_pages()) {
+    if (other_pages.contains(page.get())) continue;
+    for (const PartitionView& partition : page->list_views())
+      contents.emplace(partition.name, partition.content);
+  }
+  return contents;
+}
+
+struct PartitionChange {
+  std::string_view name;
+  /// Absent if the partition does not exist.
+  std::optional<std::uint64_t> rows_before;
+  std::optional<std::uint64_t> rows_after;
+};
+
+std::vector<PartitionChange> list_partition_changes(const PartitionMap& base,
+                                                    const PartitionMap& current) {
+  std::vector<PartitionChange> changes;
+  auto base_contents = list_unshared_contents(base, current);
+  for (const auto& [name, content] : list_unshared_contents(current, base)) {
+    const auto base_content = base_contents.extract(name);
+    if (!base_content) {
+      changes.push_back({name, std::nullopt, content.row_count});
+    } else if (base_content.mapped().inline_manifest != content.inline_manifest ||
+               base_content.mapped().manifest_list != content.manifest_list) {
+      changes.push_back({name, base_content.mapped().row_count, content.row_count});
+    }
+  }
+  for (const auto& [name, content] : base_contents) changes.push_back({name, content.row_count});
+  return changes;
+}
+
+}  // namespace
+
+void ChangeRecorder::record_command(TableId table, std::string_view command,
+                                    std::optional<std::string> partition_name) {
+  commands_.try_emplace({table, std::move(partition_name), std::string(command)}, commands_.size());
+}
+
+void ChangeRecorder::roll_back(const Mark& mark) {
+  std::erase_if(commands_, [&](const auto& entry) { return entry.second >= mark.command_count; });
+  transfers_.resize(mark.transfer_count);
+}
+
+std::string ChangeRecorder::format_commands(
+    TableId table, const std::optional<std::string>& partition_name) const {
+  std::string text;
+  for (auto entry = commands_.lower_bound({table, partition_name});
+       entry != commands_.end() && entry->first.table == table &&
+       entry->first.partition_name == partition_name;
+       ++entry) {
+    text += (text.empty() ? "" : ", ") + entry->first.name;
+  }
+  return text;
+}
+
+void ChangeRecorder::record_scope(const WriteSet& write_set) {
+  for (const auto& [id, table] : write_set.get_tables()) {
+    if (!table.is_changed()) continue;
+    auto& names = scope_[id];
+    if (!table.shared) continue;
+    auto indexes = table.shared->partitions | std::views::keys | std::ranges::to<std::set>();
+    for (const auto& row : table.pending_rows.list_rows()) indexes.insert(row->partition);
+    names.emplace();
+    for (const std::uint32_t index : indexes)
+      names->emplace(table.current->version->partitions.get_view(index).name);
+  }
+}
+
+std::string ChangeRecorder::describe_changes(const WriteSet& write_set) const {
+  proto::CommitDescription description;
+  for (const auto& [source, target] : transfers_) {
+    proto::ContentTransfer& transfer = *description.add_transfers();
+    transfer.set_source_table_id(source.table.value);
+    transfer.set_target_table_id(target.value);
+    if (source.lsn) transfer.set_source_lsn(source.lsn->value);
+  }
+  proto::TransactionDescription& transaction = *description.add_transactions();
+  transaction.set_user_name(user_name_);
+  transaction.set_application_name(application_name_);
+  for (const auto& [id, table] : write_set.get_tables()) {
+    if (!table.is_changed() || !scope_.contains(id)) continue;
+    std::vector<PartitionChange> changes;
+    if (table.base && table.current) {
+      changes = list_partition_changes(table.base->version->partitions,
+                                       table.current->version->partitions);
+    }
+    if (const auto& names = scope_.at(id))
+      std::erase_if(changes, [&](const auto& change) { return !names->contains(change.name); });
+    if (changes.empty()) changes.push_back({"", count_rows(table.base), count_rows(table.current)});
+    const QualifiedName& name = (table.current ? table.current : table.base)->entry.name;
+    for (const PartitionChange& change : changes) {
+      std::string text = !table.current       ? "DROP TABLE"
+                         : !change.rows_after ? "DROP PARTITION"
+                                              : format_commands(id, std::string(change.name));
+      if (text.empty()) text = change.rows_before ? format_commands(id, {}) : "ADD PARTITION";
+      proto::HistoryOperation& operation = *transaction.add_operations();
+      operation.set_table_id(id.value);
+      operation.set_schema(name.schema);
+      operation.set_table_name(name.name);
+      operation.set_partition_name(change.name);
+      operation.set_operation(text.empty() ? kMaintenanceOperation : text);
+      operation.set_rows_before(change.rows_before.value_or(0));
+      operation.set_rows_after(change.rows_after.value_or(0));
+    }
+  }
+  return description.SerializeAsString();
+}
+
+}  // namespace fenceline

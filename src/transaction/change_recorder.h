@@ -1,0 +1,79 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "transaction/write_set.h"
+
+namespace fenceline {
+
+/// Collects what the history must know of one transaction beyond its table versions: who changed
+/// each table with which commands, and which tables have received objects of others. Performs no
+/// I/O.
+class ChangeRecorder {
+ public:
+  struct Mark {
+    std::size_t command_count = 0;
+    std::size_t transfer_count = 0;
+  };
+
+  /// The table whose objects another one receives.
+  struct Source {
+    TableId table;
+    /// For a restore: the position of its version. Otherwise the table gives the objects up.
+    std::optional<Lsn> lsn;
+
+    friend bool operator==(const Source&, const Source&) = default;
+  };
+
+  void set_author(std::string user_name, std::string application_name) {
+    user_name_ = std::move(user_name);
+    application_name_ = std::move(application_name);
+  }
+  /// Names the statement that makes the following structure changes, such as "ALTER TABLE".
+  void set_statement_command(std::string_view command) { statement_command_ = command; }
+  void record_structure_change(TableId table) { record_command(table, statement_command_); }
+  /// Without `partition_name`, the command applies to each changed partition that has none.
+  void record_command(TableId table, std::string_view command,
+                      std::optional<std::string> partition_name = {});
+  /// Omitting one lets the history delete an object that a clone references.
+  void record_transfer(const Source& source, TableId target) {
+    transfers_.emplace_back(source, target);
+  }
+
+  Mark get_mark() const { return {commands_.size(), transfers_.size()}; }
+  void roll_back(const Mark& mark);
+
+  /// Notes the tables and partitions that the transaction has changed, which are only a part of a
+  /// shared commit.
+  void record_scope(const WriteSet& write_set);
+  /// Returns the transaction's part of `CommitProposal::description`. `write_set` has the changes
+  /// of the whole commit.
+  std::string describe_changes(const WriteSet& write_set) const;
+
+ private:
+  struct Command {
+    TableId table;
+    std::optional<std::string> partition_name;
+    std::string name;
+
+    friend auto operator<=>(const Command&, const Command&) = default;
+  };
+
+  /// Returns the distinct commands with exactly that target, separated by commas.
+  std::string format_commands(TableId table,
+                              const std::optional<std::string>& partition_name) const;
+
+  std::string user_name_;
+  std::string application_name_;
+  std::string statement_command_;
+  /// With the number of commands that preceded each.
+  std::map<Command, std::size_t> commands_;
+  std::vector<std::pair<Source, TableId>> transfers_;
+  /// With the names of the partitions, for a shared table.
+  std::map<TableId, std::optional<std::set<std::string, std::less<>>>> scope_;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,148 @@
+/// The part of `TableEditor` that returns to a former version.
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "catalog/index_progress.h"
+#include "history/access_rules.h"
+#include "transaction/content_disposal.h"
+#include "transaction/table_editor.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::string_view kOperation = "restore";
+
+/// Describes the rows of `past` with the columns of `current`, a later definition of its table, but
+/// with only the constraints and indexes that those rows had.
+TableDefinition project_definition(const TableVersion& past, const TableDefinition& current) {
+  TableDefinition projected = *past.definition;
+  const std::vector<ColumnDefinition> past_columns =
+      std::exchange(projected.columns, current.columns);
+  projected.next_column_id = current.next_column_id;
+  for (ColumnDefinition& column : projected.columns) {
+    const auto past_column = std::ranges::find(past_columns, column.id, &ColumnDefinition::id);
+    if (past_column == past_columns.end()) {
+      // Only a restore gives an ID that was in use to a column, whose values the rows may lack.
+      if (column.id < past.definition->next_column_id) return *past.definition;
+      column.is_nullable |= is_null(column.initial_value);
+    } else {
+      column.is_nullable |= past_column->is_nullable;
+      column.name = past_column->name;
+      column.type = past_column->type;
+      column.initial_value = past_column->initial_value;
+    }
+  }
+  const auto is_dropped = [&](ColumnId id) {
+    return !std::ranges::contains(current.columns, id, &ColumnDefinition::id);
+  };
+  std::erase_if(projected.indexes, [&](const IndexDefinition& index) {
+    return std::ranges::any_of(index.columns, is_dropped) ||
+           !is_index_finished(past.partitions, index.columns.front());
+  });
+  std::erase_if(projected.checks, [&](const CheckDefinition& check) {
+    return std::ranges::any_of(check.columns, is_dropped);
+  });
+  return projected;
+}
+
+bool have_same_objects(const ContentView& left, const ContentView& right) {
+  const auto left_objects = list_content_objects(left);
+  const auto right_objects = list_content_objects(right);
+  return left_objects && right_objects && *left_objects == *right_objects;
+}
+
+}  // namespace
+
+Task<Status> TableEditor::reserve_restored_names(bool prefers_former_names) {
+  std::vector<std::pair<std::string*, std::string>> names_and_columns;
+  if (!definition_.primary_key.empty())
+    names_and_columns.emplace_back(&definition_.primary_key_name, "");
+  for (IndexDefinition& index : definition_.indexes) {
+    names_and_columns.emplace_back(&index.name,
+                                   absl::StrJoin(definition_.get_column_names(index.columns), "_"));
+  }
+  for (const auto& [name, columns] : names_and_columns) {
+    if (std::ranges::contains(entry_.index_names, *name)) continue;
+    bool keeps_name = prefers_former_names && *name != entry_.name.name;
+    if (keeps_name) {
+      const QualifiedName full_name{entry_.name.schema, *name};
+      CO_ASSIGN_OR_RETURN(keeps_name, co_await transaction_.lock_unused_name(full_name));
+    }
+    if (keeps_name) continue;
+    name->clear();
+    const std::string label = columns.empty() ? "pkey" : "idx";
+    CO_ASSIGN_OR_RETURN(*name, co_await reserve_name("", columns, label));
+  }
+  co_return Status();
+}
+
+Task<Status> TableEditor::restore_table(const TableState& past, Lsn lsn) {
+  const TableDefinition& source = *past.version->definition;
+  const TableDefinition current = std::exchange(definition_, source);
+  copy_access_rules(current, definition_);
+  definition_.owned_sequences = current.owned_sequences;
+  CO_RETURN_IF_ERROR(co_await reserve_restored_names(past.entry.id == entry_.id ||
+                                                     past.entry.name == entry_.name));
+  const PartitionMap replaced = std::exchange(partitions_, past.version->partitions);
+  // Each installation writes a new page, so that no page of `past` stays linked.
+  directory_ = {};
+  // The rows may violate a constraint that was NOT VALID, as they did then.
+  std::erase_if(definition_.checks, std::not_fn(&CheckDefinition::is_validated));
+  const ChangeRecorder::Source origin{past.entry.id, lsn};
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    CO_RETURN_IF_ERROR(transaction_.check_interrupts());
+    CO_RETURN_IF_ERROR(co_await install_partition_content(index, partitions_[index].content, source,
+                                                          origin, kOperation));
+    if (index % PartitionMap::kMaxPagePartitionCount == 0) co_await yield_executor();
+  }
+  for (std::size_t index = 0; index < replaced.size(); ++index) {
+    const PartitionView partition = replaced.get_view(index);
+    const std::optional<std::size_t> successor =
+        partitions_.size() == 1 ? 0 : directory_.find_by_name(partitions_, partition.name);
+    if (!successor ||
+        !have_same_objects(partition.content, partitions_.get_view(*successor).content))
+      discard_content(transaction_.get_writer_services().sink, partition.content);
+  }
+  definition_.checks = source.checks;
+  // Not earlier, because an installation rewrites the manifests if the definitions differ.
+  definition_.next_column_id = std::max(definition_.next_column_id, current.next_column_id);
+  co_return Status();
+}
+
+Task<Status> TableEditor::restore_partition(const TableState& past, Lsn lsn,
+                                            std::string_view name) {
+  const std::optional<std::size_t> past_index = past.version->partitions.find_by_name(name);
+  if (!past_index) {
+    co_return make_error(ErrorCode::kUndefinedTable,
+                         "partition \"{}\" of relation \"{}\" did not exist at lsn={}", name,
+                         past.entry.name.name, lsn);
+  }
+  const TableDefinition source = past.entry.id == entry_.id
+                                     ? project_definition(*past.version, definition_)
+                                     : *past.version->definition;
+  const auto key =
+      std::ranges::find(source.columns, source.partition_column, &ColumnDefinition::id);
+  if (source.partition_method != definition_.partition_method ||
+      std::cmp_not_equal(key - source.columns.begin(),
+                         definition_.get_column_index(definition_.partition_column)) ||
+      (past.entry.id == entry_.id && source.primary_key != definition_.primary_key)) {
+    co_return make_error(ErrorCode::kDatatypeMismatch,
+                         "cannot restore: table \"{}\" had another partitioning or primary key at "
+                         "lsn={}; restore the whole table",
+                         entry_.name.name, lsn);
+  }
+  Partition partition = past.version->partitions[*past_index];
+  PartitionContent content = std::exchange(partition.content, {});
+  if (!find_partition(name)) CO_RETURN_IF_ERROR(add_partition(partition));
+  CO_ASSIGN_OR_RETURN(const std::size_t index, find_partition(name));
+  const ChangeRecorder::Source origin{past.entry.id, lsn};
+  CO_ASSIGN_OR_RETURN(
+      const PartitionContent replaced,
+      co_await install_partition_content(index, std::move(content), source, origin, kOperation));
+  discard_content(transaction_.get_writer_services().sink, replaced.get_view());
+  co_return Status();
+}
+
+}  // namespace fenceline

@@ -1,0 +1,224 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "catalog/catalog_snapshot.h"
+#include "common/concurrency.h"
+#include "history/history_segment.h"
+#include "history/history_step.h"
+#include "log/log_state.h"
+#include "support/memory_object_store.h"
+
+namespace fenceline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRetention = std::chrono::days(7);
+
+/// Applies commits and the steps of the history to a log, without a primary.
+class HistoryLog : public testing::Test {
+ protected:
+  HistoryLog() { std::ignore = log_.apply_slot(log_.make_takeover_slot(Epoch{1}, 1, ""), {}); }
+
+  void apply_records(std::initializer_list<proto::LogRecord> records) {
+    proto::LogSlot slot = log_.start_slot(Epoch{1}, 1);
+    slot.mutable_records()->Add(records.begin(), records.end());
+    slot.set_lowest_open_sequence(log_.next_slot + 1);
+    ASSERT_TRUE(log_.apply_slot(slot, {}));
+  }
+
+  /// Replaces the version of `table`, or drops it.
+  void commit_change(TableId table, bool drops_table = false) {
+    const ObjectReference version{{{Epoch{1}, log_.next_slot}}, 9000, Checksum{random_()}};
+    TableChange change{table, log_.find_version(table)};
+    if (!drops_table)
+      change.new_entry = {table, {"public", fmt::format("lines_{}", table)}, {}, {}, version};
+    proto::LogRecord intent;
+    intent.set_type(proto::LogRecord::INTENT);
+    intent.set_transaction_sequence(log_.next_slot);
+    proto::LogRecord commit = intent;
+    commit.set_type(proto::LogRecord::COMMIT);
+    commit.set_time(absl::ToUnixMicros(now_));
+    commit.set_description("");
+    encode_change(change, *commit.add_changes());
+    if (change.base_version)
+      encode_reference(*change.base_version, *commit.add_garbage()->mutable_object());
+    apply_records({intent, commit});
+  }
+
+  HistoryReader make_reader() {
+    std::vector<TableChange> tables;
+    for (const auto& [id, entry] : log_.tables) tables.push_back({id, {}, entry});
+    return {make_store_loader(store_),
+            std::make_shared<CatalogSnapshot>(CatalogSnapshot().apply_changes(log_.lsn, tables)),
+            std::make_shared<HistoryState>(log_.history)};
+  }
+
+  void apply_step(const HistoryStep& step) {
+    for (const StoredObject& object : step.objects) store_.put_object(object);
+    proto::LogRecord record;
+    record.set_type(proto::LogRecord::HISTORY);
+    record.set_history_update(step.update.SerializeAsString());
+    apply_records({record});
+    for (const Garbage& garbage : step.garbage) {
+      if (garbage.object.id.kind == ObjectKind::kHistory) {
+        delete_object(garbage.object.id);
+      } else {
+        ++released_version_count_;
+      }
+    }
+  }
+
+  void delete_object(const ObjectId& object) {
+    ASSERT_TRUE(run_to_completion(store_.delete_objects({format_object_key(object)}, {})));
+  }
+
+  std::vector<ListedObject> list_objects() {
+    return run_to_completion(store_.list_objects("", "", {})).value();
+  }
+
+  void write_segment_if_due(std::size_t commit_count) {
+    if (is_segment_due(log_.history, commit_count))
+      apply_step(
+          run_to_completion(plan_segment(make_reader(), {Epoch{1}, log_.next_slot})).value());
+  }
+
+  void expire_versions(Duration waited_time, Duration retention = kRetention) {
+    apply_step(plan_expiry(log_.history, log_.lsn, waited_time, now_, retention));
+  }
+
+  void release_commits(bool tolerates_damage = false) {
+    while (log_.history.released_lsn < log_.history.horizon_lsn)
+      apply_step(run_to_completion(plan_release(make_reader(), tolerates_damage)).value());
+  }
+
+  /// Returns the size of the largest checkpoint.
+  std::size_t run_workload(Duration duration, Duration interval, int commits_per_interval,
+                           std::uint64_t table_count) {
+    std::size_t max_size = 0;
+    for (Duration time{}; time < duration; time += interval) {
+      for (int count = 0; count < commits_per_interval; ++count) {
+        now_ += absl::FromChrono(interval / commits_per_interval);
+        commit_change(TableId{1 + random_() % table_count});
+        write_segment_if_due(512);
+      }
+      expire_versions(interval);
+      release_commits();
+      max_size = std::max(max_size, encode_checkpoint(log_).snapshot.size());
+    }
+    return max_size;
+  }
+
+  /// Prints the figures of journal/history.md.
+  void measure_workload(int day_count, int days_per_line, int commits_per_interval) {
+    for (int day = days_per_line; day <= day_count; day += days_per_line) {
+      const std::size_t size = run_workload(days_per_line * 24h, 10min, commits_per_interval, 9000);
+      std::uint64_t stored_size = 0;
+      for (const ListedObject& object : list_objects()) stored_size += object.size;
+      fmt::println("day={} lsn={} max_checkpoint_bytes={} state_bytes={} objects={} bytes={}", day,
+                   log_.lsn, size, log_.history.encode_state().size(), list_objects().size(),
+                   stored_size);
+    }
+  }
+
+  std::mt19937_64 random_{1};
+  MemoryObjectStore store_;
+  LogState log_;
+  absl::Time now_ = absl::FromUnixSeconds(1'800'000'000);
+  std::size_t released_version_count_ = 0;
+};
+
+TEST_F(HistoryLog, finds_the_tables_of_each_position_and_time_with_few_reads) {
+  std::vector<std::map<TableId, TableEntry>> expected_tables(1);
+  const absl::Time start_time = now_;
+  // Enough for a tree of three levels.
+  while (log_.lsn.value < 1800) {
+    now_ += absl::Seconds(1);
+    const TableId table{1 + random_() % 5};
+    commit_change(table, log_.tables.contains(table) && random_() % 3 == 0);
+    expected_tables.push_back(log_.tables);
+    write_segment_if_due(log_.lsn.value < 1790 ? 1 + random_() % 2 : 512);
+    if (log_.lsn.value == 50) expire_versions({}, {});
+  }
+  release_commits();
+  log_ = decode_checkpoint(encode_checkpoint(log_)).value();
+  ASSERT_EQ(log_.history.index->segments(0).height(), 2);
+  const HistoryReader reader = make_reader();
+  EXPECT_EQ(run_to_completion(reader.find_position(start_time + absl::Seconds(49))).value(),
+            std::nullopt);
+  for (Lsn lsn{50}; lsn <= log_.lsn; lsn.value += 1 + random_() % 8) {
+    const std::size_t read_count = store_.get_read_count();
+    const CatalogSnapshot snapshot = run_to_completion(reader.load_snapshot(lsn)).value();
+    ASSERT_LE(store_.get_read_count(), read_count + 4);
+    std::map<TableId, TableEntry> tables;
+    for (const TableEntry* entry : snapshot.list_tables()) tables.emplace(entry->id, *entry);
+    ASSERT_EQ(tables, expected_tables[lsn.value]) << "lsn=" << lsn.value;
+    const absl::Time time = start_time + absl::Milliseconds(lsn.value * 1000 + random_() % 2 * 999);
+    ASSERT_EQ(run_to_completion(reader.find_position(time)).value(), lsn);
+  }
+}
+
+TEST_F(HistoryLog, keeps_checkpoints_and_segments_flat_for_a_year) {
+  const std::size_t first_month_size = run_workload(30 * 24h, 4h, 12, 10);
+  const std::size_t object_count = list_objects().size();
+  EXPECT_LT(run_workload(335 * 24h, 4h, 12, 10), first_month_size * 11 / 10);
+  EXPECT_LE(list_objects().size(), object_count + 2);
+  EXPECT_EQ(released_version_count_, log_.history.horizon_lsn.value - 10);
+  EXPECT_EQ(log_.lsn.value - log_.history.horizon_lsn.value, 12 * (kRetention / 4h + 1));
+}
+
+// These two take minutes. Run them with --gtest_also_run_disabled_tests.
+TEST_F(HistoryLog, DISABLED_measures_a_year_of_hourly_jobs) { measure_workload(364, 28, 400); }
+TEST_F(HistoryLog, DISABLED_measures_20_corrections_a_second) { measure_workload(9, 1, 12'400); }
+
+TEST_F(HistoryLog, expires_nothing_unless_both_clocks_have_advanced) {
+  commit_change(TableId{1});
+  expire_versions(10min);
+  now_ += absl::Hours(24 * 365);
+  expire_versions(10min);
+  EXPECT_EQ(log_.history.horizon_lsn, Lsn());
+  now_ -= absl::Hours(24 * 365);
+  expire_versions(kRetention);
+  EXPECT_EQ(log_.history.horizon_lsn, Lsn());
+  now_ += absl::FromChrono(kRetention);
+  expire_versions(10min);
+  EXPECT_EQ(log_.history.horizon_lsn, Lsn{1});
+}
+
+TEST_F(HistoryLog, expires_a_commit_whose_wall_time_is_in_the_future) {
+  commit_change(TableId{1});
+  expire_versions(10min);
+  now_ -= absl::Hours(24 * 365);
+  expire_versions(2 * kRetention + 10min);
+  EXPECT_EQ(log_.history.horizon_lsn, Lsn{1});
+}
+
+TEST_F(HistoryLog, releases_the_commits_after_a_lost_segment) {
+  for (int count = 0; count < 6; ++count) {
+    commit_change(TableId{1});
+    write_segment_if_due(2);
+  }
+  delete_object(decode_reference(log_.history.index->segments(1).object())->id);
+  expire_versions({}, {});
+  EXPECT_FALSE(run_to_completion(plan_release(make_reader(), false)));
+  release_commits(true);
+  EXPECT_EQ(released_version_count_, 3);
+}
+
+TEST_F(HistoryLog, rejects_a_segment_with_any_changed_byte) {
+  commit_change(TableId{1});
+  proto::HistorySegment segment;
+  *segment.add_commits() = *log_.history.recent_commits[0];
+  const std::string bytes = encode_history_segment(segment);
+  EXPECT_EQ(decode_history_segment(bytes)->SerializeAsString(), segment.SerializeAsString());
+  EXPECT_FALSE(decode_history_catalog(bytes));
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    std::string changed = bytes;
+    changed[index] ^= 1;
+    EXPECT_FALSE(decode_history_segment(changed)) << "index=" << index;
+  }
+}
+
+}  // namespace
+}  // namespace fenceline
