@@ -47,9 +47,9 @@ def get_lsn(connection):
     return int(connection.execute("SELECT fenceline_replay_lsn()").fetchone()[0])
 
 
-def find_lines(connection, row_id, month, generation=0):
+def find_lines(connection, row_id, month, generation=0, table="lines"):
     invoice = hashlib.md5(f"{month} {generation} {row_id}".encode()).hexdigest()
-    query = "SELECT id, month FROM lines WHERE invoice = %s ORDER BY month"
+    query = f"SELECT id, month FROM {table} WHERE invoice = %s ORDER BY month"
     return connection.execute(query, [invoice]).fetchall()
 
 
@@ -116,6 +116,36 @@ def test_merge_blocks_no_change_and_hides_no_row(start_cluster):
             assert find_lines(connection, 5, 1, 1 - generation) == []
             assert find_lines(connection, 5, 2) == [(5, 2), (0, 3)]
             connection.execute(EXCHANGE)
+    cluster.wait_for_collection()
+
+
+def test_former_versions_restores_and_clones_find_every_row(start_cluster):
+    cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, "--history-retention=1h", replicas=0)
+    cluster.store.set_listing_delay(0)
+    with cluster.connect() as connection:
+        merged_lsn = create_lines(connection, 3) + 1
+        wait_until(lambda: get_lsn(connection) == merged_lsn)
+        former = f"lines FOR SYSTEM_VERSION AS OF {merged_lsn}"
+
+        def check_table(table):
+            for month in range(3):
+                assert find_lines(connection, 5, month, table=table) == [(5, month)]
+
+        def wait_for_step(table):
+            """Checks `table` during and after the step that the last commit has made necessary."""
+            (lsn,) = connection.execute("SELECT fenceline_commit_lsn()").fetchone()
+            check_table(table)
+            wait_until(lambda: get_lsn(connection) > lsn)
+            check_table(table)
+
+        connection.execute("TRUNCATE lines")
+        wait_for_step(former)
+        connection.execute(f"RESTORE TABLE {former}")
+        wait_for_step("lines")
+        connection.execute(f"RESTORE TABLE {former} INTO lines_copy")
+        wait_for_step("lines_copy")
+        connection.execute("DROP TABLE lines")
+        check_table("lines_copy")
     cluster.wait_for_collection()
 
 
