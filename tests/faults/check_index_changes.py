@@ -1,4 +1,4 @@
-"""Compares index lookups with scans while random changes race with background index rebuilds.
+"""Compares index lookups with scans while random changes race with index rebuilds and merges.
 
 Whether a rebuild overlaps a change depends on timing, so pytest runs this only if it is named.
 """
@@ -127,4 +127,52 @@ def test_index_lookups_match_scans_during_rebuilds(start_workload, seed):
     rebuild_count = deployment.candidates[0].get_metric("fenceline_migrated_partitions_total")
     print(f"checked: seed={seed} rebuilds={rebuild_count:.0f} rows={row_counts}")
     assert rebuild_count > 0 and all(row_counts)
+    wait_for_collection(deployment)
+
+
+def run_month_changes(deployment, month, seed):
+    """Changes one partition of `lines`, and compares lookups in all of them."""
+    generator = random.Random(f"{seed} {month}")
+    staging = f"staging_{month}"
+
+    def format_load(table, row_count):
+        return (
+            f"DELETE FROM {table} WHERE month = {month} AND id <= {row_count};"
+            f"INSERT INTO {table} SELECT id, {month}, {format_code('lines', generator)} "
+            f"FROM generate_series(1, {row_count}) id"
+        )
+
+    end_time, row_count = time.monotonic() + DURATION, 0
+    with deployment.connect() as primary, deployment.connect("replica-1") as replica:
+        primary.execute(f"CREATE TABLE {staging} (LIKE lines INCLUDING ALL)")
+        (lsn,) = primary.execute("SELECT fenceline_commit_lsn()").fetchone()
+        replica.execute(f"SET fenceline.min_lsn = {lsn}")
+        while time.monotonic() < end_time:
+            changes = [
+                *(format_load("lines", count) for count in (2, 30, 300, 9000)),
+                format_load(staging, 9000),
+                f"ALTER TABLE lines EXCHANGE PARTITION p{month} WITH TABLE {staging}",
+            ]
+            primary.execute(generator.choice(changes))
+            with contextlib.suppress(psycopg.errors.SerializationFailure):
+                row_count += compare_lookups(replica, "lines", generator)
+    return row_count
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
+def test_index_lookups_match_scans_during_merges(start_workload, seed):
+    options = ("--migration-interval=20ms", "--retention=5s", "--lease-period=10s")
+    deployment = start_workload(*options, candidates=1, replicas=1).cluster
+    months = range(5)
+    with deployment.connect() as primary:
+        primary.execute(
+            "CREATE TABLE lines (id int, month int, code int, PRIMARY KEY (id, month)) "
+            "PARTITION BY RANGE (month); CREATE INDEX ON lines (code);"
+            f"ALTER TABLE lines {', '.join(map(format_add_partition, months))}"
+        )
+    runs = [run_in_background(run_month_changes, deployment, month, seed) for month in months]
+    row_counts = [run.result() for run in runs]
+    step_count = deployment.candidates[0].get_metric("fenceline_index_merge_steps_total")
+    print(f"checked: seed={seed} merge_steps={step_count:.0f} rows={row_counts}")
+    assert step_count > 0 and all(row_counts)
     wait_for_collection(deployment)
