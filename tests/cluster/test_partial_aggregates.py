@@ -252,7 +252,15 @@ def test_changes_rescan_only_new_blocks_and_never_reuse_another_column(pool):
         assert pool.writer.execute("SELECT sum(quantity) FROM lines").fetchone()[0] == total + 10
 
 
-def test_cached_results_and_lookups_follow_corrections_of_sliced_blocks(pool):
+@pytest.fixture
+def own_pool(tmp_path, postgres):
+    with start_pool(tmp_path / "cluster", postgres) as running:
+        yield running
+
+
+def test_cached_results_and_lookups_follow_corrections_of_sliced_blocks(own_pool):
+    """Its deletions would leave the shared table too small for later reports to be split."""
+    pool = own_pool
     generator = random.Random(1)
     report = pool.make_report()
     for _ in range(24):
