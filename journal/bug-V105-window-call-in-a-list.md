@@ -11,4 +11,5 @@ floats there, and gives true.
 **Cause.** `id` made the call an item with a column, which is compared by itself. PostgreSQL examines only a window
 call's arguments and `FILTER`.
 
-**Fix.** So does `reads_local_column`, unless the call is the operand of a subquery test, or is beside a shared volatile operand.
+**Fix.** So does `reads_local_column`. A first fix with a traversal of its own missed a call inside a subquery test; now
+`visit_columns` can skip windows.

@@ -157,13 +157,14 @@ bool are_equal(const BoundExpression& left, const BoundExpression& right) {
   return &left == &right || TreeComparer().is_equal(left, right);
 }
 
-void visit_operands(const BoundExpression& expression, absl::FunctionRef<void(Bound)> visit) {
+void visit_operands(const BoundExpression& expression, absl::FunctionRef<void(Bound)> visit,
+                    WindowKeys window_keys) {
   std::ranges::for_each(expression.arguments, visit);
   const BoundCall* call = expression.call;
   if (call == nullptr) return;
   std::ranges::for_each(call->order_by, visit, &BoundSortKey::expression);
   if (call->filter != nullptr) visit(call->filter);
-  if (!call->window) return;
+  if (!call->window || window_keys == WindowKeys::kSkip) return;
   std::ranges::for_each(call->window->partition_by, visit);
   std::ranges::for_each(call->window->order_by, visit, &BoundSortKey::expression);
   const BoundFrame frame = call->window->frame.value_or(BoundFrame());
@@ -171,7 +172,8 @@ void visit_operands(const BoundExpression& expression, absl::FunctionRef<void(Bo
   if (frame.end_offset != nullptr) visit(frame.end_offset);
 }
 
-void visit_columns(const BoundExpression& expression, absl::FunctionRef<void(Bound)> visit) {
+void visit_columns(const BoundExpression& expression, absl::FunctionRef<void(Bound)> visit,
+                   WindowKeys window_keys) {
   if (!expression.flags.is_variable) return;
   if (expression.kind == kColumn || expression.kind == kGroupKey) return visit(&expression);
   if (expression.subquery != nullptr)
@@ -179,10 +181,13 @@ void visit_columns(const BoundExpression& expression, absl::FunctionRef<void(Bou
   const auto visit_if_free = [&](Bound column) {
     if (column->source != expression.source) visit(column);
   };
-  visit_operands(expression, [&](Bound operand) {
-    defines_source(expression) ? visit_columns(*operand, visit_if_free)
-                               : visit_columns(*operand, visit);
-  });
+  visit_operands(
+      expression,
+      [&](Bound operand) {
+        defines_source(expression) ? visit_columns(*operand, visit_if_free, window_keys)
+                                   : visit_columns(*operand, visit, window_keys);
+      },
+      window_keys);
 }
 
 bool reads_only_outer_columns(const BoundExpression& expression, const BoundQuery* query) {

@@ -340,12 +340,17 @@ struct BoundStatement {
 /// the sources that the expressions define, and whether a key is wrapped in kGroupKey.
 bool are_equal(const BoundExpression& left, const BoundExpression& right);
 
+/// Whether a traversal includes the keys and frame offsets of windows.
+enum class WindowKeys : std::uint8_t { kVisit, kSkip };
+
 /// Calls `visit` for each direct operand: the arguments, and the expressions of `call`.
-void visit_operands(const BoundExpression& expression, absl::FunctionRef<void(Bound)> visit);
+void visit_operands(const BoundExpression& expression, absl::FunctionRef<void(Bound)> visit,
+                    WindowKeys window_keys = WindowKeys::kVisit);
 
 /// Calls `visit` for each kColumn and kGroupKey whose source is not defined within `expression`,
 /// including the outer references of subqueries.
-void visit_columns(const BoundExpression& expression, absl::FunctionRef<void(Bound)> visit);
+void visit_columns(const BoundExpression& expression, absl::FunctionRef<void(Bound)> visit,
+                   WindowKeys window_keys = WindowKeys::kVisit);
 
 /// Whether `expression` reads a column of a query around `query`, and none of `query` itself.
 /// `query` may be null.

@@ -138,19 +138,15 @@ Bound bind_between(const Expression& expression, Scope& scope) {
 
 /// Disregards the definitions of windows, which in PostgreSQL are no part of an expression.
 bool reads_local_column(Bound value, const Scope& scope) {
-  if (value->flags.has_window_call && value->subquery == nullptr &&
-      value->kind != BoundKind::kLet) {
-    const auto reads_column = [&](Bound operand) { return reads_local_column(operand, scope); };
-    const Bound filter = value->call == nullptr ? nullptr : value->call->filter;
-    return std::ranges::any_of(value->arguments, reads_column) ||
-           (filter != nullptr && reads_column(filter));
-  }
   bool is_found = false;
-  visit_columns(*value, [&](Bound column) {
-    is_found |= column->kind == BoundKind::kGroupKey
-                    ? reads_local_column(column->arguments[0], scope)
-                    : !reads_only_outer_columns(*column, scope.query);
-  });
+  visit_columns(
+      *value,
+      [&](Bound column) {
+        is_found |= column->kind == BoundKind::kGroupKey
+                        ? reads_local_column(column->arguments[0], scope)
+                        : !reads_only_outer_columns(*column, scope.query);
+      },
+      WindowKeys::kSkip);
   return is_found;
 }
 
