@@ -286,6 +286,7 @@ Status TableEditor::add_partition(const Partition& partition) {
 void TableEditor::drop_partition(std::size_t index) {
   discard_content(transaction_.get_writer_services().sink, partitions_.get_view(index).content);
   directory_.remove_partition(partitions_[index]);
+  definition_.listed_partition_tables.erase(partitions_[index].name);
   partitions_.remove_partition(index);
 }
 

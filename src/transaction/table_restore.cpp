@@ -56,6 +56,14 @@ bool have_same_objects(const ContentView& left, const ContentView& right) {
 }  // namespace
 
 Task<Status> TableEditor::reserve_restored_names(bool prefers_former_names) {
+  for (const std::string& name : std::exchange(definition_.listed_partition_tables, {})) {
+    bool keeps_name = std::ranges::contains(entry_.index_names, name);
+    if (!keeps_name && prefers_former_names) {
+      const QualifiedName full_name{entry_.name.schema, name};
+      CO_ASSIGN_OR_RETURN(keeps_name, co_await transaction_.lock_unused_name(full_name));
+    }
+    if (keeps_name) definition_.listed_partition_tables.insert(name);
+  }
   std::vector<std::pair<std::string*, std::string>> names_and_columns;
   if (!definition_.primary_key.empty())
     names_and_columns.emplace_back(&definition_.primary_key_name, "");

@@ -11,6 +11,7 @@ std::vector<std::string> list_index_names(const TableDefinition& definition) {
   std::vector<std::string> names;
   if (!definition.primary_key.empty()) names.push_back(definition.primary_key_name);
   for (const IndexDefinition& index : definition.indexes) names.push_back(index.name);
+  std::ranges::copy(definition.listed_partition_tables, std::back_inserter(names));
   return names;
 }
 

@@ -132,3 +132,17 @@ def test_new_primary_key_rewrites_every_partition(cluster, connection):
 def test_refuses_what_it_cannot_enforce(connection, sql):
     with expect_error("0A000"):
         connection.execute(sql)
+
+
+def test_restored_partition_must_satisfy_newer_constraints(connection):
+    connection.execute("INSERT INTO bills VALUES (1, 1, 'a', 5), (1, 2, 'b', 5)")
+    (lsn,) = connection.execute("SELECT fenceline_commit_lsn()").fetchone()
+    for constraint, sqlstate in [
+        ("CHECK (total > 5)", "23514"),
+        ("UNIQUE (total, month)", "23505"),
+    ]:
+        with expect_error(sqlstate):
+            connection.execute(
+                f"""TRUNCATE bills; ALTER TABLE bills ADD {constraint};
+                RESTORE TABLE bills PARTITION first FOR SYSTEM_VERSION AS OF {lsn}"""
+            )

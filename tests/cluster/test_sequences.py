@@ -93,3 +93,16 @@ def test_no_value_repeats_after_takeovers(start_cluster):
         with cluster.connect() as connection, connection.transaction(force_rollback=True):
             values += fetch_values(connection, "numbers", count)
     assert values == sorted(set(values))
+
+
+def test_restore_does_not_rewind_a_sequence(cluster):
+    insertion = "INSERT INTO restored DEFAULT VALUES RETURNING id"
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE restored (id int GENERATED ALWAYS AS IDENTITY)")
+        restore = f"RESTORE TABLE restored FOR SYSTEM_VERSION AS OF {fetch_lsn(connection)}"
+        assert connection.execute(insertion).fetchone() == (1,)
+        connection.execute(restore)
+        assert connection.execute(insertion).fetchone() == (2,)
+        connection.execute("DROP TABLE restored")
+        connection.execute(restore)
+        assert connection.execute(insertion).fetchone()[0] > 2

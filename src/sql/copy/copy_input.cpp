@@ -9,6 +9,7 @@
 #include "common/exceptions.h"
 #include "sql/dialect/check_constraints.h"
 #include "sql/query/lexer.h"
+#include "sql/query/partition_tables.h"
 #include "sql/query/privileges.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/table_locking.h"
@@ -52,11 +53,14 @@ CopyInput::CopyInput(StatementContext context, const StatementPlanner& planner,
 
 CopyInput::~CopyInput() = default;
 
-Task<Status> CopyInput::start(const CopyStatement& statement) {
+Task<Status> CopyInput::start(const CopyStatement& statement, std::string_view partition_name) {
   table_name_ = statement.table.name;
   CO_ASSIGN_OR_RETURN(TableState table, co_await lock_table(context_, statement.table,
                                                             kInsertPrivilege, kRowChangeLock));
   definition_ = table.version->definition;
+  if (!partition_name.empty()) {
+    CO_ASSIGN_OR_RETURN(definition_, define_partition_table(*table.version, partition_name));
+  }
   CO_ASSIGN_OR_RETURN(const std::vector<ResultColumn> columns, select_columns(statement));
   CO_ASSIGN_OR_RETURN(CopyFormat format,
                       make_copy_format(statement, columns, context_.settings->format_options));

@@ -27,8 +27,9 @@ class CopyInput {
   CopyInput(StatementContext context, const StatementPlanner& planner, const Runtime& runtime);
   ~CopyInput();
 
-  /// Locks the table and validates `statement`.
-  Task<Status> start(const CopyStatement& statement);
+  /// Locks the table and validates `statement`. Unless `partition_name` is empty, every row must
+  /// belong to that partition.
+  Task<Status> start(const CopyStatement& statement, std::string_view partition_name = {});
   const CopyFormat& get_format() const { return *format_; }
 
   /// An error may concern the data of an earlier call.

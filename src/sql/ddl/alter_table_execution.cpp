@@ -6,6 +6,7 @@
 #include "schema/key_encoding.h"
 #include "sql/ddl/ddl_execution.h"
 #include "sql/ddl/sequence_ownership.h"
+#include "sql/query/privileges.h"
 
 namespace fenceline::ddl {
 namespace {
@@ -155,7 +156,14 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
 Task<Status> apply_action(Environment& environment, TableEditor& editor,
                           const RenameTable& action) {
   const QualifiedName old_name = editor.get_name();
+  const QualifiedName new_name{old_name.schema, action.new_name};
+  CO_ASSIGN_OR_RETURN(const bool is_unused,
+                      co_await lock_unused_table_name(environment.context, new_name));
+  if (!is_unused)
+    co_return make_error(ErrorCode::kDuplicateTable, "relation \"{}\" already exists",
+                         new_name.name);
   CO_RETURN_IF_ERROR(co_await editor.rename_table(action.new_name));
+  CO_RETURN_IF_ERROR(co_await list_partition_tables(environment, editor, old_name));
   if (!editor.get_definition().sequence) co_return Status();
   co_return co_await rename_sequence_in_defaults(environment, old_name, editor.get_name());
 }
@@ -224,7 +232,19 @@ Status check_partition_columns(const AlterAction& action, const TableEditor& edi
 
 }  // namespace
 
+Task<Status> add_partition(Environment& environment, TableEditor& editor,
+                           const AddPartition& action) {
+  return apply_action(environment, editor, action);
+}
+
 Task<Status> execute(Environment& environment, const AlterTable& statement) {
+  CO_ASSIGN_OR_RETURN(const auto parent,
+                      co_await lock_parent_table(environment.context, statement.name, kOwnership));
+  if (parent) {
+    for (const AlterAction& action : statement.actions)
+      CO_RETURN_IF_ERROR(co_await check_repeated_action(environment, *parent, action));
+    co_return Status();
+  }
   const bool applies_to_sequence =
       std::ranges::all_of(statement.actions, [](const AlterAction& action) {
         return std::holds_alternative<RenameTable>(action) ||

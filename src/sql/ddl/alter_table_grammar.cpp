@@ -8,14 +8,32 @@ using namespace grammar;
 
 constexpr auto range_bound = parenthesized(expression[append(&AddPartition::bounds)]);
 
+constexpr auto partition_bounds =
+    (("for values"_k | unsupported("default", "a DEFAULT partition")) >>
+     (("from"_k[store(&AddPartition::method, PartitionMethod::kRange)] >> range_bound >> "to"_k >>
+       range_bound) |
+      ("in"_k[store(&AddPartition::method, PartitionMethod::kList)] >>
+       parenthesized(comma_separated(expression[append(&AddPartition::bounds)])))));
+
 constexpr auto add_partition = build<AddPartition>(
     "add partition"_k >> flag("if not exists"_k, &AddPartition::if_not_exists) >>
-    identifier[store(&AddPartition::name)] >>
-    ("for values"_k | unsupported("default", "a DEFAULT partition")) >>
-    (("from"_k[store(&AddPartition::method, PartitionMethod::kRange)] >> range_bound >> "to"_k >>
-      range_bound) |
-     ("in"_k[store(&AddPartition::method, PartitionMethod::kList)] >>
-      parenthesized(comma_separated(expression[append(&AddPartition::bounds)])))));
+    identifier[store(&AddPartition::name)] >> partition_bounds);
+
+constexpr auto attach_partition = build<AttachPartition>(
+    "attach partition"_k >> table_name[store(&AttachPartition::table)] >>
+    build<AddPartition>(partition_bounds)[store(&AttachPartition::partition)]);
+
+constexpr auto detach_partition =
+    build<DetachPartition>("detach partition"_k >> table_name[store(&DetachPartition::table)] >>
+                           -unsupported("concurrently|finalize", "DETACH PARTITION ... {}"));
+
+constexpr auto create_partition = build<CreatePartition>(
+    "create table"_k >> flag("if not exists"_k, &CreatePartition::if_not_exists) >>
+    table_name[store(&CreatePartition::name)] >> "partition of"_k >>
+    table_name[store(&CreatePartition::parent)] >>
+    -unsupported("(", "a partition with its own constraints or defaults") >>
+    build<AddPartition>(partition_bounds)[store(&CreatePartition::partition)] >>
+    -unsupported("partition by|using|with|tablespace", "a partition with {}"));
 
 constexpr auto drop_partition =
     build<DropPartition>("drop partition"_k >> flag("if exists"_k, &DropPartition::if_exists) >>
@@ -86,14 +104,14 @@ constexpr auto rename_table =
 constexpr auto set_owner =
     build<SetOwner>("owner to"_k >> make_terminal(consume_user_name)[store(&SetOwner::user)]);
 
-constexpr auto alter_action =
-    choose<AlterAction>(add_partition, drop_partition, truncate_partition, exchange_partition,
-                        add_constraint, drop_constraint, validate_constraint, rename_constraint,
-                        add_column, drop_column, rename_table, rename_column, set_column_default,
-                        drop_not_null, add_identity, alter_identity, drop_identity, set_owner);
+constexpr auto alter_action = choose<AlterAction>(
+    add_partition, drop_partition, truncate_partition, exchange_partition, attach_partition,
+    detach_partition, add_constraint, drop_constraint, validate_constraint, rename_constraint,
+    add_column, drop_column, rename_table, rename_column, set_column_default, drop_not_null,
+    add_identity, alter_identity, drop_identity, set_owner);
 
 constexpr auto unsupported_action = unsupported(
-    "alter constraint|attach partition|detach partition|"
+    "alter constraint|"
     "cluster on|disable|enable|force|inherit|no inherit|replica identity|reset|set schema|set",
     "ALTER TABLE ... {}");
 
@@ -111,6 +129,10 @@ constexpr auto alter_sequence = build<AlterTable>(
 
 std::optional<AlterTable> consume_alter_table(TokenCursor& cursor) {
   return choose<AlterTable>(alter_table, alter_sequence).consume(cursor);
+}
+
+std::optional<CreatePartition> consume_create_partition(TokenCursor& cursor) {
+  return create_partition.consume(cursor);
 }
 
 }  // namespace fenceline::ddl

@@ -3,6 +3,7 @@
 #include "sql/dialect/check_constraints.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/partition_tables.h"
 #include "sql/query/privileges.h"
 #include "sql/query/table_locking.h"
 
@@ -22,6 +23,8 @@ Task<Result<std::optional<TableState>>> Environment::lock_owned_table(const Tabl
 Task<Result<std::optional<TableState>>> Environment::lock_owned_relation(const TableName& name,
                                                                          RelationKinds kinds,
                                                                          bool if_exists) {
+  CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, name));
+  if (parent) co_return make_partition_change_error(parent->name);
   CO_ASSIGN_OR_RETURN(std::optional<TableState> relation,
                       co_await lock_relation(context, name, kOwnership));
   if (!relation) {

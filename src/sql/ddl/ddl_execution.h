@@ -69,6 +69,34 @@ Task<Result<std::optional<TableEditor>>> start_relation(Environment& environment
 /// Creates that relation.
 Task<Result<TableState>> finish_relation(Environment& environment, TableEditor& editor);
 
+Task<Status> add_partition(Environment& environment, TableEditor& editor,
+                           const AddPartition& action);
+
+// partition_table_execution.cpp
+
+Task<Status> execute(Environment& environment, const CreatePartition& statement);
+Task<Status> execute(Environment& environment, const AttachIndex& statement);
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const AttachPartition& action);
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const DetachPartition& action);
+/// Like `lock_unused_name`, and also returns false if a partition table has the name.
+Task<Result<bool>> lock_unused_table_name(StatementContext& context, QualifiedName name);
+/// If `name` is a partition table, locks its parent, on which the user needs `privileges`.
+Task<Result<std::optional<TableState>>> lock_parent_table(StatementContext& context,
+                                                          const TableName& name,
+                                                          std::uint8_t privileges);
+/// Lists the partition tables whose names begin with `old_name`, which their parent had.
+Task<Status> list_partition_tables(Environment& environment, TableEditor& editor,
+                                   const QualifiedName& old_name);
+/// A partition has the definition of its `parent`, so a statement on it may only repeat a part of
+/// that, as those of pg_dump do. Errors: kFeatureNotSupported.
+Task<Status> check_repeated_action(Environment& environment, const TableState& parent,
+                                   const AlterAction& action);
+[[nodiscard]] Status check_repeated_index(const TableState& parent,
+                                          const std::vector<std::string>& columns, bool is_unique);
+std::unexpected<Error> make_partition_change_error(std::string_view parent_name);
+
 // constraint_execution.cpp
 
 Task<Status> apply_action(Environment& environment, TableEditor& editor, const Constraint& action);

@@ -53,6 +53,9 @@ constexpr auto drop_index = build<DropIndex>(
     "drop index"_k >> -"concurrently"_k >> flag("if exists"_k, &DropIndex::if_exists) >>
     comma_separated(table_name[append(&DropIndex::names)]) >> -"cascade|restrict"_k);
 
+constexpr auto attach_index = build<AttachIndex>(
+    "alter index"_k >> table_name[store(&AttachIndex::name)] >> "attach partition"_k >> table_name);
+
 constexpr auto rename_index =
     build<RenameIndex>("alter index"_k >> flag("if exists"_k, &RenameIndex::if_exists) >>
                        table_name[store(&RenameIndex::name)] >> "rename to"_k >>
@@ -86,8 +89,8 @@ constexpr auto set_comment = build<SetComment>(
 constexpr auto supported_statement = choose<Statement>(
     make_terminal(consume_history_statement), make_terminal(consume_alter_table),
     make_terminal(consume_create_table), drop_table, truncate_table, create_index, drop_index,
-    rename_index, set_comment, make_terminal(consume_sequence_statement),
-    make_terminal(consume_access_statement));
+    rename_index, attach_index, make_terminal(consume_create_partition), set_comment,
+    make_terminal(consume_sequence_statement), make_terminal(consume_access_statement));
 
 constexpr auto statement =
     build<Statement>(supported_statement[store_node] |
@@ -123,6 +126,8 @@ std::string_view get_command_tag(const Statement& statement) {
           [](const CreateSequence&) { return "CREATE SEQUENCE"; },
           [](const AlterSequence&) { return "ALTER SEQUENCE"; },
           [](const RenameIndex&) { return "ALTER INDEX"; },
+          [](const AttachIndex&) { return "ALTER INDEX"; },
+          [](const CreatePartition&) { return "CREATE TABLE"; },
           [](const SetComment&) { return "COMMENT"; },
           [](const RestoreTable&) { return "RESTORE TABLE"; },
           [](const PurgeHistory&) { return "ALTER TABLE"; },

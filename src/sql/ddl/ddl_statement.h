@@ -200,6 +200,30 @@ struct AddPartition {
   std::vector<std::string> bounds;
 };
 
+struct AttachPartition {
+  TableName table;
+  /// Without a name.
+  AddPartition partition;
+};
+
+struct DetachPartition {
+  TableName table;
+};
+
+/// CREATE TABLE ... PARTITION OF.
+struct CreatePartition {
+  TableName name;
+  bool if_not_exists = false;
+  TableName parent;
+  /// Without a name.
+  AddPartition partition;
+};
+
+/// ALTER INDEX ... ATTACH PARTITION.
+struct AttachIndex {
+  TableName name;
+};
+
 struct DropPartition {
   std::string name;
   bool if_exists = false;
@@ -214,10 +238,11 @@ struct ExchangePartition {
   TableName other_table;
 };
 
-using AlterAction = std::variant<AddColumn, DropColumn, RenameColumn, SetColumnDefault, DropNotNull,
-                                 Constraint, DropConstraint, ValidateConstraint, RenameConstraint,
-                                 AddIdentity, AlterIdentity, DropIdentity, RenameTable, SetOwner,
-                                 AddPartition, DropPartition, TruncatePartition, ExchangePartition>;
+using AlterAction =
+    std::variant<AddColumn, DropColumn, RenameColumn, SetColumnDefault, DropNotNull, Constraint,
+                 DropConstraint, ValidateConstraint, RenameConstraint, AddIdentity, AlterIdentity,
+                 DropIdentity, RenameTable, SetOwner, AddPartition, AttachPartition,
+                 DetachPartition, DropPartition, TruncatePartition, ExchangePartition>;
 
 struct AlterTable {
   TableName name;
@@ -309,10 +334,10 @@ struct ChangePrivileges {
   std::vector<std::string> users;
 };
 
-using Statement =
-    std::variant<CreateTable, DropTable, TruncateTable, CreateIndex, DropIndex, AlterTable,
-                 CreateSequence, AlterSequence, RenameIndex, SetComment, CreateSchema, DropSchema,
-                 DefineUser, DropUser, ChangePrivileges, RestoreTable, PurgeHistory>;
+using Statement = std::variant<CreateTable, DropTable, TruncateTable, CreateIndex, DropIndex,
+                               AlterTable, CreateSequence, AlterSequence, RenameIndex,
+                               CreatePartition, AttachIndex, SetComment, CreateSchema, DropSchema,
+                               DefineUser, DropUser, ChangePrivileges, RestoreTable, PurgeHistory>;
 
 /// True if `first_token` begins a statement for `parse_statement`.
 bool starts_statement(const Token& first_token);

@@ -93,6 +93,20 @@ Task<Status> add_element(Environment& environment, TableEditor& editor, TableAdd
   co_return Status();
 }
 
+/// Returns false unless `name` is a partition table.
+Task<Result<bool>> change_partition_table(Environment& environment, const TableName& name,
+                                          std::uint8_t privileges,
+                                          void (TableEditor::*change)(std::size_t)) {
+  CO_ASSIGN_OR_RETURN(const auto parent,
+                      co_await lock_parent_table(environment.context, name, privileges));
+  if (!parent) co_return false;
+  TableEditor editor = environment.make_editor(*parent);
+  CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(name.name));
+  (editor.*change)(index);
+  editor.finish();
+  co_return true;
+}
+
 Task<Status> add_constraints(Environment& environment, TableEditor& editor,
                              std::vector<Constraint> constraints) {
   std::ranges::stable_sort(constraints, {}, &Constraint::kind);
@@ -141,7 +155,7 @@ Task<Result<std::optional<TableEditor>>> start_relation(Environment& environment
   CO_ASSIGN_OR_RETURN(full_name.schema, co_await lock_target_schema(environment, name));
   CO_ASSIGN_OR_RETURN(const UserId owner, co_await lock_referenced_user(environment, ""));
   CO_ASSIGN_OR_RETURN(const bool is_unused,
-                      co_await lock_unused_name(environment.context, full_name));
+                      co_await lock_unused_table_name(environment.context, full_name));
   if (is_unused) co_return TableEditor(environment.get_transaction(), full_name, owner);
   CO_RETURN_IF_ERROR(environment.skip_if(if_not_exists, make_duplicate_relation_error(name.name)));
   co_return std::nullopt;
@@ -189,6 +203,12 @@ Task<Status> execute(Environment& environment, const DropTable& statement) {
       statement.is_sequence ? RelationKinds::kSequence : RelationKinds::kTable;
   std::set<TableId> tables;
   for (const TableName& name : statement.names) {
+    if (!statement.is_sequence) {
+      CO_ASSIGN_OR_RETURN(const bool is_partition,
+                          co_await change_partition_table(environment, name, kOwnership,
+                                                          &TableEditor::drop_partition));
+      if (is_partition) continue;
+    }
     CO_ASSIGN_OR_RETURN(const auto table,
                         co_await environment.lock_owned_relation(name, kinds, statement.if_exists));
     if (table) tables.insert(table->entry.id);
@@ -198,6 +218,10 @@ Task<Status> execute(Environment& environment, const DropTable& statement) {
 
 Task<Status> execute(Environment& environment, const TruncateTable& statement) {
   for (const TruncateTarget& target : statement.targets) {
+    CO_ASSIGN_OR_RETURN(const bool is_partition, co_await change_partition_table(
+                                                     environment, target.name, kTruncatePrivilege,
+                                                     &TableEditor::truncate_partition));
+    if (is_partition) continue;
     CO_ASSIGN_OR_RETURN(const TableState table,
                         co_await lock_table(environment.context, target.name, kTruncatePrivilege));
     if (target.has_only_keyword &&
@@ -216,13 +240,10 @@ Task<Status> execute(Environment& environment, const TruncateTable& statement) {
 }
 
 Task<Status> execute(Environment& environment, const CreateIndex& statement) {
+  CO_ASSIGN_OR_RETURN(const auto parent,
+                      co_await lock_parent_table(environment.context, statement.table, kOwnership));
+  if (parent) co_return check_repeated_index(*parent, statement.columns, statement.is_unique);
   CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_table(statement.table));
-  if (statement.has_only_keyword &&
-      table->version->definition->partition_method != PartitionMethod::kNone) {
-    co_return make_error(ErrorCode::kFeatureNotSupported,
-                         "CREATE INDEX ON ONLY is not supported for the partitioned table \"{}\"",
-                         statement.table);
-  }
   if (!statement.name.empty()) {
     const QualifiedName name{table->entry.name.schema, statement.name};
     CO_ASSIGN_OR_RETURN(const bool is_unused, co_await lock_unused_name(environment.context, name));

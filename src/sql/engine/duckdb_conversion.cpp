@@ -6,6 +6,7 @@
 #include <duckdb/common/types/vector_buffer.hpp>
 
 #include "schema/array_text.h"
+#include "schema/object_identifier.h"
 #include "schema/text_format.h"
 #include "sql/dialect/sql_exception.h"
 
@@ -27,10 +28,12 @@ constexpr UInt128 kUuidSignBit = UInt128{1} << 127;
 
 duckdb::Value parse_list(const DataType& element_type, std::string_view text) {
   duckdb::vector<duckdb::Value> values;
+  // An OID alias has no input, so only catalog functions make such an array, of stored values.
+  const DataType input_type = is_oid_alias(element_type) ? DataType{TypeId::kText} : element_type;
   for (const ArrayElement& element : get_or_throw(split_array_text(text))) {
     check_statement_limits();
     values.push_back(to_duckdb_value(
-        element_type, element ? get_or_throw(parse_text(element_type, *element, {})) : Value()));
+        element_type, element ? get_or_throw(parse_text(input_type, *element, {})) : Value()));
   }
   return duckdb::Value::LIST(to_duckdb_type(element_type), std::move(values));
 }

@@ -20,6 +20,7 @@
 #include "sql/engine/write/row_locking.h"
 #include "sql/engine/write/row_modification.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/partition_tables.h"
 
 namespace fenceline {
 namespace {
@@ -236,6 +237,9 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
     if (const std::size_t* index = std::get_if<std::size_t>(&relation)) {
       CO_ASSIGN_OR_RETURN(ScanSource source,
                           co_await open_table(context, relations_.dependencies[*index].name));
+      const TableDefinition& definition = *relations_.dependencies[*index].definition;
+      if (selects_partition(definition))
+        source.table = hide_other_partitions(*source.table, definition);
       state.sources.push_back(std::move(source));
     } else if (std::holds_alternative<CheckedRowsSource>(relation)) {
       state.sources.push_back(open_checked_rows(*context.checked_rows));

@@ -13,6 +13,7 @@
 #include "sql/engine/session_functions.h"
 #include "sql/engine/write/values_insert.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/partition_tables.h"
 
 namespace fenceline {
 namespace {
@@ -24,6 +25,23 @@ constexpr std::size_t kMaxInlineBindingCost = 4096;
 constexpr std::size_t kMaxInlineSqlLength = std::size_t{32} << 10;
 
 using LoadedDefinitions = std::map<const TableEntry*, std::shared_ptr<const TableDefinition>>;
+
+struct PartitionSearch {
+  TableName name;
+  /// Both are absent unless `name` is a partition table.
+  std::optional<TableName> parent;
+  std::shared_ptr<const TableDefinition> definition;
+};
+
+Task<Result<PartitionSearch>> search_partition(const StatementContext& context, TableName name) {
+  PartitionSearch search{name};
+  CO_ASSIGN_OR_RETURN(search.parent, co_await find_parent_table(context, name));
+  if (!search.parent) co_return search;
+  CO_ASSIGN_OR_RETURN(const auto parent,
+                      co_await load_version(context, *find_table(context, *search.parent)));
+  CO_ASSIGN_OR_RETURN(search.definition, define_partition_table(*parent, name.name));
+  co_return search;
+}
 
 Privilege get_required_privilege(RelationUse use) {
   constexpr std::array kPrivileges = {kSelectPrivilege, kInsertPrivilege, kUpdatePrivilege,
@@ -49,8 +67,9 @@ const SystemView* find_visible_view(const StatementContext& context, const Table
 /// definition is not loaded, and is repeated once that is.
 class RelationResolver {
  public:
-  RelationResolver(const StatementContext& context, const LoadedDefinitions& definitions)
-      : context_(context), definitions_(definitions) {}
+  RelationResolver(const StatementContext& context, const LoadedDefinitions& definitions,
+                   std::span<const PartitionSearch> searches)
+      : context_(context), definitions_(definitions), searches_(searches) {}
 
   Result<Relation> resolve_relation(TableName table_name, RelationUse use) {
     if (context_.checked_rows && table_name == kCheckedRowsName) {
@@ -70,8 +89,16 @@ class RelationResolver {
       if (view->query.empty()) relation.duckdb_sql = format_scan_call(scan_count_++);
       return relation;
     }
+    const auto search = std::ranges::find(searches_, table_name, &PartitionSearch::name);
+    if (search == searches_.end() && !list_possible_parents(context_, table_name).empty()) {
+      possible_partition = table_name;
+      return make_error(ErrorCode::kInternal, "the parent of \"{}\" is not loaded", table_name);
+    }
+    const bool is_partition = search != searches_.end() && search->parent;
+    if (is_partition) table_name = *search->parent;
     ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context_, table_name));
-    const std::shared_ptr<const TableDefinition> definition = find_definition(*entry);
+    const std::shared_ptr<const TableDefinition> definition =
+        is_partition ? search->definition : find_definition(*entry);
     if (!definition) {
       unloaded_table = entry;
       return make_error(ErrorCode::kInternal, "the definition of \"{}\" is not loaded", table_name);
@@ -87,6 +114,7 @@ class RelationResolver {
   }
 
   const TableEntry* unloaded_table = nullptr;
+  std::optional<TableName> possible_partition;
 
  private:
   std::shared_ptr<const TableDefinition> find_definition(const TableEntry& entry) const {
@@ -98,6 +126,7 @@ class RelationResolver {
 
   const StatementContext& context_;
   const LoadedDefinitions& definitions_;
+  std::span<const PartitionSearch> searches_;
   std::size_t scan_count_ = 0;
 };
 
@@ -155,9 +184,10 @@ Task<Result<BoundStatementPointer>> QueryEngine::bind_statement(
     std::string_view sql, std::span<const DataType> parameter_types,
     const StatementContext& context) {
   LoadedDefinitions definitions;
+  std::vector<PartitionSearch> searches;
   bool is_inline = sql.size() <= kMaxInlineStatementSize;
   while (true) {
-    RelationResolver resolver(context, definitions);
+    RelationResolver resolver(context, definitions, searches);
     const BindingContext binding{
         [&](const std::string& schema, const std::string& name, RelationUse use) {
           return resolver.resolve_relation({schema, name}, use);
@@ -182,6 +212,9 @@ Task<Result<BoundStatementPointer>> QueryEngine::bind_statement(
     if (const TableEntry* entry = resolver.unloaded_table) {
       CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
       definitions[entry] = version->definition;
+    } else if (resolver.possible_partition) {
+      CO_ASSIGN_OR_RETURN(searches.emplace_back(),
+                          co_await search_partition(context, *resolver.possible_partition));
     } else if (!std::exchange(is_inline, false) || !exceeds_bounds(statement)) {
       co_return statement;
     }

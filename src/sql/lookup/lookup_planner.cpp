@@ -5,6 +5,7 @@
 #include "common/metrics.h"
 #include "sql/dialect/sql_exception.h"
 #include "sql/lookup/execution.h"
+#include "sql/query/partition_tables.h"
 
 namespace fenceline {
 namespace {
@@ -153,7 +154,9 @@ std::optional<lookup::StatementPlan> try_compile_plan(const dialect::BoundStatem
       statement.cost > kMaxStatementCost)
     return std::nullopt;
   for (const Relation* relation : statement.relations) {
-    if (relation->table && relation->table->definition->sequence) return std::nullopt;
+    if (relation->table &&
+        (relation->table->definition->sequence || selects_partition(*relation->table->definition)))
+      return std::nullopt;
   }
   for (const dialect::BoundOutput& output : statement.query->get_columns()) {
     if (output.expression->type.is_array) return std::nullopt;

@@ -5,6 +5,7 @@
 #include "sql/copy/copy_output.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/partition_tables.h"
 #include "sql/query/privileges.h"
 #include "sql/query/setting_values.h"
 #include "sql/query/table_locking.h"
@@ -112,6 +113,8 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     constexpr std::string_view kCommand = "COPY FROM";
     CO_RETURN_IF_ERROR(session_.transaction.check_writable(kCommand));
     CO_ASSIGN_OR_RETURN(context_, co_await session_.make_context());
+    CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context_, copy_.table));
+    const std::string partition_name = parent ? std::exchange(copy_.table, *parent).name : "";
     CO_ASSIGN_OR_RETURN(const auto initial_definition, co_await load_definition());
     CO_ASSIGN_OR_RETURN(writer_, session_.get_writer(kCommand));
     context_.transaction = writer_.get();
@@ -121,7 +124,7 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
         co_await lock_table(context_, copy_.table, kInsertPrivilege, kRowChangeLock));
     writer_->get_recorder().record_command(table.entry.id, "COPY");
     input_ = std::make_unique<CopyInput>(context_, session_.planner, session_.services.runtime);
-    CO_RETURN_IF_ERROR(co_await input_->start(copy_));
+    CO_RETURN_IF_ERROR(co_await input_->start(copy_, partition_name));
     if (!is_binary()) co_return Status();
     co_return co_await session_.transaction.get_described_tables().check_binary_copy(
         context_, copy_, table, initial_definition);
@@ -131,7 +134,9 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     CO_ASSIGN_OR_RETURN(context_, co_await session_.make_context());
     if (context_.transaction)
       CO_RETURN_IF_ERROR(co_await wait_before_read(context_, reply::kRowsOfAnyTable));
-    const TableEntry* entry = copy_.query.empty() ? find_table(context_, copy_.table) : nullptr;
+    CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context_, copy_.table));
+    const TableEntry* entry =
+        copy_.query.empty() && !parent ? find_table(context_, copy_.table) : nullptr;
     Task<Status> start = entry ? start_table_output(*entry) : start_query_output();
     co_return co_await std::move(start);
   }
@@ -142,6 +147,9 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
           co_await check_definition_current(context_, copy_.table, kSelectPrivilege));
     CO_ASSIGN_OR_RETURN(const auto table, co_await load_version(context_, entry));
     const TableDefinition& definition = *table->definition;
+    if (definition.sequence)
+      co_return make_error(ErrorCode::kWrongObjectType, "cannot copy from sequence \"{}\"",
+                           copy_.table);
     CO_RETURN_IF_ERROR(
         check_privileges(*context_.authorization, definition, copy_.table.name, kSelectPrivilege));
     CO_ASSIGN_OR_RETURN(const auto indexes, resolve_copy_columns(copy_, definition));
@@ -180,7 +188,8 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
 
   SessionState& session_;
   std::shared_ptr<const PreparedStatement> statement_;
-  const CopyStatement& copy_;
+  /// For COPY FROM into a partition table, `table` becomes its parent.
+  CopyStatement copy_;
   StatementMemory memory_;
   std::size_t input_size_ = 0;
   std::shared_ptr<Transaction> writer_;

@@ -305,6 +305,12 @@ Task<Status> QueryPortal::update_plan() {
         ErrorCode::kSerializationFailure,
         "the result columns changed while the statement waited; retry the statement");
   }
+  if (const TableDependency* target = plan_->get_write_target();
+      target != nullptr && target->name != query_->get_plan()->get_write_target()->name) {
+    co_return make_error(
+        ErrorCode::kSerializationFailure,
+        "the table was attached or detached while the statement waited; retry the statement");
+  }
   // The caller may hold a reference to the columns of the first plan.
   if (!previous_plan_) previous_plan_ = plan_;
   plan_ = query_->get_plan();

@@ -6,6 +6,7 @@
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/parser/as_of_grammar.h"
 #include "sql/dialect/parser/grammar.h"
+#include "sql/query/partition_tables.h"
 
 namespace fenceline::dialect {
 namespace {
@@ -109,6 +110,8 @@ BoundItem bind_function(const FromItem& item, Scope& scope) {
     const bool is_set = function->kind == BoundKind::kUnnest;
     from.is_lateral |= (is_set ? function->arguments[0] : function)->flags.is_variable;
   }
+  // The only function with a named OUT parameter.
+  if (item.function.text == "pg_partition_ancestors") columns[0].name = "relid";
   if (item.has_ordinality)
     columns.push_back({"ordinality", binder.create_constant(kBigintType, Null())});
   BoundItem result = define_item(binder, std::move(from), columns, item, item.function.text);
@@ -258,11 +261,13 @@ const Relation* resolve_relation(Binder& binder, const FromItem& item, RelationU
           ? resolve_past_relation(binder, item, use)
           : binder.context.resolve_relation(std::string(item.schema), std::string(item.name), use);
   if (!result) result.error().position = item.position;
-  const Relation* relation = binder.arena.create_object(get_or_throw(std::move(result)));
+  Relation* relation = binder.arena.create_object(get_or_throw(std::move(result)));
   // In PostgreSQL, ONLY excludes the partitions, and so every row.
   if (item.has_only_keyword && relation->table &&
       relation->table->definition->partition_method != PartitionMethod::kNone) {
-    throw_unsupported("ONLY with a partitioned table", item.position);
+    // The columns of `relation` refer to the parent's definition.
+    const auto& parent = *binder.arena.create_object(auto(relation->table->definition));
+    relation->table->definition = define_only_parent(*parent);
   }
   binder.add_cost(relation->columns.size());
   if (binder.is_inferring_parameters) binder.resolved_relations[{&item, use}] = relation;

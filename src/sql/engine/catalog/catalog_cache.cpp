@@ -5,6 +5,7 @@
 
 #include "common/concurrency.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/partition_tables.h"
 #include "transaction/transaction.h"
 
 namespace fenceline {
@@ -27,9 +28,18 @@ Task<Status> load_summary(const StatementContext& context, const TableEntry& ent
   }
   TableSummary summary{entry, version->definition, version->partitions.size()};
   for (std::size_t index = 0; index < summary.partition_count; ++index) {
-    const ContentView content = version->partitions.get_view(index).content;
+    const PartitionView partition = version->partitions.get_view(index);
+    const ContentView& content = partition.content;
     summary.row_count += content.row_count;
     summary.byte_count += content.byte_count;
+    const TableDefinition& table = *version->definition;
+    if (is_partition_table(entry.name.name, table, partition.name)) {
+      const DataType type = table.get_column(table.partition_column).type;
+      const Partition copy = partition.copy_partition();
+      summary.partition_tables.emplace_back(copy.name,
+                                            "FOR VALUES " + format_bounds(copy, type, {}),
+                                            make_bounds_condition(copy, type));
+    }
   }
   for (const ColumnId column : version->definition->get_indexed_columns()) {
     const IndexProgress progress = compute_index_progress(version->partitions, column);
@@ -56,6 +66,7 @@ bool have_same_definitions(const Summaries& left, const Summaries& right) {
     return first == second ||
            (first->entry.id == second->entry.id && first->entry.name == second->entry.name &&
             *first->definition == *second->definition &&
+            first->partition_tables == second->partition_tables &&
             std::ranges::equal(first->unfinished_indexes | std::views::keys,
                                second->unfinished_indexes | std::views::keys));
   });

@@ -6,6 +6,8 @@
 
 #include <ranges>
 
+#include "schema/array_text.h"
+#include "sql/dialect/check_constraints.h"
 #include "sql/dialect/sql_exception.h"
 #include "sql/engine/catalog/catalog_objects.h"
 #include "sql/engine/catalog/catalog_types.h"
@@ -144,6 +146,33 @@ Value get_index_definition(Call call) {
                      quote_identifier(index->name.name), table_name, format_key(*index));
 }
 
+Value get_partition_key(Call call) {
+  const CatalogRelation* relation = resolve_relation(call);
+  const TableDefinition* table = relation != nullptr ? relation->definition.get() : nullptr;
+  if (table == nullptr || table->partition_method == PartitionMethod::kNone) return Null();
+  return fmt::format("{} ({})",
+                     table->partition_method == PartitionMethod::kRange ? "RANGE" : "LIST",
+                     quote_identifier(table->get_column(table->partition_column).name));
+}
+
+Value get_partition_condition(Call call) {
+  const CatalogRelation* relation = resolve_relation(call);
+  if (relation == nullptr || relation->parent == 0) return Null();
+  const TableDefinition& parent = *call.objects->find_relation(relation->parent)->definition;
+  return "(" +
+         format_check(parent, {"", relation->partition.condition, {parent.partition_column}}) + ")";
+}
+
+Value list_ancestors(Call call) {
+  const CatalogRelation* relation = resolve_relation(call);
+  std::vector<ArrayElement> ancestors;
+  if (relation != nullptr && (relation->parent != 0 || !is_null(get_partition_key(call)))) {
+    for (; relation != nullptr; relation = call.objects->find_relation(relation->parent))
+      ancestors.emplace_back(std::get<std::string>(make_regclass(call, *relation)));
+  }
+  return join_array_text(ancestors);
+}
+
 Value check_table_visibility(Call call) {
   const CatalogRelation* relation = resolve_relation(call);
   return relation != nullptr ? make_boolean(call.objects->is_visible(*relation)) : Value();
@@ -183,6 +212,7 @@ Value check_privilege(Call call) {
   }
   const CatalogRelation* relation = resolve_relation(call, table_index);
   if (relation == nullptr) return Null();
+  if (relation->parent != 0) relation = call.objects->find_relation(relation->parent);
   std::uint8_t held = 0;
   if (relation->kind == RelationKind::kView) held = kSelectPrivilege;
   if (relation->definition) held = get_privileges(user, *relation->definition);
@@ -256,6 +286,9 @@ std::vector<SessionFunction> declare_catalog_functions() {
       {"pg_get_expr(text, oid, bool) text", format_expression},
       {"pg_get_indexdef(oid) text", get_index_definition},
       {"pg_get_indexdef(oid, int4, bool) text", get_index_definition},
+      {"pg_get_partkeydef(oid) text", get_partition_key},
+      {"pg_get_partition_constraintdef(oid) text", get_partition_condition},
+      {"pg_partition_ancestors(oid) regclass[]", list_ancestors},
       {"pg_get_userbyid(oid) name", find_user_name},
       {"pg_table_is_visible(oid) bool", check_table_visibility},
       {"pg_type_is_visible(oid) bool",
@@ -293,7 +326,6 @@ std::vector<SessionFunction> declare_catalog_functions() {
 
       {"pg_get_statisticsobjdef_columns(oid) text", get_null},
       {"pg_relation_is_publishable(oid) bool", [](Call) { return make_boolean(false); }},
-      {"pg_partition_ancestors(oid) regclass[]", [](Call) -> Value { return "{}"; }},
   };
 }
 

@@ -85,6 +85,21 @@ class ObjectCollector {
     }
   }
 
+  /// Follows `add_table` for all tables, whose names take precedence.
+  void add_partition_tables(const TableSummary& summary) {
+    const CatalogRelation& parent = objects_->relations.at(summary.entry.name);
+    for (const PartitionSummary& partition : summary.partition_tables) {
+      const std::string& name = partition.name;
+      if (objects_->relations.contains({parent.name.schema, name})) continue;
+      add_relation({.oid = assign_oid(fmt::format("partition {} {}", summary.entry.id.value, name)),
+                    .name = {parent.name.schema, name},
+                    .owner = parent.owner,
+                    .columns = parent.columns,
+                    .parent = parent.oid,
+                    .partition = partition});
+    }
+  }
+
   /// Follows `add_table` for all of `tables`, which are in the order of their IDs.
   void link_sequence(const TableSummary& summary,
                      std::span<const std::shared_ptr<const TableSummary>> tables) {
@@ -201,6 +216,7 @@ std::shared_ptr<CatalogObjects> collect_catalog_objects(const StatementContext& 
   for (std::size_t index = 0; index < summaries.tables.size(); ++index)
     collector.add_table(*summaries.tables[index], index);
   for (const auto& summary : summaries.tables) {
+    collector.add_partition_tables(*summary);
     if (summary->definition->sequence) collector.link_sequence(*summary, summaries.tables);
   }
   return collector.get_objects();

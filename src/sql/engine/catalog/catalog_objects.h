@@ -23,10 +23,20 @@ namespace fenceline {
 inline constexpr Oid kCatalogSchemaOid = 11;
 inline constexpr Oid kFirstSuperuserOid = 10;
 
-/// PostgreSQL's `relkind`. A partitioned table is a kTable: its partitions are not relations.
+/// PostgreSQL's `relkind`. pg_class shows 'p' for a kTable with partition tables.
 enum class RelationKind : char { kTable = 'r', kIndex = 'i', kView = 'v', kSequence = 'S' };
 
 struct SystemView;
+
+struct PartitionSummary {
+  std::string name;
+  /// The FOR VALUES clause.
+  std::string bound;
+  /// See `make_bounds_condition`.
+  std::string condition;
+
+  friend bool operator==(const PartitionSummary&, const PartitionSummary&) = default;
+};
 
 /// What the catalogs show of one table version.
 struct TableSummary {
@@ -37,6 +47,7 @@ struct TableSummary {
   std::uint64_t byte_count = 0;
   /// By the indexed column.
   std::map<ColumnId, IndexProgress> unfinished_indexes;
+  std::vector<PartitionSummary> partition_tables;
 };
 
 /// Keeps the rows of views once they are computed. Thread-safe.
@@ -71,6 +82,9 @@ struct CatalogRelation {
   bool is_unique = false;
   /// False while a partition lacks the index.
   bool is_valid = true;
+  /// Partition tables only, which have no `definition`.
+  Oid parent = 0;
+  PartitionSummary partition;
   std::string comment;
 };
 

@@ -45,7 +45,7 @@ constexpr std::string_view kColumnDescription = R"(
     CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar
       AS identity_generation,
     'NEVER'::varchar AS is_generated, NULL::varchar AS generation_expression,
-    CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable)";
+    CASE WHEN relkind <> 'v' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable)";
 
 }  // namespace
 
@@ -55,7 +55,7 @@ std::vector<SystemView> declare_derived_views() {
           SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner,
                  NULL::name AS tablespace, relhasindex AS hasindexes, relhasrules AS hasrules,
                  relhastriggers AS hastriggers, relrowsecurity AS rowsecurity
-          FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r')"),
+          FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p'))"),
       declare_query({"pg_catalog", "pg_indexes"}, R"(
           SELECT nspname AS schemaname, t.relname AS tablename, i.relname AS indexname,
                  NULL::name AS tablespace, pg_get_indexdef(indexrelid) AS indexdef
@@ -85,8 +85,8 @@ std::vector<SystemView> declare_derived_views() {
             AND seqrelid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'i'))"),
       declare_query({"information_schema", "tables"},
                     select_from_accessible(fmt::format(R"(
-          {}, CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type,
-          CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into)",
+          {}, CASE WHEN relkind <> 'v' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type,
+          CASE WHEN relkind <> 'v' THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into)",
                                                        kTableName))),
       declare_query(
           {"information_schema", "columns"},

@@ -10,6 +10,7 @@
 #include "sql/engine/catalog/history_view.h"
 #include "sql/engine/execution_state.h"
 #include "sql/engine/system_views.h"
+#include "sql/query/partition_tables.h"
 
 namespace fenceline {
 namespace {
@@ -28,24 +29,6 @@ void add_table_rows(const ExecutionState& state, ViewRows& rows) {
                   {"byte_count", summary.byte_count},
                   {"version_key", format_object_key(summary.entry.version.id)}});
   }
-}
-
-/// Returns the bounds as ADD PARTITION writes them.
-std::string format_bounds(const Partition& partition, const DataType& type,
-                          const FormatOptions& options) {
-  const auto format_value = [&](std::string_view key) {
-    const std::optional<Value> value = consume_key_value(key, type.get_physical_type());
-    return fmt::format(
-        "'{}'", absl::StrReplaceAll(format_text(type, value.value(), options), {{"'", "''"}}));
-  };
-  if (!partition.list_values.empty()) {
-    return fmt::format(
-        "IN ({})", fmt::join(partition.list_values | std::views::transform(format_value), ", "));
-  }
-  const KeyRange& bounds = partition.bounds;
-  return fmt::format("FROM ({}) TO ({})",
-                     bounds.lower.empty() ? "MINVALUE" : format_value(bounds.lower),
-                     bounds.upper ? format_value(*bounds.upper) : "MAXVALUE");
 }
 
 void add_partition_rows(const ExecutionState& state, ViewRows& rows) {

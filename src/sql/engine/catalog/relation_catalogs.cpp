@@ -50,19 +50,25 @@ Value format_access_list(const CatalogObjects& objects, const CatalogRelation& r
 void add_class_rows(const ExecutionState& state, ViewRows& rows) {
   for (const CatalogRelation& relation : list_relations(state)) {
     const bool is_table = relation.kind == RelationKind::kTable;
+    const TableDefinition* table = relation.definition.get();
+    const bool is_parent =
+        table && (table->has_partition_tables || !table->listed_partition_tables.empty());
     const Oid method = relation.kind == RelationKind::kIndex ? kIndexMethodOid : 0;
-    rows.add_row({{"oid", relation.oid},
-                  {"relname", relation.name.name},
-                  {"relnamespace", state.objects->schemas.at(relation.name.schema)},
-                  {"relowner", relation.owner},
-                  {"relam", is_table ? kTableMethodOid : method},
-                  {"relhasindex",
-                   is_table && !state.summaries->get_summary(relation).entry.index_names.empty()},
-                  {"relkind", std::string(1, std::to_underlying(relation.kind))},
-                  {"relnatts", relation.columns.size()},
-                  {"relchecks", relation.definition ? relation.definition->checks.size() : 0},
-                  {"relreplident", is_table ? "d" : "n"},
-                  {"relacl", format_access_list(*state.objects, relation)}});
+    rows.add_row(
+        {{"oid", relation.oid},
+         {"relname", relation.name.name},
+         {"relnamespace", state.objects->schemas.at(relation.name.schema)},
+         {"relowner", relation.owner},
+         {"relam", is_table ? kTableMethodOid : method},
+         {"relhasindex", table && (!table->primary_key.empty() || !table->indexes.empty())},
+         {"relkind", std::string(1, is_parent ? 'p' : std::to_underlying(relation.kind))},
+         {"relhassubclass", is_parent},
+         {"relispartition", relation.parent != 0},
+         {"relpartbound", relation.parent != 0 ? relation.partition.bound : Value()},
+         {"relnatts", relation.columns.size()},
+         {"relchecks", relation.definition ? relation.definition->checks.size() : 0},
+         {"relreplident", is_table ? "d" : "n"},
+         {"relacl", format_access_list(*state.objects, relation)}});
   }
 }
 
@@ -134,6 +140,13 @@ void add_index_rows(const ExecutionState& state, ViewRows& rows) {
   }
 }
 
+void add_inheritance_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const CatalogRelation& relation : list_relations(state)) {
+    if (relation.parent != 0)
+      rows.add_row({{"inhrelid", relation.oid}, {"inhparent", relation.parent}});
+  }
+}
+
 void add_access_method_rows(const ExecutionState&, ViewRows& rows) {
   rows.add_row({{"oid", kTableMethodOid}, {"amname", "parquet"}, {"amtype", "t"}});
   rows.add_row({{"oid", kIndexMethodOid}, {"amname", "btree"}, {"amtype", "i"}});
@@ -170,6 +183,9 @@ std::vector<SystemView> declare_relation_catalogs() {
           "bool=t, indisreplident bool, indkey int2vector, indcollation oidvector, indclass "
           "oidvector, indoption int2vector, indexprs text, indpred text",
           add_index_rows),
+      declare_view({"pg_catalog", "pg_inherits"}, 2611,
+                   "inhrelid oid, inhparent oid, inhseqno int4=1, inhdetachpending bool",
+                   add_inheritance_rows),
       declare_view({"pg_catalog", "pg_am"}, 2601, "oid oid, amname name, amtype char",
                    add_access_method_rows),
   };

@@ -63,8 +63,6 @@ std::vector<SystemView> declare_empty_catalogs() {
           "constraint_catalog name, constraint_schema name, constraint_name name, "
           "unique_constraint_catalog name, unique_constraint_schema name, unique_constraint_name "
           "name, match_option varchar, update_rule varchar, delete_rule varchar"),
-      declare_view({"pg_catalog", "pg_inherits"}, 2611,
-                   "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
       declare_view({"pg_catalog", "pg_matviews"}, 0,
                    "schemaname name, matviewname name, matviewowner name, tablespace name, "
                    "hasindexes bool, ispopulated bool, definition text"),

@@ -1,0 +1,212 @@
+#include "sql/ddl/sequence_ownership.h"
+#include "sql/dialect/check_constraints.h"
+#include "sql/query/name_resolution.h"
+#include "sql/query/partition_tables.h"
+#include "sql/query/table_locking.h"
+
+namespace fenceline::ddl {
+namespace {
+
+/// The caller has locked `name`.
+Task<Status> add_partition_table(Environment& environment, TableEditor& parent,
+                                 const QualifiedName& name, AddPartition partition) {
+  if (name.schema != parent.get_name().schema)
+    co_return make_error(ErrorCode::kFeatureNotSupported,
+                         "a partition in another schema than that of its table is not supported");
+  partition.name = name.name;
+  CO_RETURN_IF_ERROR(co_await add_partition(environment, parent, partition));
+  if (name.name.starts_with(parent.get_name().name)) {
+    parent.edit_definition().has_partition_tables = true;
+  } else {
+    parent.edit_definition().listed_partition_tables.insert(name.name);
+  }
+  co_return Status();
+}
+
+bool has_index(const TableDefinition& table, const std::vector<std::string>& columns,
+               bool is_unique) {
+  return std::ranges::any_of(table.indexes, [&](const IndexDefinition& index) {
+    return index.is_unique() == is_unique && table.get_column_names(index.columns) == columns;
+  });
+}
+
+/// Refuses the constraints that `table` would lose as a partition of `parent`. The bounds replace
+/// a CHECK of only the partition column.
+Status check_lost_constraints(Environment& environment, const TableDefinition& parent,
+                              const TableDefinition& table) {
+  const auto refuse = [](std::string_view name) {
+    return make_error(
+        ErrorCode::kFeatureNotSupported,
+        "a partition cannot have the constraint {}, which its table lacks; drop it first", name);
+  };
+  for (const CheckDefinition& check : table.checks) {
+    if (std::ranges::contains(parent.checks, format_check(table, check),
+                              std::bind_front(format_check, std::cref(parent))))
+      continue;
+    if (table.get_column_names(check.columns) != parent.get_column_names({parent.partition_column}))
+      return refuse(check.name);
+    environment.notices.push_back(
+        {.message = fmt::format("the partition bounds replace constraint \"{}\"", check.name)});
+  }
+  for (const IndexDefinition& index : table.indexes) {
+    if (index.is_unique() && !has_index(parent, table.get_column_names(index.columns), true))
+      return refuse(index.name);
+  }
+  return {};
+}
+
+/// Creates an empty table with the columns, constraints and indexes of `parent`.
+Task<Result<TableState>> create_detached_table(Environment& environment,
+                                               const TableDefinition& parent,
+                                               const QualifiedName& name) {
+  TableEditor editor(environment.get_transaction(), name, parent.owner);
+  TableDefinition& table = editor.edit_definition();
+  table.columns = parent.columns;
+  table.next_column_id = parent.next_column_id;
+  table.checks = parent.checks;
+  for (ColumnDefinition& column : table.columns) {
+    if (std::exchange(column.identity, IdentityKind::kNone) != IdentityKind::kNone)
+      column.default_expression.clear();
+  }
+  if (!parent.primary_key.empty())
+    CO_RETURN_IF_ERROR(
+        co_await editor.set_primary_key("", parent.get_column_names(parent.primary_key)));
+  for (const IndexDefinition& index : parent.indexes)
+    CO_RETURN_IF_ERROR(
+        co_await editor.add_index("", parent.get_column_names(index.columns), index.kind));
+  editor.finish();
+  CO_ASSIGN_OR_RETURN(auto state, co_await environment.get_transaction().lock_relation(name));
+  co_return std::move(state).value();
+}
+
+}  // namespace
+
+std::unexpected<Error> make_partition_change_error(std::string_view parent_name) {
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "a change of one partition is not supported: each has the definition and the "
+                    "privileges of table \"{}\"",
+                    parent_name);
+}
+
+Task<Result<bool>> lock_unused_table_name(StatementContext& context, QualifiedName name) {
+  CO_ASSIGN_OR_RETURN(const bool is_unused, co_await lock_unused_name(context, name));
+  const TableName table_name{name.schema, name.name};
+  CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, table_name));
+  co_return is_unused && !parent;
+}
+
+Task<Result<std::optional<TableState>>> lock_parent_table(StatementContext& context,
+                                                          const TableName& name,
+                                                          std::uint8_t privileges) {
+  std::optional<TableName> locked_name;
+  std::optional<TableState> locked;
+  // The partition can be detached during the wait.
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, name));
+    if (!parent) co_return std::nullopt;
+    if (std::exchange(locked_name, parent) == parent) co_return locked;
+    CO_ASSIGN_OR_RETURN(locked, co_await lock_table(context, *parent, privileges));
+  }
+}
+
+Task<Status> list_partition_tables(Environment& environment, TableEditor& editor,
+                                   const QualifiedName& old_name) {
+  TableDefinition& definition = editor.edit_definition();
+  if (!std::exchange(definition.has_partition_tables, false)) co_return Status();
+  for (std::size_t index = 0; index < editor.get_partitions().size(); ++index) {
+    const QualifiedName name{old_name.schema,
+                             std::string(editor.get_partitions().get_view(index).name)};
+    if (!name.name.starts_with(old_name.name)) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_unused,
+                        co_await environment.get_transaction().lock_unused_name(name));
+    if (is_unused) definition.listed_partition_tables.insert(name.name);
+  }
+  co_return Status();
+}
+
+Task<Status> execute(Environment& environment, const CreatePartition& statement) {
+  CO_ASSIGN_OR_RETURN(const auto table, co_await start_relation(environment, statement.name,
+                                                                statement.if_not_exists));
+  if (!table) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto parent, co_await environment.lock_owned_table(statement.parent));
+  TableEditor editor = environment.make_editor(*parent);
+  CO_RETURN_IF_ERROR(
+      co_await add_partition_table(environment, editor, table->get_name(), statement.partition));
+  editor.finish();
+  co_return Status();
+}
+
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const AttachPartition& action) {
+  CO_ASSIGN_OR_RETURN(const auto state, co_await environment.lock_owned_table(action.table));
+  TableEditor table = environment.make_editor(*state);
+  CO_RETURN_IF_ERROR(
+      co_await add_partition_table(environment, editor, table.get_name(), action.partition));
+  const TableDefinition& parent = editor.get_definition();
+  CO_RETURN_IF_ERROR(check_lost_constraints(environment, parent, table.get_definition()));
+  if (!parent.primary_key.empty() && table.get_definition().primary_key.empty())
+    CO_RETURN_IF_ERROR(
+        co_await table.set_primary_key("", parent.get_column_names(parent.primary_key)));
+  CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(action.table.name));
+  CO_RETURN_IF_ERROR(co_await editor.exchange_partition(index, table));
+  table.finish();
+  const std::set<TableId> dropped{table.get_id()};
+  co_return co_await drop_relations(environment, dropped, false);
+}
+
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const DetachPartition& action) {
+  const QualifiedName name{editor.get_name().schema, action.table.name};
+  if (!action.table.schema.empty() && action.table.schema != name.schema)
+    co_return make_undefined_table_error(action.table);
+  CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(name.name));
+  editor.edit_definition().listed_partition_tables.erase(name.name);
+  // The transaction must know which names the parent has now.
+  editor.finish();
+  CO_RETURN_IF_ERROR(co_await editor.reserve_name(name.name, "", ""));
+  CO_ASSIGN_OR_RETURN(const TableState state,
+                      co_await create_detached_table(environment, editor.get_definition(), name));
+  TableEditor table = environment.make_editor(state);
+  CO_RETURN_IF_ERROR(co_await editor.exchange_partition(index, table));
+  table.finish();
+  editor.drop_partition(index);
+  co_return Status();
+}
+
+Task<Status> execute(Environment& environment, const AttachIndex& statement) {
+  // An index always covers every partition.
+  CO_RETURN_IF_ERROR(
+      co_await environment.lock_owned_relation(statement.name, RelationKinds::kIndex));
+  co_return Status();
+}
+
+Status check_repeated_index(const TableState& parent, const std::vector<std::string>& columns,
+                            bool is_unique) {
+  if (has_index(*parent.version->definition, columns, is_unique)) return {};
+  return make_partition_change_error(parent.entry.name.name);
+}
+
+Task<Status> check_repeated_action(Environment& environment, const TableState& parent,
+                                   const AlterAction& action) {
+  const TableDefinition& table = *parent.version->definition;
+  if (const auto* key = std::get_if<Constraint>(&action)) {
+    if (key->kind == Constraint::Kind::kUnique)
+      co_return check_repeated_index(parent, key->columns, true);
+    if (key->kind == Constraint::Kind::kPrimaryKey &&
+        key->columns == table.get_column_names(table.primary_key))
+      co_return Status();
+  } else if (const auto* owner = std::get_if<SetOwner>(&action)) {
+    CO_ASSIGN_OR_RETURN(const UserId user, co_await lock_referenced_user(environment, owner->user));
+    if (user == table.owner) co_return Status();
+  } else if (const auto* change = std::get_if<SetColumnDefault>(&action);
+             change && !change->expression.empty()) {
+    TableEditor editor = environment.make_editor(parent);
+    CO_ASSIGN_OR_RETURN(const ColumnDefinition* column, editor.find_column(change->name));
+    CO_ASSIGN_OR_RETURN(const auto stored,
+                        co_await evaluate_default(environment, change->expression, column->type));
+    if (stored.first == column->default_expression) co_return Status();
+  }
+  co_return make_partition_change_error(parent.entry.name.name);
+}
+
+}  // namespace fenceline::ddl

@@ -1,0 +1,122 @@
+#include "sql/query/partition_tables.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+
+#include "schema/text_format.h"
+#include "sql/query/name_resolution.h"
+
+namespace fenceline {
+namespace {
+
+std::string format_bound(std::string_view key, const DataType& type, const FormatOptions& options) {
+  const Value value = consume_key_value(key, type.get_physical_type()).value();
+  return fmt::format("'{}'", absl::StrReplaceAll(format_text(type, value, options), {{"'", "''"}}));
+}
+
+std::shared_ptr<const TableDefinition> define_selection(TableDefinition definition,
+                                                        std::string name, std::string condition) {
+  definition.partition_method = PartitionMethod::kNone;
+  definition.checks.insert(definition.checks.begin(),
+                           {std::move(name), std::move(condition), {definition.partition_column}});
+  return std::make_shared<const TableDefinition>(std::move(definition));
+}
+
+}  // namespace
+
+bool is_partition_table(std::string_view parent_name, const TableDefinition& parent,
+                        std::string_view partition_name) {
+  return (parent.has_partition_tables && partition_name.starts_with(parent_name)) ||
+         parent.listed_partition_tables.contains(partition_name);
+}
+
+std::vector<TableName> list_possible_parents(const StatementContext& context,
+                                             const TableName& name) {
+  std::vector<TableName> parents;
+  for (const std::string& schema :
+       name.schema.empty() ? get_search_schemas(context) : std::vector{name.schema}) {
+    TableName parent = name;
+    parent.schema = schema;
+    if (find_table(context, parent) != nullptr) break;
+    if (const TableEntry* entry = find_relation(context, parent))
+      parents.emplace_back(parent).name = entry->name.name;
+    while (parent.name.size() > 1) {
+      parent.name.pop_back();
+      if (find_table(context, parent) != nullptr) parents.push_back(parent);
+    }
+  }
+  return parents;
+}
+
+Task<Result<std::optional<TableName>>> find_parent_table(const StatementContext& context,
+                                                         const TableName& name) {
+  for (const TableName& parent : list_possible_parents(context, name)) {
+    CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, parent));
+    CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
+    if (is_partition_table(parent.name, *version->definition, name.name) &&
+        version->partitions.find_by_name(name.name))
+      co_return parent;
+  }
+  co_return std::nullopt;
+}
+
+Result<std::shared_ptr<const TableDefinition>> define_partition_table(const TableVersion& parent,
+                                                                      std::string_view name) {
+  const std::optional<std::size_t> index = parent.partitions.find_by_name(name);
+  if (!index) {
+    return make_error(
+        ErrorCode::kSerializationFailure,
+        "partition \"{}\" was removed while the statement waited; retry the statement", name);
+  }
+  const TableDefinition& definition = *parent.definition;
+  const DataType type = definition.get_column(definition.partition_column).type;
+  return define_selection(definition, std::string(name),
+                          make_bounds_condition(parent.partitions[*index], type));
+}
+
+std::shared_ptr<const TableDefinition> define_only_parent(const TableDefinition& parent) {
+  return define_selection(parent, "", "true");
+}
+
+std::shared_ptr<const TableVersion> hide_other_partitions(const TableVersion& parent,
+                                                          const TableDefinition& definition) {
+  std::vector<std::shared_ptr<const PartitionPage>> pages;
+  for (const auto& page : parent.partitions.get_pages()) {
+    std::string records;
+    for (const PartitionView& view : page->list_views()) {
+      Partition partition = view.copy_partition();
+      if (partition.name != definition.checks.front().name) partition.content = {};
+      records += encode_partition(partition);
+    }
+    pages.push_back(std::make_shared<const PartitionPage>(std::move(records)));
+  }
+  return std::make_shared<const TableVersion>(
+      TableVersion{.definition = parent.definition,
+                   .partitions = PartitionMap(std::move(pages)),
+                   .table_id = parent.table_id});
+}
+
+std::string format_bounds(const Partition& partition, const DataType& type,
+                          const FormatOptions& options) {
+  const auto format_value = [&](std::string_view key) { return format_bound(key, type, options); };
+  if (!partition.list_values.empty()) {
+    return fmt::format(
+        "IN ({})", fmt::join(partition.list_values | std::views::transform(format_value), ", "));
+  }
+  const KeyRange& bounds = partition.bounds;
+  return fmt::format("FROM ({}) TO ({})",
+                     bounds.lower.empty() ? "MINVALUE" : format_value(bounds.lower),
+                     bounds.upper ? format_value(*bounds.upper) : "MAXVALUE");
+}
+
+std::string make_bounds_condition(const Partition& partition, const DataType& type) {
+  std::string condition = "$1 IS NOT NULL";
+  if (!partition.list_values.empty())
+    return condition + " AND $1 " + format_bounds(partition, type, {});
+  const KeyRange& bounds = partition.bounds;
+  if (!bounds.lower.empty()) condition += " AND $1 >= " + format_bound(bounds.lower, type, {});
+  if (bounds.upper) condition += " AND $1 < " + format_bound(*bounds.upper, type, {});
+  return condition;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "catalog/table_version.h"
+#include "sql/query/statement_context.h"
+#include "sql/query/table_name.h"
+
+/// A *partition table* is a partition that statements can name as a table. If its name begins with
+/// that of its parent, no snapshot lists it: each prefix of the name is tried as the parent. See
+/// journal/partition-tables.md.
+namespace fenceline {
+
+bool is_partition_table(std::string_view parent_name, const TableDefinition& parent,
+                        std::string_view partition_name);
+
+/// Returns, with their schemas, the tables that `find_parent_table` would load.
+std::vector<TableName> list_possible_parents(const StatementContext& context,
+                                             const TableName& name);
+
+/// Returns nothing unless `name` resolves to a partition table.
+Task<Result<std::optional<TableName>>> find_parent_table(const StatementContext& context,
+                                                         const TableName& name);
+
+/// Returns the definition with which a statement uses one partition of `parent`. It has no
+/// `partition_method`, and its first CHECK has the name and the bounds of the partition. It equals
+/// no stored definition, so a plan with it lasts for one snapshot.
+/// Errors: kSerializationFailure if the partition no longer exists.
+[[nodiscard]] Result<std::shared_ptr<const TableDefinition>> define_partition_table(
+    const TableVersion& parent, std::string_view name);
+
+/// Likewise for `ONLY parent`, which selects no partition.
+std::shared_ptr<const TableDefinition> define_only_parent(const TableDefinition& parent);
+
+/// Whether `definition` is the result of one of those two functions.
+inline bool selects_partition(const TableDefinition& definition) {
+  return definition.partition_method == PartitionMethod::kNone &&
+         definition.partition_column != ColumnId();
+}
+
+/// Returns `parent` with rows only in the partition that `definition` selects. Row IDs stay valid.
+std::shared_ptr<const TableVersion> hide_other_partitions(const TableVersion& parent,
+                                                          const TableDefinition& definition);
+
+/// Returns the bounds as they follow FOR VALUES.
+std::string format_bounds(const Partition& partition, const DataType& type,
+                          const FormatOptions& options);
+
+/// Returns the bounds as a `CheckDefinition::expression` of the partition column.
+std::string make_bounds_condition(const Partition& partition, const DataType& type);
+
+}  // namespace fenceline

@@ -1,0 +1,44 @@
+CREATE SCHEMA parts; SET search_path = parts, public
+CREATE TABLE t (day date, id serial, total int CHECK (total >= 0), PRIMARY KEY (day, id)) PARTITION BY RANGE (day); CREATE INDEX ON t (total)
+CREATE TABLE t_01 PARTITION OF t FOR VALUES FROM ('2026-01-01') TO ('2026-02-01')
+CREATE TABLE february PARTITION OF t FOR VALUES FROM ('2026-02-01') TO ('2026-03-01')
+CREATE TABLE IF NOT EXISTS t_01 PARTITION OF t FOR VALUES FROM ('2026-01-01') TO ('2026-02-01')
+CREATE TABLE t_overlap PARTITION OF t FOR VALUES FROM (MINVALUE) TO ('2026-01-02')
+CREATE TABLE t_01 (a int)
+CREATE TABLE february (a int)
+CREATE TABLE public.t_01 (a int)
+INSERT INTO t (day, total) SELECT date '2026-01-28' + n, n FROM generate_series(1, 6) n
+SELECT t_01.* FROM t_01 ORDER BY id
+SELECT * FROM parts.february WHERE day = '2026-01-29' AND id = 1
+SELECT (SELECT count(*) FROM ONLY t), (SELECT count(*) FROM ONLY february), (SELECT count(*) FROM t_01 WHERE total IN (1, 6))
+SELECT * FROM t_absent
+INSERT INTO t_01 (day) VALUES ('2026-01-05') RETURNING *
+INSERT INTO t_01 VALUES ('2026-02-01', 50)
+INSERT INTO t_01 VALUES ('2026-02-01', 4) ON CONFLICT DO NOTHING
+INSERT INTO february VALUES ('2026-02-01', 4) ON CONFLICT (day, id) DO UPDATE SET total = february.total + 10 RETURNING *
+UPDATE february SET total = total + 1
+UPDATE february SET day = '2026-01-01'
+DELETE FROM february WHERE id IN (1, 6)
+DELETE FROM ONLY t
+SELECT * FROM february ORDER BY id FOR UPDATE
+CREATE TABLE t_03 (LIKE t INCLUDING CONSTRAINTS); INSERT INTO t_03 VALUES ('2026-03-09', 2, 2), ('2026-03-01', 1, 1)
+ALTER TABLE t ATTACH PARTITION t_03 FOR VALUES FROM ('2026-03-02') TO ('2026-04-01')
+ALTER TABLE ONLY t ATTACH PARTITION t_03 FOR VALUES FROM ('2026-03-01') TO (MAXVALUE)
+INSERT INTO t_03 VALUES ('2026-03-01', 1)
+SELECT relname, relkind, relispartition, pg_get_expr(relpartbound, oid), pg_get_partkeydef(oid), inhparent::regclass::text FROM pg_class LEFT JOIN pg_inherits ON inhrelid = oid WHERE relnamespace = 'parts'::regnamespace AND relkind IN ('r', 'p') ORDER BY 1
+BEGIN; ALTER TABLE t DETACH PARTITION t_01; DELETE FROM t_01; ROLLBACK
+ALTER TABLE t DETACH PARTITION february
+SELECT * FROM t ORDER BY 1, 2
+INSERT INTO february (day, total) VALUES ('2027-01-01', 1)
+INSERT INTO february VALUES ('2027-01-01', 0, -1)
+SELECT * FROM february WHERE total IN (1, 15) ORDER BY id
+DELETE FROM february WHERE day > '2026-03-01'; ALTER TABLE t ATTACH PARTITION february FOR VALUES FROM ('2026-02-01') TO ('2026-03-01')
+ALTER TABLE t RENAME TO t_03
+ALTER TABLE t RENAME TO renamed
+TRUNCATE t_03
+DROP TABLE t_01
+SELECT * FROM t_01
+SELECT * FROM renamed ORDER BY 1, 2
+DROP TABLE renamed, public.t_01
+SELECT * FROM february
+DROP SCHEMA parts

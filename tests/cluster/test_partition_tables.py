@@ -1,0 +1,75 @@
+"""What statement_scripts/partition_tables.sql cannot compare with PostgreSQL."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from support.statements import copy_in, expect_error
+from support.transaction_waits import start_blocked_statement
+
+
+@pytest.fixture
+def connection(cluster):
+    with cluster.connect() as connection:
+        connection.execute(
+            """DROP TABLE IF EXISTS sales_1, sales;
+            CREATE TABLE sales (month int, id int, PRIMARY KEY (month, id))
+            PARTITION BY LIST (month);
+            CREATE TABLE sales_1 PARTITION OF sales FOR VALUES IN (1);
+            CREATE TABLE february PARTITION OF sales FOR VALUES IN (2);
+            ALTER TABLE sales ADD PARTITION march FOR VALUES IN (3);
+            INSERT INTO sales VALUES (1, 1), (2, 2), (3, 3)"""
+        )
+        yield connection
+
+
+def test_copy_refuses_a_row_of_another_partition(connection):
+    with expect_error("23514"):
+        copy_in(connection, "COPY sales_1 FROM STDIN", "1\t4\n2\t4\n")
+
+
+def test_name_of_add_partition_stays_scoped_to_its_table(connection):
+    connection.execute("CREATE TABLE march (id int); DROP TABLE march")
+    assert connection.execute("SELECT count(*) FROM sales").fetchone() == (3,)
+
+
+def test_prepared_query_on_a_replica_follows_a_detach(cluster, connection):
+    query = "SELECT id FROM sales_1"
+    with cluster.connect_after(connection) as replica:
+        assert replica.execute(query, prepare=True).fetchall() == [(1,)]
+        connection.execute("ALTER TABLE sales DETACH PARTITION sales_1; UPDATE sales_1 SET id = 9")
+        cluster.connect_after(connection).close()
+        assert replica.execute(query, prepare=True).fetchall() == [(9,)]
+
+
+def test_write_that_waits_for_a_detach_can_be_retried(cluster, connection):
+    with cluster.connect() as writer, ThreadPoolExecutor(1) as executor:
+        connection.execute("BEGIN; ALTER TABLE sales DETACH PARTITION sales_1")
+        deletion = start_blocked_statement(cluster, executor, writer, "DELETE FROM sales_1")
+        connection.execute("COMMIT")
+        with expect_error("40001"):
+            deletion.result()
+
+
+def test_restore_returns_the_name_of_a_dropped_partition(connection):
+    (lsn,) = connection.execute("SELECT fenceline_commit_lsn()").fetchone()
+    connection.execute(f"RESTORE TABLE sales FOR SYSTEM_VERSION AS OF {lsn} INTO sales_copy")
+    connection.execute("DROP TABLE february")
+    connection.execute(f"RESTORE TABLE sales FOR SYSTEM_VERSION AS OF {lsn}")
+    assert connection.execute("DELETE FROM february RETURNING id").fetchall() == [(2,)]
+    assert connection.execute("SELECT count(*) FROM sales_copy").fetchone() == (3,)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "ALTER TABLE sales_1 ADD CHECK (id > 0)",
+        "ALTER TABLE IF EXISTS february ALTER id SET DEFAULT 1",
+        "CREATE UNIQUE INDEX ON sales_1 (id)",
+        "GRANT SELECT ON february TO PUBLIC",
+        """CREATE TABLE sales_4 (LIKE sales, CHECK (id > 0));
+        ALTER TABLE sales ATTACH PARTITION sales_4 FOR VALUES IN (4)""",
+    ],
+)
+def test_refuses_a_definition_for_one_partition(connection, sql):
+    with expect_error("0A000"):
+        connection.execute(sql)
