@@ -54,10 +54,11 @@ class Process:
 
     def start(self, *arguments):
         assert self.process is None, f"{self.name} already runs"
+        command = [*self.command, *arguments]
         with self.log_path.open("a") as log:
             self.process = subprocess.Popen(
-                [*self.command, *arguments],
-                env={**os.environ, **self.environment},
+                command,
+                env={**os.environ, **make_history_environment(command), **self.environment},
                 stdout=log,
                 stderr=log,
             )
@@ -89,7 +90,6 @@ class Server(Process):
         self.cache_directory = directory / "cache"
         self.proxy = TcpProxy((self.host, PROXY_PORT), (self.host, PEER_PORT))
         self.environment = {**make_credentials(self.name), "FENCELINE_ADMIN_PASSWORD": PASSWORD}
-        self.environment |= make_history_environment(options)
         self.command = [
             *(BIN_DIRECTORY / "fenceline", "serve", f"--name={self.name}"),
             *(f"--role={self.name.split('-')[0]}", f"--cache-dir={self.cache_directory}"),

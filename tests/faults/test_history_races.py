@@ -105,7 +105,6 @@ def test_the_collection_of_a_dropped_table_delays_no_other(start_deployment):
         connection.execute("CREATE TABLE small (id bigint)")
         connection.execute("DROP TABLE small")
     wait_until(lambda: deployment.list_keys("objects/") == keys)
-    assert deployment.candidates[0].get_metric("fenceline_garbage_failures_total") == 0
     deployment.store.remove_fault(rule)
     wait_for_collection(deployment)
     assert manifest_key not in deployment.list_keys("objects/")

@@ -113,7 +113,7 @@ class HistoryLog : public testing::Test {
   /// Prints the figures of journal/history.md.
   void measure_workload(int day_count, int days_per_line, int commits_per_interval) {
     for (int day = days_per_line; day <= day_count; day += days_per_line) {
-      const std::size_t size = run_workload(days_per_line * 24h, 10min, commits_per_interval, 9000);
+      const std::size_t size = run_workload(days_per_line * 24h, 10min, commits_per_interval, 100);
       std::uint64_t stored_size = 0;
       for (const ListedObject& object : list_objects()) stored_size += object.size;
       fmt::println("day={} lsn={} max_checkpoint_bytes={} state_bytes={} objects={} bytes={}", day,

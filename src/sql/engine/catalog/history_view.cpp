@@ -90,7 +90,7 @@ Task<Result<RowBatch>> load_history_rows(const SystemView& view, const Statement
   };
   CommitScan scan{
       std::max(to_lsn(lsns.minimum), context.catalog->get_history()->horizon_lsn.get_next()),
-      std::min(to_lsn(lsns.maximum), context.snapshot->get_lsn())};
+      std::min(to_lsn(lsns.maximum), context.get_newest_snapshot().get_lsn())};
   scan.should_read_segment = [&](const proto::HistorySegmentReference& segment) {
     return times.overlaps(segment.min_time(), segment.max_time());
   };
