@@ -36,12 +36,12 @@ PeerClient::~PeerClient() {
 }
 
 bool PeerClient::check_availability(TimePoint now) {
-  if (!is_bypassed_) return true;
-  if (now >= next_probe_time_.load()) {
+  // A lookup that found out whether the peer is still loading would make it read the store.
+  if ((is_bypassed_ || is_loading(now)) && now >= next_probe_time_.load()) {
     next_probe_time_ = now + kRecoveryProbeInterval;
     send_probe();
   }
-  return false;
+  return !is_bypassed_;
 }
 
 bool PeerClient::is_demoted(TimePoint now) const {

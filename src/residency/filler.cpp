@@ -47,11 +47,12 @@ Filler::Filler(ObjectReader& store, ObjectCache& cache, Catalog& catalog, Execut
           std::clamp<std::uint64_t>(memory_size / 4, kMinTransferSize, kMaxTransferSize)),
       fetcher_(store, cache, disk_, std::move(find_staged_owners)),
       on_progress_(std::move(on_progress)),
-      progress_(std::make_shared<FillProgress>(disk_.get_capacity())) {}
-
-void Filler::start_filling() {
+      progress_(std::make_shared<FillProgress>(disk_.get_capacity())) {
   // The tables may have changed since the pieces on the disk were written.
   cache_.get_pool().set_loading(true);
+}
+
+void Filler::start_filling() {
   spawn_task(executor_, follow_commits());
   spawn_task(executor_, run_fill_loop());
 }
@@ -237,7 +238,8 @@ Task<> Filler::run_transfer(FillTransfer transfer, FillSource source) {
   }
   bool is_written = false;
   if (bytes) is_written = co_await disk_.write_piece(piece, *bytes);
-  if (bytes && !is_written) {
+  // Staged objects can take the space during the transfer, which is no reason to pause the fill.
+  if (bytes && !is_written && scheduler_.get_used_size() <= compute_limits().capacity) {
     scheduler_.fail_write(piece);
   } else if (is_written && disk_.get_resident_store().contains(piece)) {
     scheduler_.complete_transfer(piece, compute_allocated_size(bytes->size()));

@@ -77,7 +77,9 @@ void PlanSubscriber::open_channel(const std::string& address) {
   last_message_time_ = Clock::now();
   reported_progress_ = std::make_shared<FillProgress>();
   const auto on_message = [this, generation = channel_generation_](std::string_view bytes) {
-    if (generation == channel_generation_) handle_update(bytes);
+    if (generation != channel_generation_) return;
+    handle_update(bytes);
+    has_reached_primary_ = true;
   };
   const auto on_close = [this, generation = channel_generation_] {
     if (generation == channel_generation_) close_channel();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -31,6 +32,9 @@ class PlanSubscriber {
   PlanSubscriber(const Executor& executor, PlanSubscriberServices services, PoolMember self,
                  bool is_replica);
 
+  /// Whether a primary has sent its plan, or has answered that it has none. Thread-safe.
+  bool has_reached_primary() const { return has_reached_primary_; }
+
  private:
   Task<> run_reports();
   void open_channel(const std::string& address);
@@ -47,6 +51,7 @@ class PlanSubscriber {
   std::uint64_t channel_generation_ = 0;
   std::string primary_address_;
   TimePoint last_message_time_;
+  std::atomic<bool> has_reached_primary_ = false;
   /// What the reports on `channel_` add up to.
   std::shared_ptr<const FillProgress> reported_progress_;
 };

@@ -27,6 +27,9 @@ class ResidencyService {
   /// Saves the plan for the next primary. Returns by `deadline`.
   Task<> save_plan(Deadline deadline);
 
+  /// See `PlanSubscriber::has_reached_primary`.
+  bool has_reached_primary() const { return subscriber_->has_reached_primary(); }
+
  private:
   const Executor executor_;
   /// Only on a candidate.

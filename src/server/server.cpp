@@ -132,11 +132,24 @@ class Server {
     RETURN_IF_ERROR(retry_step("find a user", [&] { return wait_for_first_user(); }));
     RETURN_IF_ERROR(retry_step("read the users", [&] { return load_users(*services_); }));
     spawn_task(control_loop_.get_executor(), follow_user_changes(*services_));
+    if (filler_) run_task(wait_for_pool());
     signal_thread = {};
     sql_listener_->open_sessions(*services_, identity.peer_secret);
     spdlog::info("ready: listen={} lsn={} query_memory={}MiB", options_.sql_address,
                  catalog_->get_snapshot()->get_lsn(), get_memory_budget() >> 20);
     return {};
+  }
+
+  /// Without the plan and the members, each lookup would read the store. Both come from the
+  /// primary, which may be down, so the wait is short.
+  Task<> wait_for_pool() {
+    const auto is_pool_known = [this] {
+      return residency_->has_reached_primary() &&
+             (has_members_ || cache_->get_pool().get_plan()->tables.empty());
+    };
+    for (const Deadline deadline = make_deadline(500ms);
+         !is_pool_known() && Clock::now() < deadline;)
+      co_await sleep_for(10ms);
   }
 
   void step_down() { run_task(replication_->step_down(make_deadline(kStepDownTimeout))); }

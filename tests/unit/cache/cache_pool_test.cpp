@@ -238,6 +238,21 @@ TEST_F(CachePoolTest, prefers_a_distant_copy_to_a_near_one_that_is_still_loading
   EXPECT_EQ(nodes_[0]->pool.find_owner(make_placement(1)), compute_member_id(nodes_[1]->address));
 }
 
+TEST_F(CachePoolTest, sends_no_duplicate_of_a_late_request_to_an_owner_that_is_loading) {
+  start_nodes(3, kHedgingTimeouts);
+  nodes_[1]->pool.set_loading(true);
+  const TimePoint start_time = Clock::now();
+  expect_ok(read_from_owners(0, 1));
+  nodes_[2]->store.before_read = []() -> Task<Status> {
+    co_await sleep_for(50ms);
+    co_return Status();
+  };
+  expect_ok(read_from_owners(1, 2));
+  // On a slow machine, node 2 reports a stall or the state of node 1 expires.
+  if (Clock::now() - start_time >= 300ms) GTEST_SKIP() << "the test was stalled";
+  EXPECT_EQ(nodes_[1]->served_count, 1);
+}
+
 TEST_F(CachePoolTest, asks_the_second_copy_if_the_first_owner_is_out_of_quota) {
   start_nodes(3);
   nodes_[1]->force_reply(make_error(ErrorCode::kThrottled, "the quota is used"));
