@@ -1,8 +1,8 @@
 # S01: The loss of a zone raises latency and can refuse lookups
 
 - State: partly fixed
-- Test: `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` (expected failure)
-- Known issue: Losing a zone while a partition is staged, or just after its exchange, can refuse lookups with 40001 and raise the p99 to 3.2 s. No answer is wrong; retry.
+- Test: `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data`
+- Known issue: A zone that returns with empty disks during a partition job can cause 40001 for about two seconds. No answer is wrong; retry.
 
 **Found by** a model-run test of the main job.
 
@@ -12,7 +12,7 @@
 store again.
 
 **Fix.** The residency plan keeps two copies of popular data, and joining replicas copy from peers;
-see [failover](failover.md). Staged data still has one copy. A second one is speed work, and was not
-attempted.
+see [failover](failover.md). Staged data has two copies too, and lookups borrow unused quota; see
+[zone-loss.md](zone-loss.md).
 
-**Cost.** None.
+**Cost.** One more store request for each staged object, and twice its disk space.

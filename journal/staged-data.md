@@ -1,5 +1,7 @@
 # Warm before visible
 
+[zone-loss.md](zone-loss.md) adds a second owner, and replaces the timers of the release.
+
 An exchange makes a whole partition visible at once. Filled on demand, the hourly job refuses queries
 for 5 minutes at full size (modelled). The data is in the store long before that, but nothing says which
 table it will enter, so its final owners are unknown.

@@ -1,0 +1,66 @@
+# Losing a zone in the middle of the job
+
+This continues [staged-data.md](staged-data.md) and [request-quota.md](request-quota.md).
+
+## Measurements
+
+`large-partitions` ran at a scale of 0.225: 9 replicas in three zones, 124 million rows, 4,050 queries/s with reports, and 787 store
+requests/s. The primary's zone failed a third into the job, and returned after 22 s with empty disks. Other work kept the load
+average of the 32 cores at 35 to 110 in all but the first row, so the counts mean more than the latencies. A healthy cluster has 300 misses/s.
+Each figure is one run, and the last two columns count the healthy replicas.
+
+| Version | Fault | Most misses/s at the fault, retries included | Lookups refused once | p99 of the worst second, ms |
+|---|---|---|---|---|
+| Before | Kill | 2,422; 2,767 | 472; 456 | 1,020; 677 |
+| | Freeze | 4,457 | 915 | 2,275 |
+| The new quota, with key counts and misses cached by key | Kill | 816 | 3 | 420 |
+| And two staged copies | Kill | 397 | 0 | 83 |
+| | Freeze | 432 | 4, at the return | 224 |
+| And no duplicates to a loading replica | Kill | | 0; 0 | 210; 107 |
+| | Freeze | | 16, at the return; 0 | 204; 196 |
+| And the other changes for the return | Kill | | 0; 0; 0 | 80; 115; 216 |
+| | Freeze | | 0; 63, at the return; 0 | 144; 268; 268 |
+| | None | | 0 | 95 |
+
+So the loss itself refuses nothing now. Target T5 is not shown: its latencies need an idle machine and 40 replicas, and these
+runs precede the packed pages.
+
+## Two provisional owners
+
+| Option | Result |
+|---|---|
+| The final owners load a staging table directly | Not built. It needs two copies in place of four, but it misses a transaction that loads and exchanges, so provisional owners would have to stay as well |
+| The second owner copies from the first | Not built. It saves one request for each block, but adds a wait and traffic between zones |
+| **Both read the store** | Chosen |
+
+The second copy costs one request for each object, about 30 for the blocks of this job. Staged data took 213 to 230 MiB of the
+1,152 in place of 115, so its limit rose from a fifth to a quarter. In a full pool it displaces as much of the least valuable resident
+data. The misses rose by about 15% meanwhile, and loading that data again took 100 to 190 requests/s for over 20 s, in place of 30 to 80.
+
+If both owners are lost, rendezvous hashing names one replica that loads the block for all lookups and fills. That is one
+request for each block. It covers announced objects only: other planned data that is missing is still read by row group until the fill has it.
+
+## Release
+
+Each replica reports the last commit whose staged objects it no longer needs, and the primary's heartbeat has the lowest. A
+lost report only delays the release. The minimum of 3 s is still a timer, for a table that the plan does not include yet.
+
+## The second collapse
+
+Release 2 collapsed again about 10 s after a kill, in 2 of 10 runs on 40 replicas. **No run on 9 replicas reproduced that, so
+the cause is not proven.** The code had three mechanisms that fit the time, and all are removed:
+
+| Mechanism | Evidence | Change |
+|---|---|---|
+| Staged data was released after 10 s without a copy, whatever its successors held | In our runs the fill had ended long before | The release above |
+| A write that failed because staged objects had taken the space paused the fill for 10 s, the length of that timer | From the code only, and without a test | No pause in that case |
+| A new primary can drop second copies, which are the only ones of the lost zone's ranges | Our first guess. The real planner at full size dropped none in 100 simulated takeovers | The plan keeps them while a first owner is absent |
+
+## The return
+
+Misses rose to 450 to 1,000/s when the zone came back. An empty replica got the duplicates of late requests, and the
+requests of demoted owners. It counted as loaded until it had read the log, and it accepted clients before it had the plan. Those are fixed.
+
+The misses still rise, to 400 to 600/s and once to 1,341. In that run the job's last changes coincided with the return. Peers send a
+new member lookups until its first reply says that it is loading, and it serves its single copies at once, from an empty cache. A probe
+before the first lookup would end the former.
