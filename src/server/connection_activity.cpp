@@ -79,7 +79,7 @@ void ConnectionActivity::log_duration(char message_type) {
 
 void ConnectionActivity::record_error(const Error& error) {
   if (error.code == ErrorCode::kDeadlockDetected) ++thread_.counts.deadlock_count;
-  is_executing_ = false;
+  can_defer_lock_ = false;
   message_start_time_.reset();
   if (query_) keep_query(std::string(truncate_text(*query_, kMaxMonitoredTextSize)));
 }
@@ -99,18 +99,33 @@ void ConnectionActivity::keep_query(std::string&& sql) {
   query_ = kept_query_;
 }
 
-Status ConnectionActivity::begin_execution(const Portal& portal) {
+void ConnectionActivity::begin_execution(const Portal& portal) {
   if (label_ != portal.label) label_ = portal.label;
-  is_executing_ = true;
   is_copy_input_ = false;
   if (advisory_locks_) check_advisory_locks();
-  if (!termination_cause_) return {};
-  return make_error(ErrorCode::kQueryCanceled, "the session is terminated");
 }
 
-void ConnectionActivity::end_execution(Portal& portal, std::uint64_t row_count,
-                                       std::string_view tag) {
-  is_executing_ = false;
+Task<Result<std::optional<RowBatch>>> ConnectionActivity::fetch_and_lock(
+    Portal& portal, std::size_t max_row_count) {
+  if (termination_cause_)
+    co_return make_error(ErrorCode::kQueryCanceled, "the session is terminated");
+  can_defer_lock_ = true;
+  auto batch = co_await portal.fetch_batch(max_row_count);
+  can_defer_lock_ = false;
+  if (batch && advisory_locks_ && advisory_locks_->has_deferred_request())
+    CO_RETURN_IF_ERROR(
+        co_await advisory_locks_->acquire_deferred_lock(session_.get_interruption()));
+  co_return batch;
+}
+
+std::string ConnectionActivity::complete_execution(Portal& portal, std::uint64_t row_count) {
+  std::string tag = portal.get_command_tag(row_count);
+  count_execution(portal, row_count, tag);
+  return tag;
+}
+
+void ConnectionActivity::count_execution(Portal& portal, std::uint64_t row_count,
+                                         std::string_view tag) {
   update_transaction_deadline();
   if (tag.empty() && row_count == 0) return;
   thread_.counts.returned_row_count += row_count;
@@ -170,10 +185,6 @@ BackendStatus ConnectionActivity::get_status() const {
                                                              : BackendState::kIdleInBlock;
   }
   return status;
-}
-
-std::string_view ConnectionActivity::get_executing_text() const {
-  return is_executing_ ? label_->text : std::string_view();
 }
 
 void ConnectionActivity::terminate_session(TerminationCause cause) {

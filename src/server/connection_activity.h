@@ -46,18 +46,21 @@ class ConnectionActivity final : public Backend {
     if (label_ != label) label_ = label;
   }
 
-  /// Precedes each run of `portal`. Errors: kQueryCanceled if the connection must end.
-  [[nodiscard]] Status begin_execution(const Portal& portal);
+  /// Precedes each run of `portal`.
+  void begin_execution(const Portal& portal);
+  /// Like `Portal::fetch_batch`, and then acquires an advisory lock that the statement deferred.
+  /// Errors: kQueryCanceled if the connection must end.
+  Task<Result<std::optional<RowBatch>>> fetch_batch(Portal& portal, std::size_t max_row_count) {
+    return termination_cause_ || label_->is_advisory_call ? fetch_and_lock(portal, max_row_count)
+                                                          : portal.fetch_batch(max_row_count);
+  }
   void record_copy_input() { is_copy_input_ = true; }
-  /// Follows a run that has sent `row_count` rows. `tag` is empty unless the portal is complete.
-  void end_execution(Portal& portal, std::uint64_t row_count, std::string_view tag);
-  /// Whether `acquire_deferred_lock` must precede the next row.
-  bool has_deferred_lock() const {
-    return advisory_locks_ && advisory_locks_->has_deferred_request();
+  /// One of these two follows a run that has sent `row_count` rows. The second returns the command
+  /// tag.
+  void suspend_execution(Portal& portal, std::uint64_t row_count) {
+    count_execution(portal, row_count, "");
   }
-  Task<Status> acquire_deferred_lock() {
-    return advisory_locks_->acquire_deferred_lock(session_.get_interruption());
-  }
+  std::string complete_execution(Portal& portal, std::uint64_t row_count);
 
   bool is_terminated() const { return termination_cause_.has_value(); }
   /// Requires `is_terminated`.
@@ -67,13 +70,15 @@ class ConnectionActivity final : public Backend {
   void end_transaction(bool is_commit) override;
   const SessionIdentity& get_identity() const override { return session_.get_identity(); }
   BackendStatus get_status() const override;
-  std::string_view get_executing_text() const override;
+  bool can_defer_lock() const override { return can_defer_lock_; }
   void add_notice(Notice notice) override { session_.add_notice(std::move(notice)); }
   void cancel_statement() override { session_.cancel(); }
   void terminate_session(TerminationCause cause) override;
   std::shared_ptr<AdvisoryLocks> get_advisory_locks() override;
 
  private:
+  Task<Result<std::optional<RowBatch>>> fetch_and_lock(Portal& portal, std::size_t max_row_count);
+  void count_execution(Portal& portal, std::uint64_t row_count, std::string_view tag);
   void log_duration(char message_type);
   /// As in PostgreSQL, a change of transaction_timeout starts or stops the timer, but does not move
   /// a running one.
@@ -101,7 +106,7 @@ class ConnectionActivity final : public Backend {
   /// Null until a statement is prepared.
   std::shared_ptr<const StatementLabel> label_;
   absl::Time step_start_time_;
-  bool is_executing_ = false;
+  bool can_defer_lock_ = false;
   bool is_copy_input_ = false;
   /// Absent unless log_min_duration_statement applies to the current message.
   std::optional<TimePoint> message_start_time_;

@@ -476,20 +476,17 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
                                                                   std::size_t max_row_count) {
   static auto& statement_count = get_counter("fenceline_statements_total", "Statements executed");
   statement_count.Increment();
-  CO_RETURN_IF_ERROR(activity_.begin_execution(portal));
+  activity_.begin_execution(portal);
   const FormatCodes formats = get_result_formats(portal);
   std::size_t row_count = 0;
   while (true) {
     if (row_count == max_row_count) {
       portal.release_sent_rows();
-      activity_.end_execution(portal, row_count, "");
+      activity_.suspend_execution(portal, row_count);
       co_return std::nullopt;
     }
     CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> batch,
-                        co_await portal.fetch_batch(max_row_count - row_count));
-    if (activity_.has_deferred_lock()) {
-      CO_RETURN_IF_ERROR(co_await activity_.acquire_deferred_lock());
-    }
+                        co_await activity_.fetch_batch(portal, max_row_count - row_count));
     if (!batch) break;
     row_count += batch->row_count;
     if (batch->get_memory_size() > kStepSize) {
@@ -508,9 +505,7 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
     Task<Status> copy = is_input ? receive_copy_data(*transfer) : send_copy_data(*transfer);
     CO_RETURN_IF_ERROR(co_await std::move(copy));
   }
-  std::string tag = portal.get_command_tag(row_count);
-  activity_.end_execution(portal, row_count, tag);
-  co_return tag;
+  co_return activity_.complete_execution(portal, row_count);
 }
 
 Task<Status> QueryHandler::send_large_batch(Portal& portal, const FormatCodes& formats,

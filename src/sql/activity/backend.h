@@ -47,8 +47,8 @@ class Backend {
 
   virtual const SessionIdentity& get_identity() const = 0;
   virtual BackendStatus get_status() const = 0;
-  /// The text of the statement whose portal runs, or else empty.
-  virtual std::string_view get_executing_text() const = 0;
+  /// Whether the running statement may call `AdvisoryLocks::defer_request`.
+  virtual bool can_defer_lock() const = 0;
   virtual void add_notice(Notice notice) = 0;
   virtual void cancel_statement() = 0;
   /// Ends the connection. A commit that has been proposed is still decided.

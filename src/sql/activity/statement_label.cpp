@@ -121,9 +121,11 @@ std::shared_ptr<const StatementLabel> make_statement_label(std::string_view sql)
     }
     *end++ = static_cast<char>(kind);
   });
-  const Checksum checksum = compute_checksum(std::string_view(terms.data(), end));
-  return std::make_shared<const StatementLabel>(static_cast<std::int64_t>(checksum.value),
-                                                std::string(sql));
+  const std::string_view form(terms.data(), end);
+  constexpr std::string_view kAdvisoryPrefix = "pg_advisory_";
+  return std::make_shared<const StatementLabel>(
+      static_cast<std::int64_t>(compute_checksum(form).value), std::string(sql),
+      form.contains(kAdvisoryPrefix) && is_sole_call(sql, kAdvisoryPrefix));
 }
 
 std::string normalize_statement(std::string_view sql) {

@@ -18,6 +18,8 @@ struct StatementLabel {
   std::int64_t query_id = 0;
   /// Can contain a password, so pass it through one of the functions below.
   std::string text;
+  /// Whether the statement only calls one advisory lock function.
+  bool is_advisory_call = false;
 };
 
 std::shared_ptr<const StatementLabel> make_statement_label(std::string_view sql);

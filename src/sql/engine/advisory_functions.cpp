@@ -22,8 +22,7 @@ Task<Status> acquire_or_defer_lock(AdvisoryRequest request, Backend& backend) {
   const std::shared_ptr<AdvisoryLocks> locks = backend.get_advisory_locks();
   CO_ASSIGN_OR_RETURN(const bool is_granted, locks->try_acquire_lock(request));
   if (is_granted) co_return Status();
-  if (!locks->has_deferred_request() &&
-      is_sole_call(backend.get_executing_text(), "pg_advisory_")) {
+  if (!locks->has_deferred_request() && backend.can_defer_lock()) {
     locks->defer_request(std::move(request));
     co_return Status();
   }
