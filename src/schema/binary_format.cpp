@@ -11,6 +11,7 @@
 #include "schema/number_text.h"
 #include "schema/numeric_binary.h"
 #include "schema/object_identifier.h"
+#include "schema/pg_lsn.h"
 #include "schema/text_format.h"
 
 namespace fenceline {
@@ -93,6 +94,8 @@ void append_scalar(std::string& output, const DataType& type, const ColumnVector
       return append_big_endian(output, interval.months);
     }
     default:
+      if (type.id == kPgLsnTypeId)
+        return append_big_endian(output, decode_pg_lsn(column.get_bytes(row)));
       if (is_oid_alias(type))
         return append_big_endian(output, get_alias_oid(column.get_bytes(row)));
       output.append(column.get_bytes(row));
@@ -243,6 +246,7 @@ Result<Value> parse_binary(const DataType& type, std::string_view bytes) {
     return make_binary_error(type, bytes);
   }
   const char* data = bytes.data();
+  if (type.id == kPgLsnTypeId) return encode_pg_lsn(load_big_endian<std::uint64_t>(data));
   switch (type.id) {
     case kBoolean:
       return std::int64_t{data[0] != 0};

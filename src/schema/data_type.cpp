@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/assertion.h"
+#include "schema/pg_lsn.h"
 
 namespace fenceline {
 namespace {
@@ -36,6 +37,7 @@ constexpr auto kTypeDescriptions = std::to_array<TypeDescription>({
     {kInterval, 1187, "interval", "interval", 16},
     {kNumeric, 1231, "numeric", "numeric", -1},
     {kUuid, 2951, "uuid", "uuid", 16},
+    {kPgLsnTypeId, 3221, "pg_lsn", "pg_lsn", 8},
     {kInt2Vector, 0, "int2vector", "int2vector", -1},
     {kOidVector, 0, "oidvector", "oidvector", -1},
     {kRegproc, 0, "regproc", "regproc", 4},
@@ -122,8 +124,8 @@ bool is_catalog_type(const DataType& type) {
 }
 
 bool is_column_type(const DataType& type) {
-  constexpr std::array kOtherTypes = {kChar,    kName,   kOid,  kJson,
-                                      kUnknown, kBpchar, kTime, kInterval};
+  constexpr std::array kOtherTypes = {kChar,   kName, kOid,      kJson,       kUnknown,
+                                      kBpchar, kTime, kInterval, kPgLsnTypeId};
   if (type.is_array || is_catalog_type(type) || std::ranges::contains(kOtherTypes, type.id))
     return false;
   return type.id != kNumeric || (type.precision >= 1 && type.precision <= kMaxNumericPrecision &&

@@ -10,6 +10,7 @@
 #include "schema/interval_text.h"
 #include "schema/number_text.h"
 #include "schema/object_identifier.h"
+#include "schema/pg_lsn.h"
 #include "schema/string_text.h"
 
 namespace fenceline {
@@ -79,6 +80,7 @@ Status parse_and_consume(const DataType& type, std::string_view text, const Form
     case kUuid:
       return parse_uuid(text).transform(consume);
     default:
+      if (type.id == kPgLsnTypeId) return parse_pg_lsn(text).transform(consume);
       if (is_catalog_type(type))
         return make_error(ErrorCode::kFeatureNotSupported, "input of type {} is not supported",
                           type);
@@ -162,6 +164,8 @@ void append_text(std::string& output, const DataType& type, const ColumnVector& 
     default:
       break;
   }
+  if (type.id == kPgLsnTypeId && !type.is_array)
+    return append_pg_lsn_text(output, column.get_bytes(row));
   output.append(is_oid_alias(type) ? get_alias_text(column.get_bytes(row)) : column.get_bytes(row));
 }
 

@@ -69,6 +69,30 @@ def test_random_calls_have_the_outcomes_of_postgres(systems):
     assert actual == expected
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT 1 FROM pg_advisory_lock(7)",
+        "SELECT * FROM pg_try_advisory_lock(7)",
+        "SELECT count(*) FROM (SELECT pg_advisory_lock(7)) s",
+        "WITH l AS (SELECT pg_advisory_lock(7)) SELECT id FROM totals, l",
+        "WITH l AS (SELECT id, pg_advisory_lock(7) FROM totals) SELECT id FROM l",
+        "SELECT id FROM (SELECT id, pg_advisory_lock(7) FROM totals ORDER BY total) s",
+        "SELECT count(*) FROM (SELECT true UNION ALL SELECT pg_try_advisory_lock(7)) s",
+        "SELECT pg_advisory_lock(7) IS NULL",
+        "SELECT pg_advisory_lock('7')::text LIMIT 1",
+        "SELECT a, a FROM (SELECT pg_try_advisory_lock(7) AS a) s WHERE a",
+        "SELECT CASE WHEN g = 3 THEN pg_try_advisory_lock(7) END FROM generate_series(1, 5) g",
+        "SELECT pg_try_advisory_lock(7) OR pg_try_advisory_lock(7)",
+        "UPDATE totals SET total = 0 WHERE id = 1 AND pg_try_advisory_lock(id + 6)",
+    ],
+)
+def test_call_takes_effect_exactly_once(sessions, sql):
+    client = sessions.connect()
+    client.execute(sql)
+    assert [fetch_value(client, "SELECT pg_advisory_unlock(7)") for _ in range(2)] == [True, False]
+
+
 @pytest.mark.parametrize("sql", WAITING_QUERIES)
 def test_waiter_gets_the_lock_after_the_last_release(sessions, sql):
     holder, waiter = sessions.connect(), sessions.connect()

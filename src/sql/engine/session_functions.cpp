@@ -113,8 +113,8 @@ struct FunctionTable {
 const FunctionTable& get_function_table() {
   static const FunctionTable table = [] {
     FunctionTable result;
-    for (const auto declare :
-         {declare_backend_functions, declare_advisory_functions, declare_statistics_functions}) {
+    for (const auto declare : {declare_backend_functions, declare_advisory_functions,
+                               declare_statistics_functions, declare_replication_functions}) {
       result.add_functions(kSessionFunctionPrefix, declare());
     }
     result.add_functions(kSessionFunctionPrefix, declare_session_functions());

@@ -40,7 +40,7 @@ std::vector<SystemView> declare_views() {
        {declare_fenceline_views, declare_relation_catalogs, declare_constraint_catalogs,
         declare_sequence_catalogs, declare_type_catalogs, declare_server_catalogs,
         declare_progress_views, declare_activity_views, declare_statistics_views,
-        declare_empty_catalogs, declare_derived_views}) {
+        declare_replication_views, declare_empty_catalogs, declare_derived_views}) {
     for (SystemView& view : declare()) {
       if (!view.query.empty()) view.columns = find_query_columns(views, view);
       views.push_back(std::move(view));

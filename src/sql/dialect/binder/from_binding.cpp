@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "sql/dialect/binder/binding.h"
+#include "sql/dialect/binder/monitoring_functions.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/parser/as_of_grammar.h"
 #include "sql/dialect/parser/grammar.h"
@@ -100,6 +101,11 @@ std::vector<Bound> bind_function_columns(const Expression& call, Scope& scope) {
 
 BoundItem bind_function(const FromItem& item, Scope& scope) {
   Binder& binder = scope.binder;
+  if (const BoundQuery* query =
+          item.has_ordinality ? nullptr : bind_monitoring_function(item.function, scope)) {
+    return define_item(binder, {.kind = BoundFromKind::kSubquery, .subquery = query},
+                       query->get_columns(), item, item.function.text);
+  }
   BoundFrom from{.kind = BoundFromKind::kFunction,
                  .functions = bind_function_columns(item.function, scope),
                  .has_ordinality = item.has_ordinality};

@@ -2,8 +2,8 @@
 #include <ranges>
 
 #include "sql/dialect/binder/binding.h"
+#include "sql/dialect/binder/call_effects.h"
 #include "sql/dialect/binder/with_order.h"
-#include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/parser/query_cursor.h"
 
 namespace fenceline::dialect {
@@ -11,16 +11,6 @@ namespace {
 
 /// The time that DuckDB takes to plan doubles with each level of subqueries that may be correlated.
 constexpr std::size_t kMaxSubqueryDepth = 10;
-
-/// PostgreSQL calls a function only for the rows that LIMIT reaches, but DuckDB for whole chunks.
-void refuse_effects_beside_limit(Bound expression) {
-  if (expression == nullptr || !expression->flags.is_volatile) return;
-  const std::string_view name = expression->name;
-  if (expression->kind == BoundKind::kCall && name.starts_with("pg_") && is_volatile_function(name))
-    throw_error(ErrorCode::kFeatureNotSupported,
-                "{}() in a query with LIMIT is not supported; apply the LIMIT in a subquery", name);
-  visit_operands(*expression, refuse_effects_beside_limit);
-}
 
 /// Creates a query and its scope, binds its WITH clause, and lets `bind_body` fill in the rest.
 BoundQuery* create_query(const Query& query, Scope& outer, auto bind_body) {
@@ -41,9 +31,12 @@ BoundQuery* create_query(const Query& query, Scope& outer, auto bind_body) {
   bound->with = bind_with(query.with, scope);
   bind_body(scope);
   bound->is_volatile = binder.volatile_call_count > volatile_call_count;
-  if (bound->is_volatile && bound->limit != nullptr && !bound->from.empty()) {
-    refuse_effects_beside_limit(bound->where);
-    for (const BoundOutput& output : bound->outputs) refuse_effects_beside_limit(output.expression);
+  // PostgreSQL calls a function only for the rows that LIMIT reaches, but DuckDB for whole chunks.
+  if (bound->limit != nullptr && !bound->from.empty() &&
+      (has_effect(bound->where) || has_output_with_effect(*bound))) {
+    throw_error(ErrorCode::kFeatureNotSupported,
+                "a query with LIMIT cannot call a function that affects sessions or locks; "
+                "apply the LIMIT in a subquery");
   }
   outer.add_outer_references(bound->outer_references);
   return bound;

@@ -1,5 +1,7 @@
 #include "schema/object_identifier.h"
+#include "schema/pg_lsn.h"
 #include "sql/dialect/functions/function_registry.h"
+#include "sql/dialect/functions/numeric_traits.h"
 
 namespace fenceline::dialect {
 namespace {
@@ -22,11 +24,28 @@ void add_vector_functions(FunctionRegistry& registry, std::string_view element,
       fmt::format("CAST(range({}) AS INTEGER[])", length));
 }
 
+struct PgLsn {
+  std::uint64_t position = 0;
+};
+
+Numeric subtract_positions(PgLsn left, PgLsn right) {
+  return Numeric::from_text(fmt::format("{}", Int128{left.position} - right.position));
+}
+
 }  // namespace
+
+template <>
+struct SqlTraits<PgLsn> : StringTraits<kPgLsnTypeId> {
+  static PgLsn load(const InputColumn& input, std::size_t index) {
+    return {decode_pg_lsn(StringTraits::load(input, index))};
+  }
+};
 
 void add_catalog_type_functions(FunctionRegistry& registry) {
   registry.add_internal(
       "pg_alias_oid", [](std::string_view alias) -> std::int64_t { return get_alias_oid(alias); });
+  registry.add("-", subtract_positions);
+  registry.add("pg_wal_lsn_diff", subtract_positions);
   add_vector_functions(registry, "int2", "SMALLINT");
   add_vector_functions(registry, "oid", "UINTEGER");
 

@@ -1,6 +1,8 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/dialect/binder/call_effects.h"
+#include "sql/dialect/printer/kept_columns.h"
 #include "sql/dialect/printer/localized_columns.h"
 #include "sql/dialect/printer/printer.h"
 
@@ -207,9 +209,10 @@ PrintedSource print_source(const BoundFrom& item, Printer& printer) {
                                          : std::ranges::any_of(item.functions, [](Bound function) {
                                              return function->flags.is_volatile;
                                            });
-    const PrintedQuery query = is_subquery
-                                   ? print_query(*item.subquery, printer, QueryUse::kOrderedRows)
-                                   : print_function(item, printer);
+    PrintedQuery query = is_subquery ? print_query(*item.subquery, printer, QueryUse::kOrderedRows)
+                                     : print_function(item, printer);
+    if (is_subquery ? has_output_with_effect(*item.subquery) : has_effect(item.functions[0]))
+      keep_all_columns(query);
     return is_volatile && !is_correlated_item(item) ? make_isolated_source(query, printer)
                                                     : make_source(query, printer);
   }

@@ -1,7 +1,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/dialect/binder/call_effects.h"
 #include "sql/dialect/printer/comparison.h"
+#include "sql/dialect/printer/kept_columns.h"
 #include "sql/dialect/printer/printer.h"
 
 namespace fenceline::dialect {
@@ -125,6 +127,7 @@ std::string print_with(std::span<const BoundCommonTable* const> tables, std::siz
     PrintedQuery query = table->is_recursive
                              ? print_recursive_union(*table, name, printer)
                              : print_query(*table->query, printer, QueryUse::kOrderedRows);
+    if (!table->is_recursive && has_output_with_effect(*table->query)) keep_all_columns(query);
     std::string body = fmt::format("({})", query.sql);
     // DuckDB keeps the duplicates of a UNION that could recurse but does not.
     if (is_recursive && !table->is_recursive) body = fmt::format("(SELECT * FROM {})", body);

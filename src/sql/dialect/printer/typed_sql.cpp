@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "schema/pg_lsn.h"
 #include "schema/text_format.h"
 #include "sql/dialect/functions/function_catalog.h"
 
@@ -15,7 +16,8 @@ using enum TypeId;
 
 /// Whether DuckDB reads PostgreSQL's output `text` as the same value.
 bool is_portable_text(const DataType& type, std::string_view text) {
-  if (type.is_array || type.id == kInterval || type.id == kBytea) return false;
+  if (type.is_array || type.id == kInterval || type.id == kBytea || type.id == kPgLsnTypeId)
+    return false;
   const bool has_year = type.id == kDate || type.id == kTimestamp;
   return has_year ? text[4] == '-' && !text.ends_with("BC") : type.id != kTimestampTz;
 }

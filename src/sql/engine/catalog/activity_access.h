@@ -41,8 +41,10 @@ void send_warning(const FunctionCall& call, std::string message);
 
 std::vector<SystemView> declare_activity_views();
 std::vector<SystemView> declare_statistics_views();
+std::vector<SystemView> declare_replication_views();
 std::vector<SessionFunction> declare_backend_functions();
 std::vector<SessionFunction> declare_advisory_functions();
 std::vector<SessionFunction> declare_statistics_functions();
+std::vector<SessionFunction> declare_replication_functions();
 
 }  // namespace fenceline

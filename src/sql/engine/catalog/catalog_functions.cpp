@@ -8,7 +8,9 @@
 
 #include "schema/array_text.h"
 #include "sql/dialect/check_constraints.h"
+#include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/sql_exception.h"
+#include "sql/engine/catalog/activity_access.h"
 #include "sql/engine/catalog/catalog_objects.h"
 #include "sql/engine/catalog/catalog_types.h"
 #include "sql/engine/session_functions.h"
@@ -109,6 +111,15 @@ Value cast_to_regproc(Call call) {
                 "regproc is supported only for the I/O functions of types");
   }
   return make_oid_alias(oid, find_function_name(oid));
+}
+
+Value find_regproc(Call call) {
+  const auto name = parse_relation_name(call.get_text(0));
+  const bool exists =
+      name &&
+      (find_function_oid(name->name) != 0 || !dialect::find_builtin_functions(name->name).empty() ||
+       std::ranges::contains(get_session_functions(), name->name, &FunctionSignature::name));
+  return exists ? cast_to_regproc(call) : Value();
 }
 
 Value format_type(Call call) {
@@ -228,6 +239,18 @@ Value get_table_size(Call call) {
              : Value();
 }
 
+Value get_database_size(Call call) {
+  const auto* name = std::get_if<std::string>(call.arguments.data());
+  if (name != nullptr && *name != call.context.authorization->identity.database)
+    throw_error(ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist", *name);
+  if (name == nullptr && call.get_oid(0) != kDatabaseOid)
+    throw_error(ErrorCode::kUndefinedObject, "database with OID {} does not exist",
+                call.get_oid(0));
+  std::uint64_t byte_count = 0;
+  for (const auto& table : call.summaries->tables) byte_count += table->byte_count;
+  return static_cast<std::int64_t>(byte_count);
+}
+
 Value format_size(Call call) {
   constexpr std::int64_t kLimit = 10 * 1024;
   constexpr std::array kUnits = {"kB", "MB", "GB", "TB", "PB"};
@@ -281,6 +304,7 @@ std::vector<SessionFunction> declare_catalog_functions() {
       {"regnamespace(oid) regnamespace", cast_to_regnamespace},
       {"regproc(text) regproc", cast_to_regproc},
       {"regproc(oid) regproc", cast_to_regproc},
+      {"to_regproc(text) regproc", find_regproc},
       {"format_type(oid, int4) text", format_type, /*is_strict=*/false},
       {"pg_get_expr(text, oid) text", format_expression},
       {"pg_get_expr(text, oid, bool) text", format_expression},
@@ -312,6 +336,9 @@ std::vector<SessionFunction> declare_catalog_functions() {
       {"pg_table_size(text) int8", get_table_size},
       {"pg_total_relation_size(oid) int8", get_table_size},
       {"pg_total_relation_size(text) int8", get_table_size},
+      {"pg_indexes_size(oid) int8", get_null},
+      {"pg_database_size(name) int8", get_database_size},
+      {"pg_database_size(oid) int8", get_database_size},
       {"pg_size_pretty(int8) text", format_size},
       {"pg_encoding_to_char(int4) name",
        [](Call call) -> Value {

@@ -26,8 +26,11 @@ void add_database_rows(const ExecutionState& state, ViewRows& rows) {
 
 void add_setting_rows(const ExecutionState& state, ViewRows& rows) {
   for (const SettingValue& setting : list_settings(*state.context.settings)) {
+    // A duration includes its unit, so it is a string.
+    const bool is_flag = setting.value == "on" || setting.value == "off";
     rows.add_row({{"name", setting.name},
                   {"setting", setting.value},
+                  {"vartype", std::string(is_flag ? "bool" : "string")},
                   {"short_desc", std::string(setting.description)}});
   }
 }
@@ -50,7 +53,9 @@ std::vector<SystemView> declare_server_catalogs() {
           "datistemplate bool, datallowconn bool=t, datconnlimit int4=-1, datcollate text=C, "
           "datctype text=C, datlocale text, daticurules text, datacl text[]",
           add_database_rows),
-      declare_view({"pg_catalog", "pg_settings"}, 0, "name text, setting text, short_desc text",
+      declare_view({"pg_catalog", "pg_settings"}, 0,
+                   "name text, setting text, short_desc text, unit text, vartype text, "
+                   "pending_restart bool",
                    add_setting_rows),
   };
 }

@@ -93,6 +93,19 @@ void add_database_row(const ExecutionState& state, ViewRows& rows) {
                 {"stats_reset", make_timestamp_value(registry.get_start_time())}});
 }
 
+/// For the processes of PostgreSQL that do not exist here, whose counts are all 0.
+void add_default_row(const ExecutionState&, ViewRows& rows) { rows.add_row({}); }
+
+void add_table_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const auto& [name, table] : state.objects->relations) {
+    if (table.kind != RelationKind::kTable || !table.definition) continue;
+    rows.add_row({{"relid", table.oid},
+                  {"schemaname", name.schema},
+                  {"relname", name.name},
+                  {"n_live_tup", state.summaries->get_summary(table).row_count}});
+  }
+}
+
 }  // namespace
 
 std::vector<SystemView> declare_statistics_views() {
@@ -122,7 +135,36 @@ std::vector<SystemView> declare_statistics_views() {
           "sessions_abandoned int8=null, sessions_fatal int8=null, sessions_killed int8, "
           "parallel_workers_to_launch int8=null, parallel_workers_launched int8=null, "
           "stats_reset timestamptz",
-          add_database_row)};
+          add_database_row),
+      declare_view({"pg_catalog", "pg_stat_user_tables"}, 0,
+                   "relid oid, schemaname name, relname name, seq_scan int8=null, "
+                   "seq_tup_read int8=null, idx_scan int8=null, idx_tup_fetch int8=null, "
+                   "n_tup_ins int8=null, n_tup_upd int8=null, n_tup_del int8=null, "
+                   "n_tup_hot_upd int8, n_live_tup int8, n_dead_tup int8, "
+                   "n_mod_since_analyze int8=null, last_vacuum timestamptz=null, "
+                   "last_autovacuum timestamptz=null, last_analyze timestamptz=null, "
+                   "last_autoanalyze timestamptz=null, vacuum_count int8, "
+                   "autovacuum_count int8, analyze_count int8, autoanalyze_count int8",
+                   add_table_rows),
+      declare_status_view("pg_statio_user_tables",
+                          "relid oid, schemaname name, relname name, heap_blks_read int8, "
+                          "heap_blks_hit int8, idx_blks_read int8, idx_blks_hit int8, "
+                          "toast_blks_read int8, toast_blks_hit int8, tidx_blks_read int8, "
+                          "tidx_blks_hit int8"),
+      declare_status_view("pg_stat_archiver",
+                          "archived_count int8, last_archived_wal text, "
+                          "last_archived_time timestamptz=null, failed_count int8, "
+                          "last_failed_wal text, last_failed_time timestamptz=null, "
+                          "stats_reset timestamptz=null",
+                          add_default_row),
+      declare_status_view("pg_stat_bgwriter",
+                          "buffers_clean int8, maxwritten_clean int8, buffers_alloc int8, "
+                          "stats_reset timestamptz=null",
+                          add_default_row),
+      declare_status_view("pg_stat_wal",
+                          "wal_records int8, wal_fpi int8, wal_bytes numeric=0, "
+                          "wal_buffers_full int8, stats_reset timestamptz=null",
+                          add_default_row)};
 }
 
 std::vector<SessionFunction> declare_statistics_functions() {
