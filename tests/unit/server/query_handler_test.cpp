@@ -11,9 +11,11 @@ namespace {
 
 Task<> serve_connection(TestDatabase& database, asio::ip::tcp::acceptor& acceptor) {
   ClientSocket socket(co_await acceptor.async_accept(asio::use_awaitable));
-  Session session(database.services, {"admin"});
+  Session session(database.services, {.user = "admin", .login_id = UserId{1}});
+  ActivityRegistry registry(nullptr, [] { return std::nullopt; });
+  ConnectionActivity activity(socket, session, registry);
   const std::atomic<bool> is_draining = false;
-  QueryHandler handler(socket, session, database.runtime, is_draining);
+  QueryHandler handler(socket, session, activity, database.runtime, is_draining);
   std::ignore = co_await handler.run();
   std::ignore = co_await socket.flush();
 }
