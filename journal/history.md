@@ -16,6 +16,19 @@ its last commit. A position is that catalog with some commits undone, so a read 
 | A directory object with all references | Each new segment would rewrite 1 MB |
 | Segments written by `Checkpointer` | It runs every 64 slots, and its objects have no owner that the orphan sweep knows. A segment is an upload of an ordinary transaction |
 
+The two disabled tests of `history_test` apply commits to 100 tables, with the real steps and 7 days of history:
+
+| Workload | Commits | Largest checkpoint | Objects of the history |
+|---|---|---|---|
+| 2,400 commits an hour, days 29 to 56 | 3.2 million | 86,101 bytes | 1,578; 16 MB |
+| The same, days 309 to 336 | 19.4 million | 86,111 bytes | 1,578; 16 MB |
+| With 20 corrections a second, day 7 | 12.5 million | 86,859 bytes | 48,824; 488 MB |
+| The same, day 9 | 16.1 million | 86,748 bytes | 48,874; 490 MB |
+
+These commits have no description and one unlinked object, so real ones are larger. So is a catalog of 9,000 tables: about
+10 GB in all with those corrections (computed). On a real server, restoring a dropped table of 2,000 small partitions took
+32 to 40 ms in three runs.
+
 ## What may be deleted
 
 With one horizon, a commit's own list of unlinked objects stays exact until a restore gives an object a second
