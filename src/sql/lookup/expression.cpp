@@ -158,9 +158,10 @@ Function compile_month(Expression value, const DataType& source, const DataType&
     return type.id == TypeId::kDate ? 1 : kMicrosecondsPerDay;
   };
   return [value = std::move(value), general = std::move(general), utc = absl::UTCTimeZone(),
-          source_day = get_day_length(source), target_day = get_day_length(target),
-          first_day = std::int64_t(),
-          end_day = std::int64_t()](const Row* row, Evaluation& evaluation) mutable {
+          source_day = get_day_length(source), target_day = get_day_length(target)](const Row* row, Evaluation& evaluation) {
+    // Not members, because threads share a plan.
+    thread_local std::int64_t first_day = 0;
+    thread_local std::int64_t end_day = 0;
     const Datum input = value.evaluate(row, evaluation);
     if (input.is_null() || evaluation.context.settings->format_options.time_zone != utc)
       return general(row, evaluation);

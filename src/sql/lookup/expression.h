@@ -127,7 +127,7 @@ Expression::Function compile_call(Bound call, std::vector<Expression> arguments)
 
 /// Returns a function that is NULL if `argument` is, and otherwise `apply(value, evaluation)`.
 Expression::Function make_strict(Expression argument, auto apply) {
-  return [argument = std::move(argument), apply](const Row* row, Evaluation& evaluation) mutable {
+  return [argument = std::move(argument), apply](const Row* row, Evaluation& evaluation) {
     const Datum value = argument.evaluate(row, evaluation);
     return value.is_null() ? value : apply(value, evaluation);
   };

@@ -5,6 +5,7 @@
 #include "common/metrics.h"
 #include "sql/dialect/sql_exception.h"
 #include "sql/lookup/execution.h"
+#include "sql/lookup/shared_lookups.h"
 #include "sql/query/partition_tables.h"
 
 namespace fenceline {
@@ -73,32 +74,31 @@ class FallbackStream final : public RowStream {
 
 class LookupPlan final : public QueryPlan {
  public:
-  /// It does not keep `statement`, which is several times as large as `plan`.
-  LookupPlan(const LookupPlanner::Services& services, std::string_view sql,
-             const dialect::BoundStatement& statement, lookup::StatementPlan plan,
-             std::shared_ptr<const SessionSettings> settings)
+  LookupPlan(const LookupPlanner::Services& services,
+             std::shared_ptr<const lookup::CompiledLookup> compiled,
+             std::shared_ptr<const SessionSettings> settings, bool is_explain)
       : services_(services),
-        sql_(sql),
-        plan_(std::move(plan)),
-        parameter_types_(statement.parameter_types),
-        tables_(statement.get_table_dependencies()),
-        columns_(statement.get_result_columns()),
+        lookup_(std::move(compiled)),
         planning_settings_(std::move(settings)),
-        is_explain_(statement.explain_mode != ExplainMode::kNone) {}
+        is_explain_(is_explain) {}
 
   QueryKind get_kind() const override {
     return is_explain_ ? QueryKind::kExplain : QueryKind::kSelect;
   }
-  const std::vector<DataType>& get_parameter_types() const override { return parameter_types_; }
+  const std::vector<DataType>& get_parameter_types() const override {
+    return lookup_->parameter_types;
+  }
   const std::vector<ResultColumn>& get_result_columns() const override {
     static const std::vector<ResultColumn> kExplainColumns = {{"QUERY PLAN", {TypeId::kText}}};
-    return is_explain_ ? kExplainColumns : columns_;
+    return is_explain_ ? kExplainColumns : lookup_->columns;
   }
-  const std::vector<TableDependency>& get_table_dependencies() const override { return tables_; }
+  const std::vector<TableDependency>& get_table_dependencies() const override {
+    return lookup_->tables;
+  }
   const TableDependency* get_write_target() const override { return nullptr; }
   std::size_t get_memory_size() const override {
-    return sizeof(*this) + sql_.size() + plan_.memory_size +
-           columns_.size() * sizeof(ResultColumn) +
+    // The session counts a shared lookup too, which it keeps after an eviction.
+    return sizeof(*this) + lookup_->get_memory_size() +
            (general_plan_ ? general_plan_->get_memory_size() : 0);
   }
 
@@ -108,11 +108,11 @@ class LookupPlan final : public QueryPlan {
         get_counter("fenceline_lookups_total", "Statements that the lookup path answered");
     if (context.settings->enables_lookups && get_values_size(parameters) <= kMaxParameterSize) {
       try {
-        lookup::Execution execution(plan_, context, services_.cache);
+        lookup::Execution execution(lookup_->plan, context, services_.cache);
         CO_ASSIGN_OR_RETURN(
             std::optional<RowBatch> rows,
-            co_await execution.compute_result(parameters, get_parameter_types(), columns_));
-        if (!plan_.tables.empty()) lookup_count.Increment();
+            co_await execution.compute_result(parameters, get_parameter_types(), lookup_->columns));
+        if (!lookup_->plan.tables.empty()) lookup_count.Increment();
         if (is_explain_) rows = execution.explain_plan();
         execution.usage.memory.shrink(execution.result_size);
         co_return std::make_unique<SingleBatchStream>(std::move(rows),
@@ -127,8 +127,9 @@ class LookupPlan final : public QueryPlan {
     if (!general_plan_) {
       const StatementContext planning_context = context.copy_with_settings(planning_settings_);
       GeneralPlanner& planner = services_.general_planner;
-      CO_ASSIGN_OR_RETURN(auto statement, co_await planner.bind_statement(sql_, parameter_types_,
-                                                                          planning_context));
+      CO_ASSIGN_OR_RETURN(auto statement,
+                          co_await planner.bind_statement(lookup_->sql, lookup_->parameter_types,
+                                                          planning_context));
       CO_ASSIGN_OR_RETURN(general_plan_,
                           co_await planner.plan_statement(std::move(statement), context));
     }
@@ -138,11 +139,7 @@ class LookupPlan final : public QueryPlan {
 
  private:
   const LookupPlanner::Services& services_;
-  std::string sql_;
-  lookup::StatementPlan plan_;
-  std::vector<DataType> parameter_types_;
-  std::vector<TableDependency> tables_;
-  std::vector<ResultColumn> columns_;
+  std::shared_ptr<const lookup::CompiledLookup> lookup_;
   std::shared_ptr<const SessionSettings> planning_settings_;
   bool is_explain_;
   /// Null until an execution needs it.
@@ -173,13 +170,31 @@ std::optional<lookup::StatementPlan> try_compile_plan(const dialect::BoundStatem
 Task<Result<std::shared_ptr<QueryPlan>>> LookupPlanner::prepare(
     std::string_view sql, std::span<const DataType> parameter_types,
     const StatementContext& context) {
+  static auto& shared_count = get_counter("fenceline_lookup_shared_plans_total",
+                                          "Lookups that were prepared without compilation");
+  const lookup::SharedLookupEntry entry(services_.cache.get_memory(), sql, parameter_types,
+                                        context);
+  if (auto shared = entry.find_lookup()) {
+    shared_count.Increment();
+    co_return std::make_shared<LookupPlan>(services_, std::move(shared), context.settings, false);
+  }
   GeneralPlanner& general_planner = services_.general_planner;
   CO_ASSIGN_OR_RETURN(BoundStatementPointer statement,
                       co_await general_planner.bind_statement(sql, parameter_types, context));
   std::optional<lookup::StatementPlan> plan = try_compile_plan(*statement);
   if (!plan) co_return co_await general_planner.plan_statement(std::move(statement), context);
-  co_return std::make_shared<LookupPlan>(services_, sql, *statement, *std::move(plan),
-                                         context.settings);
+  // It does not keep `statement`, which is several times as large as `plan`.
+  auto compiled = std::make_shared<const lookup::CompiledLookup>(
+      std::string(sql), *std::move(plan), statement->parameter_types,
+      statement->get_table_dependencies(), statement->get_result_columns(),
+      context.settings->format_options);
+  const bool is_explain = statement->explain_mode != ExplainMode::kNone;
+  // Only the names of stored tables are resolved again.
+  const auto is_stored = [](const Relation* relation) { return relation->table.has_value(); };
+  if (!is_explain && std::ranges::all_of(statement->relations, is_stored))
+    entry.store_lookup(compiled);
+  co_return std::make_shared<LookupPlan>(services_, std::move(compiled), context.settings,
+                                         is_explain);
 }
 
 }  // namespace fenceline
