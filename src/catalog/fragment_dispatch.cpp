@@ -7,6 +7,7 @@
 #include "block_storage/block_reader.h"
 #include "block_storage/row_group_slice.h"
 #include "catalog/fragment.pb.h"
+#include "catalog/fragment_request.h"
 #include "common/concurrency.h"
 #include "common/metrics.h"
 #include "common/record_codec.h"
@@ -187,26 +188,20 @@ class FragmentDispatcher {
 
   /// Returns the body of `request`, and sets its `placement`.
   std::string encode_request(const Request& request, Placement& placement) const {
-    std::array<char, kMessageArenaSize> block;
-    google::protobuf::Arena arena(block.data(), block.size());
-    auto& message = *google::protobuf::Arena::Create<proto::FragmentRequest>(&arena);
-    message.set_fragment(request.fragment);
-    message.set_shared_limit(request.shared_limit);
+    FragmentRequest message{.fragment = request.fragment, .shared_limit = request.shared_limit};
+    message.inputs.reserve(request.inputs.size());
     std::size_t copy_count = std::numeric_limits<std::size_t>::max();
     for (const Input* requested : request.inputs) {
       const ManifestCandidate& source = *requested->source;
-      proto::FragmentInput& input = *message.add_inputs();
-      encode_reference(source.entry.object, *input.mutable_manifest());
-      input.set_inline_bytes(source.entry.inline_bytes);
+      message.inputs.push_back(source.entry);
       copy_count = std::min<std::size_t>(
           copy_count,
           plan_->count_copies(find_residency_target(*plan_, table_, source.partition_index),
                               make_column_mask(query_.columns)));
     }
     placement = plan_->make_placement(table_.table_id, request.range_index, copy_count);
-    message.set_placement_hash(placement.hash);
-    for (const MemberId owner : placement.owners) message.add_owners(owner.value);
-    return message.SerializeAsString();
+    message.placement = placement;
+    return encode_fragment_request(message);
   }
 
   Task<Status> fetch_results(const Request& request) {

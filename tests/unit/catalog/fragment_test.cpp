@@ -7,7 +7,7 @@
 
 #include "block_storage/partition_writer.h"
 #include "cache/peer_server.h"
-#include "catalog/fragment.pb.h"
+#include "catalog/fragment_request.h"
 #include "catalog/lookup_reader.h"
 #include "support/memory_network.h"
 #include "support/memory_object_store.h"
@@ -235,13 +235,10 @@ TEST_F(FragmentTest, asks_only_the_owner_of_the_first_range_for_a_page) {
 }
 
 TEST_F(FragmentTest, rejects_a_request_whose_positions_name_no_column) {
-  proto::Fragment fragment;
-  fragment.add_key_positions(0);
-  proto::FragmentRequest request;
-  request.set_fragment(fragment.SerializeAsString());
+  const std::string body = encode_fragment_request({encode_fragment({.key_positions = {0}}, {}, {}, {})});
   EXPECT_EQ(
       get_error_code(block_on(runtime_.get_io_executor(0),
-                              answer_fragment_request(owner_, request.SerializeAsString(), {}))),
+                              answer_fragment_request(owner_, body, {}))),
       ErrorCode::kCorruptData);
 }
 
