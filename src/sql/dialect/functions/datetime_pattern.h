@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/dialect/functions/sql_values.h"
+#include "sql/dialect/functions/pattern_traits.h"
 
 /// The templates of to_char, to_date and to_timestamp.
 namespace fenceline::dialect {
@@ -48,10 +48,6 @@ struct DatetimePattern {
 DatetimePattern parse_datetime_pattern(std::string_view text);
 
 template <>
-struct SqlTraits<DatetimePattern> : StringTraits<TypeId::kText> {
-  static DatetimePattern load(const InputColumn& input, std::size_t index) {
-    return parse_datetime_pattern(StringTraits::load(input, index));
-  }
-};
+struct SqlTraits<DatetimePattern> : PatternTraits<DatetimePattern, parse_datetime_pattern> {};
 
 }  // namespace fenceline::dialect

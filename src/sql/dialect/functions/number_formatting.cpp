@@ -10,6 +10,7 @@
 #include "common/utf8.h"
 #include "sql/dialect/functions/function_registry.h"
 #include "sql/dialect/functions/numeric_traits.h"
+#include "sql/dialect/functions/pattern_traits.h"
 #include "sql/dialect/statement_error.h"
 
 namespace fenceline::dialect {
@@ -100,23 +101,20 @@ void parse_pattern_item(std::string_view& text, NumberPattern& pattern) {
   }
 }
 
+NumberPattern parse_number_pattern(std::string_view text) {
+  if (text.size() > Numeric::kMaxScale) throw_unsupported("a number pattern of this length");
+  NumberPattern pattern;
+  while (!text.empty()) parse_pattern_item(text, pattern);
+  if (pattern.has_point && pattern.fraction_digit_count == 0) {
+    throw_unsupported("a number pattern without digits after its decimal point");
+  }
+  return pattern;
+}
+
 }  // namespace
 
 template <>
-struct SqlTraits<NumberPattern> : StringTraits<TypeId::kText> {
-  static NumberPattern load(const InputColumn& input, std::size_t index) {
-    if (StringTraits::load(input, index).size() > Numeric::kMaxScale)
-      throw_unsupported("a number pattern of this length");
-    NumberPattern pattern;
-    for (std::string_view text = StringTraits::load(input, index); !text.empty();) {
-      parse_pattern_item(text, pattern);
-    }
-    if (pattern.has_point && pattern.fraction_digit_count == 0) {
-      throw_unsupported("a number pattern without digits after its decimal point");
-    }
-    return pattern;
-  }
-};
+struct SqlTraits<NumberPattern> : PatternTraits<NumberPattern, parse_number_pattern> {};
 
 namespace {
 
