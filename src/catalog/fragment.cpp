@@ -42,8 +42,8 @@ class FragmentEvaluator {
     }
     if (request_.shared_limit > 0 && query_.key_ranges.size() == 1) {
       CO_ASSIGN_OR_RETURN(input_count, co_await count_manifests_for_limit(
-                                           cache_, request_.inputs, rows_.bounds, query_.key_ranges.front(),
-                                           request_.shared_limit));
+                                           cache_, request_.inputs, rows_.bounds,
+                                           query_.key_ranges.front(), request_.shared_limit));
     }
     results_.resize(input_count);
     const auto evaluate = [this](std::size_t index) { return evaluate_input(index); };

@@ -158,7 +158,8 @@ Function compile_month(Expression value, const DataType& source, const DataType&
     return type.id == TypeId::kDate ? 1 : kMicrosecondsPerDay;
   };
   return [value = std::move(value), general = std::move(general), utc = absl::UTCTimeZone(),
-          source_day = get_day_length(source), target_day = get_day_length(target)](const Row* row, Evaluation& evaluation) {
+          source_day = get_day_length(source),
+          target_day = get_day_length(target)](const Row* row, Evaluation& evaluation) {
     // Not members, because threads share a plan.
     thread_local std::int64_t first_day = 0;
     thread_local std::int64_t end_day = 0;

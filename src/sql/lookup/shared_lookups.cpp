@@ -19,7 +19,8 @@ Extent make_cache_extent() {
   return extent;
 }
 
-/// The cache replaces a value only with a larger one, so a new lookup replaces an outdated one within it.
+/// The cache replaces a value only with a larger one, so a new lookup replaces an outdated one
+/// within it.
 struct LookupSlot {
   std::size_t get_memory_size() const { return capacity; }
 
@@ -50,7 +51,7 @@ SharedLookupEntry::SharedLookupEntry(MemoryTier& memory, std::string_view sql,
     : memory_(memory), context_(context) {
   // A transaction that writes may see definitions that never commit.
   if (sql.size() > kMaxSharedSize || !sql.contains('$') || context.transaction != nullptr ||
-      context.checked_rows) {
+      context.checked_rows || context.past_tables) {
     return;
   }
   append_sized_bytes(key_, sql);

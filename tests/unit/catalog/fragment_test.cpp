@@ -235,11 +235,11 @@ TEST_F(FragmentTest, asks_only_the_owner_of_the_first_range_for_a_page) {
 }
 
 TEST_F(FragmentTest, rejects_a_request_whose_positions_name_no_column) {
-  const std::string body = encode_fragment_request({encode_fragment({.key_positions = {0}}, {}, {}, {})});
-  EXPECT_EQ(
-      get_error_code(block_on(runtime_.get_io_executor(0),
-                              answer_fragment_request(owner_, body, {}))),
-      ErrorCode::kCorruptData);
+  const std::string body =
+      encode_fragment_request({encode_fragment({.key_positions = {0}}, {}, {}, {})});
+  EXPECT_EQ(get_error_code(
+                block_on(runtime_.get_io_executor(0), answer_fragment_request(owner_, body, {}))),
+            ErrorCode::kCorruptData);
 }
 
 }  // namespace
