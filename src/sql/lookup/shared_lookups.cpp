@@ -5,6 +5,7 @@
 
 #include "common/record_codec.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/partition_tables.h"
 
 namespace fenceline::lookup {
 namespace {
@@ -32,7 +33,9 @@ struct LookupSlot {
 
 bool has_same_definition(const StatementContext& context, const TableDependency& table) {
   const Result<const TableEntry*> entry = resolve_table(context, table.name);
-  if (!entry || (*entry)->id != table.id) return false;
+  // A partition in an earlier schema may hide the table.
+  if (!entry || (*entry)->id != table.id || !list_possible_parents(context, table.name).empty())
+    return false;
   const auto version = find_loaded_version(context, **entry);
   return version &&
          (version->definition == table.definition || *version->definition == *table.definition);
