@@ -20,6 +20,9 @@ constexpr int kSmallPoolPriorityMargin = 2;
 /// A statement that reads several partitions needs all of them after a zone is lost, so second
 /// copies are worth their space only if they cover this share of the reads of popular groups.
 constexpr double kMinReplicatedReadShare = 0.95;
+/// Beyond that share, a second copy ranks this many priorities below a first one. It saves a third
+/// as many misses, and only while a zone is lost. See journal/column-residency.md.
+constexpr int kSecondCopyPriorityOffset = 3;
 
 double sum_groups(const auto& groups, auto get_value) {
   return std::ranges::fold_left(groups | std::views::transform(get_value), 0.0, std::plus());
@@ -104,19 +107,26 @@ void TargetSelection::select_copies() {
 }
 
 void TargetSelection::replicate_popular_groups(double single_bytes) {
-  const double min_read_share =
-      kMinReplicatedReadShare * sum_groups(popular_, &ColumnGroup::get_read_share);
-  for (ColumnGroups groups = popular_;
-       !groups.empty() && sum_groups(groups, &ColumnGroup::get_read_share) >= min_read_share;
-       groups = list_groups(groups.back().get_priority() + 1)) {
-    const double limit =
-        had_copies(groups, 2) ? options_.resident_share : options_.replicated_share;
-    const double copy_bytes = sum_groups(groups, &ColumnGroup::get_block_bytes) +
-                              sum_groups(groups, &ColumnGroup::get_metadata_bytes);
-    if (single_bytes + copy_bytes > limit * capacity_bytes_) continue;
-    add_copies(groups, Content::kAll, 1, options_.resident_share);
-    add_copies(order_, Content::kMetadata, 1, options_.replicated_share);
-    return;
+  const auto sum_reads = [](ColumnGroups groups) {
+    return sum_groups(groups, &ColumnGroup::get_read_share);
+  };
+  const double min_read_share = kMinReplicatedReadShare * sum_reads(popular_);
+  ColumnGroups groups = popular_;
+  while (!groups.empty()) {
+    const ColumnGroups fewer = list_groups(groups.back().get_priority() + 1);
+    if (sum_reads(fewer) <= min_read_share) break;
+    groups = fewer;
+  }
+  const double limit = had_copies(groups, 2) ? options_.resident_share : options_.replicated_share;
+  const double copy_bytes = sum_groups(groups, &ColumnGroup::get_block_bytes) +
+                            sum_groups(groups, &ColumnGroup::get_metadata_bytes);
+  if (groups.empty() || single_bytes + copy_bytes > limit * capacity_bytes_) return;
+  add_copies(groups, Content::kAll, 1, options_.resident_share);
+  add_copies(order_, Content::kMetadata, 1, options_.replicated_share);
+  for (int priority = groups.back().get_priority() - 1; priority >= kPopularPriority; --priority) {
+    add_copies(list_groups(priority - kSecondCopyPriorityOffset + 1), Content::kAll, 0,
+               options_.resident_share);
+    add_copies(list_groups(priority), Content::kAll, 1, options_.resident_share);
   }
 }
 
