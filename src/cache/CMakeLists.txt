@@ -1,1 +1,1 @@
-fenceline_add_library(cache PUBLIC fenceline_object_store fenceline_rpc fenceline_schema)
+fenceline_add_library(cache PUBLIC fenceline_object_store fenceline_rpc fenceline_schema PRIVATE uring)

@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "cache/read_ring.h"
 #include "common/concurrency.h"
 
 namespace fenceline {
@@ -14,9 +15,10 @@ constexpr std::uint64_t kMinDemandFraction = 32;
 }  // namespace
 
 DiskTier::DiskTier(const std::filesystem::path& directory, std::uint64_t capacity,
-                   DiskAdmission admission)
+                   DiskAdmission admission, std::optional<PieceReadMode> read_mode)
     : capacity_(capacity),
-      pieces_(directory / "resident", capacity - capacity / kMinDemandFraction),
+      pieces_(directory / "resident", capacity - capacity / kMinDemandFraction,
+              read_mode.value_or(select_read_mode(directory, capacity))),
       cache_(directory, capacity, admission) {
   resize_demand_cache();
 }
@@ -52,6 +54,10 @@ Task<std::optional<SharedBytes>> DiskTier::read_derived(PieceId id) {
 }
 
 Task<std::optional<SharedBytes>> DiskTier::read_piece(StoredPiece piece, ByteRange range) {
+  if (std::shared_ptr<const File> file = pieces_.open_piece(piece)) {
+    std::optional<SharedBytes> bytes = co_await read_through_ring(std::move(file), range);
+    if (bytes) co_return bytes;
+  }
   const auto read_range = [&] { return pieces_.read_piece(piece, range, true); };
   co_return co_await run_on(read_loop_.get_executor(), read_range);
 }

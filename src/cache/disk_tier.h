@@ -13,7 +13,9 @@ namespace fenceline {
 /// has its own threads, so that callers never block. Thread-safe.
 class DiskTier {
  public:
-  DiskTier(const std::filesystem::path& directory, std::uint64_t capacity, DiskAdmission admission);
+  /// Without `read_mode`, `select_read_mode` decides.
+  DiskTier(const std::filesystem::path& directory, std::uint64_t capacity, DiskAdmission admission,
+           std::optional<PieceReadMode> read_mode = {});
 
   bool contains(const Extent& extent) const;
   /// Handing a read to another thread and back costs more than reading from the page cache.

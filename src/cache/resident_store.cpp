@@ -60,8 +60,9 @@ PieceId make_derived_piece_id(const Extent& source, std::string_view parameter) 
   return id;
 }
 
-ResidentStore::ResidentStore(std::filesystem::path directory, std::uint64_t capacity)
-    : directory_(std::move(directory)), capacity_(capacity) {
+ResidentStore::ResidentStore(std::filesystem::path directory, std::uint64_t capacity,
+                             PieceReadMode read_mode)
+    : directory_(std::move(directory)), capacity_(capacity), files_(read_mode) {
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator(directory_, ignored)) {
     const std::optional<PieceId> id = parse_file_name(entry.path().filename());
@@ -136,11 +137,20 @@ std::optional<SharedBytes> ResidentStore::read_range(const ObjectId& object, Byt
 
 std::optional<SharedBytes> ResidentStore::read_piece(const StoredPiece& piece, ByteRange range,
                                                      bool may_block) {
-  const File file = File::open_existing(get_path(piece.id), may_block);
-  if (auto bytes = file.read(range.offset, range.length, may_block))
-    return SharedBytes(*std::move(bytes));
-  if (may_block) record_loss(piece);
-  return std::nullopt;
+  std::optional<std::string> bytes;
+  if (may_block) {
+    bytes = File::open_existing(get_path(piece.id)).read(range.offset, range.length);
+    if (!bytes) record_loss(piece);
+  } else if (files_.get_mode() != PieceReadMode::kDirect) {
+    if (const std::shared_ptr<const File> file = open_piece(piece))
+      bytes = file->read(range.offset, range.length, files_.get_mode() == PieceReadMode::kMemory);
+  }
+  if (!bytes) return std::nullopt;
+  return SharedBytes(*std::move(bytes));
+}
+
+std::shared_ptr<const File> ResidentStore::open_piece(const StoredPiece& piece) {
+  return files_.open_file(piece, [&] { return get_path(piece.id); });
 }
 
 void ResidentStore::record_loss(const StoredPiece& piece) {
@@ -249,6 +259,7 @@ bool ResidentStore::remove_piece(const PieceId& id) {
   if (entry.empty()) return false;
   std::error_code ignored;
   std::filesystem::remove(get_path(id), ignored);
+  files_.close_file(entry.mapped());
   const std::uint64_t allocated_size = compute_allocated_size(entry.mapped().size);
   FENCELINE_ASSERT(allocated_size <= size_);
   size_ -= allocated_size;

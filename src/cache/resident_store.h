@@ -9,7 +9,7 @@
 #include <optional>
 #include <vector>
 
-#include "cache/piece_id.h"
+#include "cache/piece_files.h"
 #include "object_store/object_store.h"
 
 namespace fenceline {
@@ -25,7 +25,8 @@ class ResidentStore {
  public:
   /// Indexes the files of `directory`. Deletes staged and truncated pieces, and those beyond
   /// `capacity`.
-  ResidentStore(std::filesystem::path directory, std::uint64_t capacity);
+  ResidentStore(std::filesystem::path directory, std::uint64_t capacity,
+                PieceReadMode read_mode = PieceReadMode::kBuffered);
 
   /// Returns whether the piece is stored afterwards: not if it would exceed the capacity, or if the
   /// disk is full or fails. If the piece is a byte range, `bytes` has `id.size` bytes. Writes and
@@ -44,6 +45,8 @@ class ResidentStore {
   void record_loss(const StoredPiece& piece);
 
   /// The remaining methods do not block.
+  /// See `PieceFiles::open_file`.
+  std::shared_ptr<const File> open_piece(const StoredPiece& piece);
   bool contains(const PieceId& id) const;
   bool contains_range(const ObjectId& object, ByteRange range) const;
   std::vector<StoredPiece> list_pieces() const;
@@ -73,6 +76,7 @@ class ResidentStore {
 
   const std::filesystem::path directory_;
   const std::uint64_t capacity_;
+  PieceFiles files_;
   /// Includes the writes in progress.
   std::atomic<std::uint64_t> size_ = 0;
   std::atomic<std::uint64_t> staged_size_ = 0;

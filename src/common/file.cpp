@@ -25,7 +25,11 @@ File File::open_existing(const std::filesystem::path& path, bool may_block) {
       static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &request, sizeof(request))));
 }
 
-File::~File() { close(descriptor_); }
+File::File(File&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+
+File::~File() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
 
 std::optional<std::string> File::read(std::uint64_t offset, std::size_t size,
                                       bool may_block) const {

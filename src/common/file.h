@@ -18,7 +18,11 @@ class File {
   static File open_existing(const std::filesystem::path& path, bool may_block = true);
   File(const File&) = delete;
   File& operator=(const File&) = delete;
+  File(File&& other) noexcept;
   ~File();
+
+  /// Negative if the file could not be opened.
+  int get_descriptor() const { return descriptor_; }
 
   /// Returns exactly `size` bytes, or nothing. Unless `may_block`, reads only from the page cache.
   std::optional<std::string> read(std::uint64_t offset, std::size_t size,
