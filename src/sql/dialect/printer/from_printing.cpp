@@ -267,7 +267,7 @@ std::vector<SortKey> get_input_order(const Printer& printer) {
   std::size_t key_count = 0;
   visit_sources(printer.level->query.from, [&](const BoundFrom& item) {
     const PrintedSource& source = printer.sources[item.source];
-    for (std::size_t index = 0; item.relation != nullptr && index < source.columns.size();
+    for (std::size_t index = 0; item.relation != nullptr && index < item.relation->columns.size();
          ++index) {
       if (item.relation->columns[index].is_in_primary_key)
         keys.push_back({source.columns[index].sql});
