@@ -111,7 +111,7 @@ def test_hourly_job_takes_effect_once_if_repeated_during_and_after_its_commit(
 @pytest.mark.emulator
 def test_transaction_with_a_request_key_takes_effect_once(start_cluster):
     cluster = start_cluster("--lease-period=20s", replicas=0)
-    (sql,) = read_code_blocks("sql", "guarantees.md")
+    (sql,) = (block for block in read_code_blocks("sql", "guarantees.md") if "requests" in block)
     url = cluster.http_urls["candidate-1"]
     with cluster.connect() as first, cluster.connect() as second:
         first.execute(
