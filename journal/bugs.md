@@ -8,24 +8,14 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 |---|---|---|---|
 | L86 | [On a versioned MinIO bucket, each commit makes later commits slower](bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` |
 | L87 | [A replica with another endpoint can refuse cached reads in a store outage](bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` |
-| M93 | [UPDATE ... FROM and DELETE ... USING hold all their rows in memory](bug-M93-update-from-holds-all-rows.md) | partly fixed | `tests/cluster/test_streamed_rows.py::test_joined_update_exceeds_the_budget` |
 | M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | partly fixed | `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size`, `test_delete_rebuilds_many_indexes_within_the_documented_size`, `test_concurrent_build_of_a_large_partition_stays_within_the_documented_size` |
-| N14 | [Lookups on a replica make changes on an idle primary fail](open-bugs-of-release-2.md) | open | `tests/cluster/test_request_quota.py::test_change_proceeds_while_lookups_use_the_limit` |
-| N15 | [`latest` reads bypass the request limit](open-bugs-of-release-2.md) | open | `tests/cluster/test_request_quota.py::test_latest_reads_stay_within_the_limit` |
-| N16 | [A replica that loses the primary keeps a scan quota of zero](open-bugs-of-release-2.md) | open | `tests/cluster/test_request_quota.py::test_report_runs_after_the_primary_is_lost_in_an_overload` |
-| N19 | [Deleted values stay in the bucket and in disk caches](open-bugs-of-release-2.md) | open | `tests/cluster/test_erasure.py::test_vacuum_full_removes_a_deleted_value_from_the_bucket` |
-| N20 | [Sequelize cannot connect](open-bugs-of-release-2.md) | open | `tests/cluster/test_driver_statements.py::test_sequelize_sets_its_time_zone` |
-| N21 | [Active Record cannot connect](open-bugs-of-release-2.md) | open | `tests/cluster/test_driver_statements.py::test_active_record_sets_its_interval_style` |
-| N22 | [ADBC cannot connect](open-bugs-of-release-2.md) | open | `tests/cluster/test_driver_statements.py::test_adbc_reads_the_receive_functions` |
-| N23 | [Errors lack the constraint, table and column fields](open-bugs-of-release-2.md) | open | `tests/cluster/test_driver_statements.py::test_duplicate_key_error_names_its_constraint` |
 | Q124 | [An IN list of one item does not match an equality key](bug-Q124-false-errors-of-in-lists.md) | open | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q41 | [Some forms that release 1 listed are refused](bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q96 | [A guard that calls a function runs after the condition that it guards](bug-Q96-guard-that-calls-a-function.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_outer_condition_stays_outside_materialized_query` |
 | Q99 | [A condition on the result of EXCEPT fails for a removed row](bug-Q99-condition-below-except.md) | open | `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row` |
-| S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` (expected failure) |
+| S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
-| T131 | [A newly parsed query fails with 0A000 after a concurrent ADD COLUMN](bug-T131-changed-result-is-not-retryable.md) | partly fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_runs_or_is_retryable_after_a_new_column` |
 | V05 | [EXISTS does not end a recursion that it reads through a query with two references](bug-V05-recursion-through-named-query.md) | open | `tests/cluster/test_refused_forms.py::test_exists_ends_a_recursion_through_another_named_query` |
 
 ## Fixed: since release 2
@@ -35,6 +25,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | I120 | [Import loaded a grand total after a missed subtotal](bug-I120-grand-total-after-missed-subtotal.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet`, `test_refuses_a_grand_total_above_a_numeric_footer` |
 | I121 | [Import stored the escapes of COPY's text format unless the delimiter was a tab](bug-I121-copy-text-with-other-delimiter.md) | fixed | `tests/cluster/transfer/test_import_fidelity.py::test_an_ambiguous_file_needs_the_option_that_the_error_names`, `test_refuses_control_sequences_beside_a_value_in_quotes` |
 | L58 | [A cleanly stopped primary of release 1 is never forgotten](bug-L58-release-1-primary-not-forgotten.md) | fixed | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_a_stop_that_only_the_lease_records` |
+| M93 | [UPDATE ... FROM and DELETE ... USING held all their rows in memory](bug-M93-update-from-holds-all-rows.md) | fixed | `tests/cluster/test_streamed_rows.py::test_joined_update_exceeds_the_budget` |
 | N01 | [A late conditional slot write lost an acknowledged commit](bug-N01-late-conditional-write.md) | fixed | `tests/faults/test_commit_replacement.py`, `tests/unit/simulator/replaced_slot_test.cpp` |
 | N02 | [Import loaded deleted rows from a part of a table with a transaction log](bug-N02-part-of-a-table-with-a-log.md) | fixed | `tests/cluster/transfer/test_import_table_formats.py` |
 | N03 | [Import shifted early dates of Spark and Hive](bug-N03-hybrid-calendar.md) | fixed | `tests/unit/transfer/parquet_source_test.cpp` |
@@ -48,8 +39,16 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | N11 | [Under 503s, changing DNS answers discarded the connections](bug-N11-changing-dns-answers.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::keeps_its_connections_after_throttling_although_the_dns_answer_changes`, `tests/unit/object_store/address_selector_test.cpp` |
 | N12 | [An idle TLS connection took 101 KiB outside the budget](bug-N12-idle-tls-connections.md) | fixed | `tests/cluster/test_tls_connections.py::test_idle_connections_keep_no_record_buffers` |
 | N13 | [The fill omitted the filters of a divided index shard](bug-N13-fill-omits-index-filters.md) | fixed | `tests/unit/residency/filler_test.cpp::loads_only_the_index_pages_and_filters_of_the_owned_hashes` |
+| N14 | [Lookups on a replica make changes on an idle primary fail](request-quota.md) | fixed | `tests/cluster/test_request_quota.py::test_change_proceeds_while_lookups_use_the_limit` |
+| N15 | [`latest` reads bypass the request limit](request-quota.md) | fixed | `tests/cluster/test_request_quota.py::test_latest_reads_stay_within_the_limit` |
+| N16 | [A replica that loses the primary keeps a scan quota of zero](request-quota.md) | fixed | `tests/cluster/test_request_quota.py::test_report_runs_after_the_primary_is_lost_in_an_overload` |
 | N17 | [A reconnect storm of TLS clients never ended](bug-N17-reconnect-storm.md) | fixed | `tests/unit/server/handshake_queue_test.cpp`, `handshake_pool_test.cpp`, `tests/cluster/test_tls_connections.py::test_drops_a_closed_handshake_only_before_its_signature` |
 | N18 | [`CREATE INDEX CONCURRENTLY` blocked writers](background-index-builds.md) | fixed | `tests/cluster/test_concurrent_index.py::test_writer_waits_for_no_upload_of_the_build`, `test_build_follows_changes_and_blocks_none` |
+| N19 | [Deleted values stayed in the bucket and in disk caches](bug-N19-erasure.md) | fixed | `tests/cluster/test_erasure.py::test_the_runbook_erases_a_key_an_indexed_value_and_a_dropped_column` |
+| N20 | [Sequelize cannot connect](bug-N20-N23-driver-statements.md) | fixed | `tests/cluster/test_driver_statements.py::test_sequelize_sets_its_time_zone` |
+| N21 | [Active Record cannot connect](bug-N20-N23-driver-statements.md) | fixed | `tests/cluster/test_driver_statements.py::test_active_record_sets_its_interval_style` |
+| N22 | [ADBC cannot connect](bug-N20-N23-driver-statements.md) | fixed | `tests/cluster/test_driver_statements.py::test_adbc_reads_the_receive_functions` |
+| N23 | [Errors lack the constraint, table and column fields](bug-N20-N23-driver-statements.md) | fixed | `tests/cluster/test_driver_statements.py::test_duplicate_key_error_names_its_constraint` |
 | Q104 | [Grouping sets confused a column with its cast](bug-Q104-column-and-cast-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
 | Q106 | [BETWEEN and IN did not match some keys of grouping sets](bug-Q106-comparison-keys-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_condition_that_resembles_a_grouping_set_key` |
 | Q109 | [JOIN USING of two types reads another input than PostgreSQL](bug-Q109-input-of-join-using.md) | fixed | `tests/cluster/test_sql_differential.py::test_equal_values_keep_their_sign_and_scale` |
@@ -63,6 +62,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | R97 | [Staleness is unbounded if a candidate with an alias starts after the primary has lost the store](bug-R97-alias-candidate-starts-in-outage.md) | fixed | `tests/faults/test_staleness.py::test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited` |
 | S04 | [A repeated migration step blocked writers](bug-S04-migration-blocks-writers.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_migration_reads_no_block_under_the_lock`, `test_migration_follows_a_change_and_blocks_no_writer`, `test_migration_ends_under_continuous_writes_and_blocks_none` |
 | T102 | [After a migration, drivers stored values converted to the old type](bug-T102-jdbc-retry-declares-old-type.md) | fixed | `tests/clients/test_drivers.py::test_jdbc_stores_no_value_in_the_type_before_a_migration`, `tests/cluster/test_migrated_types.py` |
+| T131 | [A newly parsed query failed with 0A000 after a concurrent ADD COLUMN](bug-T131-changed-result-is-not-retryable.md) | fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_runs_or_is_retryable_after_a_new_column` |
 | T140 | [A retry acknowledged a commit whose slot write had no outcome yet](bug-T140-retry-acknowledges-unconfirmed-write.md) | fixed | `tests/faults/test_commit_confirmation.py::test_retry_waits_for_a_commit_that_is_visible_before_its_write_has_an_outcome` |
 | T65 | [COMMIT did not report the error of a cursor WITH HOLD](bug-T65-held-cursor-error-after-commit.md) | fixed | `tests/cluster/test_held_cursors.py::test_error_after_the_buffered_rows_prevents_the_commit` |
 | V01 | [Import skipped rows above an empty line as titles](bug-V01-rows-above-an-empty-line.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_an_empty_line_does_not_turn_complete_rows_into_titles` |
@@ -71,6 +71,11 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | V04 | [--header-line parsed the lines that it skips](bug-V04-header-line-parses-titles.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_header_line_skips_a_title_with_an_unclosed_quote` |
 | V06 | [A grouping set key that folds to a constant gave a false NULL](bug-V06-key-folds-to-constant.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
 | V07 | [corr and regr_r2 tested the product of two sums for zero](bug-V07-zero-test-of-correlation.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[float_windows]` |
+| V101 | [A proxy's own page with status 200 confirmed an upload](bug-V101-proxy-confirms-upload.md) | fixed | `tests/cluster/test_store_proxy.py::test_repeats_an_upload_that_the_proxy_answers_itself` |
+| V102 | [A read without an ETag made the next compare-and-swap unconditional](bug-V102-empty-entity-tag.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::sends_no_unconditional_write_after_a_read_without_an_entity_tag` |
+| V103 | [A proxy's refusal was reported as a failed connection](bug-V103-refused-tunnel.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::names_the_status_of_a_refused_tunnel` |
+| V104 | [`no_proxy` did not match a name with a trailing dot](bug-V104-trailing-dot-in-no-proxy.md) | fixed | `tests/unit/object_store/proxy_selection_test.cpp::matches_a_domain_only_if_its_labels_end_the_host` |
+| V105 | [A window's keys changed the type of an IN list](bug-V105-window-call-in-a-list.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[in_lists]` |
 | V51 | [A successor with stalled snapshot writes kept the lease for minutes](bug-V51-stalled-snapshot-keeps-lease.md) | fixed | `tests/faults/test_commit_replacement.py::test_successor_that_cannot_write_a_checkpoint_is_replaced` |
 | V52 | [A stalled truncation blocked commits after a short expiry of the lease](bug-V52-truncation-blocks-commits.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::stalled_truncation_does_not_delay_the_checkpoint_of_a_contested_slot` |
 | V53 | [Throttling by KMS no longer lowered the read rate](bug-V53-kms-throttling-keeps-read-rate.md) | fixed | `tests/unit/object_store/admission_control_test.cpp::reports_throttling_with_status_400` |
