@@ -290,6 +290,12 @@ Task<Result<TableJobRunner::Outcome>> TableJobRunner::run_table_step(const Table
   CO_RETURN_IF_ERROR(co_await transaction->wait_for_uploads());
   CO_ASSIGN_OR_RETURN(const auto current, co_await lock_table(base.entry, *transaction));
   if (!current) co_return Outcome::kDeferred;
+  // VACUUM FULL invalidates a merge in progress by dropping the merged segments. If there are none,
+  // only its structure changes show that the result may hold erased keys.
+  if (base.version->merged_segments.empty() &&
+      current->entry.definition_version != base.entry.definition_version) {
+    co_return Outcome::kDeferred;
+  }
   TableVersion version = *current->version;
   if (!step->install_result(version)) co_return Outcome::kDeferred;
   sink.keep_changes();

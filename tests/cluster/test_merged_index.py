@@ -214,3 +214,28 @@ def test_segments_of_format_2_answer_before_and_after_their_merge(tmp_path):
                 assert fetch_metrics(server.http_url)[MERGE_STEPS] == 1
                 check_lookups(connection)
         run_offline_command(store, "verify")
+
+
+def find_merge_prefix(cluster):
+    """Returns the prefix of the only merge's objects, which hold the key of every row."""
+    (summary_key,) = (key for key in cluster.store.list_keys() if key.endswith(".summary"))
+    return summary_key.rpartition("/")[0]
+
+
+def test_first_merge_keeps_no_key_that_vacuum_full_has_erased(start_cluster):
+    cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, "--history-retention=1h", replicas=0)
+    cluster.store.set_listing_delay(0)
+    with cluster.connect() as connection:
+        hold = cluster.store.add_fault("hold_after", method="PUT", key="*.summary")
+        create_lines(connection, 3)
+        wait_until(lambda: cluster.store.get_fault(hold)["held"])
+        merge_prefix = find_merge_prefix(cluster)
+        connection.execute("DELETE FROM lines WHERE id = 5")
+        connection.execute("VACUUM FULL lines")
+        connection.execute("ALTER TABLE lines PURGE HISTORY")
+        lsn = get_lsn(connection)
+        cluster.store.remove_fault(hold)
+        wait_until(lambda: get_lsn(connection) > lsn)
+        assert find_lines(connection, 6, 2) == [(6, 2)]
+    cluster.wait_for_collection()
+    assert [key for key in cluster.store.list_keys() if key.startswith(merge_prefix)] == []
