@@ -7,7 +7,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/merged_segment.h"
 #include "catalog/object_graph.h"
+#include "catalog/table_version.h"
 #include "history/history_step.h"
 #include "history/object_marks.h"
 
@@ -40,6 +42,11 @@ class PurgePlanner {
                            "cannot purge the history of table \"{}\" because table \"{}\" shares "
                            "its objects; drop that table, or run VACUUM FULL on it",
                            names[0].name, snapshot_.find_table(id)->name.name);
+    }
+    for (const auto& [id, table] : tables_) {
+      const TableEntry* entry = snapshot_.find_table(id);
+      if (entry == nullptr || table.is_purged) continue;
+      CO_RETURN_IF_ERROR(co_await check_merged_segments(*entry, names[0]));
     }
     // `plan_release` cannot mark a purged version, so none may lead to a shared object's next
     // table.
@@ -154,6 +161,25 @@ class PurgePlanner {
       if (lsn > purge_lsn) roots.push_back({id, version});
     }
     co_return co_await table.readable_objects.mark_trees(std::move(roots));
+  }
+
+  /// Fails if a merged index segment of `entry` has the entries of a purged segment.
+  Task<Status> check_merged_segments(const TableEntry& entry,
+                                     const QualifiedName& purged_name) const {
+    const ObjectLoader& load_object = reader_.get_loader();
+    CO_ASSIGN_OR_RETURN(const SharedBytes version_bytes, co_await load_object(entry.version));
+    CO_ASSIGN_OR_RETURN(const auto stored, decode_table_version(version_bytes.get_view()));
+    const auto is_purged = [this](const ObjectId& id) { return purged_objects_.is_marked(id); };
+    for (const MergedSegmentReference& reference : stored.version.merged_segments) {
+      CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await load_object(reference.object));
+      CO_ASSIGN_OR_RETURN(const MergedSegment merged, decode_merged_segment(bytes.get_view()));
+      if (std::ranges::none_of(merged.source_ids, is_purged)) continue;
+      co_return make_error(ErrorCode::kDependentObjectsStillExist,
+                           "cannot purge the history of table \"{}\" because an index of table "
+                           "\"{}\" still has the keys of its rows; run VACUUM FULL on that table",
+                           purged_name.name, entry.name.name);
+    }
+    co_return Status();
   }
 
   void add_purged_table(ConnectedTable& table) {

@@ -239,3 +239,20 @@ def test_first_merge_keeps_no_key_that_vacuum_full_has_erased(start_cluster):
         assert find_lines(connection, 6, 2) == [(6, 2)]
     cluster.wait_for_collection()
     assert [key for key in cluster.store.list_keys() if key.startswith(merge_prefix)] == []
+
+
+def test_purge_of_a_detached_partition_leaves_no_merged_entry(start_cluster):
+    cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, "--history-retention=1h", replicas=0)
+    cluster.store.set_listing_delay(0)
+    with cluster.connect() as connection:
+        lsn = create_lines(connection, 6)
+        wait_until(lambda: get_lsn(connection) > lsn)
+        merge_prefix = find_merge_prefix(cluster)
+        connection.execute("ALTER TABLE lines DETACH PARTITION p0")
+        connection.execute("DROP TABLE p0")
+        with pytest.raises(psycopg.errors.DependentObjectsStillExist, match="VACUUM FULL"):
+            connection.execute("ALTER TABLE p0 PURGE HISTORY")
+        connection.execute("VACUUM FULL lines")
+        connection.execute("ALTER TABLE p0 PURGE HISTORY")
+    cluster.wait_for_collection()
+    assert [key for key in cluster.store.list_keys() if key.startswith(merge_prefix)] == []
