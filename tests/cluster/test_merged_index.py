@@ -26,6 +26,13 @@ def format_insert(table, month, generation=0):
         FROM generate_series(1, {ROW_COUNT}) id"""
 
 
+def add_months(connection, months):
+    for month in months:
+        bounds = f"FOR VALUES FROM ({month}) TO ({month + 1})"
+        connection.execute(f"ALTER TABLE lines ADD PARTITION p{month} {bounds}")
+        connection.execute(format_insert("lines", month))
+
+
 def create_lines(connection, month_count):
     """Returns the LSN of the load."""
     with connection.transaction():
@@ -36,10 +43,7 @@ def create_lines(connection, month_count):
             CREATE TABLE staging (LIKE lines INCLUDING ALL)"""
         )
         connection.execute(format_insert("staging", 1, generation=1))
-        for month in range(month_count):
-            bounds = f"FOR VALUES FROM ({month}) TO ({month + 1})"
-            connection.execute(f"ALTER TABLE lines ADD PARTITION p{month} {bounds}")
-            connection.execute(format_insert("lines", month))
+        add_months(connection, range(month_count))
         return get_lsn(connection) + 1
 
 
@@ -99,8 +103,12 @@ def test_merge_blocks_no_change_and_hides_no_row(start_cluster):
     cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, replicas=0)
     cluster.store.set_listing_delay(0)
     with cluster.connect() as connection:
+        # An exchange makes a table's first merge start again, so this holds the second.
+        lsn = create_lines(connection, 3)
+        wait_until(lambda: get_lsn(connection) > lsn)
         hold = cluster.store.add_fault("hold_before", method="PUT", key="*.summary")
-        create_lines(connection, 12)
+        with connection.transaction():
+            add_months(connection, range(3, 12))
         wait_until(lambda: cluster.store.get_fault(hold)["held"])
         connection.execute(EXCHANGE)
         connection.execute("ALTER TABLE lines DROP PARTITION p0")
