@@ -17,6 +17,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
 | V05 | [EXISTS does not end a recursion that it reads through a query with two references](bug-V05-recursion-through-named-query.md) | open | `tests/cluster/test_refused_forms.py::test_exists_ends_a_recursion_through_another_named_query` |
+| V132 | [The purge of a detached partition left its keys in the former parent](bug-V132-purge-leaves-merged-entries.md) | partly fixed | `tests/cluster/test_merged_index.py::test_purge_of_a_detached_partition_leaves_no_merged_entry` |
 
 ## Fixed: since release 2
 
@@ -76,6 +77,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | V103 | [A proxy's refusal was reported as a failed connection](bug-V103-refused-tunnel.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::names_the_status_of_a_refused_tunnel` |
 | V104 | [`no_proxy` did not match a name with a trailing dot](bug-V104-trailing-dot-in-no-proxy.md) | fixed | `tests/unit/object_store/proxy_selection_test.cpp::matches_a_domain_only_if_its_labels_end_the_host` |
 | V105 | [A window's keys changed the type of an IN list](bug-V105-window-call-in-a-list.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[in_lists]` |
+| V131 | [A table's first index merge brought erased keys back](bug-V131-merge-outlasts-vacuum.md) | fixed | `tests/cluster/test_merged_index.py::test_first_merge_keeps_no_key_that_vacuum_full_has_erased` |
 | V51 | [A successor with stalled snapshot writes kept the lease for minutes](bug-V51-stalled-snapshot-keeps-lease.md) | fixed | `tests/faults/test_commit_replacement.py::test_successor_that_cannot_write_a_checkpoint_is_replaced` |
 | V52 | [A stalled truncation blocked commits after a short expiry of the lease](bug-V52-truncation-blocks-commits.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::stalled_truncation_does_not_delay_the_checkpoint_of_a_contested_slot` |
 | V53 | [Throttling by KMS no longer lowered the read rate](bug-V53-kms-throttling-keeps-read-rate.md) | fixed | `tests/unit/object_store/admission_control_test.cpp::reports_throttling_with_status_400` |
